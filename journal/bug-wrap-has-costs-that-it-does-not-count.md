@@ -5,4 +5,6 @@ of 4 MB took 1.5 to 2.6 times as long. `stats()` shows almost none of that. The 
 
 **Cause.** Further arguments are hashed to name the location, before the cost rule is asked. A result whose memory NumPy doesn't own is copied, since the function may write to it again.
 
-**No fix has been tried,** so there is no cost. Binding the array with `functools.partial`, and passing `out=`, avoid both. It is only a matter of seconds, so there is no test.
+**Partly fixed.** A transposed argument was copied before it was hashed. It is now hashed as it lies, which took a call with 24 MB from 6.9 to 2.5 ms. See `test_a_transposed_argument_is_told_apart_without_a_copy`.
+
+**Open.** The hash and the result's copy remain: the caller may have changed the array, and nothing shows whether compiled code keeps its buffer. Binding the array with `functools.partial`, and passing `out=`, avoid both. It is only a matter of seconds, so these have no test.

@@ -1,5 +1,6 @@
 """`location=` reaches a function that gets it through another's `**kwargs`, and no other."""
 
+import tracemalloc
 from dataclasses import dataclass
 from functools import cached_property, partial, reduce, wraps
 from types import MappingProxyType
@@ -302,3 +303,17 @@ def test_a_location_reaches_a_decorated_function_or_method(decorate):
         for number, each in enumerate([reads, refuses, Decorated(), Decorated().__call__]):
             wrapped = cache.operator(str(number)).wrap(each)
             np.testing.assert_array_equal(wrapped(X, location=3), 4 * X)
+
+
+def test_a_transposed_argument_is_told_apart_without_a_copy():
+    matrix, x = np.random.default_rng(0).random((1000, 1000)), np.ones(1000)
+    with connect() as cache:
+        wrapped = cache.operator("f").wrap(lambda x, matrix: x * matrix[0])
+        for each in 2 * [matrix, matrix.T, matrix[::-1].T, np.asfortranarray(matrix)]:
+            np.testing.assert_array_equal(wrapped(x, each), each[0])
+        tracemalloc.start()
+        try:
+            wrapped(x, matrix.T)
+            assert tracemalloc.get_traced_memory()[1] < matrix.nbytes
+        finally:
+            tracemalloc.stop()

@@ -243,8 +243,9 @@ def _described(value: Any, what: str) -> Any:
     if isinstance(value, np.ndarray | np.generic) or values.is_tensor(value):
         array = values.as_array(value, what)
         modes = values.torch_modes() if values.is_tensor(value) else None
-        layout = array.dtype.str, array.shape, values.axis_order(array)
-        return type(value).__name__, layout, modes, fingerprint(array)
+        layout = array.dtype.str, array.shape, (order := values.axis_order(array))
+        as_it_lies = array.transpose(order) if order else array
+        return type(value).__name__, layout, modes, fingerprint(as_it_lies)
     if type(value) in (list, tuple):
         return type(value).__name__, [_described(each, what) for each in value]
     if type(value) is dict:
