@@ -7,7 +7,7 @@
 - A restarted cache process has the same port and no keys. Clients learnt of that only from the registry, so late, or never while it was down.
 - A client takes a shard off its ring after a second's silence. It then published where no other client looked.
 
-**Fix.** Answers to `Publish` and `Report` end with a random number of the process's own. When that changes, the client sends its keys and its list again, as when the registry tells it. And a flush succeeds only on a ring of all the nodes that are listed as up. 0.2.0's clients ignore the new field; its nodes lack it, so their restarts still need the registry.
+**Fix.** Answers to `Publish` and `Report` end with a random number of the process's own. When that changes, the client sends its keys and its list again, as when the registry tells it. And a flush succeeds only on a ring of all the cache processes that are listed as up. One that returns after the client has closed still [hides its share](bug-joining-nodes-lose-closed-results.md).
 
 **Cost.** A flush of results over 4 KB always asks the client's own node. With the registry down and a node dead, `flush()` stays False, and closing takes a quarter of a second longer.
 

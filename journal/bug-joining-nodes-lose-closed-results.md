@@ -4,6 +4,8 @@
 
 **Cause.** When the ring changes, a live client sends its keys to their new shards. Nobody does so for one that has closed.
 
-**No fix has been tried.** The node that keeps such a client's arena would have to publish for it. So there is no cost.
+The same happens when a cache process that was listed as down returns after the client has closed: 39 to 43 of 60 were found.
+
+**What failed.** We let each lookup also ask the next shard on the ring, which owned the bucket before a join. After two nodes had joined two it found only 47 of 60, since the next one is often new too, and it doubles every search. We undid it. The node that keeps such a client's arena would have to publish for it, but cache processes don't know the roster.
 
 **Test.** `test_a_closed_clients_results_outlast_the_joining_of_nodes` is expected to fail.
