@@ -23,6 +23,7 @@ _ODD_FLAT = 0.08  # in mean attenuation, against the flats taken with it
 _LIT_DARK = 0.005  # of the beam
 _ONE_SIDED, _LEAST_PATCHES = 5, 16
 _HARMONICS = 5
+_NEARLY_A_TURN, _LEAST_VIEWS = np.radians(330), 16
 _APART = 3  # times their own range: the gap between two levels of flats
 _EVEN = 0.05  # of a change of beam: how much it may vary over the frame
 
@@ -33,7 +34,12 @@ MatchesAir = Callable[[np.ndarray, float], bool]
 
 
 def unevenness(attenuation: np.ndarray, angles: np.ndarray) -> np.ndarray:
-    return unexplained(attenuation, angles).std(axis=0)
+    """How much is `unexplained`, even by a plate that leans and so repeats only every turn."""
+    left = unexplained(attenuation, angles)
+    if np.ptp(angles) > _NEARLY_A_TURN and len(angles) >= _LEAST_VIEWS:
+        lean = unexplained(np.c_[np.cos(angles), np.sin(angles)], angles)
+        left = left - lean @ np.linalg.lstsq(lean, left, rcond=1e-6)[0]
+    return left.std(axis=0)
 
 
 def unexplained(attenuation: np.ndarray, angles: np.ndarray) -> np.ndarray:

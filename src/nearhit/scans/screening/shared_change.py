@@ -1,7 +1,8 @@
 """A beam's change where no patch is air and no view repeats: all patches change alike, with time.
 
 A plate or a window that turns also changes all patches alike, so the two explanations are compared.
-A beam falls between abrupt refills, or only rises. A plate repeats every half turn.
+A beam falls between abrupt refills, or only rises. A plate repeats every half turn, or every
+turn if it leans under a tilt.
 """
 
 import numpy as np
@@ -48,6 +49,8 @@ def from_shared_change(
             floor, plates.left_by_plates(shared, angles)
         ):
             beam, left = behind, rest
+    if covered and (leaning := _behind_leaning_plate(shared, times, angles, left)) is not None:
+        return (leaning, True) if np.ptp(leaning) > _LEAST_CHANGE else None
     found = by_sample > _BETTER * left and np.ptp(beam) > _LEAST_CHANGE
     if not covered:
         return (beam, True) if found else None
@@ -103,6 +106,51 @@ def _behind_sample(
     own, wanted = unexplained(courses, angles), unexplained(shared, angles)
     amounts = np.linalg.lstsq(own, wanted, rcond=1e-2)[0]
     return courses @ amounts, float((wanted - own @ amounts).std())
+
+
+def _behind_leaning_plate(
+    shared: np.ndarray, times: np.ndarray, angles: np.ndarray, left: float
+) -> np.ndarray | None:
+    """The decay, or zeros, behind a plate that isn't level. None if nothing suggests that plate.
+
+    `left` is the misfit of the best beam without it.
+    """
+    if np.ptp(angles) <= REPEATS:
+        rest = _beside_lean(shared, np.zeros(len(times)), angles)[1]
+        smooth = beside_smooth_beam(shared, times).std()
+        return np.zeros(len(times)) if rest < min(_BETTER * left, smooth / _CLEARLY) else None
+    passed = (times - times[0]) / np.ptp(times)
+    courses = [-np.expm1(-pace * passed) / pace for pace in sorted(_PACES, key=abs)]
+    fits = [_beside_lean(shared, course, angles) for course in (0 * passed, *courses)]
+    best = min(rest for _, rest in fits)
+    wanted, own = unexplained(shared, angles), unexplained(np.transpose(courses), angles)
+    by_decay = (wanted[:, None] - own * (wanted @ own) / (own**2).sum(axis=0)).std(axis=0).min()
+    if best > _AS_WELL * min(left, _behind_sample(shared, times, angles)[1]):
+        return None
+    if by_decay < min(_CLEARLY * best, fits[0][1]):
+        return None
+    # A curved decay is much like a lean, so the plainest course that fits is taken.
+    at = next(at for at, (_, rest) in enumerate(fits) if rest <= _AS_WELL * best)
+    only_falls = unexplained(shared - _falling(shared), angles).std() < _CLEARLY * best
+    return None if at > 1 and only_falls else fits[at][0]
+
+
+def _beside_lean(
+    shared: np.ndarray, course: np.ndarray, angles: np.ndarray
+) -> tuple[np.ndarray, float]:
+    """The change along `course` that explains the most with a leaning plate, and their misfit."""
+
+    def once(values: np.ndarray) -> np.ndarray:
+        repeats = np.ptp(angles) > REPEATS
+        return unexplained(values, angles) if repeats else values - values.mean(axis=0)
+
+    model = once(np.c_[np.cos(angles), -np.sin(angles), course])
+    real, imaginary, amount = np.linalg.lstsq(model, once(shared), rcond=1e-6)[0]
+    # Its path, 1 / (1 + e cos θ), has harmonics that fall by a constant ratio.
+    first = complex(real, imaginary) * np.exp(1j * angles)
+    ratio = first / (2 * max(shared.mean(), abs(first[0]), plates.CLEAR))
+    plate = (first / (1 - ratio)).real
+    return amount * course, float(once(shared - plate - amount * course).std())
 
 
 def _decays_behind_plate(
