@@ -101,6 +101,15 @@ def test_two_half_turns_of_different_samples_are_no_full_turn(tmp_path, count):
     assert mends_of(path, angle_step=4.0, end_proj=count).describe() == []
 
 
+def test_also_with_only_fifteen_views_each(tmp_path):
+    made = scan_with()
+    made.frames, made.degrees = made.frames[::3], made.degrees[::3]
+    assert mends_of(write_exchange(tmp_path / "s.h5", made), angle_step=12.0).describe() == []
+    made.frames[15:] = scan_with(np.exp(TRUTH - np.roll(TRUTH, 7, axis=1))).frames[:45:3]
+    with pytest.raises(NearhitError, match="another scan began with projection 15"):
+        mends_of(write_exchange(tmp_path / "s.h5", made), angle_step=12.0)
+
+
 def test_two_half_turns_are_told_in_a_large_compressed_scan(tmp_path, monkeypatch):
     monkeypatch.setattr(screening, "SMALL_SCAN", 0)
     made = scan_with()

@@ -55,7 +55,7 @@ def check_order(
 
 def _second_scan(attenuation: np.ndarray, angles: np.ndarray) -> Views | None:
     """The views around a jump at a half turn, where even steps would run on into another scan."""
-    if len(angles) < _LEAST_VIEWS or attenuation.shape[1] < _LEAST_PATCHES:
+    if len(angles) < _LEAST_VIEWS // 2 or attenuation.shape[1] < _LEAST_PATCHES:
         return None
     views = attenuation - attenuation.mean(axis=1, keepdims=True)
     steps, turn = np.linalg.norm(np.diff(views, axis=0), axis=1), np.abs(np.diff(angles))
