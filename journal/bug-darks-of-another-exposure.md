@@ -10,9 +10,15 @@ Flats that were taken together, and are equally bright under different declared 
 **What failed.** An exposure under a tenth of the median counts as a fault, so such sound projections are left out, with a note. We tried believing it. The retest, by a model, found that an aborted
 frame of 1 ms was then amplified, and the dark's error too (39 to 75% off). That was undone, and the lesser bug stays open.
 
-**Still open.** With darks of only one exposure, nothing tells the camera's offset from its current. Flats of 0.5 s with darks of 3 s gave 0.65 of a wide plate's density.
-Stopping would hit every such scan, and most cameras' current is negligible.
+**Darks of only one exposure** don't tell the camera's offset from its current by their level. Flats of 0.5 s with darks of 3 s gave 0.65 of a wide plate's density, and projections of 0.2 s with darks of 1 s gave 1.34.
+A current has shot noise, and over a wrong dark the pixels' gain doesn't divide out. Where both give the same current within a half, and it is worth 2% of the beam, the run stops (`screening/dark_current.py`).
+With frames of 120×768 pixels, that stopped 54 of 126 simulated scans that were over 10% off, 3 of 78 with a harmless current, and none of 471 without one. The rule was chosen on most of those.
 
-**Cost.** Those scans are stopped. No further read.
+**What failed there.** Air that is off by as much as the noise predicts stopped 11 of 713 sound scans, mostly light plates on noisy cameras. A smooth pattern of the beam that wanders stopped 3 of 353,
+so only a pattern of single pixels counts where wandering could mimic the current.
 
-**Tests.** The last six of `tests/scans/test_odd_references.py`. The last two are expected to fail.
+**Still open.** The others pass: their read noise hides the current's, or their gain is too even or smooth. Small frames pass more often.
+
+**Cost.** Those scans are stopped. Where the darks' declared exposure differs from the frames', up to eight frames of each kind are read again.
+
+**Tests.** `tests/scans/test_dark_current.py`, and the last six of `tests/scans/test_odd_references.py`. The last two are expected to fail.

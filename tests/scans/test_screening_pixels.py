@@ -230,6 +230,41 @@ def test_a_zinger_in_one_flat_or_dark_stays_out_of_the_mean(tmp_path, kind):
     np.testing.assert_allclose(found[1], found[0], rtol=0.01)
 
 
+def response_of(path, made):
+    with open_scan(ScanSource(str(write_exchange(path, made)))) as scan:
+        references = screen(scan).references()
+        return references.frame(references.response)
+
+
+ALONE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no other flat shows it")
+
+
+@pytest.mark.parametrize("count", [pytest.param(1, marks=ALONE), 2, 3])
+@pytest.mark.parametrize("added", [9000, 40_000])
+def test_a_wide_zinger_stays_out_of_few_flats(tmp_path, count, added):
+    made = scan_with(flats=[1] * count)
+    clean = response_of(tmp_path / "clean.h5", made)
+    made.flats[0, 8:10, 12:14] += added
+    np.testing.assert_allclose(response_of(tmp_path / "hit.h5", made), clean, rtol=0.04)
+
+
+def test_a_pixel_that_drops_out_of_one_of_two_flats_makes_no_zinger_of_the_other(tmp_path):
+    made = scan_with(flats=[1, 1])
+    made.flats[0, 8, 12] //= 2
+    assert response_of(tmp_path / "s.h5", made)[8, 12] > 0.7 * made.flats[1, 8, 12]
+
+
+@pytest.mark.parametrize("glare", [0, 0.02])
+def test_the_light_between_narrow_slits_marks_no_gap(tmp_path, glare):
+    beam = np.full(TRUTH.shape, 0.1 * glare)
+    beam[:, :6] = 0.1
+    made = scan_with(beam, beam[:6])
+    made.flats[:, 2, 5] = made.flats[0, 2, 5]  # as some do by chance
+    assert not mends_of(write_exchange(tmp_path / "s.h5", made)).gap_values
+    made.frames[:, 1:3, 30] = 60_000
+    assert mends_of(write_exchange(tmp_path / "gap.h5", made)).gap_values == (60_000,)
+
+
 @pytest.mark.parametrize("reach", [1.2, 2, 3])
 def test_an_opaque_edge_that_uncovers_a_line_of_pixels_is_no_seam(tmp_path, reach):
     beam = np.ones(TRUTH.shape)

@@ -13,6 +13,7 @@ _MOST_SATURATED = 0.01  # of the pixels
 _MOST_GAPS = 0.25
 _MOST_GAP_VALUES = 4
 _OUT_OF_SCALE = 8  # times an ordinary bright pixel
+_LEAST_LIT = 0.01  # of the pixels
 _BRIGHT = 100  # counts
 _SHORTEST_LINE = 4
 _NEARLY = 0.95  # of a ceiling
@@ -55,6 +56,7 @@ def find_gaps(projections: np.ndarray, flats: np.ndarray | None) -> dict[float, 
     ordinary = ordinary[np.isfinite(ordinary)]
     bright = float(np.quantile(ordinary, 0.7, method="lower")) if len(ordinary) else 0
     limit = _OUT_OF_SCALE * max(bright, 1)
+    limit = max(_above_light(each, limit) for each in (projections, flats) if each is not None)
     gaps: dict[float, np.ndarray] = {}
     for frames in (projections,) if flats is None else (projections, flats):
         # A detector's largest values mark gaps too, unless the flats may be clipped to them.
@@ -75,6 +77,15 @@ def find_gaps(projections: np.ndarray, flats: np.ndarray | None) -> dict[float, 
                 if (pixels := _holds(projections, value)).mean() <= _MOST_GAPS:
                     gaps[value] = gaps.get(value, False) | pixels
     return gaps
+
+
+def _above_light(frames: np.ndarray, limit: float) -> float:
+    """Raise a `limit` that came from the shadow of slits. Unlike a mark, light has noise."""
+    ends = _thinned(frames)[[0, -1]]
+    lit = (ends.min(axis=0) > limit) & np.isfinite(ends).all(axis=0) & (ends[0] != ends[1])
+    if lit.mean() <= _LEAST_LIT:
+        return limit
+    return _OUT_OF_SCALE * float(np.quantile(ends[0][lit], 0.9, method="lower"))
 
 
 def is_ceiling(

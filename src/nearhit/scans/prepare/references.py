@@ -92,8 +92,8 @@ def _mean(frames: Frames, zingers: bool) -> tuple[np.ndarray, list[np.ndarray]]:
                     np.maximum(top, frame, out=top, casting="unsafe")
                 first = [*first, *batch[:2]][:2]
     mean = total / len(frames)
-    if len(frames) > 2 and not zingers:
-        hit = _zingers(top, second)
+    if len(frames) > 1 and not zingers:
+        hit = (_zingers if len(frames) > 2 else zingers_of_two)(top, second)
         mean[hit] = (total[hit] - top[hit]) / (len(frames) - 1)
     return mean.astype("<f4"), first
 
@@ -105,6 +105,22 @@ def _zingers(top: np.ndarray, second: np.ndarray) -> np.ndarray:
         usual = np.quantile(gap[:: max(1, len(gap) // 64)], 0.9)
         hit = gap > np.maximum(max(_ZINGER * usual, _LEAST_ZINGER), 0.05 * np.abs(second))
     return hit & (hit.mean() < _MOST_ZINGERS)
+
+
+def zingers_of_two(top: np.ndarray, second: np.ndarray) -> np.ndarray:
+    """Of two values, the lower may have dropped out instead. The neighbours tell."""
+    hit, mean = _zingers(top, second), top / 2 + second / 2
+    hit[hit] = mean[hit] > _around(top, hit)
+    return hit
+
+
+def _around(frame: np.ndarray, pixels: np.ndarray) -> np.ndarray:
+    """The median of the square of five by five about each marked pixel."""
+    rows, columns = np.nonzero(pixels)
+    down, across = np.mgrid[-2:3, -2:3].reshape(2, -1, 1)
+    height, width = frame.shape
+    near = frame[(rows + down).clip(0, height - 1), (columns + across).clip(0, width - 1)]
+    return np.median(near, axis=0)
 
 
 def _noise(flats: list[np.ndarray], response: np.ndarray) -> float:

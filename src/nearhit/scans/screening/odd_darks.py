@@ -7,7 +7,7 @@ from nearhit.scans.frames import Frames
 from nearhit.scans.prepare.pixel_values import few_of
 from nearhit.scans.screening.beam import LEAST_CHANGE, NO_READING
 
-_SAME_EXPOSURE = 0.02
+SAME_EXPOSURE = 0.02
 _OPEN_SHUTTER = 0.9  # of the beam
 _SURE, _MOSTLY = 5, 0.5  # a correlation: in standard errors, and by itself
 
@@ -55,7 +55,7 @@ def _is_damaged(
     chance = _SURE / np.sqrt(len(excess))
     of_camera = _correlation(excess, own) if darkest.any() else 1
     like_camera, like_beam = of_camera > chance, _correlation(excess, later) > chance
-    noise, least = _noise(pair), share * _noise(flats) / 2  # light would have its shot noise
+    noise, least = frame_noise(pair), share * frame_noise(flats) / 2  # light's shot noise
     if noise >= least:
         added = noise - 2 * np.mean(excess * again)  # less the darkest's own
         return None if not like_beam and (like_camera or added < least) else False
@@ -70,7 +70,7 @@ def _correlation(first: np.ndarray, second: np.ndarray) -> float:
     return float(first @ second / (np.linalg.norm(first) * np.linalg.norm(second) or 1))
 
 
-def _noise(pair: np.ndarray) -> float:
+def frame_noise(pair: np.ndarray) -> float:
     """The variance from frame to frame, up to a factor. Smooth changes don't count."""
     first, second = pair
     return float(np.mean(_steps(first - second * first.sum() / second.sum()) ** 2))
@@ -90,15 +90,15 @@ def check_dark_current(
 
     `levels` are the sound darks' means, and `beam` is the flats' mean above their dark.
     """
-    times, on_flats, own = (_exposures(each) for each in (darks, flats, frames))
+    times, on_flats, own = (exposures_of(each) for each in (darks, flats, frames))
     if len(times) != len(levels) or not len(on_flats) or not len(own):
         return
-    if np.ptp(times) <= 2 * _SAME_EXPOSURE * times.max():
+    if np.ptp(times) <= 2 * SAME_EXPOSURE * times.max():
         return
     own = own[own > NO_READING * np.median(own)]  # the others are left out
     errors = np.polyval(np.polyfit(times, levels, 1), own) - used
-    matched = np.isclose(own, np.median(own), _SAME_EXPOSURE, 0)
-    errors[matched & np.isclose(times, np.median(own), _SAME_EXPOSURE, 0).any()] = 0
+    matched = np.isclose(own, np.median(own), SAME_EXPOSURE, 0)
+    errors[matched & np.isclose(times, np.median(own), SAME_EXPOSURE, 0).any()] = 0
     if (error := np.mean(np.abs(errors) / (beam * own / np.median(on_flats)))) > LEAST_CHANGE:
         raise NearhitError(
             f"the darks in {darks.stack.name} grow with the exposure, so no one of them suits "
@@ -108,6 +108,6 @@ def check_dark_current(
         )
 
 
-def _exposures(frames: Frames) -> np.ndarray:
+def exposures_of(frames: Frames) -> np.ndarray:
     times = np.zeros(0) if frames.exposures is None else frames.exposures[frames.indices]
     return times[np.isfinite(times) & (times > 0)]

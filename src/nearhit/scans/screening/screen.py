@@ -20,11 +20,12 @@ from nearhit.scans.frames import Frames, in_threads
 from nearhit.scans.mends import LeftOut, Mends, numbered
 from nearhit.scans.prepare.fixed_pattern import light_in_darks
 from nearhit.scans.prepare.pixel_values import few_of
-from nearhit.scans.prepare.references import darks_for
+from nearhit.scans.prepare.references import darks_for, zingers_of_two
 from nearhit.scans.scan import Scan
 from nearhit.scans.screening import (
     beam,
     chosen_range,
+    dark_current,
     intruders,
     lost_frames,
     monitor,
@@ -295,8 +296,11 @@ class _Screening:
         self._scan, chosen = scan, self._chosen
         self._levels, self._seen = self._levels[chosen], self._seen[chosen]
         self._beam, self._chosen = self._beam[chosen], chosen[chosen]
+        self._exposed = self._exposed[chosen]
         reasons = self._judge_projections()
         self._doubtful = list(reasons)
+        if self._checks and scan.darks and scan.darks.exposures is not None:
+            self._check_dark_current()
         if self._checks and self._seen.all():
             seams.check_order(scan, self._attenuation(self._beam), self._sound(), self._opaque)
         if self._seen.all():
@@ -312,6 +316,14 @@ class _Screening:
         pixels = self._pixels
         return Mends(left_out, strengths, pixels.gap_values, notes, self._dark_light, pixels.dead)
 
+    def _check_dark_current(self) -> None:
+        scan, sound = self._scan.mended(Mends(tuple(self._left_out))), self._sound()
+        if scan.darks and scan.flats and not self._dark_light:
+            projections = scan.projections.only(np.flatnonzero(self._seen)[sound])
+            lightest = np.quantile(self._transmission(self._exposed)[sound], 0.9, axis=1)
+            in_air = chosen_range.has_air(self._attenuation(self._beam)[sound])
+            dark_current.check(scan.darks, scan.flats, projections, lightest, in_air)
+
     def _visit(self, start: int, frames: np.ndarray) -> None:
         if self._sums:
             self._sums.visit(start, frames)
@@ -321,6 +333,15 @@ class _Screening:
 
     def _measure(self, frames: Frames) -> np.ndarray:
         return self._patches.measure(replace(frames, rows=self._band) if self._band else frames)
+
+    def _measure_flats(self, flats: Frames) -> np.ndarray:
+        if len(flats) != 2:
+            return self._measure(flats)
+        # A zinger in the one would pass for a shadow on the other.
+        pair = replace(flats, rows=self._band or flats.rows).read(0, 2)
+        top, second = pair.max(axis=0), pair.min(axis=0)
+        hit = zingers_of_two(top.astype("f4"), second.astype("f4"))
+        return self._patches.levels(np.where(hit, second, pair))
 
     def _see(self, wanted: np.ndarray) -> bool:
         """Measure the marked projections. False if all were known."""
@@ -369,7 +390,7 @@ class _Screening:
 
     def _judge_references(self, flats: Frames) -> None:
         scan = self._scan
-        levels = self._measure(flats)
+        levels = self._measure_flats(flats)
         overexposed = beam.overexposed_flats(np.nan_to_num(levels))
         levels[overexposed] = 0
         if scan.darks:

@@ -1,0 +1,28 @@
+"""Darks of one exposure, for frames of another."""
+
+import numpy as np
+import pytest
+
+from nearhit.errors import NearhitError
+from tests.scans.making import Made
+from tests.scans.test_screening import COUNT, DEGREES, GAIN, TRUTH, mends_of, write_keyed
+
+
+def timed(path, times, current, read_noise):
+    """A wide plate. `times` are those of the darks, the flats and the projections."""
+    rng, gain = np.random.default_rng(0), np.tile(GAIN, (4, 1))
+    lights = np.zeros((8, 1, 1)), np.ones((8, 1, 1)), np.exp(-np.tile(TRUTH, (4, 1)) - 0.4)
+    counts = [
+        rng.poisson(10_000 * seconds * (gain * light + current))
+        for seconds, light in zip(times, lights, strict=True)
+    ]
+    darks, flats, frames = (rng.normal(each + 1000, read_noise).astype("u2") for each in counts)
+    made, seconds = Made(frames, flats, darks, DEGREES, None), np.repeat(times, [8, 8, COUNT])
+    return write_keyed(path, made, instrument__detector__count_time=seconds)
+
+
+@pytest.mark.parametrize("times", [(3, 0.5, 3), (1, 1, 0.25)], ids=["flats", "projections"])
+def test_a_current_stops_the_run_but_as_much_read_noise_does_not(tmp_path, times):
+    with pytest.raises(NearhitError, match=r"dark current.*Give darks of the frames' exposures"):
+        mends_of(timed(tmp_path / "s.nx", times, 0.03, 2))
+    assert not mends_of(timed(tmp_path / "sound.nx", times, 0, np.sqrt(300 * times[0]))).left_out
