@@ -12,19 +12,19 @@ Otherwise, or if the darkest is zero in only a part, the few dark ones are left 
 **A regression** from that, found by the next independent retest, by a model: a halved dark lacks half of the offset's fixed pattern, so the excess was rough and passed for light again (density 12% low).
 Roughness doesn't say whose pattern it is. The excess is now correlated with the beam's pattern and with the darkest dark's own. Where these and the noise conflict, the run stops and asks for `--dark-file-name`.
 
-Fresh simulated sets of six darks, with varied cameras and beams, as right / asked / wrong:
+Simulated sets of six darks, with varied cameras and beams, as right / asked / wrong:
 
 | Darks | Noise alone | And roughness | Now |
 |---|---|---|---|
 | Five lit by a still beam | 499 / 0 / 0 | 499 / 0 / 0 | 494 / 5 / 0 |
-| Five lit by a wandering one | 347 / 0 / 157 | 501 / 0 / 3 | 414 / 90 / 0 |
-| Five in even stray light | 464 / 0 / 98 | 521 / 0 / 41 | 500 / 46 / 16 |
-| One scaled down | 452 / 0 / 53 | 193 / 0 / 312 | 321 / 147 / 37 |
+| Five lit by a wandering one | 347 / 0 / 157 | 501 / 0 / 3 | 419 / 85 / 0 |
+| Five in even stray light | 464 / 0 / 98 | 521 / 0 / 41 | 501 / 45 / 16 |
+| One scaled down | 452 / 0 / 53 | 193 / 0 / 312 | 321 / 143 / 41 |
 | One with a lower offset | 407 / 0 / 76 | 271 / 0 / 212 | 271 / 212 / 0 |
 
 **Limits.** A scaled dark is still trusted if the read noise is as large as the shot noise of what it lacks, and hides its pattern. Even stray light in most darks can pass for their offset
 if the beam wanders and the pixels' gain is even.
 
-**Cost.** Three darks and two flats are read again, in such scans alone. Some that were mended rightly are now asked about.
+**Cost.** Three darks and two flats are read again, in such scans alone. Some that were mended rightly are now asked about: 4 of the 200 with lit darks in `benchmarks.screening`.
 
 **Tests.** `test_one_damaged_dark_does_not_displace_the_sound_ones`, and the next four.

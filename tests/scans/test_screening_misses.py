@@ -134,3 +134,8 @@ def test_frames_without_a_compact_sample_are_left_out(tmp_path, empty):
     counts = (np.random.default_rng(0).poisson(20_000 * part + 100).astype("u2") for part in light)
     path = write_exchange(tmp_path / "s.h5", Made(*counts, 360 * TIME, None))
     assert mends_of(path).dropped("projection") == list(empty)
+
+
+@pytest.mark.parametrize("seed", [8, 10, 22])
+def test_darks_with_a_share_of_the_flats_changing_pattern_saw_light(seed):
+    assert planted.outcome(varied_scans.make(seed), planted.lit_darks, seed, False) == "right"

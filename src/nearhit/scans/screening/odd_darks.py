@@ -8,6 +8,7 @@ from nearhit.scans.prepare.pixel_values import few_of
 from nearhit.scans.screening.beam import LEAST_CHANGE, NO_READING
 
 SAME_EXPOSURE = 0.02
+_ROUGHLY = 0.25
 _OPEN_SHUTTER = 0.9  # of the beam
 _SURE, _MOSTLY = 5, 0.5  # a correlation: in standard errors, and by itself
 
@@ -56,14 +57,17 @@ def _is_damaged(
     of_camera = _correlation(excess, own) if darkest.any() else 1
     like_camera, like_beam = of_camera > chance, _correlation(excess, later) > chance
     noise, least = frame_noise(pair), share * frame_noise(flats) / 2  # light's shot noise
+    added = noise - 2 * np.mean(excess * again)  # less the darkest's own
     if noise >= least:
-        added = noise - 2 * np.mean(excess * again)  # less the darkest's own
         return None if not like_beam and (like_camera or added < least) else False
     if like_beam:  # a pattern that wanders adds to the flats' noise, so light can seem too quiet
         in_full = excess @ later > share * (beam @ later) / 2
         return False if in_full and not like_camera else None
     smooth = excess @ excess < share**2 * (beam @ beam) / 2
-    return True if smooth or of_camera > _MOSTLY else None
+    if smooth or of_camera > _MOSTLY:
+        return True
+    wanders_alike = np.allclose([added, noise], share**2 * frame_noise(flats), _ROUGHLY, 0)
+    return False if wanders_alike and not like_camera else None
 
 
 def _correlation(first: np.ndarray, second: np.ndarray) -> float:
