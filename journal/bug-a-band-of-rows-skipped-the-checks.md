@@ -11,7 +11,7 @@ tilt's sine. It stops if the checks' copy has under 8 rows. If it leaves out the
 views agree or a small solve foretells 40% of them. That solve left 0.07 to 0.26 in the true slab, and 0.82 to 0.91 in air.
 
 Cost: those bands need more rows or `--no-checks`, even with true values. Six such rows gave a correlation of only 0.47
-with the truth. A faint band round a sample off the middle is stopped too. Judging centred bands as well stopped at least 18
+with the truth. A faint band round a sample off the middle was stopped too, which is [partly mended](bug-a-noisy-band-round-its-sample-was-stopped.md). Judging centred bands as well stopped at least 18
 faint sound ones among 200 seeds, and was undone.
 
 Still open: a tilted band of under 8 rows that is given no tilt looks like a choice of untilted slices (an expected

@@ -25,6 +25,6 @@ Of 1,500 fresh sound scans of ten kinds, none is stopped. With the other span, a
 | tilted and textured, a full turn listed as half | 39 of 40 stopped, and 27 named |
 
 Still open, with expected failures: untilted samples whose views are their own mirror images, and untilted spans that are
-off by another factor, such as a tenth. The first would need a solve under each span. The second was not attempted.
+off by another factor, such as a tenth. The first would need a solve under each span. The second is [partly mended](bug-an-untilted-span-a-tenth-off-passed.md).
 
 Tests: `tests/lamino/test_wrong_span.py`.

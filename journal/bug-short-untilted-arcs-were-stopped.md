@@ -6,5 +6,5 @@
 - **Fix:** There, a tilt must also beat its other sign, whatever the sample. Frames are not tried on their side if mass moves between columns twice as much as between rows.
   Now 2 of those 36 stop, for their tilt. Of 46 tilted arcs that are given no tilt, 40 stop, as before.
 - **Cost:** Of 18 such arcs that do lie on their side, 9 stop where all did. Those stops had not told them from upright ones.
-- **Still open:** Over a half or a whole turn, these samples pass on their side, 18 of 18, as they did before. No fix was tried.
+- **Still open:** Over a half or a whole turn, these samples [pass on their side](bug-a-symmetric-outline-passed-on-its-side.md), 18 of 18.
 - **Tests:** `tests/lamino/test_short_untilted_arcs.py`.

@@ -83,3 +83,13 @@ def test_a_small_sample_gets_no_roll_over_a_half_turn(seed):
 
 def test_a_small_samples_true_roll_is_found_over_a_half_turn():
     assert roll_of_a_small_sample(52, roll=4) == pytest.approx(4, abs=1.5)
+
+
+@pytest.mark.parametrize("holder", [0, *still("the air's level changes too", 0.1)])
+@pytest.mark.parametrize("radius", [68, 70])
+def test_shade_that_just_reaches_the_rims_does_not_hide_a_half_turns_axis(radius, holder):
+    lens, degrees = shapes(Kind.ELLIPSOID, [0, 0, 0], [radius, 45, 12], 0.001), np.arange(120) * 1.5
+    frames = varied_scans._project(lens, degrees, 0, 28, 128, 63.9, 0)
+    frames += np.random.default_rng(0).normal(0, 0.03, frames.shape)
+    frames += holder * np.sin(np.radians(degrees))[:, None, None]
+    assert verdict(frames, degrees, Given(0)).axis == pytest.approx(63.9, abs=0.4)

@@ -1,10 +1,13 @@
-"""A half turn that is listed as a full one, or the reverse."""
+"""Angles whose span is not the one that the stage turned."""
 
 import numpy as np
 import pytest
 
 from nearhit.lamino.checks.examine import Given
+from nearhit.lamino.checks.sampling import Sampling
+from nearhit.lamino.checks.span import stretch
 from nearhit.lamino.simulation.projector import Kind, shapes
+from tests.lamino.open_cases import still
 from tests.lamino.test_examine import balls, seen, verdict
 
 
@@ -44,10 +47,22 @@ def test_a_symmetric_sample_goes_on(name, span, tilt):
     assert verdict(frames, turn(span), Given(tilt, 50.3)).finding is None
 
 
-@pytest.mark.xfail(strict=True, reason="only a factor of two is tried")
-def test_an_untilted_span_that_is_a_tenth_off_stops():
-    frames = seen(balls(40, -10, 10, 80), turn(200), 0, 24)
-    assert verdict(frames, turn(180), Given(0, 50.3)).finding
+@pytest.mark.parametrize("turned", [200, 324, 400, *still("no two views face each other", 162)])
+def test_an_untilted_span_that_is_a_tenth_off_stops(turned):
+    frames, listed = seen(balls(40, -10, 10, 80), turn(turned), 0, 24), 180 * round(turned / 180)
+    found = verdict(frames, turn(listed), Given(0, 50.3)).finding
+    assert "times as far as the angles say" in found.message()
+    assert found.value == pytest.approx(turned / listed, abs=0.02)
+    assert verdict(frames, turn(turned), Given(0, 50.3)).finding is None
+
+
+@pytest.mark.parametrize("teeth", [9, 15, 21, 33])
+@pytest.mark.parametrize("views", [76, 180])
+def test_a_gear_with_mirror_images_at_many_angles_goes_on(teeth, views):
+    places = np.outer(np.exp(2j * np.pi * np.arange(teeth) / teeth), [25, 36 + 9j]).ravel()
+    gear = shapes(Kind.ELLIPSOID, np.c_[places.real, places.imag, np.tile([-4, 4], teeth)], 2, 0.01)
+    frames = seen(gear, turn(180, views), 0, 24)
+    assert stretch(frames, Sampling(np.radians(turn(180, views)), 24, 96)) is None
 
 
 @pytest.mark.xfail(strict=True, reason="each view of a plain shape is its own mirror image")

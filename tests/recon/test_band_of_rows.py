@@ -1,9 +1,11 @@
 """A tilted scan that is cut to a band of rows."""
 
+import numpy as np
 import pytest
 
 from nearhit import NearhitError
 from nearhit.lamino.checks.examine import Given
+from tests.lamino.open_cases import still
 from tests.lamino.test_examine import TURN, balls, seen, verdict
 from tests.recon.test_geometry import solve, write
 
@@ -38,3 +40,20 @@ def test_a_band_round_a_sample_off_the_middle_goes_on(tmp_path):
 @pytest.mark.xfail(strict=True, reason="a few rows are also how untilted slices are chosen")
 def test_six_tilted_rows_that_are_called_untilted_stop():
     assert verdict(seen(PLATE, height=6), TURN, Given(0, 50.3, is_cropped=True)).finding
+
+
+def off_the_middle(sample, noise, height=24):
+    frames = seen(sample, height=height)
+    frames += np.random.default_rng(1).normal(0.4, noise, frames.shape)
+    given = Given(25, 50.3, slab=(12, 0), is_cropped=True, is_off_middle=True)
+    return verdict(frames, TURN, given).finding
+
+
+@pytest.mark.parametrize("noise", [0.2, 0.22, *still("it shows too little", 0.4)])
+def test_a_noisy_band_round_its_sample_goes_on(noise):
+    assert off_the_middle(balls(130, -6, 6, 2500, 0.01), noise) is None
+
+
+@pytest.mark.parametrize("height", [24, 40])
+def test_a_noisy_band_beside_its_sample_stops(height):
+    assert off_the_middle(balls(170, 28, 40, 4000), 0.05, height)

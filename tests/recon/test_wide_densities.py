@@ -198,3 +198,11 @@ def test_so_does_that_of_a_light_plate_beside_dense_grains(tmp_path):
         scan_of(tmp_path, np.r_[sheet, grains], 0, 48), 0, rotation_axis=32, iterations=5
     )
     assert report.parameters.get("mean_density_estimated")
+
+
+@pytest.mark.xfail(strict=True, raises=NearhitError, reason="its air passes for an emptied layer")
+def test_a_mat_of_fibres_a_pixel_thick_goes_on(tmp_path):
+    rng = np.random.default_rng(0)
+    centres, turns = rng.uniform(-1, 1, (600, 3)) * [130, 130, 3], rng.uniform(0, np.pi, 600)
+    mat = projector.shapes(projector.Kind.ELLIPSOID, centres, [25, 0.5, 0.5], 0.2, turns)
+    assert solve(scan_of(tmp_path, mat), **GIVEN | {"slices": 12}, nodes=1).volumes

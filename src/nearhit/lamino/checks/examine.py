@@ -118,6 +118,7 @@ class _Examination:
             rival,
             Finding("negative") if given.nonnegative and self._seen["negative"] else None,
             Finding("band") if not rival and self._is_blind_band(views, roll, axis) else None,
+            self._wrong_step(views),
             wrong_roll,
             wrong_axis,
         ]
@@ -169,6 +170,12 @@ class _Examination:
         if not given.is_off_middle or views.is_plausible or axis is None:
             return False
         return not self._second.confirms(Where(given.tilt, roll, sampling.binned(axis)))
+
+    def _wrong_step(self, views: Attempt) -> Finding | None:
+        if self._given.tilt or views.is_unbeatable:
+            return None
+        self._look("stretch")
+        return Finding("step", seen[0]) if (seen := self._seen["stretch"]) else None
 
     def _doubted(self, where: Where, stated: Compare) -> Finding | None:
         """What the views hint at without showing it, if a small solve confirms that."""

@@ -56,6 +56,7 @@ Sign = Literal[
     "turns",
     "repeats",
     "likeness",
+    "stretch",
     "cut",
     "cut sides",
     "edges",
@@ -297,6 +298,8 @@ class Examiner:
                 return [1.0] * order.circles_several_times(views, sampling)
             case "likeness":
                 return list(span.facing_likeness(views, sampling))
+            case "stretch":
+                return [factor] if (factor := span.stretch(views, sampling)) else []
             case "repeats":
                 return [1.0] * order.repeats_out_of_step(views, sampling)
         return [1.0] * is_negative(views)

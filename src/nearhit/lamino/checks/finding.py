@@ -19,6 +19,7 @@ Cause = Literal[
     "order",
     "half turn",
     "full turn",
+    "step",
     "short turn",
 ]
 
@@ -79,6 +80,9 @@ _MESSAGES: dict[Cause, str] = {
     "halve the listed angles, or --angle-step",
     "full turn": "the angles span a half turn, but the scan fits a full turn much better{figures}; "
     "double the listed angles, or --angle-step",
+    "step": "the views that face each other are not listed half a turn apart: the stage seems to "
+    "have turned about {value:.2f} times as far as the angles say; correct the listed angles, or "
+    "--angle-step",
     "short turn": "the rotation axis is near the detector's edge, so only a full turn measures the "
     "sample's outer part, and {value:.0f} degrees of the turn have no usable projection; "
     "include or measure those angles",

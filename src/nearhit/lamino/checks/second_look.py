@@ -51,9 +51,14 @@ class SecondLook:
         return _beats(better, worse, gain)
 
     def confirms(self, given: Where) -> bool:
-        """Whether a volume in the given slab foretells much of what the views show."""
+        """Whether a volume in the given slab foretells much of what the views show.
+
+        Noise can't be foretold, so it is enough to beat the tilt's other sign. A slab in the air
+        does no better than that sign.
+        """
         [own] = self._misfits([given])
-        return bool(len(own) and own.mean() < _CONFIRMED)
+        is_close = bool(len(own) and own.mean() < _CONFIRMED)
+        return is_close or self.prefers(given, given._replace(tilt=-given.tilt))
 
     def needs_more_depth(self, given: Where) -> bool:
         """Whether structure lies just beyond a face, where the focus takes it for blur."""
