@@ -215,6 +215,7 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-a-page-showed-another-runs-volume](bug-a-page-showed-another-runs-volume.md) | `report` showed another run's slices as this run's |
 | [bug-a-paused-command-held-up-its-successor](bug-a-paused-command-held-up-its-successor.md) | A suspended command held its job up for four minutes, though the same command had been run again |
 | [bug-a-pin-that-crosses-the-view-was-left-out](bug-a-pin-that-crosses-the-view-was-left-out.md) | Views in which a dense pin crossed the detector were left out as blocked |
+| [bug-a-plate-beyond-the-frame-passed-the-checks](bug-a-plate-beyond-the-frame-passed-the-checks.md) | A plate that met the axis above or below the frame passed the checks, and air was solved as a plate |
 | [bug-a-power-loss-forgot-a-finished-job](bug-a-power-loss-forgot-a-finished-job.md) | After a power loss, a job that had finished without its command could not be collected |
 | [bug-a-range-of-projections-gets-the-wrong-beam](bug-a-range-of-projections-gets-the-wrong-beam.md) | With `--start-proj`, screening allowed for the wrong beam, and a wide plate came out 41% too dense |
 | [bug-a-recovered-job-changed-its-way-of-solving](bug-a-recovered-job-changed-its-way-of-solving.md) | A job whose registry was lost could go on exactly from a state that only the cache can use |

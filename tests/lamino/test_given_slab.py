@@ -139,3 +139,24 @@ def test_a_wide_lattice_at_a_face_is_not_seen_beyond_it_in_a_binned_copy(pitch, 
     frames = seen(table, TURN, tilt, 220, 400, 190.4)
     assert verdict(frames, TURN, Given(tilt, 190.4, slab=(42, 0))).finding is None
     assert verdict(frames, TURN, Given(tilt, 190.4, slab=(12, 0))).finding.cause == "slab"
+
+
+@pytest.mark.parametrize(
+    ("radius", "arc", "middle"), [(150, 180, 52), (90, 360, -60), (90, 180, -60)]
+)
+def test_a_plate_that_meets_the_axis_above_or_below_the_frame_is_noticed(radius, arc, middle):
+    degrees = np.arange(240) * arc / 240
+
+    def found(z):
+        frames = seen(balls(radius, z - 7, z + 7, radius**2 // 8), degrees, 25, 72, 160, 82)
+        return verdict(frames, degrees, Given(25, slab=(16, 0))).finding
+
+    assert found(middle).cause in ("beyond", "slab")
+    assert found(0) is None
+
+
+@pytest.mark.xfail(strict=True, reason="its depth has only 1.6 times the slab's energy")
+def test_a_plate_beyond_the_frame_is_noticed_in_few_views():
+    degrees = np.arange(40) * 9.0
+    frames = seen(balls(150, 45, 59, 2800), degrees, 25, 72, 160, 82)
+    assert verdict(frames, degrees, Given(25, 82, 0, (16, 0))).finding

@@ -10,6 +10,7 @@ say where, and a frequency is not believed at those depths.
 """
 
 import math
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -26,9 +27,11 @@ _DIRECTIONS = 8  # in which a layer's blur is worked out
 _BLURRED = 0.1  # of a layer's energy: depths that get more are too near it to judge
 # Of the energy of the slab's strongest depth:
 _OUTSIDE, _OUTSIDE_A_LATTICE, _OUTSIDE_IF_FAINT = 0.04, 0.25, 0.4
+_BEYOND = 5.0  # past the frame's rows, where a drifting pattern in the beam leaves up to 2
 _SURE = 5.0  # standard deviations
 _PER_MEDIAN = 3.0  # the standard deviation of a product of noises, over its median size
 _FEWEST_RINGS = 3
+_RINGS_BEYOND = 96  # the higher ones of a very flat frame would take much time and memory
 
 
 class Energy(NamedTuple):
@@ -48,9 +51,17 @@ class Energy(NamedTuple):
         """
         share = _OUTSIDE_A_LATTICE if is_cut_lattice else _OUTSIDE
         share = _OUTSIDE_IF_FAINT if is_cut_and_faint else share
+        return bool(self._exceeds(share).any())
+
+    def peaks_beyond(self, height: int) -> bool:
+        """Whether the sample's strongest depth lies past the frame's rows, the middle `height`."""
+        peak, first = int(self.outside.argmax()), (len(self.outside) - height) // 2
+        return not first <= peak < first + height and bool(self._exceeds(_BEYOND)[peak])
+
+    def _exceeds(self, share: float) -> np.ndarray:
         inside = np.maximum(self.inside, self.inside.max() / 2)
         least = np.maximum(share * inside, _SURE * np.sqrt(self.variance))
-        return bool(np.any((self.outside > least) & (self.rings >= _FEWEST_RINGS)))
+        return (self.outside > least) & (self.rings >= _FEWEST_RINGS)
 
 
 class Focus:
@@ -67,16 +78,23 @@ class Focus:
         tilt: float,
         roll: float,
         pivot: complex,
+        beyond: bool = False,
     ) -> None:
-        """`pivot` is the column of the axis, plus i times the row in which that is measured."""
+        """`pivot` is the column of the axis, plus i times the row in which that is measured.
+
+        Tilted rays also cross depths that meet the axis above or below the frame. With `beyond`,
+        rows are added for those, equally many at each end.
+        """
         self._moving, self._still, self._sin = moving, still, math.sin(tilt)
         self._turns, self._shares = unit(-angles), _shares(angles)
         self._lean = np.complex64(np.exp(1j * roll))
         self._origin = pivot - complex(moving.width // 2, moving.height // 2)
-        self._rows = np.arange(moving.height) - moving.height // 2
-        self._length = fast_length(3 * moving.height)
+        aside = moving.width / 2 + abs(self._origin.real)
+        reach = math.ceil(min(aside, moving.width) * abs(self._sin)) if beyond else 0
+        self._rows = np.arange(-reach, moving.height + reach) - moving.height // 2
+        self._length = fast_length(3 * len(self._rows))
         rings = range(math.ceil(FEWEST_CYCLES), int(_HIGHEST * moving.width / (2 * np.pi)))
-        self._rings = [ring + 0.5 for ring in rings]
+        self._rings = [ring + 0.5 for ring in rings[: _RINGS_BEYOND if beyond else None]]
 
     def energy(self, low: float, high: float, part: int, parts: int) -> Energy:
         """One of `parts` shares of the sums, for a slab between these rows from the pivot's."""
@@ -111,7 +129,7 @@ class Focus:
         squares, alone = self._squares(cycles)
         energy, variance = squares.sum(axis=0) - alone.sum(), 2 * (alone @ alone)
         # Over an arc the blur depends on the direction, and wiring has only two.
-        shares = squares[:, held].reshape(_DIRECTIONS, -1).sum(axis=1) + 1e-30
+        shares = squares[:, held].sum(axis=1) + 1e-30
         blur = (shares @ blurs / shares.sum())[apart]
         if self._still:
             # A round rim stands still, as the detector's flaws do. But only the rim is the same in
@@ -128,12 +146,13 @@ class Focus:
         return np.array([outside, weight**2 * variance, inside, judged])
 
     def _squares(self, cycles: float) -> tuple[np.ndarray, np.ndarray]:
-        """A ring's `[direction, row]` squared sums, and what the views add to them one by one."""
+        """A ring's `[sector, row]` squared sums, and what the views add to them one by one."""
         radius = 2 * np.pi * cycles / self._moving.width
         every = self._samples(radius, _DIRECTIONS * math.ceil(np.pi * cycles / _DIRECTIONS))
         values = self._read(self._moving, every.view, every)
         alone = np.bincount(every.direction, abs(values) ** 2, every.directions)
-        return abs(self._by_depth(every, values)[:, self._rows]) ** 2, alone
+        sums = (self._by_depth(sector, values[at]) for sector, at in every.sectors())
+        return np.array([(abs(each[:, self._rows]) ** 2).sum(axis=0) for each in sums]), alone
 
     def _weight(self, cycles: float) -> float:
         """Evens out the rings that stand above the noise.
@@ -180,6 +199,14 @@ class _Samples(NamedTuple):
     frequency: np.ndarray
     weight: np.ndarray
     directions: int
+
+    def sectors(self) -> Iterator[tuple["_Samples", slice]]:
+        """`_DIRECTIONS` equal parts, and where each lies. A whole ring's sums take much memory."""
+        size = self.directions // _DIRECTIONS
+        for first in range(0, self.directions, size):
+            at = slice(*np.searchsorted(self.direction, [first, first + size]))
+            rest = self.view[at], self.frequency[at], self.weight[at]
+            yield _Samples(self.direction[at] - first, *rest, size), at
 
 
 def _shares(angles: np.ndarray) -> np.ndarray:

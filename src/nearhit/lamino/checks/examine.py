@@ -377,6 +377,11 @@ class _Examination:
             plate = Plate(*fitted)
             if plate.passes_the_slab and plate.beats(*rings):
                 return Finding("slab")
+        if self._is_cut:
+            parts = self._ask([replace(each, beyond=True) for each in depths])
+            energy = Energy(*np.sum(parts, axis=0).reshape(len(Energy._fields), -1))
+            if energy.peaks_beyond(self._sampling.shape[0]):
+                return Finding("beyond")
         return None
 
     def _slab_rows(self, tilt: float) -> tuple[float, float]:

@@ -93,6 +93,7 @@ class Depths(msgspec.Struct, frozen=True, tag=True):
     rows: tuple[float, float]
     part: int
     parts: int
+    beyond: bool = False
 
 
 class Outline(msgspec.Struct, frozen=True, tag=True):
@@ -232,7 +233,7 @@ class Examiner:
         if isinstance(task, Sharpness):
             return [Focus(self._moving, None, self._sampling.angles, *where).strength()]
         still = None if self._cut_at or is_arc(self._sampling.angles) else self._still
-        focus = Focus(self._moving, still, self._sampling.angles, *where)
+        focus = Focus(self._moving, still, self._sampling.angles, *where, task.beyond)
         return list(np.ravel(focus.energy(*task.rows, task.part, task.parts)).tolist())
 
     def _foretell(self, task: Foretell) -> list[float]:

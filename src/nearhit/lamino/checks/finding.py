@@ -12,6 +12,7 @@ Cause = Literal[
     "roll",
     "sideways",
     "slab",
+    "beyond",
     "band",
     "radians",
     "degrees",
@@ -63,6 +64,11 @@ _MESSAGES: dict[Cause, str] = {
     "Pass the first as --lamino-start-row and one past the last as --lamino-end-row (counted "
     "from 0), in place of --slices N. "
     "Or pass --slices all. If the slices are right, check --lamino-angle",
+    "beyond": "the sharpest structure in view meets the rotation axis above or below the frame, "
+    "outside the slices to be solved, so the volume would show a sample where there is only air. "
+    "--slices all doesn't reach it either. If you passed --start-row and --end-row, choose rows "
+    "around the sample. Otherwise scan it nearer the frame's middle row, or give --slices a number "
+    "large enough to reach it. If the slices are right, check --lamino-angle",
     "band": "the rows chosen with --start-row and --end-row don't show that the sample lies in "
     "the slices to be solved, at this tilt. Tilted rays cross many slices, and the middle row "
     "becomes Z = 0, so the volume may show a sample where there is only air. Choose more rows, "
