@@ -170,6 +170,7 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-a-damaged-third-copy-was-never-mended](bug-a-damaged-third-copy-was-never-mended.md) | A damaged third copy of a save was never mended, yet counted as a copy |
 | [bug-a-declared-fista-drifted-beside-bright-parts](bug-a-declared-fista-drifted-beside-bright-parts.md) | A truly declared FISTA drifted by 2 to 4% beside dense markers, and by 15% on a bright background |
 | [bug-a-dense-bead-set-the-error-budget](bug-a-dense-bead-set-the-error-budget.md) | One dense bead let the cache change faint features' contrast by up to 130% |
+| [bug-a-dense-part-spoils-a-wide-untilted-samples-density](bug-a-dense-part-spoils-a-wide-untilted-samples-density.md) | Around a dense pin or core, a light, wide, untilted sample gets a wrong density |
 | [bug-a-dense-pin-hid-a-light-samples-reach](bug-a-dense-pin-hid-a-light-samples-reach.md) | Beside a dense pin, an off-centre scan lost the far part of a light sample |
 | [bug-a-failed-job-handed-nothing-off](bug-a-failed-job-handed-nothing-off.md) | A launcher's job that stopped with an error could not resume on other machines, and nothing said which it needed |
 | [bug-a-failed-last-write-went-unseen](bug-a-failed-last-write-went-unseen.md) | A failed write of offloaded state went unseen for 5 s, and the job saved what it had lost |

@@ -206,3 +206,12 @@ def test_a_mat_of_fibres_a_pixel_thick_goes_on(tmp_path):
     centres, turns = rng.uniform(-1, 1, (600, 3)) * [130, 130, 3], rng.uniform(0, np.pi, 600)
     mat = projector.shapes(projector.Kind.ELLIPSOID, centres, [25, 0.5, 0.5], 0.2, turns)
     assert solve(scan_of(tmp_path, mat), **GIVEN | {"slices": 12}, nodes=1).volumes
+
+
+@pytest.mark.xfail(strict=True, reason="the margin's error follows the dense part")
+def test_a_light_untilted_sample_keeps_its_density_beside_a_dense_pin(tmp_path):
+    sizes, densities = [[56, 56, 8], [3, 3, 8]], [0.001, 0.7]
+    sample = projector.shapes(projector.Kind.CYLINDER, np.zeros((2, 3)), sizes, densities)
+    volume = read(solve(write(tmp_path / "s.h5", sample, 0, 20), 0, rotation_axis=48).volumes[0])
+    radius = np.hypot(*np.mgrid[-48:48, -48:48])
+    assert volume[6:14, (radius > 10) & (radius < 40)].mean() == pytest.approx(0.001, rel=0.2)
