@@ -218,3 +218,27 @@ def test_sigusr1_saves_a_job_of_one_rank(scan, tmp_path):
         os.kill(node.pids.agent, signal.SIGUSR1)  # Slurm signals every process
     recon.send_signal(signal.SIGUSR1)
     assert "stopped with iteration" in recon.communicate(timeout=100)[0]
+
+
+NO_ROOM = """
+from nearhit.errors import NearhitError
+from nearhit.recon.worker.finishing import Finishing
+def full(*_):
+    raise NearhitError("no room for the volume")
+Finishing.run = full
+"""
+
+
+@pytest.mark.xfail(strict=True, reason="only the registry can say whose failure counts")
+def test_a_volume_that_cannot_be_written_is_named_without_the_registry(scan, tmp_path, monkeypatch):
+    monkeypatch.setenv(SECRET_VARIABLE, "s" * 32)
+    impatient = "from nearhit.recon.command import watching\nwatching.SILENCE = 15.0\n"
+    at_start(
+        tmp_path, monkeypatch, impatient + NO_ROOM + HELD_AT_THE_END.format(folder=str(tmp_path))
+    )
+    with running_etcd(tmp_path, 1) as etcd, nodes_on(etcd.url, tmp_path):
+        recon = start_recon(scan, tmp_path / "v.h5", "--iterations", 4, "--cluster", etcd.url)
+        wait_for((tmp_path / "held").exists, "the last iteration")
+        etcd.processes[0].kill()
+        (tmp_path / "released").touch()
+        assert "no room for the volume" in recon.communicate(timeout=200)[0]

@@ -167,3 +167,30 @@ def test_an_idle_save_is_guarded_by_its_receipt(rig, record):
         disks.adopt(disks.later_runs(None)[0].run, None)
     rig.ledger.create(b"spec")
     assert rig.resume()[1].iteration == 2
+
+
+@pytest.mark.parametrize("epochs", [1, 2])
+def test_parts_that_a_restored_run_writes_again_replace_the_first(rig, epochs):
+    parts, restore = Parts(str(rig.store("n0").data_dir)), back_up(rig)
+
+    def finish(name):
+        record = rig.ledger.read()
+        parts.declare(record.run, record.epoch)
+        with parts.naming(record.run, record.epoch, [name]):
+            parts.folder(JOB).mkdir(parents=True, exist_ok=True)
+            (parts.folder(JOB) / name).touch()
+        rig.ledger.set_status(record.epoch, "done")
+
+    def left():
+        parts.sweep(rig.registry, again=True)
+        return [part.name for part in parts.folder(JOB).iterdir()]
+
+    for _ in range(epochs):
+        rig.new_epoch()
+    finish("v_y00000")
+    restore()
+    recall(rig).catch_up(rig.ledger.read())
+    rig.new_epoch()
+    assert left() == ["v_y00000"]
+    finish("v_y00032")
+    assert left() == ["v_y00032"]

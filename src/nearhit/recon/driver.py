@@ -231,7 +231,7 @@ class _Run:
                     raise
         if self.spec.out_on_nodes and not self._options.overwrite:
             for node, held in self._disks.by_node.items():
-                if held.parts and held.part_runs != [own]:
+                if held.parts and held.part_runs.keys() != {own}:
                     raise NearhitError(
                         f"{node}:{held.parts[0]} already exists; pass --overwrite to replace it"
                     )

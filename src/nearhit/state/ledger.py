@@ -153,6 +153,15 @@ class Ledger:
             self._registry.swap(finding_key(run, name), 0, value)
         return self._change(catch_up, absent=None if seen else found)
 
+    def skip_to_epoch(self, run: str, epoch: int) -> JobRecord:
+        """One that a restored registry has forgotten, so that its number is not used again."""
+
+        def skip(record: JobRecord) -> JobRecord:
+            is_behind = record.run == run and record.needs_state and record.epoch < epoch
+            return replace(record, epoch=epoch, team=b"") if is_behind else record
+
+        return self._change(skip)
+
     def raise_epoch(
         self, seen: JobRecord, team: bytes | Callable[[JobRecord], bytes]
     ) -> JobRecord | None:

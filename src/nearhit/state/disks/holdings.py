@@ -21,7 +21,7 @@ _MANIFEST_START = b'{"iteration":'
 def holdings(data_dir: Path, job: str) -> Holdings:
     runs = runs_in(data_dir)
     stores = {run: PackStore(data_dir, run) for run in runs if job_of(run) == job}
-    notes = (name for name in names_in(data_dir / PART_NOTES) if name.startswith(f"{job}."))
+    notes = (re.match(rf"({job}\.[^.]+)\.(\d+)", name) for name in names_in(data_dir / PART_NOTES))
     folder = data_dir / VOLUMES / job
     receipts = {run: store.receipts() for run, store in stores.items()}
     return Holdings(
@@ -30,7 +30,7 @@ def holdings(data_dir: Path, job: str) -> Holdings:
         hints={run: store.hints() for run, store in stores.items()},
         epoch=max((store.last_epoch() for store in stores.values()), default=0),
         parts=[str(folder / name) for name in names_in(folder) if re.fullmatch(_PART, name)],
-        part_runs=sorted({".".join(name.split(".")[:2]) for name in notes}),
+        part_runs=dict(sorted((note[1], int(note[2])) for note in notes if note)),
         other_jobs=sorted({*map(job_of, runs)} - {job}),
     )
 

@@ -120,8 +120,8 @@ class Holdings(msgspec.Struct, frozen=True):
     """The latest that it has heard of."""
     parts: list[str]
     """The paths of the parts of an `--out-on-nodes` volume."""
-    part_runs: list[str]
-    """The runs that have written such parts."""
+    part_runs: dict[str, int]
+    """The runs that have written such parts, each with the last epoch in which it did."""
     manifests: dict[str, list[Saved]] = {}
     """By run, the saves whose manifests it holds, if it has no receipt of that run."""
     hints: dict[str, list[bytes]] = {}

@@ -57,10 +57,13 @@ class Recall:
         ]
 
     def catch_up(self, record: JobRecord) -> JobRecord:
-        """The record, with its own run's newest save."""
+        """The record, with its own run's newest save, and the last epoch that wrote its parts."""
         receipt = self._newest(record.run) or self._in_place_of_a_receipt(record)
         if receipt and record.needs_state and receipt.is_newer_than(record.saved):
             return self._ledger.adopt(record.run, receipt, self._last_epoch, record)
+        wrote = max((held.part_runs.get(record.run, 0) for held in self._held), default=0)
+        if record.needs_state and wrote > record.epoch:
+            return self._ledger.skip_to_epoch(record.run, wrote)
         return record
 
     def later_runs(self, record: JobRecord | None) -> list[JobRecord]:
