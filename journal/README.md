@@ -433,6 +433,7 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-wrap-drops-the-location](bug-wrap-drops-the-location.md) | `wrap` kept `location=` from functions that take it, so every chunk was computed as location 0. |
 | [bug-wrap-forced-its-scale-on-callees](bug-wrap-forced-its-scale-on-callees.md) | `wrap` gave the cache's `scale=` to callees that had their own |
 | [bug-wrap-has-costs-that-it-does-not-count](bug-wrap-has-costs-that-it-does-not-count.md) | A large array as a further argument, or a result of compiled code, slows `wrap` even after it has stepped aside |
+| [bug-wrap-lost-the-scale-of-a-forward-method](bug-wrap-lost-the-scale-of-a-forward-method.md) | `wrap` kept `scale=` from an object whose `forward` names it |
 | [bug-wrap-misread-compiled-functions-and-lazy-views](bug-wrap-misread-compiled-functions-and-lazy-views.md) | `wrap` kept the location from a TorchScript function, and raised on a conjugated argument |
 | [bug-wrong-geometries-pass-the-checks](bug-wrong-geometries-pass-the-checks.md) | The checks pass some wrong geometries, and stop some sound plain shapes |
 | [bug-zingers-in-the-mean-flat](bug-zingers-in-the-mean-flat.md) | A zinger in one flat or dark went into the mean, and made a ring |

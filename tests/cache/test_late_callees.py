@@ -211,3 +211,37 @@ def test_a_location_reaches_a_callee_that_is_made_in_another_thread():
 
     with connect() as cache:
         np.testing.assert_array_equal(cache.operator("f").wrap(function)(X, location=3), 4 * X)
+
+
+class Module:
+    def forward(self, x, scale=1):
+        return scale * x
+
+    def __call__(self, *args, **given):
+        return self.forward(*args, **given)
+
+
+class ModuleOfOneInput(Module):
+    def __call__(self, x, **given):
+        return self.forward(x, **given)
+
+
+class ModuleOfChunks(Module):
+    def forward(self, x, index):
+        return index * x
+
+
+@pytest.mark.parametrize("module", [Module(), ModuleOfOneInput()])
+def test_an_object_like_a_module_gets_the_scale_that_its_forward_names(module, caplog):
+    with connect() as cache:
+        wrapped = cache.operator("f").wrap(module)
+        for given in 2 * [{}, {"scale": 5.0}, {"scale": 2.0}]:
+            np.testing.assert_array_equal(wrapped(X, location=3, **given), module(X, **given))
+    assert "`scale=`" not in caplog.text
+
+
+def test_an_object_like_a_module_gets_the_second_argument_that_its_forward_needs():
+    with connect() as cache:
+        wrapped = cache.operator("f").wrap(ModuleOfChunks())
+        np.testing.assert_array_equal(wrapped(X, location=3), 3 * X)
+        np.testing.assert_array_equal(wrapped(X, 2, location=3), 2 * X)

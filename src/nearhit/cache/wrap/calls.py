@@ -28,7 +28,7 @@ class Function:
 
     def __init__(self, function: Callable[..., Any], name: str) -> None:
         self.run, self.name = function, name
-        parameters = signatures.parameters_of(function)
+        parameters = signatures.parameters_with_forward(function)
         positional = [p for p in parameters if p.kind <= _Parameter.POSITIONAL_OR_KEYWORD]
         self.names = {p.name for p in parameters}
         if signatures.asks_for_location(function):

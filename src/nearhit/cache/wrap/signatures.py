@@ -15,6 +15,7 @@ from nearhit.cache.wrap.bytecode import KeywordUse, identity, is_python
 
 OWN = frozenset({"scale", "location"})
 _ANY = Parameter("args", Parameter.VAR_POSITIONAL)
+_SCALE = Parameter("scale", Parameter.KEYWORD_ONLY, default=None)
 _MOST_FUNCTIONS, _MOST_GUESSES = 1000, 2  # that are looked at for one, and in a row
 
 
@@ -23,6 +24,17 @@ def parameters_of(function: Callable[..., Any]) -> list[Parameter]:
         return list(inspect.signature(_receiver(function)).parameters.values())
     except (ValueError, TypeError):  # compiled functions need not have a signature
         return _declared_by(function) or [_ANY, *_documented_by(function)]
+
+
+def parameters_with_forward(function: Callable[..., Any]) -> list[Parameter]:
+    """As `parameters_of`, but an object's `forward` says what its `**kwargs` leave open."""
+    own = parameters_of(function)
+    if not takes_any(own) or not callable(forward := getattr(function, "forward", None)):
+        return own
+    behind = [p for p in parameters_of(forward) if p.kind != Parameter.VAR_KEYWORD]
+    if len(own) == 2 and own[0].kind == Parameter.VAR_POSITIONAL:
+        return [*behind, *own]
+    return [*own[:-1], *(_SCALE for p in behind if p.name == "scale"), own[-1]]
 
 
 def _declared_by(function: Any) -> list[Parameter]:
