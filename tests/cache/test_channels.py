@@ -9,9 +9,11 @@ from scipy.ndimage import gaussian_filter
 import nearhit
 from nearhit.cache.keys.channels import (
     channels_of_rows,
+    local_channels_of_rows,
     long_axes_of_rows,
     share_for_channels,
     shares_for_channels,
+    shares_for_local_channels,
     shares_for_long_axes,
 )
 
@@ -187,3 +189,62 @@ def test_nodes_find_the_same_channels_wherever_their_rows_begin(layout, kind):
 )
 def test_an_input_with_nothing_to_measure_keeps_the_whole_cap(x):
     assert share_for_channels(x) == 1
+
+
+PAIRS = {
+    "parts": (lambda x: x.view(np.complex64)[..., 0], lambda x: np.stack([x.real, x.imag], -1)),
+    "last axis": (np.asarray, np.asarray),
+    "interleaved": (
+        lambda x: x.reshape(*x.shape[:-2], -1),
+        lambda x: x.reshape(*x.shape[:-1], SIDE, 2),
+    ),
+}
+HIDDEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bright locations hide it")
+
+
+@pytest.mark.parametrize(
+    "layout", ["parts", "last axis", pytest.param("interleaved", marks=HIDDEN)]
+)
+def test_a_channel_that_is_faint_at_one_location_keeps_its_course(layout):
+    (given, taken), seen = PAIRS[layout], np.random.default_rng(0).random((SIDE, SIDE, 1)) < 0.5
+    truth, width = np.stack(np.split(images(8, "alike"), 2), -1), (0, 1.5, 1.5, 0)
+    truth[1, ..., 1] /= 1000
+
+    def normal(x):
+        return gaussian_filter(seen * gaussian_filter(x, width), width)
+
+    def solve(apply):
+        x = ahead = np.zeros_like(data := normal(truth))
+        for i in range(80):
+            new = np.maximum(ahead - apply(ahead) + data, 0)
+            x, ahead = new, new + np.float32(i / (i + 3)) * (new - x)
+        return x[1, ..., 1]
+
+    options = {"tolerance": 0.1, "iterations": 80, "cost_rule": False, "memory": 1 << 26}
+    with nearhit.connect(None, job="j", geometry={}, **options) as cache:
+        operator = cache.split_operator("n", None, solver="plain-fista")
+        wrapped = operator.wrap(lambda x, _: given(normal(taken(x)[None])[0]))
+        cached, exact = solve(lambda x: taken(wrapped(given(x)))), solve(normal)
+        counts = cache.stats()
+    assert np.std(cached - exact) < 0.02 * np.std(exact)
+    assert counts["hits_local"] > 0.05 * counts["lookups"]
+
+
+@pytest.mark.parametrize("layout", ["stacked", "last axis"])
+@pytest.mark.parametrize("factor", [1, 1 + 1j, 1 + 1e-6j])
+def test_nodes_find_the_location_that_has_a_faint_channel(layout, factor):
+    x = factor * np.concatenate([laid_out(images(5, kind), layout) for kind in ("alike", "dim")])
+    rows = x.shape[1]
+    cuts = pairwise((0, 0, 1, 3, rows, rows))
+    alike, dim = shares_for_local_channels(
+        sum(local_channels_of_rows(x[:, a:b], a, rows) for a, b in cuts)
+    )
+    assert alike == 1 and dim < 0.05
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="noise looks like a faint channel")
+@pytest.mark.parametrize("kind", ["on a substrate", "complex noise"])
+def test_a_sample_with_mere_noise_in_some_slices_or_one_part_keeps_its_hits(kind):
+    x, noise = images(20, "alike"), np.random.default_rng(0).normal(0, 1e-3, (7, SIDE, SIDE))
+    x[:7] = 0.5 + noise
+    assert share_for_channels(x if kind == "on a substrate" else x[-1] + 1j * noise[0]) > 0.3

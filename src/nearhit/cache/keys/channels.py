@@ -12,6 +12,9 @@ A longer axis is more often space, where air is faint too. So an index along it 
 its values lie on a level, as those of air don't. Rounding spoils any dim channel beside a bright
 one, so it is finer wherever a neighbour has far more structure.
 
+A channel can also be faint at one location alone. So each location's parts, and its channels along
+the last short axis, are compared with each other.
+
 The sums are tables with a column for each channel. They add up over blocks of rows.
 """
 
@@ -47,8 +50,8 @@ def share_for_channels(x: np.ndarray) -> float:
 
 
 def no_channels(locations: int) -> tuple[np.ndarray, ...]:
-    """`channels_of_rows` and `long_axes_of_rows` for inputs that can't be looked at."""
-    return np.zeros((4, locations)), np.zeros((4, CHANNELS)), np.zeros((5, 0))
+    """The tables of the next three functions, for inputs that can't be looked at."""
+    return tuple(map(np.zeros, [(4, locations), (4, CHANNELS), (5, 0), (5, locations, 0)]))
 
 
 def channels_of_rows(x: np.ndarray, first_row: int, rows: int) -> tuple[np.ndarray, np.ndarray]:
@@ -84,6 +87,24 @@ def long_axes_of_rows(x: np.ndarray, first_row: int, rows: int) -> np.ndarray:
     return np.concatenate(tables, axis=1)
 
 
+def local_channels_of_rows(x: np.ndarray, first_row: int, rows: int) -> np.ndarray:
+    """Likewise `[sums, locations, channels]`, for the parts along the last short axis."""
+    short = [(axis, n) for axis, n in enumerate((rows, *x.shape[2:]), 1) if 1 < n <= _MOST]
+    axis, n = short[-1] if short else (x.ndim, 1)
+    parts = 2 if x.dtype.kind == "c" else 1
+    table = np.zeros((5, len(x), n * parts if n * parts > 1 else 0))
+    if table.size and x.size:
+        across = np.moveaxis(x[..., None], axis, -1)
+        values = np.moveaxis(across, 0, -2)[_lines(across.shape[1:-1], 2 * _FEWEST)]
+        values = np.ascontiguousarray(values, complex if parts == 2 else float).view(float)
+        sums = _sums_of_lines(values, x.size * parts)
+        if parts == 2:
+            squares = np.repeat(sums[1, :, ::2] + sums[1, :, 1::2], 2, axis=1)
+            sums[2:4, sums[1] < _ROUNDING**2 * squares] = 0
+        table[..., parts * first_row if axis == 1 else 0 :][..., : sums.shape[2]] = sums
+    return table
+
+
 def shares_for_channels(sums: np.ndarray) -> np.ndarray:
     """How much of the whole input's cap on errors each channel can bear."""
     count, squares, weights, logs = sums[:4]
@@ -105,6 +126,15 @@ def shares_for_long_axes(sums: np.ndarray) -> tuple[float, float]:
     return float(shares[on_a_level].min(initial=1)), float(shares[apart].min(initial=1))
 
 
+def shares_for_local_channels(sums: np.ndarray) -> np.ndarray:
+    """The same for each location's faintest channel, if another there has far more structure."""
+    with np.errstate(all="ignore"):
+        structure = np.exp(sums[3] / sums[2])
+        apart = np.fmax.reduce(structure, 1, keepdims=True, initial=0) > _JUMP * structure
+    shares: np.ndarray = shares_for_channels(sums).min(1, where=apart, initial=1)
+    return shares
+
+
 def _sums_of_parts(values: np.ndarray, partners: np.ndarray) -> np.ndarray:
     parts, norm = np.array([values.real, values.imag]), np.linalg.norm(values)
     sizes, gaps = np.abs(parts), np.abs(parts - parts[:, partners])
@@ -117,19 +147,24 @@ def _sums_of_parts(values: np.ndarray, partners: np.ndarray) -> np.ndarray:
 def _sums_along(x: np.ndarray, axis: int) -> np.ndarray:
     across = np.moveaxis(x, axis, -1)
     values = across[_lines(across.shape[:-1])].astype(complex if x.dtype.kind == "c" else float)
+    return _sums_of_lines(values, x.size)
+
+
+def _sums_of_lines(values: np.ndarray, size: int) -> np.ndarray:
+    """For `values[places, ...]`, which are a sample of so many."""
     with np.errstate(all="ignore"):
         sizes, gaps = np.abs(values), np.abs(values - np.roll(values, 1, 0))
         weights = np.minimum(sizes, np.roll(sizes, 1, 0)) * (gaps > 0)
         logs = weights * np.log(gaps + 1e-300)
         sums: np.ndarray = np.sum([np.ones_like(sizes), sizes**2, weights, logs, gaps**2 / 2], 1)
-        return sums * (x.size / values.size)
+        return sums * (size / values.size)
 
 
 @lru_cache(16)
-def _lines(shape: tuple[int, ...]) -> tuple[np.ndarray, ...]:
+def _lines(shape: tuple[int, ...], count: int = _FEWEST) -> tuple[np.ndarray, ...]:
     """Random places, in the order of their locations."""
     size = math.prod(shape)
-    at = np.random.default_rng(0).choice(size, min(size, _FEWEST), replace=False)
+    at = np.random.default_rng(0).choice(size, min(size, count), replace=False)
     return np.unravel_index(at[np.argsort(at // (size // shape[0]), kind="stable")], shape)
 
 

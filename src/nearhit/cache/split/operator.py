@@ -19,9 +19,11 @@ from nearhit.cache.context import Context
 from nearhit.cache.keys.channels import (
     channels_of_rows,
     lifetime,
+    local_channels_of_rows,
     long_axes_of_rows,
     no_channels,
     shares_for_channels,
+    shares_for_local_channels,
     shares_for_long_axes,
 )
 from nearhit.cache.keys.contrast import SUMS, contrast_of_array, contrast_of_rows
@@ -158,7 +160,8 @@ class SplitOperator:
         self._contrast = contrast_of_array(inputs, np.square(keys, dtype=float).sum())
         if self._channels and (self._keyed % lifetime(self._keyed) == 0 or layout.streams > 1):
             rows = inputs, layout.first_row, layout.shape[0]
-            self._channels = *channels_of_rows(*rows), long_axes_of_rows(*rows)
+            others = long_axes_of_rows(*rows), local_channels_of_rows(*rows)
+            self._channels = *channels_of_rows(*rows), *others
         self._keyed += 1
         keys = np.pad(keys, ((0, 0), (0, (layout.images - 1) * keys.shape[1])))
         if self._solver is None:
@@ -338,6 +341,9 @@ class SplitOperator:
         if channels:
             of_locations, shared = map(shares_for_channels, channels[:2])
             in_hits, in_rounding = shares_for_long_axes(channels[2])
+            local = shares_for_local_channels(channels[3])
+            of_locations = np.minimum(of_locations, local)
+            in_rounding = min(in_rounding, float(local.min()))
             solve.contrast = min(solve.contrast, float(shared.min()), in_hits)
             solve.finer = in_rounding / solve.contrast if in_rounding < solve.contrast else 1.0
             faintness = of_locations / np.maximum(of_locations, solve.contrast)
