@@ -8,7 +8,7 @@ from benchmarks.awkward_scans import opaque, outcome, plate
 from benchmarks.geometry_checks import verdict
 from nearhit.lamino.checks.examine import Given
 from nearhit.lamino.simulation.projector import Kind, shapes
-from tests.lamino.open_cases import close_call, still
+from tests.lamino.open_cases import asked_for, close_call, still
 from tests.lamino.test_examine import balls
 
 
@@ -85,7 +85,7 @@ def test_a_small_samples_true_roll_is_found_over_a_half_turn():
     assert roll_of_a_small_sample(52, roll=4) == pytest.approx(4, abs=1.5)
 
 
-@pytest.mark.parametrize("holder", [0, *still("the air's level changes too", 0.1)])
+@pytest.mark.parametrize("holder", asked_for(0, 0.1))
 @pytest.mark.parametrize("radius", [68, 70])
 def test_shade_that_just_reaches_the_rims_does_not_hide_a_half_turns_axis(radius, holder):
     lens, degrees = shapes(Kind.ELLIPSOID, [0, 0, 0], [radius, 45, 12], 0.001), np.arange(120) * 1.5

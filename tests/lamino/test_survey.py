@@ -136,3 +136,9 @@ def test_a_beam_that_sways_is_no_light_sample_beside_a_dense_bead(columns):
     frames[..., columns] += 0.04 * np.sin(HALF_TURN)[:, None, None] ** 8
     found = survey.survey(frames, 0)
     assert not (found.cut_at or found.fills_far_side(HALF_TURN, 192, 54.3))
+
+
+def test_a_stripe_of_the_beam_that_shakes_cuts_no_dense_sample():
+    frames = beside_a_bead(0, 3.5)
+    frames[[3, 9], 12:18] += 0.08
+    assert not survey.survey(frames, 0).cut_at

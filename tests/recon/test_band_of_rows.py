@@ -5,6 +5,8 @@ import pytest
 
 from nearhit import NearhitError
 from nearhit.lamino.checks.examine import Given
+from nearhit.lamino.checks.sampling import Sampling
+from nearhit.lamino.checks.second_look import SecondLook, Where
 from tests.lamino.open_cases import still
 from tests.lamino.test_examine import TURN, balls, seen, verdict
 from tests.recon.test_geometry import solve, write
@@ -57,3 +59,20 @@ def test_a_noisy_band_round_its_sample_goes_on(noise):
 @pytest.mark.parametrize("height", [24, 40])
 def test_a_noisy_band_beside_its_sample_stops(height):
     assert off_the_middle(balls(170, 28, 40, 4000), 0.05, height)
+
+
+@pytest.mark.parametrize("slab", [None, (-6.0, 6.0)])
+def test_only_a_given_slab_is_confirmed_by_beating_the_other_sign(slab, monkeypatch):
+    def misfits(_, places):
+        return [np.linspace(0.7, 0.72, 16) * (1 if each.tilt > 0 else 1.4) for each in places]
+
+    monkeypatch.setattr(SecondLook, "_misfits", misfits)
+    look = SecondLook(Sampling(np.radians(TURN), 12, 96), None, 45, slab)
+    assert look.confirms(Where(45, 0, 48)) == bool(slab)
+
+
+@pytest.mark.xfail(strict=True, reason="without a slab, its depth is not checked")
+def test_a_band_whose_whole_depth_is_air_stops():
+    frames = seen(balls(130, 22, 28, 4000, 0.01), TURN, 45, 12)
+    frames += np.random.default_rng(1).normal(0.4, 0.02, frames.shape)
+    assert verdict(frames, TURN, Given(45, 50.3, is_cropped=True, is_off_middle=True)).finding

@@ -33,3 +33,10 @@ def test_a_result_that_cannot_be_printed_is_an_error(scan, tmp_path, monkeypatch
         ended = subprocess.run(command(*words), stdout=full, stderr=subprocess.PIPE, text=True)
     assert ended.returncode == 1 and "Traceback" not in ended.stderr
     assert ended.stderr.endswith("error: cannot write standard output: No space left on device\n")
+
+
+def test_a_reader_that_stops_early_is_no_error(scan):
+    reader, writer = os.pipe()
+    os.close(reader)
+    with open(writer, "wb") as pipe:
+        assert subprocess.run(command("info", scan), stdout=pipe).returncode == 0

@@ -215,3 +215,11 @@ def test_a_light_untilted_sample_keeps_its_density_beside_a_dense_pin(tmp_path):
     volume = read(solve(write(tmp_path / "s.h5", sample, 0, 20), 0, rotation_axis=48).volumes[0])
     radius = np.hypot(*np.mgrid[-48:48, -48:48])
     assert volume[6:14, (radius > 10) & (radius < 40)].mean() == pytest.approx(0.001, rel=0.2)
+
+
+def test_so_does_one_whose_tips_alone_leave_the_view(tmp_path):
+    body = projector.shapes(projector.Kind.BOX, [0, 0, 0], [53, 15, 8], 0.003)
+    pin = projector.shapes(projector.Kind.CYLINDER, [0, 6, 0], [4, 4, 8], 0.5)
+    run = solve(write(tmp_path / "s.h5", np.r_[body, pin], 0, 20), 0, rotation_axis=48)
+    volume = read(run.volumes[0])[6:14, 37:59]
+    assert volume[..., np.r_[10:36, 60:86]].mean() == pytest.approx(0.003, rel=0.04)

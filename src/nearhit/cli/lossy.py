@@ -25,8 +25,8 @@ class _ExplainedFile(io.FileIO):
             return super().write(data)
         except OSError as error:
             self._has_failed = True
-            if isinstance(error, BrokenPipeError):  # Typer then ends in silence, as `head` expects
-                raise
+            if isinstance(error, BrokenPipeError):  # a reader such as `head` has had enough
+                return len(data)
             raise NearhitError(f"cannot write standard output: {error.strerror}") from None
 
 

@@ -49,10 +49,7 @@ def balance_axis(views: np.ndarray, angles: np.ndarray) -> Estimate | None:
     flaws = 0.6 * np.median(abs(np.diff(mean, 2))) * np.linalg.norm(np.arange(len(mean)) - axis)
     # On a short arc, any slow error of the centres passes for another axis.
     slow = _SLOW * np.linalg.norm(solver[0]) * math.sqrt(len(angles))
-    # Shade that only reaches the rims is taken for the air's level, and so feigns a loss of mass.
-    air = (left + right) / 2 * len(mean)
-    steadier = min(masses, masses + air - air.mean(), key=np.var)
-    noise = math.hypot(scatter, flaws / masses.mean(), _pull_of_lost_mass(steadier, mean, angles))
+    noise = math.hypot(scatter, flaws / masses.mean(), _pull_of_lost_mass(masses, mean, angles))
     error = math.hypot(noise, slow)
     return Estimate(axis, error, noise) if error < 1 and shadow[0] < axis < shadow[-1] else None
 

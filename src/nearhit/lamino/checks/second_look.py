@@ -54,11 +54,13 @@ class SecondLook:
         """Whether a volume in the given slab foretells much of what the views show.
 
         Noise can't be foretold, so it is enough to beat the tilt's other sign. A slab in the air
-        does no better than that sign.
+        does no better than that sign, but a band's whole depth may.
         """
         [own] = self._misfits([given])
-        is_close = bool(len(own) and own.mean() < _CONFIRMED)
-        return is_close or self.prefers(given, given._replace(tilt=-given.tilt))
+        if len(own) and own.mean() < _CONFIRMED:
+            return True
+        _, slab = self._scan
+        return slab is not None and self.prefers(given, given._replace(tilt=-given.tilt))
 
     def needs_more_depth(self, given: Where) -> bool:
         """Whether structure lies just beyond a face, where the focus takes it for blur."""

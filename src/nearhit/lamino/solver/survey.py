@@ -165,7 +165,9 @@ def _views_cut(
     if cuts["left"] and cuts["right"]:  # which settles the grid; stored jobs' ids hold these edges
         cuts = {edge: rim.views_shaded(peak, noise) for edge, rim in rims.items()}
     else:
-        cuts = {edge: cuts[edge] or rim.views_crossed(peak, spread) for edge, rim in rims.items()}
+        light = {edge: cuts[edge] or rim.views_crossed(peak, spread) for edge, rim in rims.items()}
+        # On both sides it is a shaking beam, or tips whose loss harms less than a fitted margin.
+        cuts = cuts if light["left"] and light["right"] else light
         cuts |= {edge: len(projections) for edge, rim in rims.items() if rim.is_plate(peak, spread)}
     return {edge: views for edge, views in cuts.items() if views}, spread
 
