@@ -204,6 +204,7 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-a-killed-take-over-left-a-draft](bug-a-killed-take-over-left-a-draft.md) | A kill while `--no-checks` took over a refused solve left a hidden draft for good |
 | [bug-a-large-dense-part-passed-for-the-bulk](bug-a-large-dense-part-passed-for-the-bulk.md) | A dense part that filled a quarter of the sample passed for its bulk, and spoilt the rest |
 | [bug-a-late-answer-could-follow-a-fresh-start](bug-a-late-answer-could-follow-a-fresh-start.md) | A late answer could have been added to a total that had just started afresh |
+| [bug-a-launch-made-third-copies](bug-a-launch-made-third-copies.md) | A launch's first ranks copied the saves of those that had yet to join |
 | [bug-a-leaning-plate-taken-for-the-beam](bug-a-leaning-plate-taken-for-the-beam.md) | A wide plate that was not level was "corrected" as a changing beam |
 | [bug-a-light-plate-taken-for-air](bug-a-light-plate-taken-for-air.md) | A light plate was taken for air and erased, if the beam was ever stronger than in the flats |
 | [bug-a-login-never-rejoined-a-restored-etcd](bug-a-login-never-rejoined-a-restored-etcd.md) | With a login, no node rejoined an etcd that was restored from a backup |

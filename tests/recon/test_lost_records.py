@@ -3,6 +3,7 @@
 import os
 import shutil
 import subprocess
+import time
 from contextlib import suppress
 
 import pytest
@@ -260,3 +261,12 @@ def test_a_restart_makes_room_on_a_disk_that_the_jobs_saves_have_filled(solve, s
             solve(work_dir=small_disk / "work", restart=True, **refused)
     assert all(pack.exists() for pack in saves)
     assert not solve(work_dir=small_disk / "work", restart=True).resumed_from
+
+
+def test_the_first_nodes_of_a_launch_make_no_copies_for_the_late_ones(solve, tmp_path):
+    work = tmp_path / "v.h5.work"
+    stop_after(solve, 20, nodes=3)
+    packs = set(work.glob("nodes/*/state/*/*.pack"))
+    with local.private(work, 2):
+        time.sleep(2)
+        assert set(work.glob("nodes/*/state/*/*.pack")) <= packs

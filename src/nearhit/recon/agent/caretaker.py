@@ -7,6 +7,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from nearhit.clock import awake
+from nearhit.cluster.cluster_folder import marked_standing
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.options import NodeOptions
 from nearhit.cluster.registry.base import RegistryUnavailable
@@ -15,6 +16,8 @@ from nearhit.recon.queue import queue_record
 from nearhit.state.saves.idle_guard import IdleGuard
 
 _COPIES_SECONDS = 0.5
+_GATHERING_SECONDS = 30.0
+"""A launcher's ranks join one by one. Until then, the copies of the late ones only seem lost."""
 _QUEUE_SECONDS = 2.0
 _PARTS_SECONDS = 1.0
 _AFTER_FAILURE_SECONDS = 30.0
@@ -23,7 +26,9 @@ _log = logging.getLogger(__name__)
 
 def start(cluster: Cluster, options: NodeOptions) -> None:
     guard = IdleGuard(cluster, options.name, Path(options.data_dir))
-    _repeat("idle copies", lambda: guard.look(awake()), _COPIES_SECONDS)
+    is_private = cluster.folder and not marked_standing(cluster.folder)
+    delay = _GATHERING_SECONDS if is_private else 0.0
+    _repeat("idle copies", lambda: guard.look(awake()), _COPIES_SECONDS, delay)
     scrubber = IdleGuard(cluster, options.name, Path(options.data_dir), scrubs=True)
     _repeat("idle copies' bits", lambda: scrubber.look(awake()), _COPIES_SECONDS)
     _repeat("queue", _QueueKeeper(cluster, options.name).look, _QUEUE_SECONDS)
@@ -67,8 +72,9 @@ class _QueueKeeper:
         self._send_back()
 
 
-def _repeat(name: str, task: Callable[[], None], seconds: float) -> None:
+def _repeat(name: str, task: Callable[[], None], seconds: float, delay: float = 0.0) -> None:
     def loop() -> None:
+        time.sleep(delay)
         while True:
             time.sleep(seconds)
             try:
