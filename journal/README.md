@@ -173,6 +173,7 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-a-dense-bead-set-the-error-budget](bug-a-dense-bead-set-the-error-budget.md) | One dense bead let the cache change faint features' contrast by up to 130% |
 | [bug-a-dense-part-spoils-a-wide-untilted-samples-density](bug-a-dense-part-spoils-a-wide-untilted-samples-density.md) | Around a dense pin or core, a light, wide, untilted sample gets a wrong density |
 | [bug-a-dense-pin-hid-a-light-samples-reach](bug-a-dense-pin-hid-a-light-samples-reach.md) | Beside a dense pin, an off-centre scan lost the far part of a light sample |
+| [bug-a-drifting-monitor-hid-behind-a-lean](bug-a-drifting-monitor-hid-behind-a-lean.md) | A monitor's own drift was believed over a full turn |
 | [bug-a-failed-job-handed-nothing-off](bug-a-failed-job-handed-nothing-off.md) | A launcher's job that stopped with an error could not resume on other machines, and nothing said which it needed |
 | [bug-a-failed-last-write-went-unseen](bug-a-failed-last-write-went-unseen.md) | A failed write of offloaded state went unseen for 5 s, and the job saved what it had lost |
 | [bug-a-failed-trial-deleted-the-earlier-one](bug-a-failed-trial-deleted-the-earlier-one.md) | A trial that failed had already deleted the earlier one, and its error had no cause |
@@ -238,6 +239,7 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-a-resumed-job-skipped-the-new-checks](bug-a-resumed-job-skipped-the-new-checks.md) | A job that 0.2.0 had examined skipped every check that came later |
 | [bug-a-resumed-job-went-back-into-the-cache](bug-a-resumed-job-went-back-into-the-cache.md) | A job that had left the cache took one rounded step through it after each resume |
 | [bug-a-roll-invented-the-corners](bug-a-roll-invented-the-corners.md) | Under a roll, pixels that were never measured were invented and fitted as data |
+| [bug-a-sagging-beam-taken-for-a-lean](bug-a-sagging-beam-taken-for-a-lean.md) | A beam that sagged, or fell in an S, was taken for a leaning plate |
 | [bug-a-sample-that-swings-by-taken-for-the-beam](bug-a-sample-that-swings-by-taken-for-the-beam.md) | A large sample far from the axis was "corrected" as a changing beam |
 | [bug-a-second-launch-took-the-first-ones-ranks](bug-a-second-launch-took-the-first-ones-ranks.md) | A second launch with the same work folder gave its ranks to the first, and both failed |
 | [bug-a-series-of-scans-under-mpirun-stalled](bug-a-series-of-scans-under-mpirun-stalled.md) | A series of scans under mpirun, with one work folder, stalled for 120 s and failed |

@@ -18,7 +18,7 @@ Over a full turn, flats and monitors are also judged without it.
 | Level, sag, 270° | 8 | 1 | 5 |
 | Level, all others | 452 | 45 | 46 |
 
-**Cost.** Over 270°, a sag without air is much like a lean, and is now often left in. A stored job that had a false correction starts afresh.
+**Cost.** A sag without air is much like a lean: see [the regression](bug-a-sagging-beam-taken-for-a-lean.md) that this caused. A stored job that had a false correction starts afresh.
 
 **Still open.** Over half a turn, or with a beam that sags or is refilled, the lean can still go into the beam. `--beam steady` helps if the beam was steady.
 

@@ -3,7 +3,10 @@
 import numpy as np
 import pytest
 
+from nearhit.errors import NearhitError
 from nearhit.scans.mends import Mends
+from tests.scans.making import write_exchange
+from tests.scans.test_screening import COUNT, IGNORED, mends_of, scan_with, write_keyed
 from tests.scans.test_screening_passers import TIME, mends_for, rod
 
 
@@ -32,3 +35,33 @@ def test_a_decay_behind_it_is_followed(tmp_path, arc, azimuth):
     lines = plate(degrees, 20, 2, azimuth) + 0.1 * TIME[:, None, None]
     beam = mends_for(tmp_path / "s.h5", lines, degrees).beam or 1
     np.testing.assert_allclose(-np.log(beam), 0.1 * TIME, atol=0.005)
+
+
+PASSED = np.arange(COUNT) / COUNT
+
+
+@pytest.mark.parametrize("keyed", [False, True])
+@pytest.mark.parametrize(
+    "lost", [np.sin(np.pi * PASSED) ** 1.3, 0.5 + np.tanh(4 * PASSED - 2) / 2], ids=["sag", "S"]
+)
+def test_a_beam_that_is_like_a_lean_is_asked_about(tmp_path, lost, keyed):
+    beam, path = 1 - 0.2 * (lost - lost[0]), tmp_path / "s.h5"
+    made = scan_with(beam / 2, flats=np.repeat([1, beam[-1] if keyed else 1], 3))
+    path = write_keyed(path, made, 3) if keyed else write_exchange(path, made)
+    with pytest.raises(NearhitError, match="--beam changing"):
+        mends_of(path)
+    followed = np.array(mends_of(path, beam="changing").beam)
+    assert np.log(followed / beam).std() < 0.02
+
+
+def test_a_monitor_that_drifts_like_a_lean_is_ignored(tmp_path):
+    monitor = np.r_[np.zeros(6), np.ones(6), 1 - 0.03 * np.sin(np.pi * PASSED) ** 2]
+    made = scan_with(0.5 * np.exp(0.002 * np.cos(6 * np.pi * PASSED)))
+    path = write_keyed(tmp_path / "s.nx", made, control__data=monitor)
+    assert mends_of(path) == Mends(notes=(IGNORED,))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lean gives the same brightness")
+def test_a_sag_that_is_a_cosine_is_not_left_in(tmp_path):
+    made = scan_with(0.5 - 0.05 * np.sin(np.pi * PASSED) ** 2)
+    assert mends_of(write_exchange(tmp_path / "s.h5", made), beam="changing").beam

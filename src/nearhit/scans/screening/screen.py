@@ -475,6 +475,10 @@ class _Screening:
             flats_at = [int(taken[self._distance(taken).argmin()])]
         if (verdict.drift == 1).all():
             self._follow_projections(flats_at)
+        elif shown and shown.like_lean and not scan.source.beam:
+            if self._checks and misfit(verdict.drift)[0] > _OFF_THE_LINE:
+                raise self._beam_or_sample(shown)
+            self._allow("interpolated between flats from different times", verdict.drift)
         elif (
             shown
             and shown.refines(verdict.drift, span)
@@ -513,7 +517,7 @@ class _Screening:
         if (
             verdict == "false course"
             or (slow is not None and monitor.is_only_noise(readings, slow, len(flats)))
-            or (self._misfit(monitored) >= 2 * self._misfit(exposed)).all()
+            or self._fits_far_worse(monitored, exposed)
         ):
             self._notes.append("ignored the beam monitor, which the projections contradict")
             return exposed, on_flats
@@ -581,11 +585,7 @@ class _Screening:
         added = shown.added
         if not (shown.proven or source.beam):
             if self._checks:
-                raise NearhitError(
-                    f"the brightness of the projections of {source.path} changes by "
-                    f"{-np.expm1(-np.ptp(added[span])):.0%}, and they don't show how much of "
-                    f"that is the beam and how much the turning sample. {_SAY_WHICH}"
-                )
+                raise self._beam_or_sample(shown)
             self._air_in_doubt = shown.absolute
             return
         if not shown.absolute:
@@ -598,6 +598,13 @@ class _Screening:
         if self._chosen.all() or np.abs(added[self._chosen]).max() > beam.LEAST_CHANGE:
             self._allow(shown.action, np.exp(-added))
             self._level = "guessed"
+
+    def _beam_or_sample(self, shown: undeclared_beam.Shown) -> NearhitError:
+        return NearhitError(
+            f"the brightness of the projections of {self._scan.source.path} changes by "
+            f"{-np.expm1(-np.ptp(shown.added[self._span()])):.0%}, and they don't show how much "
+            f"of that is the beam and how much the turning sample. {_SAY_WHICH}"
+        )
 
     def _follow_flicker(self) -> None:
         source, sound = self._scan.source, self._sound()
@@ -669,11 +676,22 @@ class _Screening:
         passed = (self._levels[self._seen] - self._dark) / self._open / strengths[self._seen, None]
         return np.nan_to_num(passed[:, self._counted()])
 
-    def _misfit(self, strengths: np.ndarray) -> np.ndarray:
+    def _fits_far_worse(self, monitored: np.ndarray, exposed: np.ndarray) -> bool:
+        """A lean hides most of a monitor's drift, so it counts only if the rest then improves."""
+        after, before = self._misfit(monitored), self._misfit(exposed)
+        if (after >= 2 * before).all():
+            return True
+        if_level = self._misfit(monitored, level=True) >= 2 * self._misfit(exposed, level=True)
+        return bool(if_level.all() and 2 * after[0] > before[0])
+
+    def _misfit(self, strengths: np.ndarray, level: bool = False) -> np.ndarray:
         """The unevenness of the mean attenuation and of the least, in frames that aren't lost."""
         attenuation, sound = self._attenuation(strengths), self._sound()
         both = np.stack([attenuation.mean(axis=1), attenuation.min(axis=1)], axis=1)
-        return beam.unevenness(both[sound], self._scan.angles[self._seen][sound])
+        both, angles = both[sound], self._scan.angles[self._seen][sound]
+        if level:
+            return beam.unexplained(both, angles).std(axis=0)
+        return beam.unevenness(both, angles)
 
     def _judge_projections(self) -> dict[int, str]:
         reach = 6

@@ -5,6 +5,8 @@ A beam falls between abrupt refills, or only rises. A plate repeats every half t
 turn if it leans under a tilt.
 """
 
+from typing import NamedTuple
+
 import numpy as np
 
 from nearhit.scans.screening import plates
@@ -20,10 +22,17 @@ _PACES = (-0.6, -0.25, 0.01, 0.3, 0.6, 1, 1.5, 2, 2.5, 3, 4, 5, 7, 10, 14)  # e-
 _REFILL = 6  # times the usual step
 
 
+class Change(NamedTuple):
+    """What the beam adds to each projection, but for a constant."""
+
+    added: np.ndarray
+    proven: bool = True
+    like_lean: bool = False  # a leaning plate fits about as well
+
+
 def from_shared_change(
     attenuation: np.ndarray, times: np.ndarray, angles: np.ndarray
-) -> tuple[np.ndarray, bool] | None:
-    """What the beam adds to each projection, but for a constant, and whether that is proven."""
+) -> Change | None:
     if len(times) < _LEAST_VIEWS or attenuation.shape[1] < _LEAST_PATCHES:
         return None
     levels = thirds(attenuation)
@@ -49,11 +58,19 @@ def from_shared_change(
             floor, plates.left_by_plates(shared, angles)
         ):
             beam, left = behind, rest
-    if covered and (leaning := _behind_leaning_plate(shared, times, angles, left)) is not None:
-        return (leaning, True) if np.ptp(leaning) > _LEAST_CHANGE else None
     found = by_sample > _BETTER * left and np.ptp(beam) > _LEAST_CHANGE
+    if covered and (leaning := _behind_leaning_plate(shared, times, angles, left)) is not None:
+        # A sag is much like a lean, and a fall in an S like a lean with a straight decay.
+        gap = (beam - leaning).std() if found and np.ptp(angles) > REPEATS else 0
+        by_beam = _behind_sample(shared, times, angles)[1]
+        by_lean = _beside_lean(shared, leaning, angles)[1]
+        like_s = leaning.any() and 2 * _BETTER * _left_by_s(shared, times, angles) < gap
+        if gap <= _SAME or (by_beam > _BETTER * by_lean and not like_s):
+            return Change(leaning) if np.ptp(leaning) > _LEAST_CHANGE else None
+        if _A_LITTLE * by_beam > by_lean:
+            return Change(beam, proven=False, like_lean=True)
     if not covered:
-        return (beam, True) if found else None
+        return Change(beam) if found else None
     fits = _decays_behind_plate(shared, levels[:, 0], times, angles)
     smooth = float(beside_smooth_beam(shared, times).std())
     best, proven = min(smooth, fits[0][1]), True
@@ -74,7 +91,7 @@ def from_shared_change(
     if is_behind and (not found or (beam - near[0]).std() > _SAME):
         beam = near[0]
         proven &= all((beam - course).std() < _BETTER * _SAME for course in near)
-    return beam, bool(proven)
+    return Change(beam, bool(proven))
 
 
 def thirds(attenuation: np.ndarray) -> np.ndarray:
@@ -133,6 +150,15 @@ def _behind_leaning_plate(
     at = next(at for at, (_, rest) in enumerate(fits) if rest <= _AS_WELL * best)
     only_falls = unexplained(shared - _falling(shared), angles).std() < _CLEARLY * best
     return None if at > 1 and only_falls else fits[at][0]
+
+
+def _left_by_s(shared: np.ndarray, times: np.ndarray, angles: np.ndarray) -> float:
+    """The misfit of the best beam that changes fastest near the middle of the scan."""
+    passed = (times - times[0]) / np.ptp(times)
+    bends = [np.tanh(pace * (passed - at)) for pace in (3, 4, 6) for at in (0.4, 0.5, 0.6)]
+    wanted, own = unexplained(shared, angles), unexplained(np.transpose(bends), angles)
+    rests = (wanted[:, None] - own * (wanted @ own) / (own**2).sum(axis=0)).std(axis=0)
+    return float(rests.min())
 
 
 def _beside_lean(

@@ -35,10 +35,11 @@ class Shown:
     absolute: bool = False
     any_shape: bool = True
     proven: bool = True
+    like_lean: bool = False  # which closes on itself, so flats at both ends prove nothing
 
     def refines(self, drift: np.ndarray, span: slice) -> bool:
         """Whether it gives the course of a beam whose `drift` was interpolated between flats."""
-        return self.any_shape and (self.proven or self.closes(drift, span))
+        return self.any_shape and (self.proven or self.like_lean or self.closes(drift, span))
 
     def closes(self, drift: np.ndarray, span: slice) -> bool:
         """Whether it changes from end to end by as much as that `drift`."""
@@ -87,9 +88,10 @@ def shown(
                 return Shown(action, added, absolute=True)
             doubtful = Shown(action, added, absolute=True, proven=False)
         shared = from_shared_change(views, when, angles[kept])
-        if shared and not contradicts(views, shared[0]):
+        if shared and not contradicts(views, shared.added):
             action = "followed the change that the whole frame shows"
-            doubtful = Shown(action, np.interp(every, when, shared[0]), proven=shared[1])
+            added = np.interp(every, when, shared.added)
+            doubtful = Shown(action, added, proven=shared.proven, like_lean=shared.like_lean)
             if doubtful.proven:
                 return doubtful
     angles = angles[sound]

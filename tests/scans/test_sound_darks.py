@@ -1,0 +1,37 @@
+"""Darks that would do no harm, but stop the run."""
+
+import numpy as np
+import pytest
+
+from nearhit.errors import NearhitError
+from tests.scans.making import Made, write_exchange
+from tests.scans.test_screening import COUNT, DEGREES, TRUTH, mends_of, write_keyed
+
+LINES = np.tile(TRUTH, (4, 2)) + 1
+FRAME = LINES.shape[1:]
+
+
+def scan(dose, pattern, hardening, read_noise):
+    rng = np.random.default_rng(0)
+    gain = pattern * rng.normal(size=FRAME)
+    offset = rng.normal(400, 2, FRAME)
+    lights = (
+        (1 + gain * (1 + hardening * LINES)) * np.exp(-LINES),
+        np.ones((10, 1, 1)) + gain,
+        np.zeros((10, *FRAME)),
+    )
+    counts = (rng.normal(rng.poisson(dose * light) + offset, read_noise) for light in lights)
+    return Made(*(each.astype("u2") for each in counts), DEGREES, None)
+
+
+@pytest.mark.xfail(strict=True, raises=NearhitError, reason="the first may be the only unlit one")
+def test_the_offset_may_settle_by_a_few_counts(tmp_path):
+    made = scan(1000, 0.01, 0, 2)
+    made.darks[:4] -= np.array([20, 7, 3, 1], "u2")[:, None, None]
+    mends_of(write_exchange(tmp_path / "s.h5", made))
+
+
+@pytest.mark.xfail(strict=True, raises=NearhitError, reason="both signs of a dark current show")
+def test_a_noisy_camera_may_have_a_gain_that_changes_behind_the_sample(tmp_path):
+    made, times = scan(5000, 0.04, 0.05, 28), np.repeat([3, 1, 1], [10, 10, COUNT])
+    mends_of(write_keyed(tmp_path / "s.nx", made, instrument__detector__count_time=times))
