@@ -245,3 +245,16 @@ def test_an_object_like_a_module_gets_the_second_argument_that_its_forward_needs
         wrapped = cache.operator("f").wrap(ModuleOfChunks())
         np.testing.assert_array_equal(wrapped(X, location=3), 3 * X)
         np.testing.assert_array_equal(wrapped(X, 2, location=3), 2 * X)
+
+
+@pytest.mark.xfail(strict=True, reason="its signatures are those of ModuleOfChunks")
+def test_an_object_that_supplies_an_argument_of_its_forward_gets_no_more():
+    class WithWeights:
+        def forward(self, weights, x, gain=1):
+            return gain * weights * x
+
+        def __call__(self, *args, **given):
+            return self.forward(2, *args, **given)
+
+    with connect() as cache:
+        np.testing.assert_array_equal(cache.operator("f").wrap(WithWeights())(X, location=3), 2 * X)
