@@ -17,3 +17,6 @@ The thresholds were chosen on these scans. Of 600 other scans with decays, 15 no
 **Still open.** 16 of those scans remain worse than before leans were fitted. 12 have a bell-shaped sag, which gives the same brightness as a lean. `--beam changing` doesn't help them. A 10% sag with 1% flicker, between NXtomo's flats, is left in as it was before.
 
 **Tests.** `test_a_beam_that_is_like_a_lean_is_asked_about`. `test_a_sag_that_is_a_cosine_is_not_left_in` is expected to fail.
+
+A last retest, run by a model, found that `--no-checks` takes the beam for steady wherever the run would now ask. Nine volumes under a changing beam were then far worse than before, with errors of up to 103%.
+`--beam changing` restores them. We left that as it is, since an unchecked run corrects nothing that is unproven.
