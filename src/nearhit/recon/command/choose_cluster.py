@@ -17,7 +17,7 @@ from nearhit.errors import NearhitError
 from nearhit.recon.command.errand import DiskStalled
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.records import JobRecords
-from nearhit.state.disks.store import PackStore, move_saves, names_in, runs_in
+from nearhit.state.disks.store import PackStore, runs_in
 from nearhit.state.ledger import job_of, list_jobs, may_delete
 
 
@@ -76,8 +76,7 @@ def cluster_for(
         return
     nodes = options.nodes or default_nodes()
     started = succeeded = False
-    if not (is_new := not holds_cluster(folder)):
-        _gather_saves(folder, place.size if place.size > 1 else nodes)
+    is_new = not holds_cluster(folder)
     try:
         with ExitStack() as stack:
             if place.size > 1:
@@ -98,16 +97,6 @@ def cluster_for(
         if started:
             with suppress(NearhitError):  # the next command may have removed the folder by now
                 _tidy(folder, succeeded, is_new)
-
-
-def _gather_saves(folder: Path, nodes: int) -> None:
-    """An earlier command may have had more nodes."""
-    names = {f"node{index}" for index in range(nodes)}
-    with suppress(OSError, NearhitError):
-        if not names.issuperset(names_in(folder / "nodes")):
-            with local.take_over(folder) as (cluster, _):
-                for record in list_jobs(cluster.registry).values():
-                    move_saves(folder, record.run, names)
 
 
 def _tidy(folder: Path, succeeded: bool, is_new: bool) -> None:

@@ -67,23 +67,6 @@ def node_stores(cluster_folder: Path, run: str) -> list["PackStore"]:
     return _in_use([PackStore(nodes / name, run) for name in names_in(nodes)])
 
 
-def move_saves(cluster_folder: Path, run: str, to: Collection[str]) -> None:
-    """Give these nodes the packs of the folder's other nodes, which no agent would ever delete.
-
-    A pack is renamed to a node that lacks it, so this takes no room and loses no copy.
-    """
-    stores = node_stores(cluster_folder, run)
-    heirs = [store for store in stores if store.data_dir.name in to]
-    for store in stores:
-        with suppress(OSError):  # it can still be read where it is
-            for pack in () if store in heirs else store.packs():
-                heirs = heirs[1:] + heirs[:1]
-                if heir := next((each for each in heirs if pack not in each.packs()), None):
-                    (store.folder / pack).rename(heir.folder / pack)
-                    sync_folder(heir.folder)
-                    sync_folder(store.folder)
-
-
 def _in_use(stores: list["PackStore"]) -> list["PackStore"]:
     """Each may be on a disk of its own. One that is dead or stalled holds nothing for now."""
     found: set[Path] = set()
