@@ -78,6 +78,8 @@ class _Errand(Generic[Result]):
             self.thread.join(grace)
             if self.thread.is_alive():
                 file_waits.disregard_those_waiting()
+        elif self.thread.ident:  # or the interpreter's exit could stop it while it holds a lock
+            self.thread.join(grace)
 
     def _next_news(self) -> tuple[Progress, Future[None]] | None:
         with suppress(queue.Empty):
