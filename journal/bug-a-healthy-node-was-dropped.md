@@ -27,3 +27,5 @@ and which is latest changes every few iterations. The rule took that node's whol
 A node must now be 8 times as late as the median of the others over 5 iterations, or 3 times over 15. In eight traces of equal links on 3 to 6 nodes the old rule dropped a node in seven, and the new one in none.
 Of six traces in which one link had a half to a tenth of the others' rate, it finds five, up to 8 iterations later than before. The sixth had three nodes and ended after 20 iterations; two longer such jobs dropped the right node.
 The factors were chosen on those traces. Test: `test_where_links_set_the_pace_only_a_slower_one_costs_its_node`.
+
+**Still open.** On an overloaded machine, seed 352 of the fault campaign once left a healthy node behind, because "its link delayed each iteration by 0.1 s". No fix was tried.
