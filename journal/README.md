@@ -1,445 +1,456 @@
 # The journal
 
-Each entry records one decision: the problem, the options with their figures, and what failed. Figures and names are
-those of the day. [The manual](../docs/architecture.md) describes today's product, and
+Each entry records one decision: the problem, the options with their figures, and what failed.
+A bug's entry says who found it, how it showed, its cause, the fix, its cost and its test. Figures
+and names are those of the day. [The manual](../docs/architecture.md) describes today's product, and
 [experiments](../experiments/README.md) holds the designs that lost.
 
 **A decision stands unless the last column says otherwise.**
 
+`scripts/index-journal` writes this page from each entry's `topic`, `summary` and `replaced` lines.
+
 ## The solver
 
-| Entry | Decision | Replaced |
+| Entry | Summary | Replaced |
 |---|---|---|
-| [baseline](baseline.md) | The plain first version, against which the others are timed | |
-| [rival-solvers](rival-solvers.md) | FISTA, after a race with uncached solvers | |
-| [tv-and-momentum](tv-and-momentum.md) | One dual step of TV an iteration | |
-| [weighting-and-tv-weight](weighting-and-tv-weight.md) | The default weights of the misfit and of TV | |
-| [step-size](step-size.md) | Estimate the operator's norm, and measure it only when in doubt | |
-| [native-fft](native-fft.md) | Our own FFT and gridding for the planes | |
-| [fewer-planes](fewer-planes.md) | A short detector period, so that z is a plain FFT | |
-| [samples-wider-than-the-detector](samples-wider-than-the-detector.md) | A slightly wider grid, with a margin from a coarse solve | |
-| [offset-scans](offset-scans.md) | Solve the whole field of a scan whose axis is off the middle | |
-| [fbp-and-previews](fbp-and-previews.md) | Filtered backprojection is a job of no iterations | |
-| [gpu-not-shipped](gpu-not-shipped.md) | The solver stays on the CPU | |
-| [phantoms-from-shapes](phantoms-from-shapes.md) | Simulate scans from exact chords, not with the solver's operator | |
+| [baseline](baseline.md) | The plain first version, against which the others are timed |  |
+| [fbp-and-previews](fbp-and-previews.md) | Filtered backprojection is a job of no iterations |  |
+| [fewer-planes](fewer-planes.md) | A short detector period, so that z is a plain FFT |  |
+| [gpu-not-shipped](gpu-not-shipped.md) | The solver stays on the CPU |  |
+| [native-fft](native-fft.md) | Our own FFT and gridding for the planes |  |
+| [offset-scans](offset-scans.md) | Solve the whole field of a scan whose axis is off the middle |  |
+| [phantoms-from-shapes](phantoms-from-shapes.md) | Simulate scans from exact chords, not with the solver's operator |  |
+| [rival-solvers](rival-solvers.md) | FISTA, after a race with uncached solvers |  |
+| [samples-wider-than-the-detector](samples-wider-than-the-detector.md) | A slightly wider grid, with a margin from a coarse solve |  |
+| [step-size](step-size.md) | Estimate the operator's norm, and measure it only when in doubt |  |
+| [tv-and-momentum](tv-and-momentum.md) | One dual step of TV an iteration |  |
+| [weighting-and-tv-weight](weighting-and-tv-weight.md) | The default weights of the misfit and of TV |  |
 
 ## When a result may be reused
 
-| Entry | Decision | Replaced |
+| Entry | Summary | Replaced |
 |---|---|---|
-| [key-and-tolerance](key-and-tolerance.md) | A key is a linear sketch, compared by distance | |
-| [closed-loop](closed-loop.md) | Gates that close when the solver's steps wobble | |
-| [why-hits-stop-near-two-thirds](why-hits-stop-near-two-thirds.md) | The solver's stability limits hits, so don't chase more | |
-| [weak-structure](weak-structure.md) | Measure errors against the structure, not the whole input | Its cap for faint samples, by [ringing-at-the-cap](ringing-at-the-cap.md) |
-| [ringing-at-the-cap](ringing-at-the-cap.md) | A ceiling on the error that a hit leaves in the gradient | |
+| [closed-loop](closed-loop.md) | Gates that close when the solver's steps wobble |  |
+| [key-and-tolerance](key-and-tolerance.md) | A key is a linear sketch, compared by distance |  |
+| [ringing-at-the-cap](ringing-at-the-cap.md) | A ceiling on the error that a hit leaves in the gradient |  |
 | [solvers-we-know-nothing-about](solvers-we-know-nothing-about.md) | Cautious gates, unless a solver is declared and behaves so | Its cost model, by [cheap-calls](cheap-calls.md) |
+| [weak-structure](weak-structure.md) | Measure errors against the structure, not the whole input | Its cap for faint samples, by [ringing-at-the-cap](ringing-at-the-cap.md) |
+| [why-hits-stop-near-two-thirds](why-hits-stop-near-two-thirds.md) | The solver's stability limits hits, so don't chase more |  |
 
 ## An iteration of `recon`
 
-| Entry | Decision | Replaced |
+| Entry | Summary | Replaced |
 |---|---|---|
-| [deciding-before-data-moves](deciding-before-data-moves.md) | Decide on hits from sketches, before any plane is made | Its routes, by [one-path](one-path.md) |
-| [near-misses](near-misses.md) | A miss travels as a few bits of difference | Its routes, by [one-path](one-path.md) |
-| [hits-left-in-place](hits-left-in-place.md) | Verify a result where it lies, and don't copy it | In `recon`, by [small-state](small-state.md). It stands for users' split operators |
+| [bands](bands.md) | A state in memory is one band |  |
+| [between-two-steps](between-two-steps.md) | Even out the misses among the planes' owners | Its verdict on pipelines, by [deciding-early](deciding-early.md) |
 | [bytes-in-memory](bytes-in-memory.md) | Count bytes, not arithmetic | Its 16-bit route, by [one-path](one-path.md) |
+| [deciding-before-data-moves](deciding-before-data-moves.md) | Decide on hits from sketches, before any plane is made | Its routes, by [one-path](one-path.md) |
+| [deciding-early](deciding-early.md) | Plan misses an iteration early, and let a tenth be late | Its bands, by [bands](bands.md) |
 | [exchange](exchange.md) | How planes move in shared memory and over sockets | Its halos, by [halos](halos.md); its routes, by [one-path](one-path.md) |
 | [halos](halos.md) | Neighbours swap one rounded row | Its detours, by [one-path](one-path.md) |
-| [between-two-steps](between-two-steps.md) | Even out the misses among the planes' owners | Its verdict on pipelines, by [deciding-early](deciding-early.md) |
-| [one-path](one-path.md) | Two routes over one table, one codec and one exchange | |
-| [small-state](small-state.md) | A cached solve keeps 7 bytes a voxel | |
-| [deciding-early](deciding-early.md) | Plan misses an iteration early, and let a tenth be late | Its bands, by [bands](bands.md) |
-| [bands](bands.md) | A state in memory is one band | |
-| [slow-machines](slow-machines.md) | Drop a lasting straggler, and don't move its rows | |
+| [hits-left-in-place](hits-left-in-place.md) | Verify a result where it lies, and don't copy it | In `recon`, by [small-state](small-state.md). It stands for users' split operators |
+| [near-misses](near-misses.md) | A miss travels as a few bits of difference | Its routes, by [one-path](one-path.md) |
+| [one-path](one-path.md) | Two routes over one table, one codec and one exchange |  |
+| [slow-machines](slow-machines.md) | Drop a lasting straggler, and don't move its rows |  |
+| [small-state](small-state.md) | A cached solve keeps 7 bytes a voxel |  |
 
 ## State larger than memory
 
-| Entry | Decision | Replaced |
+| Entry | Summary | Replaced |
 |---|---|---|
-| [offloading](offloading.md) | Page the state in bands of rows, by direct I/O | Its routes, by [one-path](one-path.md) |
-| [offloading-the-small-state](offloading-the-small-state.md) | One pass over the state, which also makes the next misses | |
 | [entries-on-disk](entries-on-disk.md) | A separate table for entries on disk | Wholly, by [one-path](one-path.md) |
 | [entries-on-other-nodes](entries-on-other-nodes.md) | Cache-only nodes hold copies for an offloaded job | Wholly, by [one-path](one-path.md) |
+| [offloading-the-small-state](offloading-the-small-state.md) | One pass over the state, which also makes the next misses |  |
+| [offloading](offloading.md) | Page the state in bands of rows, by direct I/O | Its routes, by [one-path](one-path.md) |
 
 ## The start and the end of a job
 
-| Entry | Decision | Replaced |
+| Entry | Summary | Replaced |
 |---|---|---|
+| [demo](demo.md) | A flat scan, sized to the machine |  |
+| [digest-on-the-nodes](digest-on-the-nodes.md) | The nodes digest the scan, and the command doesn't read it all |  |
+| [fencing-the-output](fencing-the-output.md) | Each epoch writes a volume of its own |  |
+| [set-up-between-machines](set-up-between-machines.md) | Overlap the set-up's work with its sending |  |
 | [solving-on-a-guess](solving-on-a-guess.md) | Start to solve while the scan is examined, and smaller savings | The guess, by [one-path](one-path.md) |
-| [set-up-between-machines](set-up-between-machines.md) | Overlap the set-up's work with its sending | |
-| [digest-on-the-nodes](digest-on-the-nodes.md) | The nodes digest the scan, and the command doesn't read it all | |
-| [the-commands-link](the-commands-link.md) | Frames and voxels pass the command packed, and are written directly | |
+| [the-commands-link](the-commands-link.md) | Frames and voxels pass the command packed, and are written directly |  |
 | [writing-by-offset](writing-by-offset.md) | Each node writes its rows into one file | Its way of writing large volumes, by [the-commands-link](the-commands-link.md) |
-| [fencing-the-output](fencing-the-output.md) | Each epoch writes a volume of its own | |
-| [zarr-pyramid](zarr-pyramid.md) | Coarse levels that don't depend on the number of nodes | |
-| [demo](demo.md) | A flat scan, sized to the machine | |
+| [zarr-pyramid](zarr-pyramid.md) | Coarse levels that don't depend on the number of nodes |  |
 
 ## Reading a scan
 
-| Entry | Decision | Replaced |
+| Entry | Summary | Replaced |
 |---|---|---|
-| [what-files-declare](what-files-declare.md) | Read every declaration, and stop if they disagree | |
-| [screening-scans](screening-scans.md) | Find lost frames and a changing beam from a few rows of each frame | |
-| [bad-pixels-and-stripes](bad-pixels-and-stripes.md) | Clean frames without harming the sample | |
+| [bad-pixels-and-stripes](bad-pixels-and-stripes.md) | Clean frames without harming the sample |  |
+| [screening-scans](screening-scans.md) | Find lost frames and a changing beam from a few rows of each frame |  |
+| [what-files-declare](what-files-declare.md) | Read every declaration, and stop if they disagree |  |
+
+## Real instruments
+
+| Entry | Summary | Replaced |
+|---|---|---|
 
 ## Checking the geometry
 
-| Entry | Decision | Replaced |
+| Entry | Summary | Replaced |
 |---|---|---|
+| [asking-for-the-slab](asking-for-the-slab.md) | The user gives the sample's thickness |  |
+| [axis-of-a-lattice](axis-of-a-lattice.md) | Play down a lattice's frequencies when looking for the axis | Its search for specks, by [checking-the-tilt](checking-the-tilt.md) |
+| [checking-the-tilt](checking-the-tilt.md) | Check the given tilt, and ask for an axis that the scan doesn't show |  |
 | [misfit-without-a-solve](misfit-without-a-solve.md) | Compare geometries by how well pairs of views agree | Its slab, by [asking-for-the-slab](asking-for-the-slab.md); its fallback axis, by [checking-the-tilt](checking-the-tilt.md) |
 | [settling-the-geometry](settling-the-geometry.md) | The first leader settles the geometry, once | Its slab, by [asking-for-the-slab](asking-for-the-slab.md); its fallback axis, by [checking-the-tilt](checking-the-tilt.md) |
-| [axis-of-a-lattice](axis-of-a-lattice.md) | Play down a lattice's frequencies when looking for the axis | Its search for specks, by [checking-the-tilt](checking-the-tilt.md) |
-| [asking-for-the-slab](asking-for-the-slab.md) | The user gives the sample's thickness | |
-| [checking-the-tilt](checking-the-tilt.md) | Check the given tilt, and ask for an axis that the scan doesn't show | |
-| [tilt-from-two-halves](tilt-from-two-halves.md) | How `try_lamino` finds the tilt of small and faint scans | |
-| [sharpness-of-trial-slices](sharpness-of-trial-slices.md) | Rank trial slices by how sparse their gradients are | |
+| [sharpness-of-trial-slices](sharpness-of-trial-slices.md) | Rank trial slices by how sparse their gradients are |  |
+| [tilt-from-two-halves](tilt-from-two-halves.md) | How `try_lamino` finds the tilt of small and faint scans |  |
 
 ## The cache in users' solvers
 
-| Entry | Decision | Replaced |
+| Entry | Summary | Replaced |
 |---|---|---|
-| [cheap-calls](cheap-calls.md) | One loss budget and one probe schedule decide which calls use the cache | |
-| [stepping-aside](stepping-aside.md) | The first rule for when reuse pays | Wholly, by [cheap-calls](cheap-calls.md) |
+| [arena-and-checksum](arena-and-checksum.md) | Each client owns its memory, and verifies as it copies |  |
+| [cheap-calls](cheap-calls.md) | One loss budget and one probe schedule decide which calls use the cache |  |
+| [evicting-by-the-cycle](evicting-by-the-cycle.md) | Keep a stable subset, where LRU would keep nothing useful |  |
+| [one-pass-for-a-hit](one-pass-for-a-hit.md) | A hit reads its input once and its result once |  |
 | [probing-together](probing-together.md) | Clients in lockstep probe in the same rounds | Its budgets, by [cheap-calls](cheap-calls.md) |
-| [one-pass-for-a-hit](one-pass-for-a-hit.md) | A hit reads its input once and its result once | |
-| [arena-and-checksum](arena-and-checksum.md) | Each client owns its memory, and verifies as it copies | |
-| [evicting-by-the-cycle](evicting-by-the-cycle.md) | Keep a stable subset, where LRU would keep nothing useful | |
-| [the-last-look-at-the-clock](the-last-look-at-the-clock.md) | Check the deadline last, and undo a late hit | |
+| [split-operator-for-users](split-operator-for-users.md) | An adapter for MPI solvers that owns the exchange |  |
+| [stepping-aside](stepping-aside.md) | The first rule for when reuse pays | Wholly, by [cheap-calls](cheap-calls.md) |
+| [the-last-look-at-the-clock](the-last-look-at-the-clock.md) | Check the deadline last, and undo a late hit |  |
+| [the-load-replay](the-load-replay.md) | A workload that is hard to flatter |  |
 | [what-the-cache-keeps-in-c](what-the-cache-keeps-in-c.md) | C only where a measurement asks for it | Its limit of 800 lines was dropped |
-| [split-operator-for-users](split-operator-for-users.md) | An adapter for MPI solvers that owns the exchange | |
-| [the-load-replay](the-load-replay.md) | A workload that is hard to flatter | |
 
 ## The cache across nodes
 
-| Entry | Decision | Replaced |
+| Entry | Summary | Replaced |
 |---|---|---|
+| [hot-shard](hot-shard.md) | Mirror a busy scope's keys in its clients |  |
+| [not-waiting-for-the-network](not-waiting-for-the-network.md) | Measured round trips decide who waits, and requests follow a grid |  |
+| [partitioning-one-large-scope](partitioning-one-large-scope.md) | A fixed grid spreads keys over the shards |  |
+| [sharing-a-node-among-jobs](sharing-a-node-among-jobs.md) | Equal quotas, from a referee that may die |  |
 | [when-a-fetch-pays](when-a-fetch-pays.md) | Ask another node only if that beats recomputing | Its rules, by [not-waiting-for-the-network](not-waiting-for-the-network.md). Prefetching was retired |
-| [not-waiting-for-the-network](not-waiting-for-the-network.md) | Measured round trips decide who waits, and requests follow a grid | |
-| [partitioning-one-large-scope](partitioning-one-large-scope.md) | A fixed grid spreads keys over the shards | |
-| [hot-shard](hot-shard.md) | Mirror a busy scope's keys in its clients | |
-| [sharing-a-node-among-jobs](sharing-a-node-among-jobs.md) | Equal quotas, from a referee that may die | |
 
 ## Saving
 
-| Entry | Decision | Replaced |
+| Entry | Summary | Replaced |
 |---|---|---|
-| [packs-and-direct-io](packs-and-direct-io.md) | A save is one pack, written directly to two disks | |
+| [finding-copies-by-asking](finding-copies-by-asking.md) | Ask the disks what they hold, and don't record it |  |
+| [less-to-redo](less-to-redo.md) | Save so that a crash costs a bounded share of the job |  |
+| [packs-and-direct-io](packs-and-direct-io.md) | A save is one pack, written directly to two disks |  |
 | [saves-between-machines](saves-between-machines.md) | Spread a save over partners, and don't compress it | When to save, and giving way, by [less-to-redo](less-to-redo.md) |
-| [less-to-redo](less-to-redo.md) | Save so that a crash costs a bounded share of the job | |
-| [finding-copies-by-asking](finding-copies-by-asking.md) | Ask the disks what they hold, and don't record it | |
 
 ## Failures
 
-| Entry | Decision | Replaced |
+| Entry | Summary | Replaced |
 |---|---|---|
+| [fault-testing](fault-testing.md) | Record system calls, and hold the job at a gate |  |
+| [jobs-that-nobody-watches](jobs-that-nobody-watches.md) | Agents look after jobs that have no worker or command |  |
+| [promises-from-outside](promises-from-outside.md) | Check the promises again with only what a user has |  |
+| [quiet-failures](quiet-failures.md) | Any thread's error, or a standstill, ends the epoch |  |
 | [recovery-without-a-coordinator](recovery-without-a-coordinator.md) | Any worker may start the next epoch | Its turns and probes, by [many-peers](many-peers.md) |
 | [silence-and-starvation](silence-and-starvation.md) | Count silence only while we could have heard | Its pulses and probes, by [many-peers](many-peers.md) |
-| [quiet-failures](quiet-failures.md) | Any thread's error, or a standstill, ends the epoch | |
-| [jobs-that-nobody-watches](jobs-that-nobody-watches.md) | Agents look after jobs that have no worker or command | |
-| [fault-testing](fault-testing.md) | Record system calls, and hold the job at a gate | |
-| [promises-from-outside](promises-from-outside.md) | Check the promises again with only what a user has | |
 
 ## Clusters and their machines
 
-| Entry | Decision | Replaced |
+| Entry | Summary | Replaced |
 |---|---|---|
-| [membership-without-heartbeats](membership-without-heartbeats.md) | A row for each node, and neighbours that watch each other | |
-| [one-small-transport](one-small-transport.md) | Timeouts in the kernel, and a handshake of one round trip | |
-| [many-peers](many-peers.md) | Workers talk over our own mesh, on epoll | |
-| [forking-nodes-from-one-launcher](forking-nodes-from-one-launcher.md) | Import once, then fork every node | |
-| [which-tasks-work-together](which-tasks-work-together.md) | A roll call finds the tasks that run one command | |
-| [admitting-jobs](admitting-jobs.md) | Jobs queue for memory and disk | |
-| [nfs-visibility](nfs-visibility.md) | How to see another machine's new files on NFS | |
-| [limits-and-names](limits-and-names.md) | Heed `ulimit`, and take names that are not UTF-8 | |
-| [other-pythons-and-compilers](other-pythons-and-compilers.md) | Build with older GCC, clang and conda-forge's Python | |
+| [admitting-jobs](admitting-jobs.md) | Jobs queue for memory and disk |  |
+| [forking-nodes-from-one-launcher](forking-nodes-from-one-launcher.md) | Import once, then fork every node |  |
+| [limits-and-names](limits-and-names.md) | Heed `ulimit`, and take names that are not UTF-8 |  |
+| [many-peers](many-peers.md) | Workers talk over our own mesh, on epoll |  |
+| [membership-without-heartbeats](membership-without-heartbeats.md) | A row for each node, and neighbours that watch each other |  |
+| [nfs-visibility](nfs-visibility.md) | How to see another machine's new files on NFS |  |
+| [one-small-transport](one-small-transport.md) | Timeouts in the kernel, and a handshake of one round trip |  |
+| [other-pythons-and-compilers](other-pythons-and-compilers.md) | Build with older GCC, clang and conda-forge's Python |  |
+| [which-tasks-work-together](which-tasks-work-together.md) | A roll call finds the tasks that run one command |  |
+
+## The code and its tests
+
+| Entry | Summary | Replaced |
+|---|---|---|
 
 ## Bugs
 
-Each says who found it, how it showed, its cause, the fix, its cost and its test.
-
-| Entry | Bug |
-|---|---|
-| [bug-a-band-of-rows-skipped-the-checks](bug-a-band-of-rows-skipped-the-checks.md) | A tilted band of rows passed with its slices in the air, or with a wrong tilt |
-| [bug-a-bounded-fista-drifted-over-a-faint-sample](bug-a-bounded-fista-drifted-over-a-faint-sample.md) | A true FISTA under an upper bound ended 2 to 4% off over a faint sample. |
-| [bug-a-channel-that-is-faint-at-one-location-drifted](bug-a-channel-that-is-faint-at-one-location-drifted.md) | A split operator spoiled a channel that was faint at one location alone |
-| [bug-a-cloned-data-folder-hid-its-twin](bug-a-cloned-data-folder-hid-its-twin.md) | A node on a copy of another's data folder hid its twin's disk, which then filled up |
-| [bug-a-closed-arena-kept-a-late-page](bug-a-closed-arena-kept-a-late-page.md) | A closed client's arena could keep a huge page that was brought in just after it had been freed |
-| [bug-a-compiled-module-could-not-be-wrapped](bug-a-compiled-module-could-not-be-wrapped.md) | `wrap(torch.compile(module))` raised |
-| [bug-a-copied-work-folder-deleted-the-originals-saves](bug-a-copied-work-folder-deleted-the-originals-saves.md) | Ending a job in a copy of its work folder deleted the original's saves on the local disks |
-| [bug-a-copy-claims-an-earlier-releases-local-saves](bug-a-copy-claims-an-earlier-releases-local-saves.md) | The first copy of a 0.2.0 work folder to run claimed the saves in `NEARHIT_DATA_DIR`, and could delete the original's |
-| [bug-a-crash-while-writing-repeated-too-much](bug-a-crash-while-writing-repeated-too-much.md) | A crash while the volume was written repeated the last iterations, and the fault test had been changed to hide that |
-| [bug-a-damaged-entry-rolled-recon-back](bug-a-damaged-entry-rolled-recon-back.md) | A damaged entry sent `recon` back to its last save, although the brief says that it is a miss |
-| [bug-a-damaged-third-copy-was-never-mended](bug-a-damaged-third-copy-was-never-mended.md) | A damaged third copy of a save was never mended, yet counted as a copy |
-| [bug-a-declared-fista-drifted-beside-bright-parts](bug-a-declared-fista-drifted-beside-bright-parts.md) | A truly declared FISTA drifted by 2 to 4% beside dense markers, and by 15% on a bright background |
-| [bug-a-dense-bead-set-the-error-budget](bug-a-dense-bead-set-the-error-budget.md) | One dense bead let the cache change faint features' contrast by up to 130% |
-| [bug-a-dense-part-spoils-a-wide-untilted-samples-density](bug-a-dense-part-spoils-a-wide-untilted-samples-density.md) | Around a dense pin or core, a light, wide, untilted sample gets a wrong density |
-| [bug-a-dense-pin-hid-a-light-samples-reach](bug-a-dense-pin-hid-a-light-samples-reach.md) | Beside a dense pin, an off-centre scan lost the far part of a light sample |
-| [bug-a-drifting-monitor-hid-behind-a-lean](bug-a-drifting-monitor-hid-behind-a-lean.md) | A monitor's own drift was believed over a full turn |
-| [bug-a-failed-job-handed-nothing-off](bug-a-failed-job-handed-nothing-off.md) | A launcher's job that stopped with an error could not resume on other machines, and nothing said which it needed |
-| [bug-a-failed-last-write-went-unseen](bug-a-failed-last-write-went-unseen.md) | A failed write of offloaded state went unseen for 5 s, and the job saved what it had lost |
-| [bug-a-failed-trial-deleted-the-earlier-one](bug-a-failed-trial-deleted-the-earlier-one.md) | A trial that failed had already deleted the earlier one, and its error had no cause |
-| [bug-a-failure-waits-for-a-full-registry](bug-a-failure-waits-for-a-full-registry.md) | With the registry's disk full too, a volume that can't be written ends the command only after two minutes |
-| [bug-a-faint-channel-drifted](bug-a-faint-channel-drifted.md) | A true FISTA spoiled a faint channel of its unknown, by up to several times its structure. |
-| [bug-a-faint-channel-on-a-long-axis-drifted](bug-a-faint-channel-on-a-long-axis-drifted.md) | A true FISTA spoiled a faint channel along an axis of 17 or more |
-| [bug-a-faint-imaginary-part-drifted](bug-a-faint-imaginary-part-drifted.md) | A true FISTA spoiled the faint imaginary part of a complex unknown |
-| [bug-a-faked-time-set-the-clock-back](bug-a-faked-time-set-the-clock-back.md) | Six tests of silent peers failed together, now and then |
-| [bug-a-false-monitor-is-believed](bug-a-false-monitor-is-believed.md) | A beam monitor's false flicker was put into the projections, and so was a false step in noisy air |
-| [bug-a-fista-from-a-random-start-drifts](bug-a-fista-from-a-random-start-drifts.md) | A true L1 FISTA from a random start can end several percent off (open) |
-| [bug-a-fista-that-halves-its-step-coasts-to-a-halt](bug-a-fista-that-halves-its-step-coasts-to-a-halt.md) | A FISTA that halves its step but keeps its momentum, falsely declared plain, ends up to 34% off without the closing error. |
-| [bug-a-fista-with-a-denoiser-drifts](bug-a-fista-with-a-denoiser-drifts.md) | A FISTA whose prior is a denoiser or a hard threshold ends up to 8% off without the closing error. |
-| [bug-a-flicker-was-missed-beside-passing-air](bug-a-flicker-was-missed-beside-passing-air.md) | A flicker behind a wide sample was left in if a tenth of the views showed air |
-| [bug-a-folder-volume-replaced-an-hdf5-volume](bug-a-folder-volume-replaced-an-hdf5-volume.md) | `--save-format tiff` or `zarr` with `--overwrite` deleted an HDF5 volume that had no suffix |
-| [bug-a-found-roll-raised-the-least-memory](bug-a-found-roll-raised-the-least-memory.md) | A roll that the nodes found could raise the least `--memory` that `plan` gave |
-| [bug-a-full-disk-destroyed-the-report](bug-a-full-disk-destroyed-the-report.md) | A full disk destroyed the earlier report, and the stump blocked the command |
-| [bug-a-full-log-ended-the-job](bug-a-full-log-ended-the-job.md) | A disk that was full for a moment ended the job, if the command's log lay on it |
-| [bug-a-full-standard-output-gave-a-traceback](bug-a-full-standard-output-gave-a-traceback.md) | Commands ended in a traceback when their standard output was on a full disk |
-| [bug-a-full-work-folder-stranded-the-ranks](bug-a-full-work-folder-stranded-the-ranks.md) | Under a launcher, a full work folder made a finished job exit 1, and the other ranks never ended |
-| [bug-a-guarded-fista-ended-off-course-in-silence](bug-a-guarded-fista-ended-off-course-in-silence.md) | A FISTA that guards its objective, falsely declared plain, ended 11 to 14% off without the closing error. |
-| [bug-a-half-removed-work-folder-was-unusable](bug-a-half-removed-work-folder-was-unusable.md) | A kill while a private cluster was being removed made its work folder unusable |
-| [bug-a-half-turn-listed-as-a-full-one](bug-a-half-turn-listed-as-a-full-one.md) | A half turn listed as a full one, or the reverse, passed every check |
-| [bug-a-healthy-node-was-dropped](bug-a-healthy-node-was-dropped.md) | Undisturbed jobs dropped a healthy node |
-| [bug-a-hit-can-be-late-before-the-first-look](bug-a-hit-can-be-late-before-the-first-look.md) | On an overloaded machine, a rare hit comes late because of time that passed before the lookup's first instruction |
-| [bug-a-job-failed-in-silence-without-rank-0](bug-a-job-failed-in-silence-without-rank-0.md) | After rank 0's machine was lost, a job that failed or had not begun ended with status 0 and no word |
-| [bug-a-job-forgotten-meanwhile-stopped-other-commands](bug-a-job-forgotten-meanwhile-stopped-other-commands.md) | A job that was forgotten just after it was listed stopped other commands |
-| [bug-a-kept-report-can-name-parts-that-are-gone](bug-a-kept-report-can-name-parts-that-are-gone.md) | A command could succeed and name `--out-on-nodes` parts that the user had moved away |
-| [bug-a-kill-while-replacing-a-folder-volume](bug-a-kill-while-replacing-a-folder-volume.md) | A kill while `--overwrite` replaced a TIFF or Zarr volume left nothing at `--out` |
-| [bug-a-killed-take-over-left-a-draft](bug-a-killed-take-over-left-a-draft.md) | A kill while `--no-checks` took over a refused solve left a hidden draft for good |
-| [bug-a-large-dense-part-passed-for-the-bulk](bug-a-large-dense-part-passed-for-the-bulk.md) | A dense part that filled a quarter of the sample passed for its bulk, and spoilt the rest |
-| [bug-a-late-answer-could-follow-a-fresh-start](bug-a-late-answer-could-follow-a-fresh-start.md) | A late answer could have been added to a total that had just started afresh |
-| [bug-a-launch-made-third-copies](bug-a-launch-made-third-copies.md) | A launch's first ranks copied the saves of those that had yet to join |
-| [bug-a-leaning-plate-taken-for-the-beam](bug-a-leaning-plate-taken-for-the-beam.md) | A wide plate that was not level was "corrected" as a changing beam |
-| [bug-a-light-plate-taken-for-air](bug-a-light-plate-taken-for-air.md) | A light plate was taken for air and erased, if the beam was ever stronger than in the flats |
-| [bug-a-login-never-rejoined-a-restored-etcd](bug-a-login-never-rejoined-a-restored-etcd.md) | With a login, no node rejoined an etcd that was restored from a backup |
-| [bug-a-lost-registry-skipped-the-floors-check](bug-a-lost-registry-skipped-the-floors-check.md) | After a lost registry the floor's check was skipped, and with etcd down its refusal never came |
-| [bug-a-mark-in-the-flats-overflowed](bug-a-mark-in-the-flats-overflowed.md) | A bad pixel's mark in flats of a wider type than the projections gave a traceback |
-| [bug-a-mat-of-thin-fibres-is-refused](bug-a-mat-of-thin-fibres-is-refused.md) | A sound mat of thin fibres is refused after its solve, as if it had phase fringes |
-| [bug-a-moving-plate-or-an-opaque-part-gave-a-false-roll](bug-a-moving-plate-or-an-opaque-part-gave-a-false-roll.md) | A plate that drifts or bobs got a false roll, and an opaque part a false axis |
-| [bug-a-node-never-rejoined-a-restored-registry](bug-a-node-never-rejoined-a-restored-registry.md) | A node never rejoined a registry that was restored from a backup |
-| [bug-a-node-of-another-release-hung-the-job](bug-a-node-of-another-release-hung-the-job.md) | One node of an earlier release took a job alone, and never delivered the volume |
-| [bug-a-node-that-may-not-write-failed-the-job](bug-a-node-that-may-not-write-failed-the-job.md) | A node that saw the output but could not write there failed the job after its last iteration |
-| [bug-a-noisy-band-round-its-sample-was-stopped](bug-a-noisy-band-round-its-sample-was-stopped.md) | A rightly centred band of rows on a noisy plate was stopped |
-| [bug-a-page-showed-another-runs-volume](bug-a-page-showed-another-runs-volume.md) | `report` showed another run's slices as this run's |
-| [bug-a-paused-command-held-up-its-successor](bug-a-paused-command-held-up-its-successor.md) | A suspended command held its job up for four minutes, though the same command had been run again |
-| [bug-a-pin-that-crosses-the-view-was-left-out](bug-a-pin-that-crosses-the-view-was-left-out.md) | Views in which a dense pin crossed the detector were left out as blocked |
-| [bug-a-plate-beyond-the-frame-passed-the-checks](bug-a-plate-beyond-the-frame-passed-the-checks.md) | A plate that met the axis above or below the frame passed the checks, and air was solved as a plate |
-| [bug-a-power-loss-forgot-a-finished-job](bug-a-power-loss-forgot-a-finished-job.md) | After a power loss, a job that had finished without its command could not be collected |
-| [bug-a-program-did-not-end-after-its-job](bug-a-program-did-not-end-after-its-job.md) | A program that called `reconstruct` once did not end after its volume was written |
-| [bug-a-range-of-projections-gets-the-wrong-beam](bug-a-range-of-projections-gets-the-wrong-beam.md) | With `--start-proj`, screening allowed for the wrong beam, and a wide plate came out 41% too dense |
-| [bug-a-recovered-job-changed-its-way-of-solving](bug-a-recovered-job-changed-its-way-of-solving.md) | A job whose registry was lost could go on exactly from a state that only the cache can use |
-| [bug-a-refused-restart-deleted-saves-on-a-full-disk](bug-a-refused-restart-deleted-saves-on-a-full-disk.md) | On a full disk, `--restart` deleted the saves although the command was then refused |
-| [bug-a-refused-thread-raised-in-the-solver](bug-a-refused-thread-raised-in-the-solver.md) | A client that could start no thread raised `RuntimeError` in the user's solver |
-| [bug-a-rejected-step-goes-unseen-after-stepping-aside](bug-a-rejected-step-goes-unseen-after-stepping-aside.md) | A falsely declared FISTA got no closing error if the cache stepped aside just after the hit that harmed it. |
-| [bug-a-renewed-certificate-ended-every-node](bug-a-renewed-certificate-ended-every-node.md) | Once a renewed client certificate's predecessor had expired, any new connection to etcd ended the node |
-| [bug-a-restored-registry-named-dead-workers](bug-a-restored-registry-named-dead-workers.md) | A registry that was restored under running nodes named dead workers, and the job stood still |
-| [bug-a-restored-registry-went-back-to-a-save-that-was-still-held](bug-a-restored-registry-went-back-to-a-save-that-was-still-held.md) | After a restore, a node that had been down sent the job back to the backup's save |
-| [bug-a-restored-run-left-overlapping-parts](bug-a-restored-run-left-overlapping-parts.md) | After a restore, an `--out-on-nodes` job used an epoch's number again, and left overlapping parts |
-| [bug-a-restored-work-folder-began-again](bug-a-restored-work-folder-began-again.md) | A work folder from a backup began again although the local disks held a save, or needed two nodes to find it |
-| [bug-a-resume-kept-the-mends-of-older-exposures](bug-a-resume-kept-the-mends-of-older-exposures.md) | A large scan's job kept its mends after its linked exposure times had been corrected |
-| [bug-a-resume-kept-the-wrong-darks](bug-a-resume-kept-the-wrong-darks.md) | A job resumed after its darks' exposure times had been corrected |
-| [bug-a-resumed-job-kept-an-earlier-caches-errors](bug-a-resumed-job-kept-an-earlier-caches-errors.md) | A resumed 0.2.0 job kept the errors that its cache had made beside a dense bead |
-| [bug-a-resumed-job-kept-an-earlier-releases-data-term](bug-a-resumed-job-kept-an-earlier-releases-data-term.md) | A resumed 0.2.0 job kept a data term that this release would make differently |
-| [bug-a-resumed-job-skipped-the-new-checks](bug-a-resumed-job-skipped-the-new-checks.md) | A job that 0.2.0 had examined skipped every check that came later |
-| [bug-a-resumed-job-went-back-into-the-cache](bug-a-resumed-job-went-back-into-the-cache.md) | A job that had left the cache took one rounded step through it after each resume |
-| [bug-a-roll-invented-the-corners](bug-a-roll-invented-the-corners.md) | Under a roll, pixels that were never measured were invented and fitted as data |
-| [bug-a-sagging-beam-taken-for-a-lean](bug-a-sagging-beam-taken-for-a-lean.md) | A beam that sagged, or fell in an S, was taken for a leaning plate |
-| [bug-a-sample-that-swings-by-taken-for-the-beam](bug-a-sample-that-swings-by-taken-for-the-beam.md) | A large sample far from the axis was "corrected" as a changing beam |
-| [bug-a-second-launch-took-the-first-ones-ranks](bug-a-second-launch-took-the-first-ones-ranks.md) | A second launch with the same work folder gave its ranks to the first, and both failed |
-| [bug-a-series-of-scans-under-mpirun-stalled](bug-a-series-of-scans-under-mpirun-stalled.md) | A series of scans under mpirun, with one work folder, stalled for 120 s and failed |
-| [bug-a-silent-link-to-the-command-or-etcd-hung-the-job](bug-a-silent-link-to-the-command-or-etcd-hung-the-job.md) | One silent link to the command or to etcd hung a job, and a wait that the leader didn't share blocked the queue |
-| [bug-a-slow-command-was-taken-for-a-lost-one](bug-a-slow-command-was-taken-for-a-lost-one.md) | A paused command failed its job, and a slow disk or link to it cost healthy nodes |
-| [bug-a-small-obstruction-was-solved-as-sample](bug-a-small-obstruction-was-solved-as-sample.md) | Something that covered a few percent of the frame for some views was solved as sample |
-| [bug-a-small-sample-got-a-false-roll](bug-a-small-sample-got-a-false-roll.md) | Noise in the air beside a small sample gave a false roll over an untilted half turn |
-| [bug-a-small-spare-failed-the-job](bug-a-small-spare-failed-the-job.md) | A spare with too little memory was elected, which failed the job and then had its resume refused |
-| [bug-a-stalled-log-held-up-the-election](bug-a-stalled-log-held-up-the-election.md) | With one node's disk stalled, the crash of another node's worker stopped the job |
-| [bug-a-stopped-job-could-not-resume-elsewhere](bug-a-stopped-job-could-not-resume-elsewhere.md) | After SIGTERM or SIGUSR1 the work folder often lacked the save that the record named |
-| [bug-a-stranger-got-a-proof](bug-a-stranger-got-a-proof.md) | A stranger got the server's proof before proving anything, and could guess a short secret offline |
-| [bug-a-suspension-ended-every-rank-but-the-first](bug-a-suspension-ended-every-rank-but-the-first.md) | Suspending a launcher's job for over 10 s ended every rank but the first |
-| [bug-a-symmetric-outline-passed-on-its-side](bug-a-symmetric-outline-passed-on-its-side.md) | An untilted sample whose top mirrors its bottom passes on its side |
-| [bug-a-tilted-vector-where-z-is-up](bug-a-tilted-vector-where-z-is-up.md) | A tilted rotation `vector` could reverse the angles of a file whose z is up |
-| [bug-a-very-wide-untilted-sample-read-too-dense](bug-a-very-wide-untilted-sample-read-too-dense.md) | An untilted sample of over three detector widths read up to three times too dense, and no run called its density an estimate |
-| [bug-a-virtual-scan-crashed-the-commands-exit](bug-a-virtual-scan-crashed-the-commands-exit.md) | With a virtual dataset, `info` and `recon` did their work and then died of a segmentation fault |
-| [bug-a-weakly-kept-result-changed](bug-a-weakly-kept-result-changed.md) | A result changed afterwards if the wrapped function had kept a weak reference to it. |
-| [bug-a-worker-paused-at-the-start-cost-15-s](bug-a-worker-paused-at-the-start-cost-15-s.md) | A worker that was paused when its job was submitted held the job up for 15 s, not 5 |
-| [bug-an-earlier-commands-machine-split-the-volume](bug-an-earlier-commands-machine-split-the-volume.md) | A job whose command had once run on another node's machine could never write its volume |
-| [bug-an-early-signal-left-ranks-waiting](bug-an-early-signal-left-ranks-waiting.md) | A signal in a launch's first second left the surviving ranks waiting for 30 s, and their roll behind |
-| [bug-an-edge-or-a-fringe-taken-for-the-beam](bug-an-edge-or-a-fringe-taken-for-the-beam.md) | Screening took a strip's edge for a falling beam, and missed a beam that sagged and recovered |
-| [bug-an-empty-out-tensor-raised](bug-an-empty-out-tensor-raised.md) | `out=torch.empty(0)` raised under `wrap` |
-| [bug-an-exact-volume-was-labelled-with-a-tolerance](bug-an-exact-volume-was-labelled-with-a-tolerance.md) | A job that was solved exactly by default labelled its volume with a tolerance of 0.1 |
-| [bug-an-interlaced-sample-taken-for-the-beam](bug-an-interlaced-sample-taken-for-the-beam.md) | In interlaced or coarse scans, a sample that crossed the air was taken for the beam |
-| [bug-an-off-centre-half-turn-cut-the-sample-off](bug-an-off-centre-half-turn-cut-the-sample-off.md) | A half turn about an off-centre axis lost the part of a sample that lay far from the axis |
-| [bug-an-offset-scan-lost-its-roll](bug-an-offset-scan-lost-its-roll.md) | An untilted scan with its axis near the edge lost its roll, or was said to lie on its side |
-| [bug-an-old-disk-brought-back-a-cancelled-run](bug-an-old-disk-brought-back-a-cancelled-run.md) | A node that returned with an old disk sent a job back to a cancelled run's save |
-| [bug-an-opaque-edge-taken-for-a-seam](bug-an-opaque-edge-taken-for-a-seam.md) | A sound scan with an opaque stub or pin was stopped for the order of its frames |
-| [bug-an-opaque-rods-edge-taken-for-a-blocked-beam](bug-an-opaque-rods-edge-taken-for-a-blocked-beam.md) | On a few dozen columns, views in which an opaque rod covered one more column were left out as blocked |
-| [bug-an-open-volume-was-called-foreign](bug-an-open-volume-was-called-foreign.md) | A volume that a notebook had open in h5py was called another program's file |
-| [bug-an-unreachable-node-gave-a-traceback](bug-an-unreachable-node-gave-a-traceback.md) | `recon --cluster` ended in a traceback if the last node's name or network was out of reach |
-| [bug-an-untilted-span-a-tenth-off-passed](bug-an-untilted-span-a-tenth-off-passed.md) | An untilted scan passed with a span that was a tenth off |
-| [bug-an-upgraded-job-needs-its-registry](bug-an-upgraded-job-needs-its-registry.md) | A job that an earlier release began started again if its registry was lost |
-| [bug-angle-tables](bug-angle-tables.md) | Angle files were read as other numbers |
-| [bug-another-work-folder-deleted-a-draft](bug-another-work-folder-deleted-a-draft.md) | The same command with another `--work-dir` deleted a running job's draft |
-| [bug-backprojection-mis-weighed-uneven-angles](bug-backprojection-mis-weighed-uneven-angles.md) | A backprojection took the steps of a coarsely sampled sector for holes |
-| [bug-backprojection-of-part-of-a-turn](bug-backprojection-of-part-of-a-turn.md) | A backprojection off centre assumed that every view has its opposite |
-| [bug-binning-overran-the-memory](bug-binning-overran-the-memory.md) | `--binning` took up to three times `--memory` |
-| [bug-blank-darks](bug-blank-darks.md) | Blank darks displaced the real ones |
-| [bug-blending-an-empty-slice-raises](bug-blending-an-empty-slice-raises.md) | Blending raised `LinAlgError` when a slice of the unknown became zero. |
-| [bug-blur-lowers-the-tilt](bug-blur-lowers-the-tilt.md) | Behind blurring optics, a small dense sample's true tilt is stopped, and a lower one is named |
-| [bug-cache-and-job-together-overran-memory](bug-cache-and-job-together-overran-memory.md) | A standing node's cache and a job could each fill their part of `--memory`, and exceed it together |
-| [bug-cancel-in-a-copy-harms-the-original](bug-cancel-in-a-copy-harms-the-original.md) | `jobs cancel` in a copy of a work folder deleted the original's draft and saves |
-| [bug-cancel-in-the-old-folder-harmed-the-copy](bug-cancel-in-the-old-folder-harmed-the-copy.md) | `jobs cancel` in the folder that a job was copied from deleted the saves and draft of the copy |
-| [bug-cancel-leaves-local-saves](bug-cancel-leaves-local-saves.md) | `jobs cancel` left a launcher job's saves on the local disks |
-| [bug-changed-scan-blocks-its-command](bug-changed-scan-blocks-its-command.md) | A scan that changed under a job without its command blocked that command |
-| [bug-checked-command-gets-an-unchecked-job](bug-checked-command-gets-an-unchecked-job.md) | A command with the checks on resumed, joined or collected a `--no-checks` job |
-| [bug-client-of-a-dead-node-kept-a-sixteenth](bug-client-of-a-dead-node-kept-a-sixteenth.md) | A client that connected just after its node had died kept a sixteenth of its memory for good |
-| [bug-closing-after-mpi-ended-aborted](bug-closing-after-mpi-ended-aborted.md) | Closing a cache with a split operator after `MPI.Finalize()` aborted the program |
-| [bug-closing-raises-with-mpi4py-3](bug-closing-raises-with-mpi4py-3.md) | With mpi4py 3.1, closing a cache that had a split operator raised `AttributeError`. |
-| [bug-cluster-down-stopped-nothing-on-a-full-disk](bug-cluster-down-stopped-nothing-on-a-full-disk.md) | On a full disk, `cluster down` stopped nothing |
-| [bug-connect-needs-the-registry](bug-connect-needs-the-registry.md) | `connect` stalled for ten seconds and raised while the registry was down |
-| [bug-damaged-entries-on-disk-dropped-the-node](bug-damaged-entries-on-disk-dropped-the-node.md) | An entry that its disk had damaged rolled `recon` back and cost the node its place |
-| [bug-darks-in-sub-folders](bug-darks-in-sub-folders.md) | Darks in a TIFF scan's folder were silently taken as zero |
-| [bug-darks-of-another-exposure](bug-darks-of-another-exposure.md) | Darks of another exposure were subtracted in silence |
-| [bug-dead-blocks-taken-for-sample](bug-dead-blocks-taken-for-sample.md) | Dead or masked pixels that no flat showed were solved as sample, and gaps that hid the sample passed |
-| [bug-deadline-grew-with-size](bug-deadline-grew-with-size.md) | A large lookup was given more than the promised 5 ms |
-| [bug-down-on-a-copy-killed-the-original](bug-down-on-a-copy-killed-the-original.md) | `cluster down` on a copy of a cluster's folder killed the original's nodes |
-| [bug-dropped-leader-replaces-report](bug-dropped-leader-replaces-report.md) | A dropped leader replaced a finished job's report with parts that don't exist |
-| [bug-dropped-nexus-declarations](bug-dropped-nexus-declarations.md) | Declared exposures, flips, image keys and the sense of rotation were dropped |
-| [bug-earlier-machines-kept-saves-unnamed](bug-earlier-machines-kept-saves-unnamed.md) | A job that finished on other machines left a save on the earlier ones, and nothing named it |
-| [bug-earlier-releases-jobs-were-misjudged](bug-earlier-releases-jobs-were-misjudged.md) | The command resumed two kinds of spoilt job, and gave up two others for a false reason |
-| [bug-empty-frames-of-a-compact-sample](bug-empty-frames-of-a-compact-sample.md) | Empty projections were kept if the sample covered under a fifth of the frame |
-| [bug-etcd-refused-a-certificate-with-a-login](bug-etcd-refused-a-certificate-with-a-login.md) | An etcd that wanted both a client certificate and a login refused every request |
-| [bug-every-tensor-result-was-copied](bug-every-tensor-result-was-copied.md) | A wrapped PyTorch function took 1.10 to 1.17 times as long where reuse didn't pay |
-| [bug-failed-save-not-tried-again](bug-failed-save-not-tried-again.md) | A failed save was not tried again until the next was due, so a crash could repeat twice what the manual promises |
-| [bug-faint-contrast-had-no-room](bug-faint-contrast-had-no-room.md) | Faint features' contrast came close to its limit, and passed it in small scans |
-| [bug-fault-tests-skip-the-gates](bug-fault-tests-skip-the-gates.md) | The fault tests ran only unchecked lookups, and the cost rule's tests had been eased. |
-| [bug-faults-that-look-like-a-sample](bug-faults-that-look-like-a-sample.md) | Faults of the beam, the exposure or the references give a wrong volume that no screening can find |
-| [bug-fewer-nodes-filled-the-disk](bug-fewer-nodes-filled-the-disk.md) | Resuming on fewer nodes kept the others' copies, and could fill a disk that had held the job |
-| [bug-fewer-ranks-could-not-reach-their-machines-saves](bug-fewer-ranks-could-not-reach-their-machines-saves.md) | Fewer ranks could not reach the saves on their own machine |
-| [bug-finished-job-begins-again](bug-finished-job-begins-again.md) | A job that finished as its command came back began again from nothing |
-| [bug-finished-parts-deleted](bug-finished-parts-deleted.md) | A finished `--out-on-nodes` volume was deleted by a rerun, or by restoring the registry |
-| [bug-flush-true-for-unreadable-results](bug-flush-true-for-unreadable-results.md) | `flush()` was True for results that no other node could read |
-| [bug-flush-trusted-its-own-view-of-the-shards](bug-flush-trusted-its-own-view-of-the-shards.md) | `flush()` said True after a cache process had restarted, or while only this client avoided one |
-| [bug-flush-was-true-beside-a-paused-shard](bug-flush-was-true-beside-a-paused-shard.md) | `flush()` said True while a node that indexes the results was paused |
-| [bug-fork-keeps-the-work-folders-lock](bug-fork-keeps-the-work-folders-lock.md) | A program that forked during `reconstruct` got an error for a finished job |
-| [bug-full-disk-blocks-cancel](bug-full-disk-blocks-cancel.md) | On a full disk, `jobs cancel` could not free it |
-| [bug-full-registry-leaks-saves](bug-full-registry-leaks-saves.md) | A job that finished while etcd was full left its saves on the disks for good |
-| [bug-futile-recoveries-were-miscounted](bug-futile-recoveries-were-miscounted.md) | After any earlier recovery, 25 recoveries from one save did not stop the job |
-| [bug-gap-filling-overran-memory](bug-gap-filling-overran-memory.md) | Filling a detector's gaps took memory that `plan` and `--memory` didn't count |
-| [bug-growable-rows](bug-growable-rows.md) | An HDF5 scan that may grow along its rows or columns was read as garbage |
-| [bug-hdf5-tracebacks](bug-hdf5-tracebacks.md) | Odd or damaged HDF5 metadata, or over 1,000 source files, ended in a traceback |
-| [bug-holes-shift-angles](bug-holes-shift-angles.md) | A hole in the frames shifted every later angle |
-| [bug-idle-job-evicts-a-busy-one](bug-idle-job-evicts-a-busy-one.md) | A job that stored nothing evicted another job's needed entries |
-| [bug-ignored-options](bug-ignored-options.md) | Options that would change the volume were accepted and ignored |
-| [bug-in-place-calls-spoil-blends](bug-in-place-calls-spoil-blends.md) | A call that overwrote its input made later hits up to 263% wrong, while audits reported no error. |
-| [bug-index-forgets-a-running-job](bug-index-forgets-a-running-job.md) | The index dropped a running job's keys after ten quiet minutes |
-| [bug-info-saw-less-than-recon](bug-info-saw-less-than-recon.md) | `info` and `plan` screened a sample of a large scan, and missed what `recon` then mended |
-| [bug-interlaced-turns-hid-a-wide-sample](bug-interlaced-turns-hid-a-wide-sample.md) | The order in which frames were stored decided whether a sample counted as wide |
-| [bug-joining-nodes-lose-closed-results](bug-joining-nodes-lose-closed-results.md) | Results of a client that has closed are lost when nodes join |
-| [bug-kept-result-keeps-the-arena](bug-kept-result-keeps-the-arena.md) | One kept `copy=False` result kept all of its closed client's memory |
-| [bug-killed-clients-results-are-lost](bug-killed-clients-results-are-lost.md) | A killed client's cheap results were lost, however old they were |
-| [bug-large-chunks-overran-memory](bug-large-chunks-overran-memory.md) | Large compressed chunks, and the many sources of a virtual scan, took memory that `plan` didn't count |
-| [bug-large-scan-cancels-a-queued-job](bug-large-scan-cancels-a-queued-job.md) | Submitting a large scan cancelled another scan's queued job |
-| [bug-large-scan-gets-another-selections-job](bug-large-scan-gets-another-selections-job.md) | A command for other frames of a large scan resumed, joined or changed the first choice's job |
-| [bug-late-kill-says-already-exists](bug-late-kill-says-already-exists.md) | After a kill just as the volume was named, the same command said that it already exists |
-| [bug-light-between-narrow-slits-taken-for-gaps](bug-light-between-narrow-slits-taken-for-gaps.md) | Counts between narrow slits were taken for the marks of detector gaps |
-| [bug-locations-outgrow-memory](bug-locations-outgrow-memory.md) | A client's records of locations were outside `memory` |
-| [bug-lookup-waits-while-memory-is-freed](bug-lookup-waits-while-memory-is-freed.md) | A lookup stalled for a second while its client gave memory back |
-| [bug-lost-frames-that-screening-missed](bug-lost-frames-that-screening-missed.md) | Screening missed lost frames in interlaced, faint and compressed scans |
-| [bug-lost-record-deletes-saves](bug-lost-record-deletes-saves.md) | A restored or missing registry made nodes and commands delete saves |
-| [bug-markers-showed-too-late](bug-markers-showed-too-late.md) | Beside many dense markers, `recon` changed unresolved features by 12%, and without a tilt by far more |
-| [bug-measuring-the-step-overran-memory](bug-measuring-the-step-overran-memory.md) | Measuring the step size took two volumes that `--memory` didn't count |
-| [bug-membership-flapped-in-an-even-split](bug-membership-flapped-in-an-even-split.md) | In a partition of two nodes against two, the halves kept convicting each other and returning |
-| [bug-messages-were-neither-checked-nor-signed](bug-messages-were-neither-checked-nor-signed.md) | Messages between processes had no checksum and no signature, and ranks listened on every interface |
-| [bug-mirrors-use-up-descriptors](bug-mirrors-use-up-descriptors.md) | Mirrors used up the descriptors of the solver and of the cache process |
-| [bug-misfit-of-a-few-slices](bug-misfit-of-a-few-slices.md) | An untilted run of a few slices reported a misfit near 1 |
-| [bug-misread-job-of-first-release-resumes](bug-misread-job-of-first-release-resumes.md) | A job that 0.1.0 began on a misread scan was resumed |
-| [bug-missing-mapped-parts](bug-missing-mapped-parts.md) | Missing parts of virtual and external datasets were read as zeros |
-| [bug-most-flats-showed-the-sample](bug-most-flats-showed-the-sample.md) | Flats at two levels were averaged if the dim ones were the more |
-| [bug-moved-work-folder-starts-afresh](bug-moved-work-folder-starts-afresh.md) | A saved job started from nothing if its folder was moved or mounted elsewhere |
-| [bug-near-hits-for-unknown-solvers](bug-near-hits-for-unknown-solvers.md) | Solvers of which nothing was declared got near hits, and some ended 2 to 6% off. |
-| [bug-near-misses-after-a-call-without-stages](bug-near-misses-after-a-call-without-stages.md) | After one `apply` without `stages`, near misses added a step twice. |
-| [bug-near-misses-flush-small-results](bug-near-misses-flush-small-results.md) | Near misses rounded results under about 1e-27 to zero, and a solve ended 33% off. |
-| [bug-new-checks-refused-sound-files](bug-new-checks-refused-sound-files.md) | The new checks of holes, angle tables and unwritten angles refused some sound files |
-| [bug-nodes-finished-an-earlier-releases-spoilt-job](bug-nodes-finished-an-earlier-releases-spoilt-job.md) | After an upgrade, the nodes finished an earlier release's spoilt job by themselves |
-| [bug-nodes-that-returned-one-by-one-failed-the-job](bug-nodes-that-returned-one-by-one-failed-the-job.md) | After `cluster down`, nodes that came back more than 30 s apart failed the unfinished jobs |
-| [bug-noise-passes-for-a-faint-channel](bug-noise-passes-for-a-faint-channel.md) | A sample in a plain matrix, or a real image with complex noise, gets no hits under `"plain-fista"` |
-| [bug-oblong-pixels](bug-oblong-pixels.md) | Pixels that were declared oblong were recorded as cubes |
-| [bug-odd-tiff-names-were-stopped](bug-odd-tiff-names-were-stopped.md) | Sound TIFF scans, numbered in blocks or named with a temperature or a time, were refused with `--angle-step` |
-| [bug-offloaded-state-had-no-checksums](bug-offloaded-state-had-no-checksums.md) | A bit that flipped in offloaded state was computed on, and saved with a good checksum |
-| [bug-one-damaged-dark-displaced-the-others](bug-one-damaged-dark-displaced-the-others.md) | One torn or half-level dark made screening leave out all the sound ones |
-| [bug-one-dead-disk-stopped-every-recovery](bug-one-dead-disk-stopped-every-recovery.md) | One dead or stalled disk under the cluster's folder stopped every recovery |
-| [bug-one-disk-and-a-silent-registry-crawled](bug-one-disk-and-a-silent-registry-crawled.md) | With one disk up and etcd down, every iteration took 10 s |
-| [bug-one-wrong-secret-ruined-a-new-cluster](bug-one-wrong-secret-ruined-a-new-cluster.md) | One wrong secret among nodes that started together ruined a new etcd cluster for good |
-| [bug-other-programs-files-passed-as-ours](bug-other-programs-files-passed-as-ours.md) | Any Matplotlib picture, ImageJ slice or bare float32 volume passed as nearhit's own, and was replaced |
-| [bug-out-on-nodes-redirects-a-job](bug-out-on-nodes-redirects-a-job.md) | A second command with `--out-on-nodes` redirected a running job |
-| [bug-out-was-a-link-or-a-mount-point](bug-out-was-a-link-or-a-mount-point.md) | An `--out` that was a link was replaced, and one that was a mount point failed after the whole solve |
-| [bug-parts-kept-the-old-pixel-size](bug-parts-kept-the-old-pixel-size.md) | A corrected `--pixel-size` was ignored for a finished `--out-on-nodes` job |
-| [bug-paused-cache-lifts-the-memory-limit](bug-paused-cache-lifts-the-memory-limit.md) | While a cache process was paused, each new client took all of `--cache-memory` |
-| [bug-pixel-size-of-the-camera](bug-pixel-size-of-the-camera.md) | A sample's pixel size in an unlisted unit was replaced by the camera's |
-| [bug-plain-fista-gets-the-closing-error](bug-plain-fista-gets-the-closing-error.md) | A true plain FISTA was told on closing that it had restarted or stopped early. |
-| [bug-plan-refused-its-own-figure](bug-plan-refused-its-own-figure.md) | `plan` refused a small job for a `--memory` that nobody had given |
-| [bug-plans-least-memory-was-refused](bug-plans-least-memory-was-refused.md) | `recon` refused the least `--memory` that `plan` had printed |
-| [bug-positional-only-location-raised](bug-positional-only-location-raised.md) | `location=` raised `TypeError` for a function whose `location` is positional only |
-| [bug-put-changes-tuples-and-tensors](bug-put-changes-tuples-and-tensors.md) | `lookup` returned a tuple as one promoted array, and a tensor as an array. |
-| [bug-python-refused-a-list-of-numpy-weights](bug-python-refused-a-list-of-numpy-weights.md) | `reconstruct` refused a list of NumPy numbers, and `find_geometry(out="/")` raised `ValueError` |
-| [bug-records-hide-attributes-from-scopes](bug-records-hide-attributes-from-scopes.md) | Two geometries shared results if a dataclass held more than its declared fields. |
-| [bug-remembered-answers-outgrew-memory](bug-remembered-answers-outgrew-memory.md) | The answers kept for repeated calls took 101 MiB under `memory=` of 16 MiB |
-| [bug-repeated-calls-differ](bug-repeated-calls-differ.md) | A call that was repeated within an iteration got another answer. |
-| [bug-report-follows-a-change-of-folder](bug-report-follows-a-change-of-folder.md) | A relative `report` followed the calling program's change of folder |
-| [bug-restored-registry-loses-saves](bug-restored-registry-loses-saves.md) | After a registry was restored, a job that had saved since could not resume |
-| [bug-rests-outlast-32-iterations](bug-rests-outlast-32-iterations.md) | A location where reuse has not paid can rest for far longer than 32 iterations. |
-| [bug-rot-showed-only-at-a-recovery](bug-rot-showed-only-at-a-recovery.md) | Damage at rest showed only at a recovery, so one rotten copy and one crash lost a save |
-| [bug-rows-that-go-dark-are-solved-as-sample](bug-rows-that-go-dark-are-solved-as-sample.md) | Rows, columns or blocks that were dark, bright or frozen in only some frames were solved as part of the sample |
-| [bug-saturated-air-taken-for-gaps](bug-saturated-air-taken-for-gaps.md) | Saturated air was taken for a detector gap, and one overexposed frame or pixel misled screening |
-| [bug-saves-took-a-third-more-disk](bug-saves-took-a-third-more-disk.md) | A job's saves took a third more disk than `plan` said, and `--memory` leaves some things out |
-| [bug-second-machine-gets-no-volume](bug-second-machine-gets-no-volume.md) | The same command on a second machine said that it wrote a volume that it never got |
-| [bug-shade-on-the-rims-hid-a-half-turns-axis](bug-shade-on-the-rims-hid-a-half-turns-axis.md) | A half turn of a sample that just reaches the rims was asked for its axis |
-| [bug-shard-tables-are-not-counted](bug-shard-tables-are-not-counted.md) | A cache process grew by 260 MB under a limit of 64 with 12,000 scopes |
-| [bug-short-and-slowly-saving-jobs-repeated-too-much](bug-short-and-slowly-saving-jobs-repeated-too-much.md) | On several machines, a crash repeated over two fifths of a short job, or of one whose saves are slow |
-| [bug-short-and-unannounced-fistas-drifted](bug-short-and-unannounced-fistas-drifted.md) | A true FISTA ended up to 6% off over the sample if it was short, or long and unannounced |
-| [bug-short-end-steps-invent-a-tilt](bug-short-end-steps-invent-a-tilt.md) | A sound untilted half turn with short steps at its ends was told to use a tilt of about 4° |
-| [bug-short-untilted-arcs-were-stopped](bug-short-untilted-arcs-were-stopped.md) | Sound untilted scans over 160° to 175° were stopped as tilted, or as lying on their side |
-| [bug-sigpipe-ended-the-solver](bug-sigpipe-ended-the-solver.md) | A crash of etcd or of a cache node ended every solver in which SIGPIPE had its default action. |
-| [bug-sigterm-was-held-while-the-scan-hung](bug-sigterm-was-held-while-the-scan-hung.md) | `recon` ignored SIGTERM if the scan's mount hung as it started |
-| [bug-slab-rows-under-binning](bug-slab-rows-under-binning.md) | Under binning, `--lamino-start-row` and `--lamino-end-row` chose other slices |
-| [bug-small-jobs-paid-for-the-cache](bug-small-jobs-paid-for-the-cache.md) | Small or very noisy jobs took up to 1.14 times as long as with `--no-cache` |
-| [bug-small-solves-favoured-steeper-tilts](bug-small-solves-favoured-steeper-tilts.md) | The second look stopped sound scans, and named a tilt that was 1 to 4° too steep |
-| [bug-sound-tiffs-refused](bug-sound-tiffs-refused.md) | Sound TIFF scans were refused |
-| [bug-spread-noise-passed-for-little-noise](bug-spread-noise-passed-for-little-noise.md) | Behind a scintillator, a noisy scan passed for a clean one, and a faint feature changed by 14% |
-| [bug-steps-that-differ-by-pixel](bug-steps-that-differ-by-pixel.md) | SIRT and FISTA drifted by 6% and more when their fixed step differed by pixel or by frequency |
-| [bug-streaks-hid-crowded-markers](bug-streaks-hid-crowded-markers.md) | In a short solve, or without the floor at zero, crowded markers never counted as a dense part |
-| [bug-tests-had-been-weakened](bug-tests-had-been-weakened.md) | Some tests had been weakened until the product passed them |
-| [bug-tests-that-raced-a-clock](bug-tests-that-raced-a-clock.md) | Some tests passed only if they won a race |
-| [bug-the-command-crashed-after-its-summary](bug-the-command-crashed-after-its-summary.md) | The command crashed or hung after its summary, in three runs of one fault campaign |
-| [bug-the-examination-overran-the-least-memory](bug-the-examination-overran-the-least-memory.md) | The examination of a small scan took up to 23 MiB more than the least `--memory` |
-| [bug-the-floor-empties-a-layer-beside-fringes](bug-the-floor-empties-a-layer-beside-fringes.md) | With the true slices, the floor at zero empties a plain layer beside strong phase fringes |
-| [bug-the-floors-refusal-lost-the-solve](bug-the-floors-refusal-lost-the-solve.md) | When the floor's check stopped a run after its last iteration, the solve was lost |
-| [bug-the-matching-flats-were-left-out](bug-the-matching-flats-were-left-out.md) | The flats that matched the scan were left out, and brighter ones kept |
-| [bug-the-next-command-got-a-removed-work-folder](bug-the-next-command-got-a-removed-work-folder.md) | A command that waited for a work folder got it just after it had been removed |
-| [bug-the-rim-was-judged-by-the-wrong-noise-and-peak](bug-the-rim-was-judged-by-the-wrong-noise-and-peak.md) | Air passed for a wide sample behind a scintillator, and a light plate passed for air beside dense grains |
-| [bug-the-slurm-example-ended-with-a-machine](bug-the-slurm-example-ended-with-a-machine.md) | With `examples/slurm.sh`, Slurm cancelled the whole job when one machine crashed |
-| [bug-the-step-depended-on-the-cache](bug-the-step-depended-on-the-cache.md) | With angles in sectors, only the cached solve shortened its step |
-| [bug-the-views-agreement-was-too-blunt](bug-the-views-agreement-was-too-blunt.md) | Wrong tilts and axes passed, and sound plain shapes stopped, where a small solve can tell |
-| [bug-the-whole-depth-was-solved-unasked](bug-the-whole-depth-was-solved-unasked.md) | By default a tilted sample in full view was solved in the whole depth, and read up to 40% low |
-| [bug-threads-raise-inside-the-cache](bug-threads-raise-inside-the-cache.md) | Threads that shared an operator got `ZeroDivisionError` and `RuntimeError` from the cache. |
-| [bug-three-waits-had-no-deadline](bug-three-waits-had-no-deadline.md) | A lock, a team that had stopped for a save, and lost races for the registry could wait for ever |
-| [bug-tiff-order](bug-tiff-order.md) | TIFF names were sorted into an order that contradicted the angles |
-| [bug-tiff-orientation](bug-tiff-orientation.md) | TIFF's Orientation tag was ignored |
-| [bug-two-calls-raised-after-the-fixes](bug-two-calls-raised-after-the-fixes.md) | Two calls that worked in 0.2.0 raised in mid-solve after the fixes to `wrap` |
-| [bug-two-fixes-to-reading-misread-other-files](bug-two-fixes-to-reading-misread-other-files.md) | Two of the fixes to reading misread files that 0.2.0 had read rightly |
-| [bug-two-plates-taken-for-a-decay](bug-two-plates-taken-for-a-decay.md) | Two plates on a short arc were "corrected" as a decay, and a curved decay behind a plate was followed wrongly |
-| [bug-two-scans-merged](bug-two-scans-merged.md) | Two scans in one folder were merged |
-| [bug-two-trials-shared-one-draft](bug-two-trials-shared-one-draft.md) | A second trial deleted a running one's slices, or mixed its own with them |
-| [bug-two-waits-that-are-still-open](bug-two-waits-that-are-still-open.md) | With etcd down an `--out-on-nodes` job never ended, and `reconstruct` waited as long as a disk stalled |
-| [bug-unattended-job-keeps-saves](bug-unattended-job-keeps-saves.md) | A job that finished without its command kept its saves for up to a minute |
-| [bug-unwritten-angles](bug-unwritten-angles.md) | Angles that were never written were used as 0° |
-| [bug-up-stopped-an-earlier-releases-running-jobs](bug-up-stopped-an-earlier-releases-running-jobs.md) | `cluster up` stopped the jobs of a 0.2.0 cluster that was still running |
-| [bug-very-strong-tv-drifted](bug-very-strong-tv-drifted.md) | A very large `--tv-weight` drifted by 2 to 19%, even with no hits |
-| [bug-virtual-source-read-as-zeros](bug-virtual-source-read-as-zeros.md) | A source of a virtual dataset that went away during the read was read as zeros |
-| [bug-vo-all-fails-on-sound-scans](bug-vo-all-fails-on-sound-scans.md) | `--remove-stripe-method vo-all` failed on a smooth rod, and made NaN of phase data |
-| [bug-wide-plates-got-false-layers](bug-wide-plates-got-false-layers.md) | A uniform wide plate with its true slices got false layers at slight tilts, or off centre |
-| [bug-widening-overran-memory](bug-widening-overran-memory.md) | A job that widened its state took 20% more than `--memory` |
-| [bug-wrap-drops-the-location](bug-wrap-drops-the-location.md) | `wrap` kept `location=` from functions that take it, so every chunk was computed as location 0. |
-| [bug-wrap-forced-its-scale-on-callees](bug-wrap-forced-its-scale-on-callees.md) | `wrap` gave the cache's `scale=` to callees that had their own |
-| [bug-wrap-has-costs-that-it-does-not-count](bug-wrap-has-costs-that-it-does-not-count.md) | A large array as a further argument, or a result of compiled code, slows `wrap` even after it has stepped aside |
-| [bug-wrap-lost-the-scale-of-a-forward-method](bug-wrap-lost-the-scale-of-a-forward-method.md) | `wrap` kept `scale=` from an object whose `forward` names it |
-| [bug-wrap-misread-compiled-functions-and-lazy-views](bug-wrap-misread-compiled-functions-and-lazy-views.md) | `wrap` kept the location from a TorchScript function, and raised on a conjugated argument |
-| [bug-wrong-geometries-pass-the-checks](bug-wrong-geometries-pass-the-checks.md) | The checks pass some wrong geometries, and stop some sound plain shapes |
-| [bug-zingers-in-the-mean-flat](bug-zingers-in-the-mean-flat.md) | A zinger in one flat or dark went into the mean, and made a ring |
+| Entry | Summary | Replaced |
+|---|---|---|
+| [bug-a-band-of-rows-skipped-the-checks](bug-a-band-of-rows-skipped-the-checks.md) | A tilted band of rows passed with its slices in the air, or with a wrong tilt |  |
+| [bug-a-bounded-fista-drifted-over-a-faint-sample](bug-a-bounded-fista-drifted-over-a-faint-sample.md) | A true FISTA under an upper bound ended 2 to 4% off over a faint sample. |  |
+| [bug-a-channel-that-is-faint-at-one-location-drifted](bug-a-channel-that-is-faint-at-one-location-drifted.md) | A split operator spoiled a channel that was faint at one location alone |  |
+| [bug-a-cloned-data-folder-hid-its-twin](bug-a-cloned-data-folder-hid-its-twin.md) | A node on a copy of another's data folder hid its twin's disk, which then filled up |  |
+| [bug-a-closed-arena-kept-a-late-page](bug-a-closed-arena-kept-a-late-page.md) | A closed client's arena could keep a huge page that was brought in just after it had been freed |  |
+| [bug-a-compiled-module-could-not-be-wrapped](bug-a-compiled-module-could-not-be-wrapped.md) | `wrap(torch.compile(module))` raised |  |
+| [bug-a-copied-work-folder-deleted-the-originals-saves](bug-a-copied-work-folder-deleted-the-originals-saves.md) | Ending a job in a copy of its work folder deleted the original's saves on the local disks |  |
+| [bug-a-copy-claims-an-earlier-releases-local-saves](bug-a-copy-claims-an-earlier-releases-local-saves.md) | The first copy of a 0.2.0 work folder to run claimed the saves in `NEARHIT_DATA_DIR`, and could delete the original's |  |
+| [bug-a-crash-while-writing-repeated-too-much](bug-a-crash-while-writing-repeated-too-much.md) | A crash while the volume was written repeated the last iterations, and the fault test had been changed to hide that |  |
+| [bug-a-damaged-entry-rolled-recon-back](bug-a-damaged-entry-rolled-recon-back.md) | A damaged entry sent `recon` back to its last save, although the brief says that it is a miss |  |
+| [bug-a-damaged-third-copy-was-never-mended](bug-a-damaged-third-copy-was-never-mended.md) | A damaged third copy of a save was never mended, yet counted as a copy |  |
+| [bug-a-declared-fista-drifted-beside-bright-parts](bug-a-declared-fista-drifted-beside-bright-parts.md) | A truly declared FISTA drifted by 2 to 4% beside dense markers, and by 15% on a bright background |  |
+| [bug-a-dense-bead-set-the-error-budget](bug-a-dense-bead-set-the-error-budget.md) | One dense bead let the cache change faint features' contrast by up to 130% |  |
+| [bug-a-dense-part-spoils-a-wide-untilted-samples-density](bug-a-dense-part-spoils-a-wide-untilted-samples-density.md) | Around a dense pin or core, a light, wide, untilted sample gets a wrong density |  |
+| [bug-a-dense-pin-hid-a-light-samples-reach](bug-a-dense-pin-hid-a-light-samples-reach.md) | Beside a dense pin, an off-centre scan lost the far part of a light sample |  |
+| [bug-a-drifting-monitor-hid-behind-a-lean](bug-a-drifting-monitor-hid-behind-a-lean.md) | A monitor's own drift was believed over a full turn |  |
+| [bug-a-failed-job-handed-nothing-off](bug-a-failed-job-handed-nothing-off.md) | A launcher's job that stopped with an error could not resume on other machines, and nothing said which it needed |  |
+| [bug-a-failed-last-write-went-unseen](bug-a-failed-last-write-went-unseen.md) | A failed write of offloaded state went unseen for 5 s, and the job saved what it had lost |  |
+| [bug-a-failed-trial-deleted-the-earlier-one](bug-a-failed-trial-deleted-the-earlier-one.md) | A trial that failed had already deleted the earlier one, and its error had no cause |  |
+| [bug-a-failure-waits-for-a-full-registry](bug-a-failure-waits-for-a-full-registry.md) | With the registry's disk full too, a volume that can't be written ends the command only after two minutes |  |
+| [bug-a-faint-channel-drifted](bug-a-faint-channel-drifted.md) | A true FISTA spoiled a faint channel of its unknown, by up to several times its structure. |  |
+| [bug-a-faint-channel-on-a-long-axis-drifted](bug-a-faint-channel-on-a-long-axis-drifted.md) | A true FISTA spoiled a faint channel along an axis of 17 or more |  |
+| [bug-a-faint-imaginary-part-drifted](bug-a-faint-imaginary-part-drifted.md) | A true FISTA spoiled the faint imaginary part of a complex unknown |  |
+| [bug-a-faked-time-set-the-clock-back](bug-a-faked-time-set-the-clock-back.md) | Six tests of silent peers failed together, now and then |  |
+| [bug-a-false-monitor-is-believed](bug-a-false-monitor-is-believed.md) | A beam monitor's false flicker was put into the projections, and so was a false step in noisy air |  |
+| [bug-a-fista-from-a-random-start-drifts](bug-a-fista-from-a-random-start-drifts.md) | A true L1 FISTA from a random start can end several percent off (open) |  |
+| [bug-a-fista-that-halves-its-step-coasts-to-a-halt](bug-a-fista-that-halves-its-step-coasts-to-a-halt.md) | A FISTA that halves its step but keeps its momentum, falsely declared plain, ends up to 34% off without the closing error. |  |
+| [bug-a-fista-with-a-denoiser-drifts](bug-a-fista-with-a-denoiser-drifts.md) | A FISTA whose prior is a denoiser or a hard threshold ends up to 8% off without the closing error. |  |
+| [bug-a-flicker-was-missed-beside-passing-air](bug-a-flicker-was-missed-beside-passing-air.md) | A flicker behind a wide sample was left in if a tenth of the views showed air |  |
+| [bug-a-folder-volume-replaced-an-hdf5-volume](bug-a-folder-volume-replaced-an-hdf5-volume.md) | `--save-format tiff` or `zarr` with `--overwrite` deleted an HDF5 volume that had no suffix |  |
+| [bug-a-found-roll-raised-the-least-memory](bug-a-found-roll-raised-the-least-memory.md) | A roll that the nodes found could raise the least `--memory` that `plan` gave |  |
+| [bug-a-full-disk-destroyed-the-report](bug-a-full-disk-destroyed-the-report.md) | A full disk destroyed the earlier report, and the stump blocked the command |  |
+| [bug-a-full-log-ended-the-job](bug-a-full-log-ended-the-job.md) | A disk that was full for a moment ended the job, if the command's log lay on it |  |
+| [bug-a-full-standard-output-gave-a-traceback](bug-a-full-standard-output-gave-a-traceback.md) | Commands ended in a traceback when their standard output was on a full disk |  |
+| [bug-a-full-work-folder-stranded-the-ranks](bug-a-full-work-folder-stranded-the-ranks.md) | Under a launcher, a full work folder made a finished job exit 1, and the other ranks never ended |  |
+| [bug-a-guarded-fista-ended-off-course-in-silence](bug-a-guarded-fista-ended-off-course-in-silence.md) | A FISTA that guards its objective, falsely declared plain, ended 11 to 14% off without the closing error. |  |
+| [bug-a-half-removed-work-folder-was-unusable](bug-a-half-removed-work-folder-was-unusable.md) | A kill while a private cluster was being removed made its work folder unusable |  |
+| [bug-a-half-turn-listed-as-a-full-one](bug-a-half-turn-listed-as-a-full-one.md) | A half turn listed as a full one, or the reverse, passed every check |  |
+| [bug-a-healthy-node-was-dropped](bug-a-healthy-node-was-dropped.md) | Undisturbed jobs dropped a healthy node |  |
+| [bug-a-hit-can-be-late-before-the-first-look](bug-a-hit-can-be-late-before-the-first-look.md) | On an overloaded machine, a rare hit comes late because of time that passed before the lookup's first instruction |  |
+| [bug-a-job-failed-in-silence-without-rank-0](bug-a-job-failed-in-silence-without-rank-0.md) | After rank 0's machine was lost, a job that failed or had not begun ended with status 0 and no word |  |
+| [bug-a-job-forgotten-meanwhile-stopped-other-commands](bug-a-job-forgotten-meanwhile-stopped-other-commands.md) | A job that was forgotten just after it was listed stopped other commands |  |
+| [bug-a-kept-report-can-name-parts-that-are-gone](bug-a-kept-report-can-name-parts-that-are-gone.md) | A command could succeed and name `--out-on-nodes` parts that the user had moved away |  |
+| [bug-a-kill-while-replacing-a-folder-volume](bug-a-kill-while-replacing-a-folder-volume.md) | A kill while `--overwrite` replaced a TIFF or Zarr volume left nothing at `--out` |  |
+| [bug-a-killed-take-over-left-a-draft](bug-a-killed-take-over-left-a-draft.md) | A kill while `--no-checks` took over a refused solve left a hidden draft for good |  |
+| [bug-a-large-dense-part-passed-for-the-bulk](bug-a-large-dense-part-passed-for-the-bulk.md) | A dense part that filled a quarter of the sample passed for its bulk, and spoilt the rest |  |
+| [bug-a-late-answer-could-follow-a-fresh-start](bug-a-late-answer-could-follow-a-fresh-start.md) | A late answer could have been added to a total that had just started afresh |  |
+| [bug-a-launch-made-third-copies](bug-a-launch-made-third-copies.md) | A launch's first ranks copied the saves of those that had yet to join |  |
+| [bug-a-leaning-plate-taken-for-the-beam](bug-a-leaning-plate-taken-for-the-beam.md) | A wide plate that was not level was "corrected" as a changing beam |  |
+| [bug-a-light-plate-taken-for-air](bug-a-light-plate-taken-for-air.md) | A light plate was taken for air and erased, if the beam was ever stronger than in the flats |  |
+| [bug-a-login-never-rejoined-a-restored-etcd](bug-a-login-never-rejoined-a-restored-etcd.md) | With a login, no node rejoined an etcd that was restored from a backup |  |
+| [bug-a-lost-registry-skipped-the-floors-check](bug-a-lost-registry-skipped-the-floors-check.md) | After a lost registry the floor's check was skipped, and with etcd down its refusal never came |  |
+| [bug-a-mark-in-the-flats-overflowed](bug-a-mark-in-the-flats-overflowed.md) | A bad pixel's mark in flats of a wider type than the projections gave a traceback |  |
+| [bug-a-mat-of-thin-fibres-is-refused](bug-a-mat-of-thin-fibres-is-refused.md) | A sound mat of thin fibres is refused after its solve, as if it had phase fringes |  |
+| [bug-a-moving-plate-or-an-opaque-part-gave-a-false-roll](bug-a-moving-plate-or-an-opaque-part-gave-a-false-roll.md) | A plate that drifts or bobs got a false roll, and an opaque part a false axis |  |
+| [bug-a-node-never-rejoined-a-restored-registry](bug-a-node-never-rejoined-a-restored-registry.md) | A node never rejoined a registry that was restored from a backup |  |
+| [bug-a-node-of-another-release-hung-the-job](bug-a-node-of-another-release-hung-the-job.md) | One node of an earlier release took a job alone, and never delivered the volume |  |
+| [bug-a-node-that-may-not-write-failed-the-job](bug-a-node-that-may-not-write-failed-the-job.md) | A node that saw the output but could not write there failed the job after its last iteration |  |
+| [bug-a-noisy-band-round-its-sample-was-stopped](bug-a-noisy-band-round-its-sample-was-stopped.md) | A rightly centred band of rows on a noisy plate was stopped |  |
+| [bug-a-page-showed-another-runs-volume](bug-a-page-showed-another-runs-volume.md) | `report` showed another run's slices as this run's |  |
+| [bug-a-paused-command-held-up-its-successor](bug-a-paused-command-held-up-its-successor.md) | A suspended command held its job up for four minutes, though the same command had been run again |  |
+| [bug-a-pin-that-crosses-the-view-was-left-out](bug-a-pin-that-crosses-the-view-was-left-out.md) | Views in which a dense pin crossed the detector were left out as blocked |  |
+| [bug-a-plate-beyond-the-frame-passed-the-checks](bug-a-plate-beyond-the-frame-passed-the-checks.md) | A plate that met the axis above or below the frame passed the checks, and air was solved as a plate |  |
+| [bug-a-power-loss-forgot-a-finished-job](bug-a-power-loss-forgot-a-finished-job.md) | After a power loss, a job that had finished without its command could not be collected |  |
+| [bug-a-program-did-not-end-after-its-job](bug-a-program-did-not-end-after-its-job.md) | A program that called `reconstruct` once did not end after its volume was written |  |
+| [bug-a-range-of-projections-gets-the-wrong-beam](bug-a-range-of-projections-gets-the-wrong-beam.md) | With `--start-proj`, screening allowed for the wrong beam, and a wide plate came out 41% too dense |  |
+| [bug-a-recovered-job-changed-its-way-of-solving](bug-a-recovered-job-changed-its-way-of-solving.md) | A job whose registry was lost could go on exactly from a state that only the cache can use |  |
+| [bug-a-refused-restart-deleted-saves-on-a-full-disk](bug-a-refused-restart-deleted-saves-on-a-full-disk.md) | On a full disk, `--restart` deleted the saves although the command was then refused |  |
+| [bug-a-refused-thread-raised-in-the-solver](bug-a-refused-thread-raised-in-the-solver.md) | A client that could start no thread raised `RuntimeError` in the user's solver |  |
+| [bug-a-rejected-step-goes-unseen-after-stepping-aside](bug-a-rejected-step-goes-unseen-after-stepping-aside.md) | A falsely declared FISTA got no closing error if the cache stepped aside just after the hit that harmed it. |  |
+| [bug-a-renewed-certificate-ended-every-node](bug-a-renewed-certificate-ended-every-node.md) | Once a renewed client certificate's predecessor had expired, any new connection to etcd ended the node |  |
+| [bug-a-restored-registry-named-dead-workers](bug-a-restored-registry-named-dead-workers.md) | A registry that was restored under running nodes named dead workers, and the job stood still |  |
+| [bug-a-restored-registry-went-back-to-a-save-that-was-still-held](bug-a-restored-registry-went-back-to-a-save-that-was-still-held.md) | After a restore, a node that had been down sent the job back to the backup's save |  |
+| [bug-a-restored-run-left-overlapping-parts](bug-a-restored-run-left-overlapping-parts.md) | After a restore, an `--out-on-nodes` job used an epoch's number again, and left overlapping parts |  |
+| [bug-a-restored-work-folder-began-again](bug-a-restored-work-folder-began-again.md) | A work folder from a backup began again although the local disks held a save, or needed two nodes to find it |  |
+| [bug-a-resume-kept-the-mends-of-older-exposures](bug-a-resume-kept-the-mends-of-older-exposures.md) | A large scan's job kept its mends after its linked exposure times had been corrected |  |
+| [bug-a-resume-kept-the-wrong-darks](bug-a-resume-kept-the-wrong-darks.md) | A job resumed after its darks' exposure times had been corrected |  |
+| [bug-a-resumed-job-kept-an-earlier-caches-errors](bug-a-resumed-job-kept-an-earlier-caches-errors.md) | A resumed 0.2.0 job kept the errors that its cache had made beside a dense bead |  |
+| [bug-a-resumed-job-kept-an-earlier-releases-data-term](bug-a-resumed-job-kept-an-earlier-releases-data-term.md) | A resumed 0.2.0 job kept a data term that this release would make differently |  |
+| [bug-a-resumed-job-skipped-the-new-checks](bug-a-resumed-job-skipped-the-new-checks.md) | A job that 0.2.0 had examined skipped every check that came later |  |
+| [bug-a-resumed-job-went-back-into-the-cache](bug-a-resumed-job-went-back-into-the-cache.md) | A job that had left the cache took one rounded step through it after each resume |  |
+| [bug-a-roll-invented-the-corners](bug-a-roll-invented-the-corners.md) | Under a roll, pixels that were never measured were invented and fitted as data |  |
+| [bug-a-sagging-beam-taken-for-a-lean](bug-a-sagging-beam-taken-for-a-lean.md) | A beam that sagged, or fell in an S, was taken for a leaning plate |  |
+| [bug-a-sample-that-swings-by-taken-for-the-beam](bug-a-sample-that-swings-by-taken-for-the-beam.md) | A large sample far from the axis was "corrected" as a changing beam |  |
+| [bug-a-second-launch-took-the-first-ones-ranks](bug-a-second-launch-took-the-first-ones-ranks.md) | A second launch with the same work folder gave its ranks to the first, and both failed |  |
+| [bug-a-series-of-scans-under-mpirun-stalled](bug-a-series-of-scans-under-mpirun-stalled.md) | A series of scans under mpirun, with one work folder, stalled for 120 s and failed |  |
+| [bug-a-silent-link-to-the-command-or-etcd-hung-the-job](bug-a-silent-link-to-the-command-or-etcd-hung-the-job.md) | One silent link to the command or to etcd hung a job, and a wait that the leader didn't share blocked the queue |  |
+| [bug-a-slow-command-was-taken-for-a-lost-one](bug-a-slow-command-was-taken-for-a-lost-one.md) | A paused command failed its job, and a slow disk or link to it cost healthy nodes |  |
+| [bug-a-small-obstruction-was-solved-as-sample](bug-a-small-obstruction-was-solved-as-sample.md) | Something that covered a few percent of the frame for some views was solved as sample |  |
+| [bug-a-small-sample-got-a-false-roll](bug-a-small-sample-got-a-false-roll.md) | Noise in the air beside a small sample gave a false roll over an untilted half turn |  |
+| [bug-a-small-spare-failed-the-job](bug-a-small-spare-failed-the-job.md) | A spare with too little memory was elected, which failed the job and then had its resume refused |  |
+| [bug-a-stalled-log-held-up-the-election](bug-a-stalled-log-held-up-the-election.md) | With one node's disk stalled, the crash of another node's worker stopped the job |  |
+| [bug-a-stopped-job-could-not-resume-elsewhere](bug-a-stopped-job-could-not-resume-elsewhere.md) | After SIGTERM or SIGUSR1 the work folder often lacked the save that the record named |  |
+| [bug-a-stranger-got-a-proof](bug-a-stranger-got-a-proof.md) | A stranger got the server's proof before proving anything, and could guess a short secret offline |  |
+| [bug-a-suspension-ended-every-rank-but-the-first](bug-a-suspension-ended-every-rank-but-the-first.md) | Suspending a launcher's job for over 10 s ended every rank but the first |  |
+| [bug-a-symmetric-outline-passed-on-its-side](bug-a-symmetric-outline-passed-on-its-side.md) | An untilted sample whose top mirrors its bottom passes on its side |  |
+| [bug-a-tilted-vector-where-z-is-up](bug-a-tilted-vector-where-z-is-up.md) | A tilted rotation `vector` could reverse the angles of a file whose z is up |  |
+| [bug-a-very-wide-untilted-sample-read-too-dense](bug-a-very-wide-untilted-sample-read-too-dense.md) | An untilted sample of over three detector widths read up to three times too dense, and no run called its density an estimate |  |
+| [bug-a-virtual-scan-crashed-the-commands-exit](bug-a-virtual-scan-crashed-the-commands-exit.md) | With a virtual dataset, `info` and `recon` did their work and then died of a segmentation fault |  |
+| [bug-a-weakly-kept-result-changed](bug-a-weakly-kept-result-changed.md) | A result changed afterwards if the wrapped function had kept a weak reference to it. |  |
+| [bug-a-worker-paused-at-the-start-cost-15-s](bug-a-worker-paused-at-the-start-cost-15-s.md) | A worker that was paused when its job was submitted held the job up for 15 s, not 5 |  |
+| [bug-an-earlier-commands-machine-split-the-volume](bug-an-earlier-commands-machine-split-the-volume.md) | A job whose command had once run on another node's machine could never write its volume |  |
+| [bug-an-early-signal-left-ranks-waiting](bug-an-early-signal-left-ranks-waiting.md) | A signal in a launch's first second left the surviving ranks waiting for 30 s, and their roll behind |  |
+| [bug-an-edge-or-a-fringe-taken-for-the-beam](bug-an-edge-or-a-fringe-taken-for-the-beam.md) | Screening took a strip's edge for a falling beam, and missed a beam that sagged and recovered |  |
+| [bug-an-empty-out-tensor-raised](bug-an-empty-out-tensor-raised.md) | `out=torch.empty(0)` raised under `wrap` |  |
+| [bug-an-exact-volume-was-labelled-with-a-tolerance](bug-an-exact-volume-was-labelled-with-a-tolerance.md) | A job that was solved exactly by default labelled its volume with a tolerance of 0.1 |  |
+| [bug-an-interlaced-sample-taken-for-the-beam](bug-an-interlaced-sample-taken-for-the-beam.md) | In interlaced or coarse scans, a sample that crossed the air was taken for the beam |  |
+| [bug-an-off-centre-half-turn-cut-the-sample-off](bug-an-off-centre-half-turn-cut-the-sample-off.md) | A half turn about an off-centre axis lost the part of a sample that lay far from the axis |  |
+| [bug-an-offset-scan-lost-its-roll](bug-an-offset-scan-lost-its-roll.md) | An untilted scan with its axis near the edge lost its roll, or was said to lie on its side |  |
+| [bug-an-old-disk-brought-back-a-cancelled-run](bug-an-old-disk-brought-back-a-cancelled-run.md) | A node that returned with an old disk sent a job back to a cancelled run's save |  |
+| [bug-an-opaque-edge-taken-for-a-seam](bug-an-opaque-edge-taken-for-a-seam.md) | A sound scan with an opaque stub or pin was stopped for the order of its frames |  |
+| [bug-an-opaque-rods-edge-taken-for-a-blocked-beam](bug-an-opaque-rods-edge-taken-for-a-blocked-beam.md) | On a few dozen columns, views in which an opaque rod covered one more column were left out as blocked |  |
+| [bug-an-open-volume-was-called-foreign](bug-an-open-volume-was-called-foreign.md) | A volume that a notebook had open in h5py was called another program's file |  |
+| [bug-an-unreachable-node-gave-a-traceback](bug-an-unreachable-node-gave-a-traceback.md) | `recon --cluster` ended in a traceback if the last node's name or network was out of reach |  |
+| [bug-an-untilted-span-a-tenth-off-passed](bug-an-untilted-span-a-tenth-off-passed.md) | An untilted scan passed with a span that was a tenth off |  |
+| [bug-an-upgraded-job-needs-its-registry](bug-an-upgraded-job-needs-its-registry.md) | A job that an earlier release began started again if its registry was lost |  |
+| [bug-angle-tables](bug-angle-tables.md) | Angle files were read as other numbers |  |
+| [bug-another-work-folder-deleted-a-draft](bug-another-work-folder-deleted-a-draft.md) | The same command with another `--work-dir` deleted a running job's draft |  |
+| [bug-backprojection-mis-weighed-uneven-angles](bug-backprojection-mis-weighed-uneven-angles.md) | A backprojection took the steps of a coarsely sampled sector for holes |  |
+| [bug-backprojection-of-part-of-a-turn](bug-backprojection-of-part-of-a-turn.md) | A backprojection off centre assumed that every view has its opposite |  |
+| [bug-binning-overran-the-memory](bug-binning-overran-the-memory.md) | `--binning` took up to three times `--memory` |  |
+| [bug-blank-darks](bug-blank-darks.md) | Blank darks displaced the real ones |  |
+| [bug-blending-an-empty-slice-raises](bug-blending-an-empty-slice-raises.md) | Blending raised `LinAlgError` when a slice of the unknown became zero. |  |
+| [bug-blur-lowers-the-tilt](bug-blur-lowers-the-tilt.md) | Behind blurring optics, a small dense sample's true tilt is stopped, and a lower one is named |  |
+| [bug-cache-and-job-together-overran-memory](bug-cache-and-job-together-overran-memory.md) | A standing node's cache and a job could each fill their part of `--memory`, and exceed it together |  |
+| [bug-cancel-in-a-copy-harms-the-original](bug-cancel-in-a-copy-harms-the-original.md) | `jobs cancel` in a copy of a work folder deleted the original's draft and saves |  |
+| [bug-cancel-in-the-old-folder-harmed-the-copy](bug-cancel-in-the-old-folder-harmed-the-copy.md) | `jobs cancel` in the folder that a job was copied from deleted the saves and draft of the copy |  |
+| [bug-cancel-leaves-local-saves](bug-cancel-leaves-local-saves.md) | `jobs cancel` left a launcher job's saves on the local disks |  |
+| [bug-changed-scan-blocks-its-command](bug-changed-scan-blocks-its-command.md) | A scan that changed under a job without its command blocked that command |  |
+| [bug-checked-command-gets-an-unchecked-job](bug-checked-command-gets-an-unchecked-job.md) | A command with the checks on resumed, joined or collected a `--no-checks` job |  |
+| [bug-client-of-a-dead-node-kept-a-sixteenth](bug-client-of-a-dead-node-kept-a-sixteenth.md) | A client that connected just after its node had died kept a sixteenth of its memory for good |  |
+| [bug-closing-after-mpi-ended-aborted](bug-closing-after-mpi-ended-aborted.md) | Closing a cache with a split operator after `MPI.Finalize()` aborted the program |  |
+| [bug-closing-raises-with-mpi4py-3](bug-closing-raises-with-mpi4py-3.md) | With mpi4py 3.1, closing a cache that had a split operator raised `AttributeError`. |  |
+| [bug-cluster-down-stopped-nothing-on-a-full-disk](bug-cluster-down-stopped-nothing-on-a-full-disk.md) | On a full disk, `cluster down` stopped nothing |  |
+| [bug-connect-needs-the-registry](bug-connect-needs-the-registry.md) | `connect` stalled for ten seconds and raised while the registry was down |  |
+| [bug-damaged-entries-on-disk-dropped-the-node](bug-damaged-entries-on-disk-dropped-the-node.md) | An entry that its disk had damaged rolled `recon` back and cost the node its place |  |
+| [bug-darks-in-sub-folders](bug-darks-in-sub-folders.md) | Darks in a TIFF scan's folder were silently taken as zero |  |
+| [bug-darks-of-another-exposure](bug-darks-of-another-exposure.md) | Darks of another exposure were subtracted in silence |  |
+| [bug-dead-blocks-taken-for-sample](bug-dead-blocks-taken-for-sample.md) | Dead or masked pixels that no flat showed were solved as sample, and gaps that hid the sample passed |  |
+| [bug-deadline-grew-with-size](bug-deadline-grew-with-size.md) | A large lookup was given more than the promised 5 ms |  |
+| [bug-down-on-a-copy-killed-the-original](bug-down-on-a-copy-killed-the-original.md) | `cluster down` on a copy of a cluster's folder killed the original's nodes |  |
+| [bug-dropped-leader-replaces-report](bug-dropped-leader-replaces-report.md) | A dropped leader replaced a finished job's report with parts that don't exist |  |
+| [bug-dropped-nexus-declarations](bug-dropped-nexus-declarations.md) | Declared exposures, flips, image keys and the sense of rotation were dropped |  |
+| [bug-earlier-machines-kept-saves-unnamed](bug-earlier-machines-kept-saves-unnamed.md) | A job that finished on other machines left a save on the earlier ones, and nothing named it |  |
+| [bug-earlier-releases-jobs-were-misjudged](bug-earlier-releases-jobs-were-misjudged.md) | The command resumed two kinds of spoilt job, and gave up two others for a false reason |  |
+| [bug-empty-frames-of-a-compact-sample](bug-empty-frames-of-a-compact-sample.md) | Empty projections were kept if the sample covered under a fifth of the frame |  |
+| [bug-etcd-refused-a-certificate-with-a-login](bug-etcd-refused-a-certificate-with-a-login.md) | An etcd that wanted both a client certificate and a login refused every request |  |
+| [bug-every-tensor-result-was-copied](bug-every-tensor-result-was-copied.md) | A wrapped PyTorch function took 1.10 to 1.17 times as long where reuse didn't pay |  |
+| [bug-failed-save-not-tried-again](bug-failed-save-not-tried-again.md) | A failed save was not tried again until the next was due, so a crash could repeat twice what the manual promises |  |
+| [bug-faint-contrast-had-no-room](bug-faint-contrast-had-no-room.md) | Faint features' contrast came close to its limit, and passed it in small scans |  |
+| [bug-fault-tests-skip-the-gates](bug-fault-tests-skip-the-gates.md) | The fault tests ran only unchecked lookups, and the cost rule's tests had been eased. |  |
+| [bug-faults-that-look-like-a-sample](bug-faults-that-look-like-a-sample.md) | Faults of the beam, the exposure or the references give a wrong volume that no screening can find |  |
+| [bug-fewer-nodes-filled-the-disk](bug-fewer-nodes-filled-the-disk.md) | Resuming on fewer nodes kept the others' copies, and could fill a disk that had held the job |  |
+| [bug-fewer-ranks-could-not-reach-their-machines-saves](bug-fewer-ranks-could-not-reach-their-machines-saves.md) | Fewer ranks could not reach the saves on their own machine |  |
+| [bug-finished-job-begins-again](bug-finished-job-begins-again.md) | A job that finished as its command came back began again from nothing |  |
+| [bug-finished-parts-deleted](bug-finished-parts-deleted.md) | A finished `--out-on-nodes` volume was deleted by a rerun, or by restoring the registry |  |
+| [bug-flush-true-for-unreadable-results](bug-flush-true-for-unreadable-results.md) | `flush()` was True for results that no other node could read |  |
+| [bug-flush-trusted-its-own-view-of-the-shards](bug-flush-trusted-its-own-view-of-the-shards.md) | `flush()` said True after a cache process had restarted, or while only this client avoided one |  |
+| [bug-flush-was-true-beside-a-paused-shard](bug-flush-was-true-beside-a-paused-shard.md) | `flush()` said True while a node that indexes the results was paused |  |
+| [bug-fork-keeps-the-work-folders-lock](bug-fork-keeps-the-work-folders-lock.md) | A program that forked during `reconstruct` got an error for a finished job |  |
+| [bug-full-disk-blocks-cancel](bug-full-disk-blocks-cancel.md) | On a full disk, `jobs cancel` could not free it |  |
+| [bug-full-registry-leaks-saves](bug-full-registry-leaks-saves.md) | A job that finished while etcd was full left its saves on the disks for good |  |
+| [bug-futile-recoveries-were-miscounted](bug-futile-recoveries-were-miscounted.md) | After any earlier recovery, 25 recoveries from one save did not stop the job |  |
+| [bug-gap-filling-overran-memory](bug-gap-filling-overran-memory.md) | Filling a detector's gaps took memory that `plan` and `--memory` didn't count |  |
+| [bug-growable-rows](bug-growable-rows.md) | An HDF5 scan that may grow along its rows or columns was read as garbage |  |
+| [bug-hdf5-tracebacks](bug-hdf5-tracebacks.md) | Odd or damaged HDF5 metadata, or over 1,000 source files, ended in a traceback |  |
+| [bug-holes-shift-angles](bug-holes-shift-angles.md) | A hole in the frames shifted every later angle |  |
+| [bug-idle-job-evicts-a-busy-one](bug-idle-job-evicts-a-busy-one.md) | A job that stored nothing evicted another job's needed entries |  |
+| [bug-ignored-options](bug-ignored-options.md) | Options that would change the volume were accepted and ignored |  |
+| [bug-in-place-calls-spoil-blends](bug-in-place-calls-spoil-blends.md) | A call that overwrote its input made later hits up to 263% wrong, while audits reported no error. |  |
+| [bug-index-forgets-a-running-job](bug-index-forgets-a-running-job.md) | The index dropped a running job's keys after ten quiet minutes |  |
+| [bug-info-saw-less-than-recon](bug-info-saw-less-than-recon.md) | `info` and `plan` screened a sample of a large scan, and missed what `recon` then mended |  |
+| [bug-interlaced-turns-hid-a-wide-sample](bug-interlaced-turns-hid-a-wide-sample.md) | The order in which frames were stored decided whether a sample counted as wide |  |
+| [bug-joining-nodes-lose-closed-results](bug-joining-nodes-lose-closed-results.md) | Results of a client that has closed are lost when nodes join |  |
+| [bug-kept-result-keeps-the-arena](bug-kept-result-keeps-the-arena.md) | One kept `copy=False` result kept all of its closed client's memory |  |
+| [bug-killed-clients-results-are-lost](bug-killed-clients-results-are-lost.md) | A killed client's cheap results were lost, however old they were |  |
+| [bug-large-chunks-overran-memory](bug-large-chunks-overran-memory.md) | Large compressed chunks, and the many sources of a virtual scan, took memory that `plan` didn't count |  |
+| [bug-large-scan-cancels-a-queued-job](bug-large-scan-cancels-a-queued-job.md) | Submitting a large scan cancelled another scan's queued job |  |
+| [bug-large-scan-gets-another-selections-job](bug-large-scan-gets-another-selections-job.md) | A command for other frames of a large scan resumed, joined or changed the first choice's job |  |
+| [bug-late-kill-says-already-exists](bug-late-kill-says-already-exists.md) | After a kill just as the volume was named, the same command said that it already exists |  |
+| [bug-light-between-narrow-slits-taken-for-gaps](bug-light-between-narrow-slits-taken-for-gaps.md) | Counts between narrow slits were taken for the marks of detector gaps |  |
+| [bug-locations-outgrow-memory](bug-locations-outgrow-memory.md) | A client's records of locations were outside `memory` |  |
+| [bug-lookup-waits-while-memory-is-freed](bug-lookup-waits-while-memory-is-freed.md) | A lookup stalled for a second while its client gave memory back |  |
+| [bug-lost-frames-that-screening-missed](bug-lost-frames-that-screening-missed.md) | Screening missed lost frames in interlaced, faint and compressed scans |  |
+| [bug-lost-record-deletes-saves](bug-lost-record-deletes-saves.md) | A restored or missing registry made nodes and commands delete saves |  |
+| [bug-markers-showed-too-late](bug-markers-showed-too-late.md) | Beside many dense markers, `recon` changed unresolved features by 12%, and without a tilt by far more |  |
+| [bug-measuring-the-step-overran-memory](bug-measuring-the-step-overran-memory.md) | Measuring the step size took two volumes that `--memory` didn't count |  |
+| [bug-membership-flapped-in-an-even-split](bug-membership-flapped-in-an-even-split.md) | In a partition of two nodes against two, the halves kept convicting each other and returning |  |
+| [bug-messages-were-neither-checked-nor-signed](bug-messages-were-neither-checked-nor-signed.md) | Messages between processes had no checksum and no signature, and ranks listened on every interface |  |
+| [bug-mirrors-use-up-descriptors](bug-mirrors-use-up-descriptors.md) | Mirrors used up the descriptors of the solver and of the cache process |  |
+| [bug-misfit-of-a-few-slices](bug-misfit-of-a-few-slices.md) | An untilted run of a few slices reported a misfit near 1 |  |
+| [bug-misread-job-of-first-release-resumes](bug-misread-job-of-first-release-resumes.md) | A job that 0.1.0 began on a misread scan was resumed |  |
+| [bug-missing-mapped-parts](bug-missing-mapped-parts.md) | Missing parts of virtual and external datasets were read as zeros |  |
+| [bug-most-flats-showed-the-sample](bug-most-flats-showed-the-sample.md) | Flats at two levels were averaged if the dim ones were the more |  |
+| [bug-moved-work-folder-starts-afresh](bug-moved-work-folder-starts-afresh.md) | A saved job started from nothing if its folder was moved or mounted elsewhere |  |
+| [bug-near-hits-for-unknown-solvers](bug-near-hits-for-unknown-solvers.md) | Solvers of which nothing was declared got near hits, and some ended 2 to 6% off. |  |
+| [bug-near-misses-after-a-call-without-stages](bug-near-misses-after-a-call-without-stages.md) | After one `apply` without `stages`, near misses added a step twice. |  |
+| [bug-near-misses-flush-small-results](bug-near-misses-flush-small-results.md) | Near misses rounded results under about 1e-27 to zero, and a solve ended 33% off. |  |
+| [bug-new-checks-refused-sound-files](bug-new-checks-refused-sound-files.md) | The new checks of holes, angle tables and unwritten angles refused some sound files |  |
+| [bug-nodes-finished-an-earlier-releases-spoilt-job](bug-nodes-finished-an-earlier-releases-spoilt-job.md) | After an upgrade, the nodes finished an earlier release's spoilt job by themselves |  |
+| [bug-nodes-that-returned-one-by-one-failed-the-job](bug-nodes-that-returned-one-by-one-failed-the-job.md) | After `cluster down`, nodes that came back more than 30 s apart failed the unfinished jobs |  |
+| [bug-noise-passes-for-a-faint-channel](bug-noise-passes-for-a-faint-channel.md) | A sample in a plain matrix, or a real image with complex noise, gets no hits under `"plain-fista"` |  |
+| [bug-oblong-pixels](bug-oblong-pixels.md) | Pixels that were declared oblong were recorded as cubes |  |
+| [bug-odd-tiff-names-were-stopped](bug-odd-tiff-names-were-stopped.md) | Sound TIFF scans, numbered in blocks or named with a temperature or a time, were refused with `--angle-step` |  |
+| [bug-offloaded-state-had-no-checksums](bug-offloaded-state-had-no-checksums.md) | A bit that flipped in offloaded state was computed on, and saved with a good checksum |  |
+| [bug-one-damaged-dark-displaced-the-others](bug-one-damaged-dark-displaced-the-others.md) | One torn or half-level dark made screening leave out all the sound ones |  |
+| [bug-one-dead-disk-stopped-every-recovery](bug-one-dead-disk-stopped-every-recovery.md) | One dead or stalled disk under the cluster's folder stopped every recovery |  |
+| [bug-one-disk-and-a-silent-registry-crawled](bug-one-disk-and-a-silent-registry-crawled.md) | With one disk up and etcd down, every iteration took 10 s |  |
+| [bug-one-wrong-secret-ruined-a-new-cluster](bug-one-wrong-secret-ruined-a-new-cluster.md) | One wrong secret among nodes that started together ruined a new etcd cluster for good |  |
+| [bug-other-programs-files-passed-as-ours](bug-other-programs-files-passed-as-ours.md) | Any Matplotlib picture, ImageJ slice or bare float32 volume passed as nearhit's own, and was replaced |  |
+| [bug-out-on-nodes-redirects-a-job](bug-out-on-nodes-redirects-a-job.md) | A second command with `--out-on-nodes` redirected a running job |  |
+| [bug-out-was-a-link-or-a-mount-point](bug-out-was-a-link-or-a-mount-point.md) | An `--out` that was a link was replaced, and one that was a mount point failed after the whole solve |  |
+| [bug-parts-kept-the-old-pixel-size](bug-parts-kept-the-old-pixel-size.md) | A corrected `--pixel-size` was ignored for a finished `--out-on-nodes` job |  |
+| [bug-paused-cache-lifts-the-memory-limit](bug-paused-cache-lifts-the-memory-limit.md) | While a cache process was paused, each new client took all of `--cache-memory` |  |
+| [bug-pixel-size-of-the-camera](bug-pixel-size-of-the-camera.md) | A sample's pixel size in an unlisted unit was replaced by the camera's |  |
+| [bug-plain-fista-gets-the-closing-error](bug-plain-fista-gets-the-closing-error.md) | A true plain FISTA was told on closing that it had restarted or stopped early. |  |
+| [bug-plan-refused-its-own-figure](bug-plan-refused-its-own-figure.md) | `plan` refused a small job for a `--memory` that nobody had given |  |
+| [bug-plans-least-memory-was-refused](bug-plans-least-memory-was-refused.md) | `recon` refused the least `--memory` that `plan` had printed |  |
+| [bug-positional-only-location-raised](bug-positional-only-location-raised.md) | `location=` raised `TypeError` for a function whose `location` is positional only |  |
+| [bug-put-changes-tuples-and-tensors](bug-put-changes-tuples-and-tensors.md) | `lookup` returned a tuple as one promoted array, and a tensor as an array. |  |
+| [bug-python-refused-a-list-of-numpy-weights](bug-python-refused-a-list-of-numpy-weights.md) | `reconstruct` refused a list of NumPy numbers, and `find_geometry(out="/")` raised `ValueError` |  |
+| [bug-records-hide-attributes-from-scopes](bug-records-hide-attributes-from-scopes.md) | Two geometries shared results if a dataclass held more than its declared fields. |  |
+| [bug-remembered-answers-outgrew-memory](bug-remembered-answers-outgrew-memory.md) | The answers kept for repeated calls took 101 MiB under `memory=` of 16 MiB |  |
+| [bug-repeated-calls-differ](bug-repeated-calls-differ.md) | A call that was repeated within an iteration got another answer. |  |
+| [bug-report-follows-a-change-of-folder](bug-report-follows-a-change-of-folder.md) | A relative `report` followed the calling program's change of folder |  |
+| [bug-restored-registry-loses-saves](bug-restored-registry-loses-saves.md) | After a registry was restored, a job that had saved since could not resume |  |
+| [bug-rests-outlast-32-iterations](bug-rests-outlast-32-iterations.md) | A location where reuse has not paid can rest for far longer than 32 iterations. |  |
+| [bug-rot-showed-only-at-a-recovery](bug-rot-showed-only-at-a-recovery.md) | Damage at rest showed only at a recovery, so one rotten copy and one crash lost a save |  |
+| [bug-rows-that-go-dark-are-solved-as-sample](bug-rows-that-go-dark-are-solved-as-sample.md) | Rows, columns or blocks that were dark, bright or frozen in only some frames were solved as part of the sample |  |
+| [bug-saturated-air-taken-for-gaps](bug-saturated-air-taken-for-gaps.md) | Saturated air was taken for a detector gap, and one overexposed frame or pixel misled screening |  |
+| [bug-saves-took-a-third-more-disk](bug-saves-took-a-third-more-disk.md) | A job's saves took a third more disk than `plan` said, and `--memory` leaves some things out |  |
+| [bug-second-machine-gets-no-volume](bug-second-machine-gets-no-volume.md) | The same command on a second machine said that it wrote a volume that it never got |  |
+| [bug-shade-on-the-rims-hid-a-half-turns-axis](bug-shade-on-the-rims-hid-a-half-turns-axis.md) | A half turn of a sample that just reaches the rims was asked for its axis |  |
+| [bug-shard-tables-are-not-counted](bug-shard-tables-are-not-counted.md) | A cache process grew by 260 MB under a limit of 64 with 12,000 scopes |  |
+| [bug-short-and-slowly-saving-jobs-repeated-too-much](bug-short-and-slowly-saving-jobs-repeated-too-much.md) | On several machines, a crash repeated over two fifths of a short job, or of one whose saves are slow |  |
+| [bug-short-and-unannounced-fistas-drifted](bug-short-and-unannounced-fistas-drifted.md) | A true FISTA ended up to 6% off over the sample if it was short, or long and unannounced |  |
+| [bug-short-end-steps-invent-a-tilt](bug-short-end-steps-invent-a-tilt.md) | A sound untilted half turn with short steps at its ends was told to use a tilt of about 4° |  |
+| [bug-short-untilted-arcs-were-stopped](bug-short-untilted-arcs-were-stopped.md) | Sound untilted scans over 160° to 175° were stopped as tilted, or as lying on their side |  |
+| [bug-sigpipe-ended-the-solver](bug-sigpipe-ended-the-solver.md) | A crash of etcd or of a cache node ended every solver in which SIGPIPE had its default action. |  |
+| [bug-sigterm-was-held-while-the-scan-hung](bug-sigterm-was-held-while-the-scan-hung.md) | `recon` ignored SIGTERM if the scan's mount hung as it started |  |
+| [bug-slab-rows-under-binning](bug-slab-rows-under-binning.md) | Under binning, `--lamino-start-row` and `--lamino-end-row` chose other slices |  |
+| [bug-small-jobs-paid-for-the-cache](bug-small-jobs-paid-for-the-cache.md) | Small or very noisy jobs took up to 1.14 times as long as with `--no-cache` |  |
+| [bug-small-solves-favoured-steeper-tilts](bug-small-solves-favoured-steeper-tilts.md) | The second look stopped sound scans, and named a tilt that was 1 to 4° too steep |  |
+| [bug-sound-tiffs-refused](bug-sound-tiffs-refused.md) | Sound TIFF scans were refused |  |
+| [bug-spread-noise-passed-for-little-noise](bug-spread-noise-passed-for-little-noise.md) | Behind a scintillator, a noisy scan passed for a clean one, and a faint feature changed by 14% |  |
+| [bug-steps-that-differ-by-pixel](bug-steps-that-differ-by-pixel.md) | SIRT and FISTA drifted by 6% and more when their fixed step differed by pixel or by frequency |  |
+| [bug-streaks-hid-crowded-markers](bug-streaks-hid-crowded-markers.md) | In a short solve, or without the floor at zero, crowded markers never counted as a dense part |  |
+| [bug-tests-had-been-weakened](bug-tests-had-been-weakened.md) | Some tests had been weakened until the product passed them |  |
+| [bug-tests-that-raced-a-clock](bug-tests-that-raced-a-clock.md) | Some tests passed only if they won a race |  |
+| [bug-the-command-crashed-after-its-summary](bug-the-command-crashed-after-its-summary.md) | The command crashed or hung after its summary, in three runs of one fault campaign |  |
+| [bug-the-examination-overran-the-least-memory](bug-the-examination-overran-the-least-memory.md) | The examination of a small scan took up to 23 MiB more than the least `--memory` |  |
+| [bug-the-floor-empties-a-layer-beside-fringes](bug-the-floor-empties-a-layer-beside-fringes.md) | With the true slices, the floor at zero empties a plain layer beside strong phase fringes |  |
+| [bug-the-floors-refusal-lost-the-solve](bug-the-floors-refusal-lost-the-solve.md) | When the floor's check stopped a run after its last iteration, the solve was lost |  |
+| [bug-the-matching-flats-were-left-out](bug-the-matching-flats-were-left-out.md) | The flats that matched the scan were left out, and brighter ones kept |  |
+| [bug-the-next-command-got-a-removed-work-folder](bug-the-next-command-got-a-removed-work-folder.md) | A command that waited for a work folder got it just after it had been removed |  |
+| [bug-the-rim-was-judged-by-the-wrong-noise-and-peak](bug-the-rim-was-judged-by-the-wrong-noise-and-peak.md) | Air passed for a wide sample behind a scintillator, and a light plate passed for air beside dense grains |  |
+| [bug-the-slurm-example-ended-with-a-machine](bug-the-slurm-example-ended-with-a-machine.md) | With `examples/slurm.sh`, Slurm cancelled the whole job when one machine crashed |  |
+| [bug-the-step-depended-on-the-cache](bug-the-step-depended-on-the-cache.md) | With angles in sectors, only the cached solve shortened its step |  |
+| [bug-the-views-agreement-was-too-blunt](bug-the-views-agreement-was-too-blunt.md) | Wrong tilts and axes passed, and sound plain shapes stopped, where a small solve can tell |  |
+| [bug-the-whole-depth-was-solved-unasked](bug-the-whole-depth-was-solved-unasked.md) | By default a tilted sample in full view was solved in the whole depth, and read up to 40% low |  |
+| [bug-threads-raise-inside-the-cache](bug-threads-raise-inside-the-cache.md) | Threads that shared an operator got `ZeroDivisionError` and `RuntimeError` from the cache. |  |
+| [bug-three-waits-had-no-deadline](bug-three-waits-had-no-deadline.md) | A lock, a team that had stopped for a save, and lost races for the registry could wait for ever |  |
+| [bug-tiff-order](bug-tiff-order.md) | TIFF names were sorted into an order that contradicted the angles |  |
+| [bug-tiff-orientation](bug-tiff-orientation.md) | TIFF's Orientation tag was ignored |  |
+| [bug-two-calls-raised-after-the-fixes](bug-two-calls-raised-after-the-fixes.md) | Two calls that worked in 0.2.0 raised in mid-solve after the fixes to `wrap` |  |
+| [bug-two-fixes-to-reading-misread-other-files](bug-two-fixes-to-reading-misread-other-files.md) | Two of the fixes to reading misread files that 0.2.0 had read rightly |  |
+| [bug-two-plates-taken-for-a-decay](bug-two-plates-taken-for-a-decay.md) | Two plates on a short arc were "corrected" as a decay, and a curved decay behind a plate was followed wrongly |  |
+| [bug-two-scans-merged](bug-two-scans-merged.md) | Two scans in one folder were merged |  |
+| [bug-two-trials-shared-one-draft](bug-two-trials-shared-one-draft.md) | A second trial deleted a running one's slices, or mixed its own with them |  |
+| [bug-two-waits-that-are-still-open](bug-two-waits-that-are-still-open.md) | With etcd down an `--out-on-nodes` job never ended, and `reconstruct` waited as long as a disk stalled |  |
+| [bug-unattended-job-keeps-saves](bug-unattended-job-keeps-saves.md) | A job that finished without its command kept its saves for up to a minute |  |
+| [bug-unwritten-angles](bug-unwritten-angles.md) | Angles that were never written were used as 0° |  |
+| [bug-up-stopped-an-earlier-releases-running-jobs](bug-up-stopped-an-earlier-releases-running-jobs.md) | `cluster up` stopped the jobs of a 0.2.0 cluster that was still running |  |
+| [bug-very-strong-tv-drifted](bug-very-strong-tv-drifted.md) | A very large `--tv-weight` drifted by 2 to 19%, even with no hits |  |
+| [bug-virtual-source-read-as-zeros](bug-virtual-source-read-as-zeros.md) | A source of a virtual dataset that went away during the read was read as zeros |  |
+| [bug-vo-all-fails-on-sound-scans](bug-vo-all-fails-on-sound-scans.md) | `--remove-stripe-method vo-all` failed on a smooth rod, and made NaN of phase data |  |
+| [bug-wide-plates-got-false-layers](bug-wide-plates-got-false-layers.md) | A uniform wide plate with its true slices got false layers at slight tilts, or off centre |  |
+| [bug-widening-overran-memory](bug-widening-overran-memory.md) | A job that widened its state took 20% more than `--memory` |  |
+| [bug-wrap-drops-the-location](bug-wrap-drops-the-location.md) | `wrap` kept `location=` from functions that take it, so every chunk was computed as location 0. |  |
+| [bug-wrap-forced-its-scale-on-callees](bug-wrap-forced-its-scale-on-callees.md) | `wrap` gave the cache's `scale=` to callees that had their own |  |
+| [bug-wrap-has-costs-that-it-does-not-count](bug-wrap-has-costs-that-it-does-not-count.md) | A large array as a further argument, or a result of compiled code, slows `wrap` even after it has stepped aside |  |
+| [bug-wrap-lost-the-scale-of-a-forward-method](bug-wrap-lost-the-scale-of-a-forward-method.md) | `wrap` kept `scale=` from an object whose `forward` names it |  |
+| [bug-wrap-misread-compiled-functions-and-lazy-views](bug-wrap-misread-compiled-functions-and-lazy-views.md) | `wrap` kept the location from a TorchScript function, and raised on a conjugated argument |  |
+| [bug-wrong-geometries-pass-the-checks](bug-wrong-geometries-pass-the-checks.md) | The checks pass some wrong geometries, and stop some sound plain shapes |  |
+| [bug-zingers-in-the-mean-flat](bug-zingers-in-the-mean-flat.md) | A zinger in one flat or dark went into the mean, and made a ring |  |

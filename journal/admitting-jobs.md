@@ -1,3 +1,8 @@
+---
+topic: Clusters and their machines
+summary: Jobs queue for memory and disk
+---
+
 # Admitting jobs to a standing cluster
 
 ## The problem

@@ -1,3 +1,8 @@
+---
+topic: The cache in users' solvers
+summary: Each client owns its memory, and verifies as it copies
+---
+
 # Who owns the arena, and one pass to verify and blend
 
 ## The problem

@@ -1,3 +1,8 @@
+---
+topic: Checking the geometry
+summary: The user gives the sample's thickness
+---
+
 # Asking for the slab
 
 This replaces the slab finder of [Settling the geometry](settling-the-geometry.md) and

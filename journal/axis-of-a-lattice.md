@@ -1,3 +1,9 @@
+---
+topic: Checking the geometry
+summary: Play down a lattice's frequencies when looking for the axis
+replaced: Its search for specks, by [checking-the-tilt](checking-the-tilt.md)
+---
+
 # The axis of a lattice, and mistakes that the views agree with
 
 Partly retired. An axis that the scan doesn't show is now [asked for](checking-the-tilt.md), which replaces

@@ -1,3 +1,8 @@
+---
+topic: Reading a scan
+summary: Clean frames without harming the sample
+---
+
 # Cleaning frames without harming them
 
 ## Silent zeros

@@ -1,3 +1,8 @@
+---
+topic: An iteration of `recon`
+summary: A state in memory is one band
+---
+
 # A state in memory is one band
 
 ## The problem

@@ -1,3 +1,8 @@
+---
+topic: The solver
+summary: The plain first version, against which the others are timed
+---
+
 # The baseline
 
 Commit `81bceba90ddef5e1cd22cd967ed35bd79e0f592f`, tagged `baseline`, is the first that ran the main

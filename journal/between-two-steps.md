@@ -1,3 +1,9 @@
+---
+topic: An iteration of `recon`
+summary: Even out the misses among the planes' owners
+replaced: Its verdict on pipelines, by [deciding-early](deciding-early.md)
+---
+
 # Between one step and the next
 
 ## The problem

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A tilted band of rows passed with its slices in the air, or with a wrong tilt
+---
+
 # A tilted band of rows passed with its slices in the air, or with a wrong tilt
 
 Found by independent testing by a model. Rows 16 to 48 of 128 put the slab 34 slices from a plate, and it read 0.88 of the

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A true FISTA under an upper bound ended 2 to 4% off over a faint sample.
+---
+
 # A true FISTA under an upper bound ended 2 to 4% off over a faint sample.
 
 **Found by** an independent retest, run by a model. 0.2.0 has it too.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A split operator spoiled a channel that was faint at one location alone
+---
+
 # A split operator spoiled a channel that was faint at one location alone
 
 **Found by** an independent retest of the cache, run by a model. An imaginary part that was faint at one of four locations ended 16 to 71% off, without an error. 0.2.0 has it too.

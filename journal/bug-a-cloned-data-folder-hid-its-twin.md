@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A node on a copy of another's data folder hid its twin's disk, which then filled up
+---
+
 # A node on a copy of another's data folder hid its twin's disk, which then filled up
 
 - **Found by:** a review by a model, which suspected that the copy counts as a second disk.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: `wrap(torch.compile(module))` raised
+---
+
 # `wrap(torch.compile(module))` raised
 
 **Found by** an independent retest, by a model. 0.2.0 has it too.

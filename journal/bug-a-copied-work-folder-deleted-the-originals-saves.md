@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Ending a job in a copy of its work folder deleted the original's saves on the local disks
+---
+
 # Ending a job in a copy of its work folder deleted the original's saves on the local disks
 
 **Found by** the second independent test of the operator's tools, run by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: The first copy of a 0.2.0 work folder to run claimed the saves in `NEARHIT_DATA_DIR`, and could delete the original's
+---
+
 # The first copy of a 0.2.0 work folder to run claimed the saves in `NEARHIT_DATA_DIR`, and could delete the original's
 
 **Found by** the independent test of the fixes for copied folders, run by a model. After `--restart` in a copy, the original could no longer resume.

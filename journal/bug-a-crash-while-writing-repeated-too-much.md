@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A crash while the volume was written repeated the last iterations, and the fault test had been changed to hide that
+---
+
 # A crash while the volume was written repeated the last iterations, and the fault test had been changed to hide that
 
 **Found by** the review of weakened tests, run by a model.

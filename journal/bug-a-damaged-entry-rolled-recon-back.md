@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A damaged entry sent `recon` back to its last save, although the brief says that it is a miss
+---
+
 # A damaged entry sent `recon` back to its last save, although the brief says that it is a miss
 
 **Found by** the independent listing of the promises, made by a model. Repeated damage stopped the job.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A damaged third copy of a save was never mended, yet counted as a copy
+---
+
 # A damaged third copy of a save was never mended, yet counted as a copy
 
 **Found by** an independent test of the operator's tools, run by a model, as a lead.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A truly declared FISTA drifted by 2 to 4% beside dense markers, and by 15% on a bright background
+---
+
 # A truly declared FISTA drifted by 2 to 4% beside dense markers, and by 15% on a bright background
 
 **Found by** the independent test of the clients, run by a model.

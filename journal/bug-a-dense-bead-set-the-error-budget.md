@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: One dense bead let the cache change faint features' contrast by up to 130%
+---
+
 # One dense bead let the cache change faint features' contrast by up to 130%
 
 **Found by** the independent test of the solver, run by a model.

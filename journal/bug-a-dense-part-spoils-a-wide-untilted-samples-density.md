@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Around a dense pin or core, a light, wide, untilted sample gets a wrong density
+---
+
 # A dense part spoils the density of a light, wide, untilted sample
 
 - **Found by:** a model's search for limits that follow [a dense pin's peak](bug-a-dense-pin-hid-a-light-samples-reach.md). Still open.

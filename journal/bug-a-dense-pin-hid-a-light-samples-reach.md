@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Beside a dense pin, an off-centre scan lost the far part of a light sample
+---
+
 # A dense pin hid how far a light sample reaches
 
 - **Found by:** an independent retest by a model, of [the fix for off-centre half turns](bug-an-off-centre-half-turn-cut-the-sample-off.md). A search for the same mistake found the full turn.

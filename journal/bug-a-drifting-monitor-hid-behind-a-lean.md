@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A monitor's own drift was believed over a full turn
+---
+
 # A monitor's own drift was believed over a full turn
 
 **Found by** an independent retest of the scans, by a model. With a steady beam and a wide sample, volumes were up to 21% off.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A launcher's job that stopped with an error could not resume on other machines, and nothing said which it needed
+---
+
 # A launcher's job that stopped with an error could not resume on other machines, and nothing said which it needed
 
 **Found by** an independent test of the operator's tools, run by a model, on real Slurm with `NEARHIT_DATA_DIR`. 0.2.0 has it too.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A failed write of offloaded state went unseen for 5 s, and the job saved what it had lost
+---
+
 # A failed write of offloaded state went unseen for 5 s, and the job saved what it had lost
 
 **Found by** the independent test of the core, run by a model: volumes 12 to 22% wrong with exit status 0, from one bad block under XFS.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A trial that failed had already deleted the earlier one, and its error had no cause
+---
+
 # A trial that failed had already deleted the earlier one, and its error had no cause
 
 **Found by** the independent test of deletions, run by a model. Eleven files became a few stumps, and the error ended in "None".

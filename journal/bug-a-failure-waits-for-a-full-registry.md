@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: With the registry's disk full too, a volume that can't be written ends the command only after two minutes
+---
+
 # A failed write is reported late if the registry's disk is full too
 
 - **Found by:** the independent test of the operator's tools, run by a model. Still open.

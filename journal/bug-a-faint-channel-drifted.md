@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A true FISTA spoiled a faint channel of its unknown, by up to several times its structure.
+---
+
 # A true FISTA spoiled a faint channel of its unknown, by up to several times its structure.
 
 **Found by** a review by a model, and by independent testing by a model: a faint complex image held as `x[64, 64, 2]` ended 2 to 7% off with its mean removed. The whole array stayed within 1%.

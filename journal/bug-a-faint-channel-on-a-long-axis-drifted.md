@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A true FISTA spoiled a faint channel along an axis of 17 or more
+---
+
 # A true FISTA spoiled a faint channel along an axis of 17 or more
 
 **Found by** an independent retest, run by a model: such a channel ended 3 to 47% off, without an error.

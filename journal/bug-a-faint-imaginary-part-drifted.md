@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A true FISTA spoiled the faint imaginary part of a complex unknown
+---
+
 # A true FISTA spoiled the faint imaginary part of a complex unknown
 
 **Found by** an independent test of the clients, run by a model. In a refractive index whose imaginary part was a thousandth of the real one, that part ended 51 to 61% off, without an error. 0.2.0 has it too.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Six tests of silent peers failed together, now and then
+---
+
 # Six tests of silent peers failed together, now and then
 
 **Found by** a run of the whole suite during these fixes, by a model. They passed on their own.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A beam monitor's false flicker was put into the projections, and so was a false step in noisy air
+---
+
 # A beam monitor's false flicker was put into the projections, and so was a false step in noisy air
 
 Found by the project's own trial (what-files-declare.md), and left open there.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A true L1 FISTA from a random start can end several percent off (open)
+---
+
 # A true L1 FISTA from a random start can end several percent off (open)
 
 **Found by** an independent test of the clients, run by a model. With noise of 10 to 100 times the sample's values as the start, 3 or 4 hits left solves 5% off, without an error. 0.2.0 is 4 to 18% off. With the cost rule off, 10 of 80 such solves pass 1%, the worst by 22%. Errors of 1e-7 alone move that one by 9%, and the cached solves are about as far from the truth as the exact ones.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A FISTA that halves its step but keeps its momentum, falsely declared plain, ends up to 34% off without the closing error.
+---
+
 # A FISTA that halves its step but keeps its momentum, falsely declared plain, ends up to 34% off without the closing error.
 
 **Open.** An independent retest, run by a model, found it. 0.2.0 has it too.

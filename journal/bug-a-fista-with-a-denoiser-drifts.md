@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A FISTA whose prior is a denoiser or a hard threshold ends up to 8% off without the closing error.
+---
+
 # A FISTA whose prior is a denoiser or a hard threshold ends up to 8% off without the closing error.
 
 **Open.** Independent testing by a model found it. The manual's terms for `"plain-fista"` did not ask for a convex prior. It now advises against declaring such a solver.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A flicker behind a wide sample was left in if a tenth of the views showed air
+---
+
 # A flicker behind a wide sample was left in if a tenth of the views showed air
 
 Suspected by a review by a model. A flicker of 2% was put on the patch levels of 787 scans whose sample covers the detector in most views. It was left in for 131 that show air at times.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: `--save-format tiff` or `zarr` with `--overwrite` deleted an HDF5 volume that had no suffix
+---
+
 # `--save-format tiff` or `zarr` with `--overwrite` deleted an HDF5 volume that had no suffix
 
 **Found by** the independent test of files, run by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A roll that the nodes found could raise the least `--memory` that `plan` gave
+---
+
 # A roll that the nodes found could raise the least `--memory` that `plan` gave
 
 - **Found by:** an independent retest, run by a model.

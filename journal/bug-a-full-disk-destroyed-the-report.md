@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A full disk destroyed the earlier report, and the stump blocked the command
+---
+
 # A full disk destroyed the earlier report, and the stump blocked the command
 
 **Found by** the independent test of deletions, run by a model.

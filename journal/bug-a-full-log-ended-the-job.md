@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A disk that was full for a moment ended the job, if the command's log lay on it
+---
+
 # A disk that was full for a moment ended the job, if the command's log lay on it
 
 - **Found by:** independent testing by a model.

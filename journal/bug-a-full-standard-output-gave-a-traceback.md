@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Commands ended in a traceback when their standard output was on a full disk
+---
+
 # Commands ended in a traceback when their standard output was on a full disk
 
 - **Found by:** an independent retest, run by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Under a launcher, a full work folder made a finished job exit 1, and the other ranks never ended
+---
+
 # Under a launcher, a full work folder made a finished job exit 1, and the other ranks never ended
 
 - **Found by:** independent testing by a model.

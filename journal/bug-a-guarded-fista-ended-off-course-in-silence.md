@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A FISTA that guards its objective, falsely declared plain, ended 11 to 14% off without the closing error.
+---
+
 # A FISTA that guards its objective, falsely declared plain, ended 11 to 14% off without the closing error.
 
 The independent test of reuse, run by a model, found it. The solver halves its step and goes half way back when the objective rises, with one call in each iteration. Solved exactly it never does, and a stale result made it. An earlier fix had excused every step back that came without a further call, since plain FISTA takes one where values meet a bound.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A kill while a private cluster was being removed made its work folder unusable
+---
+
 # A kill while a private cluster was being removed made its work folder unusable
 
 **Found by** the second independent test of the operator's tools, run by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A half turn listed as a full one, or the reverse, passed every check
+---
+
 # A half turn listed as a full one, or the reverse, passed every check
 
 Found by independent testing by a model. The volume had a correlation of 0.05 to 0.23 with the truth, and the status was 0.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Undisturbed jobs dropped a healthy node
+---
+
 # Undisturbed jobs dropped a healthy node
 
 **Found by** the independent test of jobs, run by a model: a pause of 3 s and a later hiccup of 0.3 s did it in 5 of 11 jobs. With frequent saves on busy cores, each leader in turn was dropped.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: On an overloaded machine, a rare hit comes late because of time that passed before the lookup's first instruction
+---
+
 # On an overloaded machine, a rare hit comes late because of time that passed before the lookup's first instruction
 
 The project's fault campaign showed it in seeds 72 and 142, with 14 runs at a time on 32 cores: hits after 18.4 and 16.1 ms. An earlier whole campaign, under more load, had none. **It is not fixed.**

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: After rank 0's machine was lost, a job that failed or had not begun ended with status 0 and no word
+---
+
 # After rank 0's machine was lost, a job that failed or had not begun ended with status 0 and no word
 
 **Found by** an independent test of the operator's tools, run by a model, on real Slurm.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A job that was forgotten just after it was listed stopped other commands
+---
+
 # A job that was forgotten just after it was listed stopped other commands
 
 - **Found by:** a review by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A command could succeed and name `--out-on-nodes` parts that the user had moved away
+---
+
 # A command could succeed and name `--out-on-nodes` parts that the user had moved away
 
 - **Found by:** an independent retest, run by a model, of finishing while the registry is down.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A kill while `--overwrite` replaced a TIFF or Zarr volume left nothing at `--out`
+---
+
 # A kill while `--overwrite` replaced a TIFF or Zarr volume left nothing at `--out`
 
 **Found by** the independent test of deletions, run by a model. The old volume lay in the hidden draft, which `jobs cancel` then deleted.

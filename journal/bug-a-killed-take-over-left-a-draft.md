@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A kill while `--no-checks` took over a refused solve left a hidden draft for good
+---
+
 # A kill while `--no-checks` took over a refused solve left a hidden draft for good
 
 - **Found by:** an independent retest, run by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A dense part that filled a quarter of the sample passed for its bulk, and spoilt the rest
+---
+
 # A dense part that filled a quarter of the sample passed for its bulk, and spoilt the rest
 
 **Found by** the independent retest of the fix for dense beads, run by a model. Faint features in a

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A late answer could have been added to a total that had just started afresh
+---
+
 # A late answer could have been added to a total that had just started afresh
 
 **Found by** the model that let a solve become undamped part of the way through, on reading its

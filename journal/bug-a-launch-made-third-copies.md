@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A launch's first ranks copied the saves of those that had yet to join
+---
+
 # Each resume under a launcher left more copies of the save
 
 - **Found by:** an independent retest, run by a model.

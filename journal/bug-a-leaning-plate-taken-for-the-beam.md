@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A wide plate that was not level was "corrected" as a changing beam
+---
+
 # A wide plate that was not level was "corrected" as a changing beam
 
 **Found by** independent testing of the core, by a model. With a lean of 0.3 to 3°, a full turn's density was 31% low to 25% high. 0.2.0 has it too.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A light plate was taken for air and erased, if the beam was ever stronger than in the flats
+---
+
 # A light plate was taken for air and erased, if the beam was ever stronger than in the flats
 
 Found by an independent test, run by a model: a plate that absorbs 6%, a decay of 10%, and flats after the scan. 0.2.0 got it right.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: With a login, no node rejoined an etcd that was restored from a backup
+---
+
 # With a login, no node rejoined an etcd that was restored from a backup
 
 **Found by** the second independent test of the operator's tools, run by a model.

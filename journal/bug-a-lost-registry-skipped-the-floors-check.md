@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: After a lost registry the floor's check was skipped, and with etcd down its refusal never came
+---
+
 # After a lost registry the floor's check was skipped, and with etcd down its refusal never came
 
 - **Found by:** a review by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A bad pixel's mark in flats of a wider type than the projections gave a traceback
+---
+
 # A bad pixel's mark in flats of a wider type than the projections gave a traceback
 
 Found by an independent test, run by a model, and also in 0.2.0: 4294967295 in a float32 flat, with uint16 projections.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A sound mat of thin fibres is refused after its solve, as if it had phase fringes
+---
+
 # A sound mat of thin fibres is refused after its solve
 
 - **Found by:** an independent test, run by a model. **Open.**

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A plate that drifts or bobs got a false roll, and an opaque part a false axis
+---
+
 # A plate that moves got a false roll, and an opaque part a false axis
 
 - **Found by:** suspected in a review by a model, and then reproduced with `benchmarks/awkward_scans.py`. Partly mended.

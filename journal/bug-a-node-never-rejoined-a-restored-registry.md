@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A node never rejoined a registry that was restored from a backup
+---
+
 # A node never rejoined a registry that was restored from a backup
 
 **Found by** the independent test of the operator's tools, run by a model.

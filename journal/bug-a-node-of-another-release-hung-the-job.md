@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: One node of an earlier release took a job alone, and never delivered the volume
+---
+
 # One node of an earlier release took a job alone, and never delivered the volume
 
 **Found by** the independent test of the operator's tools, run by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A node that saw the output but could not write there failed the job after its last iteration
+---
+
 # A node that saw the output but could not write there failed the job after its last iteration
 
 **Found by** the independent tests of jobs (a read-only mount) and of the operator's tools (nodes of another user), both run by models.

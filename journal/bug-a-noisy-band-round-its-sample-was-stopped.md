@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A rightly centred band of rows on a noisy plate was stopped
+---
+
 # A rightly centred band of rows on a noisy plate was stopped
 
 - **Found by:** an independent retest by a model, of [the check for bands](bug-a-band-of-rows-skipped-the-checks.md). Partly mended.

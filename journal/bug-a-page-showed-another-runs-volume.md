@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: `report` showed another run's slices as this run's
+---
+
 # `report` showed another run's slices as this run's
 
 **Found by** the independent tests of files and of scans, run by models. After `--overwrite`, the first run's page had the second's pictures.

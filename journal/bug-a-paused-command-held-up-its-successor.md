@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A suspended command held its job up for four minutes, though the same command had been run again
+---
+
 # A suspended command held its job up for four minutes, though the same command had been run again
 
 **Found by** the independent test of the cluster, run by a model.

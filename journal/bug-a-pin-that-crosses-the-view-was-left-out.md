@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Views in which a dense pin crossed the detector were left out as blocked
+---
+
 # Views in which a dense pin crossed the detector were left out as blocked
 
 Suspected by a review by a model. Of 200 sound scans with a dense pin 0.5 to 1.5 detector widths from the axis, 28 were altered. Some lost a quarter of their views.

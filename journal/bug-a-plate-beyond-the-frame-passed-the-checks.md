@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A plate that met the axis above or below the frame passed the checks, and air was solved as a plate
+---
+
 # A plate that met the axis above or below the frame passed the checks, and air was solved as a plate
 
 - **Found by:** an independent test of the core, run by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: After a power loss, a job that had finished without its command could not be collected
+---
+
 # After a power loss, a job that had finished without its command could not be collected
 
 **Found by** the independent test of the core, run by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A program that called `reconstruct` once did not end after its volume was written
+---
+
 # A program once did not end after its job had finished
 
 - **Found by:** seed 181 of the independent check of the promises, which a model wrote, once, on an overloaded machine. **Not explained.**

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: With `--start-proj`, screening allowed for the wrong beam, and a wide plate came out 41% too dense
+---
+
 # With `--start-proj`, screening allowed for the wrong beam, and a wide plate came out 41% too dense
 
 Found by the independent test of scans, run by a model: the second of two turns, under a beam that fell by 10%.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A job whose registry was lost could go on exactly from a state that only the cache can use
+---
+
 # A job whose registry was lost could go on exactly from a state that only the cache can use
 
 **Found by** a lead of an independent review, run by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A client that could start no thread raised `RuntimeError` in the user's solver
+---
+
 # A client that could start no thread raised `RuntimeError` in the user's solver
 
 The independent test of the cache's fixes, run by a model, suspected it from reading: Python 3.12 starts no thread while it exits, and `close` starts one if a `copy=False` result is kept. A limit on threads does the same to `connect`, `put` and `lookup`.

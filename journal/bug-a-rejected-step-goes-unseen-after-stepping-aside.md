@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A falsely declared FISTA got no closing error if the cache stepped aside just after the hit that harmed it.
+---
+
 # A falsely declared FISTA got no closing error if the cache stepped aside just after the hit that harmed it.
 
 We found it in rerunning a retest's case with the cost rule on. Of 12 runs on a loaded machine, 8 had no hit, 3 got the error, and one ended 29% off in silence.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Once a renewed client certificate's predecessor had expired, any new connection to etcd ended the node
+---
+
 # Once a renewed client certificate's predecessor had expired, any new connection to etcd ended the node
 
 **Found by** the second independent test of the operator's tools, run by a model.

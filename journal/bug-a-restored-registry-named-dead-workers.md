@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A registry that was restored under running nodes named dead workers, and the job stood still
+---
+
 # A registry that was restored under running nodes stopped a job for good
 
 - **Found by:** the independent test of the operator's tools, run by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: After a restore, a node that had been down sent the job back to the backup's save
+---
+
 # After a restore, a job went back to the backup's save
 
 - **Found by:** the independent test of the operator's tools, run by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: After a restore, an `--out-on-nodes` job used an epoch's number again, and left overlapping parts
+---
+
 # After a restore, a job on the nodes left overlapping parts
 
 - **Found by:** the independent test of the operator's tools, run by a model.

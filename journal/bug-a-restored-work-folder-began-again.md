@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A work folder from a backup began again although the local disks held a save, or needed two nodes to find it
+---
+
 # A work folder from a backup began again although the local disks held a save, or needed two nodes to find it
 
 **Found by** an independent test of the operator's tools, run by a model.

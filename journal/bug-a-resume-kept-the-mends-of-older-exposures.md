@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A large scan's job kept its mends after its linked exposure times had been corrected
+---
+
 # A large scan's job kept its mends after its linked exposure times had been corrected
 
 - **Found by:** an independent retest, run by a model, of the change that spares a resume its screening.

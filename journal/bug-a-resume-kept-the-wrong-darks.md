@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A job resumed after its darks' exposure times had been corrected
+---
+
 # A job resumed after its darks' exposure times had been corrected, 6.6% off
 
 **Found by** independent testing of the operator's tools, by a model.

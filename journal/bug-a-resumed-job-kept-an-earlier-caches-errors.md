@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A resumed 0.2.0 job kept the errors that its cache had made beside a dense bead
+---
+
 # A resumed 0.2.0 job kept the errors that its cache had made beside a dense bead
 
 - **Found by:** a lead of an independent test of the operator's tools, run by a model, which we then reproduced.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A resumed 0.2.0 job kept a data term that this release would make differently
+---
+
 # A resumed 0.2.0 job kept a data term that this release would make differently
 
 **Found by** a lead of an independent review, run by a model, which we then reproduced with real jobs of 0.2.0.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A job that 0.2.0 had examined skipped every check that came later
+---
+
 # A job that 0.2.0 had examined skipped every check that came later
 
 - **Found by:** an independent test of the operator's tools, run by a model.

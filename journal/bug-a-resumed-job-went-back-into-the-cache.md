@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A job that had left the cache took one rounded step through it after each resume
+---
+
 # A job that had left the cache took one rounded step through it after each resume
 
 - **Found by:** an independent retest of the fix for dense markers, run by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Under a roll, pixels that were never measured were invented and fitted as data
+---
+
 # Under a roll, pixels that were never measured were invented and fitted as data
 
 - **Found by:** an independent test of `recon`, run by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A beam that sagged, or fell in an S, was taken for a leaning plate
+---
+
 # A beam that sagged, or fell in an S, was taken for a leaning plate
 
 **Found by** an independent retest of the scans, by a model. Behind a level, wide plate, a sag of 10% made the density 22% high, with no notice.

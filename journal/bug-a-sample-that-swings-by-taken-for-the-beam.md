@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A large sample far from the axis was "corrected" as a changing beam
+---
+
 # A large sample far from the axis was "corrected" as a changing beam
 
 Suspected by a review by a model. Of 3,000 sound scans of one or two large plain bodies off the axis, 42 were scaled by a false beam, by 6% to a factor of four.

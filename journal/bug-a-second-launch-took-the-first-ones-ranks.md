@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A second launch with the same work folder gave its ranks to the first, and both failed
+---
+
 # A second launch with the same work folder gave its ranks to the first, and both failed
 
 **Found by** the second independent test of the operator's tools, run by a model.

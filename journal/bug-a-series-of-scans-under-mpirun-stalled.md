@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A series of scans under mpirun, with one work folder, stalled for 120 s and failed
+---
+
 # A series of scans under mpirun, with one work folder, stalled for 120 s and failed
 
 **Found by** the independent test of the operator's tools, run by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: One silent link to the command or to etcd hung a job, and a wait that the leader didn't share blocked the queue
+---
+
 # One silent link to the command or to etcd hung a job, and a wait that the leader didn't share blocked the queue
 
 **Found by** the independent test of the cluster, run by a model. A node that couldn't hear the command waited for what would have been 11 hours, without a word.

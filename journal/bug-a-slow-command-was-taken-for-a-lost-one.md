@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A paused command failed its job, and a slow disk or link to it cost healthy nodes
+---
+
 # A paused command failed its job, and a slow disk or link to it cost healthy nodes
 
 **Found by** an independent retest of earlier fixes, run by a model. All need nodes that can't see the command's files.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Something that covered a few percent of the frame for some views was solved as sample
+---
+
 # Something that covered a few percent of the frame for some views was solved as sample
 
 Found by an independent test, run by a model: a soft-edged obstruction over 2 to 6% of the frame, in 7 frames.

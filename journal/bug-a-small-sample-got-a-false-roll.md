@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Noise in the air beside a small sample gave a false roll over an untilted half turn
+---
+
 # A small sample got a false roll over an untilted half turn
 
 - **Found by:** independent testing by a model. Partly mended.

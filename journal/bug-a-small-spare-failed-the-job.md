@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A spare with too little memory was elected, which failed the job and then had its resume refused
+---
+
 # A spare with too little memory was elected, which failed the job and then had its resume refused
 
 **Found by** the independent test of clusters, run by a model.

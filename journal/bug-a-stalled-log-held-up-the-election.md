@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: With one node's disk stalled, the crash of another node's worker stopped the job
+---
+
 # With one node's disk stalled, the crash of another node's worker stopped the job
 
 **Found by** the independent test of saves, run by a model.

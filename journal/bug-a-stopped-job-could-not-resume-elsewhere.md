@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: After SIGTERM or SIGUSR1 the work folder often lacked the save that the record named
+---
+
 # After SIGTERM or SIGUSR1 the work folder often lacked the save that the record named
 
 **Found by** the independent tests of saves, of the operator's tools and of deletion, and the review of root causes, all run by models.

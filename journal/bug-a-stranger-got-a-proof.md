@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A stranger got the server's proof before proving anything, and could guess a short secret offline
+---
+
 # A stranger got the server's proof before proving anything, and could guess a short secret offline
 
 **Found by** the independent review of the code, run by a model.

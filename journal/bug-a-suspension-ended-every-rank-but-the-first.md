@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Suspending a launcher's job for over 10 s ended every rank but the first
+---
+
 # Suspending a launcher's job for over 10 s ended every rank but the first
 
 **Found by** an independent test of the operator's tools, run by a model, with `scontrol suspend` and under `mpirun`. The job went on with one node and saved nothing more, or failed for want of its local saves.

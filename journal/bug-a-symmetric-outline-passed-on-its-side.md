@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: An untilted sample whose top mirrors its bottom passes on its side
+---
+
 # An untilted sample whose top mirrors its bottom passes on its side
 
 - **Found by:** independent testing by a model. **Open.**

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A tilted rotation `vector` could reverse the angles of a file whose z is up
+---
+
 # A tilted rotation `vector` could reverse the angles of a file whose z is up
 
 A lead from a review by a model. In files of the nxtomo package before version 3, (0, −0.4, 0.9) points up, but was read as pointing down.

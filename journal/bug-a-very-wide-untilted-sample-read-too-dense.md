@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: An untilted sample of over three detector widths read up to three times too dense, and no run called its density an estimate
+---
+
 # An untilted sample of over three detector widths read up to three times too dense, and no run called its density an estimate
 
 **Found by** the independent review of the manual, run by a model. A square of four widths read 1.5 times its density, with exit status 0.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: With a virtual dataset, `info` and `recon` did their work and then died of a segmentation fault
+---
+
 # With a virtual dataset, `info` and `recon` did their work and then died of a segmentation fault
 
 - **Found by:** rerunning the scripts of an earlier independent test of files, which models wrote. The whole suite had passed: no test ran the command on such a scan.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A result changed afterwards if the wrapped function had kept a weak reference to it.
+---
+
 # A result changed afterwards if the wrapped function had kept a weak reference to it.
 
 **Found by** a review by a model. A function that takes its output from a `WeakValueDictionary` overwrote the result that the caller still held. Stored entries are copies, and were not harmed.

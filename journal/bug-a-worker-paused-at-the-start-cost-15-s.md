@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A worker that was paused when its job was submitted held the job up for 15 s, not 5
+---
+
 # A worker that was paused when its job was submitted held the job up for 15 s, not 5
 
 **Found by** an independent retest, run by a model.

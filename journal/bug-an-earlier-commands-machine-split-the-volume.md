@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A job whose command had once run on another node's machine could never write its volume
+---
+
 # A job whose command had once run on another node's machine could never write its volume
 
 - **Found by:** independent testing by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A signal in a launch's first second left the surviving ranks waiting for 30 s, and their roll behind
+---
+
 # A signal in a launch's first second left the surviving ranks waiting for 30 s, and their roll behind
 
 **Found by** an independent test of the operator's tools, run by a model, as a lead on real Slurm.

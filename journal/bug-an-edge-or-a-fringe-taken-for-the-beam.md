@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Screening took a strip's edge for a falling beam, and missed a beam that sagged and recovered
+---
+
 # Screening took a strip's edge for a falling beam, and missed a beam that sagged and recovered
 
 Found by the independent test of scans, run by a model: a sound strip lost 10% of its density, and a sag of 8% gave 2.4 times the mass.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: `out=torch.empty(0)` raised under `wrap`
+---
+
 # `out=torch.empty(0)` raised under `wrap`
 
 **Found by** independent testing of the clients, by a model.

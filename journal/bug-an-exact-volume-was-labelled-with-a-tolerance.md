@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A job that was solved exactly by default labelled its volume with a tolerance of 0.1
+---
+
 # A job that was solved exactly by default labelled its volume with a tolerance of 0.1
 
 - **Found by:** a lead of an independent retest of that choice, run by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: In interlaced or coarse scans, a sample that crossed the air was taken for the beam
+---
+
 # In interlaced or coarse scans, a sample that crossed the air was taken for the beam
 
 Found by an independent test, run by a model. Sound golden-angle scans of a rod or strip were "corrected" by up to 23%, and came out 12 to 25% wrong. 0.2.0 left them alone.

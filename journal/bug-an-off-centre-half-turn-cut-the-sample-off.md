@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A half turn about an off-centre axis lost the part of a sample that lay far from the axis
+---
+
 # A half turn about an off-centre axis cut the sample off
 
 - **Found by:** suspected in a review by a model, and then reproduced with `recon`.

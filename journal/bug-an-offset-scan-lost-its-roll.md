@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: An untilted scan with its axis near the edge lost its roll, or was said to lie on its side
+---
+
 # An untilted offset scan lost its roll, or was said to lie on its side
 
 - **Found by:** independent testing by a model. Partly mended.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A node that returned with an old disk sent a job back to a cancelled run's save
+---
+
 # A node that returned with an old disk sent a job back to a cancelled run's save
 
 - **Found by:** independent testing by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A sound scan with an opaque stub or pin was stopped for the order of its frames
+---
+
 # A sound scan with an opaque stub or pin was stopped for the order of its frames
 
 Found by an independent test, run by a model, and also in 0.2.0: 5 of about 450 scans.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: On a few dozen columns, views in which an opaque rod covered one more column were left out as blocked
+---
+
 # On a few dozen columns, views in which an opaque rod covered one more column were left out as blocked
 
 Found by an independent test, run by a model, and kept as a failing test.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A volume that a notebook had open in h5py was called another program's file
+---
+
 # A volume that a notebook had open in h5py was called another program's file
 
 **Found by** the independent test of scans, run by a model.

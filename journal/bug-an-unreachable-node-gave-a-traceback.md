@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: `recon --cluster` ended in a traceback if the last node's name or network was out of reach
+---
+
 # `recon --cluster` ended in a traceback if the last node's name or network was out of reach
 
 **Found by** the independent test of the operator's tools, run by a model.

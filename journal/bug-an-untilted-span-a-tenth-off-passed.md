@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: An untilted scan passed with a span that was a tenth off
+---
+
 # An untilted scan passed with a span that was a tenth off
 
 - **Found by:** a model's tests of [the fix for doubled spans](bug-a-half-turn-listed-as-a-full-one.md). Partly mended.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A job that an earlier release began started again if its registry was lost
+---
+
 # A job that an earlier release began started again if its registry was lost
 
 - **Found by:** an independent retest, run by a model. The volume was right, and the old saves stayed.

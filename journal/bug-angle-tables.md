@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Angle files were read as other numbers
+---
+
 # Angle files were read as other numbers
 
 - **Found by:** the independent test of files, run by a model.

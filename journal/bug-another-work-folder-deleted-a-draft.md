@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: The same command with another `--work-dir` deleted a running job's draft
+---
+
 # The same command with another `--work-dir` deleted a running job's draft
 
 **Found by** the independent test of deletions, run by a model. The first job failed after its last iteration.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A backprojection took the steps of a coarsely sampled sector for holes
+---
+
 # A backprojection took the steps of a coarsely sampled sector for holes
 
 **Found by** the independent test of scans, run by a model. With steps of 0.2° over one quarter turn and 2° over the next, the volume was 41% from the truth,

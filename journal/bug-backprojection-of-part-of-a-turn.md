@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A backprojection off centre assumed that every view has its opposite
+---
+
 # A backprojection off centre assumed that every view has its opposite
 
 - **Found by:** an independent test of `recon`, run by a model.

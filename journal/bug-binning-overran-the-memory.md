@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: `--binning` took up to three times `--memory`
+---
+
 # `--binning` took up to three times `--memory`
 
 - **Found by:** independent testing by a model.

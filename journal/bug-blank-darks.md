@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Blank darks displaced the real ones
+---
+
 # Blank darks displaced the real ones
 
 - **Found by:** the independent test of files, run by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Blending raised `LinAlgError` when a slice of the unknown became zero.
+---
+
 # Blending raised `LinAlgError` when a slice of the unknown became zero.
 
 The independent test of clients, run by a model, lost 4 of 5 ISTA solves with air slices.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Behind blurring optics, a small dense sample's true tilt is stopped, and a lower one is named
+---
+
 # Behind blurring optics, a small dense sample's true tilt is stopped, and a lower one is named
 
 **Found by** an independent test, run by a model. **Open.** A disc at 10°, blurred by 2 of 128 columns, is told 9.09°, and `try_lamino` suggests 9.03° with no warning.

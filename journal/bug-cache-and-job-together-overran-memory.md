@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A standing node's cache and a job could each fill their part of `--memory`, and exceed it together
+---
+
 # A standing node's cache and a job could each fill their part of `--memory`, and exceed it together
 
 An independent review of the manual, by a model, found that `--cache-memory` lies within `--memory`, but that admission gave a job all of the latter.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: `jobs cancel` in a copy of a work folder deleted the original's draft and saves
+---
+
 # `jobs cancel` in a copy of a work folder deleted the original's draft and saves
 
 - **Found by:** the independent test of the operator's tools, run by a model.

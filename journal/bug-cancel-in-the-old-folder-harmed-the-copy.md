@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: `jobs cancel` in the folder that a job was copied from deleted the saves and draft of the copy
+---
+
 # `jobs cancel` in the folder that a job was copied from deleted the saves and draft of the copy
 
 **Found by** independent testing of the operator's tools, by a model.

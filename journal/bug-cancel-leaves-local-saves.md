@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: `jobs cancel` left a launcher job's saves on the local disks
+---
+
 # `jobs cancel` left a launcher job's saves on the local disks
 
 - **Found by:** the independent test of the operator's tools, run by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A scan that changed under a job without its command blocked that command
+---
+
 # A scan that changed under a job without its command blocked that command
 
 - **Found by:** the independent test of jobs, run by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A command with the checks on resumed, joined or collected a `--no-checks` job
+---
+
 # A command with the checks on resumed, joined or collected a `--no-checks` job
 
 - **Found by:** the independent tests of saves, scans, deletion and the operator's tools, each run by a model.

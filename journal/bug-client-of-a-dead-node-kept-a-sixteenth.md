@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A client that connected just after its node had died kept a sixteenth of its memory for good
+---
+
 # A client that connected just after its node had died kept a sixteenth of its memory for good
 
 The independent test of the cache's fixes, run by a model, found 57 hits of 200 where 0.2.0 had 197.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: With mpi4py 3.1, closing a cache that had a split operator raised `AttributeError`.
+---
+
 # With mpi4py 3.1, closing a cache that had a split operator raised `AttributeError`.
 
 The independent test of clients, run by a model, found it with Debian 12's package.

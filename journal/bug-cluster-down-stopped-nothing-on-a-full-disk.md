@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: On a full disk, `cluster down` stopped nothing
+---
+
 # On a full disk, `cluster down` stopped nothing
 
 **Found by** the second independent test of the operator's tools, run by a model.

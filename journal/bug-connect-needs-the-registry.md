@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: `connect` stalled for ten seconds and raised while the registry was down
+---
+
 # `connect` stalled for ten seconds and raised while the registry was down
 
 **Found by** the independent test of the cache, run by a model.

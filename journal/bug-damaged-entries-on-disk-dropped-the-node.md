@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: An entry that its disk had damaged rolled `recon` back and cost the node its place
+---
+
 # An entry that its disk had damaged rolled `recon` back and cost the node its place
 
 The independent test of clients, run by a model, flipped bytes in the file of held inputs under `--memory` (5 of 5 runs).

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Darks in a TIFF scan's folder were silently taken as zero
+---
+
 # Darks in a TIFF scan's folder were silently taken as zero
 
 - **Found by:** the independent test of files, run by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Darks of another exposure were subtracted in silence
+---
+
 # Darks of another exposure were subtracted in silence
 
 **Found by** independent testing of the core, by a model, with a dark current of 1 to 3% of the beam. Projections of 1 s and then 3 s read 19% too dense, though the file had darks of both.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Dead or masked pixels that no flat showed were solved as sample, and gaps that hid the sample passed
+---
+
 # Dead or masked pixels that no flat showed were solved as sample, and gaps that hid the sample passed
 
 Found by the independent test of clients and files, run by a model. Five columns of 0 in corrected frames gave volumes 52 to 62% off, and a block

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A large lookup was given more than the promised 5 ms
+---
+
 # A large lookup was given more than the promised 5 ms
 
 **Found by** the review of the promises against the brief, run by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: `cluster down` on a copy of a cluster's folder killed the original's nodes
+---
+
 # `cluster down` on a copy of a cluster's folder killed the original's nodes
 
 **Found by** the independent test of the operator's tools, run by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A dropped leader replaced a finished job's report with parts that don't exist
+---
+
 # A dropped leader replaced a finished job's report with parts that don't exist
 
 - **Found by:** the independent test of jobs, run by a model.

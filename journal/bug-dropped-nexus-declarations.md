@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Declared exposures, flips, image keys and the sense of rotation were dropped
+---
+
 # Declared exposures, flips, image keys and the sense of rotation were dropped
 
 - **Found by:** the independent test of files, run by a model. The image key and the rotation's `vector` were leads from

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A job that finished on other machines left a save on the earlier ones, and nothing named it
+---
+
 # A job that finished on other machines left a save on the earlier ones, and nothing named it
 
 **Found by** an independent test of the operator's tools, run by a model, on real Slurm.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: The command resumed two kinds of spoilt job, and gave up two others for a false reason
+---
+
 # The command resumed two kinds of spoilt job, and gave up two others for a false reason
 
 **Found by** an independent retest, run by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Empty projections were kept if the sample covered under a fifth of the frame
+---
+
 # Empty projections were kept if the sample covered under a fifth of the frame
 
 Found by an independent test, run by a model, and also in 0.2.0. A few were solved in silence, and a longer run stopped the scan for its order.

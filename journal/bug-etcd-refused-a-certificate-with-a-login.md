@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: An etcd that wanted both a client certificate and a login refused every request
+---
+
 # An etcd that wanted both a client certificate and a login refused every request
 
 **Found by** the second independent test of the operator's tools, run by a model.

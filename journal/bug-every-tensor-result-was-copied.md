@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A wrapped PyTorch function took 1.10 to 1.17 times as long where reuse didn't pay
+---
+
 # A wrapped PyTorch function took 1.10 to 1.17 times as long where reuse didn't pay
 
 - **Found by:** an independent test of the clients, run by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A failed save was not tried again until the next was due, so a crash could repeat twice what the manual promises
+---
+
 # A failed save was not tried again until the next was due, so a crash could repeat twice what the manual promises
 
 Found by a model that read the schedule against the manual.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Faint features' contrast came close to its limit, and passed it in small scans
+---
+
 # Faint features' contrast came close to its limit, and passed it in small scans
 
 **Found by** the project's own measurements (`ringing-at-the-cap.md`), and listed as a bug by the

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: The fault tests ran only unchecked lookups, and the cost rule's tests had been eased.
+---
+
 # The fault tests ran only unchecked lookups, and the cost rule's tests had been eased.
 
 An independent review of the tests' history, by a model, found both.

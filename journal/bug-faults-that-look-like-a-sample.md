@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Faults of the beam, the exposure or the references give a wrong volume that no screening can find
+---
+
 # Faults of the beam, the exposure or the references give a wrong volume that no screening can find
 
 Listed by the manual, and still open.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Resuming on fewer nodes kept the others' copies, and could fill a disk that had held the job
+---
+
 # Resuming on fewer nodes kept the others' copies, and could fill a disk that had held the job
 
 - **Found by:** an independent test of the operator's tools, run by a model. **Open.**

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Fewer ranks could not reach the saves on their own machine
+---
+
 # Fewer ranks could not reach the saves on their own machine
 
 **Found by** the independent test of saves, run by a model.

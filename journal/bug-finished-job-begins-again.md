@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A job that finished as its command came back began again from nothing
+---
+
 # A job that finished as its command came back began again from nothing
 
 - **Found by:** the independent test of the operator's tools, run by a model, once in 57 jobs.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A finished `--out-on-nodes` volume was deleted by a rerun, or by restoring the registry
+---
+
 # A finished `--out-on-nodes` volume was deleted by a rerun, or by restoring the registry
 
 - **Found by:** the independent tests of saves and of the operator's tools, each run by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: `flush()` was True for results that no other node could read
+---
+
 # `flush()` was True for results that no other node could read
 
 **Found by** the independent test of the cache, run by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: `flush()` said True after a cache process had restarted, or while only this client avoided one
+---
+
 # `flush()` said True after a cache process had restarted, or while only this client avoided one
 
 **Found by** independent tests of the clients, run by a model. Another node found 39 to 43 of 60 flushed results. Only hits were lost.

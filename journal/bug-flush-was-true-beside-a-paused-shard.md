@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: `flush()` said True while a node that indexes the results was paused
+---
+
 # `flush()` said True while a node that indexes the results was paused
 
 **Found by** independent testing of the clients, by a model. A quarter of the results stayed invisible for over 3 s, until that node was marked down.

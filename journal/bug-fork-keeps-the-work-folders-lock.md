@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A program that forked during `reconstruct` got an error for a finished job
+---
+
 # A program that forked during `reconstruct` got an error for a finished job
 
 - **Found by:** the independent test of the clients, run by a model.

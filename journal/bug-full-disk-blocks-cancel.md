@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: On a full disk, `jobs cancel` could not free it
+---
+
 # On a full disk, `jobs cancel` could not free it
 
 - **Found by:** the independent test of the operator's tools, run by a model.

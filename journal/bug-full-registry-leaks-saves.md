@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A job that finished while etcd was full left its saves on the disks for good
+---
+
 # A job that finished while etcd was full left its saves on the disks for good
 
 - **Found by:** the independent test of clusters, run by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: After any earlier recovery, 25 recoveries from one save did not stop the job
+---
+
 # After any earlier recovery, 25 recoveries from one save did not stop the job
 
 **Found by** the independent test of the core, run by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Filling a detector's gaps took memory that `plan` and `--memory` didn't count
+---
+
 # Filling a detector's gaps took memory that `plan` and `--memory` didn't count
 
 An independent review of the manual, by a model, listed it. A 256-pixel scan with a gap of 20 columns took 205 MiB on a node with `plan`'s least figure of 188, and 240 with its 222 for the iterations.

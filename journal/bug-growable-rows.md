@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: An HDF5 scan that may grow along its rows or columns was read as garbage
+---
+
 # An HDF5 scan that may grow along its rows or columns was read as garbage
 
 - **Found by:** the independent test of clients and files, run by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Odd or damaged HDF5 metadata, or over 1,000 source files, ended in a traceback
+---
+
 # Odd or damaged HDF5 metadata, or over 1,000 source files, ended in a traceback
 
 - **Found by:** the independent test of files, run by a model.

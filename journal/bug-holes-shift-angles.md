@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A hole in the frames shifted every later angle
+---
+
 # A hole in the frames shifted every later angle
 
 - **Found by:** the independent test of files, run by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A job that stored nothing evicted another job's needed entries
+---
+
 # A job that stored nothing evicted another job's needed entries
 
 **Found by** the independent test of the cache, run by a model.

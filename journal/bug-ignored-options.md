@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Options that would change the volume were accepted and ignored
+---
+
 # Options that would change the volume were accepted and ignored
 
 - **Found by:** an independent review of the code, and the independent test of deletion, both run by a model.

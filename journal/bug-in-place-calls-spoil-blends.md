@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A call that overwrote its input made later hits up to 263% wrong, while audits reported no error.
+---
+
 # A call that overwrote its input made later hits up to 263% wrong, while audits reported no error.
 
 The independent test of clients, run by a model, found it with `g(x, out=x)` in a gradient descent.

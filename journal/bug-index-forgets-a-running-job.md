@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: The index dropped a running job's keys after ten quiet minutes
+---
+
 # The index dropped a running job's keys after ten quiet minutes
 
 **Found by** the independent test of the cache, run by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: `info` and `plan` screened a sample of a large scan, and missed what `recon` then mended
+---
+
 # `info` and `plan` screened a sample of a large scan, and missed what `recon` then mended
 
 Found by a review by a model. For a scan over 16 MiB in which a small block goes dark in five views, `info` showed no mend, and `recon` left those views out.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: The order in which frames were stored decided whether a sample counted as wide
+---
+
 # The order in which frames were stored decided whether a sample counted as wide
 
 - **Found by:** an independent test of `recon`, run by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Results of a client that has closed are lost when nodes join
+---
+
 # Results of a client that has closed are lost when nodes join (open)
 
 **Found by** independent testing of the clients, by a model. Of 200 results, 145 were found after two nodes had joined two. Only hits are lost.

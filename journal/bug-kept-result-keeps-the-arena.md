@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: One kept `copy=False` result kept all of its closed client's memory
+---
+
 # One kept `copy=False` result kept all of its closed client's memory
 
 **Found by** the independent test of the cache, run by a model.

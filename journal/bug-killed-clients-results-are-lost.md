@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A killed client's cheap results were lost, however old they were
+---
+
 # A killed client's cheap results were lost, however old they were
 
 **Found by** the independent test of the cache, run by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Large compressed chunks, and the many sources of a virtual scan, took memory that `plan` didn't count
+---
+
 # Large compressed chunks, and the many sources of a virtual scan, took memory that `plan` didn't count
 
 Suspected by a review by a model, and then measured as the growth of one process that reads single frames on four threads:

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Submitting a large scan cancelled another scan's queued job
+---
+
 # Submitting a large scan cancelled another scan's queued job
 
 - **Found by:** the independent test of the operator's tools, run by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A command for other frames of a large scan resumed, joined or changed the first choice's job
+---
+
 # A command for other frames of a large scan resumed, joined or changed the first choice's job
 
 - **Found by:** the independent tests of saves, jobs, files and scans, each run by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: After a kill just as the volume was named, the same command said that it already exists
+---
+
 # After a kill just as the volume was named, the same command said that it already exists
 
 - **Found by:** the check of promises, run by a model: 42 of 80 reruns after a power cut.

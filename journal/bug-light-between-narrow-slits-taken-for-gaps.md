@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Counts between narrow slits were taken for the marks of detector gaps
+---
+
 # Counts between narrow slits were taken for the marks of detector gaps
 
 **Found from** a lead of an independent test, run by a model, about slits with glare. Glare of up to 20% stopped none of 300 scans, and changed no beam.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A client's records of locations were outside `memory`
+---
+
 # A client's records of locations were outside `memory`
 
 **Found by** the independent test of the cache, run by a model.

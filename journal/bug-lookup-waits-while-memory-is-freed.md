@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A lookup stalled for a second while its client gave memory back
+---
+
 # A lookup stalled for a second while its client gave memory back
 
 **Found by** the independent test of the cache, run by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Screening missed lost frames in interlaced, faint and compressed scans
+---
+
 # Screening missed lost frames in interlaced, faint and compressed scans
 
 Found by `python -m benchmarks.screening faults` and `compressed`.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A restored or missing registry made nodes and commands delete saves
+---
+
 # A restored or missing registry made nodes and commands delete saves
 
 - **Found by:** the independent test of deletion, run by a model.

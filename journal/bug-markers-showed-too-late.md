@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Beside many dense markers, `recon` changed unresolved features by 12%, and without a tilt by far more
+---
+
 # Beside many dense markers, `recon` changed unresolved features by 12%, and without a tilt by far more
 
 **Found by** the project's own random search, run by a model. A wider one, with up to 200 markers, limited

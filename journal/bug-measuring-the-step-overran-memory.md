@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Measuring the step size took two volumes that `--memory` didn't count
+---
+
 # Measuring the step size took two volumes that `--memory` didn't count
 
 **Found by** the independent test of the solver, run by a model: with repeated angles a worker took

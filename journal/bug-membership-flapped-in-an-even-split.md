@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: In a partition of two nodes against two, the halves kept convicting each other and returning
+---
+
 # In a partition of two nodes against two, the halves kept convicting each other and returning
 
 **Found by** an independent fault campaign, run by a model. We reproduced it on four imitation machines that all kept their registry.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Messages between processes had no checksum and no signature, and ranks listened on every interface
+---
+
 # Messages between processes had no checksum and no signature, and ranks listened on every interface
 
 **Found by** the independent review of the manual and the code, run by a model. A bit that passed TCP's weak sum changed planes, frames or voxels in silence.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Mirrors used up the descriptors of the solver and of the cache process
+---
+
 # Mirrors used up the descriptors of the solver and of the cache process
 
 **Found by** the independent test of clients, run by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: An untilted run of a few slices reported a misfit near 1
+---
+
 # An untilted run of a few slices reported a misfit near 1
 
 **Found by** the independent test of scans, run by a model: 0.939 with `--slices 8`, and 0.042 for the same rows chosen with `--start-row`.

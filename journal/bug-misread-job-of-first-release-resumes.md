@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A job that 0.1.0 began on a misread scan was resumed
+---
+
 # A job that 0.1.0 began on a misread scan was resumed
 
 - **Found by:** the independent test of the operator's tools, run by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Missing parts of virtual and external datasets were read as zeros
+---
+
 # Missing parts of virtual and external datasets were read as zeros
 
 - **Found by:** the independent test of files, run by a model.

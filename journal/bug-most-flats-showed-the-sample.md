@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Flats at two levels were averaged if the dim ones were the more
+---
+
 # Flats at two levels were averaged if the dim ones were the more, which halved a plate's density
 
 **Found by** independent testing of the core, by a model: six of ten flats had been taken before a wide plate had left the beam.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A saved job started from nothing if its folder was moved or mounted elsewhere
+---
+
 # A saved job started from nothing if its folder was moved or mounted elsewhere
 
 - **Found by:** the independent test of the operator's tools, run by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Solvers of which nothing was declared got near hits, and some ended 2 to 6% off.
+---
+
 # Solvers of which nothing was declared got near hits, and some ended 2 to 6% off.
 
 Our own benchmarks had shown near ties that flip, and bare `lookup` loops with no gate. The independent test of clients, run by a model, added Polyak's momentum, and a nonlinear operator that hit on another location's input.

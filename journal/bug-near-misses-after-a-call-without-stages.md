@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: After one `apply` without `stages`, near misses added a step twice.
+---
+
 # After one `apply` without `stages`, near misses added a step twice.
 
 The independent test of clients, run by a model, saw errors of 1e-3 instead of 2e-7.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Near misses rounded results under about 1e-27 to zero, and a solve ended 33% off.
+---
+
 # Near misses rounded results under about 1e-27 to zero, and a solve ended 33% off.
 
 The independent test of clients, run by a model, found it with two ranks over TCP.

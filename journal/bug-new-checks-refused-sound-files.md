@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: The new checks of holes, angle tables and unwritten angles refused some sound files
+---
+
 # The new checks of holes, angle tables and unwritten angles refused some sound files
 
 **Found by** the independent test of the fixes to reading, run by a model. 0.2.0 had read them all.

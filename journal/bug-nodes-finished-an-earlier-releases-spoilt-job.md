@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: After an upgrade, the nodes finished an earlier release's spoilt job by themselves
+---
+
 # After an upgrade, the nodes finished an earlier release's spoilt job by themselves
 
 - **Found by:** an independent retest, run by a model.

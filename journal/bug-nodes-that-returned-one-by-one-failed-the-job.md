@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: After `cluster down`, nodes that came back more than 30 s apart failed the unfinished jobs
+---
+
 # After `cluster down`, nodes that came back more than 30 s apart failed the unfinished jobs
 
 **Found by** the second independent test of the operator's tools, run by a model.

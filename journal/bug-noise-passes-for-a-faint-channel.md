@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A sample in a plain matrix, or a real image with complex noise, gets no hits under `"plain-fista"`
+---
+
 # A sample in a plain matrix, or a real image with complex noise, gets no hits under `"plain-fista"`
 
 **Found by** an independent retest of the cache, run by a model. Both had 27 to 29 hits in 80 iterations, and now have none, as does a sample on a plain substrate. Answers are right.

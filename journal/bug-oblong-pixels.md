@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Pixels that were declared oblong were recorded as cubes
+---
+
 # Pixels that were declared oblong were recorded as cubes
 
 - **Found by:** the independent test of files, run by a model.

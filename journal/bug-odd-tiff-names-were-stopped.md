@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Sound TIFF scans, numbered in blocks or named with a temperature or a time, were refused with `--angle-step`
+---
+
 # Sound TIFF scans, numbered in blocks or named with a temperature or a time, were refused with `--angle-step`
 
 Suspected by a review by a model, and found by trying 20 ways of naming files. 0.2.0 had read these.

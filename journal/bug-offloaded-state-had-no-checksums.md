@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A bit that flipped in offloaded state was computed on, and saved with a good checksum
+---
+
 # A bit that flipped in offloaded state was computed on, and saved with a good checksum
 
 **Found by** the independent review of the manual, run by a model.

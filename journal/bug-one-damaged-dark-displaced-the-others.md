@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: One torn or half-level dark made screening leave out all the sound ones
+---
+
 # One torn or half-level dark made screening leave out all the sound ones
 
 **Found by** independent testing of the core, by a model. The density was 6 to 11% low, and the note blamed the sound darks.

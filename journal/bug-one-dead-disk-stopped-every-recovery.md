@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: One dead or stalled disk under the cluster's folder stopped every recovery
+---
+
 # One dead or stalled disk under the cluster's folder stopped every recovery
 
 **Found by** the independent test of saves (a dead disk) and the review of root causes (a stalled one), both run by models.

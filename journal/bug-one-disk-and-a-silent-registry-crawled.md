@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: With one disk up and etcd down, every iteration took 10 s
+---
+
 # With one disk up and etcd down, every iteration took 10 s
 
 **Found by** the independent test of the cluster, run by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: One wrong secret among nodes that started together ruined a new etcd cluster for good
+---
+
 # One wrong secret among nodes that started together ruined a new etcd cluster for good
 
 **Found by** the independent test of the operator's tools, run by a model.

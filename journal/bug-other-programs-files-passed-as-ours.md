@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Any Matplotlib picture, ImageJ slice or bare float32 volume passed as nearhit's own, and was replaced
+---
+
 # Any Matplotlib picture, ImageJ slice or bare float32 volume passed as nearhit's own, and was replaced
 
 **Found by** the independent review of the code (pictures and slices) and the independent test of deletions (`simulate --truth`), run by models.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A second command with `--out-on-nodes` redirected a running job
+---
+
 # A second command with `--out-on-nodes` redirected a running job
 
 - **Found by:** the independent test of deletion, run by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: An `--out` that was a link was replaced, and one that was a mount point failed after the whole solve
+---
+
 # An `--out` that was a link was replaced, and one that was a mount point failed after the whole solve
 
 **Found by** the independent tests of saves and of files, run by models.

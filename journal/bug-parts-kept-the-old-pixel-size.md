@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A corrected `--pixel-size` was ignored for a finished `--out-on-nodes` job
+---
+
 # A corrected `--pixel-size` was ignored for a finished `--out-on-nodes` job
 
 **Found by** independent testing of the operator's tools, by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: While a cache process was paused, each new client took all of `--cache-memory`
+---
+
 # While a cache process was paused, each new client took all of `--cache-memory`
 
 **Found by** the independent test of the cache, run by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A sample's pixel size in an unlisted unit was replaced by the camera's
+---
+
 # A sample's pixel size in an unlisted unit was replaced by the camera's
 
 - **Found by:** the independent test of clients and files, run by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A true plain FISTA was told on closing that it had restarted or stopped early.
+---
+
 # A true plain FISTA was told on closing that it had restarted or stopped early.
 
 Our own tests knew it for a few unknowns. The independent test of clients, run by a model, saw it with bright markers, and for an operator declared in mid-solve.

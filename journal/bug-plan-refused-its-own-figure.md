@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: `plan` refused a small job for a `--memory` that nobody had given
+---
+
 # `plan` refused a small job for a `--memory` that nobody had given
 
 **Found by** an independent check of the tests, by a model.

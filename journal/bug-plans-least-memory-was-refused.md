@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: `recon` refused the least `--memory` that `plan` had printed
+---
+
 # `recon` refused the least `--memory` that `plan` had printed
 
 **Found by** the independent test of the operator's tools, run by a model: 241 MiB against 303 with the axis near an edge, and "needs 1.0 GiB, and --memory is 1.0 GiB".

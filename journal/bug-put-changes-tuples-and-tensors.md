@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: `lookup` returned a tuple as one promoted array, and a tensor as an array.
+---
+
 # `lookup` returned a tuple as one promoted array, and a tensor as an array.
 
 The independent test of clients, run by a model, found it: 2**60 + 1 came back rounded.

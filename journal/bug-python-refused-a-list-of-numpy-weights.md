@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: `reconstruct` refused a list of NumPy numbers, and `find_geometry(out="/")` raised `ValueError`
+---
+
 # `reconstruct` refused a list of NumPy numbers, and `find_geometry(out="/")` raised `ValueError`
 
 **Found by** the independent test of scans, run by a model, with `tv_weight=list(np.logspace(...))`.

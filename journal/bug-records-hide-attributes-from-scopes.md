@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Two geometries shared results if a dataclass held more than its declared fields.
+---
+
 # Two geometries shared results if a dataclass held more than its declared fields.
 
 The independent test of clients, run by a model, served a 45° scan the result of a 20° one, 33% off.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: The answers kept for repeated calls took 101 MiB under `memory=` of 16 MiB
+---
+
 # The answers kept for repeated calls took 101 MiB under `memory=` of 16 MiB
 
 **Found by** the independent test of the clients, run by a model, with 1,500 inputs at each of 16 locations

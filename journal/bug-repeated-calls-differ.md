@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A call that was repeated within an iteration got another answer.
+---
+
 # A call that was repeated within an iteration got another answer.
 
 The independent test of clients, run by a model, saw differences of one bit at once, 2e-5 after another call, and 4e-4 through a split operator.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A relative `report` followed the calling program's change of folder
+---
+
 # A relative `report` followed the calling program's change of folder
 
 - **Found by:** the independent test of the clients, run by a model.

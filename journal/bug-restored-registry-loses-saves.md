@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: After a registry was restored, a job that had saved since could not resume
+---
+
 # After a registry was restored, a job that had saved since could not resume
 
 - **Found by:** the manual's own limits; shown by the independent test of the operator's tools, run by a model.

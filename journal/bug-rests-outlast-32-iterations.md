@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A location where reuse has not paid can rest for far longer than 32 iterations.
+---
+
 # A location where reuse has not paid can rest for far longer than 32 iterations.
 
 **Open.** A review by a model found it. It costs hits, and never changes an answer.

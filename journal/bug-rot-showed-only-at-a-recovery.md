@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Damage at rest showed only at a recovery, so one rotten copy and one crash lost a save
+---
+
 # Damage at rest showed only at a recovery, so one rotten copy and one crash lost a save
 
 **Found by** the independent review of the journal and the manual, run by a model. The data term is written once, so its copies had the whole job to rot in.

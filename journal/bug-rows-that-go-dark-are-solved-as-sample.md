@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Rows, columns or blocks that were dark, bright or frozen in only some frames were solved as part of the sample
+---
+
 # Rows, columns or blocks that were dark, bright or frozen in only some frames were solved as part of the sample
 
 The independent test of screening's fixes, run by a model, saw volumes about 260% off for two rows that go dark in mid-scan, and 187% for a block that is dark in every fourth frame.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Saturated air was taken for a detector gap, and one overexposed frame or pixel misled screening
+---
+
 # Saturated air was taken for a detector gap, and one overexposed frame or pixel misled screening
 
 Found by the independent test of clients and files, run by a model.

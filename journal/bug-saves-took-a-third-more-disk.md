@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A job's saves took a third more disk than `plan` said, and `--memory` leaves some things out
+---
+
 # A job's saves took a third more disk than `plan` said, and `--memory` leaves some things out
 
 **Found by** the independent review of the manual, run by a model. `benchmarks/state/planning.py --size 256` measured 103 MiB against 74.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: The same command on a second machine said that it wrote a volume that it never got
+---
+
 # The same command on a second machine said that it wrote a volume that it never got
 
 - **Found by:** the independent test of the operator's tools, run by a model.

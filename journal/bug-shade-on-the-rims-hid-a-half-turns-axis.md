@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A half turn of a sample that just reaches the rims was asked for its axis
+---
+
 # Shade on the detector's rims hid a half turn's axis
 
 - **Found by:** an independent retest by a model, of [the fix for opaque parts](bug-a-moving-plate-or-an-opaque-part-gave-a-false-roll.md). **Open.**

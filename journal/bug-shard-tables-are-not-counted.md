@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A cache process grew by 260 MB under a limit of 64 with 12,000 scopes
+---
+
 # A cache process grew by 260 MB under a limit of 64 with 12,000 scopes
 
 **Found by** the independent test of the cache, run by a model.

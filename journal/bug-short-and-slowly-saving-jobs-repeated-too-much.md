@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: On several machines, a crash repeated over two fifths of a short job, or of one whose saves are slow
+---
+
 # On several machines, a crash repeated over two fifths of a short job, or of one whose saves are slow
 
 **Found by** the independent review of the manual, run by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A true FISTA ended up to 6% off over the sample if it was short, or long and unannounced
+---
+
 # A true FISTA ended up to 6% off over the sample if it was short, or long and unannounced
 
 **Found by** independent tests of the clients and of reuse, run by models. 0.2.0 has it too.

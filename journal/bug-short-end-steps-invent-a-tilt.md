@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A sound untilted half turn with short steps at its ends was told to use a tilt of about 4°
+---
+
 # A sound untilted half turn with short steps at its ends was told to use a tilt of about 4°
 
 Found by the independent test of clients, run by a model: repeated frames with encoder readings 0.002° apart,

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Sound untilted scans over 160° to 175° were stopped as tilted, or as lying on their side
+---
+
 # Sound untilted arcs of 160° to 175° were stopped
 
 - **Found by:** independent testing by a model. Partly mended.

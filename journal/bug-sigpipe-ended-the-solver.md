@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A crash of etcd or of a cache node ended every solver in which SIGPIPE had its default action.
+---
+
 # A crash of etcd or of a cache node ended every solver in which SIGPIPE had its default action.
 
 **Found by** independent testing by a model. Three of three clients died without a message when etcd was killed and started again.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: `recon` ignored SIGTERM if the scan's mount hung as it started
+---
+
 # `recon` ignored SIGTERM if the scan's mount hung as it started
 
 The independent test of the hand-off's fixes, run by a model, found it with a FUSE mount that never answers. To hand a save off, the command had begun to put signals off from its first line. But a Python handler can't run while the thread hangs in a system call, and reading the arguments looks at the scan before anything watches for stalls.

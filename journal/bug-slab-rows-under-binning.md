@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Under binning, `--lamino-start-row` and `--lamino-end-row` chose other slices
+---
+
 # Under binning, `--lamino-start-row` and `--lamino-end-row` chose other slices
 
 - **Found by:** a lead from a review by a model, confirmed with a bead.

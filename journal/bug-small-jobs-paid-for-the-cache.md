@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Small or very noisy jobs took up to 1.14 times as long as with `--no-cache`
+---
+
 # Small or very noisy jobs took up to 1.14 times as long as with `--no-cache`
 
 An independent review of the journal and the manual, by a model, listed it: 0.2.0's own figures broke the promised 1.05.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: The second look stopped sound scans, and named a tilt that was 1 to 4° too steep
+---
+
 # The second look stopped sound scans, and named a tilt that was 1 to 4° too steep
 
 - **Found by:** an independent retest of the small solves, run by a model. Version 0.2.0 solved these scans.

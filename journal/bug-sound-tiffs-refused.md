@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Sound TIFF scans were refused
+---
+
 # Sound TIFF scans were refused
 
 - **Found by:** the independent test of files, run by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Behind a scintillator, a noisy scan passed for a clean one, and a faint feature changed by 14%
+---
+
 # Behind a scintillator, a noisy scan passed for a clean one, and a faint feature changed by 14%
 
 - **Found by:** an independent test of `recon`, run by a model. Our own search with blurred frames then gave 10.2% on one of 160 scans.

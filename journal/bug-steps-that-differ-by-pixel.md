@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: SIRT and FISTA drifted by 6% and more when their fixed step differed by pixel or by frequency
+---
+
 # SIRT and FISTA drifted by 6% and more when their fixed step differed by pixel or by frequency
 
 **Found by** the independent test of the clients, run by a model. The steps spanned some decades, as

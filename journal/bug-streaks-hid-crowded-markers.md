@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: In a short solve, or without the floor at zero, crowded markers never counted as a dense part
+---
+
 # In a short solve, or without the floor at zero, crowded markers never counted as a dense part
 
 - **Found by:** an independent retest of the fix for dense markers, run by a model.

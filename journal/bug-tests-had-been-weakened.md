@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Some tests had been weakened until the product passed them
+---
+
 # Some tests had been weakened until the product passed them
 
 **Found by** an independent review of the tests' history, by a model. Another model, which wrote none of the fixes, then

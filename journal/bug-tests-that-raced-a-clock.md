@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Some tests passed only if they won a race
+---
+
 # Some tests passed only if they won a race
 
 **Found by** CI, which failed once after many green runs, and then by a review by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: The command crashed or hung after its summary, in three runs of one fault campaign
+---
+
 # The command crashed or hung after its summary, in three runs of one fault campaign
 
 **Found by** an [independent fault campaign](fault-testing.md), run by a model, with seeds 165, 204 and 338 on `263d4d9`.

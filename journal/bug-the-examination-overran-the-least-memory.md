@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: The examination of a small scan took up to 23 MiB more than the least `--memory`
+---
+
 # The examination of a small scan took up to 23 MiB more than the least `--memory`
 
 - **Found by:** an independent retest, run by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: With the true slices, the floor at zero empties a plain layer beside strong phase fringes
+---
+
 # With the true slices, the floor at zero empties a plain layer beside strong phase fringes
 
 **Found by** the independent review of the journal, run by a model. **Only partly mended.**

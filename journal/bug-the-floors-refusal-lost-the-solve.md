@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: When the floor's check stopped a run after its last iteration, the solve was lost
+---
+
 # When the floor's check stopped a run after its last iteration, the solve was lost
 
 - **Found by:** independent testing by a model.

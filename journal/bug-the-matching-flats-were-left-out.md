@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: The flats that matched the scan were left out, and brighter ones kept
+---
+
 # The flats that matched the scan were left out, and brighter ones kept
 
 Found by an independent test, run by a model, and also in 0.2.0. After a refill between the scan and its later flats, a rod read 12% too dense.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A command that waited for a work folder got it just after it had been removed
+---
+
 # A command that waited for a work folder got it just after it had been removed
 
 **Found by** an independent test of the operator's tools, run by a model: 25 of 64 commands that shared a `--work-dir` failed with "No such file or directory".

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Air passed for a wide sample behind a scintillator, and a light plate passed for air beside dense grains
+---
+
 # Air passed for a wide sample behind a scintillator, and a light plate passed for air beside dense grains
 
 - **Found by:** an independent test of `recon`, run by a model.

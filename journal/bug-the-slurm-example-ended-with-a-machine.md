@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: With `examples/slurm.sh`, Slurm cancelled the whole job when one machine crashed
+---
+
 # With `examples/slurm.sh`, Slurm cancelled the whole job when one machine crashed
 
 **Found by** an independent test of the operator's tools, run by a model, on Slurm 22.05.

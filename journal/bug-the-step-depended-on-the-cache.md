@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: With angles in sectors, only the cached solve shortened its step
+---
+
 # With angles in sectors, only the cached solve shortened its step
 
 **Found by** the independent test of the solver, run by a model: 7 sectors of 20 views, 0.3° apart,

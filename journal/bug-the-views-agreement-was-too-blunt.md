@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Wrong tilts and axes passed, and sound plain shapes stopped, where a small solve can tell
+---
+
 # Wrong tilts and axes passed, and sound plain shapes stopped, where a small solve can tell
 
 **Found by** the project's benchmarks, and by an independent test run by a model: over a half turn, a disc with faint grains passed tilts 5° to 12° off, which 0.2.0 stops.

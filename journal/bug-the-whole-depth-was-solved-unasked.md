@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: By default a tilted sample in full view was solved in the whole depth, and read up to 40% low
+---
+
 # By default a tilted sample in full view was solved in the whole depth, and read up to 40% low
 
 **Found by** the independent review of the manual and the journal, run by a model. The manual admitted it, but the run said nothing.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Threads that shared an operator got `ZeroDivisionError` and `RuntimeError` from the cache.
+---
+
 # Threads that shared an operator got `ZeroDivisionError` and `RuntimeError` from the cache.
 
 The independent test of clients, run by a model, saw them in up to a third of short solves.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A lock, a team that had stopped for a save, and lost races for the registry could wait for ever
+---
+
 # A lock, a team that had stopped for a save, and lost races for the registry could wait for ever
 
 **Found by** the independent review of root causes, by a model that read the code. None was seen in a job.

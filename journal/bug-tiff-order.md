@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: TIFF names were sorted into an order that contradicted the angles
+---
+
 # TIFF names were sorted into an order that contradicted the angles
 
 - **Found by:** the independent test of files, run by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: TIFF's Orientation tag was ignored
+---
+
 # TIFF's Orientation tag was ignored
 
 - **Found by:** the independent test of files, run by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Two calls that worked in 0.2.0 raised in mid-solve after the fixes to `wrap`
+---
+
 # Two calls that worked in 0.2.0 raised in mid-solve after the fixes to `wrap`
 
 **Found by** the independent test of those fixes, run by a model.

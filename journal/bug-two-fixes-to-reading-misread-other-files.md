@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Two of the fixes to reading misread files that 0.2.0 had read rightly
+---
+
 # Two of the fixes to reading misread files that 0.2.0 had read rightly
 
 **Found by** the independent test of those fixes, run by a model. Both gave a wrong volume with exit status 0.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Two plates on a short arc were "corrected" as a decay, and a curved decay behind a plate was followed wrongly
+---
+
 # Two plates on a short arc were "corrected" as a decay, and a curved decay behind a plate was followed wrongly
 
 Found by the project's own trial (screening-scans.md), and left open there.

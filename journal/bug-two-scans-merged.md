@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Two scans in one folder were merged
+---
+
 # Two scans in one folder were merged
 
 - **Found by:** the independent test of files, run by a model.

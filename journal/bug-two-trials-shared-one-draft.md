@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A second trial deleted a running one's slices, or mixed its own with them
+---
+
 # A second trial deleted a running one's slices, or mixed its own with them
 
 - **Found by:** an independent review, and a test of the operator's tools, both by models.

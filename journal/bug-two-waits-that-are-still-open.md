@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: With etcd down an `--out-on-nodes` job never ended, and `reconstruct` waited as long as a disk stalled
+---
+
 # With etcd down an `--out-on-nodes` job never ended, and `reconstruct` waited as long as a disk stalled
 
 **Found by** the independent review of the manual and the independent test of the cluster, run by models.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A job that finished without its command kept its saves for up to a minute
+---
+
 # A job that finished without its command kept its saves for up to a minute
 
 - **Found by:** the independent test of clusters, run by a model.

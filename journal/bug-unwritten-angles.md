@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: Angles that were never written were used as 0°
+---
+
 # Angles that were never written were used as 0°
 
 - **Found by:** the independent test of files, run by a model.

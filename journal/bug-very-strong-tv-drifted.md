@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A very large `--tv-weight` drifted by 2 to 19%, even with no hits
+---
+
 # A very large `--tv-weight` drifted by 2 to 19%, even with no hits
 
 **Found by** the independent test of the solver, run by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A source of a virtual dataset that went away during the read was read as zeros
+---
+
 # A source of a virtual dataset that went away during the read was read as zeros
 
 - **Found by:** the independent test of jobs, run by a model.

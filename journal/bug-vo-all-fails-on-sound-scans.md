@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: `--remove-stripe-method vo-all` failed on a smooth rod, and made NaN of phase data
+---
+
 # `--remove-stripe-method vo-all` failed on a smooth rod, and made NaN of phase data
 
 Found by the independent test of clients and files, run by a model.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A uniform wide plate with its true slices got false layers at slight tilts, or off centre
+---
+
 # A uniform wide plate with its true slices got false layers at slight tilts, or off centre
 
 **Found by** the independent test of scans, run by a model. Slices had 0.03 to 2.5 times the true density at 5°, and ±9% at 20° off centre, with exit status 0.

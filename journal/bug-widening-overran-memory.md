@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A job that widened its state took 20% more than `--memory`
+---
+
 # A job that widened its state took 20% more than `--memory`
 
 **Found by** the independent test of the core, run by a model: 1,155 MiB of 965, from iteration 10 on.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: `wrap` kept `location=` from functions that take it, so every chunk was computed as location 0.
+---
+
 # `wrap` kept `location=` from functions that take it, so every chunk was computed as location 0.
 
 The independent test of clients, run by a model, found results 19 to 49% off for a class with a `forward` method.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: `wrap` gave the cache's `scale=` to callees that had their own
+---
+
 # `wrap` gave the cache's `scale=` to callees that had their own
 
 - **Found by:** an independent retest of the clients, run by a model.

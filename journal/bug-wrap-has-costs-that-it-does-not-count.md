@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A large array as a further argument, or a result of compiled code, slows `wrap` even after it has stepped aside
+---
+
 # A large array as a further argument, or a result of compiled code, slows `wrap` even after it has stepped aside (open)
 
 **Found by** independent testing of the clients, by a model. With a matrix of 24 MB as an argument a solve took 1.8 times as long, and 5.3 times with its transpose. Numba's results

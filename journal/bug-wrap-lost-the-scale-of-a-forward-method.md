@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: `wrap` kept `scale=` from an object whose `forward` names it
+---
+
 # `wrap` kept `scale=` from an object whose `forward` names it
 
 - **Found by:** an independent retest of the cache, run by a model.

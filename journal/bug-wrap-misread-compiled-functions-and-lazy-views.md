@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: `wrap` kept the location from a TorchScript function, and raised on a conjugated argument
+---
+
 # `wrap` kept the location from a TorchScript function, and raised on a conjugated argument
 
 - **Found by:** an independent test of the clients, run by a model.

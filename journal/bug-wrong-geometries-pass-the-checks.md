@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: The checks pass some wrong geometries, and stop some sound plain shapes
+---
+
 # The checks pass some wrong geometries, and stop some sound plain shapes
 
 Found by the project's benchmarks and the independent review of its tests, run by a model. Only partly mended.

@@ -1,3 +1,8 @@
+---
+topic: Bugs
+summary: A zinger in one flat or dark went into the mean, and made a ring
+---
+
 # A zinger in one flat or dark went into the mean, and made a ring
 
 A lead from an independent test, run by a model, whose backprojections were 12 to 18% off.

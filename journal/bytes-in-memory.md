@@ -1,3 +1,9 @@
+---
+topic: An iteration of `recon`
+summary: Count bytes, not arithmetic
+replaced: Its 16-bit route, by [one-path](one-path.md)
+---
+
 # An iteration costs its bytes
 
 ## The problem

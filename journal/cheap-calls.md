@@ -1,3 +1,8 @@
+---
+topic: The cache in users' solvers
+summary: One loss budget and one probe schedule decide which calls use the cache
+---
+
 # Cheap calls, and stepping aside by location
 
 This replaces [stepping-aside.md](stepping-aside.md), the budgets of [probing-together.md](probing-together.md), and

@@ -1,3 +1,8 @@
+---
+topic: Checking the geometry
+summary: Check the given tilt, and ask for an axis that the scan doesn't show
+---
+
 # Checking the tilt, and asking for the axis
 
 This replaces the fallback to the middle column in [Judging a geometry without solving](misfit-without-a-solve.md)

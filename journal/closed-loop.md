@@ -1,3 +1,8 @@
+---
+topic: When a result may be reused
+summary: Gates that close when the solver's steps wobble
+---
+
 # Keeping a solve on course
 
 `ringing-at-the-cap.md` adds a ceiling to these gates.

@@ -1,3 +1,9 @@
+---
+topic: An iteration of `recon`
+summary: Decide on hits from sketches, before any plane is made
+replaced: Its routes, by [one-path](one-path.md)
+---
+
 # Deciding before data moves
 
 ## The problem

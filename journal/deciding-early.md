@@ -1,3 +1,9 @@
+---
+topic: An iteration of `recon`
+summary: Plan misses an iteration early, and let a tenth be late
+replaced: Its bands, by [bands](bands.md)
+---
+
 # Deciding an iteration early, and not waiting for the last answers
 
 This replaces the verdict of `between-two-steps.md`, whose pipeline tied on two imitation machines.

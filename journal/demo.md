@@ -1,3 +1,8 @@
+---
+topic: The start and the end of a job
+summary: A flat scan, sized to the machine
+---
+
 # A demo that shows what the cache does
 
 ## The problem

@@ -1,3 +1,8 @@
+---
+topic: The start and the end of a job
+summary: The nodes digest the scan, and the command doesn't read it all
+---
+
 # The digest of a large scan
 
 ## The problem

@@ -1,3 +1,9 @@
+---
+topic: State larger than memory
+summary: A separate table for entries on disk
+replaced: Wholly, by [one-path](one-path.md)
+---
+
 # Entries on disk
 
 ## The problem

@@ -1,3 +1,9 @@
+---
+topic: State larger than memory
+summary: Cache-only nodes hold copies for an offloaded job
+replaced: Wholly, by [one-path](one-path.md)
+---
+
 # Entries on other nodes
 
 ## The problem

@@ -1,3 +1,8 @@
+---
+topic: The cache in users' solvers
+summary: Keep a stable subset, where LRU would keep nothing useful
+---
+
 # Eviction: keep a stable subset, and notice when the cycle has moved on
 
 ## The problem

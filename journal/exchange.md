@@ -1,3 +1,9 @@
+---
+topic: An iteration of `recon`
+summary: How planes move in shared memory and over sockets
+replaced: Its halos, by [halos](halos.md); its routes, by [one-path](one-path.md)
+---
+
 # Moving planes and halos between nodes
 
 ## The problem

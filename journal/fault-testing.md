@@ -1,3 +1,8 @@
+---
+topic: Failures
+summary: Record system calls, and hold the job at a gate
+---
+
 # Fault testing: record system calls, hold the job at a gate
 
 ## The problem

@@ -1,3 +1,8 @@
+---
+topic: The solver
+summary: Filtered backprojection is a job of no iterations
+---
+
 # Filtered backprojection and previews
 
 **Problem.** Users waited for a whole solve to see a volume.

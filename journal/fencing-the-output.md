@@ -1,3 +1,8 @@
+---
+topic: The start and the end of a job
+summary: Each epoch writes a volume of its own
+---
+
 # Keeping an old epoch away from the output, and ending without the registry
 
 ## The problem

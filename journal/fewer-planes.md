@@ -1,3 +1,8 @@
+---
+topic: The solver
+summary: A short detector period, so that z is a plain FFT
+---
+
 # Fewer planes, spaced so that z is a plain FFT
 
 ## The problem

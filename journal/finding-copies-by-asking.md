@@ -1,3 +1,8 @@
+---
+topic: Saving
+summary: Ask the disks what they hold, and don't record it
+---
+
 # Where a saved tile is: ask the disks, don't record it
 
 ## The problem

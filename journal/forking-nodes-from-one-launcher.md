@@ -1,3 +1,8 @@
+---
+topic: Clusters and their machines
+summary: Import once, then fork every node
+---
+
 # Starting nodes by forking one launcher
 
 ## The problem

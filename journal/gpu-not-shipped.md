@@ -1,3 +1,8 @@
+---
+topic: The solver
+summary: The solver stays on the CPU
+---
+
 # The solver stays on the CPU
 
 Users compute on GPUs, and the rule was to ship GPU support only once it had run on one. No GPU could

@@ -1,3 +1,9 @@
+---
+topic: An iteration of `recon`
+summary: Neighbours swap one rounded row
+replaced: Its detours, by [one-path](one-path.md)
+---
+
 # Halos: one trial row each way, rounded or on a detour
 
 ## The problem

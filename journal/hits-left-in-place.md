@@ -1,3 +1,9 @@
+---
+topic: An iteration of `recon`
+summary: Verify a result where it lies, and don't copy it
+replaced: In `recon`, by [small-state](small-state.md). It stands for users' split operators
+---
+
 # Hits left in place
 
 ## The problem

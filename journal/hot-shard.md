@@ -1,3 +1,8 @@
+---
+topic: The cache across nodes
+summary: Mirror a busy scope's keys in its clients
+---
+
 # A hot shard: send the keys to the clients
 
 ## The problem

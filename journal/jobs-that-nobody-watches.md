@@ -1,3 +1,8 @@
+---
+topic: Failures
+summary: Agents look after jobs that have no worker or command
+---
+
 # Jobs that nobody watches
 
 Three faults had one cause: the work was done by a process that need not exist. A leader restored

@@ -1,3 +1,8 @@
+---
+topic: When a result may be reused
+summary: A key is a linear sketch, compared by distance
+---
+
 # The key, and the default tolerance
 
 ## The problem

@@ -1,3 +1,8 @@
+---
+topic: Saving
+summary: Save so that a crash costs a bounded share of the job
+---
+
 # Less to redo after a crash
 
 ## The problem

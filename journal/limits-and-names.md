@@ -1,3 +1,8 @@
+---
+topic: Clusters and their machines
+summary: Heed `ulimit`, and take names that are not UTF-8
+---
+
 # Batch limits, and names that are not UTF-8
 
 ## ulimit

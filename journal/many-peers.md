@@ -1,3 +1,8 @@
+---
+topic: Clusters and their machines
+summary: Workers talk over our own mesh, on epoll
+---
+
 # A worker with 255 peers
 
 ## The problem

@@ -1,3 +1,8 @@
+---
+topic: Clusters and their machines
+summary: A row for each node, and neighbours that watch each other
+---
+
 # Membership: rows in a roster, and neighbours that watch each other
 
 ## The problem

@@ -1,3 +1,9 @@
+---
+topic: Checking the geometry
+summary: Compare geometries by how well pairs of views agree
+replaced: Its slab, by [asking-for-the-slab](asking-for-the-slab.md); its fallback axis, by [checking-the-tilt](checking-the-tilt.md)
+---
+
 # Judging a geometry without solving
 
 Partly retired. "The slab" is replaced by [Asking for the slab](asking-for-the-slab.md), and the fallback to

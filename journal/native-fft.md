@@ -1,3 +1,8 @@
+---
+topic: The solver
+summary: Our own FFT and gridding for the planes
+---
+
 # A native FFT for the planes
 
 ## The problem

@@ -1,3 +1,9 @@
+---
+topic: An iteration of `recon`
+summary: A miss travels as a few bits of difference
+replaced: Its routes, by [one-path](one-path.md)
+---
+
 # Near misses
 
 ## The problem

@@ -1,3 +1,8 @@
+---
+topic: Clusters and their machines
+summary: How to see another machine's new files on NFS
+---
+
 # Seeing another machine's files on NFS
 
 **Problem.** Ranks on two NFS clients did not meet. A client caches "no such file" until it notices

@@ -1,3 +1,8 @@
+---
+topic: The cache across nodes
+summary: Measured round trips decide who waits, and requests follow a grid
+---
+
 # Not waiting for the network
 
 ## The problem

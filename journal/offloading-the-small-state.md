@@ -1,3 +1,8 @@
+---
+topic: State larger than memory
+summary: One pass over the state, which also makes the next misses
+---
+
 # Offloading the small state
 
 ## The problem

@@ -1,3 +1,9 @@
+---
+topic: State larger than memory
+summary: Page the state in bands of rows, by direct I/O
+replaced: Its routes, by [one-path](one-path.md)
+---
+
 # State larger than memory
 
 ## The problem

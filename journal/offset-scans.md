@@ -1,3 +1,8 @@
+---
+topic: The solver
+summary: Solve the whole field of a scan whose axis is off the middle
+---
+
 # A full turn with the axis near the detector's edge
 
 ## The problem

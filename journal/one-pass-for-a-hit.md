@@ -1,3 +1,8 @@
+---
+topic: The cache in users' solvers
+summary: A hit reads its input once and its result once
+---
+
 # One pass for a hit
 
 [cheap-calls.md](cheap-calls.md) replaces "Sharing that never started" and "Left".

@@ -1,3 +1,8 @@
+---
+topic: An iteration of `recon`
+summary: Two routes over one table, one codec and one exchange
+---
+
 # One path through an iteration
 
 This replaces `solving-on-a-guess.md`, `entries-on-disk.md` and `entries-on-other-nodes.md`, and the routes in

@@ -1,3 +1,8 @@
+---
+topic: Clusters and their machines
+summary: Timeouts in the kernel, and a handshake of one round trip
+---
+
 # The transport: kernel timeouts, and a handshake of one round trip
 
 ## Timeouts in the kernel

@@ -1,3 +1,8 @@
+---
+topic: Clusters and their machines
+summary: Build with older GCC, clang and conda-forge's Python
+---
+
 # Other Pythons and compilers
 
 ## The problem

@@ -1,3 +1,8 @@
+---
+topic: Saving
+summary: A save is one pack, written directly to two disks
+---
+
 # How a save reaches two disks
 
 ## The problem

@@ -1,3 +1,8 @@
+---
+topic: The cache across nodes
+summary: A fixed grid spreads keys over the shards
+---
+
 # An operator that is the same everywhere: a fixed grid instead of trained cells
 
 ## The problem

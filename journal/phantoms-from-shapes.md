@@ -1,3 +1,8 @@
+---
+topic: The solver
+summary: Simulate scans from exact chords, not with the solver's operator
+---
+
 # Simulating scans from analytic shapes
 
 ## The problem

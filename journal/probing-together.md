@@ -1,3 +1,9 @@
+---
+topic: The cache in users' solvers
+summary: Clients in lockstep probe in the same rounds
+replaced: Its budgets, by [cheap-calls](cheap-calls.md)
+---
+
 # Probing together
 
 Its budgets were replaced by those of [cheap-calls.md](cheap-calls.md).

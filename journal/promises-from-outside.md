@@ -1,3 +1,8 @@
+---
+topic: Failures
+summary: Check the promises again with only what a user has
+---
+
 # Checking the promises from outside
 
 **Problem.** The fault tests passed on 0.1.0, which had a deadlock in the socket exchange. They hook

@@ -1,3 +1,8 @@
+---
+topic: Failures
+summary: Any thread's error, or a standstill, ends the epoch
+---
+
 # Failures that end no process, and naming the node
 
 ## An error that nothing reads

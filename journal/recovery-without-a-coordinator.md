@@ -1,3 +1,9 @@
+---
+topic: Failures
+summary: Any worker may start the next epoch
+replaced: Its turns and probes, by [many-peers](many-peers.md)
+---
+
 # Who restarts a job
 
 Turns, pulses and probes have since changed: see [a worker with 255 peers](many-peers.md).

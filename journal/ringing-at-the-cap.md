@@ -1,3 +1,8 @@
+---
+topic: When a result may be reused
+summary: A ceiling on the error that a hit leaves in the gradient
+---
+
 # Ringing at the cap, and noisy faint plates
 
 ## The problem

@@ -1,3 +1,8 @@
+---
+topic: The solver
+summary: FISTA, after a race with uncached solvers
+---
+
 # Would a better solver beat the cache?
 
 ## The problem

@@ -1,3 +1,8 @@
+---
+topic: The solver
+summary: A slightly wider grid, with a margin from a coarse solve
+---
+
 # Wide samples on a grid barely wider than the detector
 
 ## The problem

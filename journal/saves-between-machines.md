@@ -1,3 +1,9 @@
+---
+topic: Saving
+summary: Spread a save over partners, and don't compress it
+replaced: When to save, and giving way, by [less-to-redo](less-to-redo.md)
+---
+
 # Saves between machines: fewer, spread out, and not compressed
 
 "When to save" and "Giving way" have been replaced by [less to redo](less-to-redo.md).

@@ -1,3 +1,8 @@
+---
+topic: Reading a scan
+summary: Find lost frames and a changing beam from a few rows of each frame
+---
+
 # Screening scans
 
 ## The problem

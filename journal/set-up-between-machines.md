@@ -1,3 +1,8 @@
+---
+topic: The start and the end of a job
+summary: Overlap the set-up's work with its sending
+---
+
 # The set-up and the misfit between machines
 
 ## The problem

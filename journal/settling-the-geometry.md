@@ -1,3 +1,9 @@
+---
+topic: Checking the geometry
+summary: The first leader settles the geometry, once
+replaced: Its slab, by [asking-for-the-slab](asking-for-the-slab.md); its fallback axis, by [checking-the-tilt](checking-the-tilt.md)
+---
+
 # Settling the geometry on the nodes
 
 Partly retired. The sections on finding or widening a slab are replaced by [Asking for the slab](asking-for-the-slab.md),

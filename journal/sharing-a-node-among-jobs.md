@@ -1,3 +1,8 @@
+---
+topic: The cache across nodes
+summary: Equal quotas, from a referee that may die
+---
+
 # Sharing a node among jobs, and surviving its cache process
 
 ## Memory

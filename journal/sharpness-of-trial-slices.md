@@ -1,3 +1,8 @@
+---
+topic: Checking the geometry
+summary: Rank trial slices by how sparse their gradients are
+---
+
 # Which trial slice is sharpest
 
 ## The problem

@@ -1,3 +1,9 @@
+---
+topic: Failures
+summary: Count silence only while we could have heard
+replaced: Its pulses and probes, by [many-peers](many-peers.md)
+---
+
 # Silence: whose time counts, and who can vouch for a peer
 
 Turns, pulses and probes have since changed: see [a worker with 255 peers](many-peers.md).

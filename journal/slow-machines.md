@@ -1,3 +1,8 @@
+---
+topic: An iteration of `recon`
+summary: Drop a lasting straggler, and don't move its rows
+---
+
 # Leaving a slow machine behind
 
 ## The problem

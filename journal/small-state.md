@@ -1,3 +1,8 @@
+---
+topic: An iteration of `recon`
+summary: A cached solve keeps 7 bytes a voxel
+---
+
 # A state of 7 bytes a voxel
 
 ## The problem

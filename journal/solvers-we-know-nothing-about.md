@@ -1,3 +1,9 @@
+---
+topic: When a result may be reused
+summary: Cautious gates, unless a solver is declared and behaves so
+replaced: Its cost model, by [cheap-calls](cheap-calls.md)
+---
+
 # A default for solvers that we know nothing about
 
 [cheap-calls.md](cheap-calls.md) replaces "One cost model".

@@ -1,3 +1,9 @@
+---
+topic: The start and the end of a job
+summary: Start to solve while the scan is examined, and smaller savings
+replaced: The guess, by [one-path](one-path.md)
+---
+
 # The time outside the iterations
 
 Solving on a guess is [retired](#retired). The refill and the smaller things stand.

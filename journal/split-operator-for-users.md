@@ -1,3 +1,8 @@
+---
+topic: The cache in users' solvers
+summary: An adapter for MPI solvers that owns the exchange
+---
+
 # The split operator for users
 
 **Problem.** The split operator was the fastest way to speed up an outside mpi4py solver, but its user had

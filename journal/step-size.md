@@ -1,3 +1,8 @@
+---
+topic: The solver
+summary: Estimate the operator's norm, and measure it only when in doubt
+---
+
 # The step size without running the operator
 
 ## The problem

@@ -1,3 +1,9 @@
+---
+topic: The cache in users' solvers
+summary: The first rule for when reuse pays
+replaced: Wholly, by [cheap-calls](cheap-calls.md)
+---
+
 # When to step aside
 
 Replaced by [cheap-calls.md](cheap-calls.md).

@@ -1,3 +1,8 @@
+---
+topic: The start and the end of a job
+summary: Frames and voxels pass the command packed, and are written directly
+---
+
 # The ends of a job: the command's link, its disk and its start
 
 ## The problem

@@ -1,3 +1,8 @@
+---
+topic: The cache in users' solvers
+summary: Check the deadline last, and undo a late hit
+---
+
 # The last look at the clock
 
 ## The problem

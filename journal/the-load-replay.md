@@ -1,3 +1,8 @@
+---
+topic: The cache in users' solvers
+summary: A workload that is hard to flatter
+---
+
 # What the load replay showed
 
 ## The workload

@@ -1,3 +1,8 @@
+---
+topic: Checking the geometry
+summary: How `try_lamino` finds the tilt of small and faint scans
+---
+
 # Finding the tilt of small and faint scans
 
 ## The problem

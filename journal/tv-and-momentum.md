@@ -1,3 +1,8 @@
+---
+topic: The solver
+summary: One dual step of TV an iteration
+---
+
 # TV and momentum: one dual step, taken on the right volume
 
 ## The problem

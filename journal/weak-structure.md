@@ -1,3 +1,9 @@
+---
+topic: When a result may be reused
+summary: Measure errors against the structure, not the whole input
+replaced: Its cap for faint samples, by [ringing-at-the-cap](ringing-at-the-cap.md)
+---
+
 # Drift on weak structure and on few angles
 
 `ringing-at-the-cap.md` lowers the cap for faint samples further, and mends the noisy chip below.

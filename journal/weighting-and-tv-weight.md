@@ -1,3 +1,8 @@
+---
+topic: The solver
+summary: The default weights of the misfit and of TV
+---
+
 # The default data weighting and TV weight
 
 ## The problem

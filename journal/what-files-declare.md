@@ -1,3 +1,8 @@
+---
+topic: Reading a scan
+summary: Read every declaration, and stop if they disagree
+---
+
 # What a file declares, and when to believe it
 
 ## The problem

@@ -1,3 +1,9 @@
+---
+topic: The cache in users' solvers
+summary: C only where a measurement asks for it
+replaced: Its limit of 800 lines was dropped
+---
+
 # What the cache keeps in C
 
 ## The problem

@@ -1,3 +1,9 @@
+---
+topic: The cache across nodes
+summary: Ask another node only if that beats recomputing
+replaced: Its rules, by [not-waiting-for-the-network](not-waiting-for-the-network.md). Prefetching was retired
+---
+
 # When asking another node pays, and what prefetching adds
 
 Round trips and background work have since got rules of their own: `not-waiting-for-the-network.md`.

@@ -1,3 +1,8 @@
+---
+topic: Clusters and their machines
+summary: A roll call finds the tasks that run one command
+---
+
 # Which of a launcher's tasks work together, and on which network
 
 **Problem.** A launcher's rank variables were taken to mean that every task runs the same command. An

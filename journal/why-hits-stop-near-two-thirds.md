@@ -1,3 +1,8 @@
+---
+topic: When a result may be reused
+summary: The solver's stability limits hits, so don't chase more
+---
+
 # Why hits stop near two thirds
 
 ## The problem

@@ -1,3 +1,9 @@
+---
+topic: The start and the end of a job
+summary: Each node writes its rows into one file
+replaced: Its way of writing large volumes, by [the-commands-link](the-commands-link.md)
+---
+
 # Writing one volume from many processes
 
 Large volumes are now allocated first and written with `O_DIRECT`, in blocks of slices: see

@@ -1,3 +1,8 @@
+---
+topic: The start and the end of a job
+summary: Coarse levels that don't depend on the number of nodes
+---
+
 # A pyramid that does not depend on the nodes
 
 **Problem.** A viewer needs coarse levels to open a large OME-Zarr volume. Nodes write ranges of

@@ -1,6 +1,8 @@
 """The journal and the experiments are indexed whole, and the files that our text names exist."""
 
 import re
+import subprocess
+import sys
 from pathlib import Path
 
 ROOT = Path(__file__).parent.parent
@@ -19,6 +21,11 @@ def indexed(folder):
 
 def test_every_journal_entry_is_in_the_index():
     assert indexed("journal") == set(files("journal", ".md")) - {ROOT / "journal/README.md"}
+
+
+def test_the_journals_index_is_current():
+    command = [sys.executable, ROOT / "scripts/index-journal", "--print"]
+    assert (ROOT / "journal/README.md").read_text() == subprocess.check_output(command, text=True)
 
 
 def test_every_experiment_or_its_folder_is_in_the_index():
