@@ -26,13 +26,13 @@ import nearhit
 from benchmarks import layered_scans, varied_scans
 from nearhit.lamino.checks.examine import Given, Verdict, examine
 from nearhit.lamino.checks.examiner import Examiner
-from nearhit.lamino.checks.roll import upright
 from nearhit.lamino.checks.sampling import Sampling
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.operators import spectra
 from nearhit.lamino.simulation import projector
 from nearhit.lamino.simulation.scan import Simulation, Simulator
 from nearhit.lamino.solver import margin, serial, survey
+from nearhit.stages.roll import upright
 from nearhit.trials import folder as trial_folder
 
 WRONG = 1.3  # times the error with the right geometry

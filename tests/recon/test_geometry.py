@@ -11,9 +11,9 @@ import pytest
 import nearhit
 from nearhit import NearhitError
 from nearhit.cli.progress import summary
-from nearhit.lamino.checks.roll import upright
 from nearhit.lamino.simulation import projector
 from nearhit.scans.volumes.writing import open_volume
+from nearhit.stages.roll import upright
 from tests.recon.jobs import command, distance, read
 
 TURN = np.arange(120) * 3.0

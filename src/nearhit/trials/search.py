@@ -206,7 +206,8 @@ class _Projections:
         filtered = np.empty((step, *slices.filtered_shape), np.float32)
 
         def load(index: int) -> None:
-            slices.filter(self._frame(index), weights[index], filtered[index % step])
+            [frame] = self._preparer.chain.place(self._frame(index)[None], index)
+            slices.filter(frame, weights[index], filtered[index % step])
 
         for start in range(0, len(angles), step):
             stop = min(start + step, len(angles))

@@ -26,7 +26,7 @@ def rank(scan: Scan, options: TrialOptions, values: list[float], pool: Executor)
     preparer = Preparer(scan.source, scan.references())
 
     def shrink(view: int) -> np.ndarray:
-        return sampling.shrink(preparer.prepare(scan.read_raw(view, view + 1), view)[0][0])
+        return sampling.shrink(preparer.view(scan, view))
 
     ranker = Ranker(sampling, np.array(parallel_map(shrink, sampling.views.tolist(), pool)), pool)
     axis, roll = scan.axis(options.rotation_axis), options.rotation_axis_roll or 0.0

@@ -9,10 +9,10 @@ import numpy as np
 
 from nearhit.lamino.checks.agreement import Curve, lowest
 from nearhit.lamino.checks.examiner import Examiner
-from nearhit.lamino.checks.roll import upright
 from nearhit.lamino.checks.sampling import Sampling, is_arc
 from nearhit.lamino.checks.tilt.curve import tilt_misfits
 from nearhit.parallel import parallel_map
+from nearhit.stages.roll import upright
 
 EFFORT = 4  # a trial's copy of the scan, in units of the one that a job examines
 

@@ -15,8 +15,8 @@ from typing import TYPE_CHECKING
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 
-from nearhit.lamino.checks.roll import upright
 from nearhit.lamino.checks.sampling import around_the_arc, binned_by
+from nearhit.stages.roll import upright
 
 if TYPE_CHECKING:
     from scipy import sparse

@@ -1,10 +1,4 @@
-"""Turning frames so that a rotation axis that leans in the detector's plane stands upright.
-
-With roll `k`, and `col` and `row` measured from where the axis crosses row H//2, a pixel shows what
-an upright detector would show at
-
-    u = col cos k + row sin k        v = row cos k - col sin k
-"""
+"""The corners that are unmeasured once a frame with a roll has been turned upright."""
 
 import math
 from functools import lru_cache
@@ -12,23 +6,9 @@ from functools import lru_cache
 import numpy as np
 
 from nearhit.lamino.geometry import Geometry, is_full_turn
+from nearhit.stages.roll import upright as upright
 
 _LEAST_SHARE = 0.01  # of the pixels; repeating the nearest does for less
-
-
-def upright(frames: np.ndarray, axis: float, roll: float) -> np.ndarray:
-    """`[angle, row, col]` frames without a `roll` in radians. Corners repeat the nearest pixel."""
-    if not roll:
-        return frames
-    from scipy import ndimage  # slow to import
-
-    sin, cos = math.sin(roll), math.cos(roll)
-    turn = np.array([[cos, sin], [-sin, cos]])
-    pivot = np.array([frames.shape[1] // 2, axis])
-    turned = np.empty(frames.shape, np.float32)
-    for frame, out in zip(frames, turned, strict=True):
-        ndimage.affine_transform(frame, turn, pivot - turn @ pivot, output=out, mode="nearest")
-    return turned
 
 
 def can_fill_corners(geometry: Geometry) -> bool:

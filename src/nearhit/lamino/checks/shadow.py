@@ -15,9 +15,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from nearhit.lamino.checks.roll import upright
 from nearhit.lamino.checks.sampling import is_arc
 from nearhit.lamino.solver.coarse import Cells
+from nearhit.stages.roll import upright
 
 _COLUMNS, _ROWS, _STEPS = 40, 48, 500
 _RADII = np.r_[np.linspace(0, 1, 36), 1.05, 1.15, 1.3, 1.6, 2]  # of the farthest column's distance

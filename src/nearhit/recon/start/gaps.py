@@ -11,13 +11,13 @@ from functools import cached_property
 import numpy as np
 
 from nearhit.errors import NearhitError
-from nearhit.lamino.checks.roll import upright
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.solver import margin
 from nearhit.scans.mends import numbered
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.prepare.repair import fill_across
 from nearhit.scans.scan import Scan
+from nearhit.stages.roll import upright
 
 _LEAST_SHARE = 0.01  # of the pixels; interpolation does for less
 _EFFORT = margin.Effort(columns=96, most_layers=32, views=95, iterations=60, reach=1.0)

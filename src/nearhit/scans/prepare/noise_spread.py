@@ -7,7 +7,7 @@ projection that can't be told from the sample's own texture.
 import numpy as np
 
 from nearhit.scans.frames import Frames
-from nearhit.scans.prepare.preparer import bin_frames
+from nearhit.stages.pixels import binned
 
 _BLOCK = 4  # pixels a side, between which the noise is independent
 _FEWEST_BLOCKS = 256
@@ -23,16 +23,10 @@ def noise_spread(flats: Frames | None, factor: int) -> float:
     first = max(pair.shape[1] - _MOST_ROWS * factor, 0) // 2
     pair = pair[:, first : first + _MOST_ROWS * factor].astype(np.float32)
     with np.errstate(all="ignore"):
-        pixels = _binned(pair[:1] / pair[1:], factor)
-        blocks = _binned(pixels, _BLOCK)
+        pixels = binned(pair[:1] / pair[1:], factor)
+        blocks = binned(pixels, _BLOCK)
         fine, coarse = _bend(pixels), _BLOCK * _bend(blocks)
     return coarse / fine if blocks.size >= _FEWEST_BLOCKS and coarse > _CHANCE * fine > 0 else 1.0
-
-
-def _binned(frames: np.ndarray, factor: int) -> np.ndarray:
-    out = np.empty((1, *(size // factor for size in frames.shape[1:])), np.float32)
-    bin_frames(frames, factor, out)
-    return out
 
 
 def _bend(frame: np.ndarray) -> float:

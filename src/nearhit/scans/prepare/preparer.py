@@ -1,7 +1,9 @@
-"""From raw frames to attenuation: flat and dark correction, repair, binning and the logarithm.
+"""From raw frames to attenuation: flat and dark correction, repair, and then the chain of stages.
 
 Each frame is prepared by itself, so the result doesn't depend on how frames are batched.
 """
+
+from typing import Protocol
 
 import numpy as np
 
@@ -11,9 +13,27 @@ from nearhit.scans.prepare.pixel_values import equal_to
 from nearhit.scans.prepare.references import References
 from nearhit.scans.prepare.repair import BlankFrame, Repairer
 from nearhit.scans.source import ScanSource
+from nearhit.stages.chain import Chain, Stage
+from nearhit.stages.pixels import Binning, MinusLog, binned
 
 _PIXELS_AT_ONCE = 1 << 17
 _DEAD_RESPONSE = 0.01  # of the median pixel's
+
+
+class RawFrames(Protocol):
+    """An open scan, or frames that come from another machine."""
+
+    def read_raw(self, start: int, stop: int, /) -> np.ndarray: ...
+
+
+def chain_for(source: ScanSource) -> Chain:
+    """The stages that a scan's options ask for. A reader adds the roll, once that is settled."""
+    filters: list[Stage] = []
+    if source.binning:
+        filters.append(Binning(source.bin_factor))
+    if source.normalised != "attenuation":
+        filters.append(MinusLog())
+    return Chain(tuple(filters))
 
 
 class Preparer:
@@ -21,6 +41,7 @@ class Preparer:
 
     def __init__(self, source: ScanSource, references: References) -> None:
         self._source = source
+        self.chain = chain_for(source)
         self._factor = source.bin_factor
         self._take_log = source.normalised != "attenuation"
         self._mends = source.mends or Mends()
@@ -48,6 +69,7 @@ class Preparer:
     def prepare(self, raw: np.ndarray, first: int | None = None) -> tuple[np.ndarray, int]:
         """Attenuation as float32 `[angle, row, col]`, and how many raw pixels were repaired.
 
+        The pixels are still the detector's own: `chain.place` moves them.
         `first` is the number of `raw[0]` among the scan's projections. Only a scan whose beam
         changes needs it, and error messages.
         """
@@ -66,11 +88,14 @@ class Preparer:
                 repaired += self._repairer.repair(frames)
             except BlankFrame as blank:
                 raise self._blank(None if first is None else first + start + blank.index) from None
-            if scratch is not None:
-                bin_frames(frames, self._factor, target)
-            if self._take_log:
-                np.negative(np.log(target, out=target), out=target)
+            if (frames := self.chain.attenuation(frames, (first or 0) + start)) is not target:
+                target[...] = frames
         return out, repaired
+
+    def view(self, frames: RawFrames, index: int) -> np.ndarray:
+        """One projection, read and passed through the whole chain."""
+        prepared, _ = self.prepare(frames.read_raw(index, index + 1), index)
+        return self.chain.place(prepared, index)[0]
 
     def missing(self, raw: np.ndarray) -> np.ndarray:
         """The prepared pixels that are mostly dead, or marked as gaps in this raw frame."""
@@ -79,9 +104,7 @@ class Preparer:
             marked |= equal_to(raw, value)
         if self._dead is not None:
             marked |= self._dead
-        share = np.empty((1, *(size // self._factor for size in raw.shape)), np.float32)
-        bin_frames(marked[None].astype(np.float32), self._factor, share)
-        return share[0] > 0.5
+        return binned(marked[None].astype(np.float32), self._factor)[0] > 0.5
 
     def _correct(self, raw: np.ndarray, out: np.ndarray, first: int) -> None:
         with np.errstate(all="ignore"):
@@ -108,15 +131,3 @@ class Preparer:
             f"{which} of {self._source.path} is blank (no signal above the dark); "
             "leave it out with --start-proj or --end-proj"
         )
-
-
-def bin_frames(frames: np.ndarray, factor: int, out: np.ndarray) -> None:
-    """Average squares of `factor` pixels a side into `out`. Rows and columns left over are cut."""
-    _, height, width = out.shape
-    rows = frames[:, : height * factor : factor, : width * factor].copy()
-    for offset in range(1, factor):
-        rows += frames[:, offset : height * factor : factor, : width * factor]
-    out[:] = rows[:, :, ::factor]
-    for offset in range(1, factor):
-        out += rows[:, :, offset::factor]
-    out *= np.float32(1 / factor**2)

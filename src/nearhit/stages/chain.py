@@ -1,0 +1,65 @@
+"""The one chain of stages through which every reader passes its frames.
+
+Frames are float32 `[view, row, column]`, and `first` is the number of the first of them among the
+scan's views. A stage treats each frame by itself, so the result doesn't depend on how frames are
+batched or on which node reads them. Threads may share a stage.
+"""
+
+from dataclasses import dataclass, replace
+from typing import Protocol
+
+import numpy as np
+
+from nearhit.stages.roll import Roll
+
+
+class Stage(Protocol):
+    def apply(self, frames: np.ndarray, first: int, /) -> np.ndarray: ...
+
+    def memory(self, rows: int, columns: int, /) -> int:
+        """The bytes of scratch that one thread needs for each output frame of this size."""
+
+
+class Move(Stage, Protocol):
+    """A stage that moves the image within its frame. It leaves its input as it is."""
+
+    def revert(self, frames: np.ndarray, first: int, /) -> np.ndarray:
+        """Move the image back to where the detector saw it."""
+
+
+@dataclass(frozen=True)
+class Chain:
+    """From flat-corrected frames to the views of an ideal instrument.
+
+    It has two halves, because stripes and gaps belong to the detector's own pixels: readers treat
+    them after the `filters` and before the `moves`.
+    """
+
+    filters: tuple[Stage, ...] = ()
+    moves: tuple[Move, ...] = ()
+
+    def attenuation(self, frames: np.ndarray, first: int = 0) -> np.ndarray:
+        """The first half, which may overwrite `frames`."""
+        for stage in self.filters:
+            frames = stage.apply(frames, first)
+        return frames
+
+    def place(self, frames: np.ndarray, first: int = 0) -> np.ndarray:
+        """The second half. Pixels that come from outside the detector repeat the nearest one."""
+        for move in self.moves:
+            frames = move.apply(frames, first)
+        return frames
+
+    def on_detector(self, frames: np.ndarray, first: int = 0) -> np.ndarray:
+        """The reverse of `place`: ideal views as the detector would have seen them."""
+        for move in reversed(self.moves):
+            frames = move.revert(frames, first)
+        return frames
+
+    def rolled(self, axis: float, roll: float) -> "Chain":
+        """The same chain, ending with the turn that undoes a roll in radians."""
+        return replace(self, moves=(*self.moves, Roll(axis, roll))) if roll else self
+
+    def memory(self, rows: int, columns: int) -> int:
+        """The most scratch that any stage needs, for a finished frame of this size."""
+        return max((each.memory(rows, columns) for each in (*self.filters, *self.moves)), default=0)

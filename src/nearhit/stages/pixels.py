@@ -1,0 +1,37 @@
+"""Binning, and the logarithm that turns transmission into attenuation."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+
+@dataclass(frozen=True)
+class Binning:
+    factor: int
+
+    def apply(self, frames: np.ndarray, first: int = 0) -> np.ndarray:
+        return binned(frames, self.factor)
+
+    def memory(self, rows: int, columns: int) -> int:
+        return 4 * rows * columns * (self.factor + 1)
+
+
+class MinusLog:
+    def apply(self, frames: np.ndarray, first: int = 0) -> np.ndarray:
+        return np.negative(np.log(frames, out=frames), out=frames)
+
+    def memory(self, rows: int, columns: int) -> int:
+        return 0
+
+
+def binned(frames: np.ndarray, factor: int) -> np.ndarray:
+    """The means of squares of `factor` pixels a side. Rows and columns left over are cut."""
+    height, width = (size // factor for size in frames.shape[1:])
+    rows = frames[:, : height * factor : factor, : width * factor].copy()
+    for offset in range(1, factor):
+        rows += frames[:, offset : height * factor : factor, : width * factor]
+    out = rows[:, :, ::factor].astype(np.float32)
+    for offset in range(1, factor):
+        out += rows[:, :, offset::factor]
+    out *= np.float32(1 / factor**2)
+    return out
