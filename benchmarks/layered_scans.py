@@ -64,7 +64,7 @@ def make(seed: int, width: int | None = None) -> LayeredScan:
     beyond = np.maximum(abs(x), abs(y)) * math.sqrt(2) if outline == "square" else np.hypot(x, y)
     parts = np.array(_SAMPLES[sample](rng, (thickness, y.size, x.size), width), np.float32)
     parts *= np.clip(radius - beyond, 0, 1)
-    lines = _project(parts.sum(axis=0), degrees, tilt, height, width, axis)
+    lines = project_voxels(parts.sum(axis=0), degrees, tilt, height, width, axis)
     strength = np.float32(rng.uniform(0.3, 1.5) / np.quantile(lines, 0.99))
     lines *= strength
     faults = [name for name, chance in _FAULTS.items() if rng.random() < chance]
@@ -79,7 +79,7 @@ def make(seed: int, width: int | None = None) -> LayeredScan:
     return LayeredScan(*counts, degrees, *geometry, parts * strength, tuple(kinds))
 
 
-def _project(
+def project_voxels(
     volume: np.ndarray, degrees: np.ndarray, tilt: float, height: int, width: int, axis: float
 ) -> np.ndarray:
     def pixels(count: int, origin: float) -> Cells:

@@ -18,7 +18,8 @@ from dataclasses import replace
 
 from benchmarks.reuse.jobs import WAYS, through_recon
 from benchmarks.reuse.one_node import latest_answers
-from benchmarks.reuse.trials import Case, Outcome, Trial, head_file, note_on, on_each_core
+from benchmarks.reuse.samples import Case, head_file
+from benchmarks.reuse.trials import Outcome, Trial, on_each_core
 
 CASES = [
     Case("chip"),
@@ -110,8 +111,12 @@ def measure(case: Case) -> list[tuple[str, Outcome]]:
         with latest_answers() if route == "latest answers" else nullcontext():
             outcome, tally, narrow = trial.in_recon(streamed=route != "stacked")
         late = tally.late_answers / max(tally.lookups, 1)
-        found.append((note_on(case, trial.survey, not narrow, late), outcome))
+        found.append((f"{'narrow' if narrow else 'wide':7} {late:3.0%} late", outcome))
     return found
+
+
+def measure_jobs(case: Case) -> list[tuple[str, Outcome]]:
+    return [(f"{run.late:11.0%} late", run.outcome) for run in through_recon(case)]
 
 
 def main() -> None:
@@ -142,7 +147,7 @@ def main() -> None:
                 found.setdefault(way, []).append(outcome)
 
     show(cases, ROUTES, on_each_core(measure, scaled))
-    show(HARD_CASES, WAYS, on_each_core(through_recon, scaled[-len(HARD_CASES) :]))
+    show(HARD_CASES, WAYS, on_each_core(measure_jobs, scaled[-len(HARD_CASES) :]))
     for way, outcomes in found.items():
         _, drift, sample, contrast, _ = map(max, zip(*outcomes, strict=True))
         print(

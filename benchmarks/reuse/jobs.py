@@ -1,4 +1,4 @@
-"""One simulated scan through `nearhit recon`, exactly and in each way that the cache runs.
+"""One scan through `nearhit recon`, exactly and in each way that the cache runs.
 
 The slab and the axis are given.
 """
@@ -8,14 +8,15 @@ import os
 import subprocess
 import sys
 import tempfile
+from collections.abc import Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import h5py
 import numpy as np
 
-from benchmarks.reuse.trials import Case, Outcome, drifts, note_on, simulator_of
-from benchmarks.truth import Case as PreparedScan
+from benchmarks.reuse.samples import Case, simulator_of
+from benchmarks.reuse.trials import Outcome, drifts
 from nearhit.cache.policy.gates import DEFAULT_TOLERANCE
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.simulation.scan import Simulator
@@ -23,60 +24,87 @@ from nearhit.lamino.simulation.scan_file import write_scan
 from nearhit.lamino.solver.survey import wide_grid
 from nearhit.recon.job.error_limits import starts_narrow
 from nearhit.recon.job.memory import MemoryNeeds
+from nearhit.scans.volumes.drift import measure_drift
 
 WAYS = ("one machine", "between machines", "offloaded")
-_NODES = {"between machines": 4}  # for several boundaries, and owners to even out
+_OVER_SOCKETS = ("exact", "between machines")
+_NODES, _SOCKET_NODES = 2, 4  # four have several boundaries, and owners to even out
+_TOOTH_AXIS = 295.6
 
 
-def through_recon(case: Case, ways: tuple[str, ...] = WAYS) -> list[tuple[str, Outcome]]:
-    """For each way, a `note_on` the run, and the outcome."""
+class Run(NamedTuple):
+    outcome: Outcome
+    sent: float  # the bytes between workers, over those of the exact solve between machines
+    late: float  # the share of lookups that were answered late
+
+
+def through_recon(case: Case, ways: Sequence[str] = WAYS, keep: Path | None = None) -> list[Run]:
+    """A run for each way. The scan and its exact volume stay in `keep`, for the next call."""
     simulator = simulator_of(case)
-    phantom, survey, found = simulator.phantom, PreparedScan(simulator, None).survey, []
-    true_contrasts = phantom.contrasts(simulator.truth())
-    with tempfile.TemporaryDirectory() as name:
-        folder = Path(name)
-        write_scan(simulator, folder / "scan.h5")
-        exact, _ = _recon(case, simulator, folder, "exact")
+    true_contrasts, runs = simulator.phantom.contrasts(simulator.truth()), []
+    options = [
+        f"--lamino-angle={case.tilt}",
+        f"--slices={simulator.slices}",
+        f"--rotation-axis={simulator.axis}",
+        f"--iterations={case.iterations}",
+        f"--tv-weight={case.tv}",
+        f"--weighting={case.weighting}",
+        *["--allow-negative"] * (not case.nonnegative),
+    ]
+    with tempfile.TemporaryDirectory() as temporary:
+        folder = (keep or Path(temporary)) / str(case).replace(" ", ",")
+        folder.mkdir(parents=True, exist_ok=True)
+        if not (scan := folder / "scan.h5").exists():
+            write_scan(simulator, scan)
+        exact, exact_report = _recon(scan, options, "exact", folder)
         for way in ways:
-            volume, report = _recon(case, simulator, folder, way)
-            late = report["late_answers"] / max(report["lookups"], 1)
-            note = note_on(case, survey, "widen" in report["phases"], late)
-            hits = "".join(report["hits"])
-            measures = drifts(volume, exact, phantom, true_contrasts)
-            seconds = sum(report["iteration_seconds"])
-            found.append((note, Outcome(hits.count("1") / len(hits), *measures, seconds)))
-    return found
+            limit = [f"--memory={_tight_memory(case, simulator)}"] if way == "offloaded" else []
+            volume, report = _recon(scan, options + limit, way, Path(temporary))
+            measures = drifts(volume, exact, simulator.phantom, true_contrasts)
+            runs.append(_run(report, exact_report, measures))
+    return runs
 
 
-def _recon(case: Case, simulator: Simulator, folder: Path, way: str) -> tuple[np.ndarray, Any]:
-    out, report, nodes = folder / "volume.h5", folder / "run.json", _NODES.get(way, 2)
-    options = {
-        "lamino-angle": case.tilt,
-        "slices": simulator.slices,
-        "rotation-axis": simulator.axis,
-        "iterations": case.iterations,
-        "tv-weight": case.tv,
-        "weighting": case.weighting,
-        "nodes": nodes,
-        "out": out,
-        "report": report,
-    }
-    if way == "offloaded":
-        shape = simulator.angles, case.tilt, simulator.height, case.size
-        grid = wide_grid(case.size, case.tilt) if case.width else None
-        geometry = make_geometry(*shape, slices=simulator.slices, grid=grid)
-        needs = MemoryNeeds.of(
-            geometry, nodes, 1, narrow=starts_narrow(DEFAULT_TOLERANCE, [case.tv])
-        )
-        limits = range(needs.least_memory + needs.state // 2, needs.least_memory - 1, -(1 << 16))
-        options["memory"] = next(limit for limit in limits if needs.budget(limit, "").window)
-    words = [f"--{name}={value}" for name, value in options.items()]
-    words += ["--no-checks", "--overwrite"] + ["--allow-negative"] * (not case.nonnegative)
-    words += ["--no-cache"] if way == "exact" else ["--tolerance=0.1"]
-    variables = {"NEARHIT_SOCKETS_ONLY": "1" if way == "between machines" else ""}
-    line = [sys.executable, "-m", "nearhit", "recon", str(folder / "scan.h5"), *words]
-    done = subprocess.run(line, env=os.environ | variables, capture_output=True, text=True)
-    if done.returncode:
-        raise RuntimeError(f"{case}, {way}: {done.stderr}")
+def tooth_through_recon(scan: Path, ways: Sequence[str]) -> list[Run]:
+    """The same for TomoPy's measured tooth, in which no faint feature is known."""
+    options, runs = ["--lamino-angle=0", f"--rotation-axis={_TOOTH_AXIS}"], []
+    with tempfile.TemporaryDirectory() as temporary:
+        exact, exact_report = _recon(scan, options, "exact", Path(temporary))
+        for way in ways:
+            volume, report = _recon(scan, options, way, Path(temporary))
+            drift = measure_drift(volume, exact)
+            runs.append(_run(report, exact_report, (drift.whole, drift.sample, 0.0)))
+    return runs
+
+
+def _run(report: Any, exact: Any, measures: tuple[float, float, float]) -> Run:
+    hits = "".join(report["hits"])
+    outcome = Outcome(hits.count("1") / max(len(hits), 1), *measures, report["seconds"])
+    sent = report["bytes_sent"] / exact["bytes_sent"]
+    return Run(outcome, sent, report["late_answers"] / max(report["lookups"], 1))
+
+
+def _tight_memory(case: Case, simulator: Simulator) -> int:
+    """A limit under which about half of the state is on disk."""
+    shape = simulator.angles, case.tilt, simulator.height, case.size
+    grid = wide_grid(case.size, case.tilt) if case.width else None
+    geometry = make_geometry(*shape, slices=simulator.slices, grid=grid)
+    needs = MemoryNeeds.of(geometry, _NODES, 1, narrow=starts_narrow(DEFAULT_TOLERANCE, [case.tv]))
+    limits = range(needs.least_memory + needs.state // 2, needs.least_memory - 1, -(1 << 16))
+    return next(limit for limit in limits if needs.budget(limit, "").window)
+
+
+def _recon(scan: Path, options: list[str], way: str, folder: Path) -> tuple[np.ndarray, Any]:
+    """The volume and the report. The command runs unless `folder` already has them."""
+    out, report, sockets = folder / f"{way}.h5", folder / f"{way}.json", way in _OVER_SOCKETS
+    if not report.exists():
+        line = [sys.executable, "-m", "nearhit", "recon", str(scan), *options, "--no-checks"]
+        line += [f"--out={out}", f"--report={report}", "--overwrite"]
+        line += [f"--nodes={_SOCKET_NODES if sockets else _NODES}"]
+        line += ["--no-cache" if way == "exact" else f"--tolerance={DEFAULT_TOLERANCE}"]
+        variables = os.environ | {"NEARHIT_SOCKETS_ONLY": "1" if sockets else ""}
+        done = subprocess.run(line, env=variables, capture_output=True, text=True)
+        if done.returncode:
+            raise RuntimeError(f"{scan}, {way}: {done.stderr}")
     with h5py.File(out) as file:
         return file["/exchange/data"][...], json.loads(report.read_text())

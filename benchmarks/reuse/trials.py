@@ -3,9 +3,7 @@
 import time
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Executor, ProcessPoolExecutor
-from dataclasses import dataclass, replace
-from os import environ, sched_getaffinity
-from pathlib import Path
+from os import sched_getaffinity
 from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
@@ -13,13 +11,12 @@ from threadpoolctl import threadpool_limits
 
 import nearhit
 from benchmarks.reuse.one_node import iterate, one_node
+from benchmarks.reuse.samples import Case, simulator_of
 from benchmarks.truth import Case as PreparedScan
 from nearhit.cache.policy.gates import DEFAULT_TOLERANCE
 from nearhit.cache.split.group import Alone
-from nearhit.lamino.simulation import phantoms, projector
-from nearhit.lamino.simulation.scan import Simulation, Simulator
+from nearhit.lamino.simulation import phantoms
 from nearhit.lamino.solver import serial, survey
-from nearhit.recon.job.error_limits import is_too_noisy, starts_narrow
 from nearhit.recon.job.run_report import Tally
 from nearhit.recon.job.spec import Problem
 from nearhit.scans.volumes.drift import (
@@ -30,35 +27,6 @@ from nearhit.scans.volumes.drift import (
 )
 
 Result = TypeVar("Result")
-_MARKERS_ATTENUATION = 2.5
-
-
-@dataclass(frozen=True)
-class Case:
-    phantom: str = "chip"
-    size: int = 128
-    tilt: float = 20.0
-    weighting: float = survey.DEFAULT_WEIGHTING
-    tv: float = 1.0  # times the default weight
-    dose: float = 1e4
-    width: float | None = None  # of the sample, in detector widths
-    contrast: float = 1.0  # of the structure, against the plate that holds it
-    plate: float = 1.0  # the plate's thickness, in that of the structure; 1.25 fills the slab
-    bright: float = 0.0  # the density of a few markers, in that of the plate
-    markers: int = 1
-    marker_radius: float = 0.03  # in detector widths
-    substrate: float = 0.0  # the density of a patterned layer at the bottom, likewise
-    angles: int = 0
-    arc: float = 360.0
-    slices: int = 0
-    iterations: int = 80
-    nonnegative: bool = True
-    seed: int = 0
-
-    def __str__(self) -> str:
-        usual = vars(Case())
-        odd = [f"{k}={v:g}" for k, v in vars(self).items() if k != "phantom" and v != usual[k]]
-        return " ".join([self.phantom, *odd])
 
 
 class Outcome(NamedTuple):
@@ -81,76 +49,6 @@ class Outcome(NamedTuple):
             f"hits {self.hits:4.0%}  drift {self.drift:6.2%}  sample {self.sample_drift:6.2%}  "
             f"contrast {self.contrast:5.1%}  {self.seconds:6.2f} s"
         )
-
-
-def head_file() -> Path | None:
-    folder = environ.get("NEARHIT_TEST_DATA")
-    return Path(folder) / "head.mha" if folder else None
-
-
-def _head(size: int) -> phantoms.Phantom:
-    volume = np.fromfile(head_file(), "<u2", offset=332).reshape(93, 64, 64)
-    across = 0.7 * size / 64
-    spacing = (across, across, 0.2 * size / 93)
-    return phantoms.volume_phantom(projector.voxel_shapes(volume, spacing=spacing))
-
-
-def simulator_of(case: Case) -> Simulator:
-    head = case.phantom == "head"
-    simulation = Simulation(
-        phantom="chip" if head else case.phantom,
-        size=case.size,
-        tilt=case.tilt,
-        dose=case.dose,
-        sample_width=case.width,
-        angles=case.angles,
-        arc=case.arc,
-        slices=case.slices,
-        seed=case.seed,
-    )
-    if head:
-        return Simulator(simulation, _head(case.size))
-    phantom = Simulator(simulation).phantom
-    shapes = phantom.shapes.copy()
-    shapes[1:, projector.DENSITY] *= case.contrast
-    shapes[0, projector.HALF][2] *= case.plate
-    simulator = Simulator(simulation, replace(phantom, shapes=shapes))
-    if case.bright:
-        simulator.phantom = _with_markers(simulator.phantom, case)
-    if case.substrate:
-        simulator.phantom = _on_a_substrate(simulator.phantom, case)
-    return simulator
-
-
-def _on_a_substrate(phantom: phantoms.Phantom, case: Case) -> phantoms.Phantom:
-    rng, half = np.random.default_rng([case.seed, 2]), phantom.thickness / 9
-    density, z = case.substrate * phantom.shapes[0, projector.DENSITY], half - phantom.thickness / 2
-    size = [phantom.radius, phantom.radius, half]
-    layer = projector.shapes(projector.Kind.CYLINDER, [0, 0, z], size, density)
-    centres = np.c_[phantom.radius * rng.uniform(-0.67, 0.67, (200, 2)), np.full(200, z)]
-    sizes = np.c_[rng.uniform(1, 2.5, (200, 2)), np.full(200, 0.75 * half)]
-    densities = density * rng.uniform(-0.5, 0.7, 200)
-    pattern = projector.shapes(projector.Kind.BOX, centres, sizes, densities)
-    shapes = np.concatenate([phantom.shapes, layer, pattern])
-    shapes[:, projector.DENSITY] *= 3 / case.substrate
-    return replace(phantom, shapes=shapes)
-
-
-def _with_markers(phantom: phantoms.Phantom, case: Case) -> phantoms.Phantom:
-    """Dense balls clear of the faint features. All is then thinned until the beam gets through."""
-    radius, reach = case.marker_radius * case.size, min(phantom.radius, case.size / 2)
-    rng, taken = np.random.default_rng([case.seed, 1]), phantom.faint * [1, 1, 1, 2]
-    for centre in rng.uniform(-1, 1, (5000, 3)) * [reach, reach, phantom.thickness / 2 - radius]:
-        gaps = np.linalg.norm(taken[:, :3] - centre, axis=1) - taken[:, 3]
-        if np.hypot(*centre[:2]) < reach - radius and (gaps > radius + 1).all():
-            taken = np.vstack([taken, [*centre, radius]])
-    centres = taken[len(phantom.faint) :][: case.markers, :3]
-    density = case.bright * phantom.shapes[0, projector.DENSITY]
-    markers = projector.shapes(projector.Kind.ELLIPSOID, centres, radius, density)
-    shapes = np.concatenate([phantom.shapes, markers])
-    thickest = 2 * radius * density * case.markers ** (1 / 3)
-    shapes[:, projector.DENSITY] *= min(_MARKERS_ATTENUATION / thickest, 1.0)
-    return replace(phantom, shapes=shapes)
 
 
 class Trial:
@@ -265,12 +163,6 @@ def drifts(
     yardstick = np.maximum(np.abs(wanted), 0.25 * np.abs(true_contrasts))
     change = np.abs(phantom.contrasts(volume) - wanted) / yardstick
     return drift.whole, drift.sample, float(change.max(initial=0))
-
-
-def note_on(case: Case, found: survey.Survey, widened: bool, late: float) -> str:
-    """The width of a solve's state, and the share of its lookups that were answered late."""
-    narrow = starts_narrow(DEFAULT_TOLERANCE, [case.tv]) and not is_too_noisy(found, [case.tv])
-    return f"{'wide' if not narrow else 'widened' if widened else 'narrow':7} {late:3.0%} late"
 
 
 def on_each_core(work: Callable[[Any], Result], items: Iterable[Any]) -> Iterator[Result]:

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 import nearhit
-from benchmarks.reuse.trials import Case, simulator_of
+from benchmarks.reuse.samples import Case, simulator_of
 from nearhit.errors import NearhitError
 from nearhit.lamino.simulation.scan_file import write_scan
 from nearhit.recon.solve import idleness

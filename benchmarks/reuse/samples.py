@@ -1,0 +1,200 @@
+"""The simulated samples and scans of the reuse benchmarks."""
+
+import math
+from dataclasses import dataclass, replace
+from functools import cached_property
+from os import environ
+from pathlib import Path
+
+import numpy as np
+
+from benchmarks.layered_scans import project_voxels
+from nearhit.lamino.simulation import phantoms, projector
+from nearhit.lamino.simulation.scan import Simulation, Simulator
+from nearhit.lamino.solver import survey
+
+_MARKERS_ATTENUATION = 2.5
+
+
+@dataclass(frozen=True)
+class Case:
+    """A sample, its scan and the settings of its solve."""
+
+    phantom: str = "chip"  # one of `simulate`'s, one of `PLAIN_SAMPLES`, or "head"
+    size: int = 128
+    tilt: float = 20.0
+    weighting: float = survey.DEFAULT_WEIGHTING
+    tv: float = 1.0  # times the default weight
+    dose: float = 1e4
+    width: float | None = None  # of the sample, in detector widths
+    contrast: float = 1.0  # of the structure, against the plate that holds it
+    plate: float = 1.0  # the plate's thickness, in that of the structure; 1.25 fills the slab
+    bright: float = 0.0  # the density of a few markers, in that of the plate
+    markers: int = 1
+    marker_radius: float = 0.03  # in detector widths
+    substrate: float = 0.0  # the density of a patterned layer at the bottom, likewise
+    angles: int = 0
+    arc: float = 360.0
+    slices: int = 0
+    voxels: bool = False  # whether it is projected from voxels, and not by tracing rays
+    iterations: int = 80
+    nonnegative: bool = True
+    seed: int = 0
+
+    def __str__(self) -> str:
+        usual = vars(Case())
+        odd = [f"{k}={v:g}" for k, v in vars(self).items() if k != "phantom" and v != usual[k]]
+        return " ".join([self.phantom, *odd])
+
+
+def head_file() -> Path | None:
+    folder = environ.get("NEARHIT_TEST_DATA")
+    return Path(folder) / "head.mha" if folder else None
+
+
+def _head(size: int) -> phantoms.Phantom:
+    volume = np.fromfile(head_file(), "<u2", offset=332).reshape(93, 64, 64)
+    across = 0.7 * size / 64
+    spacing = (across, across, 0.2 * size / 93)
+    return phantoms.volume_phantom(projector.voxel_shapes(volume, spacing=spacing))
+
+
+def _matrix(plate: phantoms.Phantom, rng: np.random.Generator) -> list[np.ndarray]:
+    """A plain plate with a few inclusions."""
+    return [plate.shapes, _balls(plate, rng, 0.01, rng.uniform(0.3, 3))]
+
+
+def _cells(plate: phantoms.Phantom, rng: np.random.Generator) -> list[np.ndarray]:
+    """A chip of identical cells, each with a track and a via."""
+    pitch, depth = rng.uniform(1.2, 2) * math.sqrt(plate.radius), plate.thickness
+    line = np.arange(-plate.radius, plate.radius, pitch)
+    sites = np.stack(np.meshgrid(line, line, 0.2 * depth), axis=-1).reshape(-1, 3)
+    track, via = [0.3 * pitch, 0.1 * pitch, depth / 16], [0.1 * pitch, 0.1 * pitch, depth / 4]
+    tracks = projector.shapes(projector.Kind.BOX, sites, track, 10)
+    beside = np.array([0.4 * pitch, 0.4 * pitch, -0.25 * depth])
+    vias = projector.shapes(projector.Kind.CYLINDER, sites + beside, via, 15)
+    return [plate.shapes, _admitted(plate, tracks), _admitted(plate, vias)]
+
+
+def _grains(plate: phantoms.Phantom, rng: np.random.Generator) -> list[np.ndarray]:
+    """Sparse grains in air. Each faint feature lies in one."""
+    centres, radii = plate.faint[:, :3], 2.2 * plate.faint[:, 3:]
+    hosts = projector.shapes(projector.Kind.ELLIPSOID, centres, radii, 1)
+    return [hosts, plate.shapes[1:], *(_balls(plate, rng, 0.015, each) for each in (0.5, 1.5, 3))]
+
+
+def _board(plate: phantoms.Phantom, rng: np.random.Generator) -> list[np.ndarray]:
+    """A circuit board with two layers of tracks, and balls of solder."""
+    parts, count = [plate.shapes, _balls(plate, rng, 0.003, 30)], round(plate.radius)
+    for side, turn in (-1, 0), (1, np.pi / 2):
+        depths = np.full(count, 0.35 * side * plate.thickness)
+        centres = np.c_[plate.radius * rng.uniform(-1, 1, (count, 2)), depths]
+        half = rng.uniform([0.2, 0.03, 0.03], [1, 0.08, 0.04], (count, 3)) * plate.thickness
+        parts.append(
+            _admitted(plate, projector.shapes(projector.Kind.BOX, centres, half, 12, turn))
+        )
+    return parts
+
+
+PLAIN_SAMPLES = {"matrix": _matrix, "cells": _cells, "grains": _grains, "board": _board}
+"""Samples without the texture that fills `simulate`'s phantoms."""
+
+
+def _balls(
+    plate: phantoms.Phantom, rng: np.random.Generator, share: float, density: float
+) -> np.ndarray:
+    """Balls that fill about this share of the plate."""
+    radius, extent = 0.7 * math.sqrt(plate.thickness), [*[plate.radius] * 2, plate.thickness / 2]
+    count = math.ceil(2 * share * math.prod(extent) / radius**3)
+    centres, radii = rng.uniform(-1, 1, (count, 3)) * extent, rng.uniform(0.5, 1.5, (count, 1))
+    balls = projector.shapes(projector.Kind.ELLIPSOID, centres, radius * radii, density)
+    return _admitted(plate, balls)
+
+
+def _admitted(plate: phantoms.Phantom, shapes: np.ndarray) -> np.ndarray:
+    """Those that lie within the plate, and clear of its faint features."""
+    centres, half = shapes[:, projector.CENTRE], shapes[:, projector.HALF]
+    reach = half.max(axis=1)
+    inside = np.hypot(*centres[:, :2].T) + reach < plate.radius
+    inside &= np.abs(centres[:, 2]) + half[:, 2] <= plate.thickness / 2
+    gaps = np.linalg.norm(centres[:, None] - plate.faint[:, :3], axis=2) - 2 * plate.faint[:, 3]
+    return shapes[inside & (gaps > reach[:, None]).all(axis=1)]
+
+
+class _FromVoxels(Simulator):
+    """Turns the sample's voxels by interpolation, and sums them along the beam."""
+
+    def line_integrals(self, index: int) -> np.ndarray:
+        return self._views[index].copy()
+
+    @cached_property
+    def _views(self) -> np.ndarray:
+        n, tilt = 2 * math.ceil(self.phantom.radius + 1), self.simulation.tilt
+        volume = self.truth_rows(n=n)[::-1].swapaxes(0, 1)
+        views = project_voxels(volume, self.degrees, tilt, self.height, self.width, self.axis)
+        return views.astype(np.float32)
+
+
+def simulator_of(case: Case) -> Simulator:
+    simulation = Simulation(
+        phantom=case.phantom if case.phantom in phantoms.PHANTOMS else "chip",
+        size=case.size,
+        tilt=case.tilt,
+        dose=case.dose,
+        sample_width=case.width,
+        angles=case.angles,
+        arc=case.arc,
+        slices=case.slices,
+        seed=case.seed,
+    )
+    if case.phantom == "head":
+        return Simulator(simulation, _head(case.size))
+    phantom = Simulator(simulation).phantom
+    shapes = phantom.shapes.copy()
+    if case.phantom in PLAIN_SAMPLES:
+        shapes[:, projector.DENSITY] /= shapes[0, projector.DENSITY]
+        plate = replace(phantom, shapes=shapes[: 1 + len(phantom.faint)])
+        rng = np.random.default_rng([case.seed, 3])
+        shapes = np.concatenate(PLAIN_SAMPLES[case.phantom](plate, rng))
+    shapes[1:, projector.DENSITY] *= case.contrast
+    shapes[0, projector.HALF][2] *= case.plate
+    kind = _FromVoxels if case.voxels else Simulator
+    simulator = kind(simulation, replace(phantom, shapes=shapes))
+    if case.phantom == "grains":  # densities are scaled for a sample that fills its disc
+        simulator.phantom.shapes[:, projector.DENSITY] /= 5
+    if case.bright:
+        simulator.phantom = _with_markers(simulator.phantom, case)
+    if case.substrate:
+        simulator.phantom = _on_a_substrate(simulator.phantom, case)
+    return simulator
+
+
+def _on_a_substrate(phantom: phantoms.Phantom, case: Case) -> phantoms.Phantom:
+    rng, half = np.random.default_rng([case.seed, 2]), phantom.thickness / 9
+    density, z = case.substrate * phantom.shapes[0, projector.DENSITY], half - phantom.thickness / 2
+    size = [phantom.radius, phantom.radius, half]
+    layer = projector.shapes(projector.Kind.CYLINDER, [0, 0, z], size, density)
+    centres = np.c_[phantom.radius * rng.uniform(-0.67, 0.67, (200, 2)), np.full(200, z)]
+    sizes = np.c_[rng.uniform(1, 2.5, (200, 2)), np.full(200, 0.75 * half)]
+    densities = density * rng.uniform(-0.5, 0.7, 200)
+    pattern = projector.shapes(projector.Kind.BOX, centres, sizes, densities)
+    shapes = np.concatenate([phantom.shapes, layer, pattern])
+    shapes[:, projector.DENSITY] *= 3 / case.substrate
+    return replace(phantom, shapes=shapes)
+
+
+def _with_markers(phantom: phantoms.Phantom, case: Case) -> phantoms.Phantom:
+    """Dense balls clear of the faint features. All is then thinned until the beam gets through."""
+    radius, reach = case.marker_radius * case.size, min(phantom.radius, case.size / 2)
+    rng, taken = np.random.default_rng([case.seed, 1]), phantom.faint * [1, 1, 1, 2]
+    for centre in rng.uniform(-1, 1, (5000, 3)) * [reach, reach, phantom.thickness / 2 - radius]:
+        gaps = np.linalg.norm(taken[:, :3] - centre, axis=1) - taken[:, 3]
+        if np.hypot(*centre[:2]) < reach - radius and (gaps > radius + 1).all():
+            taken = np.vstack([taken, [*centre, radius]])
+    centres = taken[len(phantom.faint) :][: case.markers, :3]
+    density = case.bright * phantom.shapes[0, projector.DENSITY]
+    markers = projector.shapes(projector.Kind.ELLIPSOID, centres, radius, density)
+    shapes = np.concatenate([phantom.shapes, markers])
+    thickest = 2 * radius * density * case.markers ** (1 / 3)
+    shapes[:, projector.DENSITY] *= min(_MARKERS_ATTENUATION / thickest, 1.0)
+    return replace(phantom, shapes=shapes)
