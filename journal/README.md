@@ -164,6 +164,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 
 | Entry | Summary | Replaced |
 |---|---|---|
+| [declared-waits](declared-waits.md) | Code is marked with what it waits for; watchdogs no longer go by modules' names |  |
 
 ## Bugs
 

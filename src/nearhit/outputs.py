@@ -14,6 +14,7 @@ from typing import BinaryIO, Literal
 
 import msgspec
 
+from nearhit import waits
 from nearhit.errors import NearhitError
 
 VOXEL_VALUES = "attenuation per pixel"
@@ -31,6 +32,7 @@ Kind = Literal[
 ]  # fmt: skip
 
 
+@waits.on(waits.FILE)
 def check(path: Path, kind: Kind, option: str) -> None:
     """Raise unless `path` can be written and holds nothing of another kind. `option` named it."""
     with _explained(path, kind):
@@ -43,6 +45,7 @@ def check(path: Path, kind: Kind, option: str) -> None:
             tempfile.TemporaryFile(dir=path.resolve().parent).close()
 
 
+@waits.on(waits.FILE)
 def write(path: Path, content: bytes, kind: Kind, option: str) -> None:
     """`check` again, since a file may have appeared during a long run, and write."""
     check(path, kind, option)
@@ -64,6 +67,7 @@ def _is_written_in_place(path: Path) -> bool:
     return path.exists() and not (path.is_file() and path.stat().st_size)
 
 
+@waits.on(waits.FILE)
 @contextmanager
 def replacing(path: Path, kind: Kind) -> Iterator[Path]:
     """Where to write a file that takes the place of `path`, or of its link's target, once whole."""
@@ -87,6 +91,7 @@ def cause(error: OSError) -> str:
     return os.strerror(error.errno) if error.errno else str(error)
 
 
+@waits.on(waits.FILE)
 def refuse_another_kind(path: Path, kind: Kind, option: str) -> None:
     """For an output that is renamed into place, and so would replace a pipe or a device too."""
     with _explained(path, kind):
@@ -97,6 +102,7 @@ def refuse_another_kind(path: Path, kind: Kind, option: str) -> None:
             )
 
 
+@waits.on(waits.FILE)
 def is_a(path: Path, kind: Kind) -> bool:
     """Whether nearhit wrote this file as an output of this kind.
 

@@ -13,6 +13,7 @@ from contextlib import suppress
 
 import pytest
 
+from nearhit import waits
 from nearhit.recon.job import file_waits
 from tests.recon.jobs import read, start_recon
 
@@ -86,13 +87,14 @@ def test_a_command_that_is_stuck_itself_ends(scan, tmp_path, stalling, name):
 # As on a hard NFS mount, the waiting thread takes no signal but SIGKILL.
 DEAF = """
 import signal, sys, time
+from nearhit import waits
 from nearhit.cli import stuck
 stuck.GRACE, stuck.file_waits.LOOK = 0.5, 0.1
 signal.signal(signal.SIGINT, lambda *_: None)  # it may come just before the wait begins
 with stuck.ending_if_stuck(str):
     signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGINT})
     print(flush=True)
-    exec("time.sleep(1000)", {"__name__": "nearhit.scans.stalled", "time": time})
+    waits.on(waits.SCAN)(lambda: time.sleep(1000))()
 """
 
 
@@ -137,8 +139,13 @@ def test_long_work_on_a_file_is_no_stall(monkeypatch):
     monkeypatch.setattr(file_waits, "LOOK", 0.1)
     ended, told = threading.Event(), []
     file_waits.watch_files(ended, told.append, told.append)
-    work = "until = time.monotonic() + 2\nwhile time.monotonic() < until: pass"
-    exec(work, {"__name__": "nearhit.scans.busy", "time": time})
+
+    @waits.on(waits.SCAN)
+    def work(until):
+        while time.monotonic() < until:
+            pass
+
+    work(time.monotonic() + 2)
     ended.set()
     assert told == []
 

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import msgspec
 
+from nearhit import waits
 from nearhit.cluster import last_user
 from nearhit.cluster.disk.files import create_once, make_folder
 from nearhit.cluster.registry.base import check_format
@@ -36,10 +37,12 @@ class _Marker(msgspec.Struct):
     format: int
 
 
+@waits.on(waits.FILE)
 def holds_cluster(folder: Path) -> bool:
     return os.path.exists(folder / MARKER)
 
 
+@waits.on(waits.FILE)
 def prepare(folder: Path, *, create: bool) -> None:
     """Check that the folder holds a cluster of this format; with `create`, make it so."""
     try:
@@ -55,18 +58,21 @@ def prepare(folder: Path, *, create: bool) -> None:
     check_format(marker.format, FORMAT, f"the cluster in {folder}")
 
 
+@waits.on(waits.FILE)
 def mark_standing(folder: Path) -> None:
     """Record that the cluster outlasts any one command, so that no command deletes it."""
     with suppress(OSError):  # a cluster on a full disk must still start
         create_once(folder / _STANDING, b"")
 
 
+@waits.on(waits.FILE)
 def marked_standing(folder: Path) -> bool:
     """In 0.1.0 there was no mark, but only standing clusters had the other two."""
     marks = (_STANDING, "starting", "nodes/*/volumes")
     return any(any(folder.glob(mark)) for mark in marks)
 
 
+@waits.on(waits.FILE)
 def clear(folder: Path) -> bool:
     """Delete what a private cluster made, by name. Whatever else is in the folder stays.
 

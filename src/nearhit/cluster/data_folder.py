@@ -9,6 +9,7 @@ from typing import BinaryIO
 
 import msgspec
 
+from nearhit import waits
 from nearhit.cluster.disk.files import ANOTHER_FOLDER, create_once, draft, make_folder
 from nearhit.cluster.registry.base import check_format
 from nearhit.errors import NearhitError
@@ -26,6 +27,7 @@ class _Label(msgspec.Struct):
     disk: str = ""
 
 
+@waits.on(waits.FILE)
 def lock(path: Path, busy: str, *, shared: bool = False, patience: float = 0.0) -> BinaryIO:
     """Held until the file is closed or every process that inherited it has died."""
     file = open(path, "a+b")  # noqa: SIM115
@@ -47,6 +49,7 @@ def lock(path: Path, busy: str, *, shared: bool = False, patience: float = 0.0) 
             ) from None
 
 
+@waits.on(waits.FILE)
 def in_use(path: Path, patience: float = 0.0) -> bool:
     """Whether a running node has this data folder."""
     try:
@@ -58,6 +61,7 @@ def in_use(path: Path, patience: float = 0.0) -> bool:
     return False
 
 
+@waits.on(waits.FILE)
 def holds_disk(path: Path, disk: str) -> bool:
     """Whether this is that node's data folder, and not another machine's of the same name."""
     try:
@@ -66,6 +70,7 @@ def holds_disk(path: Path, disk: str) -> bool:
         return False
 
 
+@waits.on(waits.FILE)
 class DataFolder:
     """Makes the folder if need be, and keeps other nodes out of it."""
 

@@ -11,6 +11,7 @@ from typing import TypeVar
 import numpy as np
 import xxhash
 
+from nearhit import waits
 from nearhit.errors import NearhitError
 from nearhit.parallel import parallel_map
 
@@ -83,6 +84,7 @@ def check_shape(name: str, count: int, rows: int, columns: int) -> None:
         )
 
 
+@waits.on(waits.SCAN)
 @dataclass(frozen=True)
 class Frames:
     """Chosen frames and rows of a stack.

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import numpy as np
 
+from nearhit import waits
 from nearhit.errors import NearhitError
 from nearhit.scans import signed_counts, unwritten_angles
 from nearhit.scans.frames import Frames, LevelStack
@@ -16,6 +17,7 @@ from nearhit.scans.scan import Scan
 from nearhit.scans.source import ScanSource
 
 
+@waits.on(waits.SCAN)
 def open_files(source: ScanSource) -> Scan:
     source = source.checked()
     for name in source.files:

@@ -11,6 +11,7 @@ import msgspec
 import numpy as np
 import xxhash
 
+from nearhit import waits
 from nearhit.errors import NearhitError
 from nearhit.scans.frames import Frames
 from nearhit.scans.mends import Kind, Mends
@@ -25,6 +26,7 @@ LARGE_SCAN = 1 << 30
 """Bytes of projections from which on one process should not read them all before a job starts."""
 
 
+@waits.on(waits.SCAN)
 class Scan:
     """Threads may share one. `height` and `width` are those of prepared frames.
 

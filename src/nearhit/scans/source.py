@@ -5,6 +5,7 @@ from typing import Literal
 
 import msgspec
 
+from nearhit import waits
 from nearhit.errors import NearhitError, check_recordable
 from nearhit.scans.mends import Mends
 
@@ -17,6 +18,7 @@ StripeMethod = Literal["none", "fw", "ti", "vo-all"]
 FILE_FIELDS = ("path", "flat_file_name", "dark_file_name", "angles_file")
 
 
+@waits.on(waits.SCAN)
 class ScanSource(msgspec.Struct, frozen=True):
     """A scan's path with every reading and preparation option, named as on the command line."""
 

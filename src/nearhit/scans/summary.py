@@ -5,6 +5,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
+from nearhit import waits
 from nearhit.errors import NearhitError
 from nearhit.scans.frames import Frames
 from nearhit.scans.mends import Mends
@@ -15,6 +16,7 @@ from nearhit.scans.screening.screen import screen
 _SAMPLED_PROJECTIONS = 5
 
 
+@waits.on(waits.SCAN)
 def summarise(scan: Scan) -> dict[str, Any]:
     """Plain values, from the files' structure, a job's screening and a few prepared projections."""
 

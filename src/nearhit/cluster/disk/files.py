@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+from nearhit import waits
 from nearhit.cluster.disk import nfs
 
 ANOTHER_FOLDER = (
@@ -13,6 +14,7 @@ ANOTHER_FOLDER = (
 )
 
 
+@waits.on(waits.FILE)
 def sync_folder(folder: Path) -> None:
     """Make changes to the names in a folder durable, and visible to other machines."""
     descriptor = os.open(folder, os.O_RDONLY | os.O_DIRECTORY)
@@ -23,6 +25,7 @@ def sync_folder(folder: Path) -> None:
     nfs.announce(folder)
 
 
+@waits.on(waits.FILE)
 def make_folder(folder: Path) -> None:
     """Make a folder and its parents, so that they survive a power loss."""
     if not folder.is_dir():
@@ -31,6 +34,7 @@ def make_folder(folder: Path) -> None:
         sync_folder(folder.parent)
 
 
+@waits.on(waits.FILE)
 @contextmanager
 def draft(folder: Path, content: bytes, *, durable: bool, mode: int = 0o666) -> Iterator[Path]:
     """A hidden file in `folder` that holds `content`, to be linked or renamed to its real name."""
@@ -46,6 +50,7 @@ def draft(folder: Path, content: bytes, *, durable: bool, mode: int = 0o666) -> 
         path.unlink(missing_ok=True)
 
 
+@waits.on(waits.FILE)
 def claim(source: Path, name: Path) -> bool:
     """Give a draft this name unless the name is taken."""
     try:
@@ -59,6 +64,7 @@ def claim(source: Path, name: Path) -> bool:
     return True
 
 
+@waits.on(waits.FILE)
 def create_once(path: Path, content: bytes, mode: int = 0o666) -> bytes:
     """Durably create a file unless it exists, and return what it holds either way."""
     nfs.refresh(path.parent)

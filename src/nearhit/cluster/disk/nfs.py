@@ -14,10 +14,13 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
+from nearhit import waits
+
 _READ_ATTEMPTS = 20
 _PAUSES = (0, *(0.001 * 2**step for step in range(11)))  # ticks last from 1 ms to 1 s
 
 
+@waits.on(waits.FILE)
 def refresh(folder: Path) -> os.stat_result:
     """Make the next look-ups in this folder see what other machines have done."""
     descriptor = os.open(folder, os.O_RDONLY | os.O_DIRECTORY)
@@ -34,6 +37,7 @@ def refresh_way_to(path: Path) -> None:
             refresh(folder)
 
 
+@waits.on(waits.FILE)
 def read_latest(path: Path) -> bytes:
     """Read a file that other machines keep replacing."""
     for _ in range(_READ_ATTEMPTS):
@@ -49,6 +53,7 @@ def read_latest(path: Path) -> bytes:
     raise OSError(errno.ESTALE, os.strerror(errno.ESTALE), str(path))
 
 
+@waits.on(waits.FILE)
 def announce(folder: Path) -> None:
     """After a change to a folder on NFS, move its change time on to a later tick."""
     with suppress(OSError):  # the change itself has been made

@@ -9,11 +9,14 @@ import errno
 import mmap
 import os
 
+from nearhit import waits
+
 _ZEROS_AT_ONCE = 4 << 20
 _fallocate = ctypes.CDLL(None, use_errno=True).fallocate
 _fallocate.argtypes = (ctypes.c_int, ctypes.c_int, ctypes.c_int64, ctypes.c_int64)
 
 
+@waits.on(waits.FILE)
 def reserve(descriptor: int, size: int, *, fill: bool = False) -> None:
     """Give an empty file `size` bytes, or raise OSError if the disk has no room for them.
 

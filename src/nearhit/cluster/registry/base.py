@@ -5,6 +5,7 @@ import os
 from collections.abc import Collection, Mapping
 from typing import NamedTuple, Protocol
 
+from nearhit import waits
 from nearhit.clock import awake
 from nearhit.errors import NearhitError
 
@@ -21,6 +22,7 @@ class RegistryUnavailable(NearhitError):
     """The registry did not answer. A write may or may not have happened."""
 
 
+@waits.on(waits.REGISTRY)
 class Race:
     """Bounds a loop that swaps again whenever another writer seems to have got in first."""
 

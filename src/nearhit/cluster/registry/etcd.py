@@ -14,6 +14,7 @@ from typing import Any
 
 import msgspec
 
+from nearhit import waits
 from nearhit.clock import awake
 from nearhit.cluster.registry import etcd_tls, etcd_url
 from nearhit.cluster.registry.base import (
@@ -56,6 +57,7 @@ class _Unusable(http.client.HTTPException):
     """A member answered, but won't serve the request until someone has seen to it."""
 
 
+@waits.on(waits.REGISTRY)
 class EtcdRegistry:
     """A `Registry` at `etcd://HOST:PORT,HOST:PORT[/NAME]`, or with TLS at `etcds://...`.
 

@@ -20,6 +20,7 @@ from urllib.parse import quote, unquote
 
 import msgspec
 
+from nearhit import waits
 from nearhit.cluster.disk import nfs
 from nearhit.cluster.disk.files import claim, draft, make_folder, sync_folder
 from nearhit.cluster.registry.base import (
@@ -39,6 +40,7 @@ _BATCHES_KEPT = 64
 _MARK = "="  # starts every key's file name, which sets keys apart from drafts and from ".."
 
 
+@waits.on(waits.REGISTRY | waits.FILE)
 class FolderRegistry:
     """A `Registry` in a folder. Every call sees what other machines wrote before it began."""
 

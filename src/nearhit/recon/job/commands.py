@@ -11,6 +11,7 @@ from contextlib import contextmanager, suppress
 from itertools import chain
 from typing import NamedTuple
 
+from nearhit import waits
 from nearhit.clock import awake
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
@@ -35,6 +36,7 @@ class Reply(NamedTuple):
     command: Address
 
 
+@waits.on(waits.PEER)
 def ping(address: Address, secret: bytes, job: str) -> Answer | None:
     """None unless a command of that job answers there."""
     with suppress(WireError), Connection.open(address, secret, _CONNECT_SECONDS) as link:
@@ -57,6 +59,7 @@ class _Call:
         self.began, self.is_stalled = awake(), False
 
 
+@waits.on(waits.PEER)
 class Commands:
     """Any command may serve any request. The one that answered last is asked first.
 

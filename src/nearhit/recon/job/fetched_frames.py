@@ -6,11 +6,13 @@ from concurrent.futures import Future
 
 import numpy as np
 
+from nearhit import waits
 from nearhit.recon.job import relay_messages as asked
 from nearhit.recon.job.commands import Commands
 from nearhit.recon.job.packing import unpack
 
 
+@waits.on(waits.PEER)
 class FetchedFrames:
     """Keeps `batches` of frames, and fetches them on `threads` of its own. Thread-safe.
 

@@ -4,11 +4,7 @@ Such a thread raises nothing and can't be interrupted. Every node needs these fi
 would wait as well: the user is told, and in the end the job stops.
 """
 
-import gc
-import os
-import sys
 import threading
-import traceback
 from collections.abc import Callable
 from contextlib import suppress
 from enum import IntEnum
@@ -16,17 +12,11 @@ from pathlib import Path
 from weakref import WeakSet
 
 from nearhit.clock import awake
+from nearhit.waits import NOTHING, Wait, by_thread, threads_by_id
 
 NOTICE_SECONDS = 30.0
 LONGEST = 600.0
 LOOK = 1.0
-READERS = ("nearhit.scans.", "nearhit.recon.job.scan_stamp", "nearhit.recon.job.synthetic")
-"""The modules that touch the scan or the volume."""
-_OTHER_FILES = (
-    "pathlib", "posixpath", "shutil", "nearhit.outputs", "nearhit.cluster.cluster_folder",
-    "nearhit.cluster.data_folder", "nearhit.cluster.disk.", "nearhit.cluster.registry.folder",
-)  # fmt: skip
-_looking = threading.Lock()
 _disregarded = WeakSet[threading.Thread]()
 
 
@@ -91,37 +81,11 @@ def watch_files(
     return thread
 
 
-def modules_by_thread() -> dict[int, list[str]]:
-    """For each thread's `ident`, the modules of its stack, innermost first.
-
-    Python 3.11 can crash or deadlock if it collects garbage while it looks at other threads'
-    frames. No frame is kept, since it would keep its function's arrays and files.
-    """
-    with _looking:
-        collecting = gc.isenabled()
-        gc.disable()
-        try:
-            return {
-                ident: [f.f_globals.get("__name__", "") for f, _ in traceback.walk_stack(top)]
-                for ident, top in sys._current_frames().items()
-            }
-        finally:
-            if collecting:
-                gc.enable()
-
-
-def threads_by_id() -> dict[int, threading.Thread]:
-    """By the kernel's ids. Python keeps the parent's for the main thread of a forked worker."""
-    main = threading.main_thread()
-    found = {t.native_id: t for t in threading.enumerate() if t.native_id and t is not main}
-    return found | {os.getpid(): main}
-
-
 def threads_in_files(any_file: bool = False) -> list[tuple[Stalled, int, str]]:
     """Each with its file, its id and the processor time that it has had."""
-    stacks, found = modules_by_thread(), []
+    waiting, found = by_thread(), []
     for number, thread in threads_by_id().items():
-        which = _file_of(stacks.get(thread.ident or 0, ["threading"]))
+        which = _file_of(waiting.get(thread.ident or 0, NOTHING))
         if which and thread not in _disregarded and (any_file or which is not Stalled.OTHER):
             with suppress(OSError):
                 stat = Path(f"/proc/self/task/{number}/stat").read_text(errors="replace")
@@ -136,13 +100,11 @@ def disregard_those_waiting() -> None:
     _disregarded.update(threads[n] for _, n, _ in threads_in_files(True) if n in threads)
 
 
-def _file_of(modules: list[str]) -> Stalled:
-    if modules[0] == "threading":  # it waits for other threads, which are judged themselves
+def _file_of(wait: Wait) -> Stalled:
+    if Wait.THREAD in wait:  # those threads are judged themselves
         return Stalled.NOTHING
-    if any(name.startswith("nearhit.scans.volumes.") for name in modules):
+    if Wait.VOLUME in wait:
         return Stalled.VOLUME
-    if any(name.startswith(READERS) for name in modules):
+    if Wait.SCAN in wait:
         return Stalled.SCAN
-    if any(name.startswith(_OTHER_FILES) for name in modules):
-        return Stalled.OTHER
-    return Stalled.NOTHING
+    return Stalled.OTHER if Wait.FILE in wait else Stalled.NOTHING

@@ -16,6 +16,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
+from nearhit import waits
 from nearhit.clock import awake
 from nearhit.cluster.disk.files import create_once, draft, make_folder, sync_folder
 from nearhit.cluster.registry.base import Registry
@@ -38,6 +39,7 @@ class _Note(msgspec.Struct, frozen=True):
     """Their epoch's, once all of its nodes keep their parts."""
 
 
+@waits.on(waits.PEER)
 class Parts:
     """Those on one node. Its worker and its agent each have one of these."""
 

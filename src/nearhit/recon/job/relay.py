@@ -13,6 +13,7 @@ from typing import Protocol
 import msgspec
 import numpy as np
 
+from nearhit import waits
 from nearhit.cluster.membership.member import Member
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.cluster.resources import machine_cores, machine_memory
@@ -52,6 +53,7 @@ class FrameSource(Protocol):
     def read_raw(self, start: int, stop: int, /) -> np.ndarray: ...
 
 
+@waits.on(waits.PEER)
 class RelayedWriter:
     """A `Writer` on the command's machine."""
 
@@ -71,6 +73,7 @@ class RelayedWriter:
 VolumeSink = writing.Writer | RelayedWriter
 
 
+@waits.on(waits.PEER)
 class Files:
     """A worker's side. A request waits for the command to be run again if it has gone."""
 

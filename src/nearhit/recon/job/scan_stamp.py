@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+from nearhit import waits
 from nearhit.errors import NearhitError
 from nearhit.recon.job.spec import digest
 from nearhit.recon.job.synthetic import is_recipe, open_any
@@ -14,6 +15,7 @@ from nearhit.scans.scan import Scan
 _Status = tuple[int, int, int] | None
 
 
+@waits.on(waits.SCAN)
 class ScanStamp:
     """The inode, size and date of every file that an open scan reads, as they are now."""
 

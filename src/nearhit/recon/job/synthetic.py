@@ -10,6 +10,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
+from nearhit import waits
 from nearhit.errors import NearhitError
 from nearhit.scans import open_scan
 from nearhit.scans.frames import Frames, Stack
@@ -39,10 +40,12 @@ class _GeneratedStack(Stack):
         return self._recipe
 
 
+@waits.on(waits.SCAN)
 def is_recipe(source: ScanSource) -> bool:
     return source.path.lower().endswith(".json")
 
 
+@waits.on(waits.SCAN)
 def open_any(source: ScanSource) -> Scan:
     """Open a recipe or a scan's files."""
     if not is_recipe(source):

@@ -8,14 +8,14 @@ import threading
 from contextlib import suppress
 from pathlib import Path
 
-from nearhit.recon.job.file_waits import READERS, modules_by_thread, threads_by_id
+from nearhit.waits import NOTHING, Wait, by_thread, threads_by_id
 
 STALL_SECONDS = 60.0
 _SOLVING = (
     "MainThread", "solver", "rows", "descent", "follower", "halo", "prefetch", "write-behind"
 )  # fmt: skip
 """Not the threads that save: they turn to other disks, and the solve goes on."""
-_SHARED_FILES = (*READERS, "nearhit.cluster.registry.")
+_SHARED_FILES = Wait.SCAN | Wait.VOLUME | Wait.REGISTRY
 """Every node would wait for the scan, the volume or the registry, so leaving would gain nothing."""
 
 
@@ -49,5 +49,4 @@ def _switches_if_waiting(thread: int) -> str | None:
 
 
 def _uses_shared_files(thread: threading.Thread) -> bool:
-    modules = modules_by_thread().get(thread.ident or 0, [])
-    return any(name.startswith(_SHARED_FILES) for name in modules)
+    return bool(by_thread().get(thread.ident or 0, NOTHING) & _SHARED_FILES)

@@ -13,6 +13,7 @@ from enum import IntFlag
 
 import numpy as np
 
+from nearhit import waits
 from nearhit.clock import awake
 from nearhit.cluster.membership.member import Member
 from nearhit.cluster.registry.base import RegistryUnavailable
@@ -50,6 +51,7 @@ class Order(IntFlag):
     """The team then waits for the save, and ends the epoch."""
 
 
+@waits.on(waits.PEER)
 class Saving:
     """One worker's saves in one epoch. The leader's also decides when, and commits them."""
 

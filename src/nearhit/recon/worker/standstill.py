@@ -10,8 +10,8 @@ from pathlib import Path
 
 from nearhit.clock import awake
 from nearhit.recon.comm.mesh import Mesh
-from nearhit.recon.job.file_waits import modules_by_thread, threads_by_id
 from nearhit.recon.job.records import Progress
+from nearhit.waits import NOTHING, Wait, by_thread, threads_by_id
 
 IDLE_SECONDS = 60.0
 """The longest time in which no worker may be working."""
@@ -25,14 +25,8 @@ _WORK_TICKS = 200
 """Hundredths of a second of processor time that show work. A minute of short naps takes less."""
 _STARVED_LOOKS = 5
 """A thread that wants a core so many times running is working, however little it gets."""
-_BOUNDED_WAITS = (
-    "nearhit.scans.",
-    "nearhit.recon.job.",
-    "nearhit.recon.worker.saving",
-    "nearhit.state.saves.",
-    "nearhit.cluster.registry.",
-)
-"""Modules that wait for files, other disks, the command or the registry, with their own limits."""
+_BOUNDED = Wait.SCAN | Wait.VOLUME | Wait.REGISTRY | Wait.PEER
+"""These waits have their own limits."""
 
 
 class Standstill:
@@ -91,13 +85,8 @@ class Standstill:
         return working
 
     def _waits_for_others(self) -> bool:
-        stacks = modules_by_thread()
-        return any(
-            module.startswith(_BOUNDED_WAITS)
-            for thread in threading.enumerate()
-            if _solves(thread)
-            for module in stacks.get(thread.ident or 0, ())
-        )
+        waiting, solving = by_thread(), filter(_solves, threading.enumerate())
+        return any(waiting.get(thread.ident or 0, NOTHING) & _BOUNDED for thread in solving)
 
 
 def _solves(thread: threading.Thread) -> bool:

@@ -11,6 +11,7 @@ import h5py
 import numpy as np
 import xxhash
 
+from nearhit import waits
 from nearhit.errors import NearhitError
 from nearhit.scans.frames import BATCH_BYTES, Stack, check_shape, in_threads, read_at, read_lines
 from nearhit.scans.read import hdf5
@@ -30,6 +31,7 @@ def _declared_order(dataset: h5py.Dataset) -> tuple[int, ...]:
     return 3 - rows - columns, rows, columns
 
 
+@waits.on(waits.SCAN)
 class Hdf5Stack(Stack):
     """A dataset of one frame or many. `reordered` says that it is not `[frame, row, col]`."""
 

@@ -14,6 +14,7 @@ from typing import NamedTuple
 import numpy as np
 import tifffile
 
+from nearhit import waits
 from nearhit.errors import NearhitError
 from nearhit.scans.frames import Stack, check_shape, read_at
 
@@ -35,6 +36,7 @@ class Held(NamedTuple):
     orientation: int = 1
 
 
+@waits.on(waits.SCAN)
 class TiffStack(Stack):
     """One frame from each of many files, or every frame of a few.
 

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import msgspec
 
-from nearhit import libc
+from nearhit import libc, waits
 from nearhit.outputs import VOXEL_VALUES
 from nearhit.scans.volumes import pyramid
 from nearhit.scans.volumes.spec import SaveFormat, VolumeSpec
@@ -25,6 +25,7 @@ def slice_file(volume: Path, format: SaveFormat, z: int, level: int = 0) -> Path
     return volume / (f"recon_{z:05d}.tiff" if format == "tiff" else f"{level}/{z}/0/0")
 
 
+@waits.on(waits.VOLUME)
 def create_empty(spec: VolumeSpec, volume: Path, run: str = "") -> int:
     """Make the volume's files, and return the offset in each at which its voxels start.
 

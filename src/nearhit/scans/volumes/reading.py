@@ -7,11 +7,13 @@ from typing import Any, Self
 
 import numpy as np
 
+from nearhit import waits
 from nearhit.errors import NearhitError
 from nearhit.scans.frames import Frames, Stack, read_at
 from nearhit.scans.volumes.formats import DATASET, PARAMETERS_FILE, slice_file
 
 
+@waits.on(waits.VOLUME)
 class Volume:
     """`shape` is (z, y, x), and `pixel_size` in micrometres or None. Threads may share one."""
 
@@ -41,6 +43,7 @@ class Volume:
         return frames.read(0, len(frames))[:, :: y.step, x].astype(np.float32, copy=False)
 
 
+@waits.on(waits.VOLUME)
 def open_volume(path: str | Path) -> Volume:
     path = Path(path)
     with ExitStack() as files:

@@ -20,7 +20,7 @@ from pathlib import Path
 import msgspec
 import xxhash
 
-from nearhit import outputs
+from nearhit import outputs, waits
 from nearhit.cluster.disk import nfs
 from nearhit.cluster.disk.files import make_folder, sync_folder
 from nearhit.errors import NearhitError
@@ -49,6 +49,7 @@ class Layout(msgspec.Struct, frozen=True):
     offset: int
 
 
+@waits.on(waits.VOLUME)
 class Draft(msgspec.Struct, frozen=True):
     """One epoch's unfinished volume. `spec` is as it was given to `prepare`."""
 
@@ -90,6 +91,7 @@ def explained(spec: VolumeSpec) -> Iterator[None]:
         raise kind(f"cannot write {spec.path}: {outputs.cause(error)}") from None
 
 
+@waits.on(waits.VOLUME)
 def check(spec: VolumeSpec, inputs: Iterable[str] = ()) -> None:
     """Refuse now whatever would stop the volume from being written. `inputs` are never replaced."""
     target = target_of(spec)
@@ -122,22 +124,26 @@ def _bytes_in(stage: Path) -> int:
     return total
 
 
+@waits.on(waits.VOLUME)
 def folder_of(spec: VolumeSpec, run: str) -> Path:
     return _stage(spec) / run
 
 
+@waits.on(waits.VOLUME)
 def prepare(spec: VolumeSpec, run: str) -> None:
     """Let this run's epochs make drafts. Another run's may be in use, on another cluster."""
     with explained(spec):
         make_folder(folder_of(spec, run))
 
 
+@waits.on(waits.VOLUME)
 def is_prepared(spec: VolumeSpec, run: str) -> bool:
     """Whether this process sees the folder that the command made."""
     nfs.refresh_way_to(folder := folder_of(spec, run))
     return os.path.exists(folder)
 
 
+@waits.on(waits.VOLUME)
 def is_published(spec: VolumeSpec, run: str) -> bool:
     """Whether this run has given the volume its name already. It may have failed just after."""
     nfs.refresh_way_to(target_of(spec))
@@ -147,6 +153,7 @@ def is_published(spec: VolumeSpec, run: str) -> bool:
     return False
 
 
+@waits.on(waits.VOLUME)
 def begin(draft: Draft, wanted: VolumeSpec, anew: bool = False) -> bool:
     """Make the empty volume `wanted`, in place of earlier epochs' drafts. Harmless if repeated.
 
@@ -183,6 +190,7 @@ def _create(draft: Draft, wanted: VolumeSpec) -> None:
     sync_folder(made.parent)
 
 
+@waits.on(waits.VOLUME)
 def publish(draft: Draft) -> None:
     """Give a whole volume its name."""
     target = target_of(draft.spec)
@@ -200,17 +208,20 @@ def publish(draft: Draft) -> None:
     shutil.rmtree(draft.folder / _CLAIMED, ignore_errors=True)  # the old volume, by now
 
 
+@waits.on(waits.VOLUME)
 def abandon(spec: VolumeSpec, run: str | None = None) -> None:
     """Delete the drafts of one run, or of all. A finished volume is not touched."""
     _abandon(_stage(spec), run)
 
 
+@waits.on(waits.VOLUME)
 def empty(spec: VolumeSpec, run: str) -> None:
     """The same, but the run's folder stays."""
     for draft in list(folder_of(spec, run).glob("*")):
         _delete(draft)
 
 
+@waits.on(waits.VOLUME)
 def abandon_all(folder: Path, run: str) -> None:
     """The same for every volume in a folder."""
     for stage in folder.glob(".*.partial"):
@@ -253,6 +264,7 @@ def _delete(path: Path) -> None:
         path.unlink()
 
 
+@waits.on(waits.VOLUME)
 def _sync(path: Path) -> None:
     file = os.open(path, os.O_RDONLY)
     try:

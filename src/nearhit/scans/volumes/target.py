@@ -7,7 +7,7 @@ from pathlib import Path
 
 import psutil
 
-from nearhit import libc, outputs
+from nearhit import libc, outputs, waits
 from nearhit.cluster.disk import nfs
 from nearhit.errors import NearhitError
 from nearhit.scans.volumes.formats import PARAMETERS_FILE
@@ -17,11 +17,13 @@ _REPLACEABLE = re.compile(r"recon_[0-9]+\.tiff|\.z(group|attrs|metadata)|\.DS_St
 """In a volume's folder: its own files, and the litter of file browsers and of NFS."""
 
 
+@waits.on(waits.VOLUME)
 def target_of(spec: VolumeSpec) -> Path:
     """A link stays, and the volume goes where it leads."""
     return Path(os.path.realpath(spec.path) if os.path.islink(spec.path) else spec.path)
 
 
+@waits.on(waits.VOLUME)
 def check_replaceable(spec: VolumeSpec) -> None:
     nfs.refresh_way_to(target := target_of(spec))
     try:
@@ -67,6 +69,7 @@ def _check_folder(target: Path, spec: VolumeSpec) -> bool:
     return True
 
 
+@waits.on(waits.VOLUME)
 def swap(new: Path, target: Path) -> None:
     """Let a folder and the target change places.
 

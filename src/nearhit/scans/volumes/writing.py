@@ -14,6 +14,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from nearhit import waits
 from nearhit.cluster.disk import nfs
 from nearhit.errors import NearhitError
 from nearhit.scans.frames import in_threads, read_at
@@ -53,6 +54,7 @@ def _levels(spec: VolumeSpec) -> list[pyramid.Shape]:
     return pyramid.shapes(spec.shape) if spec.format == "zarr" else [spec.shape]
 
 
+@waits.on(waits.VOLUME)
 class Writer:
     """One process's access to a draft that has been begun. Thread-safe."""
 
@@ -184,6 +186,7 @@ class Writer:
             os.fdatasync(file)
 
 
+@waits.on(waits.VOLUME)
 def finish(draft: Draft) -> None:
     """Give the volume its name, once every row is committed. Harmless if that has been done."""
     if not staging.is_published(draft.spec, draft.run):
@@ -219,6 +222,7 @@ def _write_at(file: int, block: np.ndarray, offset: int) -> None:
         view, offset = view[count:], offset + count
 
 
+@waits.on(waits.VOLUME)
 def _sync(path: Path) -> None:
     with _opened(path) as file:
         os.fdatasync(file)

@@ -10,6 +10,7 @@ from contextlib import suppress
 from functools import cache
 from pathlib import Path
 
+from nearhit import waits
 from nearhit.errors import NearhitError
 from nearhit.parallel import parallel_map
 from nearhit.state.disks import protocol
@@ -35,6 +36,7 @@ def lost(iteration: int, what: list[str]) -> StateLost:
     )
 
 
+@waits.on(waits.PEER)
 class Copies:
     """The copies on the disks of one `placement`, which are listed once, when first needed."""
 

@@ -8,6 +8,7 @@ from typing import NamedTuple, TypeVar
 
 import numpy as np
 
+from nearhit import waits
 from nearhit.clock import awake
 from nearhit.parallel import parallel_map
 from nearhit.state.disks.protocol import Disk
@@ -31,6 +32,7 @@ class _Task(NamedTuple):
     blocks: list[Block]
 
 
+@waits.on(waits.PEER)
 class Loading:
     """One load. `copies(True)` must give the copies on the nodes that are up by then.
 

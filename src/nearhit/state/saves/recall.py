@@ -9,6 +9,7 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
+from nearhit import waits
 from nearhit.cluster.handle import Cluster, Member
 from nearhit.parallel import parallel_map
 from nearhit.state.disks import protocol
@@ -23,6 +24,7 @@ from nearhit.state.saves.receipts import newest
 from nearhit.state.saves.saver import available
 
 
+@waits.on(waits.PEER)
 class Recall:
     """What those of the `members` that answer hold of a job, and the hand-off folder."""
 

@@ -21,6 +21,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from nearhit import waits
 from nearhit.cluster.handle import Cluster, Member
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
@@ -50,6 +51,7 @@ _PROMPT_SECONDS = 0.25
 _LOOK_SECONDS = 5.0
 
 
+@waits.on(waits.PEER)
 class Saver:
     """One node's part in the saves of one epoch.
 
@@ -416,6 +418,7 @@ def _last_save(record: JobRecord) -> Saved:
     return record.saved
 
 
+@waits.on(waits.PEER)
 def available(cluster: Cluster, job: str, record: JobRecord, reachable: list[Member]) -> list[str]:
     """What the last save needs that neither `reachable` nor a shared folder holds."""
     if record.saved is None:

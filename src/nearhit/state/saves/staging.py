@@ -9,6 +9,7 @@ from typing import Any
 
 import numpy as np
 
+from nearhit import waits
 from nearhit.parallel import parallel_map
 from nearhit.state.disks.store import PackStore, new_pack_name
 from nearhit.state.offload.pager import Pager
@@ -80,6 +81,7 @@ class Arrays:
                 packed = packed[view.size :]
 
 
+@waits.on(waits.PEER)
 class Snapshots:
     """Lends memory for staged packs up to `limit`, and keeps it: fresh pages cost more to fill.
 
@@ -121,6 +123,7 @@ class Snapshots:
                 self._end = self._lent = 0
 
 
+@waits.on(waits.PEER)
 class Staged:
     """Some tiles, laid out as a pack.
 
