@@ -19,6 +19,7 @@ class Member(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     name: str
     host: str = ""  # the same for nodes that share a machine, and so its disks and memory
     up: bool = True
+    draining: bool = False  # told to stop: it still serves its disk, but takes no more work
     cache_only: bool = False
     agent: Address = ("", 0)  # serves this node's saved state
     control: Address = ("", 0)  # answers pings and wake-ups
