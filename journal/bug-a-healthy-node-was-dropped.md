@@ -33,4 +33,24 @@ A node must now be 8 times as late as the median of the others over 5 iterations
 Of six traces in which one link had a half to a tenth of the others' rate, it finds five, up to 8 iterations later than before. The sixth had three nodes and ended after 20 iterations; two longer such jobs dropped the right node.
 The factors were chosen on those traces. Test: `test_where_links_set_the_pace_only_a_slower_one_costs_its_node`.
 
-**Still open.** On an overloaded machine, seed 352 of the fault campaign once left a healthy node behind, because "its link delayed each iteration by 0.1 s". No fix was tried.
+**The measure itself was wrong,** and all of the above had tuned the rule around it. Six of seven undisturbed `--no-cache` jobs on four equal machines regrouped,
+for delays of up to 1.0 s in iterations of 0.3 s. Each trip added how long after the median a node's messages came, and an exact iteration has dozens of trips, four at a time.
+
+| Measure | A node 12% slower in a model of 60 trips, which costs the exchange 0.036 s of 0.336 |
+|---|---|
+| The sum over trips | Several times the whole exchange |
+| The union of those intervals (rejected on paper) | Nearly the whole exchange, since work queues at the slowest node, by however little it is slower |
+| **Only while every open trip has heard from most nodes** | 0.036 s |
+
+For a single trip the new measure is the old one. On four imitation machines, exact jobs, medians of one run each:
+
+| Node 2 | Iteration, s | Its lateness | The others' at most | Dropped |
+|---|---|---|---|---|
+| Equal, 25 Gbit/s | 0.455 | 0.015 | 0.023 | No |
+| A fifth of its core | 0.919 | 0.485 | 0.062 | At iteration 7 |
+| Equal, full links of 100 Mbit/s | 0.139 | 0.002 | 0.008 | No |
+| Half that rate | 0.278 | 0.117 | 0.013 | At 16 |
+| A third | 0.408 | 0.204 | 0.037 | At 13 |
+
+So lateness is now close to what the node adds to an iteration. On equal full links it used to be most of an iteration for every node. "Dropped" is the rule's verdict on
+the trace, for a long job. The rule is unchanged. Tests: `tests/recon/test_lateness.py`.

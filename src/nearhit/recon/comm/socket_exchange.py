@@ -12,6 +12,7 @@ from numpy.typing import DTypeLike
 
 from nearhit.parallel import parallel_map
 from nearhit.recon.comm.exchange import Allocate, Spread, Work, in_groups
+from nearhit.recon.comm.lateness import Lateness
 from nearhit.recon.comm.mesh import Mesh, Tag
 from nearhit.recon.comm.trip import ANSWER, ROWS, Layout, Trip
 from nearhit.recon.partition import length
@@ -28,8 +29,7 @@ class SocketExchange:
 
     def __init__(self, mesh: Mesh, pool: Executor, allocate: Allocate) -> None:
         self._mesh, self._pool, self._allocate = mesh, pool, allocate
-        self.lateness = np.zeros(mesh.size)
-        """See `Trip`. It adds up until the caller clears it."""
+        self.lateness = Lateness(mesh.size)
         self.threads, self.spare = 1, 0
         """An owner's threads, and its bytes for more lanes. Set them alike on every node."""
         self._trips: dict[int, Trip] = {}

@@ -5,7 +5,6 @@ answers each layer as soon as it is done. Nothing is asked for, and nothing wait
 """
 
 import threading
-import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import Executor, Future
 from functools import partial
@@ -15,6 +14,7 @@ import numpy as np
 from numpy.typing import DTypeLike
 
 from nearhit.recon.comm.exchange import Work
+from nearhit.recon.comm.lateness import Lateness, Round
 from nearhit.recon.comm.mesh import Mesh
 
 ROWS, ANSWER = "rows", "answer"
@@ -38,15 +38,14 @@ class Trip:
     """Layer `i` goes to `owners[i]`, which works on its layers in order.
 
     This node's piece of its result lands in `answers[i]`. Without a `target` layout, results take
-    the place of their sources. If `paced`, a thread sends one result at a time. Each node adds
-    to `lateness` how long after most others' a node's last rows came, and its last answer.
+    the place of their sources. If `paced`, a thread sends one result at a time.
     """
 
     def __init__(
         self,
         mesh: Mesh,
         pool: Executor,
-        lateness: np.ndarray,
+        lateness: Lateness,
         owners: np.ndarray,
         source: Layout,
         work: Work,
@@ -70,8 +69,9 @@ class Trip:
         self._order = sorted(mesh.peers, key=lambda peer: (peer - mesh.rank) % mesh.size)
         self._awaited_rows, self._unworked = source.shape[0], len(self.own)
         self._lateness, self._owners = lateness, owners
-        self._rows_came, self._answers_came = np.full((2, mesh.size), np.nan)
-        self._awaited_answers = len(owners)
+        self._rows_due = Round({rank: s.stop - s.start for rank, s in enumerate(source.spans)})
+        self._answers_due = Round({rank: len(own) for rank, own in self._layers.items()})
+        lateness.open(self._rows_due if self.own else self._answers_due)
         self._changed = threading.Condition()
         self._error: BaseException | None = None
 
@@ -123,12 +123,14 @@ class Trip:
             raise self._error
 
     def _count_rows(self, rank: int, count: int) -> None:
+        if not (count and self.own):
+            return
+        self._lateness.note(self._rows_due, rank, count)
         with self._changed:
             self._awaited_rows -= count
-            self._rows_came[rank] = time.monotonic()
-            if self._awaited_rows or not count or not self.own:
+            if self._awaited_rows:
                 return
-        self._note_lateness(self._rows_came)
+        self._lateness.open(self._answers_due)  # the other owners now have their rows too
         tasks, self._tasks = self._tasks, []
         for task, whole, layer in zip(tasks, self.sources, self.own, strict=True):
             self._pool.submit(self._answer, task, layer, whole)
@@ -155,14 +157,7 @@ class Trip:
     def _take_answer(self, layer: int, message: np.ndarray) -> None:
         piece = self._answers[layer]
         piece[...] = message.view(piece.dtype).reshape(piece.shape)
+        self._lateness.note(self._answers_due, int(self._owners[layer]), 1)
         with self._changed:
             self.arrived[layer] = True
-            self._answers_came[self._owners[layer]] = time.monotonic()
-            self._awaited_answers -= 1
-            if not self._awaited_answers:
-                self._note_lateness(self._answers_came)
             self._changed.notify_all()
-
-    def _note_lateness(self, came: np.ndarray) -> None:
-        times = np.sort(came[came > 0])
-        self._lateness += np.fmax(came - times[(len(times) - 1) // 2], 0)

@@ -42,7 +42,7 @@ class Pace:
         if not (self._is_apart and isinstance(exchange, SocketExchange)):
             return np.zeros(0)
         figures = np.zeros((3, mesh.size))
-        figures[0], exchange.lateness[:] = exchange.lateness / mesh.size, 0
+        figures[0] = exchange.lateness.take() / mesh.size
         now = self._seconds_stepping(), mesh.bytes_sent
         figures[1:, mesh.rank] = now[0] - self._stepping, now[1] - self._sent
         self._stepping, self._sent = now
