@@ -7,6 +7,8 @@ from nearhit.errors import NearhitError
 
 # Loaded on first use, so that agents and cache processes never import the solver.
 _HOMES = {
+    "Geometry": "nearhit.arrays.geometry",
+    "Projector": "nearhit.arrays.projector",
     "connect": "nearhit.cache.client",
     "find_geometry": "nearhit.trials.search",
     "reconstruct": "nearhit.recon.api",

@@ -1,0 +1,61 @@
+"""Taking in a program's arrays and numbers, with errors that name the argument."""
+
+from concurrent.futures import Executor
+from numbers import Integral, Real
+from typing import Any
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from nearhit.errors import NearhitError
+from nearhit.parallel import parallel_map, split, threads_of
+
+
+class BadArgument(NearhitError, ValueError):
+    """Also a `ValueError`, which is what callers of NumPy and SciPy expect."""
+
+
+def real_array(name: str, value: ArrayLike) -> np.ndarray:
+    if np.ma.is_masked(value):
+        raise BadArgument(f"{name} has masked values. Fill them first")
+    try:
+        array = np.asarray(value)
+    except (TypeError, ValueError, RuntimeError) as error:
+        raise BadArgument(f"{name} cannot be read as a NumPy array: {error}") from None
+    if array.dtype.kind not in "biuf":
+        raise BadArgument(f"{name} must hold real numbers, but its dtype is {array.dtype}")
+    return array
+
+
+def finite_stack(
+    name: str, value: ArrayLike, shape: tuple[int, ...], axes: str, pool: Executor | None = None
+) -> np.ndarray:
+    """`value` as contiguous float32. It is copied only if it is not that already."""
+    array = real_array(name, value)
+    if array.shape != shape:
+        raise BadArgument(f"{name} must have the shape {shape}, as {axes}, not {array.shape}")
+    with np.errstate(over="ignore"):
+        array = np.require(array, np.float32, "CA")
+
+    def check(part: slice) -> None:
+        for index in range(part.start, part.stop):
+            if not (finite := np.isfinite(array[index])).all():
+                place = [index, *np.argwhere(~finite)[0].tolist()]
+                raise BadArgument(
+                    f"{name} must be finite in float32, but {name}{place} is {array[*place]}"
+                )
+
+    parallel_map(check, split(len(array), threads_of(pool)), pool)
+    return array
+
+
+def count(name: str, value: Any) -> int:
+    if isinstance(value, bool) or not isinstance(value, Integral) or int(value) < 1:
+        raise BadArgument(f"{name} must be a positive whole number, not {value!r}")
+    return int(value)
+
+
+def number(name: str, value: Any) -> float:
+    if isinstance(value, bool) or not isinstance(value, Real) or not np.isfinite(float(value)):
+        raise BadArgument(f"{name} must be a finite number, not {value!r}")
+    return float(value)
