@@ -35,7 +35,7 @@ def finite_stack(
     if array.shape != shape:
         raise BadArgument(f"{name} must have the shape {shape}, as {axes}, not {array.shape}")
     with np.errstate(over="ignore"):
-        array = np.require(array, np.float32, "CA")
+        array = np.require(array, np.float32, ["C", "A"])
 
     def check(part: slice) -> None:
         for index in range(part.start, part.stop):

@@ -66,7 +66,7 @@ class Projector(LinearOperator):
 
         with _all_cores() as pool:
             self._z.forward(self._rows_of(volume, pool), self._every_plane, planes, pool)
-            parallel_map(project, self._every_plane, pool)
+            parallel_map(project, range(g.planes), pool)
             parallel_map(finish, self._batches, pool)
         return frames
 
@@ -85,7 +85,7 @@ class Projector(LinearOperator):
         with _all_cores() as pool:
             stack = finite_stack("frames", frames, self.frames_shape, "[angle, row, col]", pool)
             parallel_map(begin, self._batches, pool)
-            parallel_map(backproject, self._every_plane, pool)
+            parallel_map(backproject, range(g.planes), pool)
             return self._volume_of(planes, pool)
 
     def normal(self, volume: ArrayLike) -> np.ndarray:
