@@ -28,5 +28,6 @@ shift 2
 export NEARHIT_RANKS=all
 
 # --kill-on-bad-exit=0 and --no-kill, here and above, let the job go on when it loses a task or a machine.
-srun --kill-on-bad-exit=0 --no-kill --cpu-bind=none \
+# So does --wait=0, at sites whose WaitTime would end the other tasks soon after the first.
+srun --kill-on-bad-exit=0 --no-kill --wait=0 --cpu-bind=none \
     nearhit recon "$scan" --out "$volume" --work-dir "$volume.work" "$@"

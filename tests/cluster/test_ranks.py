@@ -74,7 +74,7 @@ def test_mpirun_forms_a_cluster_and_then_another_in_the_same_folder(tmp_path):
         assert not up_names(Cluster.open(tmp_path))
 
 
-@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGUSR1])
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGUSR1, signal.SIGUSR2])
 def test_every_node_stays_up_through_sigterm_until_rank_0_is_done(tmp_path, start, number):
     with machines(3, tmp_path) as network:
         processes = srun(start, 3, tmp_path / "work", "sigterm", network.on)

@@ -126,6 +126,7 @@ def check_resume(job, volume, *iterations):
     ("phase", "number", "saved"),
     [
         ("solving", signal.SIGUSR1, HELD_AT + 1),
+        ("solving", signal.SIGUSR2, HELD_AT + 1),
         ("slow save", signal.SIGTERM, BEFORE),
         ("stuck", signal.SIGTERM, BEFORE),
     ],
@@ -355,6 +356,7 @@ def test_and_deleted(job):
 def test_the_example_keeps_its_allocation_when_a_machine_fails():
     script = (Path(__file__).parents[2] / "examples/slurm.sh").read_text()
     assert "#SBATCH --no-kill" in script.partition("\nset ")[0].splitlines()
+    assert "--wait=0" in script.partition("\nsrun ")[2].split()
 
 
 def test_ranks_that_are_suspended_together_all_go_on(job):

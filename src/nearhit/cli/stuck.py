@@ -17,7 +17,7 @@ from nearhit.recon.job import file_waits
 
 GRACE = 5.0
 """Seconds of a stall after a signal, and beyond the longest wait, in which to end in order."""
-_STOPPING = {signal.SIGINT, signal.SIGTERM, signal.SIGUSR1}
+_STOPPING = {signal.SIGINT, signal.SIGTERM, signal.SIGUSR1, signal.SIGUSR2}
 
 
 @contextmanager

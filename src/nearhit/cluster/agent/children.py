@@ -21,8 +21,8 @@ _STABLE = 10.0  # seconds after which a death no longer counts as a crash loop
 _LONGEST_DELAY = 5.0
 _prctl = ctypes.CDLL(None).prctl
 
+_STOPPING = (signal.SIGINT, signal.SIGTERM, signal.SIGUSR1, signal.SIGUSR2)
 # Parallelism comes from nearhit's own thread pools.
-_STOPPING = (signal.SIGINT, signal.SIGTERM, signal.SIGUSR1)
 ONE_BLAS_THREAD = dict.fromkeys(("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"), "1")
 
 

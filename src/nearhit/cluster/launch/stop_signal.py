@@ -1,6 +1,7 @@
-"""SIGTERM and SIGUSR1, for a command whose nodes end with it and whose job must be saved first.
+"""The signals that stop a command whose nodes end with it, and whose job must be saved first.
 
 Open MPI 5 kills its ranks just after SIGTERM, but passes SIGUSR1 on and lets them be.
+LSF and submitit warn of a time limit with SIGUSR2.
 """
 
 import signal
@@ -12,7 +13,8 @@ from functools import cache
 
 from nearhit.cluster.launch import tasks
 
-_STOPPING = (signal.SIGTERM, signal.SIGUSR1)
+_WARNINGS = (signal.SIGUSR1, signal.SIGUSR2)
+_STOPPING = (signal.SIGTERM, *_WARNINGS)
 _PATIENCE = 3.0
 """Seconds after a signal for other tasks to come. It kills those in which Python is starting."""
 _PATIENCE_FOR_A_SAVE = 30.0
@@ -84,12 +86,13 @@ class StopSignal:
 
     @contextmanager
     def caught(self) -> Iterator["StopSignal"]:
-        """Only the main thread can catch signals. A lone program keeps its own use of SIGUSR1."""
+        """Only the main thread can catch signals. A lone program keeps its own SIGUSR handlers."""
         with ExitStack() as stack:
             if threading.current_thread() is threading.main_thread():
                 handlers = {signal.SIGTERM: self._note}
-                if tasks.detect() or signal.getsignal(signal.SIGUSR1) in (signal.SIG_DFL, _keep):
-                    handlers[signal.SIGUSR1] = lambda *_: signal.raise_signal(signal.SIGTERM)
+                for number in _WARNINGS:
+                    if tasks.detect() or signal.getsignal(number) in (signal.SIG_DFL, _keep):
+                        handlers[number] = lambda *_: signal.raise_signal(signal.SIGTERM)
                 for number, handler in handlers.items():
                     old = signal.signal(number, handler)
                     stack.callback(signal.signal, number, signal.SIG_DFL if old is _keep else old)
