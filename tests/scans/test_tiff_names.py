@@ -125,7 +125,7 @@ def test_two_scans_in_one_folder(tmp_path):
 def test_darks_that_are_not_used_are_asked_about(tmp_path, darks):
     made = folder(tmp_path, [f"p_{n}" for n in STEPS], darks=darks)
     place = (tmp_path / darks).parent
-    with pytest.raises(NearhitError, match=f"{place} is named like them; pass --dark-file-name"):
+    with pytest.raises(NearhitError, match=f"{place} is named .*; pass --dark-file-name"):
         read(tmp_path)
     assert_reads_as(made, tmp_path, dark_file_name=place)
 

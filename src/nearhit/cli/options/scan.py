@@ -22,7 +22,7 @@ _HELP: dict[str, dict[str, tuple[str | None, str]]] = {
         "dark_file_name": ("PATH", "Take darks from this HDF5 file, TIFF file or TIFF folder."),
         "data_path": ("DATASET", "The HDF5 dataset of frames."),
         "flat_path": ("DATASET", "The HDF5 dataset of flats, or of their one level."),
-        "dark_path": ("DATASET", "The HDF5 dataset of darks, or of their one level."),
+        "dark_path": ("DATASET", "The HDF5 dataset of darks, or of their one level; none: zero."),
         "angles_path": ("DATASET", "The HDF5 dataset of angles."),
         "image_key_path": ("DATASET", "The NXtomo image key."),
         "angles_file": ("PATH", "Take angles from this text file."),

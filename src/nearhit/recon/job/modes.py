@@ -74,7 +74,12 @@ _MODES = (
         idle=(*_ITERATING, "tv_weight", "weighting", "save_format", "report", "cluster", "nodes"),
     ),
 )
-_NEUTRAL = {"flip": ("none",), "bright_ratio": (1,), "tv_weight": ((0,), (1,))}
+_NEUTRAL = {
+    "flip": ("none",),
+    "dark_path": ("none",),
+    "bright_ratio": (1,),
+    "tv_weight": ((0,), (1,)),
+}
 """Values that ask for nothing that a mode can't give."""
 
 

@@ -1,5 +1,6 @@
 """Opening HDF5 files and datasets, with errors that name whatever is missing."""
 
+import errno
 import os
 import posixpath
 from collections.abc import Iterator
@@ -21,7 +22,23 @@ def open_file(path: str | Path) -> h5py.File:
     except OSError as error:
         if not os.path.exists(path):
             raise NearhitError(f"{path} does not exist") from None
-        raise NearhitError(f"cannot read {path} as HDF5: {error}") from None
+        raise _unreadable(path, error) from None
+
+
+class _Locked(NearhitError):
+    """HDF5 could not take its lock on a file."""
+
+
+def _unreadable(path: str | Path, error: Exception) -> NearhitError:
+    text = f"cannot read {path} as HDF5: {error}"
+    if "unable to lock" not in str(error):
+        return NearhitError(text)
+    if getattr(error, "errno", None) == errno.EAGAIN:
+        return _Locked(f"{text}. Another program has it open for writing; close it there first")
+    return _Locked(
+        f"{text}. Its disk has no file locks: set HDF5_USE_FILE_LOCKING=FALSE in the environment "
+        "of this command, and of any nodes that are already running"
+    )
 
 
 @contextmanager
@@ -30,7 +47,7 @@ def explaining(path: Path) -> Iterator[None]:
     try:
         yield
     except (OSError, RuntimeError, KeyError, ValueError, TypeError) as error:
-        raise NearhitError(f"cannot read {path} as HDF5: {error}") from error
+        raise _unreadable(path, error) from error
 
 
 def text(value: object) -> str:
@@ -98,6 +115,11 @@ def _child(group: h5py.Group, name: str) -> h5py.HLObject | None:
 def _dangling(group: h5py.Group, link: h5py.SoftLink | h5py.ExternalLink) -> str:
     for _ in range(DEEPEST_LINK):
         if isinstance(link, h5py.ExternalLink):
+            try:
+                open_file(Path(group.file.filename).parent / link.filename).close()
+            except NearhitError as error:
+                if isinstance(error, _Locked):
+                    return f"links to another file: {error}"
             return f"links to {link.path} in {link.filename}, which is missing or unreadable"
         parent = group.get(posixpath.dirname(link.path) or ".")
         onward = parent.get(posixpath.basename(link.path), getlink=True) if parent else None

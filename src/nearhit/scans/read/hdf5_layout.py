@@ -11,8 +11,9 @@ from nearhit.errors import NearhitError
 from nearhit.scans.frames import Frames, LevelStack
 from nearhit.scans.read import hdf5, hdf5_declared, hdf5_flips, hdf5_values
 from nearhit.scans.read.angles import names_a_count, units_named
+from nearhit.scans.read.hdf5_frame_numbers import frame_numbers
 from nearhit.scans.read.hdf5_stack import Hdf5Stack
-from nearhit.scans.read.layout import AngleList, Layout
+from nearhit.scans.read.layout import NO_DARKS, AngleList, Layout
 from nearhit.scans.source import ScanSource
 
 Role = Literal["flat", "dark"]
@@ -45,7 +46,7 @@ def read_layout(file: h5py.File, source: ScanSource) -> Layout:
         projections = hdf5_declared.with_monitor(projections, file, detectors)
 
     def references(role: Role, other_file: str | None, path: str | None) -> Frames | None:
-        if other_file or source.normalised:
+        if other_file or source.normalised or (role, path) == ("dark", NO_DARKS):
             return None
         if path:
             return _named_references(file, role, path, source, counted)
@@ -69,6 +70,7 @@ def read_layout(file: h5py.File, source: ScanSource) -> Layout:
         pixel_size=None if source.pixel_size else _pixel_size(file, data_path, detectors),
         flips=(False, False) if source.flip else hdf5_flips.flips(file, detectors),
         invalid=() if keys is None else np.flatnonzero(keys == _IMAGE_KEYS["invalid"]).tolist(),
+        frame_numbers=frame_numbers(file, data_path, stack.shape[0]),
         notes=tuple(notes),
     )
 
@@ -94,6 +96,16 @@ def read_references(file: h5py.File, role: Role, path: str | None, source: ScanS
             + _suggest(file, dimensions=3)
         )
     return frames
+
+
+def stacks_with_darks(file: h5py.File, shape: tuple[int, int]) -> list[str]:
+    """The stacks of frames of this shape whose image key marks some as darks."""
+    return [
+        path
+        for path, key in _keyed_stacks(file).items()
+        if _holds_frames(file, path) and file[path].shape[1:] == shape
+        if np.any(hdf5_values.optional_numbers(file, key) == _IMAGE_KEYS["dark"])
+    ]
 
 
 def _keyed_references(role: Role, keyed: Frames, keys: np.ndarray) -> Frames | None:

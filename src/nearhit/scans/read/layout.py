@@ -8,6 +8,10 @@ import numpy as np
 from nearhit.scans.frames import Frames
 from nearhit.scans.source import AngleUnits
 
+NO_DARKS = "none"
+"""As `--dark-path`: take the darks as zero."""
+ZERO_DARKS = "found no darks, so took them as zero"
+
 
 @dataclass(frozen=True)
 class AngleList:
@@ -47,5 +51,7 @@ class Layout:
     """The frames of the projections' stack that are marked as spoilt."""
     missing_file: str | None = None
     """The first hole in a numbered series of files."""
+    frame_numbers: np.ndarray | None = None
+    """The camera's own number for each frame of the projections' stack."""
     notes: tuple[str, ...] = ()
     """For the user: what the files declared that changed how they are read."""

@@ -10,9 +10,9 @@ import numpy as np
 
 from nearhit.errors import NearhitError
 from nearhit.scans.frames import Frames
-from nearhit.scans.read.layout import Layout
+from nearhit.scans.read.layout import NO_DARKS, ZERO_DARKS, Layout
 from nearhit.scans.read.tiff_order import check_pairing, first_missing, in_order_taken, starts_again
-from nearhit.scans.read.tiff_stack import TiffStack, inspect
+from nearhit.scans.read.tiff_stack import TiffStack, frame_numbers, inspect
 from nearhit.scans.source import ScanSource
 
 SUFFIXES = (".tif", ".tiff")
@@ -49,14 +49,14 @@ def files_in(path: Path) -> list[Path]:
     ]
 
 
-def _words(path: Path) -> frozenset[str]:
+def name_words(path: Path) -> frozenset[str]:
     return frozenset(word.removesuffix("s") for word in re.findall("[a-z]+", path.stem.lower()))
 
 
 def _by_role(files: list[Path]) -> dict[str, list[Path]]:
     """Sort files by the words that set their names apart: `white_rock_0001` is no flat."""
     roles: dict[str, list[Path]] = {role: [] for role in _WORDS}
-    words = [_words(file) for file in files]
+    words = [name_words(file) for file in files]
     shared = frozenset.intersection(*words) if words else frozenset()
     for file, own in zip(files, words, strict=True):
         named = (role for role in ("dark", "flat") if (own - shared) & _WORDS[role])
@@ -105,7 +105,7 @@ def _folders_in(path: Path) -> list[Path]:
     """The sub-folders. One that has no word for a role and holds only folders stands for those."""
     found = []
     for folder in _sub_folders(path):
-        named = _words(folder) & (_WORDS["flat"] | _WORDS["dark"] | _VOLUME_WORDS)
+        named = name_words(folder) & (_WORDS["flat"] | _WORDS["dark"] | _VOLUME_WORDS)
         inner = [] if named or files_in(folder) else _sub_folders(folder)
         found += inner or [folder]
     return found
@@ -115,20 +115,22 @@ def _add_sub_folders(path: Path, roles: dict[str, list[Path]]) -> None:
     """Fill the roles that no file in `path` has from the folders in it."""
     folders = _folders_in(path)
     for role in ("dark", "flat"):
-        named = [folder for folder in folders if _words(folder) & _WORDS[role]]
+        named = [folder for folder in folders if name_words(folder) & _WORDS[role]]
         folders = [folder for folder in folders if folder not in named]
         roles[role] = roles[role] or [file for folder in named for file in files_in(folder)]
     own = roles["projection"]
     # Files that all have one word, such as `flat`, are references if projections lie below.
-    shared = frozenset.intersection(*map(_words, own)) if own else frozenset()
+    shared = frozenset.intersection(*map(name_words, own)) if own else frozenset()
     loose = next((role for role in ("dark", "flat") if shared & _WORDS[role]), None)
     if own and not loose and (len(_series(own)) < len(own) or inspect(own[0]).count > 1):
         return  # a series or a multi-page file, unlike a lone preview
-    named = [folder for folder in folders if _words(folder) & _WORDS["projection"]]
+    named = [folder for folder in folders if name_words(folder) & _WORDS["projection"]]
     if not any(map(files_in, named)):
         # Any other folder may hold them, unless a series here outnumbers its files.
         most = max(map(len, _series(files_in(path))), default=1)
-        named = [f for f in folders if len(files_in(f)) > most and not _words(f) & _VOLUME_WORDS]
+        named = [
+            f for f in folders if len(files_in(f)) > most and not name_words(f) & _VOLUME_WORDS
+        ]
         if len(named) > 1:
             raise NearhitError(
                 f"the projections may be in any of {', '.join(map(str, named))}; name that folder "
@@ -143,15 +145,28 @@ def _add_sub_folders(path: Path, roles: dict[str, list[Path]]) -> None:
             roles[role] = roles[role] or inside[role]
 
 
-def _unused_darks(folder: Path, used: list[Path]) -> Path | None:
+def names_darks(word: str) -> bool:
+    return "dark" in word or word in _WORDS["dark"]
+
+
+def may_hold_frames(path: Path) -> bool:
+    """Whether this is an image file, or a folder of TIFF files."""
+    if path.name.startswith("."):
+        return False
+    if path.is_dir():
+        return not os.access(path, os.R_OK | os.X_OK) or bool(files_in(path))
+    return path.suffix.lower() in (*SUFFIXES, *_FRAME_SUFFIXES)
+
+
+def unused_darks(folder: Path, used: list[Path]) -> Path | None:
     """A file or folder that is named like darks, other than by the sample's own name."""
-    taken, own = set(used), _words(used[0])
-    own |= _words(used[0].parent) if used[0].parent != folder else set()
+    taken, own = set(used), name_words(used[0])
+    own |= name_words(used[0].parent) if used[0].parent != folder else set()
 
     def is_dark(name: str) -> bool:
         words = {word.removesuffix("s") for word in re.findall("[a-z]+", name.lower())}
         words -= own if words - _WORDS["dark"] else set()
-        return any("dark" in word or word in _WORDS["dark"] for word in words)
+        return any(map(names_darks, words))
 
     def search(folder: Path, named: bool, depth: int) -> Path | None:
         if not os.access(folder, os.R_OK | os.X_OK):
@@ -161,7 +176,9 @@ def _unused_darks(folder: Path, used: list[Path]) -> Path | None:
                 continue
             if file.suffix.lower() in SUFFIXES and (named or is_dark(file.stem)):
                 return folder if depth else file
-            only_dark = _words(file) and all(map(is_dark, _words(file) - {"field", "frame"}))
+            only_dark = name_words(file) and all(
+                map(is_dark, name_words(file) - {"field", "frame"})
+            )
             if file.suffix.lower() in _FRAME_SUFFIXES and (
                 named or (only_dark and is_dark(file.stem))
             ):
@@ -238,21 +255,17 @@ def read_layout(
         for role in ("flat", "dark")
     }
     no_darks = not (roles["dark"] or source.dark_file_name or source.normalised)
-    if no_darks and path.is_dir() and (unused := _unused_darks(path, named + roles["flat"])):
-        raise NearhitError(
-            f"found no darks in {path}, but {unused} is named like them; pass --dark-file-name "
-            "with their TIFF or HDF5 file or TIFF folder, or move that away if there are none"
-        )
-    notes = ["found no darks, so took them as zero"] * no_darks
+    notes = [ZERO_DARKS] * no_darks
     if first + numbered != named:
         notes.append("ordered the files by the number in their names that counts them")
     return Layout(
         "TIFF",
         projections,
         _frames(wanted["flat"], source),
-        _frames(wanted["dark"], source),
+        None if source.dark_path == NO_DARKS else _frames(wanted["dark"], source),
         flips=projections.stack.flips,
         missing_file=first_missing(numbered, roles["flat"] + roles["dark"], source.angle_step),
+        frame_numbers=frame_numbers(first + numbered) if len(projections) == len(named) else None,
         notes=tuple(notes),
     )
 
@@ -265,7 +278,7 @@ def angles_file_in(folder: Path) -> Path | None:
             file
             for file in _visible(place)
             if file.suffix.lower() in (".txt", ".csv", ".tsv", ".dat")
-            and _words(file) & {"angle", "theta"}
+            and name_words(file) & {"angle", "theta"}
         ]
 
     found = named(folder) or [

@@ -7,7 +7,7 @@ write one page, with the other frames' bytes after its own.
 import json
 import math
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -21,6 +21,7 @@ from nearhit.scans.frames import Stack, check_shape, read_at
 # Each file is read by itself: with these, tifffile would open all that its metadata names.
 _ALONE = {"is_ome": False, "is_mmstack": False, "is_ndtiff": False}
 _FLIPS = {1: (False, False), 2: (False, True), 3: (True, True), 4: (True, False)}
+_UNIQUE_ID = 65001  # the tag in which areaDetector numbers its frames
 FLIP_REMEDY = "pass --flip none, left-right, up-down or both"
 
 
@@ -111,6 +112,23 @@ class TiffStack(Stack):
 def inspect(file: Path, in_series: bool = False) -> Held:
     with _opened(file) as tiff:
         return _held(tiff, file, in_series)
+
+
+def frame_numbers(files: list[Path]) -> np.ndarray | None:
+    """The camera's numbers for files of one frame each. Unless some are skipped, two are read."""
+
+    def number(file: Path) -> float:
+        with suppress(NearhitError), _opened(file) as tiff:  # a damaged file may not be chosen
+            value = tiff.pages.first.tags.valueof(_UNIQUE_ID) if tiff.is_epics else None
+            if isinstance(value, int):
+                return value
+        return math.nan
+
+    first, last = number(files[0]), number(files[-1])
+    if math.isnan(first) and math.isnan(last):
+        return None
+    is_whole = last - first == len(files) - 1
+    return np.arange(first, last + 1.0) if is_whole else np.array([*map(number, files)], float)
 
 
 @contextmanager

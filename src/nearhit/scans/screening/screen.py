@@ -21,6 +21,7 @@ from nearhit.scans.mends import LeftOut, Mends, numbered
 from nearhit.scans.prepare.fixed_pattern import light_in_darks
 from nearhit.scans.prepare.pixel_values import few_of
 from nearhit.scans.prepare.references import darks_for, zingers_of_two
+from nearhit.scans.read.layout import ZERO_DARKS
 from nearhit.scans.scan import Scan
 from nearhit.scans.screening import (
     beam,
@@ -151,6 +152,8 @@ class _Screening:
         self._chosen = np.isin(self._scan.numbers, scan.numbers)
         self._left_out: list[LeftOut] = []
         self._notes = list(scan.layout.notes)
+        if scan.flats and not scan.darks and ZERO_DARKS not in self._notes:
+            self._notes.append(ZERO_DARKS)
         if any(flips := scan.layout.flips):
             ways = [way for way, flip in zip(("up-down", "left-right"), flips, strict=True) if flip]
             self._notes.append(f"undid the {' and '.join(ways)} flip")

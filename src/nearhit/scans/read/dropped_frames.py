@@ -1,0 +1,44 @@
+"""Frames that the camera took but that were never stored, as its own frame numbers show.
+
+In a fly scan the stage turns on meanwhile, so even angles would be wrong for every later frame.
+"""
+
+import numpy as np
+
+from nearhit.errors import NearhitError
+from nearhit.scans.read.layout import AngleList, Layout
+from nearhit.scans.source import ScanSource
+
+
+def check_angles(angles: AngleList, layout: Layout, chosen: range, source: ScanSource) -> None:
+    """Stop if the chosen projections' `angles`, in radians, go on evenly where frames are lost."""
+    listed = layout.angles if source.angle_step is None else None
+    counts = len(layout.projections), layout.projections.stack.shape[0]
+    is_complete = listed is not None and len(listed.values) in counts
+    if layout.frame_numbers is None or (is_complete and source.skip_angles is not None):
+        return
+    lost = _lost_after(layout.frame_numbers, layout.projections.indices[chosen.start : chosen.stop])
+    if is_complete and 2 * np.count_nonzero(lost) > len(lost):
+        return  # a camera that ran freely, and was read at each angle
+    turned = np.abs((np.diff(angles.values) + np.pi) % (2 * np.pi) - np.pi)
+    usual = np.median(turned[lost == 0] if (lost == 0).any() else turned)
+    if not len(ignored := np.flatnonzero((lost > 0) & (np.abs(turned - usual) < usual / 4))):
+        return
+    at, others = ignored[0], int(lost.sum() - lost[ignored[0]])
+    raise NearhitError(
+        f"the camera's frame numbers in {source.path} show {lost[at]} dropped after projection "
+        f"{chosen.start + at}{f', and {others} elsewhere' * bool(others)}, but the angles "
+        f"({angles.origin}) go on evenly there, so the later ones would be wrong; pass "
+        "--angles-file FILE with one angle for each stored projection"
+        + ", or --skip-angles 0 if the stage did not turn meanwhile"
+        * is_complete
+    )
+
+
+def _lost_after(numbers: np.ndarray, indices: np.ndarray) -> np.ndarray:
+    """How many frames are missing between each of the stack's frames at `indices` and the next."""
+    steps = np.diff(numbers[indices[0] : indices[-1] + 1])
+    # A camera may sum several exposures into each frame, and its counter may start again.
+    stride = steps.min(where=steps > 0, initial=np.inf)
+    lost = np.where(steps > 0, np.rint(steps / stride) - 1, 0).astype(int)
+    return np.add.reduceat(lost, indices[:-1] - indices[0])

@@ -1,0 +1,99 @@
+"""Frames that the camera's own numbers show to be lost never shift the later angles."""
+
+from dataclasses import replace
+
+import h5py
+import numpy as np
+import pytest
+import tifffile
+
+from nearhit.errors import NearhitError
+from tests.scans.making import assert_reads_as, make, read, write_exchange, write_tiffs
+
+KEPT = np.delete(np.arange(14), [5, 6])
+STEP = 25.0
+DROPPED = "2 dropped after projection 4.*--angles-file"
+
+
+@pytest.fixture
+def made():
+    return replace(make(), degrees=STEP * KEPT)
+
+
+def tomoscan(folder, made, numbers):
+    path = write_exchange(folder / "s.h5", made)
+    places = [b"/exchange/data_dark"] * 4 + [b"/exchange/data"] * 12 + [b"/exchange/data_white"] * 4
+    with h5py.File(path, "a") as file:
+        file["defaults/NDArrayUniqueId"] = np.r_[1:5, 7 + numbers, 90:94]
+        file["defaults/HDF5FrameLocation"] = np.array(places)
+    return path
+
+
+def linked_detector_file(folder, made, numbers):
+    path = write_exchange(folder / "s.h5", made, without=["data"])
+    with h5py.File(folder / "camera.h5", "w") as file:
+        file["entry/data/data"] = made.frames
+        file["entry/instrument/NDAttributes/NDArrayUniqueId"] = numbers
+    with h5py.File(path, "a") as file:
+        file["exchange/data"] = h5py.ExternalLink("camera.h5", "/entry/data/data")
+    return path
+
+
+def nxtomo_with_flats_amid(folder, made, numbers):
+    parts = made.darks, made.frames[:8], made.flats, made.frames[8:]
+    with h5py.File(path := folder / "s.nx", "w") as file:
+        detector = file.create_group("entry/instrument/detector")
+        detector["data"] = np.concatenate(parts)
+        detector["image_key"] = np.repeat([2, 0, 1, 0], [4, 8, 4, 4])
+        amid = numbers[7] + np.arange(1, 5)
+        detector["sequence_number"] = 4 + np.r_[-4:0, numbers[:8], amid, 4 + numbers[8:]]
+        file["entry/sample/rotation_angle"] = made.degrees
+    return path
+
+
+def tagged_tiffs(folder, made, numbers):
+    folder = write_tiffs(folder / "scan", made.flats, "flat_{}.tif")
+    write_tiffs(folder, made.darks, "dark_{}.tif")
+    for at, (frame, number) in enumerate(zip(made.frames, numbers.tolist(), strict=True)):
+        tag = 65001, "I", 1, number
+        name = folder / f"proj_{at}.tif"
+        tifffile.imwrite(name, frame, software="EPICS areaDetector", extratags=[tag])
+    np.savetxt(folder / "angles.txt", made.degrees)
+    return folder
+
+
+LAYOUTS = [tomoscan, linked_detector_file, nxtomo_with_flats_amid, tagged_tiffs]
+
+
+@pytest.mark.parametrize("write", LAYOUTS)
+def test_even_angles_are_refused_across_dropped_frames(tmp_path, made, write):
+    path = write(tmp_path, made, KEPT)
+    np.savetxt(planned := tmp_path / "planned.txt", STEP * np.arange(14))
+    for options in {"angle_step": STEP}, {"angles_file": planned, "skip_angles": 0}:
+        with pytest.raises(NearhitError, match=DROPPED):
+            read(path, **options)
+    assert_reads_as(made, path)
+    assert len(read(path, angle_step=STEP, start_proj=5)[0]) == 7
+
+
+@pytest.mark.parametrize("write", LAYOUTS)
+def test_stored_angles_that_ignore_the_gap_must_be_confirmed(tmp_path, write):
+    path = write(tmp_path, even := make(), KEPT)
+    with pytest.raises(NearhitError, match=f"{DROPPED}.*--skip-angles 0"):
+        read(path)
+    assert_reads_as(even, path, skip_angles=0)
+
+
+@pytest.mark.parametrize("write", [tomoscan, tagged_tiffs])
+@pytest.mark.parametrize(
+    "numbers",
+    [np.arange(12), 4 * np.arange(12), np.arange(12) % 7, np.zeros(12, int)],
+    ids=["whole", "summed exposures", "counter restarts", "not counted"],
+)
+def test_numbers_without_a_gap_stop_nothing(tmp_path, write, numbers):
+    assert_reads_as(even := make(), write(tmp_path, even, numbers), angle_step=30.0)
+
+
+def test_nor_does_a_step_scan_with_a_camera_that_runs_freely(tmp_path):
+    numbers = np.cumsum([0, 3, 1, 4, 2, 5, 3, 2, 6, 4, 3, 2])
+    assert_reads_as(even := make(), tomoscan(tmp_path, even, numbers))

@@ -1,0 +1,69 @@
+"""Darks that nothing named stop the run, and without any the run says so."""
+
+import re
+
+import h5py
+import numpy as np
+import pytest
+import tifffile
+
+from nearhit.errors import NearhitError
+from nearhit.scans import open_scan
+from nearhit.scans.screening.screen import screen
+from nearhit.scans.source import ScanSource
+from tests.scans.making import assert_reads_as, read, write_exchange, write_tiffs
+
+
+@pytest.fixture
+def scan(tmp_path, made):
+    return write_exchange(tmp_path / "rock.h5", made, without=["data_dark"])
+
+
+def assert_takes_zero(path, **options):
+    with open_scan(ScanSource(str(path), **{k: str(v) for k, v in options.items()})) as opened:
+        assert opened.darks is None
+        assert "found no darks, so took them as zero" in screen(opened, False).source.mends.notes
+
+
+def assert_named_options_mend(made, path, **options):
+    with pytest.raises(NearhitError, match=r"found no darks.*--dark-path none") as refusal:
+        read(path, **options)
+    named = re.findall(r"--(dark-[a-z-]+) (/[^ ,]+)", str(refusal.value))
+    assert_reads_as(made, path, **options, **{k.replace("-", "_"): v for k, v in named})
+    assert_takes_zero(path, **options, dark_path="none")
+
+
+@pytest.mark.parametrize("name", ["img_dark", "entry/darkField/data", "exchange/darks", "raw/dc"])
+def test_a_dataset_that_is_named_like_darks(scan, made, name):
+    with h5py.File(scan, "a") as file:
+        file[name] = made.darks
+    assert_named_options_mend(made, scan)
+
+
+@pytest.mark.parametrize("keyed", [False, True])
+def test_darks_in_the_file_of_the_flats(tmp_path, scan, made, keyed):
+    references = write_exchange(tmp_path / "references.h5", made)
+    if keyed:
+        with h5py.File(references, "w") as file:
+            file["entry/instrument/detector/data"] = np.r_[made.flats, made.darks]
+            file["entry/instrument/detector/image_key"] = np.repeat([1, 2], 4)
+    assert_named_options_mend(made, scan, flat_file_name=references)
+
+
+@pytest.mark.parametrize("name", ["darks.tif", "rock_dark_field.tif", "references/dark_0.tif"])
+def test_darks_beside_the_scan_or_among_its_flats(tmp_path, scan, made, name):
+    flats = write_tiffs(tmp_path / "references", made.flats, "flat_{}.tif")
+    tifffile.imwrite(tmp_path / name, made.darks, photometric="minisblack")
+    with pytest.raises(NearhitError, match=f"{name} is named or marked like them"):
+        read(scan, flat_file_name=flats)
+    assert_reads_as(made, scan, flat_file_name=flats, dark_file_name=tmp_path / name)
+    assert_takes_zero(scan, flat_file_name=flats, dark_path="none")
+
+
+def test_other_things_with_that_word_are_no_darks(tmp_path, scan, made):
+    write_exchange(tmp_path / "dark_chocolate.h5", made)
+    (tmp_path / "darks.txt").touch()
+    with h5py.File(scan, "a") as file:
+        file["settings/dark_count"], file["thumbnails/dark"] = 0, np.zeros((3, 3))
+        file.move("exchange", "dark_rock")
+    assert_takes_zero(scan, data_path="dark_rock/data")
