@@ -4,6 +4,7 @@ Seeds take the entries of `CATALOGUE` in turn as their first fault, so any `len(
 in a row cover them all. Seeds from `HARDER_FROM` on take those of `HARDER` instead, under one
 more of `HARDSHIPS` each, and seeds from `TEAMS_FROM` on those of `OF_TEAMS`. Seeds from
 `WIDE_FROM` on have `wide_planes`, and those from `QUIET_FROM` on a fault that ends no process.
+From `CHANGES_FROM` on, faults repeat, or nodes come and go by plan.
 Everything else is drawn from the seed, but not the timing.
 """
 
@@ -23,7 +24,7 @@ SCANS = {
 @dataclass(frozen=True)
 class Scenario:
     faults: tuple
-    """Each is the name of a function in `faults` or `data_faults`, then its arguments."""
+    """Each is the name of a function in one of the `*faults` modules, then its arguments."""
     seed: int = 0
     venue: str = "loopback"
     """Or `machines`, each with its own network stack, or `private`, started by the command."""
@@ -139,10 +140,15 @@ QUIET = _both(
     ("lose_scratch_disk",),
     ("drop_straggler",),
 )
-RUNS = 391
+
+CHANGES_FROM = 391
+CHANGES = _both(("flap", "worker"), ("flap", "error"))
+RUNS = 421
 
 
 def scenario(seed):
+    if seed >= CHANGES_FROM:
+        return _changes(seed)
     if seed >= QUIET_FROM:
         return _quiet(seed)
     if seed >= WIDE_FROM:
@@ -155,6 +161,21 @@ def scenario(seed):
 def _save_every(chance, default=False):
     chance.random()  # unused, but without this draw every seed would stand for another scenario
     return None if default else chance.randint(1, 4)
+
+
+def _changes(seed):
+    chance = random.Random(seed)
+    return Scenario(
+        (CHANGES[(seed - CHANGES_FROM) % len(CHANGES)], chance.choice(_FOR_ANY_JOB)),
+        seed,
+        chance.choice(("loopback", "machines")),
+        nodes=chance.choice((4, 5)),
+        sockets=chance.random() < 0.5,
+        scan=chance.choice(list(SCANS)),
+        cached=chance.random() < 0.5,
+        save_every=chance.choice((None, 3)),
+        clients=0,
+    )
 
 
 def _quiet(seed):

@@ -79,6 +79,7 @@ SHORT = {
         (("lose_error", "thread", "member"), ("lose_scratch_disk", "leader")), clients=0
     ),
     "straggler dropped": Scenario((("drop_straggler", "member"),), nodes=4, clients=0),
+    "a faulty node": Scenario((("flap", "worker", "member"),), clients=0),
     "all paused": Scenario((("pause_everything",),), nodes=4, spare=True, clients=0),
     "leader starved": Scenario((("starve", "leader"),), nodes=4, spare=True, clients=0),
     "offloaded": Scenario((("kill", "node", "member"),), memory="1G", offload="planes", clients=0),

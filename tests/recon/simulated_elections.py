@@ -39,7 +39,7 @@ class Node:
 class World:
     def __init__(self, seed, nodes, wanted=None):
         self.chance, self.wanted, self.now = random.Random(seed), wanted, 0.0
-        members = [Member(name=f"node{number}") for number in range(nodes)]
+        members = [Member(name=f"node{number}", life=str(number)) for number in range(nodes)]
         self.nodes = {member.name: Node(member) for member in members}
         self.record, self.team = JobRecord("job.0"), Team([], [], [])
         self.raised_at, self.failed_at, self.beat = [], None, None
@@ -73,6 +73,9 @@ class World:
             and all(self._serves(n, s) for n, s in zip(names, self.team.endpoints, strict=True))
             and all(self._hears(one, other) for one in names for other in names)
         )
+
+    def names(self):
+        return {member.name for member in self.team.members}
 
     def start(self, name, after):
         node = self.nodes[name]
@@ -164,7 +167,8 @@ class World:
         up = [node for node in self.nodes.values() if node.up]
         match instruction:
             case election.ReadRegistry():
-                return election.RegistryRead(self.record, self.beat, [n.member.name for n in up])
+                names = [node.member.name for node in up]
+                return election.RegistryRead(self.record, self.beat, names, self.now)
             case election.ProbeTeam(_, workers):
                 me = self.nodes[name]
                 me.unreached = {other for other in me.unreached if not self._hears(name, other)}

@@ -4,7 +4,7 @@ Most workers saw only a healthy peer close its connection, after that peer had n
 """
 
 from collections import Counter
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Sequence, Set
 
 from nearhit.recon.comm.ending import Ending, Evidence
 
@@ -42,3 +42,18 @@ def explain(
     ]
     more = f"; and {len(causes) - _MOST_NAMED} more" if len(causes) > _MOST_NAMED else ""
     return "; ".join(causes[:_MOST_NAMED]) + more
+
+
+def at_fault(endings: Sequence[Ending], lost: Set[str], team_size: int) -> Set[str]:
+    """The nodes against which the end of an epoch counts, if that is clear.
+
+    The `lost` have a new worker or none, or are cut off. What strikes most of a team is no fault of
+    its nodes. If none is lost, the surest evidence must point to a single node.
+    """
+    if lost:
+        return lost if 2 * len(lost) <= team_size else set()
+    for evidence in (Evidence.OWN, Evidence.SILENCE):
+        if accused := Counter(e.blamed for e in endings if e.evidence is evidence):
+            name, votes = accused.most_common(1)[0]
+            return {name} if name and 2 * votes > accused.total() else set()
+    return set()

@@ -20,7 +20,7 @@ from nearhit.recon.comm.ending import Ending
 from nearhit.recon.comm.silence import LONGEST_STARVATION, SILENCE
 from nearhit.recon.job.records import Endpoint
 from nearhit.recon.job.run_report import Recovery
-from nearhit.recon.worker.blame import explain
+from nearhit.recon.worker.blame import at_fault, explain
 from nearhit.recon.worker.team import Team
 from nearhit.state.records import JobRecord
 
@@ -78,6 +78,8 @@ class RegistryRead:
     """The leader's epoch and its count of beats."""
     candidates: list[str]
     """The nodes that could serve, as last heard."""
+    date: float = 0.0
+    """The wall clock, for what must outlast this worker."""
 
 
 @dataclass(frozen=True)
@@ -200,6 +202,7 @@ class Election:
         self._began = self._now = now
         self._last: Instruction | None = None
         self._candidates: list[str] = []
+        self._date = 0.0
         self._probed = Probed([])
         self._endings: list[Ending] = []
         self._watch(JobRecord("", epoch=-1))
@@ -247,6 +250,7 @@ class Election:
         if record.epoch != self._record.epoch:
             self._watch(record)
         self._record, self._candidates, team = record, read.candidates, self._team
+        self._date = read.date
         if self._veteran and not (self._left and self._left.record.epoch == record.epoch):
             # Only the swap that raised the epoch settled which save is the last.
             last = [replace(r, iteration=_saved_iteration(record)) for r in team.recoveries[-1:]]
@@ -370,7 +374,11 @@ class Election:
         old, free = self._team, self._probed.workers
         unwanted = {ending.blamed for ending in self._endings if ending.leave_out}
         left_out = old.left_out | {node.life for node in old.members if node.name in unwanted}
-        chosen = self._choose(free, left_out)
+        connected = fully_connected({worker.node.name: worker.unreached for worker in free})
+        lost = (old.seats().keys() - connected) | set(self._restarted(free))
+        faulty = at_fault(self._endings, lost, len(old.members))
+        failures = old.failures.with_losses(faulty, self._date)
+        chosen = self._choose(free, left_out, failures.banned(self._date))
         present = {worker.node.name for worker in free}
         missing = [node.name for node in old.members if node.name not in present]
         reason = explain(self._endings, self._restarted(free), missing)
@@ -381,7 +389,8 @@ class Election:
         )
         recoveries = [*old.recoveries, recovery] if old.endpoints or self._record.saved else []
         endpoints = [worker.endpoint for worker in chosen if worker.endpoint]
-        team = Team([worker.node for worker in chosen], endpoints, recoveries, left_out)
+        members = [worker.node for worker in chosen]
+        team = Team(members, endpoints, recoveries, left_out, failures=failures)
         in_vain = sum(earlier.iteration == recovery.iteration for earlier in recoveries)
         if in_vain and in_vain % FUTILE == 0:
             futile = f"the job failed {FUTILE} times without a new save, last because "
@@ -393,8 +402,12 @@ class Election:
         seats = self._team.seats()
         return [w.node.name for w in free if seats.get(w.node.name, w.endpoint) != w.endpoint]
 
-    def _choose(self, free: list[Worker], left_out: Set[str]) -> list[Worker]:
-        """In order of rank. A spare takes a lost node's place, so that the others' rows stay."""
+    def _choose(self, free: list[Worker], left_out: Set[str], banned: Set[str]) -> list[Worker]:
+        """In order of rank. A spare takes a lost node's place, so that the others' rows stay.
+
+        The lives that are `left_out` and the names that are `banned` serve only if needed.
+        """
+        left_out = left_out | {worker.node.life for worker in free if worker.node.name in banned}
         connected = fully_connected({worker.node.name: worker.unreached for worker in free})
         ranks = {node.name: rank for rank, node in enumerate(self._team.members)}
         found = [worker for worker in free if worker.node.name in connected]

@@ -2,6 +2,7 @@
 
 import logging
 import os
+import time
 from collections.abc import Callable
 from concurrent.futures import Future
 from contextlib import suppress
@@ -95,7 +96,8 @@ class Elector:
                 if record and record.status == "running":
                     self._check_seat()
                 beat = (progress.epoch, progress.beat) if progress and progress.beat else None
-                return election.RegistryRead(record, beat, [n.name for n in self._candidates()])
+                names = [node.name for node in self._candidates()]
+                return election.RegistryRead(record, beat, names, time.time())
             case election.ProbeTeam(epoch, workers):
                 self._retry_links(epoch)
                 return election.Probed(self._canvass(epoch, list(workers), latest=False))

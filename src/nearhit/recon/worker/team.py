@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from nearhit.cluster.membership.member import Member
 from nearhit.recon.job.records import Endpoint
 from nearhit.recon.job.run_report import Recovery
+from nearhit.recon.worker.failures import Failures
 from nearhit.state.records import JobRecord
 
 
@@ -20,6 +21,7 @@ class Team(msgspec.Struct):
     key: str = ""
     """Where in the registry a large team is stored. The record, which every worker reads again and
     again, then lists no members and no endpoints."""
+    failures: Failures = Failures()
 
     @classmethod
     def of(cls, record: JobRecord) -> "Team":

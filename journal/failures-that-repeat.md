@@ -1,0 +1,21 @@
+---
+topic: Failures
+summary: A node is left out after its second loss, for longer each time
+---
+# Failures that repeat
+
+## One node fails again and again
+
+One worker of six died 11 s after each start. Every election took it back, and the 25th stopped the job, with five healthy nodes.
+
+| Option | Why not, or why |
+|---|---|
+| A longer back-off in the agent | It resets after 10 s of life, less than a large job's loading. It knows nothing after a reboot, nor of pauses and cut links |
+| `left_out`, as for slow nodes | That goes by a node's life, so a reboot clears it, and it never ends for a node that doesn't reboot |
+| Leaving it out for a number of saves | Saves are a second or ten minutes apart |
+| **Losses by name in the team's record, and a ban by the wall clock** | 2 minutes after the second loss, and four times as long after each further one |
+
+A node that always fails thus costs a day's job seven epochs. A first loss is free, because the node that returns still holds its saves, and most losses don't repeat.
+
+A loss is a worker that is new, missing or cut off. Where there is none, it counts against a node that most of the surest reports name, so a node that
+keeps pausing or meeting damage is left out too. What takes more than half of a team counts against nobody: that is a restart of the cluster.

@@ -1,0 +1,28 @@
+"""Faults that repeat, and nodes that come and go by plan."""
+
+import signal
+
+from tests.faults.pacing import goes_on, victim, with_a_save
+from tests.faults.rig import Broken
+
+
+def _next_epoch(rig, epoch):
+    rig.wait(lambda: rig.epoch() > epoch, "a new epoch")
+    rig.advance(1)
+
+
+def flap(rig, chance, what, who):
+    """A node fails whenever it serves. After the second time the job must do without it."""
+    with_a_save(rig)
+    name = victim(rig, chance, who)
+    for _ in range(2):
+        epoch = rig.epoch()
+        if what == "worker":
+            rig.signal(rig.family(name, "worker"), signal.SIGKILL)
+        else:
+            rig.trap("solver.step", "fail in a thread", node=name)
+            rig.release(2)
+        _next_epoch(rig, epoch)
+    goes_on(rig)
+    if name in rig.team():
+        raise Broken("faulty node stays out", f"{name} is in the team {rig.team()}")
