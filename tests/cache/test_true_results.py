@@ -1,9 +1,9 @@
 """A call returns what the user's function would have, however it is called."""
 
 import dataclasses
+import tracemalloc
 from collections import OrderedDict, defaultdict, namedtuple
-from functools import cached_property, partial
-from types import SimpleNamespace
+from functools import cached_property
 
 import msgspec
 import numpy as np
@@ -123,153 +123,27 @@ def test_a_record_that_is_also_a_list_is_refused():
         digest(dataclasses.make_dataclass("Angles", ["size"], bases=(list,))(4))
 
 
-class Projector:
-    def forward(self, x):
-        return x
-
-    def __call__(self, x, location=0):
-        return x * (1 + location)
-
-
-def hidden(function):
-    return lambda *args, **kwargs: function(*args, **kwargs)
-
-
-def chunk(x, location=0):
-    return x * (1 + location)
-
-
-def forwarder(x, **options):
-    return chunk(x, **options)
-
-
-class Forwarder:
-    def __init__(self):
-        self.inner = SimpleNamespace(chunk=chunk)
-
-    def apply(self, *args, **kwargs):
-        return self.inner.chunk(*args, **kwargs)
-
-    def __call__(self, x, **kwargs):
-        return self.apply(x, **kwargs)
-
-
-@pytest.mark.parametrize(
-    ("function", "keywords", "factor"),
-    [
-        (Projector(), {}, 4),
-        (hidden(Projector()), {}, 4),
-        (forwarder, {}, 4),
-        (lambda x, location, /: x * location, {}, 3),
-        (lambda x, location=0, scale=1, /: x * location * scale, {"scale": 2.0}, 6),
-        (Forwarder().apply, {}, 4),
-        (Forwarder(), {}, 4),
-        (lambda x, **options: x * (options["location"] + ("scale" in options)), {"scale": 2.0}, 3),
-        (hidden(Projector()), {"scale": 2.0}, 4),
-        (hidden(lambda x, scale=1: scale * x), {"scale": 2.0}, 1),
-        (lambda x, location, scale: location * scale * x, {"scale": 2.0}, 6),
-        (hidden(np.negative), {"scale": 2.0}, -1),
-        (lambda x, **options: options.get("location", 0) * x, {}, 3),
-        (lambda x, p, out: np.multiply(x, p, out=out), {"out": np.empty(6)}, 3),
-    ],
-)
-def test_a_function_gets_the_keywords_that_it_takes(function, keywords, factor):
-    with connect() as cache:
-        wrapped = cache.operator("f").wrap(function)
-        for _ in range(3):
-            np.testing.assert_array_equal(wrapped(X, location=3, **keywords), factor * X)
-        assert cache.stats()["hits_local"] > 0
-
-
-def test_a_function_that_does_not_ask_gets_no_keywords():
-    def windowed(x, out, **options):
-        out *= 2
-        return np.negative(out, out=out, **options)
-
-    with connect() as cache:
-        einsum = cache.operator("einsum").wrap(partial(np.einsum, "i,i->i", X, optimize=True))
-        np.testing.assert_array_equal(einsum(X, location=3, scale=1.0), X * X)
-        x = X.copy()
-        cache.operator("in place").wrap(windowed)(x, out=x, location=3)
-        np.testing.assert_array_equal(x, -2 * X)
-        seen = cache.operator("lax").wrap(lambda x, **options: len(options) + x)
-        np.testing.assert_array_equal(seen(X, location=3, scale=2.0), X)
-
-
-class Subclass(Forwarder):
-    def apply(self, x, **kwargs):
-        return super().apply(x, **kwargs)
-
-
-def through_a_local(x, **options):
-    hidden = chunk  # which is also a global
-    return hidden(x, **options)
-
-
-def updating(x, **options):
-    (settings := {"location": 0}).update(**options)
-    return chunk(x, settings["location"])
-
-
-@pytest.mark.parametrize(
-    "function",
-    [
-        lambda x, **given: chunk(x, {"location": 0, **given}["location"]),
-        lambda x, **given: chunk(x, dict({"location": 0}, **given)["location"]),
-        lambda x, **given: chunk(x, **({"location": 0} | given)),
-        lambda x, **given: chunk(x, **{**given}),
-        lambda x, **given: sum(chunk(x, given.get("location", 0)) for _ in range(1)),
-        Subclass().apply,
-        through_a_local,
-        updating,
-    ],
-)
-def test_a_location_reaches_a_function_that_reads_it_indirectly(function):
-    with connect() as cache:
-        np.testing.assert_array_equal(cache.operator("f").wrap(function)(X, location=3), 4 * X)
-
-
-def test_looking_at_a_function_runs_none_of_it_and_ignores_other_calls():
-    class Lazy:
-        @property
-        def plan(self):
-            return self.ready
-
-        def __call__(self, x, **options):
-            return self.plan(x, **options)
-
-    with connect() as cache:
-        wrapped = cache.operator("lazy").wrap(lazy := Lazy())
-        lazy.ready = np.negative
-        np.testing.assert_array_equal(wrapped(X, location=3), -X)
-        starred = cache.operator("f").wrap(lambda x, **given: np.negative(chunk(*[x]), **given))
-        np.testing.assert_array_equal(starred(X, location=3), -X)
-
-
-def test_a_function_that_only_mentions_a_keyword_does_not_get_it():
-    def scaled(x, **options):
-        settings = {"scale": 2, "location": 0}
-        return np.negative(chunk(x, settings["location"]) * settings["scale"], **options)
-
-    with connect() as cache:
-        np.testing.assert_array_equal(
-            cache.operator("f").wrap(scaled)(X, location=3, scale=1.0), -2 * X
-        )
-
-
-def test_an_error_about_a_location_is_not_taken_for_a_refusal_of_the_keyword():
-    with connect() as cache, pytest.raises(TypeError, match="unsupported operand"):
-        cache.operator("f").wrap(hidden(Projector()))(X, location="left")
-
-
-@pytest.mark.parametrize("placed", [False, True])
-def test_a_module_inside_another_gets_its_location(placed):
+def test_a_further_argument_may_be_a_conjugated_or_negated_view():
     torch = pytest.importorskip("torch")
-    forward = (lambda _, x, location=0: x * (1 + location)) if placed else (lambda _, x: 4 * x)
-    module, x = type("Scaling", (torch.nn.Module,), {"forward": forward})(), torch.ones(3)
+    x = torch.arange(4.0) + 2j
     with connect() as cache:
-        for name, each in {"alone": module, "inside": torch.nn.DataParallel(module)}.items():
-            assert torch.equal(cache.operator(name).wrap(each)(x, location=3), 4 * x)
+        wrapped = cache.operator("f").wrap(lambda x, kernel: x * kernel)
+        for kernel in 2 * [x.conj(), x.conj().imag, x, x.imag]:
+            assert torch.equal(wrapped(x, kernel), x * kernel)
+
+
+def test_a_transposed_argument_is_told_apart_without_a_copy():
+    matrix, x = np.random.default_rng(0).random((1000, 1000)), np.ones(1000)
+    with connect() as cache:
+        wrapped = cache.operator("f").wrap(lambda x, matrix: x * matrix[0])
+        for each in 2 * [matrix, matrix.T, matrix[::-1].T, np.asfortranarray(matrix)]:
+            np.testing.assert_array_equal(wrapped(x, each), each[0])
+        tracemalloc.start()
+        try:
+            wrapped(x, matrix.T)
+            assert tracemalloc.get_traced_memory()[1] < matrix.nbytes
+        finally:
+            tracemalloc.stop()
 
 
 @pytest.mark.parametrize("iterations", [None, 5])

@@ -16,6 +16,7 @@ _PLAIN = (np.ndarray, np.memmap)
 _NUMBERS = (bool, int, float, complex)
 _SMALL = 4096  # values
 _ONE_ARRAY = Form()
+_USUAL_MODES = True, -1, "None", "torch.float32"
 
 
 def is_tensor(value: Any) -> bool:
@@ -93,11 +94,22 @@ def fill(out: Any, value: Any) -> None:
 def torch_modes() -> tuple[object, ...]:
     """The settings under which PyTorch attaches derivatives to a result, or changes its type.
 
-    A result that was computed under other settings can't stand in for one under these.
+    A result that was computed under other settings can't stand in for one under these. That holds
+    for a function of NumPy arrays too, which may use PyTorch inside. Empty if none was changed.
     """
-    torch = sys.modules["torch"]
+    # Another thread may be in the middle of importing it.
+    if (torch := sys.modules.get("torch")) is None or not hasattr(torch, "autograd"):
+        return ()
     level = torch.autograd.forward_ad._current_level
-    return torch.is_grad_enabled(), level, torch.is_autocast_enabled("cpu")
+    modes = torch.is_grad_enabled(), level, str(_autocast(torch)), str(torch.get_default_dtype())
+    return () if modes == _USUAL_MODES else modes
+
+
+def _autocast(torch: Any) -> object:
+    """The type to which operations on the CPU are cast, if any."""
+    if hasattr(torch, "get_autocast_dtype"):  # from version 2.4 on
+        return torch.get_autocast_dtype("cpu") if torch.is_autocast_enabled("cpu") else None
+    return torch.get_autocast_cpu_dtype() if torch.is_autocast_cpu_enabled() else None
 
 
 def axis_order(array: np.ndarray) -> tuple[int, ...]:

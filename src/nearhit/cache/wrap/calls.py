@@ -1,7 +1,6 @@
 """One call of a wrapped function: which argument is what."""
 
 import inspect
-import sys
 from collections.abc import Callable, Hashable, Iterator
 from itertools import chain, count
 from typing import Any
@@ -15,12 +14,9 @@ from nearhit.cache.keys.scope import digest, record_state
 from nearhit.cache.local.metadata import Form
 from nearhit.cache.solve.inputs import RawInput, site_of
 from nearhit.cache.wrap import signatures
-from nearhit.cache.wrap.watching import Watch
 from nearhit.errors import NearhitError
 
 _Parameter = inspect.Parameter
-_MOST_WATCHED = 64  # kinds of call, for one function
-_HAS_A_LOCATION = "multiple values for argument 'location'"  # from a callee that is given its own
 
 
 class Function:
@@ -28,20 +24,17 @@ class Function:
 
     def __init__(self, function: Callable[..., Any], name: str) -> None:
         self.run, self.name = function, name
-        parameters = signatures.parameters_with_forward(function)
+        parameters = signatures.parameters_of(function)
         positional = [p for p in parameters if p.kind <= _Parameter.POSITIONAL_OR_KEYWORD]
         self.names = {p.name for p in parameters}
-        if signatures.asks_for_location(function):
-            self.names.add("location")
         self.input_name = positional[0].name if positional else "x"
         self.positional = [p.name for p in positional[1:]]  # after the input
         self.takes_any_number = any(p.kind == _Parameter.VAR_POSITIONAL for p in parameters)
         self.needs_second = len(positional) > 1 and positional[1].default is _Parameter.empty
-        self.may_ask = signatures.takes_any(parameters)
-        """Whether a callee that shows only as it runs may want the location."""
-        self.watched: set[Hashable] = set()
-        """The kinds of call that have shown no such wish."""
-        self.takes_input_alone = not (self.needs_second or self.may_ask or "location" in self.names)
+        self.takes_any_keyword = any(p.kind == _Parameter.VAR_KEYWORD for p in parameters)
+        self.takes_input_alone = not (
+            self.needs_second or self.takes_any_keyword or "location" in self.names
+        )
         self.takes_location_alone = "location" in self.names and (
             not self.needs_second or self.positional[0] == "location"
         )
@@ -58,12 +51,11 @@ class Arguments:
         self._others: dict[Any, Any] = {}
         self._args: tuple[Any, ...] = ()
         self._kwargs, self._owns_memory = kwargs, False
-        self._withheld: dict[str, Any] = {}
         self.stays_out = False
         """Whether the cache must stay out of this call."""
         # Most calls give an array and a location alone.
         plain = len(args) == 1 and type(args[0]) is np.ndarray and function.takes_input_alone
-        if plain and len(kwargs) == ("location" in kwargs):
+        if plain and len(kwargs) == ("location" in kwargs) and not values.torch_modes():
             self._x = args[0]
             arrays = [values.as_array(self._x, function.input_label)]
             self.request = RawInput(arrays, kwargs.pop("location", None))
@@ -95,6 +87,11 @@ class Arguments:
         named = dict(zip(chain(function.positional, count()), rest, strict=False))
         lacks_second = function.needs_second and not rest and function.positional[0] not in kwargs
         own = {name: kwargs.pop(name) for name in signatures.OWN & kwargs.keys() - function.names}
+        withheld = {name for name, value in own.items() if value is not None}
+        if lacks_second:
+            withheld.discard("location")
+        if withheld and function.takes_any_keyword:
+            raise NearhitError(_ambiguous(function.name, min(withheld)))
         given: dict[Any, Any] = named | kwargs
         location = given.pop("location", own.get("location"))
         self.out = given.pop("out", None)
@@ -117,53 +114,15 @@ class Arguments:
                 [(each.dtype.str, each.shape) for each in self._outs()],
             )
         self._others = given
-        identity = (self._identity(form),) if given or form.parts else ()
-        withholds = function.may_ask and "location" in own and not lacks_second
-        if withholds and len(function.watched) < _MOST_WATCHED:
-            self._kind = identity, *((x.dtype, x.shape) for x in arrays)
-            if self._kind not in function.watched:
-                self._withheld = {"location": location}
+        modes = values.torch_modes()
+        identity = (self._identity(form, modes),) if given or form.parts or modes else ()
         return RawInput(arrays, location, own.get("scale"), identity)
 
     def compute(self) -> list[Any]:
         """The function's result, in a list that is the only reference to it."""
-        returned = self._watched() if self._withheld else [self._run()]
+        returned = [self.function.run(self._x, *self._args, **self._kwargs)]
         self._owns_memory = values.owns_memory(returned[0])
         return returned
-
-    def _run(self, **more: Any) -> Any:
-        return self.function.run(self._x, *self._args, **self._kwargs, **more)
-
-    def _watched(self) -> list[Any]:
-        """As `compute`. A callee that wants the location gets it, in a second run."""
-        function, watch = self.function, Watch(sys._getframe())
-        others = {name: value for name, value in self._others.items() if name != "out"}
-        read = [*self.request.arrays, *_arrays_in(others)]
-        before, first = list(map(fingerprint, read)), []
-        try:
-            with watch.running():
-                first = [function.run(self._x, *self._args, **self._kwargs)]
-        except Exception:
-            if watch.asked.isdisjoint(self._withheld):
-                raise
-        if "location" in watch.asked:
-            if list(map(fingerprint, read)) != before:
-                raise NearhitError(
-                    f"{function.name} overwrote an argument before it showed that it needs "
-                    "`location`; give it a parameter of that name"
-                )
-            try:
-                second = [self._run(**self._withheld)]
-            except TypeError as error:
-                if _HAS_A_LOCATION not in str(error).replace("keyword ", ""):
-                    raise
-                first = [self._run()]
-            else:
-                function.names = function.names | {"location"}
-                return second
-        if any(x.any() for x in self.request.arrays):  # zeros may take a short cut
-            function.watched.add(self._kind)
-        return first
 
     def private(self, returned: list[Any]) -> Any:
         """What `compute` gave, as the caller may have it."""
@@ -215,7 +174,7 @@ class Arguments:
     def _outs(self) -> list[np.ndarray]:
         return [values.as_array(each, "`out`") for each in values.members(self.out)]
 
-    def _identity(self, form: Form) -> bytes:
+    def _identity(self, form: Form, modes: tuple[object, ...]) -> bytes:
         parts = {}
         for name, value in self._others.items():
             what = f"the argument {name!r} of {self.function.name}"
@@ -226,8 +185,15 @@ class Arguments:
                     f"{what} is a {type(value).__name__} that the cache can't compare between "
                     "calls: pass numbers, text or plain arrays, or bind it with functools.partial"
                 ) from error
-        tensors = any(part.kind == "tensor" for part in form.parts)
-        return digest(form, parts, values.torch_modes() if tensors else None)
+        return digest(form, parts, modes)
+
+
+def _ambiguous(operator: str, keyword: str) -> str:
+    return (
+        f"`{keyword}=` may be meant for the cache alone or for the function of {operator} too, "
+        "since that takes `**kwargs` or declares no signature. To pass it on, wrap "
+        f"`lambda x, {keyword}: f(x, {keyword}={keyword})`. Otherwise wrap `lambda x: f(x)`"
+    )
 
 
 def _arrays_in(value: Any) -> Iterator[np.ndarray]:
@@ -242,10 +208,9 @@ def _described(value: Any, what: str) -> Any:
     """`value` as plain data that also tells its types apart, and is short for a large array."""
     if isinstance(value, np.ndarray | np.generic) or values.is_tensor(value):
         array = values.as_array(value, what)
-        modes = values.torch_modes() if values.is_tensor(value) else None
         layout = array.dtype.str, array.shape, (order := values.axis_order(array))
         as_it_lies = array.transpose(order) if order else array
-        return type(value).__name__, layout, modes, fingerprint(as_it_lies)
+        return type(value).__name__, layout, fingerprint(as_it_lies)
     if type(value) in (list, tuple):
         return type(value).__name__, [_described(each, what) for each in value]
     if type(value) is dict:

@@ -1,44 +1,44 @@
-"""Which of the wrapper's own keywords a user's function asks for, told without calling it."""
+"""The parameters that a user's function declares."""
 
 import inspect
 import re
 import sys
-from collections.abc import Callable, Iterator
-from contextlib import suppress
-from functools import partial
+from collections.abc import Callable
 from inspect import Parameter
-from itertools import islice
 from types import MethodType
 from typing import Any
 
-from nearhit.cache.wrap.bytecode import KeywordUse, identity, is_python
-
 OWN = frozenset({"scale", "location"})
-_ANY = Parameter("args", Parameter.VAR_POSITIONAL)
-_SCALE = Parameter("scale", Parameter.KEYWORD_ONLY, default=None)
-_MOST_FUNCTIONS, _MOST_GUESSES = 1000, 2  # that are looked at for one, and in a row
+"""The keywords that a wrapped function takes besides the function's."""
+
+_ANY_NUMBER = Parameter("args", Parameter.VAR_POSITIONAL)
+_ANY_KEYWORD = Parameter("kwargs", Parameter.VAR_KEYWORD)
 
 
 def parameters_of(function: Callable[..., Any]) -> list[Parameter]:
+    """Its signature. A function that declares none counts as taking `*args, **kwargs`."""
+    receiver = _receiver(function)
     try:
-        return list(inspect.signature(_receiver(function)).parameters.values())
+        parameters = list(inspect.signature(receiver).parameters.values())
     except (ValueError, TypeError):  # compiled functions need not have a signature
-        return _declared_by(function) or [_ANY, *_documented_by(function)]
+        parameters = _of_torch_script(function) or _of_docstring(function)
+    return parameters + _of_decorators(receiver)
 
 
-def parameters_with_forward(function: Callable[..., Any]) -> list[Parameter]:
-    """As `parameters_of`, but an object's `forward` says what its `**kwargs` leave open."""
-    own = parameters_of(function)
-    if not takes_any(own) or not callable(forward := getattr(function, "forward", None)):
-        return own
-    behind = [p for p in parameters_of(forward) if p.kind != Parameter.VAR_KEYWORD]
-    if len(own) == 2 and own[0].kind == Parameter.VAR_POSITIONAL:
-        return [*behind, *own]
-    return [*own[:-1], *(_SCALE for p in behind if p.name == "scale"), own[-1]]
+def _of_decorators(function: Any) -> list[Parameter]:
+    """Those of `OWN` that a decorator names, which `functools.wraps` hides."""
+    found = []
+
+    def look_at(layer: Any) -> bool:
+        if inspect.isfunction(layer) or inspect.ismethod(layer):
+            found.extend(OWN & inspect.signature(layer, follow_wrapped=False).parameters.keys())
+        return False
+
+    inspect.unwrap(function, stop=look_at)
+    return list(map(_keyword, found))
 
 
-def _declared_by(function: Any) -> list[Parameter]:
-    """Those of a TorchScript function."""
+def _of_torch_script(function: Any) -> list[Parameter]:
     return [
         Parameter(
             each.name,
@@ -49,61 +49,17 @@ def _declared_by(function: Any) -> list[Parameter]:
     ]
 
 
-def _documented_by(function: Any) -> list[Parameter]:
-    """Ours among those in its docstring's first line, where pybind11 and f2py give them."""
-    call = re.match(r"\s*[\w, =]+\((.*)", str(getattr(function, "__doc__", "")))
-    named = OWN & set(re.findall(r"(?:^|[,\[]) ?(\w+)", call[1] if call else ""))
-    return [Parameter(name, Parameter.KEYWORD_ONLY, default=None) for name in sorted(named)]
+def _of_docstring(function: Any) -> list[Parameter]:
+    """NumPy, PyTorch, pybind11 and f2py give the signature in the docstring's first line."""
+    call = re.match(r"\s*(?:[\w, ]+= ?)?[\w.]+\((.*)", str(getattr(function, "__doc__", "")))
+    line = call[1] if call else ""
+    named = OWN & set(re.findall(r"(?:^|[,\[]) ?(\w+)", line))
+    is_whole = ")" in line and "**" not in line
+    return [_ANY_NUMBER, *map(_keyword, sorted(named)), *([] if is_whole else [_ANY_KEYWORD])]
 
 
-def asks_for_location(function: Callable[..., Any]) -> bool:
-    """Whether it names `location`, or reads it from its `**kwargs` or passes it on with them.
-
-    Many a function passes its `**kwargs` to a library that would refuse it.
-    """
-    found, seen = [(function, 0)], {(identity(function), False)}
-    for each, guesses in islice(found, _MOST_FUNCTIONS):
-        with suppress(Exception):  # a proxy may raise anything when it is looked at
-            own, sure, guessed = _looks_at(each, guesses < _MOST_GUESSES)
-            if "location" in own:
-                return True
-            for callees, count in (sure, guesses), (guessed, guesses + 1):
-                for callee in filter(callable, callees):
-                    if (key := (identity(callee), bool(count))) not in seen:
-                        seen.add(key)
-                        found.append((callee, count))
-    return False
-
-
-def _looks_at(function: Any, guessing: bool) -> tuple[set[str], list[Any], list[Any]]:
-    """The keywords that it may take itself, what it passes the others on to, and what it may."""
-    parameters = parameters_of(function)
-    names = {parameter.name for parameter in parameters}
-    if not takes_any(parameters):
-        return names, [], []
-    body: Any = _receiver(function)
-    if not inspect.isroutine(body):
-        body = body.__call__
-    body = body.__func__ if isinstance(body, staticmethod) else body
-    if not is_python(body):
-        return names, list(_held_by(function)), []
-    if (decorated := getattr(body, "__wrapped__", None)) is not None:  # whose signature that was
-        owner = body.__self__ if type(body) is MethodType else None
-        return names, [decorated if owner is None else MethodType(decorated, owner)], []
-    use = KeywordUse(body, parameters[-1].name)
-    ends = [_is_an_end(callee) for callee in use.callees if callee is not dict]
-    if not guessing or (all(ends) and (ends or not use.escapes)):
-        return names | use.keys, use.callees, []
-    return names | use.keys, use.callees, use.guesses()
-
-
-def takes_any(parameters: list[Parameter]) -> bool:
-    return bool(parameters) and parameters[-1].kind == Parameter.VAR_KEYWORD
-
-
-def _is_an_end(callee: Any) -> bool:
-    """Whether it refuses the keywords that it doesn't name."""
-    return callee is not None and callee is not partial and not takes_any(parameters_of(callee))
+def _keyword(name: str) -> Parameter:
+    return Parameter(name, Parameter.KEYWORD_ONLY, default=None)
 
 
 def _receiver(function: Callable[..., Any]) -> Callable[..., Any]:
@@ -114,15 +70,3 @@ def _receiver(function: Callable[..., Any]) -> Callable[..., Any]:
     if torch and type(function).__call__ is torch.nn.Module.__call__:
         return getattr(function, "forward")  # noqa: B009
     return function
-
-
-def _held_by(function: Callable[..., Any]) -> Iterator[Any]:
-    """What a decorator may call: its closure's values, its attributes and PyTorch's submodules."""
-    if isinstance(function, partial):
-        yield from (function.func, *function.args, *function.keywords.values())
-    for cell in getattr(function, "__closure__", None) or ():
-        with suppress(ValueError):  # it is not set yet
-            yield cell.cell_contents
-    attributes = getattr(function, "__dict__", {})
-    yield from attributes.values()
-    yield from attributes.get("_modules", {}).values()

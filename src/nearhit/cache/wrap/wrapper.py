@@ -16,10 +16,6 @@ from nearhit.cache.solve.locations import Location
 from nearhit.cache.wrap.calls import Arguments, Function
 
 _FLOATS = tuple(map(np.dtype, "fdFD"))
-_KEEPS_SCALE = (
-    "`scale=` sets the cache's tolerance, and is not passed on in the function's `**kwargs`; "
-    "if it is meant for the function, give that a parameter named `scale`"
-)
 
 
 class Wrapper:
@@ -48,6 +44,7 @@ class Wrapper:
                 and len(kwargs) == ("location" in kwargs)
                 and (alone or (placed and kwargs))
                 and type(location := kwargs.get("location")).__hash__ is not None
+                and not values.torch_modes()
             ):
                 if (place := admit((location,), location is None)) is None:
                     began = clock()
@@ -59,8 +56,6 @@ class Wrapper:
                 request, copying = RawInput([x], location), copy
             else:
                 call = Arguments(described, args, kwargs)
-                if described.may_ask and call.request.scale is not None:
-                    driver.warn(_KEEPS_SCALE)
                 place, request = admit(call.site, call.unplaced), call.request
                 copying = copy and call.out is None  # what goes on to `out` is not copied twice
             own = place and (place.function is function or self._is_own(function, place))

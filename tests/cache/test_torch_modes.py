@@ -1,0 +1,54 @@
+"""A result that was computed under other settings of PyTorch is no hit."""
+
+from contextlib import contextmanager, nullcontext
+from functools import partial
+
+import pytest
+
+import nearhit
+
+torch = pytest.importorskip("torch")
+
+
+@contextmanager
+def default_dtype(dtype):
+    torch.set_default_dtype(dtype)
+    try:
+        yield
+    finally:
+        torch.set_default_dtype(torch.float32)
+
+
+MODES = [
+    nullcontext,
+    partial(torch.autocast, "cpu", dtype=torch.bfloat16),
+    partial(torch.autocast, "cpu", dtype=torch.float16),
+    partial(default_dtype, torch.float64),
+]
+
+
+@pytest.mark.parametrize("as_given", [torch.clone, torch.Tensor.numpy], ids=["tensor", "array"])
+def test_each_setting_has_its_own_results(as_given, monkeypatch):
+    for module in ("operator_entries", "reader"):
+        monkeypatch.setattr(f"nearhit.cache.{module}.DEADLINE", 10.0)
+    matrix = torch.linspace(0, 1, 64).reshape(8, 8)
+
+    def function(x):
+        return (matrix @ torch.as_tensor(x)).float() * torch.fft.fftfreq(8)
+
+    x = as_given(matrix.sin())
+    with nearhit.connect(None, job="j", geometry={}, tolerance=0.1, cost_rule=False) as cache:
+        wrapped = cache.operator("f").wrap(function)
+        for mode in 2 * MODES:
+            with mode():
+                torch.testing.assert_close(wrapped(x, location=0), function(x), rtol=0, atol=0)
+        assert cache.stats()["hits_local"] == len(MODES)
+
+
+@pytest.mark.filterwarnings("ignore::DeprecationWarning")
+def test_the_autocast_functions_of_version_2_3_are_enough(monkeypatch):
+    is_enabled = torch.is_autocast_enabled
+    monkeypatch.delattr(torch, "get_autocast_dtype", raising=False)
+    monkeypatch.setattr(torch, "is_autocast_enabled", lambda: is_enabled())
+    with nearhit.connect(None, job="j", geometry={}, tolerance=0.1) as cache:
+        assert torch.equal(cache.operator("f").wrap(torch.neg)(torch.ones(3)), -torch.ones(3))
