@@ -39,7 +39,9 @@ exact, exact_seconds = solve(normal)
 with nearhit.connect(
     None, job="example", geometry={"n": N}, tolerance=0.1, iterations=ITERATIONS
 ) as cache:
-    image, seconds = solve(cached_linear_operator(cache, "normal", normal, solver="plain-fista"))
+    image, seconds = solve(
+        cached_linear_operator(cache, "normal", normal, solver="plain-fista", channels=None)
+    )
     hits = cache.stats()["hits_local"]
 
 print(f"{exact_seconds:.2f} s exact, {seconds:.2f} s cached")

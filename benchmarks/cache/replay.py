@@ -58,7 +58,10 @@ def replay(team: lockstep.Team, options: argparse.Namespace, way: str, name: str
                 cluster, job=job, geometry={}, tolerance=workload.TOLERANCE, node=team.node
             )
             operator = stack.enter_context(cache).operator(
-                "double", linear=True, solver="plain-fista" if "wrap" in how else "unchecked"
+                "double",
+                linear=True,
+                solver="plain-fista" if "wrap" in how else "unchecked",
+                channels=None,
             )
         call = way_to_call(how, operator, load)
         ends = time.perf_counter() - began

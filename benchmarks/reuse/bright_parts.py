@@ -96,9 +96,9 @@ class Solve:
         options = {"tolerance": 0.1, "iterations": setting.iterations, "cost_rule": False}
         with nearhit.connect(None, job="bright", geometry=setting, **options) as cache:
             if way == "wrap":
-                cached = cache.operator("normal", linear=True, solver="plain-fista")
+                cached = cache.operator("normal", linear=True, solver="plain-fista", channels=None)
             else:
-                cached = cache.split_operator("normal", None, solver="plain-fista")
+                cached = cache.split_operator("normal", None, solver="plain-fista", channels=None)
             error = self._solve(cached.wrap(self._normal), cache.next_iteration) - self._exact
             hits = cache.stats()["hits_local"] / setting.iterations
         whole = np.linalg.norm(error) / np.linalg.norm(self._exact)

@@ -134,9 +134,9 @@ def measure(
 
         def wrap(name: str, function: Callable, linear: bool = True) -> Callable:
             if split:
-                operator = client.split_operator(name, None, solver=solver)
+                operator = client.split_operator(name, None, solver=solver, channels=None)
                 return _in_single_precision(operator.wrap(_on_image(function)))
-            whole = client.operator(name, linear, solver=solver)
+            whole = client.operator(name, linear, solver=solver, channels=None)
             if beside:
                 return _beside_another(whole.wrap(function))
             return _by_lookup(whole, function) if lookup else whole.wrap(function)

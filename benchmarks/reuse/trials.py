@@ -104,6 +104,7 @@ class Trial:
             streams=streams,
             blend=blend,
             solver="plain-fista",
+            channels=None,
             watch=False,
         )
         return cache, split

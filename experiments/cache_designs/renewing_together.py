@@ -27,7 +27,9 @@ def client(options, load_borne, rank):
     time.perf_counter = clock = lambda: time.thread_time() + load.computed * options.recompute
     with nearhit.connect(None, job="j", geometry={}, tolerance=workload.TOLERANCE) as cache:
         call, marks = (
-            cache.operator("double", linear=True, solver="plain-fista").wrap(load.compute),
+            cache.operator("double", linear=True, solver="plain-fista", channels=None).wrap(
+                load.compute
+            ),
             [clock()],
         )
         for iteration in range(options.iterations):

@@ -33,7 +33,9 @@ class PlainNormal(Normal):
         self._whole_planes = cache
         self._scale = None
         self._norms = np.zeros(share.geometry.planes)
-        self._wrapped = cache.operator("plane", linear=True, solver="plain-fista").wrap(self._exact)
+        self._wrapped = cache.operator(
+            "plane", linear=True, solver="plain-fista", channels=None
+        ).wrap(self._exact)
 
     def next_iteration(self):
         self._whole_planes.next_iteration()

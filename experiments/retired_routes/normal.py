@@ -200,6 +200,7 @@ class Normal:
             norm=workspace.operator.norm,
             streams=solves,
             solver="plain-fista",
+            channels=None,
             watch=False,
         )
         for solve, weight in enumerate(workspace.spec.problem.tv_weights[:solves]):

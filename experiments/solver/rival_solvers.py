@@ -65,7 +65,12 @@ def plane_stage(operator: serial.Operator, cached: bool) -> Iterator[Callable[[n
     with nearhit.connect(None, job="rivals", geometry={}, **options) as store:
         shape = {"locations": planes, "rows": (0, n), "shape": (n, 2, n)}
         split = store.split_operator(
-            "planes", Alone(), norm=operator.planes.norm, solver="plain-fista", **shape
+            "planes",
+            Alone(),
+            norm=operator.planes.norm,
+            solver="plain-fista",
+            channels=None,
+            **shape,
         )
 
         def stage(v: np.ndarray) -> None:

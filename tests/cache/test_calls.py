@@ -158,7 +158,7 @@ def test_plain_lookups_refuse_masked_arrays_and_declarations_are_checked(cache):
     with pytest.raises(NearhitError, match="'admm'"):
         cache.operator("g", solver="admm")
     with pytest.raises(NearhitError, match="declared differently"):
-        cache.operator("f", solver="plain-fista")
+        cache.operator("f", solver="plain-fista", channels=None)
 
 
 def test_tensors_come_back_as_tensors(cache, torch):

@@ -7,26 +7,19 @@ import pytest
 from scipy.ndimage import gaussian_filter
 
 import nearhit
-from nearhit.cache.keys.channels import (
-    channels_of_rows,
-    local_channels_of_rows,
-    long_axes_of_rows,
-    share_for_channels,
-    shares_for_channels,
-    shares_for_local_channels,
-    shares_for_long_axes,
-)
+from nearhit.cache.adapters import cached_linear_operator
+from nearhit.cache.keys.channels import channel_sums, share_for_channels, shares_for_channels
 
 SIDE = 48
-# The order of the axes `[channels, y, x]` in memory, and the shape that the operator is given.
+# The order of the axes `[channels, y, x]` in memory, the shape that the operator is given, and
+# `channels=`, where that is not their number.
 LAYOUTS = {
-    "stacked": ((0, 1, 2), (1, -1, SIDE, SIDE)),
-    "last axis": ((1, 2, 0), (1, SIDE, SIDE, -1)),
-    "interleaved": ((1, 2, 0), (1, -1)),
-    "locations": ((0, 1, 2), (-1, SIDE, SIDE)),
-    "end to end": ((0, 1, 2), (1, -1)),
+    "stacked": ((0, 1, 2), (1, -1, SIDE, SIDE), 1),
+    "last axis": ((1, 2, 0), (1, SIDE, SIDE, -1), -1),
+    "interleaved": ((1, 2, 0), (1, -1), None),
+    "locations": ((0, 1, 2), (-1, SIDE, SIDE), 0),
+    "end to end": ((0, 1, 2), (1, -1), None),
 }
-FOUND = list(LAYOUTS)[:-1]
 
 
 @pytest.fixture(autouse=True)
@@ -44,6 +37,8 @@ def images(count, kind):
         truth[1] = 1 + truth[1] / 300
     elif kind == "scaled":
         truth[1] /= 300
+    elif kind == "bare":
+        truth[1] = (truth[1] > 1) / 300
     elif kind == "fading":
         truth = 1 + truth * np.float32(np.geomspace(300, 1 / 300, count).clip(0, 1))[:, None, None]
     elif kind == "levels":
@@ -53,11 +48,15 @@ def images(count, kind):
 
 
 def laid_out(channels, layout):
-    order, shape = LAYOUTS[layout]
+    order, shape, _ = LAYOUTS[layout]
     return np.ascontiguousarray(channels.transpose(order)).reshape(shape)
 
 
-def drift_and_hits(way, layout, truth, capped=False):
+def named(layout, count):
+    return count if LAYOUTS[layout][2] is None else LAYOUTS[layout][2]
+
+
+def drift_and_hits(way, layout, truth, capped=False, one_quantity=False):
     """The worst channel's drift with its mean removed, away from any margin."""
     order, seen = LAYOUTS[layout][0], np.random.default_rng(0).random((SIDE, SIDE)) < 0.5
 
@@ -82,16 +81,21 @@ def drift_and_hits(way, layout, truth, capped=False):
 
     options = {"tolerance": 0.1, "iterations": 100, "cost_rule": False, "memory": 1 << 26}
     with nearhit.connect(None, job="j", geometry={}, **options) as cache:
+        channels_given = None if one_quantity else named(layout, len(truth))
+        declared = {"solver": "plain-fista", "channels": channels_given}
         if way == "split":
-            operator = cache.split_operator("n", None, solver="plain-fista")
+            cached = solve(cache.split_operator("n", None, **declared).wrap(normal))
         else:
-            operator = cache.operator("n", linear=True, solver="plain-fista")
-        cached, exact, counts = solve(operator.wrap(normal)), solve(normal), cache.stats()
+            wrapped = cache.operator("n", linear=True, **declared).wrap(normal)
+            cached = solve(lambda x: wrapped(x[0] if x.ndim == 2 else x))
+        exact, counts = solve(normal), cache.stats()
     drifts = np.linalg.norm(cached - exact, axis=(1, 2)) / np.linalg.norm(exact, axis=(1, 2))
+    if one_quantity:
+        drifts = np.linalg.norm(cached - exact) / np.linalg.norm(exact)
     return drifts.max(), counts["hits_local"] / counts["lookups"]
 
 
-@pytest.mark.parametrize("layout", FOUND)
+@pytest.mark.parametrize("layout", LAYOUTS)
 @pytest.mark.parametrize("way", ["wrap", "split"])
 @pytest.mark.parametrize("kind", ["dim", "flat", "levels"])
 @pytest.mark.parametrize(("count", "capped"), [(3, False), (5, False), (5, True), (8, True)])
@@ -99,14 +103,13 @@ def test_a_faint_channel_keeps_its_course(layout, way, kind, count, capped):
     assert drift_and_hits(way, layout, images(count, kind), capped)[0] < 0.02
 
 
-@pytest.mark.parametrize("layout", FOUND)
+@pytest.mark.parametrize("layout", LAYOUTS)
 @pytest.mark.parametrize("way", ["wrap", "split"])
 def test_channels_that_are_alike_keep_their_hits(layout, way):
     drift, hits = drift_and_hits(way, layout, images(5, "alike"))
     assert drift < 0.02 and hits > 0.1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like an image's margin")
 def test_a_faint_channel_in_one_stretch_of_a_flat_vector_keeps_its_course():
     for count in 8, 10, 12:
         assert drift_and_hits("split", "end to end", images(count, "flat"))[0] < 0.02
@@ -121,6 +124,8 @@ def test_a_dim_channel_among_over_16_keeps_its_course():
     [
         ("wrap", "last axis", "flat", True),
         ("wrap", "last axis", "fading", True),
+        ("wrap", "stacked", "bare", True),
+        ("wrap", "end to end", "bare", True),
         ("split", "stacked", "flat", False),
         ("split", "last axis", "dim", False),
         ("split", "last axis", "scaled", False),
@@ -132,31 +137,24 @@ def test_other_faint_channels_along_a_long_axis_keep_their_course(way, layout, k
 
 @pytest.mark.parametrize("layout", ["stacked", "last axis"])
 @pytest.mark.parametrize("way", ["wrap", "split"])
-def test_a_volume_with_a_slice_of_air_keeps_its_hits(way, layout):
-    truth = images(20, "alike")
+@pytest.mark.parametrize("slices", [8, 20])
+def test_a_volume_with_a_slice_of_air_keeps_its_hits(way, layout, slices):
+    truth = images(slices, "alike")
     truth[0] = 1e-3 * np.random.default_rng(0).standard_normal((SIDE, SIDE))
-    assert drift_and_hits(way, layout, truth)[1] > 0.1
+    assert drift_and_hits(way, layout, truth, one_quantity=True)[1] > 0.1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a volume's air")
-def test_a_dim_channel_without_a_level_limits_hits_along_a_long_axis():
-    assert share_for_channels(images(20, "scaled") * (images(20, "alike") > 1)) < 0.05
+@pytest.mark.parametrize("count", [20, 300])
+def test_a_dim_channel_without_a_level_limits_hits_along_a_long_axis(count):
+    assert share_for_channels(images(count, "bare"), 0) < 0.05
+    assert share_for_channels(images(count, "bare").T, 2) < 0.05
+    assert share_for_channels(images(count, "alike"), 0) == 1
 
 
-@pytest.mark.parametrize("layout", ["stacked", "last axis"])
-@pytest.mark.parametrize("kind", ["alike", "dim"])
-def test_nodes_find_the_same_channels_along_a_long_axis(layout, kind):
-    x = laid_out(1j * images(20, kind), layout)
-    rows = x.shape[1]
-    parts = [long_axes_of_rows(x[:, a:b], a, rows) for a, b in pairwise((0, 0, 1, 7, rows, rows))]
-    assert [share < 0.05 for share in shares_for_long_axes(sum(parts))] == 2 * [kind == "dim"]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="air looks like a dim channel")
-def test_a_short_stack_with_a_slice_of_air_keeps_its_hits():
-    truth = images(8, "alike")
-    truth[0] = 1e-3 * np.random.default_rng(0).standard_normal((SIDE, SIDE))
-    assert drift_and_hits("wrap", "stacked", truth)[1] > 0.1
+def test_a_dim_channel_of_a_few_specks_limits_hits():
+    x = images(3, "scaled")
+    x[1] *= np.random.default_rng(0).random((SIDE, SIDE)) < 0.002
+    assert share_for_channels(x, 0) < 0.05
 
 
 @pytest.mark.parametrize(
@@ -165,7 +163,7 @@ def test_a_short_stack_with_a_slice_of_air_keeps_its_hits():
 )
 def test_a_complex_inputs_parts_are_channels_unless_one_is_mere_rounding(real, imaginary, faint):
     first, second = np.random.default_rng(0).random((2, SIDE, SIDE))
-    share = share_for_channels(real * first + 1j * imaginary * second)
+    share = share_for_channels(real * first + 1j * imaginary * second, "complex")
     assert share < 0.01 if faint else share == 1
 
 
@@ -174,38 +172,39 @@ def test_a_faint_location_leaves_the_others_their_hits():
     assert drift < 0.02 and hits > 0.1
 
 
-@pytest.mark.parametrize("layout", ["stacked", "last axis", "interleaved"])
+@pytest.mark.parametrize("layout", LAYOUTS)
 @pytest.mark.parametrize("kind", ["alike", "dim"])
-def test_nodes_find_the_same_channels_wherever_their_rows_begin(layout, kind):
-    x = laid_out(1j * images(5, kind), layout)
+@pytest.mark.parametrize("count", [5, 20])
+def test_nodes_find_the_same_channels_wherever_their_rows_begin(layout, kind, count):
+    x = laid_out(1j * images(count, kind), layout)
+    assert (shares_over_nodes(x, named(layout, count)).min() < 0.05) == (kind == "dim")
+
+
+def shares_over_nodes(x, channels):
     rows = x.shape[1]
-    cuts = 0, 0, rows // 3 + 1, rows
-    parts = [channels_of_rows(x[:, a:b], a, rows)[1] for a, b in pairwise(cuts)]
-    assert (shares_for_channels(sum(parts)).min() < 0.05) == (kind == "dim")
+    cuts = pairwise((0, 0, 1, rows // 3 + 2, rows, rows))
+    return shares_for_channels(sum(channel_sums(x[:, a:b], channels, a, rows) for a, b in cuts))
 
 
-@pytest.mark.parametrize(
-    "x", [np.zeros(999), np.ones(999), np.array(1.0), np.ones((0, 9)), np.arange(4) > 1]
-)
-def test_an_input_with_nothing_to_measure_keeps_the_whole_cap(x):
-    assert share_for_channels(x) == 1
+@pytest.mark.parametrize("x", [np.zeros(999), np.array(0.0), np.ones((0, 9)), np.arange(4) > 1])
+def test_an_input_with_nothing_faint_in_it_keeps_the_whole_cap(x):
+    assert share_for_channels(x, None) == 1
 
 
 PAIRS = {
     "parts": (lambda x: x.view(np.complex64)[..., 0], lambda x: np.stack([x.real, x.imag], -1)),
     "last axis": (np.asarray, np.asarray),
     "interleaved": (
-        lambda x: x.reshape(*x.shape[:-2], -1),
-        lambda x: x.reshape(*x.shape[:-1], SIDE, 2),
+        lambda x: x.reshape(*x.shape[:-3], -1),
+        lambda x: x.reshape(*x.shape[:-1], SIDE, SIDE, 2),
     ),
 }
-HIDDEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bright locations hide it")
 
 
 @pytest.mark.parametrize(
-    "layout", ["parts", "last axis", pytest.param("interleaved", marks=HIDDEN)]
+    ("layout", "channels"), [("parts", "complex"), ("last axis", 3), ("interleaved", 2)]
 )
-def test_a_channel_that_is_faint_at_one_location_keeps_its_course(layout):
+def test_a_channel_that_is_faint_at_one_location_keeps_its_course(layout, channels):
     (given, taken), seen = PAIRS[layout], np.random.default_rng(0).random((SIDE, SIDE, 1)) < 0.5
     truth, width = np.stack(np.split(images(8, "alike"), 2), -1), (0, 1.5, 1.5, 0)
     truth[1, ..., 1] /= 1000
@@ -222,7 +221,7 @@ def test_a_channel_that_is_faint_at_one_location_keeps_its_course(layout):
 
     options = {"tolerance": 0.1, "iterations": 80, "cost_rule": False, "memory": 1 << 26}
     with nearhit.connect(None, job="j", geometry={}, **options) as cache:
-        operator = cache.split_operator("n", None, solver="plain-fista")
+        operator = cache.split_operator("n", None, solver="plain-fista", channels=channels)
         wrapped = operator.wrap(lambda x, _: given(normal(taken(x)[None])[0]))
         cached, exact = solve(lambda x: taken(wrapped(given(x)))), solve(normal)
         counts = cache.stats()
@@ -234,17 +233,73 @@ def test_a_channel_that_is_faint_at_one_location_keeps_its_course(layout):
 @pytest.mark.parametrize("factor", [1, 1 + 1j, 1 + 1e-6j])
 def test_nodes_find_the_location_that_has_a_faint_channel(layout, factor):
     x = factor * np.concatenate([laid_out(images(5, kind), layout) for kind in ("alike", "dim")])
-    rows = x.shape[1]
-    cuts = pairwise((0, 0, 1, 3, rows, rows))
-    alike, dim = shares_for_local_channels(
-        sum(local_channels_of_rows(x[:, a:b], a, rows) for a, b in cuts)
-    )
+    alike, dim = shares_over_nodes(x, named(layout, 5))
     assert alike == 1 and dim < 0.05
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="noise looks like a faint channel")
 @pytest.mark.parametrize("kind", ["on a substrate", "complex noise"])
 def test_a_sample_with_mere_noise_in_some_slices_or_one_part_keeps_its_hits(kind):
-    x, noise = images(20, "alike"), np.random.default_rng(0).normal(0, 1e-3, (7, SIDE, SIDE))
-    x[:7] = 0.5 + noise
-    assert share_for_channels(x if kind == "on a substrate" else x[-1] + 1j * noise[0]) > 0.3
+    truth, noise = images(20, "alike"), np.random.default_rng(0).normal(0, 1e-3, (7, SIDE, SIDE))
+    truth[:7] = 0.5 + noise
+    if kind == "complex noise":
+        truth = np.complex64(truth[-1:] + 1j * noise[0])
+    drift, hits = drift_and_hits("wrap", "stacked", truth, one_quantity=True)
+    assert drift < 0.02 and hits > 0.2
+
+
+def doubling(cache, way, **channels):
+    """Of a flat vector of 60 values."""
+    declared = {"solver": "plain-fista", **channels}
+    if way == "scipy":
+        return cached_linear_operator(cache, "n", 2 * np.eye(60), **declared).matvec
+    if way == "split":
+        wrapped = cache.split_operator("n", None, **declared).wrap(lambda x, _: 2 * x)
+        return lambda x: wrapped(x[None])[0]
+    operator = cache.operator("n", linear=True, **declared)
+
+    def by_lookup(x):
+        if (y := operator.lookup(x)) is None:
+            operator.put(x, y := 2 * x)
+        return y
+
+    return by_lookup if way == "lookup" else operator.wrap(lambda x: 2 * x)
+
+
+WAYS = ["wrap", "lookup", "split", "scipy"]
+OPTIONS = {"job": "j", "geometry": {}, "tolerance": 0.1, "cost_rule": False}
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_without_channels_only_identical_inputs_hit_and_one_warning_says_why(way, caplog):
+    start, heading = np.random.default_rng(0).random((2, 60), np.float32)
+    with nearhit.connect(None, **OPTIONS) as cache:
+        double = doubling(cache, way)
+        for i in [*range(40), 39, 39]:
+            x = start + 1e-4 * i * heading
+            np.testing.assert_array_equal(double(x), 2 * x)
+            cache.next_iteration()
+        assert cache.stats()["hits_local"] == 2
+    (warning,) = caplog.messages
+    assert "needs `channels=`" in warning
+
+
+@pytest.mark.parametrize("way", WAYS)
+@pytest.mark.parametrize("channels", [7, -1, "complex", "rgb", True, 2.0, (0, 1)], ids=str)
+def test_channels_that_do_not_fit_are_refused_by_the_first_call(way, channels):
+    with (
+        nearhit.connect(None, **OPTIONS) as cache,
+        pytest.raises(nearhit.NearhitError, match="channels="),
+    ):
+        doubling(cache, way, channels=channels)(np.zeros(60, np.float32))
+
+
+@pytest.mark.parametrize("axis", [3, -4])
+def test_an_axis_that_the_input_lacks_is_refused(axis):
+    declared = {"solver": "plain-fista", "channels": axis}
+    with nearhit.connect(None, **OPTIONS) as cache:
+        for operator in (
+            cache.operator("a", True, **declared),
+            cache.split_operator("b", None, **declared),
+        ):
+            with pytest.raises(nearhit.NearhitError, match=rf"channels={axis} .* \(2, 4, 8\)"):
+                operator.wrap(lambda x, _: x)(np.ones((2, 4, 8), np.float32))

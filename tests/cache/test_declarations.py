@@ -37,8 +37,8 @@ def exact(x, _=None):
 
 def through(cache, way, solver, **options):
     if way == "split":
-        return cache.split_operator("n", None, solver=solver, blend=True).wrap(exact)
-    op = cache.operator("n", solver=solver, **{"linear": True} | options)
+        return cache.split_operator("n", None, solver=solver, channels=None, blend=True).wrap(exact)
+    op = cache.operator("n", solver=solver, channels=None, **{"linear": True} | options)
 
     def look_up(x, location):
         if (y := op.lookup(x, location)) is None:
@@ -146,8 +146,8 @@ def test_an_operator_that_is_first_used_in_mid_solve_knows_the_iteration(way, de
 
 def as_plain_fista(cache, way, normal):
     if way == "split":
-        return cache.split_operator("n", None, solver="plain-fista").wrap(normal)
-    return cache.operator("n", linear=True, solver="plain-fista").wrap(normal)
+        return cache.split_operator("n", None, solver="plain-fista", channels=None).wrap(normal)
+    return cache.operator("n", linear=True, solver="plain-fista", channels=None).wrap(normal)
 
 
 def closes_quietly(way, gains, data, high=np.inf, told=True):

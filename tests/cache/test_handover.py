@@ -32,7 +32,7 @@ def solve(cluster, monkeypatch, request):
     monkeypatch.setattr("nearhit.cache.remote.fetch.FetchTimes.within", lambda *_: True)
     monkeypatch.setattr(handover, "_COST", 0.0)
 
-    def run(shift, solver="plain-fista"):
+    def run(shift, solver="plain-fista", channels=None):
         options = {
             "geometry": shift,
             "tolerance": 0.1,
@@ -46,7 +46,10 @@ def solve(cluster, monkeypatch, request):
                 )
                 for i in range(3)
             ]
-            wrapped = [cache.operator("n", True, solver=solver).wrap(normal) for cache in caches]
+            wrapped = [
+                cache.operator("n", True, solver=solver, channels=None).wrap(normal)
+                for cache in caches
+            ]
             done = []
 
             def end_iteration():

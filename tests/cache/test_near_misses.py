@@ -77,7 +77,12 @@ def conjugate_gradient(normal, data, total):
 
 
 def solve(
-    method=fista, solver="plain-fista", meddle=lambda *_: None, watch=False, pool=None, **options
+    method=fista,
+    solver="plain-fista",
+    meddle=lambda *_: None,
+    watch=False,
+    pool=None,
+    **options,
 ):
     """The volume, the last node's figures, and its bytes as a share of whole locations'."""
     board, barrier = [None] * (len(CUTS) - 1), threading.Barrier(len(CUTS) - 1, timeout=30)
@@ -116,6 +121,7 @@ def solve(
                 norm=1.0,
                 blend=False,
                 solver=solver,
+                channels=None,
                 watch=watch,
             )
             x = method(normal, DATA[rows], lambda a: float(group.allreduce(a.sum(dtype=float))))

@@ -26,7 +26,9 @@ def drift(seed):
 
     options = {"tolerance": 0.1, "iterations": 150, "cost_rule": False}
     with nearhit.connect(None, job="j", geometry={}, **options) as cache:
-        cached = solve(cache.operator("n", linear=True, solver="plain-fista").wrap(normal))
+        cached = solve(
+            cache.operator("n", linear=True, solver="plain-fista", channels=None).wrap(normal)
+        )
     exact = solve(normal)
     return np.linalg.norm(cached - exact) / np.linalg.norm(exact)
 

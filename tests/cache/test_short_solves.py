@@ -39,9 +39,11 @@ def test_a_short_fista_keeps_its_course_over_a_faint_sample(width, contrast, ite
         data = normal(1 + contrast * grains + 0.07 * random.standard_normal(grains.shape))
         with nearhit.connect(None, job="j", geometry={}, **options) as cache:
             if way == "wrap":
-                operator = cache.operator("normal", linear=True, solver="plain-fista")
+                operator = cache.operator(
+                    "normal", linear=True, solver="plain-fista", channels=None
+                )
             else:
-                operator = cache.split_operator("normal", None, solver="plain-fista")
+                operator = cache.split_operator("normal", None, solver="plain-fista", channels=None)
             x = solve(operator.wrap(normal), cache.next_iteration)
         exact = solve(normal, lambda: None)
         assert np.linalg.norm(x - exact) < 0.02 * np.linalg.norm(exact - exact.mean())
@@ -79,9 +81,9 @@ def test_fista_under_an_upper_bound_keeps_its_course_over_a_faint_sample(
     options = {"tolerance": 0.1, "iterations": iterations, "cost_rule": False}
     with nearhit.connect(None, job="j", geometry={}, **options) as cache:
         if way == "wrap":
-            operator = cache.operator("normal", linear=True, solver="plain-fista")
+            operator = cache.operator("normal", linear=True, solver="plain-fista", channels=None)
         else:
-            operator = cache.split_operator("normal", None, solver="plain-fista")
+            operator = cache.split_operator("normal", None, solver="plain-fista", channels=None)
         x = solve(operator.wrap(normal), cache.next_iteration)
     exact = solve(normal, lambda: None)
     assert np.linalg.norm(x - exact) < 0.02 * np.linalg.norm(exact - exact.mean())

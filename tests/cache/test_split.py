@@ -50,6 +50,7 @@ def solve(
     shrinks=(0.0,),
     blend=False,
     solver="plain-fista",
+    channels=None,
     on_compute=lambda missed: None,
 ):
     """FISTA for each shrinkage. Returns the volumes, each node's misses, and node 0's figures."""
@@ -83,6 +84,7 @@ def solve(
                 streams=len(shrinks),
                 blend=blend,
                 solver=solver,
+                channels=None,
             )
             for i in range(80):
                 meddle(rank, i, cache, outs)

@@ -39,7 +39,9 @@ def on_nodes(work):
 
 @pytest.mark.parametrize("truth", [TRUTH, TRUTH.real.copy()], ids=["complex", "real"])
 @pytest.mark.parametrize(
-    "options", [STEADY, STEADY | {"blend": True}, {"solver": "plain-fista"}], ids=str
+    "options",
+    [STEADY, STEADY | {"blend": True}, {"solver": "plain-fista", "channels": None}],
+    ids=str,
 )
 def test_a_wrapped_function_is_reused_over_nodes(truth, options):
     data = np.array(OPERATORS) @ truth

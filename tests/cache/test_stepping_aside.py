@@ -256,9 +256,9 @@ def test_a_solver_whose_first_steps_are_long_still_gets_its_hits(monkeypatch, ch
     clock, encode = [0.0], Sketch.encode
 
     def taking(seconds, function):
-        def timed(*arguments, **options):
+        def timed(*arguments):
             clock[0] += seconds
-            return function(*arguments, **options)
+            return function(*arguments)
 
         return timed
 
@@ -325,7 +325,9 @@ def test_clients_in_lockstep_renew_their_results_in_the_same_iterations(monkeypa
 
     for late in (0, 1):
         with nearhit.connect(None, job="j", geometry={}, tolerance=0.1) as cache:
-            wrapped = cache.operator("f", linear=True, solver="plain-fista").wrap(compute)
+            wrapped = cache.operator("f", linear=True, solver="plain-fista", channels=None).wrap(
+                compute
+            )
             for i in range(40):
                 if i >= late:
                     wrapped(start + 1e-3 * i * heading, location=0)
@@ -340,7 +342,7 @@ def test_a_split_operator_waits_for_hits_only_while_its_inputs_head_somewhere(mo
     start, heading, *noise = np.random.default_rng(0).standard_normal((82, 3, 8, 64), np.float32)
     with nearhit.connect(None, job="j", geometry={}, tolerance=0.001, iterations=80) as cache:
         layout = {"locations": 3, "rows": (0, 8), "shape": (8, 64)}
-        split = cache.split_operator("f", None, solver="plain-fista", **layout)
+        split = cache.split_operator("f", None, solver="plain-fista", channels=None, **layout)
         for i in range(80):
             x = start + (noise[i] if jumping else i * heading)
             split.apply(split.keys_of(x), np.zeros_like(x), lambda missed: None)
@@ -366,9 +368,9 @@ def test_a_split_operator_gains_or_steps_aside(monkeypatch, solver, useful):
     monkeypatch.setattr(Sketch, "of_rows", keyed)
     start, heading, *noise = np.random.default_rng(0).standard_normal((82, 3, 8, 64), np.float32)
     with nearhit.connect(None, job="j", geometry={}, tolerance=0.1, iterations=80) as cache:
-        apply = cache.split_operator("f", None, solver=solver, blend=solver == "fixed-step").wrap(
-            double
-        )
+        apply = cache.split_operator(
+            "f", None, solver=solver, channels=None, blend=solver == "fixed-step"
+        ).wrap(double)
         for i in range(80):
             apply(start + (np.float32(1e-3 * i) * heading if useful else noise[i]))
         stats = cache.stats()["operators"]["f"]

@@ -41,9 +41,9 @@ def test_a_solver_with_longer_steps_at_the_edge_of_a_beam_keeps_its_course(way, 
     options = {"tolerance": 0.1, "iterations": ITERATIONS, "cost_rule": False}
     with nearhit.connect(None, job="j", geometry={}, **options) as cache:
         if way == "wrap":
-            operator = cache.operator("normal", linear=True, solver=solver)
+            operator = cache.operator("normal", linear=True, solver=solver, channels=None)
         else:
-            operator = cache.split_operator("normal", None, solver=solver)
+            operator = cache.split_operator("normal", None, solver=solver, channels=None)
         x, stats = solve(operator.wrap(normal), cache.next_iteration), cache.stats()
     exact = solve(normal, lambda: None)
     assert np.std(x - exact) < 0.01 * np.std(exact), stats["near_misses"]
@@ -64,7 +64,7 @@ def split_drift(normal, step, truth):
     data = normal(truth)
     options = {"tolerance": 0.1, "iterations": ITERATIONS, "cost_rule": False}
     with nearhit.connect(None, job="j", geometry={}, **options) as cache:
-        operator = cache.split_operator("normal", None, solver="plain-fista")
+        operator = cache.split_operator("normal", None, solver="plain-fista", channels=None)
         x = solve(operator.wrap(normal), cache.next_iteration)
         assert cache.stats()["near_misses"]
     exact = solve(normal, lambda: None)

@@ -53,7 +53,7 @@ def drift(x, exact):
 )
 def test_a_solve_reuses_results_and_stays_on_course(tolerance, told, solver, iterations, least):
     with connect(tolerance, iterations=iterations) as cache:
-        wrapped = cache.operator("n", linear=True, solver=solver).wrap(normal)
+        wrapped = cache.operator("n", linear=True, solver=solver, channels=None).wrap(normal)
         x = fista(wrapped, cache.next_iteration if told else lambda: None)
         stats = cache.stats()
     assert drift(x, fista(normal)) < 0.01
@@ -81,7 +81,7 @@ def test_audits_catch_an_operator_that_is_not_what_its_history_says(solver, capl
         return x + (rng.random(SIZE) if turned else 0)
 
     with connect() as cache:
-        wrapped = cache.operator("t", linear=True, solver=solver).wrap(treacherous)
+        wrapped = cache.operator("t", linear=True, solver=solver, channels=None).wrap(treacherous)
         hits = []
         for i in range(70):
             turned = i >= 20
@@ -101,7 +101,9 @@ def test_locations_that_never_repeat_do_not_cost_the_others_their_hits():
     rng = np.random.default_rng(4)
     start, heading = rng.random((2, SIZE))
     with connect() as cache:
-        wrapped = cache.operator("f", linear=True, solver="plain-fista").wrap(lambda x: 2 * x)
+        wrapped = cache.operator("f", linear=True, solver="plain-fista", channels=None).wrap(
+            lambda x: 2 * x
+        )
         for i in range(40):
             wrapped(start + 2e-4 * i * heading, location="slow")
             wrapped(start + 2e-3 * i * heading, location="fast")
@@ -196,7 +198,9 @@ def test_a_double_precision_solve_reaches_a_precision_that_keys_cannot_see(solve
         return np.inf
 
     with connect() as cache:
-        wrapped = cache.operator("n", linear=True, solver=solver).wrap(lambda x: gains * x)
+        wrapped = cache.operator("n", linear=True, solver=solver, channels=None).wrap(
+            lambda x: gains * x
+        )
         assert descend(wrapped) <= 1.2 * descend(lambda x: gains * x)
 
 
@@ -204,7 +208,7 @@ def test_a_double_precision_solve_reaches_a_precision_that_keys_cannot_see(solve
 def test_inputs_that_differ_by_less_than_the_keys_rounding_are_not_taken_for_equal(solver):
     rng = np.random.default_rng(5)
     with connect() as cache:
-        wrapped = cache.operator("d", linear=True, solver=solver).wrap(np.diff)
+        wrapped = cache.operator("d", linear=True, solver=solver, channels=None).wrap(np.diff)
         for background in [1e6] * 30 + [1e10] * 30:
             x = background + rng.random(SIZE)
             np.testing.assert_array_equal(wrapped(x), np.diff(x))
@@ -234,7 +238,9 @@ def test_dim_chunks_stay_on_course_beside_a_bright_one(solver, form):
 
     exact = solve(lambda _, function: lambda x, **_: function(x))
     with connect(iterations=100) as cache:
-        x = solve(lambda name, f: cache.operator(name, linear=True, solver=solver).wrap(f))
+        x = solve(
+            lambda name, f: cache.operator(name, linear=True, solver=solver, channels=None).wrap(f)
+        )
         assert (
             cache.stats()["hits_local"]
             > (0.25 if solver == "plain-fista" else 0.1) * cache.stats()["lookups"]
@@ -273,7 +279,7 @@ def test_a_line_search_that_has_never_failed_does_not_stall_at_a_hit(dtype, chun
 def test_calls_that_bypass_the_cache_are_not_taken_for_a_restart(caplog):
     start, heading = np.random.default_rng(8).random((2, SIZE))
     with connect() as cache:
-        operator = cache.operator("n", linear=True, solver="plain-fista")
+        operator = cache.operator("n", linear=True, solver="plain-fista", channels=None)
         wrapped = operator.wrap(normal)
         for i in range(120):
             wrapped(start + 1e-2 * 0.95**i * heading, 0)
@@ -287,7 +293,12 @@ def test_calls_that_bypass_the_cache_are_not_taken_for_a_restart(caplog):
 
 def test_a_declared_solver_that_stops_early_gets_an_error_that_names_the_declaration():
     cache = connect(iterations=120)
-    fista(cache.operator("n", True, solver="plain-fista").wrap(normal), cache.next_iteration, 2, 60)
+    fista(
+        cache.operator("n", True, solver="plain-fista", channels=None).wrap(normal),
+        cache.next_iteration,
+        2,
+        60,
+    )
     with pytest.raises(nearhit.NearhitError, match=r"plain-fista.*after 60 of 120 iterations"):
         cache.close()
     cache.close()
@@ -295,14 +306,14 @@ def test_a_declared_solver_that_stops_early_gets_an_error_that_names_the_declara
 
 def test_an_error_in_a_declared_solver_is_not_hidden():
     with pytest.raises(KeyError), connect(iterations=120) as cache:
-        wrapped = cache.operator("n", True, solver="plain-fista").wrap(normal)
+        wrapped = cache.operator("n", True, solver="plain-fista", channels=None).wrap(normal)
         fista(wrapped, cache.next_iteration, 2, 60)
         raise KeyError
 
 
 def test_two_declared_solves_may_share_a_client():
     with connect() as cache:
-        wrapped = cache.operator("n", True, solver="plain-fista").wrap(normal)
+        wrapped = cache.operator("n", True, solver="plain-fista", channels=None).wrap(normal)
         for chunks in (2, 3):
             x = fista(wrapped, cache.next_iteration, chunks)
             assert drift(x, fista(normal, chunks=chunks)) < 0.01
@@ -312,7 +323,7 @@ def test_two_declared_solves_may_share_a_client():
 def test_a_call_that_is_repeated_within_an_iteration_gets_its_answer_and_is_no_step(solver):
     def solve(times):
         with connect(iterations=120) as cache:
-            wrapped = cache.operator("n", linear=True, solver=solver).wrap(normal)
+            wrapped = cache.operator("n", linear=True, solver=solver, channels=None).wrap(normal)
             cache.next_iteration()
 
             def apply(x, location):
@@ -331,7 +342,7 @@ def test_a_call_that_is_repeated_within_an_iteration_gets_its_answer_and_is_no_s
 def test_a_restart_must_show_at_more_than_one_of_many_locations(restarting, refused):
     start, heading = np.random.default_rng(9).random((2, 12, SIZE))
     cache = connect()
-    wrapped = cache.operator("n", linear=True, solver="plain-fista").wrap(normal)
+    wrapped = cache.operator("n", linear=True, solver="plain-fista", channels=None).wrap(normal)
     for i in range(60):
         for p in range(12):
             slowed = max(i - 40, 0) * (p >= 12 - restarting)
@@ -344,7 +355,9 @@ def test_a_restart_must_show_at_more_than_one_of_many_locations(restarting, refu
 def test_closing_again_does_not_raise_for_a_second_operator():
     with connect(iterations=500) as cache:
         for name in "ab":
-            wrapped = cache.operator(name, linear=True, solver="plain-fista").wrap(normal)
+            wrapped = cache.operator(name, linear=True, solver="plain-fista", channels=None).wrap(
+                normal
+            )
             fista(wrapped, cache.next_iteration, chunks=1)
         with pytest.raises(nearhit.NearhitError, match="stopped after"):
             cache.close()
@@ -369,7 +382,9 @@ def test_in_fista_a_chunk_that_hardly_moves_beside_the_rest_keeps_its_result_for
     def lags(others):
         with connect() as cache:
             wrapped, found = (
-                cache.operator("f", linear=True, solver="plain-fista").wrap(lambda x: 2 * x),
+                cache.operator("f", linear=True, solver="plain-fista", channels=None).wrap(
+                    lambda x: 2 * x
+                ),
                 [],
             )
             for i in range(40):

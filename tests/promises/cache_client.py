@@ -72,7 +72,7 @@ def point(turn):
 
 def declared(cache, name, solver, linear=False):
     try:
-        return cache.operator(name, linear=linear, solver=solver)
+        return cache.operator(name, linear=linear, solver=solver, channels=None)
     except (TypeError, nearhit.NearhitError):  # earlier releases did this without the declaration
         return cache.operator(name, linear=linear)
 

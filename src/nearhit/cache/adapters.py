@@ -10,28 +10,36 @@ from typing import Any
 from scipy.sparse.linalg import LinearOperator, aslinearoperator
 
 from nearhit.cache.client import Cache
+from nearhit.cache.keys.channels import NOT_GIVEN, Channels, NotGiven
 
 
 def cached_linear_operator(
-    cache: Cache, name: str, operator: Any, location: Hashable = None, solver: str | None = None
+    cache: Cache,
+    name: str,
+    operator: Any,
+    location: Hashable = None,
+    solver: str | None = None,
+    channels: Channels | NotGiven = NOT_GIVEN,
 ) -> LinearOperator:
     """`operator` (a matrix or a `LinearOperator`) with its products reused where that pays.
 
     The forward and adjoint products are the cache's operators `name` and `name + ".H"`.
-    `solver` is as for `Cache.operator`.
+    `solver` and `channels` are as for `Cache.operator`.
     """
     exact = aslinearoperator(operator)
-    forward = cache.operator(name, linear=True, solver=solver).wrap(exact.matvec)
+    declare = functools.partial(cache.operator, linear=True, solver=solver, channels=channels)
+    forward = declare(name).wrap(exact.matvec)
 
     @functools.cache
     def adjoint() -> Callable[..., Any]:
         """Declared at its first use, since an operator takes memory and many are never used."""
-        return cache.operator(f"{name}.H", linear=True, solver=solver).wrap(exact.rmatvec)
+        return declare(f"{name}.H").wrap(exact.rmatvec)
 
     return LinearOperator(
         exact.shape,
-        matvec=lambda x: forward(x, location=location),
-        rmatvec=lambda y: adjoint()(y, location=location),
+        # SciPy may pass a column, in which `channels` would mean an axis.
+        matvec=lambda x: forward(x.reshape(-1), location=location),
+        rmatvec=lambda y: adjoint()(y.reshape(-1), location=location),
         # The columns of a block are unrelated inputs, and would read as enormous steps.
         matmat=exact.matmat,
         rmatmat=exact.rmatmat,

@@ -11,14 +11,14 @@ from typing import Any, Self, overload
 import numpy as np
 
 from nearhit.cache.context import UNCHARGED, Context
+from nearhit.cache.keys.channels import NOT_GIVEN, Channels, NotGiven
 from nearhit.cache.keys.key import FOLDS, Sketch
 from nearhit.cache.keys.scope import digest
 from nearhit.cache.mpi import MpiGroup, is_communicator
 from nearhit.cache.operator import Operator
-from nearhit.cache.operator_entries import Declaration
+from nearhit.cache.operator_entries import Declaration, declare
 from nearhit.cache.policy.counts import Counts
-from nearhit.cache.policy.declaration import gates_for
-from nearhit.cache.policy.gates import CAUTIOUS, Gates
+from nearhit.cache.policy.gates import Gates
 from nearhit.cache.split.function import SplitFunction
 from nearhit.cache.split.group import Group, OneNode
 from nearhit.cache.split.operator import SplitOperator
@@ -93,7 +93,12 @@ class Cache:
         self._lock = threading.Lock()
 
     def operator(
-        self, name: str, linear: bool = False, per_location: bool = True, solver: str | None = None
+        self,
+        name: str,
+        linear: bool = False,
+        per_location: bool = True,
+        solver: str | None = None,
+        channels: Channels | NotGiven = NOT_GIVEN,
     ) -> Operator:
         """The operator of this name. One name stands for one function, on every node.
 
@@ -105,9 +110,12 @@ class Cache:
         - "plain-fista": this is the `linear` normal operator in FISTA with a fixed step and number
           of iterations and no restarts, which bears larger errors.
         - "unchecked": the tolerance is the only gate, and keeping a solve on course is up to you.
+
+        "plain-fista" also needs `channels`: the axis along which the input holds quantities of
+        different scale, their number in a flat vector, "complex" for its real and imaginary parts,
+        or None if it holds one quantity. If that is left out, only identical inputs hit.
         """
-        gates = gates_for(solver, self._context.gates)
-        declared = Declaration(name, linear, per_location, gates if linear else CAUTIOUS, solver)
+        declared = declare(name, linear, per_location, solver, channels, self._context.gates)
         with self._lock:
             if (operator := self._operators.get(name)) is None:
                 operator = self._operators[name] = Operator(self._context, declared)
@@ -138,6 +146,7 @@ class Cache:
 
         Options:
             solver: as for `operator`. Without it, all data travels whole.
+            channels: as for `operator`, with the axes of `x[locations, rows, ...]`.
             norm: a bound on how much the operator amplifies any input; by default it is measured.
             blend: True stores results, blends them and shares them among the streams, which a
                 "fixed-step" solver needs for hits. By default each result is reused where it lies.
@@ -149,13 +158,13 @@ class Cache:
         """
         if name in self._operators:
             raise NearhitError(f"the operator {name!r} has already been declared")
-        solver = options.pop("solver", None)
-        gates = gates_for(solver, self._context.gates, known=not options.get("watch", True))
+        solver, channels = options.pop("solver", None), options.pop("channels", NOT_GIVEN)
+        watch = options.get("watch", True)
+        declared = declare(name, True, True, solver, channels, self._context.gates, watch)
         if is_communicator(group):
             self._groups.append(group := MpiGroup(group))
         group = OneNode() if group is None else group
-        options |= {"solver": solver, "gates": gates}
-        make: Callable[..., SplitOperator] = partial(self._split, name, group, **options)
+        make: Callable[..., SplitOperator] = partial(self._split, declared, group, **options)
         operator = SplitFunction(name, group, make) if locations is None else make(locations)
         with self._lock:
             self._operators[name] = operator
@@ -164,12 +173,10 @@ class Cache:
 
     def _split(
         self,
-        name: str,
+        declared: Declaration,
         group: Group,
         locations: int,
         *,
-        solver: str | None,
-        gates: Gates,
         rows: tuple[int, int],
         shape: tuple[int, ...],
         norm: float = 0.0,
@@ -177,11 +184,11 @@ class Cache:
         blend: bool = False,
         watch: bool = True,
     ) -> SplitOperator:
-        scope = digest(self._context.identity, name, shape, rows)
+        scope = digest(self._context.identity, declared.name, shape, rows)
         layout = SplitLayout(
-            scope, locations, streams, rows[0], rows[1] - rows[0], shape, gates.depth
+            scope, locations, streams, rows[0], rows[1] - rows[0], shape, declared.gates.depth
         )
-        return SplitOperator(self._context, name, group, layout, solver, gates, norm, blend, watch)
+        return SplitOperator(self._context, declared, group, layout, norm, blend, watch)
 
     def _catch_up(self, operator: Operator | SplitOperator | SplitFunction) -> None:
         """Tell a new operator of the iterations that have already ended. Hold the lock."""

@@ -10,13 +10,21 @@ import msgspec
 import numpy as np
 
 from nearhit.cache.context import Context
+from nearhit.cache.keys.channels import NOT_GIVEN, Channels, checked
 from nearhit.cache.keys.key import MARGIN
 from nearhit.cache.keys.scope import digest
 from nearhit.cache.local.entry import DEADLINE, Entry, StoreUsage
 from nearhit.cache.local.metadata import Metadata, describes_payload, read_metadata
 from nearhit.cache.policy.counts import Counts
-from nearhit.cache.policy.declaration import UNCHECKED, is_gated
-from nearhit.cache.policy.gates import Gates
+from nearhit.cache.policy.declaration import (
+    NO_CHANNELS,
+    PASSED_UP,
+    PLAIN_FISTA,
+    UNCHECKED,
+    gates_for,
+    is_gated,
+)
+from nearhit.cache.policy.gates import CAUTIOUS, Gates
 from nearhit.cache.store import Draft
 from nearhit.cache.values import axis_order, read_only
 
@@ -55,6 +63,9 @@ class Declaration(NamedTuple):
     per_location: bool
     gates: Gates
     solver: str | None
+    channels: Channels
+    why_exact: str
+    """The warning for an operator at which only identical inputs hit."""
 
     @property
     def checked(self) -> bool:
@@ -65,6 +76,25 @@ class Declaration(NamedTuple):
     def gated(self) -> bool:
         """Whether the gates may let a near input hit."""
         return is_gated(self.solver, self.linear)
+
+
+def declare(
+    name: str,
+    linear: bool,
+    per_location: bool,
+    solver: str | None,
+    channels: object,
+    fista_gates: Gates | None,
+    watch: bool = True,
+) -> Declaration:
+    """Check what the user has said. A FISTA that doesn't name its channels counts as undeclared."""
+    gates, why_exact = gates_for(solver, fista_gates, known=not watch), PASSED_UP
+    if solver == PLAIN_FISTA and linear and channels is NOT_GIVEN:
+        solver, gates, why_exact = None, CAUTIOUS, NO_CHANNELS
+    named = None if channels is NOT_GIVEN else checked(channels)
+    if not (linear and solver == PLAIN_FISTA):  # other gates are too narrow to spoil a channel
+        gates, named = CAUTIOUS, None
+    return Declaration(name, linear, per_location, gates, solver, named, why_exact)
 
 
 class OperatorEntries:

@@ -12,6 +12,7 @@ from collections import deque
 from collections.abc import Callable
 from itertools import pairwise
 
+from nearhit.cache.keys.channels import MEANING
 from nearhit.cache.keys.key import ROUNDING
 from nearhit.cache.policy.each import Each
 from nearhit.cache.policy.gates import CAUTIOUS, CHECKED, Gates
@@ -30,11 +31,14 @@ PLAIN_FISTA, FIXED_STEP, UNCHECKED = "plain-fista", "fixed-step", "unchecked"
 _CHOICES = (
     f"solver={FIXED_STEP!r} for ISTA, SIRT, primal-dual or ADMM without momentum or a branch on a "
     f"result, {PLAIN_FISTA!r} for FISTA with a fixed step and number of iterations and no "
-    f"restarts, or {UNCHECKED!r} to make the tolerance the only gate"
+    f"restarts (with `channels=`), or {UNCHECKED!r} to make the tolerance the only gate"
 )
 PASSED_UP = (
     "a nearly equal input was computed again, since only identical inputs hit unless the solver "
     f"is declared. If one of them is true, give {_CHOICES}. The first two need a linear operator"
+)
+NO_CHANNELS = (
+    f"only identical inputs hit, since solver={PLAIN_FISTA!r} needs `channels=`: {MEANING}"
 )
 HAS_MOMENTUM = "its solver has momentum that was not declared, so only identical inputs hit"
 RUNS_UP = "where its solver gathers speed as under momentum, only identical inputs hit"

@@ -15,7 +15,7 @@ from nearhit.cache.keys.key import Encoded
 from nearhit.cache.local.entry import Entry
 from nearhit.cache.local.metadata import Form, Metadata
 from nearhit.cache.operator_entries import OperatorEntries, deadline_for
-from nearhit.cache.policy.declaration import HAS_MOMENTUM, PASSED_UP, DeclarationCheck
+from nearhit.cache.policy.declaration import HAS_MOMENTUM, NO_CHANNELS, DeclarationCheck
 from nearhit.cache.policy.momentum import OPENING
 from nearhit.cache.policy.reuse import ReusePolicy
 from nearhit.cache.policy.slow_drift import SlowDrift
@@ -76,6 +76,8 @@ class Driver:
         self._touching = 0.0, 0.0  # the arena's seconds that have been counted
         self._sees_repeats = False  # of an input within one iteration
         self._warnings: set[str] = set()
+        if self._declared.why_exact == NO_CHANNELS:
+            self.pass_up()
 
     def ask(
         self, entered: float, place: Location, request: RawInput, copy: bool
@@ -235,10 +237,10 @@ class Driver:
             log.warning(f"{about} %s: {message}", self._declared.name, *details)
 
     def pass_up(self) -> None:
-        self.warn(PASSED_UP)
+        self.warn(self._declared.why_exact)
 
     def _warn_aside(self, why: str) -> None:
-        if not self._warnings & {PASSED_UP, HAS_MOMENTUM}:  # which have said why
+        if not self._warnings & {self._declared.why_exact, HAS_MOMENTUM}:  # which have said why
             self.warn("%s", why, about="the cache is stepping aside for")
 
     def _charge_arena(self) -> float:

@@ -12,7 +12,6 @@ from nearhit.cache.operator_entries import Declaration
 from nearhit.cache.policy.declaration import (
     FIXED_STEP,
     HAS_MOMENTUM,
-    PASSED_UP,
     REACTION,
     RUNS_UP,
     rules_out_swings,
@@ -88,12 +87,15 @@ class Judge:
         if self.exact_only:
             is_near = bool(offer.entries) or 0 < step <= radius
             if is_near and not (offer.identical or self._declared.gated):
-                self._warn(PASSED_UP)
+                self._warn(self._declared.why_exact)
             miss.promising = None if path.change is None else offer.identical or not step
             miss.decision = policy.decide(
                 path, admission.iteration, travel, 0.0, offer.fit, offer.identical, searching=True
             )
             return miss
+        if place.channel is None and self._declared.channels is not None:
+            self._share_for_channels(x)  # raises now, not in mid-solve, if they don't fit
+            place.channel = 0.0
         place.search.follow(position)
         fading = policy.fading(admission.iteration)
         straight = path.seen_steps >= 2 and turn < _STRAIGHT * step
@@ -110,9 +112,8 @@ class Judge:
         if may_drift or (offer.entries and not (offer.identical or exact)):
             if place.contrast is None or place.streak % _CONTRAST_LASTS == 0:
                 place.contrast = policy.share_of_cap(contrast_of_array(x.keyed, norm * norm))
-            if place.channel is None or place.streak % channels.lifetime(admission.round) == 0:
-                lasting = not policy.gates.forgets
-                place.channel = channels.share_for_channels(x.keyed) if lasting else 1.0
+            if not place.channel or place.streak % channels.lifetime(admission.round) == 0:
+                place.channel = self._share_for_channels(x)
             size = norm * min(place.contrast, place.channel)
         seen = offer.identical, again, waits, admission.pace
         decision = policy.decide(path, admission.iteration, travel, size, offer.fit, *seen)
@@ -128,6 +129,13 @@ class Judge:
             miss.lag = steps_of_lag(step, turn, admission.pace, farthest)
         miss.decision, place.bears_lag = decision, decision.pooled
         return miss
+
+    def _share_for_channels(self, x: Input) -> float:
+        """The arrays of a tuple count as channels too."""
+        named = self._declared.channels
+        if named is None and (len(x.request.arrays) == 1 or self._policy.gates.forgets):
+            return 1.0
+        return min(channels.share_for_channels(each, named) for each in x.request.arrays)
 
     def _has_momentum(self, place: Location, key: np.ndarray) -> bool:
         """Whether the location's inputs swing as those of its declared solver can't."""

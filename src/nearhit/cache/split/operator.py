@@ -16,31 +16,22 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from nearhit.cache.context import Context
-from nearhit.cache.keys.channels import (
-    channels_of_rows,
-    lifetime,
-    local_channels_of_rows,
-    long_axes_of_rows,
-    no_channels,
-    shares_for_channels,
-    shares_for_local_channels,
-    shares_for_long_axes,
-)
+from nearhit.cache.keys.channels import channel_sums, lifetime, shares_for_channels
 from nearhit.cache.keys.contrast import SUMS, contrast_of_array, contrast_of_rows
 from nearhit.cache.keys.key import RESOLUTION, accepted_distance, fingerprint
 from nearhit.cache.local.codes import PIECE
+from nearhit.cache.operator_entries import Declaration
 from nearhit.cache.policy import rounding
 from nearhit.cache.policy.counts import Counts
 from nearhit.cache.policy.declaration import (
     FIXED_STEP,
     HAS_MOMENTUM,
-    PASSED_UP,
+    NO_CHANNELS,
     RUNS_UP,
-    is_gated,
     rules_out_swings,
 )
 from nearhit.cache.policy.each import Each
-from nearhit.cache.policy.gates import Fit, Gates, fit_blends, inner_products
+from nearhit.cache.policy.gates import Fit, fit_blends, inner_products
 from nearhit.cache.policy.momentum import OPENING
 from nearhit.cache.policy.reuse import Decision, ReusePolicy
 from nearhit.cache.policy.solver_path import SolverPath
@@ -51,6 +42,7 @@ from nearhit.cache.split.payoff import Payoff
 from nearhit.cache.split.repeats import Repeats
 from nearhit.cache.split.results import InPlace, SplitLayout, Stored
 from nearhit.cache.split.stream import Stream
+from nearhit.errors import NearhitError
 
 log = logging.getLogger("nearhit.cache")
 
@@ -78,19 +70,20 @@ class SplitOperator:
     def __init__(
         self,
         context: Context,
-        name: str,
+        declared: Declaration,
         group: Group,
         layout: SplitLayout,
-        solver: str | None,
-        gates: Gates,
         norm: float,
         blend: bool,
         watch: bool,
     ) -> None:
         self.counts = Counts()
         self._context, self._group, self._layout = context, group, layout
-        self._name, self._solver, self._gated = name, solver, is_gated(solver, linear=True)
+        solver, gates, self._declared = declared.solver, declared.gates, declared
+        self._name, self._solver, self._gated = declared.name, solver, declared.gated
         self._warnings: set[str] = set()
+        if declared.why_exact == NO_CHANNELS:
+            self._warn(NO_CHANNELS)
         self._iteration = 0
         shared = self._shared_results() if blend and self._gated else None
         watch &= self._gated
@@ -115,10 +108,9 @@ class SplitOperator:
         self._unsummed: _Measurements | None = None
         self._key_seconds = 0.0
         self._contrast = np.zeros(SUMS)  # of the rows whose keys were made last
-        # Likewise, where errors last. Otherwise they are too small to spoil a faint channel.
-        self._channels: tuple[np.ndarray, ...] = ()
-        if not gates.forgets:
-            self._channels = no_channels(layout.locations)
+        # Unless errors last, they are too small to spoil a faint location.
+        self._measures_channels = declared.channels is not None or not gates.forgets
+        self._channels = np.zeros(0)  # the latest `channel_sums`
         self._keyed = 0  # calls of `keys_of`
         # The seconds that a whole location takes to travel, or 0 if they aren't worth saving.
         self._travelling: float | None = None
@@ -134,6 +126,11 @@ class SplitOperator:
         A fast function from `[m, n]` to `[locations, c, n]` can stand for the matrix. None, on
         every node alike, while the cache has stepped aside.
         """
+        if self._declared.channels is not None:
+            raise NearhitError(
+                f"the operator {self._name!r} has `channels=`, which can be measured only in "
+                "inputs that exist: call `keys_of` in place of `keys`"
+            )
         if not (self._asks_for_keys() or self._only_watches()):
             return None
         started = time.perf_counter()
@@ -158,10 +155,10 @@ class SplitOperator:
         lines = inputs.reshape(-1).view(np.float32).reshape(len(inputs), layout.rows, layout.width)
         keys = self._context.sketch.of_rows(lines.swapaxes(0, 1), layout.first_row)
         self._contrast = contrast_of_array(inputs, np.square(keys, dtype=float).sum())
-        if self._channels and (self._keyed % lifetime(self._keyed) == 0 or layout.streams > 1):
-            rows = inputs, layout.first_row, layout.shape[0]
-            others = long_axes_of_rows(*rows), local_channels_of_rows(*rows)
-            self._channels = *channels_of_rows(*rows), *others
+        is_due = self._keyed % lifetime(self._keyed) == 0 or layout.streams > 1
+        if self._measures_channels and is_due:
+            named = self._declared.channels
+            self._channels = channel_sums(inputs, named, layout.first_row, layout.shape[0])
         self._keyed += 1
         keys = np.pad(keys, ((0, 0), (0, (layout.images - 1) * keys.shape[1])))
         if self._solver is None:
@@ -309,7 +306,7 @@ class SplitOperator:
         now = self._iteration or len(solve.hits)
         iteration = (self._context.iterations or range(0)).start + now
         swings = watch.swings if watch and rules_out_swings(self._solver, iteration) else None
-        gram, travel, contrast, retreat, moments, swing, changed, *measured = sums(
+        gram, travel, contrast, retreat, moments, swing, changed, channels, *measured = sums(
             self._group,
             inner_products(keys, solve.results.keys),
             solve.path.follow(2 * keys[:, ::4]),  # a sample of each key is enough
@@ -318,10 +315,9 @@ class SplitOperator:
             watch.moments(keys) if watch else np.zeros(0),
             swings.measure(sample, now) if swings else np.zeros(0),
             np.zeros(0) if digests is None else 1.0 * (digests != solve.digests).any(1),
-            *self._channels,
+            self._channels,
             *((last.squares, last.seconds) if last else ()),
         )
-        channels, measured = measured[: len(self._channels)], measured[len(self._channels) :]
         if last:
             # The sums are the same bits on every node, so the nodes' policies stay alike.
             last.stream.policy.learn(last.decision, last.missed, measured[0])
@@ -338,15 +334,13 @@ class SplitOperator:
             return self._without_gates(solve, fit, changed)
         solve.contrast = solve.policy.share_of_cap(contrast)
         faintness: Each = 1.0
-        if channels:
-            of_locations, shared = map(shares_for_channels, channels[:2])
-            in_hits, in_rounding = shares_for_long_axes(channels[2])
-            local = shares_for_local_channels(channels[3])
-            of_locations = np.minimum(of_locations, local)
-            in_rounding = min(in_rounding, float(local.min()))
-            solve.contrast = min(solve.contrast, float(shared.min()), in_hits)
-            solve.finer = in_rounding / solve.contrast if in_rounding < solve.contrast else 1.0
-            faintness = of_locations / np.maximum(of_locations, solve.contrast)
+        if channels.size:
+            of_locations = shares_for_channels(channels)
+            solve.contrast = min(solve.contrast, float(of_locations.max()))
+            # Neighbouring values are rounded alike, whatever their channels.
+            least = float(of_locations.min()) if channels[0, 0].size > 1 else 1.0
+            solve.finer = least / solve.contrast if least < solve.contrast else 1.0
+            faintness = of_locations / np.maximum(of_locations, solve.contrast or 1.0)
         size = fit.norm * solve.contrast
         done = max(len(solve.hits), self._iteration)
         decide = partial(solve.policy.decide, solve.path, done, travel, size, fit, share=faintness)
@@ -374,7 +368,7 @@ class SplitOperator:
         if self._solver is None:
             reuse = near & (changed == 0)
             if (near & ~reuse).any():
-                self._warn(PASSED_UP)
+                self._warn(self._declared.why_exact)
         none = np.zeros(len(fit.used))
         return Decision(solve.path, 0, fit, reuse, none > 0, none, none, False, none)
 

@@ -27,7 +27,7 @@ def parameters_of(function: Callable[..., Any]) -> list[Parameter]:
 
 def _of_decorators(function: Any) -> list[Parameter]:
     """Those of `OWN` that a decorator names, which `functools.wraps` hides."""
-    found = []
+    found: list[str] = []
 
     def look_at(layer: Any) -> bool:
         if inspect.isfunction(layer) or inspect.ismethod(layer):
