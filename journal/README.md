@@ -106,8 +106,10 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | Entry | Summary | Replaced |
 |---|---|---|
 | [arena-and-checksum](arena-and-checksum.md) | Each client owns its memory, and verifies as it copies |  |
+| [channels-are-declared](channels-are-declared.md) | A FISTA names its channels with `channels=`, and none is detected |  |
 | [cheap-calls](cheap-calls.md) | One loss budget and one probe schedule decide which calls use the cache |  |
 | [evicting-by-the-cycle](evicting-by-the-cycle.md) | Keep a stable subset, where LRU would keep nothing useful |  |
+| [keywords-by-signature](keywords-by-signature.md) | A function gets `location=` and `scale=` by its signature, and an ambiguous call stops |  |
 | [one-pass-for-a-hit](one-pass-for-a-hit.md) | A hit reads its input once and its result once |  |
 | [probing-together](probing-together.md) | Clients in lockstep probe in the same rounds | Its budgets, by [cheap-calls](cheap-calls.md) |
 | [split-operator-for-users](split-operator-for-users.md) | An adapter for MPI solvers that owns the exchange |  |
@@ -173,7 +175,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 |---|---|---|
 | [bug-a-band-of-rows-skipped-the-checks](bug-a-band-of-rows-skipped-the-checks.md) | A tilted band of rows passed with its slices in the air, or with a wrong tilt |  |
 | [bug-a-bounded-fista-drifted-over-a-faint-sample](bug-a-bounded-fista-drifted-over-a-faint-sample.md) | A true FISTA under an upper bound ended 2 to 4% off over a faint sample. |  |
-| [bug-a-channel-that-is-faint-at-one-location-drifted](bug-a-channel-that-is-faint-at-one-location-drifted.md) | A split operator spoiled a channel that was faint at one location alone |  |
+| [bug-a-channel-that-is-faint-at-one-location-drifted](bug-a-channel-that-is-faint-at-one-location-drifted.md) | A split operator spoiled a channel that was faint at one location alone | The detection, by [channels-are-declared](channels-are-declared.md) |
 | [bug-a-cloned-data-folder-hid-its-twin](bug-a-cloned-data-folder-hid-its-twin.md) | A node on a copy of another's data folder hid its twin's disk, which then filled up |  |
 | [bug-a-closed-arena-kept-a-late-page](bug-a-closed-arena-kept-a-late-page.md) | A closed client's arena could keep a huge page that was brought in just after it had been freed |  |
 | [bug-a-compiled-module-could-not-be-wrapped](bug-a-compiled-module-could-not-be-wrapped.md) | `wrap(torch.compile(module))` raised |  |
@@ -191,9 +193,9 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-failed-last-write-went-unseen](bug-a-failed-last-write-went-unseen.md) | A failed write of offloaded state went unseen for 5 s, and the job saved what it had lost |  |
 | [bug-a-failed-trial-deleted-the-earlier-one](bug-a-failed-trial-deleted-the-earlier-one.md) | A trial that failed had already deleted the earlier one, and its error had no cause |  |
 | [bug-a-failure-waits-for-a-full-registry](bug-a-failure-waits-for-a-full-registry.md) | With the registry's disk full too, a volume that can't be written ends the command only after two minutes |  |
-| [bug-a-faint-channel-drifted](bug-a-faint-channel-drifted.md) | A true FISTA spoiled a faint channel of its unknown, by up to several times its structure. |  |
-| [bug-a-faint-channel-on-a-long-axis-drifted](bug-a-faint-channel-on-a-long-axis-drifted.md) | A true FISTA spoiled a faint channel along an axis of 17 or more |  |
-| [bug-a-faint-imaginary-part-drifted](bug-a-faint-imaginary-part-drifted.md) | A true FISTA spoiled the faint imaginary part of a complex unknown |  |
+| [bug-a-faint-channel-drifted](bug-a-faint-channel-drifted.md) | A true FISTA spoiled a faint channel of its unknown, by up to several times its structure. | The detection, by [channels-are-declared](channels-are-declared.md) |
+| [bug-a-faint-channel-on-a-long-axis-drifted](bug-a-faint-channel-on-a-long-axis-drifted.md) | A true FISTA spoiled a faint channel along an axis of 17 or more | The detection, by [channels-are-declared](channels-are-declared.md) |
+| [bug-a-faint-imaginary-part-drifted](bug-a-faint-imaginary-part-drifted.md) | A true FISTA spoiled the faint imaginary part of a complex unknown | The detection, by [channels-are-declared](channels-are-declared.md) |
 | [bug-a-faked-time-set-the-clock-back](bug-a-faked-time-set-the-clock-back.md) | Six tests of silent peers failed together, now and then |  |
 | [bug-a-false-monitor-is-believed](bug-a-false-monitor-is-believed.md) | A beam monitor's false flicker was put into the projections, and so was a false step in noisy air |  |
 | [bug-a-fista-from-a-random-start-drifts](bug-a-fista-from-a-random-start-drifts.md) | A true L1 FISTA from a random start can end several percent off (open) |  |
@@ -372,7 +374,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-new-checks-refused-sound-files](bug-new-checks-refused-sound-files.md) | The new checks of holes, angle tables and unwritten angles refused some sound files |  |
 | [bug-nodes-finished-an-earlier-releases-spoilt-job](bug-nodes-finished-an-earlier-releases-spoilt-job.md) | After an upgrade, the nodes finished an earlier release's spoilt job by themselves |  |
 | [bug-nodes-that-returned-one-by-one-failed-the-job](bug-nodes-that-returned-one-by-one-failed-the-job.md) | After `cluster down`, nodes that came back more than 30 s apart failed the unfinished jobs |  |
-| [bug-noise-passes-for-a-faint-channel](bug-noise-passes-for-a-faint-channel.md) | A sample in a plain matrix, or a real image with complex noise, gets no hits under `"plain-fista"` |  |
+| [bug-noise-passes-for-a-faint-channel](bug-noise-passes-for-a-faint-channel.md) | A sample in a plain matrix, or a real image with complex noise, gets no hits under `"plain-fista"` | The detection, by [channels-are-declared](channels-are-declared.md) |
 | [bug-oblong-pixels](bug-oblong-pixels.md) | Pixels that were declared oblong were recorded as cubes |  |
 | [bug-odd-tiff-names-were-stopped](bug-odd-tiff-names-were-stopped.md) | Sound TIFF scans, numbered in blocks or named with a temperature or a time, were refused with `--angle-step` |  |
 | [bug-offloaded-state-had-no-checksums](bug-offloaded-state-had-no-checksums.md) | A bit that flipped in offloaded state was computed on, and saved with a good checksum |  |
@@ -392,6 +394,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-positional-only-location-raised](bug-positional-only-location-raised.md) | `location=` raised `TypeError` for a function whose `location` is positional only |  |
 | [bug-put-changes-tuples-and-tensors](bug-put-changes-tuples-and-tensors.md) | `lookup` returned a tuple as one promoted array, and a tensor as an array. |  |
 | [bug-python-refused-a-list-of-numpy-weights](bug-python-refused-a-list-of-numpy-weights.md) | `reconstruct` refused a list of NumPy numbers, and `find_geometry(out="/")` raised `ValueError` |  |
+| [bug-pytorch-settings-returned-stale-results](bug-pytorch-settings-returned-stale-results.md) | After a change of PyTorch's autocast type or default dtype `wrap` returned the old result, and version 2.3 raised |  |
 | [bug-records-hide-attributes-from-scopes](bug-records-hide-attributes-from-scopes.md) | Two geometries shared results if a dataclass held more than its declared fields. |  |
 | [bug-remembered-answers-outgrew-memory](bug-remembered-answers-outgrew-memory.md) | The answers kept for repeated calls took 101 MiB under `memory=` of 16 MiB |  |
 | [bug-repeated-calls-differ](bug-repeated-calls-differ.md) | A call that was repeated within an iteration got another answer. |  |
@@ -449,10 +452,10 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-vo-all-fails-on-sound-scans](bug-vo-all-fails-on-sound-scans.md) | `--remove-stripe-method vo-all` failed on a smooth rod, and made NaN of phase data |  |
 | [bug-wide-plates-got-false-layers](bug-wide-plates-got-false-layers.md) | A uniform wide plate with its true slices got false layers at slight tilts, or off centre |  |
 | [bug-widening-overran-memory](bug-widening-overran-memory.md) | A job that widened its state took 20% more than `--memory` |  |
-| [bug-wrap-drops-the-location](bug-wrap-drops-the-location.md) | `wrap` kept `location=` from functions that take it, so every chunk was computed as location 0. |  |
-| [bug-wrap-forced-its-scale-on-callees](bug-wrap-forced-its-scale-on-callees.md) | `wrap` gave the cache's `scale=` to callees that had their own |  |
+| [bug-wrap-drops-the-location](bug-wrap-drops-the-location.md) | `wrap` kept `location=` from functions that take it, so every chunk was computed as location 0. | Its fix, by [keywords-by-signature](keywords-by-signature.md) |
+| [bug-wrap-forced-its-scale-on-callees](bug-wrap-forced-its-scale-on-callees.md) | `wrap` gave the cache's `scale=` to callees that had their own | Its fix, by [keywords-by-signature](keywords-by-signature.md) |
 | [bug-wrap-has-costs-that-it-does-not-count](bug-wrap-has-costs-that-it-does-not-count.md) | A large array as a further argument, or a result of compiled code, slows `wrap` even after it has stepped aside |  |
-| [bug-wrap-lost-the-scale-of-a-forward-method](bug-wrap-lost-the-scale-of-a-forward-method.md) | `wrap` kept `scale=` from an object whose `forward` names it |  |
+| [bug-wrap-lost-the-scale-of-a-forward-method](bug-wrap-lost-the-scale-of-a-forward-method.md) | `wrap` kept `scale=` from an object whose `forward` names it | Its fix, by [keywords-by-signature](keywords-by-signature.md) |
 | [bug-wrap-misread-compiled-functions-and-lazy-views](bug-wrap-misread-compiled-functions-and-lazy-views.md) | `wrap` kept the location from a TorchScript function, and raised on a conjugated argument |  |
 | [bug-wrong-geometries-pass-the-checks](bug-wrong-geometries-pass-the-checks.md) | The checks pass some wrong geometries, and stop some sound plain shapes |  |
 | [bug-zingers-in-the-mean-flat](bug-zingers-in-the-mean-flat.md) | A zinger in one flat or dark went into the mean, and made a ring |  |

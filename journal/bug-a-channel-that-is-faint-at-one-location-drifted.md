@@ -1,6 +1,7 @@
 ---
 topic: Bugs
 summary: A split operator spoiled a channel that was faint at one location alone
+replaced: The detection, by [channels-are-declared](channels-are-declared.md)
 ---
 
 # A split operator spoiled a channel that was faint at one location alone

@@ -1,6 +1,7 @@
 ---
 topic: Bugs
 summary: A true FISTA spoiled a faint channel of its unknown, by up to several times its structure.
+replaced: The detection, by [channels-are-declared](channels-are-declared.md)
 ---
 
 # A true FISTA spoiled a faint channel of its unknown, by up to several times its structure.

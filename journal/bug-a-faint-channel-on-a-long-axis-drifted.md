@@ -1,6 +1,7 @@
 ---
 topic: Bugs
 summary: A true FISTA spoiled a faint channel along an axis of 17 or more
+replaced: The detection, by [channels-are-declared](channels-are-declared.md)
 ---
 
 # A true FISTA spoiled a faint channel along an axis of 17 or more

@@ -1,6 +1,7 @@
 ---
 topic: Bugs
 summary: A true FISTA spoiled the faint imaginary part of a complex unknown
+replaced: The detection, by [channels-are-declared](channels-are-declared.md)
 ---
 
 # A true FISTA spoiled the faint imaginary part of a complex unknown

@@ -1,6 +1,7 @@
 ---
 topic: Bugs
 summary: A sample in a plain matrix, or a real image with complex noise, gets no hits under `"plain-fista"`
+replaced: The detection, by [channels-are-declared](channels-are-declared.md)
 ---
 
 # A sample in a plain matrix, or a real image with complex noise, gets no hits under `"plain-fista"`

@@ -1,6 +1,7 @@
 ---
 topic: Bugs
 summary: `wrap` kept `location=` from functions that take it, so every chunk was computed as location 0.
+replaced: Its fix, by [keywords-by-signature](keywords-by-signature.md)
 ---
 
 # `wrap` kept `location=` from functions that take it, so every chunk was computed as location 0.

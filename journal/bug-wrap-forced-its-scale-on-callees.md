@@ -1,6 +1,7 @@
 ---
 topic: Bugs
 summary: `wrap` gave the cache's `scale=` to callees that had their own
+replaced: Its fix, by [keywords-by-signature](keywords-by-signature.md)
 ---
 
 # `wrap` gave the cache's `scale=` to callees that had their own

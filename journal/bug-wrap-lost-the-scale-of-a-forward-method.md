@@ -1,6 +1,7 @@
 ---
 topic: Bugs
 summary: `wrap` kept `scale=` from an object whose `forward` names it
+replaced: Its fix, by [keywords-by-signature](keywords-by-signature.md)
 ---
 
 # `wrap` kept `scale=` from an object whose `forward` names it
