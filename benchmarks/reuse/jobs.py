@@ -18,11 +18,11 @@ import numpy as np
 from benchmarks.reuse.samples import Case, simulator_of
 from benchmarks.reuse.trials import Outcome, drifts
 from nearhit.cache.policy.gates import DEFAULT_TOLERANCE
+from nearhit.engine.error_limits import starts_narrow
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.simulation.scan import Simulator
 from nearhit.lamino.simulation.scan_file import write_scan
 from nearhit.lamino.solver.survey import wide_grid
-from nearhit.recon.job.error_limits import starts_narrow
 from nearhit.recon.job.memory import MemoryNeeds
 from nearhit.scans.volumes.drift import measure_drift
 

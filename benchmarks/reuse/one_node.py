@@ -10,16 +10,17 @@ from unittest import mock
 import numpy as np
 
 from nearhit.cluster.membership.member import Member
-from nearhit.recon.comm.mesh import Mesh
-from nearhit.recon.job.error_limits import starts_narrow
-from nearhit.recon.job.memory import Budget, MemoryNeeds
-from nearhit.recon.job.run_report import Tally
+from nearhit.engine.budget import Budget
+from nearhit.engine.error_limits import starts_narrow
+from nearhit.engine.partition import tile_count
+from nearhit.engine.tally import Tally
+from nearhit.recon.job.memory import MemoryNeeds
 from nearhit.recon.job.spec import Problem
-from nearhit.recon.partition import tile_count
 from nearhit.recon.solve import solves
 from nearhit.recon.solve.misses import NearMisses
 from nearhit.recon.solve.solver import Solver
 from nearhit.recon.solve.workspace import Workspace
+from nearhit.team.mesh import Mesh
 
 OWNERS = 8  # among which streamed misses are evened out
 

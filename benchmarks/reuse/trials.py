@@ -15,9 +15,9 @@ from benchmarks.reuse.samples import Case, simulator_of
 from benchmarks.truth import Case as PreparedScan
 from nearhit.cache.policy.gates import DEFAULT_TOLERANCE
 from nearhit.cache.split.group import Alone
+from nearhit.engine.tally import Tally
 from nearhit.lamino.simulation import phantoms
 from nearhit.lamino.solver import serial, survey
-from nearhit.recon.job.run_report import Tally
 from nearhit.recon.job.spec import Problem
 from nearhit.scans.volumes.drift import (
     CONTRAST_LIMIT,

@@ -27,8 +27,8 @@ import numpy as np
 import psutil
 import uvloop
 
-from nearhit.recon.comm.mesh import Mesh
 from nearhit.recon.worker.listener import Listener
+from nearhit.team.mesh import Mesh
 from nearhit.wire.connection import Connection
 from nearhit.wire.server import Server
 

@@ -9,7 +9,7 @@ from unittest import mock
 
 from benchmarks.reuse.drift import CASES, HARD_CASES
 from benchmarks.reuse.trials import Trial, on_each_core
-from nearhit.recon.job import error_limits
+from nearhit.engine import error_limits
 
 
 def measure(case):

@@ -57,7 +57,8 @@ def cut_again(solver, done, way):
     """`way` is a number of inner bands, or 0 for one band in all, and with `u` unbinds threads."""
     import numpy as np
 
-    from nearhit.recon.partition import shifted, split
+    from nearhit.parallel import split
+    from nearhit.spans import shifted
 
     local, solve = solver._workspace.local, solver.solves[0]
     if done == 0:
@@ -112,7 +113,8 @@ def alternate(solver, done):
 
 
 def watch(epoch):
-    from nearhit.recon.solve import misses, phases, solver
+    from nearhit.engine import phases
+    from nearhit.recon.solve import misses, solver
 
     timed, operate, step, solve = (
         phases.PhaseTimer.timed, misses.Misses._work, solver.Solver.step, epoch.Epoch._solve

@@ -9,8 +9,8 @@ from benchmarks.reuse.bright_parts import WAYS, Setting, Solve
 from benchmarks.reuse.one_node import iterate, one_node
 from benchmarks.reuse.trials import Case, Trial
 from nearhit.cache.keys.contrast import contrast_of_array, contrast_of_rows, share_of_cap
+from nearhit.engine.tally import Tally
 from nearhit.lamino.solver.survey import Survey, survey, tv_threshold
-from nearhit.recon.job.run_report import Tally
 
 pytestmark = pytest.mark.usefixtures("one_blas_thread")
 TEXTURE = np.random.default_rng(0).random((48, 16, 64), np.float32)

@@ -7,7 +7,7 @@ from benchmarks.reuse.one_node import latest_answers
 from benchmarks.reuse.trials import Case, Trial
 from nearhit.cache.policy.gates import Gates
 from nearhit.cache.split.planner import Planner
-from nearhit.recon.job.error_limits import DAMPING_TV_WEIGHT
+from nearhit.engine.error_limits import DAMPING_TV_WEIGHT
 
 pytestmark = pytest.mark.usefixtures("one_blas_thread")
 

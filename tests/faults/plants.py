@@ -34,7 +34,7 @@ def early_acknowledgement(module):
         threading.Timer(60, os.fsync, [os.dup(self._descriptor())]).start()
 
 
-@plant("nearhit.recon.comm.trip")
+@plant("nearhit.team.trip")
 def deaf_to_the_end(module):
     """A wait for planes never hears that its epoch has ended."""
 

@@ -160,7 +160,7 @@ def _add_steps(rig, reach, note):
             elif caller().startswith("nearhit.state."):
                 reach("wire.tile", memoryview(buffers[0]))
 
-    @on_import("nearhit.recon.comm.socket_exchange")
+    @on_import("nearhit.team.socket_exchange")
     def _(module):
         @around(module.SocketExchange, "start")
         def _(start, self, owners, source, work, *more, **options):
@@ -223,7 +223,7 @@ def _look(rig, run, tiles):
 def _act_large(groups, offload, queued):
     """Take the paths of a large job, which one of this size would never need."""
 
-    @on_import("nearhit.recon.comm.socket_exchange")
+    @on_import("nearhit.team.socket_exchange")
     def _(module):
         if groups:
             assert module._GROUP_BYTES
@@ -307,7 +307,7 @@ def _spread_saves():
 def _deepen_trees():
     """Treat even these few nodes as a large team, which is reached through other workers."""
     for name, constant, value in (
-        ("nearhit.recon.comm.tree", "FAN_OUT", 2),
+        ("nearhit.team.tree", "FAN_OUT", 2),
         ("nearhit.recon.worker.canvass", "FAN_OUT", 2),
         ("nearhit.recon.worker.elector", "MOST_IN_RECORD", 1),
     ):

@@ -10,12 +10,12 @@ from pathlib import Path
 
 from nearhit.cache.local.codes import Damaged
 from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
-from nearhit.recon.comm import socket_exchange
 from nearhit.recon.job.memory import MemoryNeeds
 from nearhit.recon.solve.entries import Entries
 from nearhit.recon.solve.solver import Solver
 from nearhit.recon.worker.saving import Saving
 from nearhit.state.offload.mapping import Mapping
+from nearhit.team import socket_exchange
 from tests.faults.recorder import around
 from tests.recon.late_answers import HeldTrip
 

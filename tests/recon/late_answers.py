@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from nearhit.recon.comm.trip import ANSWER, Trip
+from nearhit.team.trip import ANSWER, Trip
 
 
 class HeldTrip(Trip):

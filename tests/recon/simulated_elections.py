@@ -12,13 +12,13 @@ import msgspec
 from msgspec.structs import replace
 
 from nearhit.cluster.membership.member import Member
-from nearhit.recon.comm.silence import SILENCE
 from nearhit.recon.job.records import Endpoint
 from nearhit.recon.worker import election
 from nearhit.recon.worker.election import Election, State, Worker
 from nearhit.recon.worker.listener import PROBE_SECONDS
 from nearhit.recon.worker.team import Team
 from nearhit.state.records import JobRecord, Saved, Tile
+from nearhit.team.silence import SILENCE
 
 
 @dataclass

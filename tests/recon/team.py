@@ -7,8 +7,8 @@ import numpy as np
 
 from benchmarks.reuse.one_node import budget_of, iterate, on_mesh
 from nearhit.cluster.membership.member import Member
-from nearhit.recon.comm.mesh import MeshBroken
-from nearhit.recon.job.run_report import Tally
+from nearhit.engine.tally import Tally
+from nearhit.team.mesh import MeshBroken
 from tests.recon.hooks import spent
 from tests.recon.test_mesh import on_each_rank
 

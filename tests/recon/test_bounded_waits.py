@@ -14,13 +14,13 @@ from nearhit.cluster.handle import Cluster
 from nearhit.cluster.registry import base
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.cluster.registry.rolling import RollingRecord
-from nearhit.recon.comm.mesh import Mesh, MeshBroken
 from nearhit.recon.command import errand
 from nearhit.recon.job import file_waits, parts
 from nearhit.recon.job.records import Progress
 from nearhit.recon.worker import saving
 from nearhit.state.errors import DiskFailed
 from nearhit.state.ledger import Ledger
+from nearhit.team.mesh import Mesh, MeshBroken
 from tests.recon.jobs import TILT
 from tests.recon.test_file_waits import stalling  # noqa: F401
 

@@ -7,7 +7,6 @@ from itertools import zip_longest
 import pytest
 
 from nearhit.cluster.membership.member import Member
-from nearhit.recon.comm.ending import Ending, Evidence
 from nearhit.recon.job.records import Endpoint
 from nearhit.recon.job.run_report import Recovery
 from nearhit.recon.worker import election
@@ -21,6 +20,7 @@ from nearhit.recon.worker.election import (
 )
 from nearhit.recon.worker.team import Team
 from nearhit.state.records import JobRecord
+from nearhit.team.ending import Ending, Evidence
 from tests.recon.simulated_elections import World
 
 

@@ -12,8 +12,8 @@ from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.solver.fista import AFTER, BEFORE, Fista, Gradient
 from nearhit.lamino.solver.serial import Operator
 from nearhit.lamino.solver.state import State, in_memory
-from nearhit.recon.comm.mesh import MeshBroken
 from nearhit.recon.solve.halos import Halos
+from nearhit.team.mesh import MeshBroken
 from tests.lamino.test_tv import contents
 from tests.recon.test_mesh import on_each_rank
 

@@ -15,11 +15,11 @@ from benchmarks.reuse.trials import Case, Trial
 from nearhit.cache.local.codes import Damaged, Table, pass_rows
 from nearhit.cache.split import planner
 from nearhit.lamino.operators.planes import Planes, from_pieces
-from nearhit.recon.comm import socket_exchange
-from nearhit.recon.comm.mesh import MeshBroken
-from nearhit.recon.comm.trip import Trip
 from nearhit.recon.solve import solves
 from nearhit.recon.solve.misses import Misses, NearMisses
+from nearhit.team import socket_exchange
+from nearhit.team.mesh import MeshBroken
+from nearhit.team.trip import Trip
 from tests.recon.jobs import distance
 from tests.recon.late_answers import HeldTrip
 from tests.recon.team import WAYS, on_team

@@ -15,6 +15,7 @@ import pytest
 
 import nearhit
 from nearhit.cluster.launch import local
+from nearhit.engine.budget import STREAMED_COPIES
 from nearhit.errors import NearhitError
 from nearhit.lamino.checks.examine import Given, examine
 from nearhit.lamino.checks.examiner import Examiner
@@ -22,7 +23,7 @@ from nearhit.lamino.checks.sampling import Sampling
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.simulation import projector
 from nearhit.lamino.solver.survey import wide_grid
-from nearhit.recon.job.memory import STREAMED_COPIES, MemoryNeeds, size_text
+from nearhit.recon.job.memory import MemoryNeeds, size_text
 from nearhit.recon.queue import capacity
 from nearhit.state.disks.protocol import Space
 from tests.recon.jobs import TILT, command, distance, read, simulate

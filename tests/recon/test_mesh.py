@@ -8,11 +8,11 @@ import numpy as np
 import pytest
 
 from nearhit.clock import awake
-from nearhit.recon.comm import silence
-from nearhit.recon.comm.mesh import Mesh, MeshBroken
-from nearhit.recon.comm.scatter import share_long
 from nearhit.recon.job.records import Endpoint
 from nearhit.recon.worker.listener import Listener
+from nearhit.team import silence
+from nearhit.team.mesh import Mesh, MeshBroken
+from nearhit.team.scatter import share_long
 from tests.recon.jobs import wait_for
 
 

@@ -23,7 +23,6 @@ from nearhit.cluster.handle import SECRET_VARIABLE, Cluster
 from nearhit.cluster.launch import local
 from nearhit.cluster.membership import control
 from nearhit.cluster.registry.base import RegistryUnavailable
-from nearhit.recon.comm.mesh import Mesh
 from nearhit.recon.job import commands, relay_messages
 from nearhit.recon.job.commands import WAITING, Commands
 from nearhit.recon.job.parts import Parts
@@ -31,6 +30,7 @@ from nearhit.recon.job.records import JobRecords
 from nearhit.recon.worker import unrecorded
 from nearhit.recon.worker.team import Team
 from nearhit.state.ledger import Ledger, list_jobs
+from nearhit.team.mesh import Mesh
 from nearhit.wire.server import Server
 from tests.cluster.etcd import running_etcd
 from tests.recon.jobs import TILT, read, start_recon, wait_for
@@ -40,7 +40,7 @@ from tests.state.rig import Rig
 
 QUICK = """
 import os
-from nearhit.recon.comm import silence
+from nearhit.team import silence
 silence.LONGEST_WITNESSED = 2.0
 
 def on(*names):

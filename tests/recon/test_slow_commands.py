@@ -11,7 +11,6 @@ import pytest
 
 from nearhit.cluster.handle import Cluster
 from nearhit.errors import NearhitError
-from nearhit.recon.comm.mesh import Mesh
 from nearhit.recon.command import serving
 from nearhit.recon.command.watching import Watch
 from nearhit.recon.job import commands
@@ -23,6 +22,7 @@ from nearhit.scans.volumes import staging, writing
 from nearhit.scans.volumes.spec import VolumeSpec
 from nearhit.scans.volumes.staging import Draft
 from nearhit.state.ledger import Ledger
+from nearhit.team.mesh import Mesh
 from nearhit.wire.server import Server
 from tests.recon.jobs import read, wait_for
 

@@ -5,8 +5,8 @@ import numpy as np
 import pytest
 from scipy.ndimage import gaussian_filter
 
+from nearhit.engine.error_limits import cap_share
 from nearhit.recon.command.make_job import make_job
-from nearhit.recon.job.error_limits import cap_share
 from nearhit.recon.job.options import Options
 from nearhit.scans import open_scan
 from nearhit.scans.source import ScanSource

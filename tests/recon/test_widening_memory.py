@@ -9,9 +9,9 @@ import pytest
 from benchmarks.reuse.one_node import budget_of, iterate, on_mesh
 from benchmarks.reuse.trials import Case, Trial
 from nearhit.cluster.membership.member import Member
-from nearhit.recon.comm.mesh import Mesh
 from nearhit.state.offload.first_touch import touching
 from nearhit.state.saves.staging import Snapshots
+from nearhit.team.mesh import Mesh
 from tests.recon.hooks import spent
 from tests.recon.jobs import distance
 

@@ -6,9 +6,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from nearhit.recon.comm.mesh import Mesh
 from nearhit.recon.job.records import Progress
 from nearhit.recon.worker import disk_wait, standstill
+from nearhit.team.mesh import Mesh
 
 LEAVER = """
 import threading, time
@@ -117,7 +117,7 @@ LOSER = """
 import threading, time
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
-from nearhit.recon.comm.mesh import Mesh, MeshBroken
+from nearhit.team.mesh import Mesh, MeshBroken
 from nearhit.recon.worker import lost_errors
 lost_errors.UNREAD_SECONDS = 0.05
 

@@ -10,9 +10,9 @@ import pytest
 
 from nearhit import NearhitError
 from nearhit.cluster.membership.member import Member
-from nearhit.recon.comm.mesh import Mesh, MeshBroken
 from nearhit.recon.command import reaching
 from nearhit.recon.worker.listener import Listener
+from nearhit.team.mesh import Mesh, MeshBroken
 from nearhit.wire import Unauthenticated, WireError, frames, handshake
 from nearhit.wire.connection import Connection
 from tests.wire.proxy import flipping

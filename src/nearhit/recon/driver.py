@@ -14,6 +14,7 @@ from nearhit.cluster.launch import local_disks
 from nearhit.cluster.launch.stop_signal import StopSignal
 from nearhit.cluster.membership.member import Member
 from nearhit.cluster.registry.base import RegistryUnavailable
+from nearhit.engine.error_limits import check_tv_weights
 from nearhit.errors import NearhitError
 from nearhit.recon.command import aliases, exact_choice, reaching, refused, released, rivals
 from nearhit.recon.command.errand import Watcher
@@ -22,7 +23,6 @@ from nearhit.recon.command.report_place import check_report
 from nearhit.recon.command.same_request import Asked, as_screened_before, named
 from nearhit.recon.command.serving import Relay
 from nearhit.recon.command.watching import StallWatch, Watch
-from nearhit.recon.job.error_limits import check_tv_weights
 from nearhit.recon.job.findings import Alias, Findings, as_solved
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.records import JobRecords, Orders, Progress, Settings

@@ -5,8 +5,8 @@ import os
 from msgspec.structs import replace
 
 from nearhit.cluster.membership.member import Member
+from nearhit.engine import error_limits
 from nearhit.lamino.solver.survey import DEFAULT_TV_WEIGHT
-from nearhit.recon.job import error_limits
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.spec import JobSpec
 

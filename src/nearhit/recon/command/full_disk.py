@@ -41,10 +41,10 @@ def _is_full(folder: Path) -> bool:
 def _cancel_own_jobs(cluster: Cluster, source: ScanSource, options: Options) -> None:
     """A command that is refused for its scan, options or outputs deletes nothing."""
     # Imported only now, since they would delay the start of the nodes.
+    from nearhit.engine.error_limits import check_tv_weights
     from nearhit.recon.command.make_job import make_job
     from nearhit.recon.command.report_place import check_report
     from nearhit.recon.command.same_request import SPOILT, Asked
-    from nearhit.recon.job.error_limits import check_tv_weights
     from nearhit.recon.job.synthetic import open_any
     from nearhit.recon.queue import capacity, endings
     from nearhit.scans.screening.screen import screen

@@ -4,6 +4,7 @@ import msgspec
 import numpy as np
 
 from nearhit.cache.policy.gates import DEFAULT_TOLERANCE
+from nearhit.engine.partition import tile_count
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import default_slices, make_geometry
 from nearhit.lamino.solver import survey
@@ -12,7 +13,6 @@ from nearhit.recon.job.options import Options
 from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.job.slab_rows import rows_as_binned
 from nearhit.recon.job.spec import JobSpec, Problem, Request, Settled, digest
-from nearhit.recon.partition import tile_count
 from nearhit.recon.start.gaps import wide_share
 from nearhit.scans.content import added, content_part
 from nearhit.scans.frames import in_threads

@@ -15,9 +15,9 @@ from nearhit import waits
 from nearhit.clock import awake
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
-from nearhit.recon.comm.mesh import PATIENCE, Mesh
 from nearhit.recon.job.records import JobRecords
 from nearhit.recon.job.relay_messages import Answer, Ping, Request
+from nearhit.team.mesh import PATIENCE, Mesh
 from nearhit.wire import Address, WireError, WireTimeout
 from nearhit.wire.connection import Connection
 

@@ -8,20 +8,17 @@ import numpy as np
 
 from nearhit.cache.local.codes import WHOLE, code_bytes, kept_bytes
 from nearhit.cache.split.owed import owed_bytes
+from nearhit.engine.budget import BATCH_BYTES, STREAMED_COPIES, WINDOWS_AHEAD, Budget, Threads
+from nearhit.engine.partition import tile_count
 from nearhit.errors import NearhitError
 from nearhit.lamino.checks.sampling import Sampling, is_arc
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.native.fft import fast_length
 from nearhit.lamino.operators.planes import Planes, piece_width
 from nearhit.lamino.solver import state
-from nearhit.recon.comm.socket_exchange import LEAST_LANES
-from nearhit.recon.partition import length, split, tile_count
-
-BATCH_BYTES = 4 << 20
-"""How much of the scan one thread reads at a time, unless a frame is larger."""
-STREAMED_COPIES = 4.2
-"""Of streamed planes: on their way, arriving, at their owner and answered, and the last answers."""
-WINDOWS_AHEAD = 2
+from nearhit.parallel import split
+from nearhit.spans import length
+from nearhit.team.socket_exchange import LEAST_LANES
 
 _PROCESSES = 150 << 20
 """The agent, the cache process, and a worker with its small buffers but no arrays."""
@@ -61,7 +58,6 @@ _SLACK = 1.025
 _PADDING = 1.1
 """Thin bands on disk are rounded up to whole pages."""
 _LARGEST_WINDOW = 256 << 20
-_ANY = 1 << 62
 
 
 def size_text(size: float, *, is_room: bool = False) -> str:
@@ -70,17 +66,6 @@ def size_text(size: float, *, is_room: bool = False) -> str:
     if size >= 2**30:
         return f"{whole(10 * size / 2**30) / 10:.1f} GiB"
     return f"{whole(size / 2**20)} MiB"
-
-
-class Threads(NamedTuple):
-    """How many each phase may use. Their scratch differs tenfold."""
-
-    frames: int
-    setup: int
-    planes: int
-    rows: int
-    misfit: int
-    """Also for any other work of the set-up's kind, once the state is in memory."""
 
 
 class _Binning(NamedTuple):
@@ -96,32 +81,6 @@ class _Binning(NamedTuple):
         raw = prepared * bin_factor**2
         more = max(raw - max(prepared, BATCH_BYTES), 0)
         return cls(_REFERENCES * (raw - prepared) >> 20 << 20, _FRAMES_PER_THREAD * more)
-
-
-@dataclass(frozen=True)
-class Budget:
-    """How a worker spends its memory, in bytes. Every worker of a team has the same."""
-
-    threads: Threads
-    arrays: int | None = None
-    """For the state and the entries. None if they all fit."""
-    window: int | None = None
-    """The most of an array to work on at a time. None unless they are offloaded."""
-    band_rows: int = 0
-    """Likewise, the most rows in a band."""
-    kernels: int = _ANY
-    data: int = _ANY
-    """For the data term. A cached solve reads it only when it starts."""
-    stack: int = _ANY
-    """For an iteration's stacked planes."""
-    streams: int = 0
-    """For its streamed planes."""
-    snapshot: int = 0
-    """For a save's copy of the state. Without it the solver waits for a write to its own disk."""
-    roomy: bool = False
-    """Whether the state and the kernels may be in memory during the set-up."""
-    wide: "Budget | None" = None
-    """If this one is for a narrow state: the one to go over to, should that have to widen."""
 
 
 @dataclass(frozen=True)

@@ -18,8 +18,7 @@ from nearhit.cluster.membership.member import Member
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.cluster.resources import machine_cores, machine_memory
 from nearhit.errors import NearhitError
-from nearhit.recon.comm.mesh import Mesh
-from nearhit.recon.comm.scatter import share_long
+from nearhit.parallel import split
 from nearhit.recon.job import relay_messages as asked
 from nearhit.recon.job.commands import Commands
 from nearhit.recon.job.fetched_frames import FetchedFrames
@@ -29,13 +28,15 @@ from nearhit.recon.job.run_report import RunReport
 from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.job.spec import JobSpec, read_spec
 from nearhit.recon.job.synthetic import open_any
-from nearhit.recon.partition import batches, split
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.prepare.references import References
 from nearhit.scans.scan import Scan
 from nearhit.scans.volumes import staging, writing
 from nearhit.scans.volumes.spec import VolumeSpec
 from nearhit.scans.volumes.staging import Draft, WriteForbidden
+from nearhit.spans import batches
+from nearhit.team.mesh import Mesh
+from nearhit.team.scatter import share_long
 from nearhit.wire import Address
 
 _PROMPT_SECONDS = 1.0

@@ -6,10 +6,10 @@ import msgspec
 import xxhash
 from msgspec.structs import replace
 
+from nearhit.engine.partition import tile_count
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import Geometry, make_geometry
 from nearhit.lamino.solver.survey import Survey, choose_grid
-from nearhit.recon.partition import tile_count
 from nearhit.scans.source import ScanSource
 from nearhit.scans.volumes.writing import VolumeSpec
 

@@ -13,14 +13,15 @@ from msgspec.structs import replace
 
 from nearhit.cluster import jobs
 from nearhit.cluster.handle import Cluster, Member
+from nearhit.engine.budget import Budget
 from nearhit.errors import NearhitError
-from nearhit.recon.comm.mesh import Mesh
 from nearhit.recon.job.findings import as_solved
-from nearhit.recon.job.memory import Budget, size_text
+from nearhit.recon.job.memory import size_text
 from nearhit.recon.job.spec import JobSpec, read_spec
 from nearhit.recon.queue import capacity, queue_record
 from nearhit.recon.queue.capacity import Holding, OutputDisk, Reservation
 from nearhit.state.ledger import Ledger
+from nearhit.team.mesh import Mesh
 
 
 class Ticket(msgspec.Struct, frozen=True):

@@ -11,11 +11,12 @@ import msgspec
 
 from nearhit.cluster.handle import Cluster, Member
 from nearhit.cluster.resources import machine_identity, machine_memory
+from nearhit.engine.budget import Budget
+from nearhit.engine.error_limits import starts_narrow
 from nearhit.errors import NearhitError
 from nearhit.lamino.checks.roll import can_fill_corners, corners_to_fill
 from nearhit.lamino.geometry import Geometry
-from nearhit.recon.job.error_limits import starts_narrow
-from nearhit.recon.job.memory import Budget, MemoryNeeds, size_text
+from nearhit.recon.job.memory import MemoryNeeds, size_text
 from nearhit.recon.job.spec import JobSpec
 from nearhit.scans.volumes.target import target_of
 from nearhit.state.saves.saver import free_space

@@ -14,9 +14,9 @@ import numpy as np
 from nearhit.cache.local.codes import WHOLE, Table
 from nearhit.cache.split import owed
 from nearhit.lamino.operators.planes import piece_width
-from nearhit.parallel import parallel_map, threads_of
-from nearhit.recon.partition import length, shifted, split
+from nearhit.parallel import parallel_map, split, threads_of
 from nearhit.recon.solve.workspace import Workspace
+from nearhit.spans import length, shifted
 
 
 class Entries:

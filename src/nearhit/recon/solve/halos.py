@@ -13,7 +13,7 @@ from nearhit.cache.local.codes import WHOLE, Codes, Table, code_bytes, pass_rows
 from nearhit.lamino.scratch import scratch
 from nearhit.lamino.solver.fista import AFTER, BEFORE, Fista
 from nearhit.lamino.solver.state import State, in_memory
-from nearhit.recon.comm.mesh import Mesh
+from nearhit.team.mesh import Mesh
 
 
 def halo_bits(plane_bits: int) -> int:

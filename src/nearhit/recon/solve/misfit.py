@@ -11,10 +11,10 @@ from nearhit.lamino.checks.floor import check_floor
 from nearhit.lamino.operators.planes import Planes, piece_width
 from nearhit.lamino.solver.misfit import Probe
 from nearhit.lamino.solver.state import Volume
-from nearhit.recon.comm.stacks import InMemory
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.solve.workspace import Workspace
+from nearhit.team.stacks import InMemory
 
 _BITS, _STRONG = (16, 8), 8
 """Planes travel rounded: the first eighth, which has most of the volume, less so."""

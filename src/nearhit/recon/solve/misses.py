@@ -22,17 +22,17 @@ from nearhit.cache.local.codes import Codes, Damaged, Port, code_bytes, slots_of
 from nearhit.cache.policy.rounding import Bits
 from nearhit.cache.split import owed
 from nearhit.cache.split.planner import Plan
+from nearhit.engine.budget import STREAMED_COPIES
 from nearhit.lamino.operators.planes import from_pieces, to_pieces
 from nearhit.lamino.scratch import scratch
 from nearhit.parallel import threads_of
-from nearhit.recon.comm.exchange import Spread
-from nearhit.recon.comm.socket_exchange import SocketExchange, at
-from nearhit.recon.comm.stacks import InMemory, Stack
-from nearhit.recon.comm.trip import Layout, Trip
-from nearhit.recon.job.memory import STREAMED_COPIES
-from nearhit.recon.partition import length
 from nearhit.recon.solve.entries import Entries
 from nearhit.recon.solve.workspace import Workspace
+from nearhit.spans import length
+from nearhit.team.exchange import Spread
+from nearhit.team.socket_exchange import SocketExchange, at
+from nearhit.team.stacks import InMemory, Stack
+from nearhit.team.trip import Layout, Trip
 
 _LEAST_MESSAGE = 128 << 10
 

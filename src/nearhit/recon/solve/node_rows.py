@@ -7,16 +7,17 @@ from typing import Any
 import numpy as np
 from numpy.typing import DTypeLike
 
+from nearhit.engine.budget import WINDOWS_AHEAD, Budget
+from nearhit.engine.partition import Partition
+from nearhit.engine.phases import PhaseTimer
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.operators.ztransform import ZTransform
 from nearhit.lamino.solver.fista import Item
-from nearhit.parallel import PhasedPool, parallel_map, threads_of
-from nearhit.recon.comm.mesh import Mesh
-from nearhit.recon.comm.stacks import Stack
-from nearhit.recon.job.memory import WINDOWS_AHEAD, Budget
-from nearhit.recon.partition import Partition, batches, length, shifted, split
-from nearhit.recon.solve.phases import PhaseTimer
+from nearhit.parallel import PhasedPool, parallel_map, split, threads_of
+from nearhit.spans import batches, length, shifted
 from nearhit.state.offload.pager import Pager
+from nearhit.team.mesh import Mesh
+from nearhit.team.stacks import Stack
 
 _TASKS_PER_THREAD = 4
 

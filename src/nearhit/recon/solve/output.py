@@ -20,12 +20,12 @@ from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.parts import Parts
 from nearhit.recon.job.relay import Files, RelayedWriter, VolumeSink
 from nearhit.recon.job.spec import JobSpec
-from nearhit.recon.partition import length, shifted
 from nearhit.recon.solve.misfit import Measured, Refused, floor_can_move_mass, measure_misfit
 from nearhit.recon.solve.workspace import Workspace
 from nearhit.scans.volumes import staging, writing
 from nearhit.scans.volumes.spec import VolumeSpec
 from nearhit.scans.volumes.staging import Draft
+from nearhit.spans import length, shifted
 from nearhit.state.errors import DiskFailed
 from nearhit.state.ledger import job_of
 

@@ -8,12 +8,12 @@ import numpy as np
 from numpy.typing import DTypeLike
 
 from nearhit.parallel import PhasedPool
-from nearhit.recon.comm.exchange import Exchange, Spread, Work, in_groups
-from nearhit.recon.comm.socket_exchange import at
-from nearhit.recon.comm.stacks import InMemory, OnDisk, Stack
-from nearhit.recon.partition import length
 from nearhit.recon.solve.node_rows import NodeRows
+from nearhit.spans import length
 from nearhit.state.offload.pager import Pager
+from nearhit.team.exchange import Exchange, Spread, Work, in_groups
+from nearhit.team.socket_exchange import at
+from nearhit.team.stacks import InMemory, OnDisk, Stack
 
 AtOwners = dict[int, np.ndarray]
 """This node's whole planes, which have come to their owners already."""

@@ -7,18 +7,18 @@ import msgspec
 import numpy as np
 
 from nearhit.cache.split.planner import Planner
+from nearhit.engine import error_limits
+from nearhit.engine.tally import Tally
 from nearhit.lamino.operators.lipschitz import is_doubtful
 from nearhit.lamino.solver import step_size
 from nearhit.lamino.solver.fista import Sums
 from nearhit.lamino.solver.state import State, Volume
 from nearhit.parallel import parallel_map
-from nearhit.recon.comm.stacks import Stack
-from nearhit.recon.job import error_limits
-from nearhit.recon.job.run_report import Tally
-from nearhit.recon.partition import length
 from nearhit.recon.solve.misses import Misses
 from nearhit.recon.solve.solves import CachedSolve, Solve
 from nearhit.recon.solve.workspace import Workspace
+from nearhit.spans import length
+from nearhit.team.stacks import Stack
 
 _SUMS = len(Sums._fields)
 

@@ -14,19 +14,19 @@ from nearhit.cache.keys.contrast import SUMS, contrast_of_rows, sums_of_norm
 from nearhit.cache.keys.key import Sketch
 from nearhit.cache.local.codes import WHOLE, Codes, narrow_values
 from nearhit.cache.split.planner import Planner, Verdict
+from nearhit.engine import error_limits
+from nearhit.engine.tally import Tally
 from nearhit.lamino.operators.planes import piece_width
 from nearhit.lamino.solver.fista import Fista, Gradient, Sums
 from nearhit.lamino.solver.state import State
 from nearhit.lamino.solver.survey import tv_threshold
 from nearhit.parallel import in_rounds
-from nearhit.recon.comm.socket_exchange import SocketExchange
-from nearhit.recon.job import error_limits
-from nearhit.recon.job.run_report import Tally
-from nearhit.recon.partition import length
 from nearhit.recon.solve.entries import Entries
 from nearhit.recon.solve.halos import Halos, halo_bits
 from nearhit.recon.solve.misses import Misses, NearMisses
 from nearhit.recon.solve.workspace import Workspace
+from nearhit.spans import length
+from nearhit.team.socket_exchange import SocketExchange
 
 log = logging.getLogger(__name__)
 

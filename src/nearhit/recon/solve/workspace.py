@@ -11,20 +11,20 @@ from numpy.typing import DTypeLike
 
 from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
 from nearhit.cluster.membership.member import Member
+from nearhit.engine.budget import Budget
+from nearhit.engine.partition import Partition, even_shares
+from nearhit.engine.phases import PhaseTimer
 from nearhit.lamino.operators.planes import Planes
 from nearhit.parallel import PhasedPool, bind_thread
-from nearhit.recon.comm.exchange import Exchange
-from nearhit.recon.comm.mesh import Mesh
-from nearhit.recon.comm.shared_exchange import SharedExchange
-from nearhit.recon.comm.socket_exchange import SocketExchange
-from nearhit.recon.job.memory import Budget
 from nearhit.recon.job.spec import JobSpec
-from nearhit.recon.partition import Partition, even_shares
 from nearhit.recon.solve.binding import own_cores
 from nearhit.recon.solve.node_rows import NodeRows
-from nearhit.recon.solve.phases import PhaseTimer
 from nearhit.recon.solve.plane_stacks import PlaneStacks
 from nearhit.state.offload.pager import Pager
+from nearhit.team.exchange import Exchange
+from nearhit.team.mesh import Mesh
+from nearhit.team.shared_exchange import SharedExchange
+from nearhit.team.socket_exchange import SocketExchange
 
 
 class Workspace:

@@ -8,16 +8,14 @@ from typing import TYPE_CHECKING
 
 import numpy as np
 
+from nearhit.engine.budget import BATCH_BYTES
 from nearhit.lamino.checks.roll import corners_to_fill, upright
 from nearhit.lamino.operators import spectra
 from nearhit.lamino.solver import margin
 from nearhit.lamino.solver.misfit import Probe
 from nearhit.parallel import parallel_map, threads_of
-from nearhit.recon.comm.stacks import Stack
 from nearhit.recon.job.findings import Findings
-from nearhit.recon.job.memory import BATCH_BYTES
 from nearhit.recon.job.relay import Files, FrameSource
-from nearhit.recon.partition import batches, length, shifted
 from nearhit.recon.solve.workspace import Workspace
 from nearhit.recon.start.gaps import Gaps, sample_in_solve, sample_in_views, spread_views
 from nearhit.recon.start.refill import Refill
@@ -25,6 +23,8 @@ from nearhit.recon.start.spectra_routes import StackedSpectra, StreamedSpectra
 from nearhit.scans.content import added, content_part
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.prepare.stripes import remove_stripes
+from nearhit.spans import batches, length, shifted
+from nearhit.team.stacks import Stack
 
 if TYPE_CHECKING:
     from nearhit.lamino.operators.fbp import Fbp

@@ -12,12 +12,12 @@ from nearhit.lamino.operators import spectra
 from nearhit.lamino.solver import step_size
 from nearhit.lamino.solver.state import Volume
 from nearhit.parallel import parallel_map
-from nearhit.recon.comm.stacks import Stack
-from nearhit.recon.partition import length
 from nearhit.recon.solve.plane_stacks import AtOwners
 from nearhit.recon.solve.solver import Solver
 from nearhit.recon.solve.workspace import Workspace
 from nearhit.recon.start.gaps import Gaps
+from nearhit.spans import length
+from nearhit.team.stacks import Stack
 
 _ROUGH_ITERATIONS = 20
 _GAP_ROUNDS = 2

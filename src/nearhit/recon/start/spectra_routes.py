@@ -11,13 +11,13 @@ from contextlib import AbstractContextManager, contextmanager, nullcontext
 
 import numpy as np
 
-from nearhit.recon.comm.exchange import Work
-from nearhit.recon.comm.socket_exchange import SocketExchange
-from nearhit.recon.comm.stacks import InMemory, Stack
-from nearhit.recon.comm.trip import Layout
-from nearhit.recon.partition import length
 from nearhit.recon.solve.plane_stacks import AtOwners
 from nearhit.recon.solve.workspace import Workspace
+from nearhit.spans import length
+from nearhit.team.exchange import Work
+from nearhit.team.socket_exchange import SocketExchange
+from nearhit.team.stacks import InMemory, Stack
+from nearhit.team.trip import Layout
 
 
 class StackedSpectra:

@@ -6,7 +6,7 @@ Most workers saw only a healthy peer close its connection, after that peer had n
 from collections import Counter
 from collections.abc import Collection, Sequence, Set
 
-from nearhit.recon.comm.ending import Ending, Evidence
+from nearhit.team.ending import Ending, Evidence
 
 _MOST_NAMED = 3
 

@@ -16,13 +16,13 @@ from enum import Enum
 from msgspec.structs import replace
 
 from nearhit.cluster.membership.member import Member
-from nearhit.recon.comm.ending import Ending
-from nearhit.recon.comm.silence import LONGEST_STARVATION, SILENCE
 from nearhit.recon.job.records import Endpoint
 from nearhit.recon.job.run_report import Recovery
 from nearhit.recon.worker.blame import at_fault, explain
 from nearhit.recon.worker.team import Team
 from nearhit.state.records import JobRecord
+from nearhit.team.ending import Ending
+from nearhit.team.silence import LONGEST_STARVATION, SILENCE
 
 LEADER_SILENCE = 10.0
 """After this long without a beat from the leader, a spare asks whether the team still works."""

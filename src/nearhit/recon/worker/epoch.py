@@ -16,17 +16,16 @@ import numpy as np
 from nearhit.cache.local.codes import Damaged
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.registry.base import RegistryUnavailable
+from nearhit.engine.budget import Budget
+from nearhit.engine.tally import Tally
 from nearhit.errors import NearhitError
 from nearhit.lamino.solver.state import NARROW
 from nearhit.libc import keep_freed_arrays, return_freed_arrays
 from nearhit.parallel import parallel_map
-from nearhit.recon.comm.mesh import Mesh, MeshBroken
 from nearhit.recon.job.commands import WAITING
 from nearhit.recon.job.findings import Findings
-from nearhit.recon.job.memory import Budget
 from nearhit.recon.job.records import JobRecords, Orders, Progress, Settings
 from nearhit.recon.job.relay import Files
-from nearhit.recon.job.run_report import Tally
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.queue.admission import Queue, agree_on_budget
 from nearhit.recon.queue.capacity import share_of, team_for
@@ -53,6 +52,7 @@ from nearhit.state.errors import DiskFailed, Fenced, StateLost
 from nearhit.state.ledger import Ledger
 from nearhit.state.records import JobRecord
 from nearhit.state.saves.saver import Saver
+from nearhit.team.mesh import Mesh, MeshBroken
 
 _BEAT = 0.2
 _RECENT = 10

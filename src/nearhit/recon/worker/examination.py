@@ -17,14 +17,13 @@ from nearhit.errors import NearhitError
 from nearhit.lamino.checks.examiner import Examiner, Task
 from nearhit.lamino.checks.sampling import Sampling
 from nearhit.libc import trim_heaps
-from nearhit.parallel import parallel_map
-from nearhit.recon.comm.mesh import Mesh, Tag
+from nearhit.parallel import parallel_map, split
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.memory import examining_threads
 from nearhit.recon.job.relay import Files
 from nearhit.recon.job.spec import JobSpec, Settled
-from nearhit.recon.partition import split
 from nearhit.recon.worker import settling
+from nearhit.team.mesh import Mesh, Tag
 
 _COPY: Tag = ("small copy", 0, 0)
 _TASKS, _RESULTS = "examine", "examined"

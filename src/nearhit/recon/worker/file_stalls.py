@@ -4,10 +4,10 @@ from collections.abc import Callable
 
 from nearhit.cluster.membership.member import Member
 from nearhit.errors import NearhitError
-from nearhit.recon.comm.mesh import Mesh
 from nearhit.recon.job import file_waits
 from nearhit.recon.job.file_waits import Stalled
 from nearhit.recon.job.spec import JobSpec
+from nearhit.team.mesh import Mesh
 
 _STALLED = "stalled"
 

@@ -10,11 +10,11 @@ import msgspec
 from nearhit.clock import awake
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.registry.base import RegistryUnavailable
-from nearhit.recon.comm import silence
+from nearhit.engine.tally import Tally
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.records import JobRecords
 from nearhit.recon.job.relay import Files
-from nearhit.recon.job.run_report import RunReport, Tally
+from nearhit.recon.job.run_report import RunReport
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.solve.misfit import Measured
 from nearhit.recon.solve.output import write_and_measure
@@ -26,6 +26,7 @@ from nearhit.recon.worker.team import Team
 from nearhit.scans.volumes.staging import Draft
 from nearhit.state.ledger import Ledger
 from nearhit.state.records import JobRecord
+from nearhit.team import silence
 
 _RETRY_SECONDS = 0.5
 _VERDICT_SECONDS = 5.0

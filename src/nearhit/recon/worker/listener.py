@@ -15,10 +15,10 @@ from typing import Any, TypeVar
 
 import msgspec
 
-from nearhit.recon.comm.ending import Ending, Evidence
-from nearhit.recon.comm.mesh import Mesh
-from nearhit.recon.comm.silence import LONGEST_STARVATION
 from nearhit.recon.job.records import Endpoint
+from nearhit.team.ending import Ending, Evidence
+from nearhit.team.mesh import Mesh
+from nearhit.team.silence import LONGEST_STARVATION
 from nearhit.wire import NotListening, calls
 from nearhit.wire.handshake import Handshake
 from nearhit.wire.server import listen

@@ -11,7 +11,7 @@ from concurrent.futures import Future
 from typing import Any
 
 from nearhit.clock import awake
-from nearhit.recon.comm.mesh import Mesh, MeshBroken
+from nearhit.team.mesh import Mesh, MeshBroken
 
 log = logging.getLogger(__name__)
 

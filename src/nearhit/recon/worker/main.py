@@ -24,7 +24,6 @@ from nearhit.cluster.membership.member import Member
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
 from nearhit.libc import limit_heaps, trim_heaps
-from nearhit.recon.comm.mesh import Mesh
 from nearhit.recon.job.records import JobRecords
 from nearhit.recon.job.spec import read_spec
 from nearhit.recon.queue.admission import Queue
@@ -38,6 +37,7 @@ from nearhit.recon.worker.lost_errors import LostErrors
 from nearhit.recon.worker.team import Team
 from nearhit.state.errors import StateLost
 from nearhit.state.ledger import Ledger
+from nearhit.team.mesh import Mesh
 
 log = logging.getLogger(__name__)
 

@@ -9,8 +9,8 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from nearhit.clock import awake
-from nearhit.recon.comm import silence, tree
-from nearhit.recon.comm.mesh import Mesh, Tag
+from nearhit.team import silence, tree
+from nearhit.team.mesh import Mesh, Tag
 
 LOOK = 1.0
 _PROMPT = 5.0

@@ -4,11 +4,11 @@ from collections.abc import Callable
 
 import numpy as np
 
-from nearhit.recon.comm.socket_exchange import SocketExchange
 from nearhit.recon.solve.workspace import Workspace
 from nearhit.recon.worker.saving import Saving
 from nearhit.recon.worker.stragglers import Stragglers
 from nearhit.recon.worker.team import Team
+from nearhit.team.socket_exchange import SocketExchange
 
 _STEP = ("descend", "tv", "forward")
 """The phases in which a node waits for no other."""

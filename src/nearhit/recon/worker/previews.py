@@ -8,11 +8,11 @@ import math
 import threading
 
 from nearhit.cluster.registry.base import Registry
-from nearhit.recon.comm.mesh import Mesh
 from nearhit.recon.job.preview import Piece, PreviewRecords
 from nearhit.recon.job.records import Progress
 from nearhit.recon.solve.solver import Solver
 from nearhit.recon.solve.workspace import Workspace
+from nearhit.team.mesh import Mesh
 
 log = logging.getLogger(__name__)
 

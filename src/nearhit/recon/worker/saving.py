@@ -17,13 +17,13 @@ from nearhit import waits
 from nearhit.clock import awake
 from nearhit.cluster.membership.member import Member
 from nearhit.cluster.registry.base import RegistryUnavailable
-from nearhit.recon.comm.mesh import PATIENCE, Mesh, MeshBroken
 from nearhit.recon.worker.save_schedule import LONGEST_GAP, Schedule
 from nearhit.recon.worker.team import Team
 from nearhit.state.errors import Fenced, SaveDelayed, StateLost
 from nearhit.state.records import JobRecord, Manifest, Tile
 from nearhit.state.saves.guard import LOOK_SECONDS, SCRUB_SECONDS, CopyGuard
 from nearhit.state.saves.saver import Saver, Staged
+from nearhit.team.mesh import PATIENCE, Mesh, MeshBroken
 
 log = logging.getLogger(__name__)
 

@@ -9,8 +9,8 @@ from contextlib import suppress
 from pathlib import Path
 
 from nearhit.clock import awake
-from nearhit.recon.comm.mesh import Mesh
 from nearhit.recon.job.records import Progress
+from nearhit.team.mesh import Mesh
 from nearhit.waits import NOTHING, Wait, by_thread, threads_by_id
 
 IDLE_SECONDS = 60.0

@@ -10,13 +10,13 @@ from collections import ChainMap
 import msgspec
 
 from nearhit.cluster.handle import Cluster
-from nearhit.recon.comm.mesh import Mesh
 from nearhit.recon.job.parts import Parts
 from nearhit.recon.job.records import JobRecords
 from nearhit.recon.job.run_report import RunReport
 from nearhit.recon.worker.team import Team
 from nearhit.state.ledger import finding_key, job_of
 from nearhit.state.records import JobRecord
+from nearhit.team.mesh import Mesh
 
 
 def keep(mesh: Mesh, record: JobRecord, team: Team, report: RunReport | None) -> None:

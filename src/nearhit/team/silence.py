@@ -12,10 +12,10 @@ from typing import Protocol
 import numpy as np
 
 from nearhit.clock import awake
-from nearhit.recon.comm import tree
-from nearhit.recon.comm.ending import Evidence
-from nearhit.recon.comm.lane import Lane
-from nearhit.recon.comm.links import Tag
+from nearhit.team import tree
+from nearhit.team.ending import Evidence
+from nearhit.team.lane import Lane
+from nearhit.team.links import Tag
 
 PULSE = 1.0
 SILENCE = 5.0

@@ -8,7 +8,7 @@ from functools import partial
 
 import numpy as np
 
-from nearhit.recon.comm.links import Inbox, Landing, Outbox, Poller, Tag
+from nearhit.team.links import Inbox, Landing, Outbox, Poller, Tag
 from nearhit.wire.frames import byte_views
 from nearhit.wire.seal import Seal
 

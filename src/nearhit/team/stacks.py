@@ -10,8 +10,8 @@ from concurrent.futures import Executor
 import numpy as np
 
 from nearhit.parallel import parallel_map
-from nearhit.recon.comm.exchange import Spread
 from nearhit.state.offload.banded import Banded
+from nearhit.team.exchange import Spread
 
 _BRIEF_COPY = 256 << 10
 """Bytes that take less time to copy than to hand the GIL to another thread, as NumPy would."""

@@ -15,9 +15,9 @@ from numpy.typing import DTypeLike
 
 from nearhit.libc import HUGE_PAGE, map_aligned, memfd_create, populate_huge
 from nearhit.parallel import parallel_map, threads_of
-from nearhit.recon.comm.exchange import Spread, Work
-from nearhit.recon.comm.mesh import Mesh, MeshBroken
-from nearhit.recon.comm.shared_sums import SharedSums
+from nearhit.team.exchange import Spread, Work
+from nearhit.team.mesh import Mesh, MeshBroken
+from nearhit.team.shared_sums import SharedSums
 
 _SKEW = 5 * 64
 """Bytes between planes, so that one pixel of each falls in a different set of the CPU cache."""

@@ -11,12 +11,12 @@ import numpy as np
 from numpy.typing import DTypeLike
 
 from nearhit.parallel import parallel_map
-from nearhit.recon.comm.exchange import Allocate, Spread, Work, in_groups
-from nearhit.recon.comm.lateness import Lateness
-from nearhit.recon.comm.mesh import Mesh, Tag
-from nearhit.recon.comm.trip import ANSWER, ROWS, Layout, Trip
-from nearhit.recon.partition import length
+from nearhit.spans import length
 from nearhit.state.offload.pager import in_memory
+from nearhit.team.exchange import Allocate, Spread, Work, in_groups
+from nearhit.team.lateness import Lateness
+from nearhit.team.mesh import Mesh, Tag
+from nearhit.team.trip import ANSWER, ROWS, Layout, Trip
 
 LEAST_LANES, _MOST_LANES = 2, 4
 """The trips that `run` has under way at a time, so that transfers overlap work."""

@@ -13,9 +13,9 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import DTypeLike
 
-from nearhit.recon.comm.exchange import Work
-from nearhit.recon.comm.lateness import Lateness, Round
-from nearhit.recon.comm.mesh import Mesh
+from nearhit.team.exchange import Work
+from nearhit.team.lateness import Lateness, Round
+from nearhit.team.mesh import Mesh
 
 ROWS, ANSWER = "rows", "answer"
 _LOOK = 0.05

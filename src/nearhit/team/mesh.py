@@ -20,11 +20,11 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from nearhit.recon.comm import tree
-from nearhit.recon.comm.ending import Ending, Evidence
-from nearhit.recon.comm.lane import Handler, Lane
-from nearhit.recon.comm.links import Tag
-from nearhit.recon.comm.silence import Silence
+from nearhit.team import tree
+from nearhit.team.ending import Ending, Evidence
+from nearhit.team.lane import Handler, Lane
+from nearhit.team.links import Tag
+from nearhit.team.silence import Silence
 
 __all__ = ["PATIENCE", "Mesh", "MeshBroken", "Tag"]
 

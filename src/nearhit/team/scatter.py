@@ -2,9 +2,9 @@
 
 import numpy as np
 
-from nearhit.recon.comm import tree
-from nearhit.recon.comm.mesh import Mesh
-from nearhit.recon.partition import batches
+from nearhit.spans import batches
+from nearhit.team import tree
+from nearhit.team.mesh import Mesh
 
 _PART_BYTES = 512 << 10
 

@@ -6,8 +6,8 @@ from functools import partial
 
 import numpy as np
 
-from nearhit.recon.comm import _barrier
-from nearhit.recon.comm.mesh import PATIENCE, Mesh
+from nearhit.team import _barrier
+from nearhit.team.mesh import PATIENCE, Mesh
 
 _SLOT = 256 << 10
 _NAP_NANOSECONDS = 50_000_000

@@ -9,22 +9,10 @@ import numpy as np
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.solver.tv import HALO
 from nearhit.parallel import split
+from nearhit.spans import length, shifted
 
 _TILES = 128
 _TILE_BYTES = 16 << 20
-
-
-def batches(total: int, most: int) -> list[slice]:
-    """The fewest even ranges of at most `most` that cover `total`."""
-    return split(total, -(-total // max(most, 1))) if total else []
-
-
-def length(span: slice) -> int:
-    return int(span.stop - span.start)
-
-
-def shifted(span: slice, by: int) -> slice:
-    return slice(span.start + by, span.stop + by)
 
 
 def tile_count(geometry: Geometry) -> int:

@@ -1,0 +1,49 @@
+"""How one node of a solve spends its threads and its memory."""
+
+from dataclasses import dataclass
+from typing import NamedTuple
+
+BATCH_BYTES = 4 << 20
+"""How much of the scan one thread reads at a time, unless a frame is larger."""
+STREAMED_COPIES = 4.2
+"""Of streamed planes: on their way, arriving, at their owner and answered, and the last answers."""
+WINDOWS_AHEAD = 2
+
+_ANY = 1 << 62
+
+
+class Threads(NamedTuple):
+    """How many each phase may use. Their scratch differs tenfold."""
+
+    frames: int
+    setup: int
+    planes: int
+    rows: int
+    misfit: int
+    """Also for any other work of the set-up's kind, once the state is in memory."""
+
+
+@dataclass(frozen=True)
+class Budget:
+    """How a worker spends its memory, in bytes. Every worker of a team has the same."""
+
+    threads: Threads
+    arrays: int | None = None
+    """For the state and the entries. None if they all fit."""
+    window: int | None = None
+    """The most of an array to work on at a time. None unless they are offloaded."""
+    band_rows: int = 0
+    """Likewise, the most rows in a band."""
+    kernels: int = _ANY
+    data: int = _ANY
+    """For the data term. A cached solve reads it only when it starts."""
+    stack: int = _ANY
+    """For an iteration's stacked planes."""
+    streams: int = 0
+    """For its streamed planes."""
+    snapshot: int = 0
+    """For a save's copy of the state. Without it the solver waits for a write to its own disk."""
+    roomy: bool = False
+    """Whether the state and the kernels may be in memory during the set-up."""
+    wide: "Budget | None" = None
+    """If this one is for a narrow state: the one to go over to, should that have to widen."""

@@ -1,1 +1,0 @@
-"""How the workers of an epoch exchange planes and sums."""

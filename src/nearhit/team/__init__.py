@@ -1,0 +1,1 @@
+"""How the nodes that share a solve exchange planes and sums."""
