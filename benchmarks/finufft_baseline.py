@@ -31,7 +31,8 @@ from nearhit.lamino.operators.lipschitz import lipschitz
 from nearhit.lamino.operators.ztransform import z_matrix
 from nearhit.lamino.simulation.scan import Simulator
 from nearhit.lamino.simulation.scan_file import read_simulation
-from nearhit.lamino.solver import fista, margin, survey
+from nearhit.lamino.solver import margin, survey
+from nearhit.lamino.solver.momentum import momentum as momentum_after
 from nearhit.scans import open_scan
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.source import ScanSource
@@ -150,7 +151,7 @@ class Baseline:
 
     def step(self, iteration: int, threshold: float, floor: float) -> None:
         v, u, p, weight, floor = self.v, self.u, self.dual, F(threshold), F(floor)
-        momentum = F(fista.momentum(iteration))
+        momentum = F(momentum_after(iteration))
 
         def normal(index: int) -> np.ndarray:
             plane = np.empty((self.g.n, self.g.n), np.complex64)

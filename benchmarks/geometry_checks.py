@@ -24,6 +24,7 @@ from threadpoolctl import threadpool_limits
 
 import nearhit
 from benchmarks import layered_scans, varied_scans
+from benchmarks.exact import solve_padded
 from nearhit.lamino.checks.examine import Given, Verdict, examine
 from nearhit.lamino.checks.examiner import Examiner
 from nearhit.lamino.checks.sampling import Sampling
@@ -31,7 +32,7 @@ from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.operators import spectra
 from nearhit.lamino.simulation import projector
 from nearhit.lamino.simulation.scan import Simulation, Simulator
-from nearhit.lamino.solver import margin, serial, survey
+from nearhit.lamino.solver import margin, survey
 from nearhit.stages.roll import upright
 from nearhit.trials import folder as trial_folder
 
@@ -84,10 +85,8 @@ def volume_error(
     g = make_geometry(angles, given.tilt, *shape, given.roll, offset)
     frames = upright(frames, g.axis, g.roll)
     padded = margin.fill(g, margin.solve_coarse(g, frames), frames) if g.wide else None
-    operator = serial.Operator(g)
-    data_term = operator.backproject(spectra.pad(g, frames) if padded is None else padded)
-    threshold = survey.tv_threshold(g, seen, operator.planes.lipschitz, survey.DEFAULT_TV_WEIGHT)
-    volume = serial.Solver(operator, data_term, threshold).run(ITERATIONS)
+    padded = spectra.pad(g, frames) if padded is None else padded
+    volume = solve_padded(g, padded, seen, iterations=ITERATIONS)
     n = width - width % 2
     middle = slice((g.n - n) // 2, (g.n + n) // 2)
     if isinstance(scan, layered_scans.LayeredScan):

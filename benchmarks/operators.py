@@ -15,13 +15,13 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 from threadpoolctl import threadpool_limits
 
+from nearhit.backends.cpu import tv
+from nearhit.backends.cpu.state import State
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.operators import spectra
 from nearhit.lamino.operators.planes import Planes
 from nearhit.lamino.operators.ztransform import ZTransform
 from nearhit.lamino.scratch import scratch
-from nearhit.lamino.solver import tv
-from nearhit.lamino.solver.state import State
 from nearhit.state.offload.pager import in_memory
 
 

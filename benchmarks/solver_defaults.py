@@ -16,9 +16,9 @@ import numpy as np
 import typer
 from threadpoolctl import threadpool_limits
 
+from benchmarks.exact import solve_padded
 from benchmarks.truth import Case
 from nearhit.lamino.simulation.scan import Simulation, Simulator
-from nearhit.lamino.solver import serial, survey
 
 CONDITIONS = {
     "dose 300": {"dose": 300},
@@ -35,19 +35,15 @@ def histories(simulation: Simulation, weightings: list[float], tv: list[float]) 
     """Errors as [weighting, TV weight, every STRIDE iterations, whole or detail or faint]."""
     threadpool_limits(1)
     case, found = Case(Simulator(simulation)), []
+
+    def note(iteration: int, volume: np.ndarray) -> None:
+        if iteration % STRIDE == 0 and iteration <= ITERATIONS:
+            found.append(case.truth.errors(volume))
+
     for weighting in weightings:
-        geometry = case.geometry(weighting)
-        operator = serial.Operator(geometry)
-        data_term = operator.backproject(case.padded(geometry))
+        padded = case.padded(geometry := case.geometry(weighting))
         for weight in tv:
-            threshold = survey.tv_threshold(
-                geometry, case.survey, operator.planes.lipschitz, weight
-            )
-            solver = serial.Solver(operator, data_term, threshold)
-            for iteration in range(1, ITERATIONS + 1):
-                solver.step()
-                if iteration % STRIDE == 0:
-                    found.append(case.truth.errors(solver.x))
+            solve_padded(geometry, padded, case.survey, weight, ITERATIONS, each=note)
     return np.reshape(found, (len(weightings), len(tv), -1, 3))
 
 

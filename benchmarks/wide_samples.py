@@ -19,13 +19,17 @@ import numpy as np
 import typer
 from threadpoolctl import threadpool_limits
 
+from benchmarks.exact import solve_padded
 from benchmarks.truth import Case, Truth
+from nearhit.backends.cpu import tv
+from nearhit.backends.cpu.state import State, in_memory
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.operators import spectra
 from nearhit.lamino.operators.lipschitz import lipschitz
+from nearhit.lamino.operators.whole import Operator
 from nearhit.lamino.simulation.scan import Simulation, Simulator
-from nearhit.lamino.solver import fista, serial, survey, tv
-from nearhit.lamino.solver.state import State, in_memory
+from nearhit.lamino.solver import survey
+from nearhit.lamino.solver.momentum import momentum
 
 CENTRE_SLACK = 1.05
 
@@ -34,7 +38,7 @@ def reference(case: Case, iterations: int) -> np.ndarray:
     """The same objective over the measured pixels alone, from a uniform slab."""
     grid = math.ceil(2 * case.simulator.phantom.radius) + 4
     geometry = case.geometry(survey.DEFAULT_WEIGHTING, grid)
-    operator = serial.Operator(msgspec.structs.replace(geometry, weighting=0.0), case.pool)
+    operator = Operator(msgspec.structs.replace(geometry, weighting=0.0), case.pool)
     width, norm = geometry.padded_width, lipschitz(geometry)
     weights = spectra.misfit_weights(geometry)[: width // 2 + 1].astype(np.float32)
     measured = spectra.pad(geometry, case.scan)
@@ -46,8 +50,8 @@ def reference(case: Case, iterations: int) -> np.ndarray:
     for iteration in range(iterations):
         misfit = mask * operator.project(v) - measured
         v -= operator.backproject(mask * np.fft.irfft(np.fft.rfft(misfit) * weights, width)) / norm
-        prox = tv.Prox(state, threshold, fista.momentum(iteration), True, pool=case.pool)
-        prox.step(operator.rows, None, {})
+        prox = tv.Prox(state, threshold, momentum(iteration), True, pool=case.pool)
+        prox.step(slice(0, geometry.n), None, {})
     return x
 
 
@@ -59,9 +63,7 @@ def edge_padded(case: Case, geometry: Geometry) -> np.ndarray:
 
 def solve(case: Case, grid: int | None = None, pad=Case.padded) -> np.ndarray:
     geometry = case.geometry(survey.DEFAULT_WEIGHTING, grid)
-    weight = survey.DEFAULT_TV_WEIGHT
-    threshold = survey.tv_threshold(geometry, case.survey, lipschitz(geometry), weight)
-    return serial.solve(geometry, pad(case, geometry), threshold, pool=case.pool)
+    return solve_padded(geometry, pad(case, geometry), case.survey, pool=case.pool)
 
 
 def main(

@@ -5,8 +5,8 @@ from concurrent.futures import CancelledError, ThreadPoolExecutor
 
 import pytest
 
+from nearhit.backends.cpu.binding import own_cores
 from nearhit.parallel import PhasedPool, in_runs, parallel_map
-from nearhit.recon.solve.binding import own_cores
 
 
 @pytest.fixture(params=["pool", "number", "none"])

@@ -12,9 +12,9 @@ from dataclasses import replace
 
 import numpy as np
 
+from benchmarks.reuse.staged import Compute
 from benchmarks.reuse.trials import Case, Outcome, Trial, on_each_core
 from nearhit.cache.policy.gates import Gates
-from nearhit.lamino.solver import serial
 
 SCANS = [Case("chip", seed=1), Case("tissue", tilt=30, seed=2), Case("particles", width=2.5)]
 WEIGHTINGS = [0.5, 0.0, 1.0]
@@ -46,7 +46,7 @@ def by_cosine(trial: Trial, threshold: float) -> Outcome:
     pooling = (bins == np.arange(16)[:, None]).astype(np.float32)
     stored = np.zeros((operator.geometry.planes, 512))
 
-    def stage(v: np.ndarray, out: np.ndarray, compute: serial.Compute) -> None:
+    def stage(v: np.ndarray, out: np.ndarray, compute: Compute) -> None:
         pooled = (pooling @ (v @ pooling.T).swapaxes(0, 1)).reshape(-1, 256)
         keys = (operator.z.matrix @ pooled).reshape(stored.shape).astype(float)
         keys /= np.linalg.norm(keys, axis=1, keepdims=True) + 1e-300

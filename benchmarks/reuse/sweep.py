@@ -8,7 +8,6 @@ The solves share one process and all its cores, so a miss costs no exchange here
 import argparse
 import os
 import sys
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -30,17 +29,13 @@ def main() -> None:
     on_course = True
     for name, blend in [("each in place", False), ("shared and blended", True)]:
         cache, split = trial.connect(len(WEIGHTS), blend)
-        solvers = [trial.solver(trial.stage(cache, split, i), w) for i, w in enumerate(WEIGHTS)]
-        planes = [np.zeros_like(trial.operator.work) for _ in WEIGHTS]
-        started = time.perf_counter()
+        stages = [trial.stage(cache, split, stream) for stream in range(len(WEIGHTS))]
         with cache:
-            for _ in range(trial.case.iterations):
-                for solver, trial.operator.work in zip(solvers, planes, strict=True):
-                    solver.step()
-            print(f"{name}: {time.perf_counter() - started:.2f} s")
+            volumes, took = trial.solve_all(WEIGHTS, stages)
+            print(f"{name}: {took:.2f} s")
             streams = split.stats()["streams"]
-        for weight, solver, stream, wanted in zip(WEIGHTS, solvers, streams, exact, strict=True):
-            outcome = trial.judge(trial.output(solver), np.mean(stream["hits"]), 0, wanted)
+        for weight, volume, stream, wanted in zip(WEIGHTS, volumes, streams, exact, strict=True):
+            outcome = trial.judge(trial.output(volume), np.mean(stream["hits"]), 0, wanted)
             on_course &= outcome.on_course
             print(f"  weight {weight:.2f}  hits {outcome.hits:.0%}  drift {outcome.drift:.2%}")
     sys.exit(not on_course)

@@ -1,24 +1,28 @@
 """Shared by the reuse benchmarks: one simulated scan, solved exactly and through the cache."""
 
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Executor, ProcessPoolExecutor
 from os import sched_getaffinity
 from typing import Any, NamedTuple, TypeVar
 
+import msgspec
 import numpy as np
 from threadpoolctl import threadpool_limits
 
 import nearhit
-from benchmarks.reuse.one_node import iterate, one_node
+from benchmarks.reuse.one_node import one_node
 from benchmarks.reuse.samples import Case, simulator_of
+from benchmarks.reuse.staged import Compute, PlaneStage, use_stages
 from benchmarks.truth import Case as PreparedScan
+from nearhit.backends.cpu.alone import engine_alone
 from nearhit.cache.policy.gates import DEFAULT_TOLERANCE
 from nearhit.cache.split.group import Alone
+from nearhit.engine.problem import Problem
 from nearhit.engine.tally import Tally
+from nearhit.lamino.operators.whole import Operator
 from nearhit.lamino.simulation import phantoms
-from nearhit.lamino.solver import serial, survey
-from nearhit.recon.job.spec import Problem
+from nearhit.parallel import threads_of
 from nearhit.scans.volumes.drift import (
     CONTRAST_LIMIT,
     DRIFT_LIMIT,
@@ -60,29 +64,37 @@ class Trial:
         scan = PreparedScan(simulator, pool)
         self.truth, self.geometry = scan.truth, scan.geometry(case.weighting)
         self.survey = scan.survey
-        self.operator = serial.Operator(self.geometry, pool)
+        self.operator = Operator(self.geometry, pool)
         self.data_term = self.operator.backproject(scan.padded(self.geometry))
         self.operator.normal(self.data_term)  # makes the kernels, so that no solve is charged
-        weight = case.tv * survey.DEFAULT_TV_WEIGHT
-        self.threshold = survey.tv_threshold(
-            self.geometry, scan.survey, self.operator.planes.lipschitz, weight
-        )
         self.true_contrasts = simulator.phantom.contrasts(self.truth.volume.swapaxes(0, 1))
         self.exact, self.exact_seconds = self.solve(None)
 
-    def solver(self, stage: serial.PlaneStage | None, tv: float = 1.0) -> serial.Solver:
-        threshold = tv * self.threshold
-        return serial.Solver(self.operator, self.data_term, threshold, self.case.nonnegative, stage)
+    def solve_all(
+        self, weights: Sequence[float], stages: Sequence[PlaneStage] = ()
+    ) -> tuple[list[np.ndarray], float]:
+        """The uncropped `[y, z, x]` volumes for these multiples of the case's TV, and the seconds.
 
-    def output(self, solver: serial.Solver) -> np.ndarray:
+        Without `stages` they are exact.
+        """
+        weights = tuple(self.case.tv * weight for weight in weights)
+        problem = msgspec.structs.replace(self.problem(None), tv_weights=weights)
+        with engine_alone(problem, self.survey, threads_of(self.pool)) as (engine, backend):
+            backend.data_term[...] = self.data_term
+            if stages:
+                use_stages(backend, self.operator, stages)
+            backend.prepare(cached=False)
+            started = time.perf_counter()
+            self.shortening = engine.run().shortening
+            return [volume.values for volume in backend.volumes], time.perf_counter() - started
+
+    def output(self, volume: np.ndarray) -> np.ndarray:
         crop = self.geometry.crop
-        return solver.x[crop, :, crop].swapaxes(0, 1).copy()
+        return volume[crop, :, crop].swapaxes(0, 1).copy()
 
-    def solve(self, stage: serial.PlaneStage | None, tv: float = 1.0) -> tuple[np.ndarray, float]:
-        solver, started = self.solver(stage, tv), time.perf_counter()
-        solver.run(self.case.iterations)
-        self.shortening = solver.shortening
-        return self.output(solver), time.perf_counter() - started
+    def solve(self, stage: PlaneStage | None, tv: float = 1.0) -> tuple[np.ndarray, float]:
+        (volume,), seconds = self.solve_all([tv], [stage] if stage else [])
+        return self.output(volume), seconds
 
     def connect(self, streams: int = 1, blend: bool = False, **options: Any) -> tuple[Any, Any]:
         """A cache of this process, and its split operator for the planes."""
@@ -109,8 +121,8 @@ class Trial:
         )
         return cache, split
 
-    def stage(self, cache: Any, split: Any, stream: int = 0) -> serial.PlaneStage:
-        def through_cache(v: np.ndarray, out: np.ndarray, compute: serial.Compute) -> None:
+    def stage(self, cache: Any, split: Any, stream: int = 0) -> PlaneStage:
+        def through_cache(v: np.ndarray, out: np.ndarray, compute: Compute) -> None:
             keys = split.keys(v, self.operator.z.of_row, self.pool)
             split.apply(keys, out, compute, self.pool, stream)
             if stream == 0:
@@ -136,11 +148,11 @@ class Trial:
     ) -> tuple[Outcome, Tally, bool]:
         """Through `recon`'s solver, with the options of `one_node`. Says if it stayed narrow."""
         started, crop = time.perf_counter(), self.geometry.crop
-        with one_node(self.problem(tolerance), self.survey, self.data_term, **options) as solver:
-            tally = iterate(solver, self.case.iterations)
-            volume = solver.volumes[0].floats(crop)[..., crop].swapaxes(0, 1)
+        with one_node(self.problem(tolerance), self.survey, self.data_term, **options) as engine:
+            tally = engine.run()
+            volume = engine.backend.volumes[0].floats(crop)[..., crop].swapaxes(0, 1)
             seconds = time.perf_counter() - started
-            return self.judge(volume, tally.hit_rate, seconds), tally, solver.narrow
+            return self.judge(volume, tally.hit_rate, seconds), tally, engine.narrow
 
     def on_both_routes(self) -> list[Outcome]:
         """Through `recon`'s solver, with misses stacked and streamed."""

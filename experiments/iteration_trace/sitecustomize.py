@@ -57,8 +57,7 @@ def cut_again(solver, done, way):
     """`way` is a number of inner bands, or 0 for one band in all, and with `u` unbinds threads."""
     import numpy as np
 
-    from nearhit.parallel import split
-    from nearhit.spans import shifted
+    from nearhit.recon.partition import shifted, split
 
     local, solve = solver._workspace.local, solver.solves[0]
     if done == 0:
@@ -113,8 +112,7 @@ def alternate(solver, done):
 
 
 def watch(epoch):
-    from nearhit.engine import phases
-    from nearhit.recon.solve import misses, solver
+    from nearhit.recon.solve import misses, phases, solver
 
     timed, operate, step, solve = (
         phases.PhaseTimer.timed, misses.Misses._work, solver.Solver.step, epoch.Epoch._solve

@@ -13,7 +13,7 @@ from itertools import product
 import numpy as np
 
 from nearhit.lamino.geometry import make_geometry
-from nearhit.lamino.solver.serial import Operator
+from nearhit.lamino.operators.whole import Operator
 
 WEIGHTINGS = (0, 0.25, 0.5, 0.75, 1)
 # n, nz, tilt

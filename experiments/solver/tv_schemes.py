@@ -14,9 +14,10 @@ import numpy as np
 
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.operators import spectra
+from nearhit.lamino.operators.whole import Operator
 from nearhit.lamino.simulation.scan import Simulation, Simulator
-from nearhit.lamino.solver import fista, survey
-from nearhit.lamino.solver.serial import Operator
+from nearhit.lamino.solver import survey
+from nearhit.lamino.solver.momentum import momentum
 
 
 def averaging(iteration):
@@ -30,9 +31,9 @@ SCHEMES = {
     "8 steps": (8, 1 / 12, lambda i: 0, 1),
     "2 steps, momentum <= 0.8": (2, 1 / 12, lambda i: 0, 0.8),
     "2 steps, anchor 0.5": (2, 1 / 12, lambda i: min(0.5, averaging(i)), 1),
-    "2 steps, anchor momentum": (2, 1 / 12, fista.momentum, 1),
+    "2 steps, anchor momentum": (2, 1 / 12, momentum, 1),
     "2 steps, anchor mean": (2, 1 / 12, averaging, 1),
-    "1 step, anchor momentum": (1, 1 / 12, fista.momentum, 1),
+    "1 step, anchor momentum": (1, 1 / 12, momentum, 1),
     "1 step, anchor mean": (1, 1 / 12, averaging, 1),
     "1 longer step, anchor mean": (1, 1 / 8, averaging, 1),
 }
@@ -68,7 +69,7 @@ def iterates(operator, data_term, weight, steps, size, anchor, most):
             )
             p /= np.maximum(1, np.sqrt((p * p).sum(0)))
         old, x = x, np.maximum(v + weight * divergence(p), 0)
-        v = x + min(most, fista.momentum(i)) * (x - old)
+        v = x + min(most, momentum(i)) * (x - old)
         yield x
 
 

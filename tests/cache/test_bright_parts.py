@@ -6,7 +6,7 @@ import pytest
 
 import nearhit
 from benchmarks.reuse.bright_parts import WAYS, Setting, Solve
-from benchmarks.reuse.one_node import iterate, one_node
+from benchmarks.reuse.one_node import one_node
 from benchmarks.reuse.trials import Case, Trial
 from nearhit.cache.keys.contrast import contrast_of_array, contrast_of_rows, share_of_cap
 from nearhit.engine.tally import Tally
@@ -84,10 +84,10 @@ def test_tv_that_is_nominal_only_does_not_pass_for_damping():
     trial = Trial(Case("particles", 48, nonnegative=False, iterations=200))
     volumes = []
     for tolerance in None, 0.1:
-        with one_node(trial.problem(tolerance), Survey(None, 0, 0), trial.data_term) as solver:
-            tally = iterate(solver, 200)
-            volumes.append(solver.volumes[0].floats(slice(None)).copy())
-    assert not solver.narrow and not tally.near_misses
+        with one_node(trial.problem(tolerance), Survey(None, 0, 0), trial.data_term) as engine:
+            tally = engine.run()
+            volumes.append(engine.backend.volumes[0].floats(slice(None)).copy())
+    assert not engine.narrow and not tally.near_misses
     assert np.linalg.norm(volumes[1] - volumes[0]) < 0.01 * np.linalg.norm(volumes[0])
 
 
@@ -197,10 +197,10 @@ def test_an_ordinary_sample_keeps_its_hits_without_the_floor(phantom):
 
 def test_a_solve_that_has_left_the_cache_stays_out_of_it_after_a_resume():
     trial, tally = Trial(Case("tissue", 48, iterations=40)), Tally(left_cache=True)
-    with one_node(trial.problem(), trial.survey, trial.data_term, narrow=False) as solver:
-        for done in range(40):
-            solver.check_step(done + 1, solver.agree(solver.step(done, 40))[0], tally)
-        assert not solver.added_to(tally).lookups
+    with one_node(trial.problem(), trial.survey, trial.data_term, narrow=False) as engine:
+        engine.make_solves()  # as a worker does before it loads
+        engine.resume(0, tally)
+        assert not engine.run().lookups
 
 
 def test_a_dense_part_that_shows_late_is_recorded_for_a_resume(monkeypatch):
@@ -213,11 +213,12 @@ def test_a_dense_part_that_shows_late_is_recorded_for_a_resume(monkeypatch):
 def test_an_earlier_releases_cached_iterations_are_done_again_without_a_tilt(tilt):
     """There the markers may have shown only at first, so no state can vouch for them."""
     trial, tally = Trial(Case("tissue", 64, tilt, iterations=40)), Tally()
-    with one_node(trial.problem(), trial.survey, trial.data_term, narrow=False) as solver:
-        for done in range(20):
-            solver.agree(solver.step(done, 40))
-        solver.stop()
-        solver.check_inherited(20, tally)
+    with one_node(trial.problem(), trial.survey, trial.data_term, narrow=False) as engine:
+        for _ in range(20):
+            engine.iterate()
+        engine.stop()
+        engine.resume(20, tally)
+        engine.restart_if_harmed()
     assert tally.discarded == (0 if tilt else 20)
 
 

@@ -237,35 +237,44 @@ def _(module):
         start(self, recorded)
 
 
-@on_import("nearhit.recon.solve.solves")
+@on_import("nearhit.backends.cpu.passes")
 def _(module):
+    """Adds up every result as it was computed, apart from the entries and in full precision."""
     import numpy as np
 
-    @around(module.CachedSolve, "_results")
+    @around(module.Cached, "step")
+    def _(step, self, *arguments):
+        stepper, fresh = self._stepper, any(each.plan.fresh for each in self._used)
+        if RIG in os.environ and (fresh or not hasattr(stepper, "computed")):
+            stepper.computed = -stepper.data_term.astype(float)
+        return step(self, *arguments)
+
+    @around(module.Stepper, "results")
     def _(results, self, used, order):
-        """Adds up every result as it was computed, apart from the entries and in full precision."""
-        if RIG in os.environ and (not self.planner.hits or any(each.plan.fresh for each in used)):
-            self.computed = -self._data_term.astype(float)
         for rows, answers in results(self, used, order):
-            if RIG in os.environ:
-                change = np.empty_like(self._data_term[rows])
-                self._workspace.z.adjoint(answers, change)
+            if hasattr(self, "computed"):
+                change = np.empty_like(self.data_term[rows])
+                self.local.z.adjoint(answers, change)
                 self.computed[rows] += change
             yield rows, answers
 
+
+@on_import("nearhit.engine.reuse")
+def _(module):
     @around(module.CachedSolve, "step")
     def _(step, self, *arguments, **options):
         """Hits add nothing to the total of the results, so it must be as the last step left it,
         and still be the sum of what was computed."""
         if RIG not in os.environ:  # the checksums suit only small jobs
             return step(self, *arguments, **options)
-        total, recorded = self.entries.gradient_rows, vars(self).get("recorded")
+        entries, stepper = self.passes.entries, self.passes._stepper
+        total, recorded = entries.gradient_rows, vars(self).get("recorded")
         reach("reuse", total)
         changed = int(zlib.crc32(total) != recorded)
         sums = step(self, *arguments, **options)
         self.recorded = zlib.crc32(total)
-        error = abs(_values_of(total, self.entries.gradient) - self.computed).max()
-        changed |= int(not error <= 1e-3 * abs(self._data_term).max())
+        error = abs(_values_of(total, entries.gradient) - stepper.computed).max()
+        changed |= int(not error <= 1e-3 * abs(stepper.data_term).max())
         if recorded is not None:
             note("reuse", misfits=[changed] * int(self.planner.hits[-1].sum()))
         return sums

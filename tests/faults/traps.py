@@ -170,9 +170,9 @@ def _add_steps(rig, reach, note):
 
             return start(self, owners, source, announced, *more, **options)
 
-    @on_import("nearhit.recon.solve.solver")
+    @on_import("nearhit.engine.iteration")
     def _(module):
-        @around(module.Solver, "step")
+        @around(module.Engine, "_step")
         def _(step, *arguments, **options):
             reach("solver.step")
             return step(*arguments, **options)
@@ -229,7 +229,7 @@ def _act_large(groups, offload, queued):
             assert module._GROUP_BYTES
             module._GROUP_BYTES = 1
 
-    @on_import("nearhit.recon.solve.misses")
+    @on_import("nearhit.backends.cpu.misses")
     def _(module):
         around(module.Misses, "can_stream")(lambda can, *arguments: can(*arguments) and not groups)
 
@@ -263,7 +263,7 @@ def _act_wide(note):
                 took("rough convolutions")
             convolve(self, kernel, plane, rough)
 
-    @on_import("nearhit.recon.solve.halos")
+    @on_import("nearhit.backends.cpu.halos")
     def _(module):
         @around(module.Halos, "begin")
         def _(begin, self, bits):
@@ -271,28 +271,28 @@ def _act_wide(note):
                 took("rounded halos")
             begin(self, bits)
 
-    @on_import("nearhit.recon.solve.node_rows")
+    @on_import("nearhit.engine.store")
     def _(module):
-        @around(module.NodeRows, "_cuts")
-        def _(cuts, self):
+        @around(module.BandStore, "bands")
+        def _(cuts, self, *arguments):
             budget = self.budget
             if not budget.window:
                 self.budget = dataclasses.replace(budget, window=1, band_rows=4)
-            found, self.budget = cuts(self), budget
+            found, self.budget = cuts(self, *arguments), budget
             return found
 
-    @on_import("nearhit.recon.solve.misses")
+    @on_import("nearhit.backends.cpu.misses")
     def _(module):
         @around(module.NearMisses, "_operate")
         def _(operate, *arguments):
             time.sleep(0.02 * (history.node() == "node1"))
             operate(*arguments)
 
-    @on_import("nearhit.recon.solve.solves")
+    @on_import("nearhit.engine.reuse")
     def _(module):
         @around(module.CachedSolve, "step")
         def _(step, self, *arguments, **options):
-            if self.state.narrow and len(self.fista.domain.cuts) > 1:
+            if self.passes.state.narrow and len(self.passes._local.cuts) > 1:
                 took("narrow bands")
             if self.counts.late_answers:
                 took("late answers")

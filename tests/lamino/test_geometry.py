@@ -7,7 +7,7 @@ import pytest
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import Geometry, make_geometry
 from nearhit.lamino.operators import spectra
-from nearhit.lamino.solver import fista
+from nearhit.lamino.solver.momentum import momentum
 
 SCAN = dict(angles=[0.0, 1.0], tilt_degrees=20, height=100, width=201)
 
@@ -60,5 +60,5 @@ def test_padding_and_spectra_have_their_adjoints(change):
 
 
 def test_momentum_is_that_of_fista():
-    assert [fista.momentum(i) for i in range(3)] == pytest.approx([0, 0.28175, 0.43404], abs=1e-5)
-    assert fista.momentum(1000) == pytest.approx(1 - 3 / 1000, abs=1e-4)
+    assert [momentum(i) for i in range(3)] == pytest.approx([0, 0.28175, 0.43404], abs=1e-5)
+    assert momentum(1000) == pytest.approx(1 - 3 / 1000, abs=1e-4)

@@ -5,12 +5,14 @@ import msgspec
 import numpy as np
 import pytest
 
+from benchmarks.exact import solve_padded
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.operators import spectra
 from nearhit.lamino.operators.planes import Planes
+from nearhit.lamino.operators.whole import Operator
 from nearhit.lamino.operators.ztransform import ZTransform
 from nearhit.lamino.simulation import projector
-from nearhit.lamino.solver.serial import Operator, solve
+from nearhit.lamino.solver.survey import Survey, tv_threshold
 
 ANGLES = {
     "full turn": np.arange(48) * 2 * np.pi / 48,
@@ -148,7 +150,9 @@ def test_inverts_line_integrals(tilt, height, slices):
     geometry = make_geometry(np.arange(90) * np.pi / 45, tilt, height, 64, 30.7, slices, 0.5)
     table = blobs(14, 5)
     data = projector.project(table, geometry.angles, geometry.tilt, height, 64, 30.7)
-    volume = solve(geometry, spectra.pad(geometry, data), threshold=1e-4)
+    found = Survey(None, noise=1, peak=1)
+    weight = 1e-4 / tv_threshold(geometry, found, Operator(geometry).planes.lipschitz, 1)
+    volume = solve_padded(geometry, spectra.pad(geometry, data), found, weight)
     assert error(volume, projector.sample_rows(table, geometry.n, geometry.nz)) < 0.08
 
 

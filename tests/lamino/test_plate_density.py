@@ -5,10 +5,10 @@ import math
 import numpy as np
 import pytest
 
+from benchmarks.exact import solve_padded
 from nearhit.lamino.geometry import make_geometry
-from nearhit.lamino.operators.lipschitz import lipschitz
 from nearhit.lamino.simulation import projector
-from nearhit.lamino.solver import margin, serial, survey
+from nearhit.lamino.solver import margin, survey
 
 HEIGHT, WIDTH, DENSITY = 56, 64, 0.003
 ANGLES = np.arange(81) * 2 * np.pi / 81
@@ -35,7 +35,7 @@ def densities(tilt, slices, offset, half_widths, fringes=0, spare=0):
         ANGLES, tilt, HEIGHT, WIDTH, None, slices + 2 * spare, 0.5, found.grid, offset
     )
     padded = margin.fill(g, margin.solve_coarse(g, scan), scan)
-    volume = serial.solve(g, padded, survey.tv_threshold(g, found, lipschitz(g), 1))
+    volume = solve_padded(g, padded, found)
     return (
         volume[g.crop, spare : spare + slices, g.crop][16:48, :, 16:48].mean(axis=(0, 2)) / DENSITY
     )

@@ -3,12 +3,12 @@ import pytest
 from scipy.ndimage import gaussian_filter
 
 from benchmarks import layered_scans
+from benchmarks.exact import solve_padded
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.operators import spectra
-from nearhit.lamino.operators.lipschitz import lipschitz
 from nearhit.lamino.simulation import projector
 from nearhit.lamino.simulation.scan import Simulation, Simulator
-from nearhit.lamino.solver import serial, survey
+from nearhit.lamino.solver import survey
 from tests.lamino.open_cases import still
 
 
@@ -59,8 +59,7 @@ def test_the_default_tv_weight_follows_the_scale_of_the_data_and_removes_noise()
 
     def solve(data, weight):
         found = survey.survey(data[::4], 0)
-        threshold = survey.tv_threshold(geometry, found, lipschitz(geometry), weight)
-        return serial.solve(geometry, spectra.pad(geometry, data), threshold)
+        return solve_padded(geometry, spectra.pad(geometry, data), found, weight)
 
     volume = solve(scan, survey.DEFAULT_TV_WEIGHT)
     scaled = solve(scan * 1000, survey.DEFAULT_TV_WEIGHT) / 1000

@@ -4,9 +4,10 @@ from itertools import pairwise
 import numpy as np
 import pytest
 
+from nearhit.backends.cpu import tv
+from nearhit.backends.cpu.state import State, in_memory
 from nearhit.cache.local.codes import Table, narrow_values, pass_rows
-from nearhit.lamino.solver import fista, tv
-from nearhit.lamino.solver.state import State, in_memory
+from nearhit.lamino.solver.momentum import momentum
 
 pytestmark = pytest.mark.usefixtures("each_width")
 DUAL_UNIT = 510
@@ -165,5 +166,5 @@ def test_momentum_does_not_set_flat_regions_oscillating(weight):
     v = state.ahead(slice(None))
     for iteration in range(600):
         v -= 0.01 * (v - target)
-        change, size = step(state, weight, fista.momentum(iteration), True)
+        change, size = step(state, weight, momentum(iteration), True)
     assert np.sqrt(change / size) < 2e-4

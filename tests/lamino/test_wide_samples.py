@@ -6,12 +6,11 @@ import numpy as np
 import pytest
 
 from benchmarks import wide_samples
+from benchmarks.exact import solve_padded
 from benchmarks.truth import Case, Truth
 from nearhit.lamino.geometry import make_geometry
-from nearhit.lamino.operators.lipschitz import lipschitz
 from nearhit.lamino.simulation import projector
 from nearhit.lamino.simulation.scan import Simulation, Simulator
-from nearhit.lamino.solver import serial, survey
 
 
 def tissue(**options):
@@ -64,7 +63,6 @@ def test_a_slab_off_the_detectors_centre_is_filled_in_its_place():
     for offset, phantom in [(0, None), (7, replace(centred.phantom, shapes=raised))]:
         case = Case(Simulator(spec, phantom))
         geometry = make_geometry(centred.angles, 20, 44, 48, None, 12, 0.5, 64, offset)
-        threshold = survey.tv_threshold(geometry, case.survey, lipschitz(geometry), 1)
-        volumes.append(serial.solve(geometry, case.padded(geometry), threshold))
+        volumes.append(solve_padded(geometry, case.padded(geometry), case.survey))
     usual, moved = centre_errors(centred, *volumes)
     assert moved < 1.05 * usual < 0.3

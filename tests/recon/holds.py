@@ -71,7 +71,7 @@ def install(folder):
         @around(finishing.Finishing, "run")
         def _(_run, self, *__):
             self.saving.wait_until_idle()
-            hold() if self.workspace.mesh.rank == 0 else time.sleep(3600)
+            hold() if self.mesh.rank == 0 else time.sleep(3600)
 
 
 def _commit_late(folder):

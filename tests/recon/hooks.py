@@ -8,11 +8,11 @@ from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
+from nearhit.backends.cpu.entries import Entries
 from nearhit.cache.local.codes import Damaged
 from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
+from nearhit.engine.iteration import Engine
 from nearhit.recon.job.memory import MemoryNeeds
-from nearhit.recon.solve.entries import Entries
-from nearhit.recon.solve.solver import Solver
 from nearhit.recon.worker.saving import Saving
 from nearhit.state.offload.mapping import Mapping
 from nearhit.team import socket_exchange
@@ -84,12 +84,12 @@ def install(folder, way, damage=(), again=False, unseen=False, slow=False, on_di
         saving[:] = [self]
         return decide(self, *arguments)
 
-    @around(Solver, "step")
+    @around(Engine, "_step")
     def _(step, self, done, *arguments, **options):
-        workspace, struck = self._workspace, Path(folder, f"struck-{done}")
-        if workspace.mesh.rank == 0:
+        backend, struck = self.backend, Path(folder, f"struck-{done}")
+        if self.team.rank == 0:
             with open(Path(folder, "steps"), "a") as file:
-                facts = {"narrow": self.narrow, "convolves": workspace.operator.convolves}
+                facts = {"narrow": self.narrow, "convolves": backend.planes.operator.convolves}
                 print(json.dumps({"done": done, **facts}), file=file)
             if done in fail and not struck.exists():
                 struck.touch()
@@ -99,9 +99,9 @@ def install(folder, way, damage=(), again=False, unseen=False, slow=False, on_di
                 struck.touch()
                 saving[0].wait()
                 if on_disk:
-                    _spoil(workspace.pager, on_disk)
+                    _spoil(backend.store.pager, on_disk)
                 else:
-                    self.solves[0].entries.gradient_rows[0, 0, 0] ^= 1
+                    self.solves[0].passes.entries.gradient_rows[0, 0, 0] ^= 1
                 if on_disk and again:  # a bad spot, which spoils whatever is written there
                     around(Mapping, "evict")(partial(_evict_to_a_bad_spot, on_disk))
         return step(self, done, *arguments, **options)

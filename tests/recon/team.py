@@ -1,12 +1,12 @@
-"""`recon`'s own solver on several nodes, which are threads of this process."""
+"""The engine on several nodes, which are threads of this process."""
 
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
 
-from benchmarks.reuse.one_node import budget_of, iterate, on_mesh
-from nearhit.cluster.membership.member import Member
+from benchmarks.reuse.one_node import budget_of, on_mesh
+from nearhit.backends.cpu.hardware import Hardware
 from nearhit.engine.tally import Tally
 from nearhit.team.mesh import MeshBroken
 from tests.recon.hooks import spent
@@ -24,27 +24,27 @@ class Solved(NamedTuple):
 
 
 def on_team(trial, way, nodes=3, each=None, narrow=None, **changes):
-    """Solve a trial's problem, with `changes`. Every node calls `each(solver, iteration)`
+    """Solve a trial's problem, with `changes`. Every node calls `each(engine, iteration)`
     before the first iteration, with 0, and after each."""
     problem = msgspec.structs.replace(trial.problem(), **changes)
     budget = spent(budget_of(problem, nodes, CORES, narrow=narrow), way)
-    apart = {} if way == "shared" else {"memory": 1}  # nodes with a limit share no memory
-    team = [Member(name=f"node{n}", cores=CORES, **apart) for n in range(nodes)]
+    hardware = Hardware([CORES] * nodes, is_limited=way != "shared")
 
     def node(mesh):
-        with on_mesh(mesh, team, problem, trial.survey, trial.data_term, budget) as solver:
+        with on_mesh(mesh, hardware, problem, trial.survey, trial.data_term, budget) as engine:
             try:
-                after = (lambda iteration: each(solver, iteration)) if each else (lambda _: None)
+                after = (lambda iteration: each(engine, iteration)) if each else (lambda _: None)
                 after(0)
-                tally = iterate(solver, problem.iterations, after)
+                tally = engine.run(after)
+                tally.iteration_seconds.clear()  # all that may differ between the nodes
                 mesh.barrier()
             except BaseException as error:
                 mesh.end(repr(error))
                 return error
             return (
-                [volume.floats(slice(None)).copy() for volume in solver.volumes],
+                [volume.floats(slice(None)).copy() for volume in engine.backend.volumes],
                 tally,
-                solver.narrow,
+                engine.narrow,
             )
 
     results = on_each_rank(nodes, node)

@@ -9,7 +9,7 @@ import nearhit
 from benchmarks.reuse.samples import Case, simulator_of
 from nearhit.errors import NearhitError
 from nearhit.lamino.simulation.scan_file import write_scan
-from nearhit.recon.solve import idleness
+from nearhit.recon.worker import idleness
 from nearhit.scans.volumes.drift import DRIFT_LIMIT, SAMPLE_DRIFT_LIMIT, measure_drift
 from tests.recon import hooks
 from tests.recon.jobs import TILT, read, simulate

@@ -1,18 +1,19 @@
 """The step on several domains, in bands, with halos that travel whole or as differences."""
 
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 from itertools import pairwise
 
 import numpy as np
 import pytest
 
+from nearhit.backends.cpu.fista import AFTER, BEFORE, Fista, Gradient
+from nearhit.backends.cpu.halos import Halos
+from nearhit.backends.cpu.state import State, in_memory
 from nearhit.cache.keys.key import Sketch
 from nearhit.cache.local.codes import WHOLE, Damaged, Table, code_bytes, narrow_values
 from nearhit.lamino.geometry import make_geometry
-from nearhit.lamino.solver.fista import AFTER, BEFORE, Fista, Gradient
-from nearhit.lamino.solver.serial import Operator
-from nearhit.lamino.solver.state import State, in_memory
-from nearhit.recon.solve.halos import Halos
+from nearhit.lamino.operators.ztransform import ZTransform
 from nearhit.team.mesh import MeshBroken
 from tests.lamino.test_tv import contents
 from tests.recon.test_mesh import on_each_rank
@@ -27,11 +28,11 @@ CUTS = (2, 4, 20)
 both_widths = pytest.mark.parametrize("narrow", [False, True], ids=["wide", "narrow"])
 
 
-class Node(Operator):
+class Node:
     """Some rows of a solve that draws near to `DATA`. It follows its own steps, to make keys."""
 
     def __init__(self, mesh, rows, band, narrow, pool):
-        super().__init__(GEOMETRY, pool)
+        self.z, self.pool = ZTransform(GEOMETRY), pool
         count = rows.stop - rows.start
         edges = {1 if rows.start else 0, count - (rows.stop < N), *range(0, count, band), count}
         self.rows, self.cuts = rows, [slice(*ends) for ends in pairwise(sorted(edges))]
@@ -39,6 +40,14 @@ class Node(Operator):
         self.state = State((count, NZ, N), narrow, in_memory)
         self.fista, self.couriers = Fista(self, self.state, 1, 0.3, True), ThreadPoolExecutor(2)
         self.halos = Halos(mesh, self.couriers, self.fista)
+
+    def stream(self, items, views_of):
+        return iter(items)
+
+    def holding(self, _):
+        return nullcontext()
+
+    timed = holding
 
     def step(self, number, bits):
         table = Table(self.state.shape[0], N, 16 if self.state.narrow else WHOLE)

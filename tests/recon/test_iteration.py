@@ -12,11 +12,11 @@ import pytest
 
 from benchmarks.reuse.one_node import latest_answers
 from benchmarks.reuse.trials import Case, Trial
+from nearhit.backends.cpu.misses import Misses, NearMisses
 from nearhit.cache.local.codes import Damaged, Table, pass_rows
 from nearhit.cache.split import planner
+from nearhit.engine import reuse
 from nearhit.lamino.operators.planes import Planes, from_pieces
-from nearhit.recon.solve import solves
-from nearhit.recon.solve.misses import Misses, NearMisses
 from nearhit.team import socket_exchange
 from nearhit.team.mesh import MeshBroken
 from nearhit.team.trip import Trip
@@ -36,8 +36,7 @@ pytestmark = pytest.mark.usefixtures("one_blas_thread")
 
 
 def exact(trial, weight=1.0):
-    solver = trial.solver(None, weight)
-    return solver.run(trial.case.iterations)
+    return trial.solve_all([weight])[0][0]
 
 
 def outcome_of(trial, volume):
@@ -127,9 +126,9 @@ def test_by_the_true_planes_no_hit_or_late_answer_is_outside_the_tolerance(
     g, late = trial.geometry, np.zeros((31, trial.geometry.planes), bool)
     inputs = np.zeros((31, g.n, g.nz, g.n), np.float32)
 
-    def note(solver, iteration):
-        inputs[iteration, solver._workspace.rows] = solver.states[0].ahead(slice(None))
-        for misses in solver.solves[0]._overdue if iteration else ():
+    def note(engine, iteration):
+        inputs[iteration, engine.backend.local.rows] = engine.backend.states[0].ahead(slice(None))
+        for misses in engine.solves[0].passes._overdue if iteration else ():
             late[iteration - 1, misses.late] = True
 
     with latest_answers():
@@ -152,7 +151,7 @@ def slow_node(monkeypatch):
     operate = NearMisses._operate
 
     def slowly(misses, *arguments):
-        time.sleep(0.01 * (misses._workspace.mesh.rank == HeldTrip.slow))
+        time.sleep(0.01 * (misses._local.team.rank == HeldTrip.slow))
         operate(misses, *arguments)
 
     monkeypatch.setattr(NearMisses, "_operate", slowly)
@@ -163,7 +162,7 @@ def slow_link(monkeypatch):
     results, chances = NearMisses.results, [random.Random(rank) for rank in range(3)]
 
     def then_some_come(misses, *arguments):
-        found, chance = results(misses, *arguments), chances[misses._workspace.mesh.rank]
+        found, chance = results(misses, *arguments), chances[misses._local.team.rank]
         for layer in list(misses.trip.held) if misses.trip else ():
             if chance.random() < 0.5:
                 misses.trip.deliver(layer)
@@ -181,20 +180,20 @@ def test_late_answers_are_added_to_every_band_once(way, slow, monkeypatch):
     held = np.zeros((g.planes, g.n, 2 * g.n), np.float32)
     monkeypatch.setattr("nearhit.cache.policy.rounding.bits_for", lambda *_: 16)
     monkeypatch.setattr("nearhit.cache.split.planner.MOST_LOAD", np.inf)
-    monkeypatch.setattr(solves, "MOST_LATE", 0.5)
+    monkeypatch.setattr(reuse, "MOST_LATE", 0.5)
     monkeypatch.setattr(socket_exchange, "Trip", HeldTrip)
     slow(monkeypatch)
 
-    def each(solver, iteration):
-        w = solver._workspace
+    def each(engine, iteration):
+        local = engine.backend.local
         if iteration == 29:  # no step follows the last, to take in its late answers
-            solves.MOST_LATE = 0
+            reuse.MOST_LATE = 0
         if iteration == 30:
-            entries = solver.solves[0].entries
-            total[w.rows] = values_of(entries.gradient, entries.gradient_rows)
+            entries = engine.solves[0].passes.entries
+            total[local.rows] = values_of(entries.gradient, entries.gradient_rows)
             bands = entries.held_rows.bands(read=True, write=False)
-            for rows, band in zip(w.local.cuts, bands, strict=True):
-                held[:, w.rows][:, rows] = values_of(entries.held, band, (0, rows.start))
+            for rows, band in zip(local.cuts, bands, strict=True):
+                held[:, local.rows][:, rows] = values_of(entries.held, band, (0, rows.start))
 
     tally = on_team(trial, way, each=each, narrow=False).tally
     assert tally.late_answers >= 5
@@ -219,8 +218,8 @@ def test_an_offloaded_solve_sends_as_little_and_waits_for_all_no_more_often():
 
             return counted
 
-        def each(solver, iteration):
-            if (mesh := solver._workspace.mesh).rank == 1:
+        def each(engine, iteration):
+            if (mesh := engine.team).rank == 1:
                 sent.append(mesh.bytes_sent)
                 for name in (
                     () if iteration else ("allreduce", "barrier", "share", "gather", "post")
@@ -247,10 +246,10 @@ def test_an_offloaded_solve_sends_as_little_and_waits_for_all_no_more_often():
 @pytest.mark.parametrize("narrow", [True, False], ids=["narrow", "wide"])
 @pytest.mark.parametrize("what", ["total", "input", "owner"])
 def test_a_damaged_entry_is_computed_again(where, bits, what, narrow, way, caplog):
-    def damage(solver, iteration):
-        if (iteration, solver._workspace.mesh.rank) != (15, 1):
+    def damage(engine, iteration):
+        if (iteration, engine.team.rank) != (15, 1):
             return
-        solve = solver.solves[0]
+        solve = engine.solves[0].passes
         solve.drain()
         if what == "total":
             solve.entries.gradient_rows[5, 2, where] ^= bits
@@ -269,10 +268,10 @@ def test_a_damaged_entry_is_computed_again(where, bits, what, narrow, way, caplo
 
 def test_damage_between_the_check_and_the_step_is_not_built_on_either(monkeypatch):
     def late(solve):
-        solve.entries.gradient_rows[5, 2, 7] ^= len(solve.planner.hits) == 3
+        solve.passes.entries.gradient_rows[5, 2, 7] ^= len(solve.planner.hits) == 3
         return False
 
-    monkeypatch.setattr(solves.CachedSolve, "_is_damaged", late)
+    monkeypatch.setattr(reuse.CachedSolve, "_is_damaged", late)
     with pytest.raises((Damaged, MeshBroken), match=r"total.* did not match its checksum"):
         on_team(trial_of(USUAL), "shared", iterations=8)
 
@@ -305,7 +304,7 @@ def test_streamed_planes_take_the_place_of_the_first_iterations_stack(way, monke
     kept, stream = [], Misses.stream
 
     def noting(self, order):
-        kept.append(self._workspace.stacks._memory)
+        kept.append(self._node.stacks._memory)
         stream(self, order)
 
     monkeypatch.setattr(Misses, "stream", noting)

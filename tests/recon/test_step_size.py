@@ -1,15 +1,21 @@
 """A step that is too long is found and shortened, the same way in every kind of run."""
 
+from contextlib import contextmanager
+
 import h5py
 import numpy as np
 import pytest
 
 import nearhit
+from nearhit.backends.cpu.alone import engine_alone
+from nearhit.engine.problem import Problem
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.operators import spectra
 from nearhit.lamino.operators.lipschitz import is_doubtful
+from nearhit.lamino.operators.planes import Planes
+from nearhit.lamino.operators.whole import Operator
 from nearhit.lamino.simulation.scan import Simulation, Simulator
-from nearhit.lamino.solver import serial, step_size
+from nearhit.lamino.solver.survey import Survey, tv_threshold
 from tests.recon.jobs import TILT, distance, read, simulate
 
 
@@ -17,8 +23,18 @@ def small_problem(**fields):
     simulator = Simulator(Simulation(size=48, slices=12, **fields))
     shape = simulator.height, simulator.width, simulator.axis, simulator.slices
     geometry = make_geometry(simulator.angles, simulator.simulation.tilt, *shape, 0.5)
-    operator = serial.Operator(geometry)
+    operator = Operator(geometry)
     return operator, operator.backproject(spectra.pad(geometry, simulator.attenuation()))
+
+
+@contextmanager
+def engine_for(operator, data_term, nonnegative=True):
+    """With a weight of 0.05 on TV."""
+    g, found = operator.geometry, Survey(None, noise=1, peak=1)
+    problem = Problem(g, (0.05 / tv_threshold(g, found, 1, 1),), 60, nonnegative, None)
+    with engine_alone(problem, found) as (engine, backend):
+        backend.data_term[...] = data_term
+        yield engine
 
 
 def power_iteration(operator, volume):
@@ -30,12 +46,9 @@ def power_iteration(operator, volume):
 @pytest.mark.parametrize("fields", [{}, {"angles": 5}, {"tilt": 0}, {"tilt": 60, "arc": 90}])
 def test_the_measured_norm_is_the_operators(fields):
     operator, data_term = small_problem(**fields)
-
-    def normal(volume):
-        operator.convolve(volume, operator.every_plane)
-        return operator.work
-
-    measured = step_size.measure_norm(operator, data_term, normal)
+    with engine_for(operator, data_term) as engine:
+        engine.backend.prepare(cached=False)
+        measured = engine.backend.measure_norm()
     assert measured == pytest.approx(power_iteration(operator, data_term), rel=0.02)
 
 
@@ -43,14 +56,15 @@ def test_the_measured_norm_is_the_operators(fields):
 @pytest.mark.parametrize(
     ("share", "nonnegative"), [(0.02, True), (0.3, True), (0.6, True), (0.3, False), (0.7, False)]
 )
-def test_any_estimate_that_is_too_low_gives_the_same_volume(share, nonnegative):
+def test_any_estimate_that_is_too_low_gives_the_same_volume(share, nonnegative, monkeypatch):
     operator, data_term = small_problem()
     norm = power_iteration(operator, data_term)
 
     def solve(estimate):
-        operator.planes.lipschitz = estimate
-        solver = serial.Solver(operator, data_term, 0.05 / estimate, nonnegative)
-        return solver.run(60), solver.shortening
+        monkeypatch.setattr(Planes, "lipschitz", estimate)
+        with engine_for(operator, data_term, nonnegative) as engine:
+            shortening = engine.run().shortening
+            return engine.backend.volumes[0].values, shortening
 
     right, untouched = solve(norm / 1.2)
     volume, shortening = solve(share * norm)

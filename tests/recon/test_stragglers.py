@@ -93,9 +93,9 @@ def test_a_link_that_is_slow_from_the_start_is_not_taken_for_the_usual_pace():
 
 @pytest.mark.parametrize("shared", [False, True])
 def test_nobody_is_dropped_while_another_job_runs(shared):
-    workspace, saving = MagicMock(), MagicMock()
-    workspace.mesh.rank, workspace.mesh.names = 0, [f"node{n}" for n in range(NODES)]
-    pace = Pace(workspace, Team([], [], []), saving, lambda: shared)
+    mesh, saving = MagicMock(), MagicMock()
+    mesh.rank, mesh.names = 0, [f"node{n}" for n in range(NODES)]
+    pace = Pace(mesh, MagicMock(), Team([], [], []), saving, lambda: shared)
     figures = np.full((3, NODES), 0.4)
     figures[0, 7] = 3
     for iteration in range(20):
@@ -114,10 +114,13 @@ def test_a_hiccup_in_a_quick_job_drops_nobody_even_after_a_pause(pause):
 
 @pytest.mark.parametrize("saving_lately", [False, True])
 def test_the_leaders_work_for_saves_is_not_held_against_it(saving_lately):
-    workspace, saving = MagicMock(), MagicMock()
-    workspace.mesh.rank, workspace.mesh.names = 0, [f"node{n}" for n in range(NODES)]
+    mesh, saving = MagicMock(), MagicMock()
+    mesh.rank, mesh.names = 0, [f"node{n}" for n in range(NODES)]
     saving.was_busy_within.return_value = saving_lately
-    pace, figures = Pace(workspace, Team([], [], []), saving, bool), np.full((3, NODES), 0.4)
+    pace, figures = (
+        Pace(mesh, MagicMock(), Team([], [], []), saving, bool),
+        np.full((3, NODES), 0.4),
+    )
     figures[0, 0] = 3
     for iteration in range(20):
         pace.judge(figures.ravel(), 3.5, ITERATIONS - iteration)
@@ -126,10 +129,13 @@ def test_the_leaders_work_for_saves_is_not_held_against_it(saving_lately):
 
 @pytest.mark.parametrize(("neighbour", "dropped"), [(3, set()), (9, {"node1"})])
 def test_waiting_for_a_saving_leader_is_not_held_against_its_neighbour(neighbour, dropped):
-    workspace, saving = MagicMock(), MagicMock(saved=[])
-    workspace.mesh.rank, workspace.mesh.names = 0, [f"node{n}" for n in range(NODES)]
+    mesh, saving = MagicMock(), MagicMock(saved=[])
+    mesh.rank, mesh.names = 0, [f"node{n}" for n in range(NODES)]
     saving.was_busy_within.return_value = True
-    pace, figures = Pace(workspace, Team([], [], []), saving, bool), np.full((3, NODES), 0.4)
+    pace, figures = (
+        Pace(mesh, MagicMock(), Team([], [], []), saving, bool),
+        np.full((3, NODES), 0.4),
+    )
     figures[0, :2] = 3, neighbour
     for iteration in range(20):
         pace.judge(figures.ravel(), neighbour + 0.5, ITERATIONS - iteration)
@@ -138,9 +144,12 @@ def test_waiting_for_a_saving_leader_is_not_held_against_its_neighbour(neighbour
 
 @pytest.mark.parametrize("is_slow", [False, True])
 def test_a_leader_is_judged_in_quiet_iterations_if_saves_never_pause(is_slow):
-    workspace, saving = MagicMock(), MagicMock(saved=[])
-    workspace.mesh.rank, workspace.mesh.names = 0, [f"node{n}" for n in range(NODES)]
-    pace, figures = Pace(workspace, Team([], [], []), saving, bool), np.full((3, NODES), 0.4)
+    mesh, saving = MagicMock(), MagicMock(saved=[])
+    mesh.rank, mesh.names = 0, [f"node{n}" for n in range(NODES)]
+    pace, figures = (
+        Pace(mesh, MagicMock(), Team([], [], []), saving, bool),
+        np.full((3, NODES), 0.4),
+    )
     quiet = []
     for iteration in range(60):
         quiet.append(getattr(pace, "wants_quiet", False))
@@ -158,9 +167,9 @@ FULL_LINKS = json.loads(Path(__file__).with_name("full-links.json").read_text())
 
 @pytest.mark.parametrize("links", FULL_LINKS)
 def test_where_links_set_the_pace_only_a_slower_one_costs_its_node(links):
-    workspace, saving = MagicMock(), MagicMock(saved=[])
-    workspace.mesh.rank, workspace.mesh.names = 0, [f"node{n}" for n in range(NODES)]
-    pace = Pace(workspace, Team([], [], []), saving, bool)
+    mesh, saving = MagicMock(), MagicMock(saved=[])
+    mesh.rank, mesh.names = 0, [f"node{n}" for n in range(NODES)]
+    pace = Pace(mesh, MagicMock(), Team([], [], []), saving, bool)
     for iteration, (seconds, lateness, stepping, is_saving) in enumerate(FULL_LINKS[links]):
         saving.was_busy_within.return_value = is_saving
         pace.judge(np.r_[lateness, stepping, np.ones(len(stepping))], seconds, 2000 - iteration)

@@ -5,8 +5,8 @@ import threading
 import pytest
 
 from benchmarks.reuse.trials import Case, Trial
+from nearhit.backends.cpu.backend import CpuBackend
 from nearhit.lamino.native import builds
-from nearhit.recon.solve.workspace import Workspace
 from tests.recon.team import on_team
 
 pytestmark = pytest.mark.usefixtures("one_blas_thread")
@@ -18,7 +18,7 @@ pytestmark = pytest.mark.usefixtures("one_blas_thread")
 def test_nodes_of_different_widths_agree_on_their_plans_and_halos(way, narrow, monkeypatch):
     """Nodes check both against each other, and a mismatch would end the solve."""
     trial, used = Trial(Case("particles", 64, iterations=40)), set()
-    start, make = threading.Thread.start, Workspace.__init__
+    start, make = threading.Thread.start, CpuBackend.__init__
 
     def operators():
         used.add(lanes := getattr(threading.current_thread(), "lanes", None) or 4)
@@ -28,13 +28,13 @@ def test_nodes_of_different_widths_agree_on_their_plans_and_halos(way, narrow, m
         thread.lanes = getattr(threading.current_thread(), "lanes", None)
         start(thread)
 
-    def on_a_processor(self, spec, budget, mesh, *more):
+    def on_a_processor(self, geometry, mesh, *more, **options):
         threading.current_thread().lanes = builds.widths()[mesh.rank % len(builds.widths())]
-        make(self, spec, budget, mesh, *more)
+        make(self, geometry, mesh, *more, **options)
 
     monkeypatch.setattr(builds, "operators", operators)
     monkeypatch.setattr(threading.Thread, "start", inheriting)
-    monkeypatch.setattr(Workspace, "__init__", on_a_processor)
+    monkeypatch.setattr(CpuBackend, "__init__", on_a_processor)
     volumes, tally, _ = on_team(trial, way, narrow=narrow)
     crop = trial.geometry.crop
     outcome = trial.judge(volumes[0][crop, :, crop].swapaxes(0, 1), tally.hit_rate, 0)

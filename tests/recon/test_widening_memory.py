@@ -6,9 +6,9 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from benchmarks.reuse.one_node import budget_of, iterate, on_mesh
+from benchmarks.reuse.one_node import budget_of, on_mesh
 from benchmarks.reuse.trials import Case, Trial
-from nearhit.cluster.membership.member import Member
+from nearhit.backends.cpu.hardware import Hardware
 from nearhit.state.offload.first_touch import touching
 from nearhit.state.saves.staging import Snapshots
 from nearhit.team.mesh import Mesh
@@ -41,12 +41,12 @@ def test_the_data_term_and_the_kernels_go_where_the_wide_budget_has_them():
     trial = Trial(Case("tissue", 48, width=3, contrast=0.01, plate=1.25, dose=1e7, iterations=14))
     budget = budget_of(trial.problem(), 1, 1)
     budget = replace(budget, wide=spent(budget.wide, "offloaded"))
-    mesh, team, told = Mesh(0, ["one"]), [Member(name="one", cores=1, memory=1)], []
-    with on_mesh(mesh, team, trial.problem(), trial.survey, trial.data_term, budget) as solver:
-        workspace = solver._workspace
-        workspace.on_widening = told.append
-        iterate(solver, 14)
+    mesh, hardware, told = Mesh(0, ["one"]), Hardware([1], is_limited=True), []
+    with on_mesh(mesh, hardware, trial.problem(), trial.survey, trial.data_term, budget) as engine:
+        backend, store = engine.backend, engine.backend.store
+        store.on_widening = told.append
+        engine.run()
         assert told == [budget.wide]
-        assert all(map(workspace.pager.is_offloaded, [solver.data_term, workspace.kernels[0]]))
-        assert distance(solver.volumes[0].values, trial.solver(None).run(14)) < 1e-3
+        assert all(map(store.pager.is_offloaded, [backend.data_term, backend.planes.kernels[0]]))
+        assert distance(backend.volumes[0].values, trial.solve_all([1])[0][0]) < 1e-3
     mesh.end("done")

@@ -47,3 +47,8 @@ class Budget:
     """Whether the state and the kernels may be in memory during the set-up."""
     wide: "Budget | None" = None
     """If this one is for a narrow state: the one to go over to, should that have to widen."""
+
+    @classmethod
+    def unlimited(cls, cores: int, narrow: bool) -> "Budget":
+        """Everything is in memory, and every phase uses every core."""
+        return cls(Threads(*[cores] * 5), wide=cls.unlimited(cores, False) if narrow else None)

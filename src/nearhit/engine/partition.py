@@ -7,10 +7,11 @@ from itertools import accumulate, pairwise
 import numpy as np
 
 from nearhit.lamino.geometry import Geometry
-from nearhit.lamino.solver.tv import HALO
 from nearhit.parallel import split
 from nearhit.spans import length, shifted
 
+_HALO = 2
+"""How many rows before it the TV step of a row depends on."""
 _TILES = 128
 _TILE_BYTES = 16 << 20
 
@@ -18,7 +19,7 @@ _TILE_BYTES = 16 << 20
 def tile_count(geometry: Geometry) -> int:
     """Enough tiles to share out evenly, each thick enough to supply a neighbour's halo."""
     rows = min(geometry.n // _TILES, _TILE_BYTES // (4 * geometry.n * geometry.nz))
-    return max(geometry.n // max(rows, HALO), 1)
+    return max(geometry.n // max(rows, _HALO), 1)
 
 
 def even_shares(tiles: int, nodes: int) -> list[int]:

@@ -5,6 +5,8 @@ split over the nodes. Workers on one machine share its memory, so nothing moves.
 pieces go over sockets.
 """
 
+import math
+import mmap
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Protocol
@@ -15,6 +17,9 @@ from numpy.typing import DTypeLike
 Work = Callable[[int, np.ndarray, np.ndarray], None]
 """Takes a layer's number, its source and its target, which may be the same array."""
 Allocate = Callable[[str, tuple[int, ...], DTypeLike], np.ndarray]
+
+_SKEW = 5 * 64
+"""Bytes between planes, so that one pixel of each falls in a different set of the CPU cache."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -48,6 +53,16 @@ class Exchange(Protocol):
         """Call `work` once for each layer, on its owner unless the nodes share their tables."""
 
     def close(self) -> None: ...
+
+
+def skewed(
+    layers: int, shape: tuple[int, ...], dtype: DTypeLike, allocate: Callable[[int], np.ndarray]
+) -> np.ndarray:
+    """An array of layers that lie a little apart, in the bytes that `allocate` gives."""
+    size = math.prod(shape) * np.dtype(dtype).itemsize
+    stride = size + -size % mmap.PAGESIZE + _SKEW
+    rows = allocate(layers * stride).reshape(layers, stride)[:, :size]
+    return rows.view(dtype).reshape(layers, *shape)
 
 
 def turns_of(owners: np.ndarray) -> np.ndarray:

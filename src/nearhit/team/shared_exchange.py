@@ -4,8 +4,6 @@ The memory belongs to one epoch and has no name, so it ends with the last proces
 a paused worker of an old epoch can write only where nobody reads.
 """
 
-import math
-import mmap
 import os
 from collections.abc import Callable, Sequence, Sized
 from concurrent.futures import Executor
@@ -15,12 +13,9 @@ from numpy.typing import DTypeLike
 
 from nearhit.libc import HUGE_PAGE, map_aligned, memfd_create, populate_huge
 from nearhit.parallel import parallel_map, threads_of
-from nearhit.team.exchange import Spread, Work
+from nearhit.team.exchange import Spread, Work, skewed
 from nearhit.team.mesh import Mesh, MeshBroken
 from nearhit.team.shared_sums import SharedSums
-
-_SKEW = 5 * 64
-"""Bytes between planes, so that one pixel of each falls in a different set of the CPU cache."""
 
 
 class SharedExchange:
@@ -39,13 +34,13 @@ class SharedExchange:
     def spread(
         self, layers: int, spans: Sequence[slice], tail: tuple[int, ...], dtype: DTypeLike
     ) -> Spread:
-        whole = self._array(layers, (spans[-1].stop, *tail), np.dtype(dtype))
+        whole = skewed(layers, (spans[-1].stop, *tail), dtype, self._bytes)
         return Spread(whole[:, spans[self._mesh.rank]], spans, whole)
 
     def table(
         self, name: str, owners: np.ndarray, shape: tuple[int, ...], dtype: DTypeLike
     ) -> dict[int, np.ndarray]:
-        return dict(enumerate(self._array(len(owners), shape, np.dtype(dtype))))
+        return dict(enumerate(skewed(len(owners), shape, dtype, self._bytes)))
 
     def each(self, owners: Sized, task: Callable[[int], None]) -> None:
         """Each layer goes to the first thread of any node that is free."""
@@ -69,18 +64,15 @@ class SharedExchange:
     def close(self) -> None:
         self._mesh.shortcut = None
 
-    def _array(self, planes: int, shape: tuple[int, ...], dtype: np.dtype) -> np.ndarray:
-        size = math.prod(shape) * dtype.itemsize
-        stride = size + -size % mmap.PAGESIZE + _SKEW
-        memory = self._map(planes * stride)
+    def _bytes(self, size: int) -> np.ndarray:
+        memory = self._map(size)
         if memory is None:
             raise MeshBroken("the workers can no longer share memory")
         whole = np.frombuffer(memory, np.uint8)
         # Small pages take ten times as long to touch and to free, in every worker.
         pages = range(whole.ctypes.data, whole.ctypes.data + whole.size - HUGE_PAGE, HUGE_PAGE)
         self.each(pages, lambda page: populate_huge(pages[page], HUGE_PAGE))
-        rows = whole.reshape(planes, stride)[:, :size]
-        return rows.view(dtype).reshape(planes, *shape)
+        return whole
 
     def _map(self, size: int) -> memoryview | None:
         """Rank 0 makes the memory, and the others open it through its descriptor."""

@@ -85,7 +85,7 @@ class Planner:
         self.contrast = 1.0
         """The latest inputs' `share_of_cap`."""
         self.damped = damped
-        self.is_spoilt = False
+        self.must_restart = False
         """Whether a bright part has shown so early that the solve is to start again, exactly."""
         self.early: Plan | None = None
         """The plan for the iteration after the one that was judged last."""
@@ -193,7 +193,7 @@ class Planner:
         self._bulk = min(self._bulk, bulk_share(levels, self._air))
         is_dim = iteration >= self._clear_at and dim_share(levels, self._air) < self._dimmest
         if self._is_even and (self._bulk < _EVEN or is_dim):
-            self.is_spoilt = iteration <= _SHOWN
+            self.must_restart = iteration <= _SHOWN
             self._is_even = False
         self.contrast = share_of_cap(sums, self._air) if self._is_even else 0.0
         # Rounding follows the norm, so that must be within reach of both the bulk and TV.

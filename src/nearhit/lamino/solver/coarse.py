@@ -17,7 +17,7 @@ from typing import TYPE_CHECKING
 import numpy as np
 
 from nearhit.errors import NearhitError
-from nearhit.lamino.solver.fista import momentum
+from nearhit.lamino.solver.momentum import momentum
 from nearhit.parallel import parallel_map
 
 if TYPE_CHECKING:

@@ -5,6 +5,7 @@ import numpy as np
 
 from nearhit.cache.policy.gates import DEFAULT_TOLERANCE
 from nearhit.engine.partition import tile_count
+from nearhit.engine.problem import Problem
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import default_slices, make_geometry
 from nearhit.lamino.solver import survey
@@ -12,7 +13,7 @@ from nearhit.recon.command.same_request import job_id, named
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.job.slab_rows import rows_as_binned
-from nearhit.recon.job.spec import JobSpec, Problem, Request, Settled, digest
+from nearhit.recon.job.spec import JobSpec, Request, Settled, digest
 from nearhit.recon.start.gaps import wide_share
 from nearhit.scans.content import added, content_part
 from nearhit.scans.frames import in_threads

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from nearhit.backends.cpu import state
 from nearhit.cache.local.codes import WHOLE, code_bytes, kept_bytes
 from nearhit.cache.split.owed import owed_bytes
 from nearhit.engine.budget import BATCH_BYTES, STREAMED_COPIES, WINDOWS_AHEAD, Budget, Threads
@@ -15,7 +16,6 @@ from nearhit.lamino.checks.sampling import Sampling, is_arc
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.native.fft import fast_length
 from nearhit.lamino.operators.planes import Planes, piece_width
-from nearhit.lamino.solver import state
 from nearhit.parallel import split
 from nearhit.spans import length
 from nearhit.team.socket_exchange import LEAST_LANES

@@ -7,8 +7,9 @@ import xxhash
 from msgspec.structs import replace
 
 from nearhit.engine.partition import tile_count
+from nearhit.engine.problem import Problem
 from nearhit.errors import NearhitError
-from nearhit.lamino.geometry import Geometry, make_geometry
+from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.solver.survey import Survey, choose_grid
 from nearhit.scans.source import ScanSource
 from nearhit.scans.volumes.writing import VolumeSpec
@@ -16,22 +17,6 @@ from nearhit.scans.volumes.writing import VolumeSpec
 FORMAT = 2
 """Format 1 has no `request`, and reads as a job whose geometry is settled already."""
 _NEARLY_LEVEL = math.radians(5)
-
-
-class Problem(msgspec.Struct, frozen=True):
-    """The parameters that affect the result."""
-
-    geometry: Geometry
-    tv_weights: tuple[float, ...]
-    iterations: int
-    """0 for a filtered backprojection."""
-    nonnegative: bool
-    tolerance: float | None
-    """None for the exact solve."""
-
-    @property
-    def direct(self) -> bool:
-        return not self.iterations
 
 
 class Settled(msgspec.Struct, frozen=True):

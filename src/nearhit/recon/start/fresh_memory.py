@@ -2,23 +2,25 @@
 
 from contextlib import AbstractContextManager
 
-from nearhit.recon.solve.solver import Solver
-from nearhit.recon.solve.workspace import Workspace
+from nearhit.backends.cpu.backend import CpuBackend
+from nearhit.backends.cpu.passes import Cached
+from nearhit.engine.iteration import Engine
 from nearhit.state.offload.first_touch import touching
 from nearhit.state.saves.saver import Saver
 
 
-def touch_state(workspace: Workspace, solver: Solver) -> AbstractContextManager[None]:
+def touch_state(backend: CpuBackend, engine: Engine) -> AbstractContextManager[None]:
     """Collective. For the time of the set-up, in the order of first use."""
     arrays = []
-    if workspace.budget.roomy:
-        arrays = [solver.data_term, *solver.arrays().values(), *solver.entries()]
-    return touching(arrays, max(workspace.node.cores // 2, 1))
+    if backend.store.budget.roomy:
+        engine.make_solves()
+        arrays = [backend.data_term, *backend.arrays().values()]
+        for solve in engine.solves:
+            arrays += solve.passes.entries.memory if isinstance(solve.passes, Cached) else []
+    return touching(arrays, max(backend.cores // 2, 1))
 
 
-def touch_snapshot(
-    workspace: Workspace, solver: Solver, saver: Saver
-) -> AbstractContextManager[None]:
+def touch_snapshot(backend: CpuBackend, saver: Saver) -> AbstractContextManager[None]:
     """For the first iterations, once the spectra are gone."""
-    size = sum(array.nbytes for array in solver.arrays().values())
-    return touching([saver.reserve_snapshots()[:size]] if workspace.budget.roomy else [], 1)
+    size = sum(array.nbytes for array in backend.arrays().values())
+    return touching([saver.reserve_snapshots()[:size]] if backend.store.budget.roomy else [], 1)

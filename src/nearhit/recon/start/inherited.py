@@ -6,7 +6,7 @@ its repairs, and its fill of gaps and of a wide sample's margin.
 
 import numpy as np
 
-from nearhit.recon.solve.workspace import Workspace
+from nearhit.backends.cpu.backend import CpuBackend
 
 _CLOSE = 1e-3
 """In relative L2. The volumes of data terms that are this close agree to well within 1%."""
@@ -14,19 +14,19 @@ _CLOSE_IF_WIDE = 0.1
 """A wide sample's margin is an estimate in any release. Within this, a job keeps its own."""
 
 
-def room_for(workspace: Workspace, data_term: np.ndarray) -> np.ndarray:
+def room_for(backend: CpuBackend, data_term: np.ndarray) -> np.ndarray:
     """For the saved one. It lies on the disk, since no budget counts it."""
-    return workspace.pager.array("inherited", data_term.shape, data_term.dtype, 0)
+    return backend.store.pager.array("inherited", data_term.shape, data_term.dtype, 0)
 
 
-def take_if_close(workspace: Workspace, saved: np.ndarray, today: np.ndarray) -> bool:
+def take_if_close(backend: CpuBackend, saved: np.ndarray, today: np.ndarray) -> bool:
     """Collective. Overwrite `today` with `saved`, unless that would give another volume."""
     sums, rows = np.zeros(2), range(len(today))
-    for y in workspace.local.stream(rows, lambda y: [saved[y], today[y]]):
+    for y in backend.local.stream(rows, lambda y: [saved[y], today[y]]):
         sums += [np.square(each, dtype="f8").sum() for each in (saved[y] - today[y], today[y])]
-    difference, size = workspace.mesh.allreduce(sums)
-    limit = _CLOSE_IF_WIDE if workspace.geometry.wide else _CLOSE
+    difference, size = backend.team.allreduce(sums)
+    limit = _CLOSE_IF_WIDE if backend.geometry.wide else _CLOSE
     if is_close := bool(difference <= limit**2 * size):
-        for y in workspace.local.stream(rows, lambda y: [saved[y], today[y]]):
+        for y in backend.local.stream(rows, lambda y: [saved[y], today[y]]):
             today[y] = saved[y]
     return is_close

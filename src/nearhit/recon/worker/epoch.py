@@ -1,10 +1,10 @@
 """What one worker does in one epoch: load or set up, iterate and save, write the volume."""
 
-import math
+import os
 import threading
 import time
 from collections.abc import Callable, Mapping
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, closing, suppress
 from functools import partial
 from operator import call
 from pathlib import Path
@@ -12,14 +12,20 @@ from typing import Any
 
 import msgspec
 import numpy as np
+import xxhash
 
+from nearhit.backends.cpu.backend import CpuBackend
+from nearhit.backends.cpu.hardware import Hardware
+from nearhit.backends.cpu.state import NARROW
 from nearhit.cache.local.codes import Damaged
+from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.engine.budget import Budget
+from nearhit.engine.iteration import Engine, Refill
+from nearhit.engine.store import BandStore
 from nearhit.engine.tally import Tally
 from nearhit.errors import NearhitError
-from nearhit.lamino.solver.state import NARROW
 from nearhit.libc import keep_freed_arrays, return_freed_arrays
 from nearhit.parallel import parallel_map
 from nearhit.recon.job.commands import WAITING
@@ -29,19 +35,16 @@ from nearhit.recon.job.relay import Files
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.queue.admission import Queue, agree_on_budget
 from nearhit.recon.queue.capacity import share_of, team_for
-from nearhit.recon.solve.idleness import Idleness
-from nearhit.recon.solve.misfit import Refused, floor_can_move_mass
-from nearhit.recon.solve.solver import Solver
-from nearhit.recon.solve.workspace import Workspace
 from nearhit.recon.start import inherited
 from nearhit.recon.start.data_term import compute_data_term
 from nearhit.recon.start.fresh_memory import touch_snapshot, touch_state
-from nearhit.recon.start.refill import Refill
 from nearhit.recon.worker import outside, unrecorded
 from nearhit.recon.worker.cache_claim import claiming
 from nearhit.recon.worker.examination import Examination
 from nearhit.recon.worker.file_stalls import FileStalls
 from nearhit.recon.worker.finishing import Finishing
+from nearhit.recon.worker.idleness import Idleness
+from nearhit.recon.worker.misfit import Refused, floor_can_move_mass
 from nearhit.recon.worker.outside import Outside, Party
 from nearhit.recon.worker.pace import Pace
 from nearhit.recon.worker.previews import Previews
@@ -86,8 +89,6 @@ class Epoch:
         self._files = Files(spec, self._job_records, cluster.secret, mesh, self._node)
         self._findings = Findings(cluster.registry, record.run)
         self._examination = Examination(cluster, job, spec, self._findings, team.members, mesh)
-        self._first = record.saved.iteration + 1 if record.saved else 1
-        self._tally = Tally()
         self._progress = Progress(job, spec.problem.iterations, nodes=mesh.size, epoch=record.epoch)
         self._posting, self._started = threading.Lock(), False
         self._previews = Previews(cluster.registry, self._progress, mesh)
@@ -129,21 +130,20 @@ class Epoch:
             budget = agree_on_budget(self._cluster, self._job, self._spec, self._team.members, mesh)
             share = share_of(self._spec, self._team.members, self._node)
             stack.enter_context(claiming(self._cluster, self._node, *share))
-            self._workspace = workspace = Workspace(
-                self._spec, budget, mesh, self._team.members, scratch
-            )
-            stack.callback(workspace.close)
-            workspace.timer.seconds["examine"] = examining
+            store = stack.enter_context(closing(BandStore(budget, scratch)))
+            self._backend = backend = stack.enter_context(closing(self._new_backend(store)))
+            backend.timer.seconds["examine"] = examining
             saver = Saver(
                 self._cluster, self._job, self._record.epoch, self._node, self._team.members,
-                workspace.pager, workspace.budget.snapshot,
+                store.pager, budget.snapshot,
             )  # fmt: skip
             stack.callback(saver.close)
             # Again, to unblock every thread before the callbacks above wait for them.
             stack.push(self._end_on_failure)
-            workspace.on_widening = partial(self._make_room, saver)
-            self._solver = Solver(workspace, self._saved_narrow(saver))
-            self._previews.show(workspace, self._solver)
+            store.on_widening = partial(self._make_room, saver)
+            narrow = self._saved_narrow(saver)
+            self._engine = Engine(problem, self._spec.survey, backend, mesh, narrow)
+            self._previews.show(backend)
             stack.callback(self._previews.hide)
             self._saving = Saving(
                 saver,
@@ -154,21 +154,32 @@ class Epoch:
                 sum(tile.nbytes for tile in self._tiles(Order.STATE).values()),
                 bool(self._spec.gathered),
             )
-            stack.enter_context(touch_state(workspace, self._solver))
+            stack.enter_context(touch_state(backend, self._engine))
             self._started = True
-            refill = self._start()
+            refills = self._start()
             if self._leads and floor_can_move_mass(self._spec):
                 saver.large_findings = {_SAMPLES: self._findings.samples.get() or b""}
             if problem.direct:
                 return self._finish()
-            if refill:
-                refill.sharpen(self._solver)
-                del refill  # it holds a volume
-            stack.enter_context(touch_snapshot(workspace, self._solver, saver))
+            self._engine.sharpen(refills)
+            del refills  # they hold a volume
+            stack.enter_context(touch_snapshot(backend, saver))
             if self._solve():
                 self._finish()
             else:
                 self._suspend()
+
+    def _new_backend(self, store: BandStore) -> CpuBackend:
+        """Collective."""
+        members, spec = self._team.members, self._spec
+        hardware = Hardware(
+            [member.cores for member in members],
+            one_host=len({member.host for member in members}) == 1,
+            is_limited=self._node.memory is not None,
+            sockets_only=bool(os.environ.get(SOCKETS_ONLY_VARIABLE)),
+        )
+        seed = xxhash.xxh3_64_intdigest(self._job.encode())
+        return CpuBackend(spec.problem.geometry, self._mesh, store, hardware, spec.tiles, seed)
 
     def _make_room(self, saver: Saver, wide: Budget) -> None:
         if self._started:
@@ -198,17 +209,17 @@ class Epoch:
         self._mesh.end(f"node {node.name}: {error}", node.name, leave_out=leave_out)
 
     def _tiles(self, order: Order, data: np.ndarray | None = None) -> Mapping[str, np.ndarray]:
-        arrays = self._solver.arrays() if Order.STATE in order else {}
+        arrays = self._backend.arrays() if Order.STATE in order else {}
         if Order.DATA in order:
-            arrays[CONSTANT] = self._solver.data_term if data is None else data
+            arrays[CONSTANT] = self._backend.data_term if data is None else data
         return {
             f"{name}-{number}": array[rows]
             for name, array in arrays.items()
-            for number, rows in self._workspace.partition.tiles.items()
+            for number, rows in self._backend.local.partition.tiles.items()
         }
 
     def _saved_narrow(self, saver: Saver) -> bool | None:
-        """Collective. Whether the saved state is, if there is one."""
+        """Collective. Whether the last save is narrow; None without one."""
         if not (self._record.saved and self._record.saved.iteration):
             return None
         narrow = None
@@ -217,90 +228,81 @@ class Epoch:
             narrow = any(tile.name.startswith(NARROW) for tile in manifest.tiles)
         return bool(self._mesh.share(narrow, bool))
 
-    def _start(self) -> Refill | None:
+    def _start(self) -> list[Refill]:
         if not (saved := self._record.saved):
             return self._read()
         if saved.iteration <= self._spec.inherited:
-            self._load_inherited(saved.iteration)
+            self._load_inherited()
         else:
             self._load(self._tiles)
-        return None
+        return []
 
-    def _read(self) -> Refill | None:
+    def _read(self) -> list[Refill]:
         self._progress.state = "reading"
-        repaired, refill = compute_data_term(
-            self._workspace, self._files, self._findings, self._solver.data_term
+        repaired, refills = compute_data_term(
+            self._backend, self._spec, self._files, self._findings
         )
-        self._tally.repaired_pixels = int(self._mesh.allreduce(np.array([repaired]))[0])
-        return refill
+        self._engine.tally.repaired_pixels = int(self._mesh.allreduce(np.array([repaired]))[0])
+        return refills
 
     def _load(self, tiles: Callable[[Order], Mapping[str, np.ndarray]]) -> None:
-        workspace, self._progress.state = self._workspace, "loading"
-        load = partial(self._saving.load, self._record, tiles, workspace.node.cores)
-        steps: list[Callable[[], Any]] = [workspace.make_kernels, load]
-        with workspace.timer.timed("load"):
-            _, manifest = parallel_map(call, steps, 2 if workspace.budget.roomy else None)
+        backend, self._progress.state = self._backend, "loading"
+        load = partial(self._saving.load, self._record, tiles, backend.cores)
+        steps: list[Callable[[], Any]] = [backend.planes.make_kernels, load]
+        with backend.timer.timed("load"):
+            _, manifest = parallel_map(call, steps, 2 if backend.store.budget.roomy else None)
         # They stay in memory, so that the end needs no registry.
         if self._leads and not self._findings.samples.get() and manifest.findings.get(_SAMPLES):
             self._findings.samples.keep(manifest.findings[_SAMPLES])
-        self._tally = msgspec.msgpack.decode(manifest.meta, type=Tally)
+        self._engine.resume(manifest.iteration, msgspec.msgpack.decode(manifest.meta, type=Tally))
         self._progress.iteration = manifest.iteration
 
-    def _load_inherited(self, iteration: int) -> None:
+    def _load_inherited(self) -> None:
         """An earlier release's iterations stand only if this one reads the scan as it did."""
-        solver, narrow = self._solver, self._solver.narrow
-        if refill := self._read():
-            refill.sharpen(solver)
-            del refill
-        fits, saved = solver.narrow == narrow, inherited.room_for(self._workspace, solver.data_term)
+        engine, backend, narrow = self._engine, self._backend, self._engine.narrow
+        engine.sharpen(self._read())
+        fits, saved = engine.narrow == narrow, inherited.room_for(backend, backend.data_term)
         self._load(lambda order: self._tiles(order if fits else Order.DATA, saved))
-        if not (fits and inherited.take_if_close(self._workspace, saved, solver.data_term)):
-            self._tally.discarded = iteration
+        if not (fits and inherited.take_if_close(backend, saved, backend.data_term)):
             self._saving.forget_data_term()
-            solver.reset()
+            engine.restart()
 
     def _solve(self) -> bool:
         """True after the last iteration, and False if the job was told to stop before it."""
-        workspace, tally, iteration = self._workspace, self._tally, self._first - 1
-        self._progress.state = "solving"
-        at_start, solver = msgspec.msgpack.encode(tally), self._solver
-        if iteration <= self._spec.inherited:
-            solver.check_inherited(iteration, tally)
-        solver.follow(tally)
-        idleness = Idleness(workspace.node.cores)
-        pace = Pace(workspace, self._team, self._saving, self._is_shared)
-        while iteration < (last := self._spec.problem.iterations + tally.discarded):
-            iteration, began = iteration + 1, time.perf_counter()
-            self._progress.iterations = self._saving.iterations = last
-            done = iteration - tally.discarded - 1
-            mine = solver.step(done, self._spec.problem.iterations, tally.shortening or 1.0)
-            told = self._leads and self._orders.suspend
-            with workspace.timer.timed("agree"):
-                order = self._saving.decide(iteration, told) if self._leads else Order.NONE
-            # While an earlier save holds up the last one, the solve goes on.
-            stop = told and iteration < last and (bool(order) or not self._saving.can_save)
-            sums, agreed = solver.agree(mine, [order, stop, pace.wants_quiet, *pace.measure()])
-            if not np.isfinite(sums).all():
-                raise NearhitError(f"the volume stopped being finite in iteration {iteration}")
-            tally.change.append(math.sqrt(sums[0].change / sums[0].size) if sums[0].size else 0.0)
-            solver.check_step(iteration, sums, tally)
-            tally.iteration_seconds.append(time.perf_counter() - began)
+        engine, tally = self._engine, self._engine.tally
+        self._progress.state, at_start = "solving", msgspec.msgpack.encode(tally)
+        if engine.iteration <= self._spec.inherited:
+            engine.restart_if_harmed()
+        idleness = Idleness(self._node.cores)
+        pace = Pace(self._mesh, self._backend, self._team, self._saving, self._is_shared)
+        while not engine.is_done:
+            self._progress.iterations = self._saving.iterations = last = engine.last_iteration
+            agreed = engine.iterate(partial(self._vote, pace))
+            iteration = engine.iteration
             pace.judge(agreed[3:], tally.iteration_seconds[-1], last - iteration)
-            self._progress.iteration, self._progress.hit_rate = iteration, solver.hit_rate
+            self._progress.iteration, self._progress.hit_rate = iteration, engine.hit_rate
             if (order := Order(int(agreed[0]))) == Order.DATA:
                 self._save(0, order, at_start)
             elif order:
-                figures = solver.added_to(tally) if self._leads else None
+                figures = engine.figures() if self._leads else None
                 self._save(iteration, order, msgspec.msgpack.encode(figures))
             if agreed[1]:
                 return False
             if agreed[2]:
                 self._saving.wait_together()
-        solver.stop()
-        self._tally = solver.added_to(tally)
+        engine.stop()
         unused, whole = self._mesh.allreduce(np.array(idleness.seconds())).tolist()
-        self._tally.idle = unused / whole
+        tally.idle = unused / whole
         return True
+
+    def _vote(self, pace: Pace) -> list[float]:
+        """What to save, whether to stop, whether to wait for saves, and who was slow."""
+        told = self._leads and self._orders.suspend
+        with self._backend.timer.timed("agree"):
+            order = self._saving.decide(self._engine.iteration, told) if self._leads else Order.NONE
+        # While an earlier save holds up the last one, the solve goes on.
+        stop = told and not self._engine.is_done and (bool(order) or not self._saving.can_save)
+        return [order, stop, pace.wants_quiet, *pace.measure()]
 
     def _is_shared(self) -> bool:
         """Whether another job may be running."""
@@ -309,8 +311,8 @@ class Epoch:
         return True
 
     def _save(self, iteration: int, order: Order, figures: bytes) -> None:
-        with self._workspace.timer.timed("stage"):
-            tiles, pool = self._tiles(order), self._workspace.local.pool
+        with self._backend.timer.timed("stage"):
+            tiles, pool = self._tiles(order), self._backend.local.pool
             self._saving.start(iteration, order, tiles, figures, pool)
 
     def _suspend(self) -> None:
@@ -326,23 +328,23 @@ class Epoch:
     def _finish(self) -> None:
         self._progress.state = "writing"
         finishing = Finishing(
-            self._cluster, self._job, self._record, self._team, self._workspace,
+            self._cluster, self._job, self._record, self._team, self._mesh, self._backend,
             self._findings, self._saving, self._files, self._post,
         )  # fmt: skip
         try:
-            finishing.run(self._spec, self._solver, self._tally)
+            finishing.run(self._spec, self._engine.figures())
         except Refused as refusal:
             self._save_the_end()
             finishing.refuse(f"{refusal}. With --no-checks, the same command writes it anyway")
 
     def _save_the_end(self) -> None:
         """Collective. So that a volume that has been refused can still be had."""
-        saving, last = self._saving, self._spec.problem.iterations + self._tally.discarded
+        saving, last = self._saving, self._engine.last_iteration
         order = Order.NONE
         if self._leads and not self._files.registry_is_down and saving.wait():
             order = Order.NONE if last in saving.saved else saving.decide(last, True)
         if order := Order(self._mesh.share(int(order), int)):
-            self._save(last, order, msgspec.msgpack.encode(self._tally))
+            self._save(last, order, msgspec.msgpack.encode(self._engine.figures()))
             saving.wait_together()
 
     def _watch(self) -> None:
@@ -372,7 +374,7 @@ class Epoch:
             if self._started and not progress.notice:
                 progress.notice = self._saving.notice
             if self._started and progress.state in ("solving", "saving"):
-                iteration = max(self._tally.iteration_seconds[-_RECENT:], default=0.0)
+                iteration = max(self._engine.tally.iteration_seconds[-_RECENT:], default=0.0)
                 progress.seconds_to_stop = 2 * (iteration + self._saving.patience)
             progress.beat += 1
             self._files.announce(progress)

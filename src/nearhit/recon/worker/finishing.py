@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 import msgspec
 
+from nearhit.backends.cpu.backend import CpuBackend
 from nearhit.clock import awake
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.registry.base import RegistryUnavailable
@@ -16,17 +17,16 @@ from nearhit.recon.job.records import JobRecords
 from nearhit.recon.job.relay import Files
 from nearhit.recon.job.run_report import RunReport
 from nearhit.recon.job.spec import JobSpec
-from nearhit.recon.solve.misfit import Measured
-from nearhit.recon.solve.output import write_and_measure
-from nearhit.recon.solve.solver import Solver
-from nearhit.recon.solve.workspace import Workspace
 from nearhit.recon.worker import unrecorded
+from nearhit.recon.worker.misfit import Measured
+from nearhit.recon.worker.output import write_and_measure
 from nearhit.recon.worker.saving import Saving
 from nearhit.recon.worker.team import Team
 from nearhit.scans.volumes.staging import Draft
 from nearhit.state.ledger import Ledger
 from nearhit.state.records import JobRecord
 from nearhit.team import silence
+from nearhit.team.mesh import Mesh
 
 _RETRY_SECONDS = 0.5
 _VERDICT_SECONDS = 5.0
@@ -43,7 +43,8 @@ class Finishing:
     job: str
     record: JobRecord
     team: Team
-    workspace: Workspace
+    mesh: Mesh
+    backend: CpuBackend
     findings: Findings
     saving: Saving
     files: Files
@@ -51,23 +52,23 @@ class Finishing:
     """Announces the job's new state at once."""
     _kept: bool = False
 
-    def run(self, spec: JobSpec, solver: Solver, tally: Tally) -> None:
+    def run(self, spec: JobSpec, tally: Tally) -> None:
         """Only the last step needs the registry, and the command need not wait for that."""
-        workspace, mesh, files = self.workspace, self.workspace.mesh, self.files
-        with workspace.timer.timed("write"):
+        backend, mesh, files = self.backend, self.mesh, self.files
+        with backend.timer.timed("write"):
             spec = files.latest_spec().settle(spec.settled)
             drafts = [Draft(volume, self.record.run, self.record.epoch) for volume in spec.volumes]
             parts, measured = write_and_measure(
-                workspace, spec, files, self.findings, solver.volumes, drafts
+                backend, mesh, self.team.members[mesh.rank], spec, files, self.findings, drafts
             )
             peak = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss << 10
             usage = mesh.gather((peak, mesh.bytes_sent, parts), _Usage)
         report = None
         if mesh.rank == 0:
-            with workspace.timer.timed("last save"):
+            with backend.timer.timed("last save"):
                 if self.saving.owes_a_save():
                     self.saving.wait()
-            with workspace.timer.timed("write"):
+            with backend.timer.timed("write"):
                 with suppress(RegistryUnavailable):
                     self.post("finishing")
                 for draft in drafts if spec.gathered else ():
@@ -84,7 +85,7 @@ class Finishing:
 
     def refuse(self, why: str) -> None:
         """Collective, in place of the end. The commands need not wait for the registry either."""
-        mesh = self.workspace.mesh
+        mesh = self.mesh
         while not mesh.share(mesh.rank == 0 and self._record_refusal(why), bool):
             mesh.ended.wait(_RETRY_SECONDS)
         mesh.barrier()
@@ -136,11 +137,11 @@ class Finishing:
             resumed_from=[recovery.iteration for recovery in self.team.recoveries],
             recoveries=self.team.recoveries,
             save_seconds=saving.seconds,
-            nodes=self.workspace.mesh.size,
+            nodes=self.mesh.size,
             cache=spec.problem.tolerance is not None,
             misfit=measured.misfit,
             parameters=dict(spec.solved_volumes[0].parameters),
-            phases=dict(self.workspace.timer.seconds),
+            phases=dict(self.backend.timer.seconds),
             peak_memory=max(peak for peak, _, _ in usage),
             bytes_sent=sum(sent for _, sent, _ in usage),
             notices=[*filter(None, [saving.notice, spec.density_notice]), *measured.notices],

@@ -4,10 +4,11 @@ from collections.abc import Callable
 
 import numpy as np
 
-from nearhit.recon.solve.workspace import Workspace
+from nearhit.backends.cpu.backend import CpuBackend
 from nearhit.recon.worker.saving import Saving
 from nearhit.recon.worker.stragglers import Stragglers
 from nearhit.recon.worker.team import Team
+from nearhit.team.mesh import Mesh
 from nearhit.team.socket_exchange import SocketExchange
 
 _STEP = ("descend", "tv", "forward")
@@ -25,20 +26,25 @@ class Pace:
     """
 
     def __init__(
-        self, workspace: Workspace, team: Team, saving: Saving, is_shared: Callable[[], bool]
+        self,
+        mesh: Mesh,
+        backend: CpuBackend,
+        team: Team,
+        saving: Saving,
+        is_shared: Callable[[], bool],
     ) -> None:
         self._is_shared, self._left_out = is_shared, len(team.left_out)
-        self._workspace, self._saving = workspace, saving
+        self._mesh, self._backend, self._saving = mesh, backend, saving
         self._is_apart = len({member.host for member in team.members}) > 1
         self._stragglers, self._unexcused = Stragglers(self._left_out), Stragglers(self._left_out)
         self.wants_quiet = False
         """Leader: whether the next iteration should wait for the save, to see who is slow then."""
         self._without_saves, self._saves_at_pause = 0, len(saving.saved)
-        self._stepping, self._sent = self._seconds_stepping(), workspace.mesh.bytes_sent
+        self._stepping, self._sent = self._seconds_stepping(), mesh.bytes_sent
 
     def measure(self) -> np.ndarray:
         """This node's share of the iteration's sum."""
-        mesh, exchange = self._workspace.mesh, self._workspace.exchange
+        mesh, exchange = self._mesh, self._backend.planes.exchange
         if not (self._is_apart and isinstance(exchange, SocketExchange)):
             return np.zeros(0)
         figures = np.zeros((3, mesh.size))
@@ -50,7 +56,7 @@ class Pace:
 
     def judge(self, total: np.ndarray, seconds: float, left: int) -> None:
         """Take in that sum, for an iteration of these `seconds` after which `left` are to come."""
-        mesh = self._workspace.mesh
+        mesh = self._mesh
         if mesh.rank or not len(total):
             return
         lateness, stepping, sent = total.reshape(3, -1)
@@ -84,4 +90,4 @@ class Pace:
             self.wants_quiet = True
 
     def _seconds_stepping(self) -> float:
-        return sum(self._workspace.timer.seconds.get(phase, 0.0) for phase in _STEP)
+        return sum(self._backend.timer.seconds.get(phase, 0.0) for phase in _STEP)

@@ -7,11 +7,10 @@ import logging
 import math
 import threading
 
+from nearhit.backends.cpu.backend import CpuBackend
 from nearhit.cluster.registry.base import Registry
 from nearhit.recon.job.preview import Piece, PreviewRecords
 from nearhit.recon.job.records import Progress
-from nearhit.recon.solve.solver import Solver
-from nearhit.recon.solve.workspace import Workspace
 from nearhit.team.mesh import Mesh
 
 log = logging.getLogger(__name__)
@@ -26,12 +25,12 @@ class Previews:
     def __init__(self, registry: Registry, progress: Progress, mesh: Mesh) -> None:
         self._records, self._progress = PreviewRecords(registry, progress.id), progress
         self._mesh, self._passed_on = mesh, 0
-        self._shown: tuple[Workspace, Solver] | None = None
+        self._shown: CpuBackend | None = None
         self._lock = threading.Lock()
         mesh.on(_ASKED, lambda _, tag: self._begin(tag[1]))
 
-    def show(self, workspace: Workspace, solver: Solver) -> None:
-        self._shown = workspace, solver
+    def show(self, backend: CpuBackend) -> None:
+        self._shown = backend
 
     def hide(self) -> None:
         """Let go of the volume. A request that is under way is answered again later."""
@@ -53,12 +52,12 @@ class Previews:
                 self._mesh.post(peer, (_ASKED, request, 0))
             with self._lock:
                 if shown := self._shown:
-                    self._records.piece(self._mesh.rank).post(self._cut(request, *shown))
+                    self._records.piece(self._mesh.rank).post(self._cut(request, shown))
         except Exception as error:  # whatever goes wrong, the solve is not to be disturbed
             log.warning("no preview: %r", error)
 
-    def _cut(self, request: int, workspace: Workspace, solver: Solver) -> Piece:
-        g, mine, progress = workspace.geometry, workspace.rows, self._progress
+    def _cut(self, request: int, backend: CpuBackend) -> Piece:
+        g, mine, progress = backend.geometry, backend.local.rows, self._progress
         iteration, size = progress.iteration, g.crop.stop - g.crop.start
         step = math.ceil(size / _MOST_PIXELS)
         chosen = range(g.crop.start, g.crop.stop, step)
@@ -67,8 +66,8 @@ class Previews:
         across_z, across_y, across_x = [], b"", []
         for y in chosen:
             if mine.start <= y < mine.stop:
-                volume, row = solver.volumes[0], y - mine.start
-                with workspace.pager.using([volume.values[row]]):
+                volume, row = backend.volumes[0], y - mine.start
+                with backend.store.pager.using([volume.values[row]]):
                     lines = volume.floats((row, zs))
                     across_z.append(volume.floats((row, g.nz // 2))[xs].tobytes())
                     across_x.append(lines[:, middle].tobytes())

@@ -14,7 +14,7 @@ from scipy import fft, ndimage, sparse
 
 from nearhit.lamino.geometry import default_slices, make_geometry
 from nearhit.lamino.operators.spectra import pad
-from nearhit.lamino.solver.serial import Operator
+from nearhit.lamino.operators.whole import Operator
 
 WEDGES = 12  # of the volume, whose separate answers show how sure the whole is
 

@@ -75,6 +75,12 @@ class State:
             self._parts = list(self.arrays.values())
             self.volume, self.dual = Volume(self._parts[1]), self._parts[2]
 
+    @property
+    def floats(self) -> list[np.ndarray]:
+        """A wide state's `ahead` and volume."""
+        assert not self.narrow
+        return self._parts[:2]
+
     def lines(self, rows: slice) -> tuple:
         """These rows as the native operators take them."""
         parts = tuple(part[rows] for part in self._parts)

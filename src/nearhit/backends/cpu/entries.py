@@ -11,11 +11,12 @@ from functools import partial
 
 import numpy as np
 
+from nearhit.backends.cpu.node_planes import NodePlanes
+from nearhit.backends.cpu.node_rows import NodeRows
 from nearhit.cache.local.codes import WHOLE, Table
 from nearhit.cache.split import owed
 from nearhit.lamino.operators.planes import piece_width
 from nearhit.parallel import parallel_map, split, threads_of
-from nearhit.recon.solve.workspace import Workspace
 from nearhit.spans import length, shifted
 
 
@@ -25,24 +26,26 @@ class Entries:
     They are made in the order in which they deserve memory.
     """
 
-    def __init__(self, workspace: Workspace, narrow: bool, rounded: bool) -> None:
-        w, g, bits = workspace, workspace.geometry, 16 if narrow else WHOLE
-        rows, owners = length(w.rows), w.partition.owner_of(np.arange(g.planes))
+    def __init__(self, local: NodeRows, planes: NodePlanes, narrow: bool, rounded: bool) -> None:
+        g, pager, bits = local.geometry, local.store.pager, 16 if narrow else WHOLE
+        rows, owners = length(local.rows), planes.owners
         self.narrow, self.width = narrow, piece_width(g.n)
-        self.notes = w.exchange.table("notes", owners, owed.notes_shape(g.n), np.float64)
+        self.notes = planes.exchange.table("notes", owners, owed.notes_shape(g.n), np.float64)
         self.gradient = Table(rows, g.n, bits)
-        self.gradient_rows = w.local.array("gradient", (rows, g.nz, self.gradient.row_bytes), "u1")
+        self.gradient_rows = local.store.array(
+            "gradient", (rows, g.nz, self.gradient.row_bytes), "u1"
+        )
         self.held = Table(g.planes, self.width, bits)
         shape = g.planes, rows, self.held.row_bytes
-        self.held_rows = w.pager.banded("held", shape, np.uint8, w.local.cuts)
+        self.held_rows = pager.banded("held", shape, np.uint8, local.cuts)
         each = g.n, owed.owed_bytes(self.width)
-        self.owed = w.exchange.table("owed", owners, each, np.uint8) if rounded else {}
+        self.owed = planes.exchange.table("owed", owners, each, np.uint8) if rounded else {}
         self.met_damage = False
         """Whether this node has, in any entry, since the last fresh start."""
         self.held_rows.on_damage = note = self._noting()
-        w.pager.forgive(self.owed.values(), note)
-        self._local, self._pager = w.local, w.pager
-        self._pool = None if w.is_streaming else w.local.pool  # which streamed planes keep busy
+        pager.forgive(self.owed.values(), note)
+        self._local, self._pager = local, pager
+        self._pool = None if planes.is_streaming else local.pool  # which streamed planes keep busy
 
     def are_sound(self) -> bool:
         """As far as this node knows. It reads the whole total."""

@@ -10,12 +10,8 @@ gradient step first, so that the neighbours' rows arrive while the others take t
 A state on disk is passed over once, a band of rows at a time. TV then follows one band behind the
 gradient step, since it needs the next row's, and comes to the boundary rows last. The three run
 side by side, so that threads find work while one of them ends a band.
-
-A `Domain` says where the rows live. `serial` has one for a single process, and `recon` one for a
-node of a job.
 """
 
-import math
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Executor
 from contextlib import AbstractContextManager, nullcontext
@@ -23,13 +19,13 @@ from functools import partial
 from typing import Any, NamedTuple, Protocol, TypeVar
 
 import numpy as np
-from numpy.typing import DTypeLike
 
-from nearhit.lamino.geometry import Geometry
+from nearhit.backends.cpu.state import State
+from nearhit.backends.cpu.tv import Front, Prox
+from nearhit.engine.backend import Sums
 from nearhit.lamino.operators.ztransform import ZTransform
 from nearhit.lamino.scratch import scratch
-from nearhit.lamino.solver.state import State
-from nearhit.lamino.solver.tv import Front, Prox
+from nearhit.lamino.solver.momentum import momentum
 from nearhit.parallel import Trailer, parallel_map
 
 BEFORE, AFTER = -1, 1
@@ -39,18 +35,9 @@ _GOLDEN = 0.6180339887498949
 Item = TypeVar("Item")
 
 
-def momentum(iteration: int) -> float:
-    """The momentum applied at the end of `iteration`, counted from 0, for which it is 0."""
-    previous, current = 1.0, 1.0
-    for _ in range(iteration + 1):
-        previous, current = current, (1 + math.sqrt(1 + 4 * current**2)) / 2
-    return (previous - 1) / current
-
-
 class Domain(Protocol):
-    """A range of the volume's rows, and the means of working on them."""
+    """What a step needs of `NodeRows`: a range of the volume's rows, and how to work on them."""
 
-    geometry: Geometry
     z: ZTransform
     rows: slice
     cuts: list[slice]
@@ -58,12 +45,6 @@ class Domain(Protocol):
 
     @property
     def pool(self) -> Executor | None: ...
-
-    def array(self, name: str, shape: tuple[int, ...], dtype: DTypeLike) -> np.ndarray:
-        """A zeroed array whose first axis is these rows."""
-
-    def each_tile(self, task: Callable[..., Any], planes: Any, volumes: list[np.ndarray]) -> list:
-        """The results of `task` on each few rows of `planes`, unless None, and of the volumes."""
 
     def stream(
         self, items: Sequence[Item], views_of: Callable[[Item], list[np.ndarray]]
@@ -73,23 +54,7 @@ class Domain(Protocol):
     def holding(self, views: list[np.ndarray]) -> AbstractContextManager[None]:
         """Keeps a few rows of the arrays in memory."""
 
-    def allreduce(self, values: np.ndarray, /) -> np.ndarray:
-        """The sum over all domains of the volume."""
-
     def timed(self, phase: str) -> AbstractContextManager[None]: ...
-
-
-class Sums(NamedTuple):
-    """What one step measured on a domain. They add up over domains."""
-
-    change: float
-    """The squared norm of the step."""
-    size: float
-    """The squared norm of the volume."""
-    along_last: float
-    """On a sample of voxels: the inner product of this step and the last."""
-    last: float
-    """On the same sample: the squared norm of the last step."""
 
 
 class Gradient(NamedTuple):

@@ -11,8 +11,8 @@ from contextlib import AbstractContextManager, contextmanager, nullcontext
 
 import numpy as np
 
-from nearhit.recon.solve.plane_stacks import AtOwners
-from nearhit.recon.solve.workspace import Workspace
+from nearhit.backends.cpu.backend import CpuBackend
+from nearhit.backends.cpu.plane_stacks import AtOwners
 from nearhit.spans import length
 from nearhit.team.exchange import Work
 from nearhit.team.socket_exchange import SocketExchange
@@ -23,10 +23,12 @@ from nearhit.team.trip import Layout
 class StackedSpectra:
     """They are all made first, in memory or on disk."""
 
-    def __init__(self, workspace: Workspace, work: Work, cuts: list[slice]) -> None:
-        self._workspace, self._work, g = workspace, work, workspace.geometry
-        angles, tail = workspace.partition.angles, (g.padded_width,)
-        self.spectra = workspace.stacks.new("spectra", g.planes, angles, cuts, tail, np.complex64)
+    def __init__(self, backend: CpuBackend, work: Work, cuts: list[slice]) -> None:
+        self._backend, self._work, g = backend, work, backend.geometry
+        angles, tail = backend.local.partition.angles, (g.padded_width,)
+        self.spectra = backend.planes.stacks.new(
+            "spectra", g.planes, angles, cuts, tail, np.complex64
+        )
 
     def bands(self) -> Iterator[np.ndarray]:
         return self.spectra.bands(read=False, write=True)
@@ -35,8 +37,8 @@ class StackedSpectra:
         return nullcontext(part)
 
     def backproject(self) -> Stack:
-        planes = self._workspace.stacks.planes()
-        self._workspace.stacks.each_plane(self.spectra, self._work, planes)
+        planes = self._backend.planes.stacks.planes()
+        self._backend.planes.stacks.each_plane(self.spectra, self._work, planes)
         return planes
 
 
@@ -46,23 +48,29 @@ class StreamedSpectra:
     The links then set the pace, so `with_kernels` the cores use their spare time to make those.
     """
 
-    def __init__(self, workspace: Workspace, work: Work, with_kernels: bool) -> None:
-        w, g = workspace, workspace.geometry
-        self._planes, self._exchange = planes, exchange = w.stacks.planes(), w.exchange
+    def __init__(self, backend: CpuBackend, work: Work, with_kernels: bool) -> None:
+        backend, g = backend, backend.geometry
+        self._planes, self._exchange = planes, exchange = (
+            backend.planes.stacks.planes(),
+            backend.planes.exchange,
+        )
         assert isinstance(planes, InMemory) and isinstance(exchange, SocketExchange)
         if with_kernels:
-            w.new_kernels()
+            backend.planes.new_kernels()
 
         def backproject(plane: int, spectrum: np.ndarray, out: np.ndarray) -> None:
             work(plane, spectrum, out)
             if with_kernels:
-                w.make_kernel(plane)
+                backend.planes.make_kernel(plane)
 
-        source = Layout(w.partition.angles, (g.padded_width,), np.complex64)
-        target = Layout(w.partition.rows, (2, g.n), np.float32)
-        owners, answers = w.partition.owner_of(np.arange(g.planes)), list(planes.spread.local)
+        source = Layout(backend.local.partition.angles, (g.padded_width,), np.complex64)
+        target = Layout(backend.local.partition.rows, (2, g.n), np.float32)
+        owners, answers = (
+            backend.local.partition.owner_of(np.arange(g.planes)),
+            list(planes.spread.local),
+        )
         self._trip = exchange.start(owners, source, backproject, target, answers, paced=True)
-        self._shape = g.planes, length(w.partition.angles[w.mesh.rank]), g.padded_width
+        self._shape = g.planes, length(backend.local.angles), g.padded_width
         self._sending: dict[int, list[Future[None]]] = {}  # by the thread that filled the batch
         self.spectra: AtOwners = dict(zip(self._trip.own, self._trip.sources, strict=True))
 

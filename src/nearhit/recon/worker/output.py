@@ -11,23 +11,24 @@ from typing import Any
 import msgspec
 import numpy as np
 
+from nearhit.backends.cpu.backend import CpuBackend
+from nearhit.backends.cpu.state import Volume
 from nearhit.cluster.membership.member import Member
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
-from nearhit.lamino.solver.state import Volume
 from nearhit.parallel import parallel_map
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.parts import Parts
 from nearhit.recon.job.relay import Files, RelayedWriter, VolumeSink
 from nearhit.recon.job.spec import JobSpec
-from nearhit.recon.solve.misfit import Measured, Refused, floor_can_move_mass, measure_misfit
-from nearhit.recon.solve.workspace import Workspace
+from nearhit.recon.worker.misfit import Measured, Refused, floor_can_move_mass, measure_misfit
 from nearhit.scans.volumes import staging, writing
 from nearhit.scans.volumes.spec import VolumeSpec
 from nearhit.scans.volumes.staging import Draft
 from nearhit.spans import length, shifted
 from nearhit.state.errors import DiskFailed
 from nearhit.state.ledger import job_of
+from nearhit.team.mesh import Mesh
 
 _BAND_BYTES = 1 << 30
 """The most of the solver's state whose rows are written together."""
@@ -40,23 +41,24 @@ _Stored = tuple[np.ndarray, np.ndarray | None]
 
 
 def write_and_measure(
-    workspace: Workspace,
+    backend: CpuBackend,
+    mesh: Mesh,
+    node: Member,
     spec: JobSpec,
     files: Files,
     findings: Findings,
-    solved: list[Volume],
     drafts: list[Draft],
 ) -> tuple[list[str], Measured]:
     """Collective. Returns `NODE:PATH` for each file that stays on this node, and the misfit.
 
     Writing waits for disks and measuring for the network, so they overlap where memory allows.
     """
-    mesh, pairs = workspace.mesh, zip(drafts, spec.solved_volumes, strict=True)
+    solved, pairs = backend.volumes, zip(drafts, spec.solved_volumes, strict=True)
     begun = [files.begin(*pair) for pair in pairs] if spec.gathered and not mesh.rank else []
     begun = mesh.share(begun, list[bool])
 
     def judge() -> Measured:
-        each = [measure_misfit(workspace, findings, volume) for volume in solved]
+        each = [measure_misfit(backend, spec, findings, volume) for volume in solved]
         if refusal := mesh.share(next(filter(None, (one.refusal for one in each)), ""), str):
             raise Refused(refusal)
         return Measured(each[0].misfit, next(filter(None, (one.notices for one in each)), ()))
@@ -66,33 +68,33 @@ def write_and_measure(
             return judge()
         with suppress(RegistryUnavailable):  # the pixels to compare with are kept there
             if not spec.problem.direct:
-                return measure_misfit(workspace, findings, solved[0])
+                return measure_misfit(backend, spec, findings, solved[0])
         return Measured()
 
     def write() -> list[Draft]:
-        mine = [_Rows(workspace, spec, volume) for volume in solved]
+        mine = [_Rows(backend, spec, volume) for volume in solved]
         if spec.out_on_nodes:
-            return _write_parts(workspace.node, spec, mine, drafts[0])
+            return _write_parts(node, spec, mine, drafts[0])
         for rows, draft, volume, due in zip(mine, drafts, spec.solved_volumes, begun, strict=True):
             if due and length(rows.place):
                 files.write(draft, partial(rows.write, volume, rows.place.start))
         return []
 
     steps: list[Callable[[], Any]] = [measure, write]
-    unlimited = workspace.node.memory is None and workspace.budget.window is None
+    unlimited = node.memory is None and backend.store.budget.window is None
     measured, parts = parallel_map(lambda step: step(), steps, 2 if unlimited else None)
     if spec.out_on_nodes:
         mesh.barrier()  # no part replaces an earlier one until all are whole
-        _name_parts(workspace.node, parts)
-    return [f"{workspace.node.name}:{part.spec.path}" for part in parts], measured
+        _name_parts(node, parts)
+    return [f"{node.name}:{part.spec.path}" for part in parts], measured
 
 
 class _Rows:
     """This node's rows of one solved volume, cropped to what is written."""
 
-    def __init__(self, workspace: Workspace, spec: JobSpec, solved: Volume) -> None:
-        self._workspace, self._solved, self._slices = workspace, solved, spec.written_slices
-        held, crop = workspace.rows, workspace.geometry.crop
+    def __init__(self, backend: CpuBackend, spec: JobSpec, solved: Volume) -> None:
+        self._backend, self._solved, self._slices = backend, solved, spec.written_slices
+        held, crop = backend.local.rows, backend.geometry.crop
         first = max(held.start, crop.start)
         self._kept = slice(first, max(first, min(held.stop, crop.stop)))
         self.place = shifted(self._kept, -crop.start)
@@ -100,12 +102,12 @@ class _Rows:
 
     def write(self, volume: VolumeSpec, first: int, sink: VolumeSink) -> None:
         """Write them all from the row `first` of `volume` on, and commit them."""
-        w, (_, _, width) = self._workspace, volume.shape
+        backend, (_, _, width) = self._backend, volume.shape
         slab, together = range(*volume.slab or volume.shape[:1]), writing.slices_together(volume)
-        threads = min(w.node.cores, w.budget.threads.misfit)
+        threads = min(backend.cores, backend.store.budget.threads.misfit)
         if isinstance(sink, RelayedWriter):
             threads = min(threads, sink.connections)
-        band_bytes = min(w.budget.window or _BAND_BYTES, _BAND_BYTES)
+        band_bytes = min(backend.store.budget.window or _BAND_BYTES, _BAND_BYTES)
         block_bytes = min(band_bytes // (_BLOCK_COPIES * threads), _BLOCK_BYTES)
         row_bytes = self._solved.values.strides[0]
         most = max(min(band_bytes // row_bytes, block_bytes // (4 * width * together)), 1)
@@ -113,7 +115,7 @@ class _Rows:
         cuts = _cuts(range(first, first + length(self.place)), 2 ** (most.bit_length() - 1))
 
         def write_block(y0: int, stored: _Stored, ends: tuple[int, int]) -> None:
-            w.mesh.check()
+            backend.team.check()
             chosen = shifted(slice(*ends), -slab.start)
             values, scales = (None if part is None else part[:, chosen] for part in stored)
             assert values is not None
@@ -129,14 +131,19 @@ class _Rows:
     @contextmanager
     def _stored(self, band: slice) -> Iterator[_Stored]:
         """Some of the kept rows as the solver holds them."""
-        w, z = self._workspace, self._slices
-        values, scales = self._solved.stored(shifted(band, self._kept.start - w.rows.start))
-        with w.pager.using([values] if scales is None else [values, scales]):
+        backend, z = self._backend, self._slices
+        values, scales = self._solved.stored(
+            shifted(band, self._kept.start - backend.local.rows.start)
+        )
+        with backend.store.pager.using([values] if scales is None else [values, scales]):
             if not z:
-                yield np.zeros(values[:, :1, w.geometry.crop].shape, np.float32), None
+                yield np.zeros(values[:, :1, backend.geometry.crop].shape, np.float32), None
                 return
             z_kept = slice(z.start, z.stop)
-            yield values[:, z_kept, w.geometry.crop], None if scales is None else scales[:, z_kept]
+            yield (
+                values[:, z_kept, backend.geometry.crop],
+                None if scales is None else scales[:, z_kept],
+            )
 
 
 def _cuts(span: range, step: int) -> list[int]:

@@ -18,6 +18,9 @@ from typing import Any
 
 import numpy as np
 
+from nearhit.backends.cpu.entries import Entries
+from nearhit.backends.cpu.node_planes import NodePlanes
+from nearhit.backends.cpu.node_rows import NodeRows
 from nearhit.cache.local.codes import Codes, Damaged, Port, code_bytes, slots_of
 from nearhit.cache.policy.rounding import Bits
 from nearhit.cache.split import owed
@@ -26,8 +29,6 @@ from nearhit.engine.budget import STREAMED_COPIES
 from nearhit.lamino.operators.planes import from_pieces, to_pieces
 from nearhit.lamino.scratch import scratch
 from nearhit.parallel import threads_of
-from nearhit.recon.solve.entries import Entries
-from nearhit.recon.solve.workspace import Workspace
 from nearhit.spans import length
 from nearhit.team.exchange import Spread
 from nearhit.team.socket_exchange import SocketExchange, at
@@ -43,17 +44,17 @@ Lines = Callable[[slice], Any]
 class Misses:
     """Some planes of one input, on their way to their owners and back."""
 
-    def __init__(self, workspace: Workspace, planes: np.ndarray | None = None) -> None:
-        g = workspace.geometry
-        self._workspace, self.trip = workspace, None
+    def __init__(self, local: NodeRows, node: NodePlanes, planes: np.ndarray | None = None) -> None:
+        g = local.geometry
+        self._local, self._node, self.trip = local, node, None
         self.planes = np.arange(g.planes) if planes is None else planes
-        self._owners = workspace.partition.owner_of(self.planes)
-        self._sent = self._answered = Layout(workspace.partition.rows, (2, g.n), np.float32)
+        self._owners = local.partition.owner_of(self.planes)
+        self._sent = self._answered = Layout(local.partition.rows, (2, g.n), np.float32)
         self._unsent: list[tuple[slice, np.ndarray]] = []
         self._blocks: Iterator[np.ndarray] = iter(())
         self.has_begun = False
-        own = self.planes[self._owners == workspace.mesh.rank].tolist()
-        self._following = dict(zip(own, own[threads_of(workspace.pool) :], strict=False))
+        own = self.planes[self._owners == local.team.rank].tolist()
+        self._following = dict(zip(own, own[threads_of(node.pool) :], strict=False))
 
     answers: Stack
     trip: Trip | None
@@ -61,25 +62,25 @@ class Misses:
 
     def can_stream(self, room: int) -> bool:
         """Within `room` bytes. It is the same on every node."""
-        w, layout = self._workspace, self._answered
+        layout = self._answered
         row = int(np.prod(layout.tail)) * np.dtype(layout.dtype).itemsize
         size = len(self.planes) * max(map(length, layout.spans)) * row
-        return w.is_streaming and STREAMED_COPIES * size <= room
+        return self._node.is_streaming and STREAMED_COPIES * size <= room
 
     def stream(self, order: list[int]) -> None:
         """Collective. Begin to stream. The step then calls `make` for each band, in this order."""
-        w, back = self._workspace, self._answered
-        assert isinstance(w.exchange, SocketExchange)
-        local = np.empty((len(self.planes), length(w.rows), *back.tail), back.dtype)
-        self.answers = InMemory(Spread(local, back.spans), w.local.cuts)
+        exchange, back = self._node.exchange, self._answered
+        assert isinstance(exchange, SocketExchange)
+        local = np.empty((len(self.planes), length(self._local.rows), *back.tail), back.dtype)
+        self.answers = InMemory(Spread(local, back.spans), self._local.cuts)
         work, target = partial(at, self.planes, self._work), None if back == self._sent else back
-        self.trip = w.exchange.start(self._owners, self._sent, work, target, list(local))
+        self.trip = exchange.start(self._owners, self._sent, work, target, list(local))
         self._begin(order)
 
     def begin_stack(self, order: list[int] | None, room: int) -> None:
         """The same for the stacked route, with `room` bytes in memory. `exchange` then ends it."""
-        w, layout = self._workspace, self._sent
-        self.answers = w.stacks.of_rows(len(self.planes), layout.tail, layout.dtype, room)
+        layout = self._sent
+        self.answers = self._node.stacks.of_rows(len(self.planes), layout.tail, layout.dtype, room)
         self._blocks = self.answers.bands(read=False, write=True, order=order)
         self._begin(order)
 
@@ -92,7 +93,7 @@ class Misses:
         if self.trip:
             self._unsent.append((rows, block))
             waiting = sum(block.nbytes for _, block in self._unsent)
-            if not self._rows_left or waiting >= _LEAST_MESSAGE * self._workspace.mesh.size:
+            if not self._rows_left or waiting >= _LEAST_MESSAGE * self._local.team.size:
                 self.trip.send(self._unsent)
                 self._unsent = []
         if not self._rows_left:  # let them finish writing
@@ -101,16 +102,14 @@ class Misses:
 
     def exchange(self) -> None:
         """Collective. Once every band of the stack has been made."""
-        w = self._workspace
-        with w.timer.timed("planes"):
-            w.stacks.each_plane(self.answers, self._work, self.answers, self.planes)
+        with self._local.timed("planes"):
+            self._node.stacks.each_plane(self.answers, self._work, self.answers, self.planes)
 
     def stack(self, lines: Lines, views: Callable[[slice], list[np.ndarray]]) -> Stack:
         """Collective. The whole stacked route. `views` gives what must be in memory for `lines`."""
-        w = self._workspace
-        self.begin_stack(None, w.budget.stack)
-        with w.timer.timed("forward"):
-            for rows in w.local.stream(w.local.cuts, views):
+        self.begin_stack(None, self._local.store.budget.stack)
+        with self._local.timed("forward"):
+            for rows in self._local.stream(self._local.cuts, views):
                 self.make(rows, lines)
         self.exchange()
         return self.answers
@@ -120,27 +119,27 @@ class Misses:
         return block
 
     def _begin(self, order: list[int] | None) -> None:
-        self._held, self._rows_left = self._held_bands(order), length(self._workspace.rows)
+        self._held, self._rows_left = self._held_bands(order), length(self._local.rows)
         self.has_begun = True
 
     def _held_bands(self, order: list[int] | None) -> Iterator[Any]:
         return repeat(None)
 
     def _make(self, rows: slice, lines: Lines, held: Any, block: np.ndarray) -> None:
-        local = self._workspace.local
+        local = self._local
         local.z.forward(lines(rows), self.planes, block, local.pool)
 
     def _work(self, plane: int, source: np.ndarray, target: np.ndarray) -> None:
         following = [self._following[plane]] if plane in self._following else []
         upcoming = [view for each in following for view in self._paged(each)]
-        with self._workspace.pager.using(self._paged(plane), upcoming):
+        with self._local.store.pager.using(self._paged(plane), upcoming):
             self._operate(plane, source, target)
 
     def _paged(self, plane: int) -> list[np.ndarray]:
-        return [self._workspace.kernels[plane]]
+        return [self._node.kernels[plane]]
 
     def _operate(self, plane: int, source: np.ndarray, target: np.ndarray) -> None:
-        self._workspace.operator.apply(self._workspace.kernels[plane], source)
+        self._node.operator.apply(self._node.kernels[plane], source)
 
 
 class NearMisses(Misses):
@@ -152,14 +151,14 @@ class NearMisses(Misses):
     _locks = tuple(threading.Lock() for _ in range(1021))
     """A late plane's next difference may reach its owner while that still works on this one."""
 
-    def __init__(self, workspace: Workspace, plan: Plan, entries: Entries) -> None:
-        super().__init__(workspace, plan.missed)
+    def __init__(self, local: NodeRows, node: NodePlanes, plan: Plan, entries: Entries) -> None:
+        super().__init__(local, node, plan.missed)
         self.plan, self._entries = plan, entries
         self._use_bits(Bits(*(min(bits, entries.held.bits) for bits in plan.bits)))
-        self._slots = slots_of(plan.missed, workspace.geometry.planes)
+        self._slots = slots_of(plan.missed, local.geometry.planes)
         self._update = entries.held.update(plan.missed, plan.fresh)
-        self._added = np.zeros((len(workspace.local.cuts), len(plan.missed)), bool)
-        self.squares = np.zeros((2, workspace.geometry.planes))
+        self._added = np.zeros((len(local.cuts), len(plan.missed)), bool)
+        self.squares = np.zeros((2, local.geometry.planes))
         """Of each answer that this node has made, and of its result."""
 
     @property
@@ -201,8 +200,8 @@ class NearMisses(Misses):
         return super()._paged(plane) + ([owing[plane]] if owing else [])
 
     def _operate(self, plane: int, source: np.ndarray, target: np.ndarray) -> None:
-        operator, entries = self._workspace.operator, self._entries
-        kernel = self._workspace.kernels[plane]
+        operator, entries = self._node.operator, self._entries
+        kernel = self._node.kernels[plane]
 
         def convolve(difference: Port, reply: Port) -> None:
             operator.convolve(kernel, (difference, reply), rough=entries.narrow)

@@ -9,10 +9,10 @@ from concurrent.futures import Executor, Future
 
 import numpy as np
 
+from nearhit.backends.cpu.fista import AFTER, BEFORE, Fista
+from nearhit.backends.cpu.state import State, in_memory
 from nearhit.cache.local.codes import WHOLE, Codes, Table, code_bytes, pass_rows
 from nearhit.lamino.scratch import scratch
-from nearhit.lamino.solver.fista import AFTER, BEFORE, Fista
-from nearhit.lamino.solver.state import State, in_memory
 from nearhit.team.mesh import Mesh
 
 

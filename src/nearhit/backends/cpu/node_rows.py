@@ -5,18 +5,16 @@ from contextlib import AbstractContextManager
 from typing import Any
 
 import numpy as np
-from numpy.typing import DTypeLike
 
-from nearhit.engine.budget import WINDOWS_AHEAD, Budget
+from nearhit.backends.cpu.fista import Item
 from nearhit.engine.partition import Partition
 from nearhit.engine.phases import PhaseTimer
+from nearhit.engine.store import BandStore
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.operators.ztransform import ZTransform
-from nearhit.lamino.solver.fista import Item
 from nearhit.parallel import PhasedPool, parallel_map, split, threads_of
-from nearhit.spans import batches, length, shifted
-from nearhit.state.offload.pager import Pager
-from nearhit.team.mesh import Mesh
+from nearhit.spans import length
+from nearhit.team.base import Team
 from nearhit.team.stacks import Stack
 
 _TASKS_PER_THREAD = 4
@@ -29,37 +27,30 @@ class NodeRows:
         self,
         geometry: Geometry,
         partition: Partition,
-        budget: Budget,
-        mesh: Mesh,
+        team: Team,
+        store: BandStore,
         pool: PhasedPool,
-        pager: Pager,
         timer: PhaseTimer,
     ) -> None:
-        self.geometry, self.z, self.rows = geometry, ZTransform(geometry), partition.rows[mesh.rank]
-        self.partition, self.budget, self.mesh, self.pool = partition, budget, mesh, pool
-        self._pager, self._timer = pager, timer
-        self.cuts = self._cuts()
+        self.geometry, self.z, self.partition = geometry, ZTransform(geometry), partition
+        self.rows, self.angles = partition.rows[team.rank], partition.angles[team.rank]
+        self.team, self.store, self._timer = team, store, timer
+        self.follow_budget(pool)
 
-    def windows(self, count: int, each: int) -> list[slice]:
-        """Ranges of `count` things of `each` bytes, to be worked on one range at a time."""
-        window = self.budget.window
-        return batches(count, window // each if window else count)
-
-    def array(self, name: str, shape: tuple[int, ...], dtype: DTypeLike) -> np.ndarray:
-        return self._pager.array(name, shape, dtype)
+    def follow_budget(self, pool: PhasedPool) -> None:
+        """Cut the rows into the bands of the store's present budget, and use these threads."""
+        rank, self.pool = self.team.rank, pool
+        self.cuts = self.store.bands(length(self.rows), rank > 0, rank < self.team.size - 1)
 
     def stream(
         self, items: Sequence[Item], views_of: Callable[[Item], list[np.ndarray]]
     ) -> Iterator[Item]:
-        for item in self._pager.stream(items, views_of, WINDOWS_AHEAD):
-            self.mesh.check()
+        for item in self.store.stream(items, views_of):
+            self.team.check()
             yield item
 
     def holding(self, views: list[np.ndarray]) -> AbstractContextManager[None]:
-        return self._pager.using(views, beside=True)
-
-    def allreduce(self, values: np.ndarray) -> np.ndarray:
-        return self.mesh.allreduce(values)
+        return self.store.pager.using(views, beside=True)
 
     def each_tile(
         self,
@@ -84,13 +75,3 @@ class NodeRows:
 
     def timed(self, phase: str) -> AbstractContextManager[None]:
         return self._timer.timed(phase)
-
-    def _cuts(self) -> list[slice]:
-        """In memory, bands cost more than their overlap gains. See journal/bands.md."""
-        count, mesh = length(self.rows), self.mesh
-        first, stop = int(mesh.rank > 0), count - (mesh.rank < mesh.size - 1)
-        inner = batches(stop - first, self.budget.band_rows) if self.budget.window else []
-        if not inner:
-            return [slice(0, count)]
-        cuts = [slice(0, first), *(shifted(band, first) for band in inner), slice(stop, count)]
-        return [cut for cut in cuts if length(cut)]

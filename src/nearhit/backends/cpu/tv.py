@@ -22,13 +22,10 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from nearhit.backends.cpu.state import State
 from nearhit.lamino.native import builds
 from nearhit.lamino.scratch import scratch
-from nearhit.lamino.solver.state import State
 from nearhit.parallel import parallel_map, split, threads_of
-
-HALO = 2
-"""How many rows before it the step of a row depends on."""
 
 _TILE_AREA = 16384  # z by x; what the wavefront carries for this many voxels fits a core's cache
 _USUAL_DEPTH, _LEAST_DEPTH = 32, 8

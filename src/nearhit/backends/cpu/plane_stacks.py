@@ -7,10 +7,9 @@ from functools import partial
 import numpy as np
 from numpy.typing import DTypeLike
 
+from nearhit.backends.cpu.node_rows import NodeRows
 from nearhit.parallel import PhasedPool
-from nearhit.recon.solve.node_rows import NodeRows
 from nearhit.spans import length
-from nearhit.state.offload.pager import Pager
 from nearhit.team.exchange import Exchange, Spread, Work, in_groups
 from nearhit.team.socket_exchange import at
 from nearhit.team.stacks import InMemory, OnDisk, Stack
@@ -20,11 +19,11 @@ AtOwners = dict[int, np.ndarray]
 
 
 class PlaneStacks:
-    """One node's side of the stacks of a job, in memory or on disk. Every method is collective."""
+    """One node's side of a solve's stacks, in memory or on disk. Every method is collective."""
 
-    def __init__(self, exchange: Exchange, local: NodeRows, pool: PhasedPool, pager: Pager) -> None:
+    def __init__(self, exchange: Exchange, local: NodeRows, pool: PhasedPool) -> None:
         self.exchange, self._local = exchange, local
-        self._pool, self._pager, self._mesh = pool, pager, local.mesh
+        self._pool, self._pager, self._team = pool, local.store.pager, local.team
         self._last: tuple[tuple, Stack] | None = None
         self._memory: Spread | None = None
 
@@ -38,7 +37,7 @@ class PlaneStacks:
         dtype: DTypeLike,
     ) -> Stack:
         """A stack for the set-up. This node holds its one of `spans`, and works on it in `cuts`."""
-        if not self._local.budget.window:
+        if not self._local.store.is_on_disk:
             return InMemory(self.exchange.spread(layers, spans, tail, dtype), cuts)
         return self._on_disk(name, layers, spans, cuts, tail, dtype, 0)
 
@@ -52,13 +51,13 @@ class PlaneStacks:
     ) -> Stack:
         """A stack in the volume's rows and bands, of which `room` bytes may be in memory.
 
-        By default that is all, unless the job is offloaded. It takes the place of the last such
+        By default that is all, unless the state is offloaded. It takes the place of the last such
         stack, whose memory it may use.
         """
         spans, cuts = self._local.partition.rows, self._local.cuts
         row = math.prod(tail) * np.dtype(dtype).itemsize
         size = layers * max(map(length, spans)) * row
-        room = size * (not self._local.budget.window) if room is None else room
+        room = size * (not self._local.store.is_on_disk) if room is None else room
         fits = size <= room
         form = layers, tail, dtype, fits
         if not self._last or self._last[0] != form:
@@ -67,7 +66,9 @@ class PlaneStacks:
                 self._last = form, InMemory(self._in_memory(layers, row, tail, dtype), cuts)
             else:
                 self._memory = None
-                kept = room if self._local.budget.window else 0  # else its wide bands fill the room
+                kept = (
+                    room if self._local.store.is_on_disk else 0
+                )  # else its wide bands fill the room
                 self._last = form, self._on_disk("planes", layers, spans, cuts, tail, dtype, kept)
         return self._last[1]
 
@@ -97,7 +98,7 @@ class PlaneStacks:
             return
         assert isinstance(source, OnDisk) and isinstance(target, OnDisk)
         groups = in_groups(
-            owners, min(len(s.room.local) for s in (source, target)) // self._mesh.size
+            owners, min(len(s.room.local) for s in (source, target)) // self._team.size
         )
         passes = [source.groups(groups, read=True, write=target is source)]
         if target is not source:
@@ -116,7 +117,7 @@ class PlaneStacks:
         array = flat.view(dtype).reshape(layers, held.shape[1], *tail)
         if memory.whole is None:
             return Spread(array, spans)
-        return Spread(array[:, spans[self._mesh.rank]], spans, array)
+        return Spread(array[:, spans[self._team.rank]], spans, array)
 
     def _on_disk(
         self,
@@ -131,8 +132,8 @@ class PlaneStacks:
         """Its room has one layer or more for each thread of each node."""
         layer = spans[-1].stop * math.prod(tail) * np.dtype(dtype).itemsize
         threads = getattr(self.exchange, "threads", 1)
-        each = max((self._local.budget.window or 0) // 2 // layer // threads, 1) * threads
-        room = self.exchange.spread(each * self._mesh.size, spans, tail, dtype)
+        each = max((self._local.store.budget.window or 0) // 2 // layer // threads, 1) * threads
+        room = self.exchange.spread(each * self._team.size, spans, tail, dtype)
         shape = layers, cuts[-1].stop if cuts else 0, *tail
         return OnDisk(self._pager.banded(name, shape, dtype, cuts, resident), room, self._pool)
 

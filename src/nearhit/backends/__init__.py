@@ -1,0 +1,1 @@
+"""What does the work of the engine on one kind of processor."""

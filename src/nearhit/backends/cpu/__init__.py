@@ -1,0 +1,1 @@
+"""The backend for CPUs: native loops on threads, over bands in memory or on disk."""

@@ -1,0 +1,140 @@
+"""From projections to the data term: the adjoint of the operator, applied to them.
+
+In a filtered backprojection they are filtered first, and the data term is the volume.
+"""
+
+from collections.abc import Callable
+from typing import Protocol
+
+import numpy as np
+
+from nearhit.backends.cpu.backend import CpuBackend
+from nearhit.backends.cpu.refill import refills_for
+from nearhit.backends.cpu.spectra_routes import StackedSpectra, StreamedSpectra
+from nearhit.engine.budget import BATCH_BYTES
+from nearhit.engine.iteration import Refill
+from nearhit.lamino.operators import spectra
+from nearhit.lamino.solver import margin
+from nearhit.lamino.solver.misfit import Probe
+from nearhit.parallel import parallel_map, threads_of
+from nearhit.spans import batches, length, shifted
+from nearhit.team.stacks import Stack
+
+
+class Views(Protocol):
+    """One node's projections, as attenuations, numbered from its first. For any thread."""
+
+    @property
+    def raw_pixels(self) -> int:
+        """How many pixels it reads to make one frame."""
+
+    def read(self, batch: slice) -> np.ndarray:
+        """These frames `[angle, row, col]`, as the detector lies. Each is read so only once."""
+
+    def upright(self, frames: np.ndarray, span: slice) -> np.ndarray:
+        """Such frames, of this `span` of all the angles, as the operator expects them."""
+
+    def __getitem__(self, index: int, /) -> np.ndarray:
+        """One upright frame, for a coarse solve."""
+
+
+class DataTerm:
+    """Makes a backend's data term, in two collective steps: `transform`, then `backproject`.
+
+    It is `direct` for a filtered backprojection. `gaps` is the share of each upright pixel that
+    was not measured, if those are to be filled again from a rough solve.
+    """
+
+    def __init__(
+        self, backend: CpuBackend, direct: bool = False, gaps: np.ndarray | None = None
+    ) -> None:
+        self._backend, self._gaps, self._fbp = backend, gaps, None
+        if direct:
+            from nearhit.lamino.operators.fbp import Fbp  # SciPy is slow to import
+
+            self._fbp = Fbp(backend.geometry)
+
+    def transform(
+        self, views: Views, clean: Callable[[np.ndarray], None] | None = None
+    ) -> np.ndarray:
+        """Make the views' spectra, and return this node's share of the samples for the misfit.
+
+        `clean` first changes the `[angle, column]` sinogram of each detector row, in place.
+        """
+        backend, fbp = self._backend, self._fbp
+        g, mine, coarse = backend.geometry, backend.local.angles, None
+        if g.wide:
+            with backend.timer.timed("margin"):
+                coarse = margin.solve_coarse(g, views, mine, backend.team, backend.planes.pool)
+
+        each = 8 * g.planes * g.padded_width + bool(clean) * 4 * g.height * g.width
+        cuts = backend.store.windows(length(mine), each)
+        cleaned = self._cleaned(views, clean, cuts).bands(read=True, write=False) if clean else None
+        self._route = route = self._choose_route(cuts)
+        probe = Probe(g)
+        samples = np.zeros((len(probe.views), 2, *probe.shape[1:]), np.float32)
+
+        def transform(batch: slice, *parts: np.ndarray) -> None:
+            span = shifted(batch, mine.start)
+            frames = parts[0].swapaxes(0, 1) if cleaned else views.read(batch)
+            frames = views.upright(frames, span)
+            padded = margin.fill(g, coarse, frames, span) if coarse else spectra.pad(g, frames)
+            with route.filling(batch, parts[-1]) as out:
+                spectra.to_spectra(g, fbp.filter(padded, span) if fbp else padded, out)
+            for number, view in enumerate(probe.views):
+                if 0 <= (index := view - span.start) < len(frames):
+                    samples[number] = probe.sample(frames[index], out[:, index])
+
+        passes = [*([cleaned] if cleaned else []), route.bands()]
+        for cut, *bands in zip(cuts, *passes, strict=True):
+            self._each_batch(views, transform, cut, bands)
+        return samples
+
+    def backproject(self) -> list[Refill]:
+        """Fill this node's rows. Returns the refills that `Engine.sharpen` is to make."""
+        backend, local = self._backend, self._backend.local
+        with backend.timer.timed("backproject"):
+            planes = self._route.backproject()
+            local.each_tile(local.z.adjoint, planes, [backend.data_term], write=False)
+            if not self._fbp:
+                return refills_for(backend, self._route.spectra, self._gaps)
+            for y, row in enumerate(backend.data_term, local.rows.start):
+                with backend.store.pager.using([row]):
+                    self._fbp.clear_corners(row, y)
+        return []
+
+    def _choose_route(self, cuts: list[slice]) -> StackedSpectra | StreamedSpectra:
+        backend, work = self._backend, (self._fbp or self._backend.planes.operator).backproject
+        if backend.planes.is_streaming and not backend.store.is_on_disk and self._gaps is None:
+            with_kernels = not self._fbp and backend.store.budget.roomy
+            return StreamedSpectra(backend, work, with_kernels)
+        return StackedSpectra(backend, work, cuts)
+
+    def _cleaned(
+        self, views: Views, clean: Callable[[np.ndarray], None], cuts: list[slice]
+    ) -> Stack:
+        """This node's projections as `[row, angle, column]`, after `clean`."""
+        g, stacks = self._backend.geometry, self._backend.planes.stacks
+        angles = self._backend.local.partition.angles
+        held = stacks.new("projections", g.height, angles, cuts, (g.width,), np.float32)
+
+        def store(batch: slice, out: np.ndarray) -> None:
+            out[...] = views.read(batch).swapaxes(0, 1)
+
+        for cut, band in zip(cuts, held.bands(read=False, write=True), strict=True):
+            self._each_batch(views, store, cut, [band])
+        with self._backend.timer.timed("stripes"):
+            stacks.each_plane(held, lambda row, sinogram, _: clean(sinogram), held)
+        return held
+
+    def _each_batch(self, views: Views, task: Callable[..., None], cut: slice, bands: list) -> None:
+        """Call `task` with each small range of the angles in `cut`, and its part of the bands."""
+
+        def run(batch: slice) -> None:
+            task(shifted(batch, cut.start), *(band[:, batch] for band in bands))
+
+        backend, g, pool = self._backend, self._backend.geometry, self._backend.planes.pool
+        frame = 4 * max(g.padded_height * g.padded_width, views.raw_pixels)
+        threads = min(backend.store.budget.threads.frames, backend.cores)
+        parts = batches(length(cut), BATCH_BYTES // frame)
+        parallel_map(run, parts, pool if threads == threads_of(pool) else threads)

@@ -1,0 +1,17 @@
+"""What the CPU backend is told about the machines that it runs on."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+
+class Hardware(NamedTuple):
+    """As one node of a team sees it."""
+
+    cores: Sequence[int]
+    """Of every node, by rank."""
+    one_host: bool = True
+    """Whether all of the nodes are on one machine."""
+    is_limited: bool = False
+    """Whether this node has a memory limit. It then maps no shared pages, which no node owns."""
+    sockets_only: bool = False
+    """Whether to use sockets even where memory could be shared."""

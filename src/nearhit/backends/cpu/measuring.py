@@ -1,0 +1,58 @@
+"""Passes over a finished volume, for the checks on it."""
+
+from functools import partial
+
+import numpy as np
+
+from nearhit.backends.cpu.backend import CpuBackend
+from nearhit.backends.cpu.state import Volume
+from nearhit.cache.local.codes import WHOLE, Codes, code_bytes, slots_of
+from nearhit.lamino.operators.planes import Planes, piece_width
+from nearhit.lamino.solver.misfit import Probe
+from nearhit.team.stacks import InMemory
+
+_BITS, _STRONG = (16, 8), 8
+"""Planes travel rounded: the first eighth, which has most of the volume, less so."""
+_LEAST_ROUNDED = 128
+_FLOOR_ROWS = 16
+
+
+def project_columns(backend: CpuBackend, probe: Probe, volume: Volume) -> np.ndarray:
+    """Collective. The `[plane, view, column]` of the volume's spectra that the probe looks at."""
+    g = backend.geometry
+    operator, width = Planes(probe.geometry), piece_width(g.n)
+    views, _, count = probe.shape
+    columns = np.zeros((g.planes, views, count), np.complex64)
+
+    def transform(chosen: np.ndarray, bits: int, codes: np.ndarray, *rows: np.ndarray) -> None:
+        port = Codes(codes, width, bits, slots_of(chosen, g.planes)).writer()
+        backend.local.z.forward(Volume(*rows).floats(slice(None)), chosen, port)
+
+    def project(bits: int, plane: int, codes: np.ndarray, _: np.ndarray) -> None:
+        port = Codes(codes[None], width, bits).reader()
+        columns[plane] = probe.columns(operator.project(plane, port))
+
+    backend.use_threads(backend.store.budget.threads.misfit)
+    parts = np.split(np.arange(g.planes), [1 + g.planes // _STRONG])
+    for chosen, bits in zip(parts, _BITS if g.n >= _LEAST_ROUNDED else [WHOLE] * 2, strict=True):
+        if not len(chosen):
+            continue
+        stack = backend.planes.stacks.of_rows(len(chosen), (code_bytes(width, bits),), np.uint8)
+        backend.local.each_tile(partial(transform, chosen, bits), stack, volume.arrays, write=True)
+        target = backend.planes.stacks.nothing(stack) if isinstance(stack, InMemory) else stack
+        backend.planes.stacks.each_plane(stack, partial(project, bits), target, chosen)
+    return backend.team.allreduce(columns.view(np.float32)).view(np.complex64)
+
+
+def share_of_zeros(backend: CpuBackend, volume: Volume) -> np.ndarray:
+    """Collective. Each slice's share of zeros, in a few rows of the middle half of the field."""
+    g = backend.geometry
+    middle = slice(g.n // 2 - g.width // 4, g.n // 2 + g.width // 4 + 1)
+    rows, total = np.linspace(middle.start, middle.stop - 1, _FLOOR_ROWS, dtype=int), np.zeros(g.nz)
+    for row in (
+        rows[(rows >= backend.local.rows.start) & (rows < backend.local.rows.stop)]
+        - backend.local.rows.start
+    ):
+        with backend.store.pager.using([values := volume.values[row : row + 1]]):
+            total += (values[0, :, middle] == 0).mean(axis=1)
+    return backend.team.allreduce(total) / len(rows)

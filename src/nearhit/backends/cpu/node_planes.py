@@ -1,0 +1,64 @@
+"""One node's work on whole planes."""
+
+import numpy as np
+
+from nearhit.backends.cpu.hardware import Hardware
+from nearhit.backends.cpu.node_rows import NodeRows
+from nearhit.backends.cpu.plane_stacks import PlaneStacks
+from nearhit.lamino.operators.planes import Planes
+from nearhit.parallel import PhasedPool
+from nearhit.team.choice import open_exchange
+from nearhit.team.socket_exchange import SocketExchange
+
+
+class NodePlanes:
+    """The planes' operator and kernels, their threads, and the exchange that brings them here.
+
+    Making it is collective.
+    """
+
+    def __init__(
+        self, local: NodeRows, pool: PhasedPool, hardware: Hardware, may_share: bool
+    ) -> None:
+        self._local, self._cores, self.pool = local, hardware.cores, pool
+        self.exchange = open_exchange(local.team, pool, local.store.array, may_share)
+        self.is_streaming = isinstance(self.exchange, SocketExchange) and local.team.size > 1
+        """Whether planes cross links, so that they are best sent as soon as they are made."""
+        self.stacks = PlaneStacks(self.exchange, local, pool)
+        self.operator = Planes(local.geometry)
+        self.owners = local.partition.owner_of(np.arange(local.geometry.planes))
+        self.kernels: dict[int, np.ndarray] = {}
+        self._has_kernels = False
+
+    def use_threads(self, threads: int) -> None:
+        """Give the same number on every node."""
+        self.pool.resize(min(threads, self._cores[self._local.team.rank]))
+        if isinstance(self.exchange, SocketExchange):
+            self.exchange.threads = min(threads, *self._cores)
+
+    def follow_budget(self) -> None:
+        """Whenever the store has a new one."""
+        self.stacks.release()
+        if isinstance(self.exchange, SocketExchange):
+            self.exchange.spare = self._local.store.budget.streams
+
+    def new_kernels(self) -> None:
+        """Collective. The caller must call `make_kernel` for each plane."""
+        shape = self.operator.kernel_shape
+        self.kernels = self.exchange.table("kernels", self.owners, shape, np.float32)
+        self._has_kernels = True
+
+    def make_kernel(self, plane: int) -> None:
+        self._local.team.check()
+        with self._local.store.pager.using([self.kernels[plane]]):
+            self.operator.kernel(plane, self.kernels[plane])
+
+    def make_kernels(self) -> None:
+        """Collective. Unless they have been made."""
+        if not self._has_kernels:
+            with self._local.timed("kernels"):
+                self.new_kernels()
+                self.exchange.each(self.owners, self.make_kernel)
+
+    def drop_kernels(self) -> None:
+        self.kernels, self._has_kernels = {}, False

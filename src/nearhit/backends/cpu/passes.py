@@ -1,0 +1,245 @@
+"""One solve's passes over a node's rows: the engine's `ExactPasses` and `CachedPasses`."""
+
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import Executor
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+
+from nearhit.backends.cpu.entries import Entries
+from nearhit.backends.cpu.fista import Fista, Follower, Gradient
+from nearhit.backends.cpu.halos import Halos, halo_bits
+from nearhit.backends.cpu.misses import Misses, NearMisses
+from nearhit.backends.cpu.node_planes import NodePlanes
+from nearhit.backends.cpu.node_rows import NodeRows
+from nearhit.cache.keys.contrast import SUMS, contrast_of_rows, sums_of_norm
+from nearhit.cache.keys.key import Sketch
+from nearhit.cache.local.codes import WHOLE, Codes, narrow_values
+from nearhit.cache.split.planner import Plan
+from nearhit.engine.backend import Measures, Sums
+from nearhit.lamino.operators.planes import piece_width
+from nearhit.parallel import in_rounds
+from nearhit.spans import length
+from nearhit.team.mesh import Mesh
+from nearhit.team.socket_exchange import SocketExchange
+
+
+@dataclass
+class Stepper:
+    """What the exact and the cached passes have in common."""
+
+    local: NodeRows
+    planes: NodePlanes
+    fista: Fista
+    data_term: np.ndarray
+    couriers: Executor
+    follows_another: bool
+    """Whether another solve takes its step before this one in each iteration."""
+    _halos: Halos | None = None
+
+    def await_turn(self) -> None:
+        """Other nodes may still be reading the last solve's planes, in memory that all share."""
+        if self.follows_another and not self.planes.is_streaming:
+            self.local.team.barrier()
+
+    def compute(self, misses: Misses) -> None:
+        """Take these planes of the state along the stacked route."""
+        misses.stack(self.fista.state.lines, self.inputs)
+
+    def inputs(self, rows: slice) -> list[np.ndarray]:
+        """What must be in memory to make these rows of the planes."""
+        return self.fista.state.views(rows)[:1]
+
+    def results(self, used: Sequence[Misses], order: list[int]) -> Iterator[tuple[slice, Any]]:
+        """For each band in turn, its rows and the sum of the answers that it still lacks."""
+        g, cuts = self.local.geometry, self.local.cuts
+        stacks = [misses.answers.bands(read=True, write=False, order=order) for misses in used]
+        for band, *blocks in zip(order, *stacks, strict=True):
+            results = None
+            for misses, block in zip(used, blocks, strict=True):
+                results = misses.results(band, block, results)
+            if results is None:
+                empty = np.empty((0, length(cuts[band]), 2 * piece_width(g.n)), np.uint8)
+                results = Codes(empty, piece_width(g.n), 8, np.full(g.planes, -1, "i4")).reader()
+            yield cuts[band], results
+
+    def step(
+        self, done: int, shortening: float, gradient: Gradient, bits: int, follower: Follower | None
+    ) -> Sums:
+        """FISTA's step, with boundary rows of so many `bits`."""
+        if not isinstance(mesh := self.local.team, Mesh):
+            return self.fista.step(done, gradient, shortening, None, follower)
+        self._halos = self._halos or Halos(mesh, self.couriers, self.fista)
+        self._halos.begin(bits)
+        sums = self.fista.step(done, gradient, shortening, self._halos, follower)
+        self._halos.end()
+        return sums
+
+
+class Exact:
+    """Every plane travels whole."""
+
+    def __init__(self, stepper: Stepper) -> None:
+        self._stepper = stepper
+        self._used: list[Misses] = []  # by the coming step
+
+    def convolve(self) -> None:
+        self._stepper.await_turn()
+        self._used = [Misses(self._stepper.local, self._stepper.planes)]
+        self._stepper.compute(self._used[0])
+
+    def step(self, done: int, shortening: float) -> Sums:
+        stepper, used, self._used = self._stepper, self._used, []
+
+        def bands(order: list[int]) -> Iterator[tuple[Any, object]]:
+            return ((results, None) for _, results in stepper.results(used, order))
+
+        return stepper.step(done, shortening, Gradient(bands, stepper.data_term), WHOLE, None)
+
+
+class Cached:
+    """The planes that miss travel as differences from their entries.
+
+    `room` is the memory for streamed planes. It is also its own step's `fista.Follower`.
+    """
+
+    def __init__(self, stepper: Stepper, rounded: bool, room: int, seed: int) -> None:
+        self._stepper, self._local, self._planes = stepper, stepper.local, stepper.planes
+        self.state, self._room, self._sketch = stepper.fista.state, room, Sketch(seed)
+        self.entries = Entries(self._local, self._planes, self.state.narrow, rounded)
+        self.key_size = 2 * self._sketch.size
+        self.owners = self._planes.owners if self._planes.is_streaming else None
+        self.sends_early = self._planes.is_streaming and (room > 0 or self._local.store.is_on_disk)
+        self._keys: np.ndarray | None = None  # of the rows of `ahead`, for each z
+        self._contrast = np.zeros(SUMS)
+        self._coming: NearMisses | None = None  # planned early for the coming step
+        self._used: list[NearMisses] = []  # by the step between `convolve` and `measure`
+        self._overdue: list[NearMisses] = []
+        self._has_total = False
+
+    def convolve(self, more: Plan | None) -> None:
+        early = self._coming
+        self._stepper.await_turn()
+        for misses in self._overdue:
+            self._finish(misses)
+        if early and not early.has_begun:
+            self._stepper.compute(early)
+        elif early and not early.trip:
+            early.exchange()
+        self._used = [early] if early else []
+        if more:
+            if early and not early.trip:
+                self._planes.stacks.release()  # or this stack would take the place of that one
+            self._used.insert(0, self._misses(more))
+            self._stepper.compute(self._used[0])
+
+    def are_sound(self) -> bool:
+        return self.entries.are_sound()
+
+    def replace(self, plan: Plan) -> None:
+        self._finish(self._coming)
+        self._coming, self._used = None, []
+        self._local.team.barrier()  # until then, an owner may be working on the dropped plans
+        self._planes.stacks.release()
+        self.entries.met_damage = False
+        self._used = [self._misses(plan)]
+        self._stepper.compute(self._used[0])
+
+    def wait(self, is_enough: Callable[[np.ndarray], bool]) -> None:
+        if self._coming and (trip := self._coming.trip):
+            with self._local.timed("planes"):
+                trip.wait(is_enough)
+                if self._local.store.is_on_disk:  # bands and planes take turns with the same memory
+                    trip.wait_for_own_work()
+                self._planes.pool.submit(int).result()  # answers can come until a thread is free
+
+    def step(self, done: int, shortening: float, early: Plan | None) -> Sums:
+        entries, stepper, used = self.entries, self._stepper, self._used
+        fresh = not self._has_total or any(misses.plan.fresh for misses in used)
+        update = entries.gradient.update(fresh=fresh)
+        lacking = used if fresh else [*self._overdue, *used]
+        self._overdue, self._has_total = [], True
+
+        def bands(order: list[int]) -> Iterator[tuple[Any, object]]:
+            for rows, results in stepper.results(lacking, order):
+                yield results, update.adder(entries.gradient_rows[rows], (rows.start, 0))
+            update.check("the total of the planes' results")
+
+        narrow = narrow_values(entries.gradient_rows) if entries.narrow else None
+        data_term = stepper.data_term if fresh else None
+        gradient = Gradient(bands, data_term, entries.gradient_rows, narrow)
+        bits = halo_bits(max(misses.plan.bits.inputs for misses in used)) if used else WHOLE
+        self._coming = self._misses(early) if early else None
+        return stepper.step(done, shortening, gradient, bits, self)
+
+    def measure(self) -> Measures:
+        answers = np.zeros((3, self._local.geometry.planes))
+        for misses in self._used:
+            if misses.trip:
+                with self._local.timed("planes"):
+                    misses.trip.wait_for_own_work()
+            answers[:2] += misses.squares
+            answers[2, misses.late] = 1
+        self._overdue, self._used = [misses for misses in self._used if len(misses.late)], []
+        slices = self._read_keys() if self._keys is None else self._keys
+        keys = self._local.z.of_row(slices)
+        contrast = self._contrast + sums_of_norm(np.square(slices, dtype=float).sum())
+        return Measures(keys.reshape(len(keys), -1), contrast, answers)
+
+    def drain(self) -> None:
+        for misses in (*self._overdue, self._coming):
+            self._finish(misses)
+
+    def start(self, order: list[int]) -> None:
+        stacks = self._planes.stacks
+        if self._coming and self._coming.can_stream(self._room):
+            stacks.release()  # the memory plan has room for a stack or a stream
+            self._coming.stream(order)
+        elif self._coming and self._local.store.is_on_disk:
+            stacks.release()  # this step still reads the last stack, and the next one reads this
+            self._coming.begin_stack(order, self._room // 2)
+            stacks.release()
+        self._keys = np.zeros((self.state.shape[1], self._sketch.size), np.float32)
+        self._contrast = np.zeros(SUMS)
+
+    def reader(self, start: int) -> object:
+        assert self._keys is not None
+        return self._sketch.reader(self._local.rows.start + start, self._keys)
+
+    def finished(self, band: int) -> None:
+        rows = self._local.cuts[band]
+        if self._coming and self._coming.has_begun:
+            self._coming.make(rows, self.state.lines)
+        self._add_contrast(rows)
+
+    def _misses(self, plan: Plan) -> NearMisses:
+        return NearMisses(self._local, self._planes, plan, self.entries)
+
+    def _finish(self, misses: NearMisses | None) -> None:
+        exchange = self._planes.exchange
+        if misses and misses.trip and isinstance(exchange, SocketExchange):
+            with self._local.timed("planes"):
+                exchange.finish(misses.trip)
+
+    def _read_keys(self) -> np.ndarray:
+        """For a state that no step of this solve has written."""
+        local, state = self._local, self.state
+
+        def of_row(row: int) -> np.ndarray:
+            return self._sketch.of_rows(state.ahead(slice(row, row + 1)), local.rows.start + row)
+
+        keys = np.zeros((state.shape[1], self._sketch.size), np.float32)
+        for rows in local.stream(local.cuts, self._stepper.inputs):
+            for part in in_rounds(of_row, range(rows.start, rows.stop), local.pool):
+                keys += part
+            self._add_contrast(rows)
+        return keys
+
+    def _add_contrast(self, rows: slice) -> None:
+        def lines(index: tuple[np.ndarray, np.ndarray]) -> np.ndarray:
+            return self.state.ahead((rows.start + index[0], index[1]))
+
+        shape = length(rows), *self.state.shape[1:]
+        with np.errstate(all="ignore"):
+            self._contrast += contrast_of_rows(lines, shape, self._local.rows.start + rows.start)

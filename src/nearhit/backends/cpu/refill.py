@@ -1,0 +1,139 @@
+"""Filling what the detector didn't measure again, from a rough solve at full resolution.
+
+The first fill of a gap, or of the columns beside the detector, is coarse, and tells the volume that
+it has no detail. The data term is linear in the fill, so the fill can be exchanged for a sharp one.
+"""
+
+from collections.abc import Callable
+
+import numpy as np
+
+from nearhit.backends.cpu.backend import CpuBackend
+from nearhit.backends.cpu.plane_stacks import AtOwners
+from nearhit.backends.cpu.state import Volume
+from nearhit.engine.iteration import Refill
+from nearhit.lamino.operators import spectra
+from nearhit.parallel import parallel_map
+from nearhit.spans import length
+from nearhit.team.stacks import Stack
+
+_GAP_ROUNDS = 2
+
+
+def refills_for(
+    backend: CpuBackend, detector: Stack | AtOwners, gaps: np.ndarray | None
+) -> list[Refill]:
+    """Collective. `detector` holds the filled projections' spectra, and may be overwritten."""
+    refills: list[Refill] = []
+    if backend.geometry.refilled:
+        refills.append(_Margin(backend, detector).refill)
+    if gaps is not None:
+        assert not isinstance(detector, dict)
+        refills += [_InGaps(backend, detector, gaps).refill] * _GAP_ROUNDS
+    return refills
+
+
+def _planes_of_volume(backend: CpuBackend) -> Stack:
+    """Those of the first solve."""
+    local, every = backend.local, np.arange(backend.geometry.planes)
+
+    def transform(out: np.ndarray, *rows: np.ndarray) -> None:
+        local.z.forward(Volume(*rows).floats(slice(None)), every, out)
+
+    backend.use_threads(backend.store.budget.threads.misfit)
+    planes = backend.planes.stacks.planes()
+    local.each_tile(transform, planes, backend.volumes[0].arrays, write=True)
+    return planes
+
+
+class _Margin:
+    """The part of the data term that comes from the columns beside the detector."""
+
+    def __init__(self, backend: CpuBackend, detector: Stack | AtOwners) -> None:
+        self._backend = backend
+        shape = (length(backend.local.rows), backend.geometry.nz, backend.geometry.n)
+        self._coarse = backend.store.cold_array("fill", shape, np.float32)
+        backend.planes.stacks.each_plane(
+            detector, self._backproject, planes := backend.planes.stacks.planes()
+        )
+        backend.local.each_tile(backend.local.z.adjoint, planes, [self._coarse], write=False)
+
+    def refill(self) -> None:
+        """Collective. Fill with the shadow of the first solve's volume."""
+        backend, planes = self._backend, _planes_of_volume(self._backend)
+
+        def through_margin(plane: int, content: np.ndarray, _: np.ndarray) -> None:
+            self._backproject(plane, backend.planes.operator.project(plane, content), content)
+
+        def swap(rows: np.ndarray, coarse: np.ndarray, data_term: np.ndarray) -> None:
+            data_term -= coarse
+            backend.local.z.adjoint(rows, coarse)
+            data_term += coarse
+
+        backend.planes.stacks.each_plane(planes, through_margin, planes)
+        backend.local.each_tile(swap, planes, [self._coarse, backend.data_term], write=False)
+
+    def _backproject(self, plane: int, spectrum: np.ndarray, out: np.ndarray) -> None:
+        backend = self._backend
+        backend.planes.operator.backproject(
+            plane, spectra.beside_detector(backend.geometry, spectrum), out
+        )
+
+
+class _InGaps:
+    """What the detector's gaps were filled with, in this node's projections."""
+
+    def __init__(self, backend: CpuBackend, detector: Stack, gaps: np.ndarray) -> None:
+        self._backend, self._detector, g = backend, detector, backend.geometry
+        self._mask = spectra.pad(g, gaps[None])[0] > 0.5
+        shape = length(backend.local.angles), int(self._mask.sum())
+        self._filled = backend.store.cold_array("gaps", shape, np.float32)
+        self._each_view(self._exchanged, write=False)
+
+    def refill(self) -> None:
+        """Collective. Fill with the shadow of the first solve's volume."""
+        backend, planes = self._backend, _planes_of_volume(self._backend)
+
+        def project(plane: int, content: np.ndarray, out: np.ndarray) -> None:
+            out[...] = backend.planes.operator.project(plane, content)
+
+        def keep_the_change(angle: int, view: np.ndarray) -> None:
+            change = np.zeros((1, *self._mask.shape), np.float32)
+            change[0, self._mask] = self._exchanged(angle, view)
+            spectra.to_spectra(backend.geometry, change, view)
+
+        def add(rows: np.ndarray, data_term: np.ndarray) -> None:
+            change = np.empty_like(data_term)
+            backend.local.z.adjoint(rows, change)
+            data_term += change
+
+        backend.planes.stacks.each_plane(planes, project, self._detector)
+        self._each_view(keep_the_change, write=True)
+        backend.planes.stacks.each_plane(
+            self._detector, backend.planes.operator.backproject, planes
+        )
+        backend.local.each_tile(add, planes, [backend.data_term], write=False)
+
+    def _each_view(self, task: Callable[[int, np.ndarray], object], write: bool) -> None:
+        backend, done = self._backend, 0
+
+        def run(item: tuple[int, np.ndarray]) -> None:
+            backend.team.check()
+            task(*item)
+
+        for band in self._detector.bands(read=True, write=write):
+            with backend.store.pager.using([self._filled[done : done + band.shape[1]]]):
+                parallel_map(run, list(enumerate(_views(band), done)), backend.planes.pool)
+            done += band.shape[1]
+
+    def _exchanged(self, angle: int, view: np.ndarray) -> np.ndarray:
+        """Take what this view has behind the gaps as their fill. Returns the change."""
+        sharp = spectra.from_spectra(self._backend.geometry, view)[0, self._mask]
+        change = sharp - self._filled[angle]
+        self._filled[angle] = sharp
+        return change
+
+
+def _views(band: np.ndarray) -> list[np.ndarray]:
+    """Each angle of `[plane, angle, column]` spectra, with all three axes."""
+    return [band[:, angle : angle + 1] for angle in range(band.shape[1])]

@@ -1,0 +1,129 @@
+"""What the engine asks of a backend.
+
+A backend owns one node's rows of every large array, and makes whole passes over them. It decides
+nothing: the engine tells it which planes to compute, when to step and when to start again, and
+sees only small arrays in return. Every method is collective unless it says otherwise.
+"""
+
+from collections.abc import Callable
+from typing import NamedTuple, Protocol
+
+import numpy as np
+
+from nearhit.cache.split.planner import Plan
+from nearhit.engine.phases import PhaseTimer
+
+
+class Step(NamedTuple):
+    """The constants of one solve's FISTA step."""
+
+    size: float
+    threshold: float
+    """TV's weight for a step of that size."""
+    nonnegative: bool
+
+
+class Sums(NamedTuple):
+    """What one step measured on a node's rows. They add up over the nodes."""
+
+    change: float
+    """The squared norm of the step."""
+    size: float
+    """The squared norm of the volume."""
+    along_last: float
+    """On a sample of voxels: the inner product of this step and the last."""
+    last: float
+    """On the same sample: the squared norm of the last step."""
+
+
+class Measures(NamedTuple):
+    """One node's share of what the reuse plan is made from. See `Planner.measure`."""
+
+    keys: np.ndarray
+    """`[plane, key_size]`: a linear sketch of each plane's coming input."""
+    contrast: np.ndarray
+    answers: np.ndarray
+
+
+class ExactPasses(Protocol):
+    """The passes of one solve that computes every plane in every iteration."""
+
+    def convolve(self) -> None:
+        """Apply the normal operator to every plane. A step from zero goes without this."""
+
+    def step(self, done: int, shortening: float) -> Sums:
+        """After `done` steps: descend by `shortening` times the size, then TV and momentum."""
+
+
+class CachedPasses(Protocol):
+    """The passes of one solve that keeps entries, and computes only the planes of its plans."""
+
+    @property
+    def key_size(self) -> int: ...
+
+    @property
+    def owners(self) -> np.ndarray | None:
+        """The node that computes each plane, or None if any node can take any plane."""
+
+    @property
+    def sends_early(self) -> bool:
+        """Whether `step` gains from being given the next iteration's plan."""
+
+    def convolve(self, more: Plan | None) -> None:
+        """Compute the planes of the last step's `early` plan, and these `more`."""
+
+    def are_sound(self) -> bool:
+        """Whether this node's entries match their checksums. Not collective."""
+
+    def replace(self, plan: Plan) -> None:
+        """Drop what `convolve` has begun, and compute this fresh plan instead."""
+
+    def wait(self, is_enough: Callable[[np.ndarray], bool]) -> None:
+        """Wait until `is_enough`, given which of the early plan's answers have come."""
+
+    def step(self, done: int, shortening: float, early: Plan | None) -> Sums:
+        """As in `ExactPasses`. It may begin the next iteration's `early` plan on its way."""
+
+    def measure(self) -> Measures:
+        """After a step, or before the first. Not collective."""
+
+    def drain(self) -> None:
+        """Wait for the planes that are under way, before the solve is given up."""
+
+
+class Backend(Protocol):
+    """One node's rows of the data term and of each solve's state."""
+
+    timer: PhaseTimer
+
+    @property
+    def lipschitz(self) -> float:
+        """An estimate of the normal operator's norm."""
+
+    @property
+    def offers_narrow(self) -> bool:
+        """Whether it is prepared to hold narrow states."""
+
+    def allocate(self, solves: int, narrow: bool) -> None:
+        """Make the data term and so many states, all zero. It is called once, first."""
+
+    def prepare(self, cached: bool) -> None:
+        """Get ready to iterate, with or without entries, unless it is ready."""
+
+    def exact(self, solve: int, step: Step) -> ExactPasses:
+        """The passes over the state with this number."""
+
+    def cached(self, solve: int, step: Step, rounded: bool) -> CachedPasses:
+        """The same, with new entries. Unless `rounded`, no plan will round its planes."""
+
+    def release(self) -> None:
+        """Free what the passes have shared, now that they are given up."""
+
+    def widen(self) -> None:
+        """Turn the narrow states into wide ones. There may be no passes."""
+
+    def reset(self, start: np.ndarray | None) -> None:
+        """Set every state to zero, or every wide one to `start`, this node's rows of a volume."""
+
+    def measure_norm(self) -> float:
+        """The normal operator's true norm. This may overwrite the states, which must be wide."""

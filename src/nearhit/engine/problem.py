@@ -1,0 +1,21 @@
+"""What the engine is asked to solve."""
+
+import msgspec
+
+from nearhit.lamino.geometry import Geometry
+
+
+class Problem(msgspec.Struct, frozen=True):
+    """The parameters that affect the result."""
+
+    geometry: Geometry
+    tv_weights: tuple[float, ...]
+    iterations: int
+    """0 for a filtered backprojection."""
+    nonnegative: bool
+    tolerance: float | None
+    """None for the exact solve."""
+
+    @property
+    def direct(self) -> bool:
+        return not self.iterations

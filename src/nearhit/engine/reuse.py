@@ -1,0 +1,134 @@
+"""One TV weight's solve through the cache: the reuse plan, for any backend.
+
+get the misses' answers -> agree that no entry is damaged -> step, and send the next misses
+-> one sum -> judge the keys
+"""
+
+import logging
+import math
+
+import numpy as np
+
+from nearhit.cache.local.codes import WHOLE
+from nearhit.cache.split.planner import Plan, Planner, Verdict
+from nearhit.engine import error_limits
+from nearhit.engine.backend import Backend, Step, Sums
+from nearhit.engine.problem import Problem
+from nearhit.engine.tally import Tally
+from nearhit.lamino.solver.survey import Survey
+from nearhit.team.base import Team
+
+log = logging.getLogger(__name__)
+
+MOST_LATE = 0.1
+"""The share of an iteration's answers without which a node may begin its step."""
+
+
+class CachedSolve:
+    """Has the backend compute only the planes that miss. Every method is collective."""
+
+    def __init__(
+        self,
+        problem: Problem,
+        survey: Survey,
+        backend: Backend,
+        team: Team,
+        number: int,
+        step: Step,
+    ) -> None:
+        g, weight = problem.geometry, problem.tv_weights[number]
+        assert problem.tolerance is not None
+        damped = weight >= error_limits.DAMPING_TV_WEIGHT
+        self.passes = backend.cached(number, step, rounded=damped)
+        self.planner = Planner(
+            g.planes,
+            problem.iterations,
+            problem.tolerance,
+            norm=backend.lipschitz * math.cos(g.tilt),
+            cap=error_limits.cap_share(weight, g, survey),
+            damped=damped,
+            owners=self.passes.owners,
+            most_damped=error_limits.most_damped(step.threshold),
+            air=error_limits.air_level(g, survey, backend.lipschitz),
+            clear_at=error_limits.clear_at(g, problem.iterations),
+            dimmest=error_limits.dimmest(g, problem.iterations, problem.nonnegative),
+        )
+        self._team, self._timer, self._planes = team, backend.timer, g.planes
+        self._verdict = Verdict(None, np.zeros(0, bool))
+        self._early: Plan | None = None  # for the coming step; the last step was given it
+        self._steps = self._steps_from_zero = self._near_misses = 0
+
+    def step(self, done: int, shortening: float, from_zero: bool) -> Sums:
+        """Take the step that follows `done` others. One `from_zero` has no input to look up."""
+        if from_zero:
+            self.planner.start_from_zero(self.passes.key_size)
+        plans = self._compute_misses()
+        self._steps, self._steps_from_zero = self._steps + 1, self._steps_from_zero + from_zero
+        self._near_misses += sum(len(plan.missed) for plan in plans if plan.bits.inputs < WHOLE)
+        early = self.planner.early
+        self._early = early if early and early.missed.size else None
+        return self.passes.step(done, shortening, self._early)
+
+    def measure(self) -> np.ndarray:
+        """This node's share of what must be summed after a step, or before the first."""
+        with self._timer.timed("cache"):
+            return self.planner.measure(*self.passes.measure())
+
+    def judge(self, total: np.ndarray, done: int, iterations: int) -> None:
+        """Decide the next hits from the keys summed over all nodes, after `done` steps."""
+        if done == iterations:
+            self.planner.finish(total)
+            return
+        with self._timer.timed("cache"):
+            early = self.passes.sends_early and done + 1 < iterations
+            self._verdict = self.planner.judge(total, done, early)
+
+    def drain(self) -> None:
+        """Wait for the planes that are under way, before the solve is given up."""
+        self.passes.drain()
+
+    @property
+    def counts(self) -> Tally:
+        """Its lookups so far, by their outcome."""
+        looked_up = self._steps - self._steps_from_zero
+        return Tally(
+            lookups=self._planes * looked_up,
+            hits_local=int(sum(map(np.count_nonzero, self.planner.hits[:looked_up]))),
+            near_misses=self._near_misses,
+            late_answers=self.planner.late_answers,
+            bypassed=self._planes * self._steps_from_zero,
+        )
+
+    @property
+    def hits(self) -> list[str]:
+        """As in `Tally`."""
+        rows = [np.zeros(self._planes, bool)] * self._steps_from_zero
+        rows += self.planner.hits[: self._steps - self._steps_from_zero]
+        return [(row.astype(np.uint8) + ord("0")).tobytes().decode() for row in rows]
+
+    @property
+    def audits(self) -> list[tuple[int, float]]:
+        """As in `Tally`."""
+        return [(done + 1, float(error)) for done, _, error in self.planner.report()["audits"]]
+
+    def _compute_misses(self) -> list[Plan]:
+        """Returns this step's plans, once enough of their answers are here."""
+        early, (more, may_be_late) = self._early, self._verdict
+        self.passes.convolve(more)
+        if self._is_damaged():
+            log.warning("an entry did not match its checksum, so every plane is computed again")
+            self.passes.replace(fresh := self.planner.start_afresh())
+            return [fresh]
+        if early:
+            needed, least = ~may_be_late[early.missed], (1 - MOST_LATE) * len(early.missed)
+            self.passes.wait(lambda here: here[needed].all() and here.sum() >= least)
+        return [plan for plan in (more, early) if plan]
+
+    def _is_damaged(self) -> bool:
+        """Whether any node has a damaged entry, which this step would build on."""
+        if not self.planner.hits:
+            return False
+        with self._timer.timed("cache"):
+            damaged = not self.passes.are_sound()
+        with self._timer.timed("agree"):
+            return bool(self._team.allreduce(np.array([float(damaged)]))[0])
