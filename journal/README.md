@@ -141,7 +141,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 
 | Entry | Summary | Replaced |
 |---|---|---|
-| [failures-that-repeat](failures-that-repeat.md) | A node is left out after its second loss, for longer each time |  |
+| [failures-that-repeat](failures-that-repeat.md) | A node is left out after its second loss, for longer each time, and saves follow the observed rate of failures |  |
 | [fault-testing](fault-testing.md) | Record system calls, and hold the job at a gate |  |
 | [jobs-that-nobody-watches](jobs-that-nobody-watches.md) | Agents look after jobs that have no worker or command |  |
 | [promises-from-outside](promises-from-outside.md) | Check the promises again with only what a user has |  |

@@ -1,6 +1,6 @@
 ---
 topic: Failures
-summary: A node is left out after its second loss, for longer each time
+summary: A node is left out after its second loss, for longer each time, and saves follow the observed rate of failures
 ---
 # Failures that repeat
 
@@ -19,3 +19,17 @@ A node that always fails thus costs a day's job seven epochs. A first loss is fr
 
 A loss is a worker that is new, missing or cut off. Where there is none, it counts against a node that most of the surest reports name, so a node that
 keeps pausing or meeting damage is left out too. What takes more than half of a team counts against nobody: that is a restart of the cluster.
+
+## Losses come faster than saves
+
+A job of 80 iterations saves its state near each third. With a node lost every 20, 10 and 4 iterations it took 1.9 and 3.1 times as long, and then never saved at all.
+
+The record keeps the dates of the last five recoveries. The mean interval M runs from the first of them to now, so it grows while nothing fails, and
+the extra saves fade out with no timer. With saves of C seconds, the gap is at most:
+
+- Young's √(2CM), which balances saves against repeats;
+- M/2 − C, since Young's gap and the save together outlast M once C is over about a quarter of it;
+- nothing at all after an epoch that committed no save. Neither formula knows how long a failure takes to notice, and C is a guess until a save has been timed.
+
+One failure gives no rate, and changes nothing. Counting the job's start as a date would have given one, but then the commonest case, a single loss, pays for saves that it doesn't need.
+The rule also adds to `--save-every`, since a job that never reaches its next multiple would never end.

@@ -142,7 +142,7 @@ QUIET = _both(
 )
 
 CHANGES_FROM = 391
-CHANGES = _both(("flap", "worker"), ("flap", "error"))
+CHANGES = [*_both(("flap", "worker"), ("flap", "error")), ("quick_losses",)]
 RUNS = 421
 
 
@@ -164,16 +164,16 @@ def _save_every(chance, default=False):
 
 
 def _changes(seed):
-    chance = random.Random(seed)
+    chance, first = random.Random(seed), CHANGES[(seed - CHANGES_FROM) % len(CHANGES)]
     return Scenario(
-        (CHANGES[(seed - CHANGES_FROM) % len(CHANGES)], chance.choice(_FOR_ANY_JOB)),
+        (first, chance.choice(_FOR_ANY_JOB)),
         seed,
         chance.choice(("loopback", "machines")),
         nodes=chance.choice((4, 5)),
         sockets=chance.random() < 0.5,
         scan=chance.choice(list(SCANS)),
         cached=chance.random() < 0.5,
-        save_every=chance.choice((None, 3)),
+        save_every=chance.choice((None, 3 if first[0] == "flap" else 70)),
         clients=0,
     )
 

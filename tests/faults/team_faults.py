@@ -11,6 +11,16 @@ def _next_epoch(rig, epoch):
     rig.advance(1)
 
 
+def _step_until(rig, condition, rule, most=3):
+    """The leader decides only between iterations, and while no save is running."""
+    for _ in range(most):
+        rig.wait_until_idle()
+        if condition():
+            return
+        rig.advance(1)
+    raise Broken(rule, f"not after {most} more iterations")
+
+
 def flap(rig, chance, what, who):
     """A node fails whenever it serves. After the second time the job must do without it."""
     with_a_save(rig)
@@ -26,3 +36,13 @@ def flap(rig, chance, what, who):
     goes_on(rig)
     if name in rig.team():
         raise Broken("faulty node stays out", f"{name} is in the team {rig.team()}")
+
+
+def quick_losses(rig, chance):
+    """Each loss comes long before the schedule's next save."""
+    for _ in range(3):
+        rig.advance(2)
+        epoch = rig.epoch()
+        rig.signal(rig.family(chance.choice(rig.team()), "worker"), signal.SIGKILL)
+        _next_epoch(rig, epoch)
+    _step_until(rig, lambda: (save := rig.last_save()) and save.iteration, "gains ground")

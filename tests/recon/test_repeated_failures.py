@@ -80,6 +80,14 @@ def test_an_epochs_end_counts_only_against_a_node_that_is_clearly_at_fault(
     assert at_fault(endings, set(lost), 4) == set(faulty)
 
 
+def test_the_rate_of_failures_follows_the_latest_ones():
+    world = working(0, 2)
+    for pause in (0, 300, 20, 20, 20, 20):
+        world.run(pause)
+        restart(world, "node1")
+    assert world.team.failures.interval(world.now) == pytest.approx(22, abs=2)
+
+
 def test_a_team_that_an_earlier_release_stored_has_had_no_losses():
     stored = {"members": [], "seats": [], "recoveries": [{"iteration": 3, "reason": "it broke"}]}
     team = Team.of(JobRecord("job.0", team=msgspec.msgpack.encode(stored)))

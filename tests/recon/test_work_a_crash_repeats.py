@@ -7,8 +7,11 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 
+from nearhit.recon.job.run_report import Recovery
 from nearhit.recon.worker import saving as module
+from nearhit.recon.worker.failures import Failures
 from nearhit.recon.worker.saving import Saving
+from nearhit.recon.worker.team import Team
 from nearhit.state.errors import SaveDelayed
 from tests.recon.test_saving import saves
 
@@ -21,10 +24,11 @@ def job(monkeypatch):
     """Runs a leader's saves at one iteration a second. Returns those tried and those committed."""
     now = [0.0]
     monkeypatch.setattr(module, "awake", lambda: now[0])
-    monkeypatch.setattr(module, "Team", Mock())
+    monkeypatch.setattr(module, "time", SimpleNamespace(time=lambda: now[0]))
     monkeypatch.setattr(module, "CopyGuard", lambda _: Mock(lost=False, has_save=True))
 
-    def run(failing, every=None, one_disk=()):
+    def run(failing, every=None, one_disk=(), team=None):
+        monkeypatch.setattr(Team, "of", lambda _: team or Team([], [], []))
         tried = []
 
         def commit(iteration, tiles, meta):
@@ -68,6 +72,27 @@ def test_with_save_every_a_failed_or_missed_save_does_not_wait_for_the_next_mult
     assert job(failing=(), every=30)[1] == [30, 60, 90]
     assert job(failing=[30], every=30)[1] == [33, 60, 90]
     assert job(failing=(), every=30, one_disk=range(55, 65))[1] == [30, 65, 90]
+
+
+def after_failures(*dates, saves=None):
+    recoveries = [Recovery(iteration, "") for iteration in saves or range(len(dates))]
+    return Team([], [], recoveries, failures=Failures(dates=dates))
+
+
+@pytest.mark.parametrize("every", [None, 90])
+def test_saves_come_sooner_than_failures_have_and_then_ever_later(job, every):
+    saved = [each for each in job((), every, team=after_failures(-50, -30, -SET_UP))[1] if each]
+    gaps = [later - earlier for earlier, later in pairwise([-SET_UP, *saved])]
+    assert max(gaps) < 20 and saved[-1] > 80 and gaps[1] < max(gaps[2:])
+
+
+@pytest.mark.parametrize("dates", [(-SET_UP,), (-86_400, -SET_UP)])
+def test_a_single_failure_or_rare_ones_add_no_save(job, dates):
+    assert job((), team=after_failures(*dates)) == job(())
+
+
+def test_after_an_epoch_that_gained_nothing_the_first_iteration_is_saved(job):
+    assert job((), 90, team=after_failures(-86_400, -SET_UP, saves=[0, 0]))[1] == [1, 90]
 
 
 @pytest.mark.parametrize(("cost", "pace", "set_up"), [(0.5, 0.11, 1), (12, 0.55, 15)])

@@ -378,6 +378,8 @@ class Election:
         lost = (old.seats().keys() - connected) | set(self._restarted(free))
         faulty = at_fault(self._endings, lost, len(old.members))
         failures = old.failures.with_losses(faulty, self._date)
+        if old.members:
+            failures = failures.with_recovery(self._date)
         chosen = self._choose(free, left_out, failures.banned(self._date))
         present = {worker.node.name for worker in free}
         missing = [node.name for node in old.members if node.name not in present]
@@ -391,8 +393,7 @@ class Election:
         endpoints = [worker.endpoint for worker in chosen if worker.endpoint]
         members = [worker.node for worker in chosen]
         team = Team(members, endpoints, recoveries, left_out, failures=failures)
-        in_vain = sum(earlier.iteration == recovery.iteration for earlier in recoveries)
-        if in_vain and in_vain % FUTILE == 0:
+        if team.failures_since_save and team.failures_since_save % FUTILE == 0:
             futile = f"the job failed {FUTILE} times without a new save, last because "
             futile += recovery.reason
             return Propose(self._record, team, futile)

@@ -4,6 +4,7 @@ Dates are seconds on the wall clock of whichever worker proposed a team, since t
 every process. They only time decisions, so clocks that differ cost time and nothing else.
 """
 
+import math
 from collections.abc import Iterable
 
 import msgspec
@@ -13,6 +14,7 @@ FIRST_BAN = 120.0
 """Seconds for which a node is left out after its second loss."""
 _GROWTH = 4
 """Each further loss makes that so many times as long."""
+_REMEMBERED = 5
 
 
 class Losses(msgspec.Struct, frozen=True, array_like=True):
@@ -29,6 +31,15 @@ class Failures(msgspec.Struct, frozen=True):
     """Stored with the team. Nodes go by name, so that a reboot clears nothing."""
 
     losses: dict[str, Losses] = {}
+    dates: tuple[float, ...] = ()
+    """Of the latest recoveries."""
+
+    def with_recovery(self, date: float) -> "Failures":
+        return replace(self, dates=(*self.dates, date)[-_REMEMBERED:])
+
+    def interval(self, date: float) -> float:
+        """The mean seconds between failures. It grows while none comes, and one gives no rate."""
+        return abs(date - self.dates[0]) / (len(self.dates) - 1) if self.dates[1:] else math.inf
 
     def with_losses(self, names: Iterable[str], date: float) -> "Failures":
         more = {name: Losses(self.losses.get(name, Losses()).count + 1, date) for name in names}

@@ -57,6 +57,16 @@ class Schedule:
         """Whether to save the last iteration beside the writing, which may take any time."""
         return self._writes_over_the_network and gap > LEAST_REDONE
 
+    def is_due_between_failures(self, gap: float, left: int, interval: float) -> bool:
+        """Whether failures that come every `interval` seconds call for a save.
+
+        Young's gap loses least to saves and repeats together. Where failures come nearly as fast as
+        saves, a save must also be committed by half way to the next.
+        """
+        cost, pace = max(self.cost, _LEAST_COST), median(self._seconds or [math.inf])
+        longest = min(math.sqrt(2 * cost * interval), interval / 2 - cost)
+        return gap >= longest and left * pace > cost
+
     def is_due(self, iteration: int, iterations: int, gap: float, at_least_one: bool) -> bool:
         """The last save began `gap` seconds ago. `at_least_one` more is wanted, however short."""
         if not self._seconds:

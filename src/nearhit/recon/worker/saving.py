@@ -6,6 +6,7 @@ The leader decides and tells the others with each iteration's sums. One save run
 import logging
 import math
 import threading
+import time
 from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import Executor
 from contextlib import contextmanager
@@ -83,7 +84,10 @@ class Saving:
         machines = len({node.host for node in saver.team})
         self._state_bytes = state_bytes
         self._schedule = Schedule(state_bytes, machines, gathers_volume, self._began)
-        self._left_out = Team.of(saver.record).left_out
+        team = Team.of(saver.record)
+        self._left_out, self._failures = team.left_out, team.failures
+        self._is_stuck = team.failures_since_save > 1
+        """Whether the last epoch gained nothing, and this one has yet to."""
         self._regrouping: tuple[Member, str, float] | None = None
         saver.avoid(self._left_out)
         mesh.on_end(saver.close)
@@ -161,6 +165,8 @@ class Saving:
             return Order.EVERYTHING
         if urgent or (self._every and iteration % self._every == 0):
             due = self.wait()
+        elif not last and self._expects_a_failure(iteration):
+            due = True
         elif self._every:
             missed = self._tried < iteration - iteration % self._every
             due = self._is_idle() and (missed or self._is_time_to_retry())
@@ -180,6 +186,14 @@ class Saving:
         if not due:
             return Order.NONE
         return Order.STATE if self._constant else Order.EVERYTHING
+
+    def _expects_a_failure(self, iteration: int) -> bool:
+        """So soon that a save is due, whatever the schedule."""
+        if self._retry_after is not None or not self._idle.is_set():
+            return False
+        gap, left = awake() - self._began, self.iterations - iteration
+        interval = self._failures.interval(time.time())
+        return self._is_stuck or self._schedule.is_due_between_failures(gap, left, interval)
 
     def _is_time_to_retry(self) -> bool:
         return self._retry_after is not None and awake() - self._ended >= self._retry_after
@@ -317,7 +331,7 @@ class Saving:
         self._constant = [tile for tile in tiles if tile.name.startswith(CONSTANT)]
         self.saved.append(iteration)
         self.seconds.append(awake() - self._began)
-        self._delay, self._retry_after = "", None
+        self._delay, self._retry_after, self._is_stuck = "", None, False
         sizes = [(tile.size, tile.name.startswith(CONSTANT)) for tile in parts[0]]
         self._state_bytes = sum(size for size, once in sizes if not once) or self._state_bytes
         self._schedule.cost = self.seconds[-1] * self._state_bytes / sum(size for size, _ in sizes)

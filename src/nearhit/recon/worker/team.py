@@ -29,6 +29,10 @@ class Team(msgspec.Struct):
             return cls([], [], [])
         return msgspec.msgpack.decode(record.team, type=cls)
 
+    @property
+    def failures_since_save(self) -> int:
+        return sum(each.iteration == self.recoveries[-1].iteration for each in self.recoveries)
+
     def seats(self) -> dict[str, Endpoint]:
         return {node.name: seat for node, seat in zip(self.members, self.endpoints, strict=True)}
 
