@@ -248,6 +248,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-restored-registry-went-back-to-a-save-that-was-still-held](bug-a-restored-registry-went-back-to-a-save-that-was-still-held.md) | After a restore, a node that had been down sent the job back to the backup's save |  |
 | [bug-a-restored-run-left-overlapping-parts](bug-a-restored-run-left-overlapping-parts.md) | After a restore, an `--out-on-nodes` job used an epoch's number again, and left overlapping parts |  |
 | [bug-a-restored-work-folder-began-again](bug-a-restored-work-folder-began-again.md) | A work folder from a backup began again although the local disks held a save, or needed two nodes to find it |  |
+| [bug-a-resume-deleted-the-save-that-the-receipts-named](bug-a-resume-deleted-the-save-that-the-receipts-named.md) | A disk deletes a save only once it holds the next one's receipt, and keeps room for that |  |
 | [bug-a-resume-kept-the-mends-of-older-exposures](bug-a-resume-kept-the-mends-of-older-exposures.md) | A large scan's job kept its mends after its linked exposure times had been corrected |  |
 | [bug-a-resume-kept-the-wrong-darks](bug-a-resume-kept-the-wrong-darks.md) | A job resumed after its darks' exposure times had been corrected |  |
 | [bug-a-resumed-job-kept-an-earlier-caches-errors](bug-a-resumed-job-kept-an-earlier-caches-errors.md) | A resumed 0.2.0 job kept the errors that its cache had made beside a dense bead |  |
@@ -404,6 +405,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-rot-showed-only-at-a-recovery](bug-rot-showed-only-at-a-recovery.md) | Damage at rest showed only at a recovery, so one rotten copy and one crash lost a save |  |
 | [bug-rows-that-go-dark-are-solved-as-sample](bug-rows-that-go-dark-are-solved-as-sample.md) | Rows, columns or blocks that were dark, bright or frozen in only some frames were solved as part of the sample |  |
 | [bug-saturated-air-taken-for-gaps](bug-saturated-air-taken-for-gaps.md) | Saturated air was taken for a detector gap, and one overexposed frame or pixel misled screening |  |
+| [bug-saves-assumed-small-pages-and-links-across-folders](bug-saves-assumed-small-pages-and-links-across-folders.md) | Direct I/O and hard links each fall back in one place |  |
 | [bug-saves-took-a-third-more-disk](bug-saves-took-a-third-more-disk.md) | A job's saves took a third more disk than `plan` said, and `--memory` leaves some things out |  |
 | [bug-second-machine-gets-no-volume](bug-second-machine-gets-no-volume.md) | The same command on a second machine said that it wrote a volume that it never got |  |
 | [bug-shade-on-the-rims-hid-a-half-turns-axis](bug-shade-on-the-rims-hid-a-half-turns-axis.md) | A half turn of a sample that just reaches the rims was asked for its axis |  |

@@ -64,7 +64,8 @@ def early_collection(module):
 
     @around(module.Saver, "_store_manifest")
     def _(store, self, manifest):
-        self._collect(manifest.iteration, frozenset(tile.pack for tile in manifest.tiles))
+        if self._saved:
+            self._collect(manifest.iteration, module.by_pack(manifest.tiles), {})
         return store(self, manifest)
 
 

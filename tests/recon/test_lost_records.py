@@ -102,6 +102,7 @@ def test_nodes_find_the_last_save_without_a_command(
     packs = {path: path.read_bytes() for path in work.glob("nodes/*/state/*/*.pack")}
     saved = stop_after(solve, backed_up_at + 50)
     if is_still_held:  # as by a node that was down meanwhile
+        saved = stop_after(solve, saved + 10)
         for path, pack in packs.items():
             path.write_bytes(pack)
     shutil.rmtree(work / "registry")

@@ -1,5 +1,7 @@
 """A record that has gone back deletes nothing, and is brought up to what the disks hold."""
 
+import errno
+import os
 import shutil
 from pathlib import Path
 from types import SimpleNamespace
@@ -52,6 +54,78 @@ def test_an_alias_that_a_command_adds_during_an_epoch_reaches_the_disks(rig):
         b"geometry",
         b"another id",
     ]
+
+
+def commit_without_receipts(rig, hooks, savers, iteration):
+    def stop(step, _):
+        if step == "commit.swapped":
+            raise KeyboardInterrupt
+
+    hooks.append(stop)
+    with pytest.raises(KeyboardInterrupt):
+        rig.save(savers, iteration)
+    hooks.clear()
+
+
+@pytest.mark.parametrize("shown_by", ["a command", "a new epoch"])
+def test_a_save_that_missed_its_receipts_gets_them_before_it_is_relied_on(rig, hooks, shown_by):
+    restore = back_up(rig)
+    rig.save(savers := rig.new_epoch(), 1)
+    commit_without_receipts(rig, hooks, savers, 2)
+    if shown_by == "a command":
+        recall(rig).catch_up(rig.ledger.read())
+    else:
+        rig.resume()
+    restore()
+    recall(rig).catch_up(rig.ledger.read())
+    assert rig.resume()[1].iteration == 2
+
+
+def test_a_disk_that_cannot_take_the_receipt_keeps_the_save_before(rig, monkeypatch):
+    restore, rename = back_up(rig), Path.rename
+    rig.save(savers := rig.new_epoch(), 1)
+
+    def fail_for_receipts(path, target):
+        if target.suffix == ".receipt":
+            raise OSError(errno.EIO, "Input/output error")
+        return rename(path, target)
+
+    monkeypatch.setattr(Path, "rename", fail_for_receipts)
+    rig.save(savers, 2)
+    restore()
+    recall(rig).catch_up(rig.ledger.read())
+    assert rig.resume()[1].iteration == 1
+
+
+def test_a_disk_that_a_save_has_filled_takes_its_receipt_and_frees_the_save_before(
+    rig, hooks, monkeypatch
+):
+    restore, really_open = back_up(rig), os.open
+    old = rig.save(savers := rig.new_epoch(), 1)
+
+    def open_no_new_file(path, flags, *more, **named):
+        if flags & os.O_CREAT and not os.path.exists(path):
+            raise OSError(errno.ENOSPC, "No space left on device")
+        return really_open(path, flags, *more, **named)
+
+    with monkeypatch.context() as patch:
+        hooks.append(
+            lambda step, _: step == "commit.swapped" and patch.setattr(os, "open", open_no_new_file)
+        )
+        rig.save(savers, 2)
+    assert not any(rig.holders(tile.pack) for tile in old.tiles)
+    restore()
+    recall(rig).catch_up(rig.ledger.read())
+    assert rig.resume()[1].iteration == 2
+
+
+def test_a_save_of_iteration_0_in_a_later_epoch_gets_its_own_receipt(rig):
+    restore = back_up(rig)
+    rig.save(rig.new_epoch(), 0)
+    rig.save(rig.resume()[0], 0)
+    last = rig.ledger.read().saved
+    restore()
+    assert recall(rig).catch_up(rig.ledger.read()).saved == last
 
 
 def restore_without_receipts(rig):

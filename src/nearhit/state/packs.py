@@ -5,7 +5,6 @@ It moves in blocks of a few megabytes, past the page cache where the file system
 takes a fortieth of the CPU time of a buffered write, and leaves nothing in memory.
 """
 
-import errno
 import mmap
 import os
 import struct
@@ -16,6 +15,7 @@ from typing import NamedTuple, Self
 
 import xxhash
 
+from nearhit.cluster.disk.direct import open_direct, read_at, write_at
 from nearhit.cluster.disk.files import sync_folder
 from nearhit.cluster.disk.space import reserve
 from nearhit.state.steps import reached
@@ -87,15 +87,6 @@ def aligned_buffer(size: int = BLOCK_SIZE) -> memoryview:
     return memoryview(memory)
 
 
-def open_direct(path: Path, flags: int) -> int:
-    try:
-        return os.open(path, flags | os.O_DIRECT, 0o600)
-    except OSError as error:
-        if error.errno != errno.EINVAL:
-            raise
-        return os.open(path, flags, 0o600)
-
-
 class PackReader:
     """An open pack file on this machine. The caller verifies what it reads."""
 
@@ -113,7 +104,7 @@ class PackReader:
 
     def read(self, offset: int, into: memoryview) -> None:
         """Fill an aligned buffer of whole pages."""
-        if os.preadv(self._file, [into], offset) != len(into):
+        if read_at(self._file, into, offset) != len(into):
             raise OSError(f"{self._path} is cut short")
 
     def close(self) -> None:
@@ -150,9 +141,7 @@ class PackWriter:
     def write(self, offset: int, data: memoryview) -> None:
         """Write an aligned buffer of whole pages."""
         reached("pack.writing", **self._details)
-        while data:
-            written = os.pwrite(self._descriptor(), data, offset)
-            data, offset = data[written:], offset + written
+        write_at(self._descriptor(), data, offset)
 
     def finish(self) -> None:
         reached("pack.written", **self._details)

@@ -1,8 +1,8 @@
-"""Small files that appear whole or not at all."""
+"""Files that appear whole or not at all."""
 
 import errno
 import os
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -12,6 +12,8 @@ from nearhit.cluster.disk import nfs
 ANOTHER_FOLDER = (
     "choose a folder on another with --work-dir (for a lasting cluster: DIR or --data-dir)"
 )
+_NO_LINKS = (errno.EPERM, errno.EOPNOTSUPP, errno.ENOSYS)
+_COPIED_AT_ONCE = 16 << 20
 
 
 @waits.on(waits.FILE)
@@ -58,10 +60,39 @@ def claim(source: Path, name: Path) -> bool:
     except FileExistsError:
         return source.samefile(name)  # NFS reports a repeated request for a link as a failure
     except OSError as error:
-        if error.errno not in (errno.EPERM, errno.EOPNOTSUPP, errno.ENOSYS):
+        if error.errno not in _NO_LINKS:
             raise
         raise OSError(f"its file system has no hard links; {ANOTHER_FOLDER}") from None
     return True
+
+
+@waits.on(waits.FILE)
+def link_or_copy(source: Path, target: Path, working: Callable[[], None] = lambda: None) -> None:
+    """Durably give a file that never changes a name in another folder, unless that is taken.
+
+    It is copied where links can't cross folders, as on BeeGFS 7 or between file systems.
+    `working` is called as that advances.
+    """
+    make_folder(target.parent)
+    try:
+        os.link(source, target)
+    except OSError as error:
+        if error.errno not in (errno.EEXIST, errno.EXDEV, errno.EMLINK, *_NO_LINKS):
+            raise
+        if not target.exists():
+            _copy(source, target, working)
+    sync_folder(target.parent)
+
+
+def _copy(source: Path, target: Path, working: Callable[[], None]) -> None:
+    with draft(target.parent, b"", durable=False, mode=0o600) as copy:
+        with open(source, "rb") as reader, open(copy, "wb") as writer:
+            while chunk := reader.read(_COPIED_AT_ONCE):
+                writer.write(chunk)
+                writer.flush()
+                os.fsync(writer.fileno())  # one long sync at the end would look like a stall
+                working()
+        copy.rename(target)
 
 
 @waits.on(waits.FILE)

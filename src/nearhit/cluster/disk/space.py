@@ -10,6 +10,7 @@ import mmap
 import os
 
 from nearhit import waits
+from nearhit.cluster.disk.direct import write_at
 
 _ZEROS_AT_ONCE = 4 << 20
 _fallocate = ctypes.CDLL(None, use_errno=True).fallocate
@@ -44,7 +45,6 @@ def _check_room(descriptor: int, size: int) -> None:
 def _write_zeros(descriptor: int, size: int) -> None:
     zeros = memoryview(mmap.mmap(-1, _ZEROS_AT_ONCE))  # whole pages, as direct I/O needs
     end = -(-size // mmap.PAGESIZE) * mmap.PAGESIZE
-    offset = 0
-    while offset < end:
-        offset += os.pwrite(descriptor, zeros[: end - offset], offset)
+    for offset in range(0, end, _ZEROS_AT_ONCE):
+        write_at(descriptor, zeros[: end - offset], offset)
     os.fsync(descriptor)

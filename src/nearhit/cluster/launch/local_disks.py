@@ -8,16 +8,14 @@ its own. So it gets `CLUSTER.INODE`, which starts with links to the saves that a
 Releases up to 0.2.0 noted no owner, so their saves count as another copy's for every folder.
 """
 
-import errno
 import logging
 import os
-import shutil
 import socket
 from contextlib import suppress
 from pathlib import Path
 
 from nearhit.cluster.cluster_folder import MARKER
-from nearhit.cluster.disk.files import create_once, draft, make_folder, sync_folder
+from nearhit.cluster.disk.files import create_once, link_or_copy, make_folder
 from nearhit.cluster.handle import Cluster, Member
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import check_recordable
@@ -54,7 +52,7 @@ def take_over_saves(cluster: Cluster, data_dir: Path, indices: range) -> None:
                 target = target.with_suffix(".hint")
             try:
                 if not target.exists():  # either copy may be the only intact one
-                    _copy(file, target)
+                    link_or_copy(file, target)
                     if is_own:
                         file.unlink()
                     else:
@@ -139,18 +137,3 @@ def _home(cluster: Cluster) -> Path | None:
         if create_once(home / "owner", claim) != inode:
             return home.with_suffix(f".{inode.decode()}")
     return home
-
-
-def _copy(pack: Path, target: Path) -> None:
-    make_folder(target.parent)
-    try:
-        os.link(pack, target)
-    except OSError as error:
-        if error.errno != errno.EXDEV:
-            raise
-        with draft(target.parent, b"", durable=False, mode=0o600) as copy:
-            shutil.copyfile(pack, copy)
-            with open(copy, "r+b") as file:
-                os.fsync(file.fileno())
-            copy.rename(target)
-    sync_folder(target.parent)

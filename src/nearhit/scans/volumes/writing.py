@@ -1,11 +1,10 @@
 """Writing the voxels of a draft, from any number of processes and in any order."""
 
-import errno
 import math
 import os
 import sys
 import threading
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, nullcontext
 from functools import partial
 from itertools import pairwise
@@ -16,6 +15,7 @@ import numpy as np
 
 from nearhit import waits
 from nearhit.cluster.disk import nfs
+from nearhit.cluster.disk.direct import is_direct, open_direct, write_at
 from nearhit.errors import NearhitError
 from nearhit.scans.frames import in_threads, read_at
 from nearhit.scans.volumes import pyramid, staging
@@ -135,15 +135,11 @@ class Writer:
         size = runs[0].nbytes
         if not self._direct or size < _LONG_WRITE or (offsets.start | offsets.step | size) % _PAGE:
             return False
-        try:
-            with _opened(path, os.O_DIRECT) as file:
-                for run, offset in zip(runs, offsets, strict=False):
-                    _write_at(file, run, offset)
-        except OSError as error:
-            if error.errno != errno.EINVAL:
-                raise
-            self._direct = False
-        return self._direct
+        with _opened(path, open_direct) as file:
+            for run, offset in zip(runs, offsets, strict=False):
+                _write_at(file, run, offset)
+            self._direct = is_direct(file)
+        return True
 
     def _write_through_cache(self, path: Path, runs: np.ndarray, offsets: range) -> None:
         with _opened(path) as file:
@@ -206,9 +202,9 @@ def _aligned(shape: tuple[int, ...]) -> np.ndarray:
 
 
 @contextmanager
-def _opened(path: Path, flags: int = 0) -> Iterator[int]:
+def _opened(path: Path, opener: Callable[[Path, int], int] = os.open) -> Iterator[int]:
     """Write-only, because a network file system may send back whole pages that it has read."""
-    file = os.open(path, os.O_WRONLY | flags)
+    file = opener(path, os.O_WRONLY)
     try:
         yield file
     finally:
@@ -216,10 +212,7 @@ def _opened(path: Path, flags: int = 0) -> Iterator[int]:
 
 
 def _write_at(file: int, block: np.ndarray, offset: int) -> None:
-    view = np.ascontiguousarray(block, "<f4").data.cast("B")
-    while view:
-        count = os.pwrite(file, view, offset)
-        view, offset = view[count:], offset + count
+    write_at(file, np.ascontiguousarray(block, "<f4").data.cast("B"), offset)
 
 
 @waits.on(waits.VOLUME)

@@ -7,16 +7,7 @@ from contextlib import contextmanager
 
 from nearhit.parallel import parallel_map
 from nearhit.state.disks import protocol
-from nearhit.state.disks.protocol import (
-    Collect,
-    Disk,
-    Done,
-    List,
-    Operation,
-    Refused,
-    Sweep,
-    Working,
-)
+from nearhit.state.disks.protocol import Broadcast, Disk, Done, Operation, Refused, Working
 from nearhit.state.errors import Fenced, SaveDelayed
 from nearhit.state.packs import Block
 from nearhit.wire.connection import Connection
@@ -128,7 +119,7 @@ class Peers:
 
     def broadcast(
         self,
-        operation: List | Collect | Sweep | protocol.Link,
+        operation: Broadcast,
         disks: Sequence[Disk],
         working: _Working = None,
     ) -> dict[str, list[str]]:

@@ -9,7 +9,7 @@ from typing import Annotated, Any
 
 import msgspec
 
-from nearhit.state.disks.store import PACK_NAME, RUN_NAME
+from nearhit.state.disks.store import PACK_NAME, RUN_NAME, SealedReceipt
 from nearhit.state.packs import BLOCK_SIZE, Extent, checksum
 from nearhit.state.records import Saved
 from nearhit.wire.connection import Connection
@@ -78,7 +78,13 @@ class Collect(_Message, frozen=True):
 
     iteration: int
     keep: frozenset[str]
-    receipt: bytes = b""
+    receipt: SealedReceipt
+
+
+class KeepReceipt(_Message, frozen=True):
+    """Store the receipt of a commit that the disks have not heard of, and delete no pack."""
+
+    receipt: SealedReceipt
 
 
 class Sweep(_Message, frozen=True):
@@ -94,10 +100,13 @@ class Link(_Message, frozen=True):
     source: RunName
 
 
+Broadcast = List | Collect | KeepReceipt | Sweep | Link
+
+
 class Relay(_Message, frozen=True):
     """Do `operation`, pass it to the disks in `onward`, and list the packs that each one holds."""
 
-    operation: List | Collect | Sweep | Link
+    operation: Broadcast
     onward: list[Disk]
 
 

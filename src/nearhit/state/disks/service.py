@@ -125,11 +125,11 @@ class StateService:
                 store.fence(peers.epoch)
             match relay.operation:
                 case protocol.Collect(iteration, keep, receipt):
-                    if receipt:
-                        store.keep_receipt(peers.epoch_to_write, iteration, receipt)
-                    store.collect(peers.epoch_to_write, iteration, keep)
+                    store.collect(peers.epoch_to_write, iteration, keep, receipt)
+                case protocol.KeepReceipt(receipt):
+                    store.keep_receipt(receipt)
                 case protocol.Link(source):
-                    store.link_packs_of(source)
+                    store.link_packs_of(source, working)
                 case protocol.Sweep(finished=True):
                     self._discard(peers.run)
                 case protocol.Sweep() if store.folder.exists():

@@ -5,6 +5,7 @@
     DATA_DIR/state/RUN/EPOCH.epoch                    this store has heard of that epoch
     DATA_DIR/state/RUN/EPOCH-ITERATION.receipt        that generation was committed
     DATA_DIR/state/RUN/EPOCH-ITERATION.hint           the same, by another copy of the work folder
+    DATA_DIR/state/RUN/receipt.room                   space that is kept for the next receipt
 
 A node's agent and its workers use the same folder, so all that a store knows is in its file names.
 """
@@ -13,13 +14,14 @@ import os
 import re
 import shutil
 import threading
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
 from nearhit.clock import awake
 from nearhit.cluster.disk import nfs
-from nearhit.cluster.disk.files import create_once, sync_folder
+from nearhit.cluster.disk.files import draft, link_or_copy, sync_folder
 from nearhit.state.errors import Fenced
 from nearhit.state.packs import PackReader, PackWriter
 from nearhit.state.steps import reached
@@ -31,9 +33,18 @@ _EPOCH_NAME = r"(\d+)\.epoch"
 _RECEIPT_NAME = r"(\d+)-(\d+)\.receipt"
 _HINT_NAME = r"\d+-\d+\.hint"
 _STATE = "state"
+_ROOM, _ROOM_BYTES = "receipt.room", 64 << 10
 LISTING_SECONDS = 5.0
 _stalled: dict[Path, threading.Thread] = {}
 """Listings that did not end in time. Their folders are passed by until they do."""
+
+
+class SealedReceipt(NamedTuple):
+    """A receipt as it is stored, with the epoch and iteration of the save that it names."""
+
+    epoch: int
+    iteration: int
+    content: bytes
 
 
 def is_pack_of(pack: str, epoch: int, iteration: int) -> bool:
@@ -121,6 +132,7 @@ class PackStore:
             for folder in (self.folder.parent, self.data_dir, self.data_dir.parent):
                 sync_folder(folder)  # the way to the packs must last as long as they do
             self._mark(epoch)
+        self._keep_room_for_a_receipt()
         partial = self.folder / f"{pack}.{epoch}-{os.urandom(4).hex()}.part"
         return PackWriter(self.folder / pack, partial, size)
 
@@ -153,45 +165,72 @@ class PackStore:
                 found.append((self.folder / match[0]).read_bytes())
         return found
 
-    def keep_receipt(self, epoch: int, iteration: int, receipt: bytes) -> None:
-        """In place of older ones. A store that was never used, or is full, goes without."""
-        with suppress(OSError):
-            create_once(self.folder / f"{epoch}-{iteration}.receipt", receipt)
+    def keep_receipt(self, receipt: SealedReceipt) -> bool:
+        """Store it durably, in place of older ones. False if the store is unused, or can't."""
+        path = self.folder / f"{receipt.epoch}-{receipt.iteration}.receipt"
+        try:
+            if not (path.exists() and path.read_bytes() == receipt.content):
+                self._write_in_the_room(path, receipt.content)
+            sync_folder(self.folder)
+        except OSError:
+            return False
         for match in self._matching(_RECEIPT_NAME):
-            if (int(match[1]), int(match[2])) < (epoch, iteration):
+            if (int(match[1]), int(match[2])) < (receipt.epoch, receipt.iteration):
                 (self.folder / match[0]).unlink(missing_ok=True)
+        return True
 
-    def collect(self, epoch: int, iteration: int, keep: Collection[str]) -> None:
-        """Delete what is older than a committed generation, except the packs that it `keep`s.
+    def collect(
+        self, epoch: int, iteration: int, keep: Collection[str], receipt: SealedReceipt
+    ) -> None:
+        """Delete what is older than that epoch and iteration, except the packs of the last save.
 
-        Any later generation is built from this one and from newer packs, so the order and the
-        lateness of these calls don't matter.
+        Those are `keep`. No whole pack goes until this disk holds that save's `receipt`, so the
+        newest receipt always names a save that exists. Any later save is built from this one and
+        from newer packs, so the order and the lateness of these calls don't matter.
         """
 
         def superseded(match: re.Match[str]) -> bool:
             pack = match[0].partition(".")[0] + ".pack"
             return (int(match[1]), int(match[2])) < (epoch, iteration) and pack not in keep
 
-        names = [m[0] for m in self._matching(PACK_NAME) if superseded(m)]
-        names += [m[0] for m in self._matching(_PARTIAL_NAME) if superseded(m) or int(m[3]) < epoch]
+        partial = self._matching(_PARTIAL_NAME)
+        self._delete([m[0] for m in partial if superseded(m) or int(m[3]) < epoch])
+        if self.keep_receipt(receipt):
+            self._delete([m[0] for m in self._matching(PACK_NAME) if superseded(m)])
+
+    def _delete(self, names: list[str]) -> None:
         for name in names:
             reached("collect.deleting", folder=str(self.folder), pack=name)
             (self.folder / name).unlink(missing_ok=True)
 
-    def link_packs_of(self, run: str) -> None:
+    def link_packs_of(self, run: str, working: Callable[[], None] = lambda: None) -> None:
         """Those that this disk holds of another run. A pack never changes, so both may have it."""
         source = PackStore(self.data_dir, run)
-        if packs := source.packs():
-            self.folder.mkdir(exist_ok=True)
-            for pack in packs:
-                with suppress(FileExistsError):
-                    os.link(source.folder / pack, self.folder / pack)
-            sync_folder(self.folder)
-            sync_folder(self.folder.parent)
+        for pack in source.packs():
+            link_or_copy(source.folder / pack, self.folder / pack, working)
 
     def discard(self) -> None:
         reached("discard.deleting", folder=str(self.folder))
         shutil.rmtree(self.folder, ignore_errors=True)  # what stays goes at the next sweep
+
+    def _keep_room_for_a_receipt(self) -> None:
+        """Or a disk that fills up could take no receipt, and so never delete a save."""
+        if not (self.folder / _ROOM).exists():
+            with draft(self.folder, os.urandom(_ROOM_BYTES), durable=False) as room:
+                room.rename(self.folder / _ROOM)
+
+    def _write_in_the_room(self, path: Path, content: bytes) -> None:
+        written = self.folder / f".draft-{os.urandom(8).hex()}"
+        with suppress(FileNotFoundError):
+            (self.folder / _ROOM).rename(written)
+        try:
+            with open(os.open(written, os.O_WRONLY | os.O_CREAT, 0o666), "wb") as file:
+                file.write(content)
+                file.truncate()
+                os.fsync(file.fileno())
+            written.rename(path)
+        finally:
+            written.unlink(missing_ok=True)
 
     def _mark(self, epoch: int) -> None:
         (self.folder / f"{epoch}.epoch").touch()

@@ -15,11 +15,12 @@ import numpy as np
 from numpy.lib.array_utils import byte_bounds
 from numpy.typing import DTypeLike
 
+from nearhit.cluster.disk.direct import open_direct
 from nearhit.cluster.disk.space import reserve
 from nearhit.state.errors import DiskFailed
 from nearhit.state.offload.banded import Banded
 from nearhit.state.offload.mapping import HUGE_PAGE, Mapping, fail
-from nearhit.state.packs import PAGE, aligned_buffer, open_direct
+from nearhit.state.packs import PAGE, aligned_buffer
 
 _PAGES_A_TASK = 2
 _QUEUE_DEPTH = 6

@@ -14,6 +14,8 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from nearhit.cluster.disk.direct import direct_or_cached
+
 MOST_AT_ONCE = 128
 # io_setup, io_destroy, io_submit, io_getevents
 _SYSCALLS = {"x86_64": (206, 207, 209, 208), "aarch64": (0, 1, 2, 4)}.get(os.uname().machine)
@@ -34,15 +36,19 @@ Transfer = tuple[int, int, int]
 
 def transfer(file: int, buffer: memoryview, transfers: Sequence[Transfer], write: bool) -> None:
     """Make up to `MOST_AT_ONCE` transfers, and wait for them. Raises OSError."""
-    if not hasattr(_held, "queue"):
-        _held.queue = _Queue.open()
-    if _held.queue:
-        moved = _held.queue.run(file, buffer, np.array(transfers), write)
-    else:
-        move = os.pwritev if write else os.preadv
-        moved = sum(move(file, [buffer[at : at + size]], offset) for offset, at, size in transfers)
+    moved = direct_or_cached(file, lambda: _move(file, buffer, transfers, write))
     if moved != sum(size for _, _, size in transfers):
         raise OSError(errno.EIO, "a transfer was cut short")
+
+
+def _move(file: int, buffer: memoryview, transfers: Sequence[Transfer], write: bool) -> int:
+    if not hasattr(_held, "queue"):
+        _held.queue = _Queue.open()
+    queue: _Queue | None = _held.queue
+    if queue:
+        return queue.run(file, buffer, np.array(transfers), write)
+    move = os.pwritev if write else os.preadv
+    return sum(move(file, [buffer[at : at + size]], offset) for offset, at, size in transfers)
 
 
 class _Queue:

@@ -33,8 +33,7 @@ def hand_off(cluster: Cluster, record: JobRecord) -> None:
         if cluster.folder:
             findings = Ledger(cluster.registry, job_of(record.run)).findings(record.run)
             receipt = sealed(cluster, record.run, Receipt(record.saved, record.saves, findings))
-            store = handoff_store(cluster.folder, record.run)
-            store.keep_receipt(record.saved.epoch, record.saved.iteration, receipt)
+            handoff_store(cluster.folder, record.run).keep_receipt(receipt)
 
 
 def hand_off_patiently(cluster: Cluster, record: JobRecord) -> None:

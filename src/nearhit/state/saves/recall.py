@@ -20,7 +20,7 @@ from nearhit.state.disks.store import handoff_store
 from nearhit.state.ledger import ALIAS, Ledger, job_of, may_delete
 from nearhit.state.records import JobRecord, Receipt, Saved
 from nearhit.state.saves.placement import disk_of
-from nearhit.state.saves.receipts import newest
+from nearhit.state.saves.receipts import newest, sealed
 from nearhit.state.saves.saver import available
 
 
@@ -59,10 +59,16 @@ class Recall:
         ]
 
     def catch_up(self, record: JobRecord) -> JobRecord:
-        """The record, with its own run's newest save, and the last epoch that wrote its parts."""
+        """The record, with its own run's newest save, and the last epoch that wrote its parts.
+
+        If it is the disks that are behind, they get the receipt of the record's save.
+        """
         receipt = self._newest(record.run) or self._in_place_of_a_receipt(record)
         if receipt and record.needs_state and receipt.is_newer_than(record.saved):
             return self._ledger.adopt(record.run, receipt, self._last_epoch, record)
+        disks_lag = receipt.saved != record.saved if receipt else len(record.saves) == 1
+        if record.needs_state and record.saved and disks_lag:
+            self._send_receipt(record, record.saved)
         wrote = max((held.part_runs.get(record.run, 0) for held in self._held), default=0)
         if record.needs_state and wrote > record.epoch:
             return self._ledger.skip_to_epoch(record.run, wrote)
@@ -88,6 +94,18 @@ class Recall:
         receipt = self._newest(run)
         assert receipt
         return self._ledger.adopt(run, receipt, self._last_epoch, record)
+
+    def _send_receipt(self, record: JobRecord, saved: Saved) -> None:
+        """The nodes stopped between a commit and its receipts, and the save is about to be shown.
+
+        A save that isn't whole gets none, since it may be a restored registry's, and long gone.
+        """
+        cluster, run = self._cluster, record.run
+        members = [member for member in self._members if member.name in self.by_node]
+        if not available(cluster, job_of(run), record, members):
+            receipt = sealed(cluster, run, Receipt(saved, record.saves, self._ledger.findings(run)))
+            disks = [disk_of(member) for member in members]
+            Peers(cluster.secret, run, None).broadcast(protocol.KeepReceipt(receipt), disks)
 
     def _in_place_of_a_receipt(self, record: JobRecord) -> Receipt | None:
         """If the record's save has gone, the furthest whole one.

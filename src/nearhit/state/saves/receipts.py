@@ -8,11 +8,13 @@ import msgspec
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.registry.base import seal, unseal
 from nearhit.errors import NearhitError
+from nearhit.state.disks.store import SealedReceipt
 from nearhit.state.records import Receipt, decode
 
 
-def sealed(cluster: Cluster, run: str, receipt: Receipt) -> bytes:
-    return seal(cluster.secret, f"receipt/{run}", msgspec.json.encode(receipt))
+def sealed(cluster: Cluster, run: str, receipt: Receipt) -> SealedReceipt:
+    content = seal(cluster.secret, f"receipt/{run}", msgspec.json.encode(receipt))
+    return SealedReceipt(receipt.saved.epoch, receipt.saved.iteration, content)
 
 
 def newest(cluster: Cluster, run: str, stored: Iterable[bytes]) -> Receipt | None:

@@ -31,7 +31,7 @@ from nearhit.state.disks.peers import CONNECT_SECONDS, FAN_OUT, Peers, cause
 from nearhit.state.disks.protocol import Disk
 from nearhit.state.disks.store import PackStore, handoff_store, is_pack_of, shared_stores
 from nearhit.state.errors import Fenced, SaveDelayed, StateLost
-from nearhit.state.ledger import ALIAS, Ledger, may_delete
+from nearhit.state.ledger import Ledger, may_delete
 from nearhit.state.offload.pager import Pager
 from nearhit.state.packs import BLOCK_SIZE
 from nearhit.state.records import JobRecord, Manifest, PackContents, Receipt, Saved, Tile, by_pack
@@ -77,7 +77,7 @@ class Saver:
         self._epoch = epoch
         self.record = record
         """The job's, as the epoch began."""
-        self._saved = record.saved
+        self._saved, self._saves = record.saved, record.saves
         self._findings: dict[str, bytes] = {}
         self.large_findings: dict[str, bytes] = {}
         """For each manifest."""
@@ -217,14 +217,13 @@ class Saver:
                     self._findings |= self._ledger.findings(
                         self._run, only_alias=bool(self._findings)
                     )
-                    saves = self._ledger.commit(self._run, saved).saves
+                    self._saves = self._ledger.commit(self._run, saved).saves
             except RegistryUnavailable as error:
                 raise SaveDelayed(f"the registry doesn't answer: {error}") from None
             self._saved = saved
             self._reached("commit.swapped", iteration)
             with self._waiting("the nodes' disks to delete older saves"):
-                receipt = sealed(self._cluster, self._run, Receipt(saved, saves, self._findings))
-                self._collect(iteration, frozenset(contents.pack for contents in packs), receipt)
+                self._collect(iteration, packs, self._findings)
             self._reached("commit.collected", iteration)
         return manifest
 
@@ -268,7 +267,8 @@ class Saver:
             packs = self._packs_of(manifest)
             with suppress(SaveDelayed, StateLost):  # first what is missing, which is more urgent
                 self._copies(refresh=True).ensure_two(packs, verify=False)
-            self._collect(0, frozenset(contents.pack for contents in packs), self._alias_receipt())
+            with suppress(RegistryUnavailable):
+                self._collect(0, packs, self._ledger.findings(self._run))
             self._copies().ensure_two(packs, verify=True)
             self._repair_failed = False
             self._reached("repair.finished", manifest.iteration)
@@ -364,21 +364,21 @@ class Saver:
         staged.fill(Snapshots(len(encoded)), None)
         return self.secure(staged)[0]
 
-    def _collect(self, iteration: int, keep: frozenset[str], receipt: bytes = b"") -> None:
-        """The save stands whatever happens here. What is left goes after the next one."""
+    def _collect(
+        self, iteration: int, packs: list[PackContents], findings: dict[str, bytes]
+    ) -> None:
+        """Send the last save's receipt, and have all that is older deleted, except its `packs`.
+
+        The save stands whatever happens here. What is left goes after the next one.
+        """
+        assert self._saved
+        receipt = sealed(self._cluster, self._run, Receipt(self._saved, self._saves, findings))
+        keep = frozenset(contents.pack for contents in packs)
         with suppress(OSError, Fenced, SaveDelayed):
             self._peers.broadcast(protocol.Collect(iteration, keep, receipt), self._placement.disks)
             if self._cluster.folder:
-                handoff_store(self._cluster.folder, self._run).collect(self._epoch, iteration, keep)
-
-    def _alias_receipt(self) -> bytes:
-        """For the save that was loaded, whose own receipt can't name a later command's alias."""
-        with suppress(RegistryUnavailable):
-            if (saved := self.record.saved) and ALIAS in (
-                found := self._ledger.findings(self._run)
-            ):
-                return sealed(self._cluster, self._run, Receipt(saved, self.record.saves, found))
-        return b""
+                store = handoff_store(self._cluster.folder, self._run)
+                store.collect(self._epoch, iteration, keep, receipt)
 
     def _packs_of(self, manifest: Manifest) -> list[PackContents]:
         saved = self._saved

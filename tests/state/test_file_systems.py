@@ -1,0 +1,71 @@
+"""Saves and offloaded state on file systems that are stricter than a local disk."""
+
+import errno
+import os
+from pathlib import Path
+
+import pytest
+
+from nearhit.cluster.disk import direct
+from nearhit.state.disks.store import PackStore
+from nearhit.state.offload import transfers
+from nearhit.state.packs import PAGE, aligned_buffer
+from nearhit.state.saves.saver import link_saves
+
+
+@pytest.fixture
+def direct_file(tmp_path):
+    file = direct.open_direct(tmp_path / "direct", os.O_RDWR | os.O_CREAT)
+    try:
+        if not direct.is_direct(file):
+            pytest.skip("this file system has no direct I/O")
+        yield file
+    finally:
+        os.close(file)
+
+
+@pytest.mark.parametrize("memory", [0, 1 << 20])
+def test_a_save_is_made_and_read_where_direct_io_needs_64_kib(
+    rig, direct_file, monkeypatch, memory
+):
+    def in_large_pages(call):
+        def transfer(file, data, offset):
+            if direct.is_direct(file) and offset % (64 << 10):
+                raise OSError(errno.EINVAL, "Invalid argument")
+            return call(file, data, offset)
+
+        return transfer
+
+    for name in ("pwrite", "preadv"):
+        monkeypatch.setattr(os, name, in_large_pages(getattr(os, name)))
+    rig.save(rig.new_epoch(memory=memory), 1)
+    rig.wipe("n0")
+    assert rig.resume()[1].iteration == 1
+
+
+def test_offloaded_state_moves_in_pieces_that_direct_io_refuses(direct_file):
+    sent, received, pieces = (
+        aligned_buffer(PAGE),
+        aligned_buffer(PAGE),
+        [(0, 0, 100), (300, 100, 9)],
+    )
+    sent[:109] = os.urandom(109)
+    transfers.transfer(direct_file, sent, pieces, write=True)
+    transfers.transfer(direct_file, received, pieces, write=False)
+    assert received == sent
+
+
+def test_another_run_takes_over_packs_where_links_cannot_cross_folders(rig, monkeypatch):
+    def link(source, target, link=os.link):
+        if Path(source).parent != Path(target).parent:
+            raise OSError(errno.EPERM, "Operation not permitted")
+        link(source, target)
+
+    def contents(store):
+        return {pack: (store.folder / pack).read_bytes() for pack in store.packs()}
+
+    rig.save(rig.new_epoch(), 1)
+    monkeypatch.setattr(os, "link", link)
+    link_saves(rig, rig.ledger.read().run, "other.1")
+    for store in map(rig.store, rig.nodes):
+        assert contents(PackStore(store.data_dir, "other.1")) == contents(store) != {}
