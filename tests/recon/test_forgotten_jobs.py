@@ -11,7 +11,7 @@ from nearhit.cli.main import app
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local
 from nearhit.recon.command.make_job import make_job
-from nearhit.recon.command.same_request import Asked, as_screened_before
+from nearhit.recon.command.same_request import Asked
 from nearhit.recon.job.options import Options
 from nearhit.recon.queue import endings
 from nearhit.scans import open_scan
@@ -41,8 +41,7 @@ def half_forgotten(cluster, status):
 @pytest.mark.parametrize("status", ["failed", "done"])
 def test_the_search_for_a_commands_job_passes_it_by(asked, tmp_path, status):
     half_forgotten(cluster := Cluster.open(tmp_path / "cluster", create=True), status)
-    assert as_screened_before(cluster, asked.scan, "", asked.options) is None
-    command = Asked(cluster, asked.scan, asked.options, asked.spec)
+    command = Asked(cluster, asked.scan, asked.options, asked.spec.identity)
     assert command.find(list_jobs(cluster.registry)) == command.job
 
 

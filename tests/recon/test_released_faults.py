@@ -16,8 +16,8 @@ from nearhit.cli.cluster import _name_held_jobs
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local
 from nearhit.state.ledger import Ledger, list_jobs
+from tests.recon.archives import run, unpacked
 from tests.recon.jobs import command, distance, read, wait_for
-from tests.recon.test_released_job import run, unpacked
 
 ARCHIVE = Path(__file__).with_name("begun-by-earlier-releases.tar.xz")
 FOLDER = Path("/tmp/nearhit-spoilt")
@@ -61,7 +61,7 @@ def upgraded(case):
 
 @pytest.mark.parametrize(
     ("case", "why"),
-    [("plate", "false layers"), ("speck", "turned TV off"), ("step", "release's reading")],
+    [("plate", "false layers"), ("speck", "turned TV off")],
 )
 def test_a_job_that_would_give_another_volume_starts_afresh(case, why):
     with upgraded(case) as (job, ledger):
@@ -70,6 +70,14 @@ def test_a_job_that_would_give_another_volume_starts_afresh(case, why):
         assert any(job in notice and why in notice for notice in report()["notices"])
         run(FOLDER, f"{recon(case)} --nodes 2 --out fresh.h5")
         assert distance(read(FOLDER / f"{case}-out.h5"), read(FOLDER / "fresh.h5")) < 1e-5
+
+
+def test_a_job_that_is_now_corrected_otherwise_keeps_its_own_corrections():
+    with upgraded("step") as (job, _):
+        run(FOLDER, again("step"))
+        assert (report()["job"], report()["resumed_from"]) == (job, [100])
+        assert not report()["discarded"]
+        assert any("corrections that it chose; --restart" in each for each in report()["notices"])
 
 
 def test_nor_is_a_plate_resumed_whose_guessed_slab_has_false_layers():

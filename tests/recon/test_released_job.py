@@ -4,17 +4,14 @@ The archive holds a scan, its `--no-cache` volume `exact.h5`, and all that `COMM
 when it was killed just after saving iteration 100. Never remake it with a later version.
 """
 
-import fcntl
 import json
 import os
-import shutil
-import subprocess
-from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
 
-from tests.recon.jobs import command, distance, read
+from tests.recon.archives import run, unpacked
+from tests.recon.jobs import distance, read
 
 ARCHIVE = Path(__file__).with_name("saved-by-0.1.0.tar.xz")
 FOLDER = Path("/tmp/nearhit-saved-job")
@@ -26,33 +23,10 @@ COMMAND = (
 )
 
 
-@contextmanager
-def unpacked(archive, folder):
-    """Unpacked files have new inodes, as they have after a restore from a backup."""
-    lock = os.open(folder.parent, os.O_RDONLY)
-    try:
-        fcntl.flock(lock, fcntl.LOCK_EX)  # other test runs use the same folder
-        shutil.rmtree(folder, ignore_errors=True)
-        folder.mkdir()
-        subprocess.run(["tar", "-xf", archive, "-C", folder], check=True)
-        yield folder
-    finally:
-        shutil.rmtree(folder, ignore_errors=True)
-        os.close(lock)
-
-
 @pytest.fixture
 def saved_job():
     with unpacked(ARCHIVE, FOLDER) as folder:
         yield folder
-
-
-def run(folder, line):
-    done = subprocess.run(
-        command(*line.split()), cwd=folder, capture_output=True, text=True, timeout=200
-    )
-    assert done.returncode == 0, done.stderr
-    return done.stdout
 
 
 def test_a_job_saved_by_the_released_version_resumes(saved_job):

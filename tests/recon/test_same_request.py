@@ -11,16 +11,18 @@ import pytest
 from msgspec.structs import replace
 
 from nearhit.cluster.handle import Cluster
-from nearhit.recon.command import same_request
+from nearhit.engine.problem import Problem
+from nearhit.lamino import geometry
 from nearhit.recon.command.make_job import make_job
 from nearhit.recon.command.same_request import Asked
+from nearhit.recon.job import identity
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.options import Options
-from nearhit.recon.job.spec import JobSpec, Settled, digest
+from nearhit.recon.job.spec import JobSpec, Settled
 from nearhit.scans import open_scan
 from nearhit.scans import scan as scans
 from nearhit.scans.content import content
-from nearhit.scans.mends import Mends
+from nearhit.scans.mends import LeftOut, Mends
 from nearhit.scans.screening.screen import screen
 from nearhit.scans.source import ScanSource
 from nearhit.state.ledger import Ledger, list_jobs
@@ -54,6 +56,7 @@ OTHER_JOB = {
     "remove_stripe_method": ({}, {"remove_stripe_method": "ti"}),
     "bright_ratio": ({}, {"bright_ratio": 0.9}),
     "flip": ({}, {"flip": "up-down"}),
+    "beam": ({}, {"beam": "steady"}),
     "lamino_angle": ({}, {"lamino_angle": TILT + 1}),
     "out": ({}, {"out": "../v"}),
     "reconstruction_type": ({}, {"reconstruction_type": "fbp"}),
@@ -76,7 +79,7 @@ OTHER_JOB = {
 SAME_JOB = {
     "pixel_size": 2.0, "overwrite": True, "nodes": 3, "cluster": "c", "memory": 1 << 30,
     "cache_memory": 1 << 20, "save_every": 3, "work_dir": "work", "interface": "lo",
-    "report": "run.json", "restart": True, "beam": "steady",
+    "report": "run.json", "restart": True,
 }  # fmt: skip
 
 
@@ -132,16 +135,13 @@ class Command:
 
     @property
     def asked(self):
-        return Asked(self.cluster, self.scan, self.options, self.spec)
+        return Asked(self.cluster, self.opened, self.options, self.spec.identity)
 
-    def store(self, as_released=False, read=True):
-        """As if the nodes had begun. Up to 0.2.0, ids and specifications lacked some fields."""
+    def store(self, read=True):
+        """As if the nodes had begun."""
         job, spec = self.job, self.spec
-        if as_released:
-            job = digest(spec.family, spec.scan_stamp) if spec.outline else spec.family
-            spec = replace(spec, family="", placeless="", home="", glimpse="", darks="")
         record = Ledger(self.cluster.registry, job).create(msgspec.json.encode(spec))
-        if read and spec.outline:
+        if read and spec.identity.files:
             Findings(self.cluster.registry, record.run).content.keep(content(self.scan))
         return job
 
@@ -155,25 +155,60 @@ def command(cluster):
         yield lambda **given: Command(cluster, files, given)
 
 
-def test_every_option_and_field_is_classified():
+def test_every_option_is_in_the_identity_or_declared_irrelevant():
     options = {*Options.__struct_fields__, *ScanSource.__struct_fields__} - {"mends"}
-    assert sorted([*OTHER_JOB, *SAME_JOB]) == sorted(options)
-    assert sorted(same_request.KEPT + same_request.RENEWED) == sorted(JobSpec.__struct_fields__)
+    counted = [*identity.IN_IDENTITY, *identity.IN_SCAN_OR_OUTPUTS]
+    assert sorted([*counted, *identity.IRRELEVANT]) == sorted(options), "see recon/job/identity.py"
+    assert sorted(OTHER_JOB) == sorted(counted) and sorted(SAME_JOB) == sorted(identity.IRRELEVANT)
+
+
+def test_ids_stay_as_format_3_first_made_them(cluster, command, tmp_path):
+    """If this fails, stored jobs would be orphaned. Mend the identity, and not these values."""
+    counts = np.arange(24 * 6 * 16, dtype="u2").reshape(24, 6, 16) % 7
+    with h5py.File(path := tmp_path / "pinned.h5", "w") as file:
+        file["exchange/data"], file["exchange/theta"] = 900 + counts, 15.0 * np.arange(24)
+        file["exchange/data_white"], file["exchange/data_dark"] = 1000 + counts[:3], counts[:3]
+    given = command(path=str(path), out="/v.h5", iterations=7, tv_weight=(2,), slices=4)
+    found = replace(given.spec.identity, files="")
+    assert found.options == {"lamino_angle": 20, "slices": 4, "iterations": 7, "tv_weight": [2]}
+    pinned = "8ec8428a83057b79" if given.opened.is_large else "c11cac30b8480333"
+    assert identity.job_id(found, given.options) == pinned
+
+
+def with_a_new_field(kind):
+    fields = [("mask", str | None, None)]
+    return msgspec.defstruct(kind.__name__, fields, bases=(kind,), kw_only=True)
+
+
+def test_new_fields_and_options_at_their_defaults_keep_the_id(command, monkeypatch):
+    job = command().store()
+    monkeypatch.setitem(make_job.__globals__, "Problem", with_a_new_field(Problem))
+    monkeypatch.setattr(geometry, "Geometry", with_a_new_field(geometry.Geometry))
+    monkeypatch.setitem(globals(), "Options", with_a_new_field(Options))
+    monkeypatch.setitem(identity.IN_IDENTITY, "mask", None)
+    later = command()
+    assert later.spec.problem.mask is later.spec.problem.geometry.mask is None
+    assert later.job == later.find() == job != command(mask="disc").find()
+
+
+def test_a_job_is_found_by_a_release_that_reads_more_from_the_files(command, monkeypatch):
+    job, digests = command().store(), identity.scan_digests
+    monkeypatch.setattr(identity, "scan_digests", lambda scan: digests(scan) | {"motors": "1f"})
+    assert command().find() == job
 
 
 @pytest.mark.parametrize("option", OTHER_JOB)
 def test_an_option_that_matters_makes_another_job(cluster, command, option):
     first, second = (command(**given) for given in OTHER_JOB[option])
-    for as_released, read in ((False, False), (True, False), (True, True)):
-        job = first.store(as_released, read)
+    for read in (False, True):
+        job = first.store(read)
         assert second.find() != job
         assert first.find() == job
         Ledger(cluster.registry, job).delete()
 
 
-@pytest.mark.parametrize("as_released", [False, True])
-def test_the_other_options_and_a_copy_leave_the_job_alone(command, as_released, tmp_path):
-    job = command().store(as_released)
+def test_the_other_options_and_a_copy_leave_the_job_alone(command, tmp_path):
+    job = command().store()
     assert command(**SAME_JOB | {"cluster": None}).find() == job
     assert command(cluster=SAME_JOB["cluster"]).find() == job
     assert command(path=str(shutil.copy("scan.h5", tmp_path))).find() == job
@@ -190,29 +225,28 @@ def test_corrected_exposures_of_darks_make_another_job(cluster, command, tmp_pat
         return command(path=str(path.replace(tmp_path / "s.nx")))
 
     first = with_darks_of(4, 1)
-    released = first.store(as_released=True)
-    assert first.find() == released
-    Ledger(cluster.registry, released).delete()
     job = first.store()
     assert first.find() == job != with_darks_of(1, 4).find()
 
 
-def test_a_resumed_run_keeps_its_survey(cluster, command):
+def test_a_resumed_run_keeps_its_survey_and_its_corrections(cluster, command):
     first = command()
-    survey = replace(first.spec.survey, noise=2 * first.spec.survey.noise)
-    first.spec = replace(first.spec, survey=survey)
-    resumed = command(pixel_size=3.0).asked.resuming(first.store())
-    assert (resumed.survey, resumed.volumes[0].pixel_size) == (survey, 3.0)
+    mends = Mends((LeftOut("projection", 3, "dark"),), (0.99,) * (2 * TURN - 1))
+    first.scan = first.opened.mended(mends)
+    first.job, first.spec = make_job(first.scan.source, first.scan, first.options)
+    job, later = first.store(), command(pixel_size=3.0)
+    assert later.find() == job and later.spec.survey != first.spec.survey
+    resumed = later.asked.resuming(job, Ledger(cluster.registry, job).read())
+    assert (resumed.survey, resumed.problem) == (first.spec.survey, first.spec.problem)
+    assert (resumed.source.mends, resumed.volumes[0].pixel_size) == (mends, 3.0)
 
 
-@pytest.mark.parametrize("cluster", ["large"], indirect=True)
-def test_a_released_job_is_judged_by_the_frames_that_were_read(command):
-    """Those releases let a command for the second turn replace the first turn's specification."""
-    first, second = command(end_proj=TURN), command(start_proj=TURN)
-    job = first.store(as_released=True)
-    assert second.store(as_released=True, read=False) == job
-    assert second.find() != job
-    assert first.find() == job
+def test_a_settled_grid_outlasts_another_choice(command, monkeypatch):
+    spec = command().spec
+    solved = spec.settle(Settled(15.5, 0.0, (8, 0)))
+    stored = msgspec.msgpack.decode(msgspec.msgpack.encode(solved.settled), type=Settled)
+    monkeypatch.setattr(JobSpec, "_choose_geometry", None)
+    assert spec.settle(stored) == solved
 
 
 def test_a_rewritten_part_of_a_numbered_series_makes_another_job(command, tmp_path):
@@ -239,38 +273,3 @@ def test_a_rewritten_part_of_a_numbered_series_makes_another_job(command, tmp_pa
     first.opened.close()
     os.replace(tmp_path / "new.h5", tmp_path / "part0.h5")
     assert command(path=str(tmp_path / "scan.h5")).find() != job
-
-
-@pytest.mark.parametrize(("tilt", "slices", "kept"), [(5, 8, 0), (5, "all", 1), (40, 8, 1)])
-def test_a_released_job_whose_plate_got_false_layers_is_not_resumed(
-    cluster, command, tmp_path, tilt, slices, kept
-):
-    simulate(scan := tmp_path / "wide.h5", size=32, tilt=tilt, sample_width=5)
-    wide = command(path=str(scan), lamino_angle=tilt, slices=slices)
-    job = wide.store(as_released=True)
-    assert (wide.find() == job) == kept
-    why = wide.asked.difference(job, Ledger(cluster.registry, job).read())
-    assert why == (None if kept else same_request.MISFILLED)
-    today = wide.store()
-    assert not wide.asked.difference(today, Ledger(cluster.registry, today).read())
-
-
-def test_a_released_job_that_was_mended_otherwise_is_known_for_this_commands(cluster, command):
-    today, then = command(), command()
-    then.scan = then.scan.mended(Mends(beam=(1.0,) * TURN + (0.999,) * TURN))
-    then.job, then.spec = make_job(then.scan.source, then.scan, then.options)
-    job = then.store(as_released=True)
-    assert today.find() != job
-    record = Ledger(cluster.registry, job).read()
-    assert today.asked.difference(job, record) == same_request.REREAD
-    assert command(weighting=0.25).asked.difference(job, record) not in same_request.SPOILT
-
-
-@pytest.mark.parametrize(("slab", "same"), [(None, False), ("guessed", False), ("whole", True)])
-def test_slices_all_is_a_job_without_slices_that_has_settled_on_all(cluster, command, slab, same):
-    first = command(slices=None)
-    job, depth = first.store(as_released=True), first.spec.problem.geometry.nz
-    if slab:
-        settled = Settled(16.0, 0.0, (depth if slab == "whole" else 8, 0))
-        Findings(cluster.registry, Ledger(cluster.registry, job).read().run).settled.keep(settled)
-    assert (command(slices="all").find() == job) == same

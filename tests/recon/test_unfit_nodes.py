@@ -11,8 +11,8 @@ import pytest
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local
 from nearhit.cluster.membership.member import Member
+from nearhit.recon.job.migration import read_spec
 from nearhit.recon.job.records import JobRecords
-from nearhit.recon.job.spec import read_spec
 from nearhit.recon.queue import capacity
 from nearhit.state.ledger import Ledger, list_jobs
 from tests.cluster.rig import up_names

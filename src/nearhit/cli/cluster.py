@@ -40,10 +40,10 @@ def _name_held_jobs(cluster: "Cluster") -> None:
         return
     for job, record in list_jobs(cluster.registry).items():
         if record.needs_state:
-            from nearhit.recon.queue import held
+            from nearhit.recon.job import migration
 
-            if held.is_released(cluster, job):
-                print(f"job {job}: {held.WHY}")
+            if migration.is_due(cluster.registry, job):
+                print(f"job {job}: {migration.HELD}")
 
 
 @cluster_app.command()

@@ -1,8 +1,8 @@
 """The `recon` command's side of a job: submit it or attach to it, watch it, collect its report."""
 
 import time
-from collections.abc import Callable
-from contextlib import ExitStack, suppress
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -16,29 +16,30 @@ from nearhit.cluster.membership.member import Member
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.engine.error_limits import check_tv_weights
 from nearhit.errors import NearhitError
-from nearhit.recon.command import aliases, exact_choice, reaching, refused, released, rivals
+from nearhit.recon.command import aliases, exact_choice, reaching, refused, rivals
 from nearhit.recon.command.errand import Watcher
 from nearhit.recon.command.make_job import make_job
 from nearhit.recon.command.report_place import check_report
-from nearhit.recon.command.same_request import Asked, as_screened_before, named
+from nearhit.recon.command.same_request import Asked
 from nearhit.recon.command.serving import Relay
 from nearhit.recon.command.watching import StallWatch, Watch
-from nearhit.recon.job.findings import Alias, Findings, as_solved
+from nearhit.recon.job import migration
+from nearhit.recon.job.findings import Findings, as_solved
+from nearhit.recon.job.identity import identity_of
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.records import JobRecords, Orders, Progress, Settings
 from nearhit.recon.job.run_report import RunReport
 from nearhit.recon.job.scan_stamp import ScanStamp
-from nearhit.recon.job.spec import JobSpec, read_spec
+from nearhit.recon.job.spec import Identity, JobSpec
 from nearhit.recon.job.synthetic import open_any
 from nearhit.recon.queue import endings
 from nearhit.recon.queue.admission import OutputTaken, Queue, Ticket
 from nearhit.recon.queue.capacity import OutputDisk, check_nodes, check_thickness, solving_nodes
-from nearhit.recon.queue.held import hold_if_released
 from nearhit.scans.mends import Mends
+from nearhit.scans.scan import Scan
 from nearhit.scans.screening.screen import screen
 from nearhit.scans.source import ScanSource
 from nearhit.scans.volumes import staging
-from nearhit.scans.volumes.reading import open_volume
 from nearhit.scans.volumes.spec import VolumeSpec
 from nearhit.scans.volumes.target import target_of
 from nearhit.state.errors import UnknownJob
@@ -66,24 +67,20 @@ def drive(
         stalls = stack.enter_context(StallWatch(source.path, options, watcher))
         scan = stack.enter_context(open_any(source))
         stamp = ScanStamp(scan)
-        with stamp.unchanged():
-            known = scan.is_large and as_screened_before(ready(), scan, stamp.text, options)
-            scan = known or screen(scan, checks=not options.no_checks)
-            laps.end("screen")
-            _, spec = make_job(scan.source, scan, options)
-            laps.end("survey")
-        if options.slices:
-            check_thickness(spec.problem.geometry)
-        cluster = ready()
-        reaching.check_releases(cluster)
-        laps.end("nodes")
-        spec = exact_choice.exact_unless_reuse_pays(spec, options, solving_nodes(cluster))
-        with stamp.unchanged():
-            run = _Run(cluster, Asked(cluster, scan, options, spec), options)
+        new = _NewJob(scan, stamp, options, laps)
+        if not scan.is_large:
+            new.begin()  # while the nodes start, and in the same pass as the scan's digest
+        with new.refusal_first():
+            cluster = ready()
+            reaching.check_releases(cluster)
+            laps.end("nodes")
+            with stamp.unchanged():
+                run = _Run(cluster, Asked(cluster, scan, options, new.identity), new, options)
         job, spec = run.job, run.spec
-        mends = scan.source.mends or Mends()
+        mends = spec.source.mends or Mends()
+        scan = new.scan_with(mends)
         stop.defer()
-        report = run.finished_unseen()
+        report = run.finished_unseen
         if report is None:
             if not (nodes := solving_nodes(cluster)):
                 raise NearhitError(f"the cluster {cluster.spec} has no node with a disk that is up")
@@ -109,7 +106,7 @@ def drive(
             run.check_parts(report)
             if served.report:
                 run.record_done(report, served.report_epoch)
-            report.notices += notices + released.repeated(spec, report)
+            report.notices += notices + _repeated(spec, report)
             laps.end("team", watch.started_at)
             report.phases = laps.seconds | report.phases
         report.left_out = list(mends.left_out)
@@ -130,7 +127,66 @@ class _Laps:
 
     def end(self, phase: str, at: float | None = None) -> None:
         now = at or time.monotonic()
-        self.seconds[phase], self._since = now - self._since, now
+        self.seconds[phase] = self.seconds.get(phase, 0.0) + now - self._since
+        self._since = now
+
+
+class _NewJob:
+    """The job that follows from today's screening. A command that finds a stored one needs none."""
+
+    def __init__(self, scan: Scan, stamp: ScanStamp, options: Options, laps: _Laps) -> None:
+        self._scan, self._stamp, self._options, self._laps = scan, stamp, options, laps
+        self._screened = scan
+        self._refusal: NearhitError | None = None
+        self._identity: Identity | None = None
+        self._spec: JobSpec | None = None
+
+    def begin(self) -> None:
+        """Make it before it is known to be needed. So a refusal waits too."""
+        try:
+            self._spec = self._make()
+        except NearhitError as refusal:
+            self._refusal = refusal
+
+    @property
+    def is_made(self) -> bool:
+        return bool(self._spec or self._refusal)
+
+    @contextmanager
+    def refusal_first(self) -> Iterator[None]:
+        """A refusal of the scan or of the options comes before any error in the block."""
+        try:
+            yield
+        except NearhitError:
+            if self._refusal:
+                raise self._refusal from None
+            raise
+
+    @property
+    def identity(self) -> Identity:
+        self._identity = self._identity or identity_of(self._scan, self._options)
+        return self._identity
+
+    def spec_for(self, nodes: list[Member]) -> JobSpec:
+        if self._refusal:
+            raise self._refusal
+        self._spec = self._spec or self._make()
+        return exact_choice.exact_unless_reuse_pays(self._spec, self._options, nodes)
+
+    def scan_with(self, mends: Mends) -> Scan:
+        """The screened one if it will do, since that has its mean flat and dark already."""
+        is_alike = (self._screened.source.mends or Mends()) == mends
+        return self._screened if is_alike else self._scan.mended(mends)
+
+    def _make(self) -> JobSpec:
+        with self._stamp.unchanged():
+            self._screened = scan = screen(self._scan, checks=not self._options.no_checks)
+            self._laps.end("screen")
+            _, spec = make_job(scan.source, scan, self._options, self.identity)
+            self._laps.end("survey")
+        if self._options.slices:
+            check_thickness(spec.problem.geometry)
+        return spec
 
 
 class _Run:
@@ -139,23 +195,40 @@ class _Run:
     Those before it all go by one reading of the job's record, since the job may end meanwhile.
     """
 
-    def __init__(self, cluster: Cluster, asked: Asked, options: Options) -> None:
+    def __init__(self, cluster: Cluster, asked: Asked, new: _NewJob, options: Options) -> None:
         self._cluster, self._asked, self._options = cluster, asked, options
+        stored = self._look()
+        if not stored and not new.is_made:  # a large scan takes long, in which the job may change
+            new.begin()
+            stored = self._look()
+        self.spec = stored or asked.placed(new.spec_for(solving_nodes(cluster)), self.job)
+        self._most_nodes = min(options.nodes or self.spec.tiles, self.spec.tiles)
+        self._run, self._has_prepared = "", False
+
+    def _look(self) -> JobSpec | None:
+        """Read the job's record. Returns its specification, if that run goes on or is collected."""
+        cluster, options = self._cluster, self._options
         records = self._find_job()
         if self.job not in records and self._finds_a_save_elsewhere(records):
             records = self._find_job()
         job = self.job
         if options.no_checks:
             refused.cancel_source(cluster, job, records)
-        self.spec = named(asked.spec, job)
-        self._ledger = Ledger(cluster.registry, job)
-        self._job_records = JobRecords(cluster.registry, job)
-        self._seen = seen = self._caught_up(records.get(job))
-        self._resumed = seen if seen and seen.needs_state and not options.restart else None
-        if self._resumed:
-            self.spec = asked.resuming(job)
-        self._most_nodes = min(options.nodes or self.spec.tiles, self.spec.tiles)
-        self._run, self._has_prepared = "", False
+        self._ledger: Ledger = Ledger(cluster.registry, job)
+        self._job_records: JobRecords = JobRecords(cluster.registry, job)
+        self._seen: JobRecord | None = self._caught_up(records.get(job))
+        seen = None if options.restart else self._seen
+        self._resumed = seen if seen and seen.needs_state else None
+        self.finished_unseen: RunReport | None = None
+        """The report of a run that finished while no command was attached to it."""
+        with suppress(UnknownJob):
+            if self._resumed:
+                return self._asked.resuming(job, self._resumed)
+            if seen and seen.status == "done" and not self._job_records.collected(seen).peek():
+                spec = self._asked.resuming(job, seen)
+                self.finished_unseen = self._report_of(seen, spec) if spec else None
+                return spec if self.finished_unseen else None
+        return None
 
     def _find_job(self) -> dict[str, JobRecord]:
         """Returns all the records that it went by."""
@@ -169,7 +242,7 @@ class _Run:
         cluster, options = self._cluster, self._options
         if self._disks.later_runs(None):
             return False
-        if aliases.restore(cluster, self._asked.job, self._disks.other_jobs - records.keys()):
+        if aliases.restore(cluster, self._asked, self._disks.other_jobs - records.keys()):
             return True
         goes_on = options.no_checks and not options.restart
         return goes_on and refused.take_over(cluster, self._asked, records)
@@ -185,40 +258,19 @@ class _Run:
                 return own
         # Rather than begin again in silence, the job waits for the missing nodes and names them.
         if chosen := whole if record and record.needs_state and record.saved else whole or later:
-            exact = self._disks.finding(chosen[0].run, "exact")
-            begun = exact_choice.as_begun(self.spec, exact == msgspec.msgpack.encode(True))
-            self._ledger.store_spec(msgspec.json.encode(begun))
+            aliases.restore_spec(self._cluster, self._asked, self._disks, chosen[0].run)
             return self._disks.adopt(chosen[0].run, record)
         return record and self._disks.catch_up(record)
 
-    def finished_unseen(self) -> RunReport | None:
-        """The report of a run that finished while no command was attached to it."""
-        record = self._seen
-        if not record or record.status != "done" or self._options.restart:
-            return None
-        if self._job_records.collected(record).peek() or self._superseded():
-            return None
-        if not all(staging.is_published(volume, record.run) for volume in self.spec.gathered):
+    def _report_of(self, record: JobRecord, spec: JobSpec) -> RunReport | None:
+        """That of a finished run, if its volumes are still as this command wants them."""
+        is_published = all(staging.is_published(volume, record.run) for volume in spec.gathered)
+        if self._superseded(spec) or not is_published:
             return None
         report = self._job_records.report(record).peek()
-        if not self.spec.out_on_nodes:
-            return report or self._report_without_figures(record)
+        if not spec.out_on_nodes:
+            return report or migration.report_without_figures(self.job, spec, record)
         return None if report and self._disks.missing_parts(report.volumes) else report
-
-    def _report_without_figures(self, record: JobRecord) -> RunReport:
-        """Earlier releases did not sync a report, so a power cut could leave only the volume."""
-        with open_volume(self.spec.volumes[0].path) as volume:
-            parameters = dict(volume.parameters)
-        return RunReport(
-            job=self.job,
-            scan=self.spec.source.path,
-            volumes=[volume.path for volume in self.spec.volumes],
-            iterations=self.spec.problem.iterations,
-            saved=record.saves,
-            cache=self.spec.problem.tolerance is not None,
-            parameters=parameters,
-            notices=["the job had finished, but the figures of its run were lost"],
-        )
 
     def check_outputs(self, inputs: list[str]) -> None:
         """Refuse now what would stop the volumes, but for any that this very run has published."""
@@ -237,15 +289,15 @@ class _Run:
                     )
 
     def check_rivals(self) -> list[str]:
-        notices = rivals.check_rivals(self._cluster, self._asked, self.job, self._options.restart)
-        return notices + released.notices(self.as_solved())
+        own = self.spec, self.job, self._options.restart
+        return [*rivals.check_rivals(self._cluster, self._asked, *own), *self.spec.notices]
 
     def check_thickness_is_known(self) -> None:
         try:
             self.as_solved().check_thickness_is_known()
         except NearhitError as error:
-            spoilt = self._asked.spoilt().items()
-            why = "".join(f". Job {job}, with {why}, can't be resumed" for job, why in spoilt)
+            faulty = self._asked.faulty_jobs().items()
+            why = "".join(f". Job {job}, with {why}, can't be resumed" for job, why in faulty)
             raise NearhitError(f"{error}{why}") from None
 
     def as_solved(self) -> JobSpec:
@@ -255,7 +307,7 @@ class _Run:
         return self.spec
 
     def check_tv_weights(self) -> None:
-        """A job that an earlier release began may go on."""
+        """A job that has begun may go on."""
         if not (self._resumed or self.spec.problem.direct):
             check_tv_weights(self.spec.survey, self.spec.problem.tv_weights)
 
@@ -271,10 +323,10 @@ class _Run:
         return Ticket(self.job, paths, OutputDisk.of(self.spec), self._most_nodes)
 
     def submit(self, watch: Watch) -> None:
-        seen, superseded = self._seen, self._superseded()
+        seen, superseded = self._seen, self._superseded(self.spec)
         if seen and self._options.restart:
             endings.cancel(self._cluster, self.job, seen.run)
-        hold_if_released(self._cluster, self.job)
+        migration.hold(self._cluster.registry, self.job)
         self._job_records.ended.post(None)
         self._job_records.progress.post(Progress(self.job, self.spec.problem.iterations))
         after = seen.run if seen and not self._resumed else ""
@@ -282,10 +334,8 @@ class _Run:
         self._run = record.run
         if record.status == "done":
             return
-        findings = Findings(self._cluster.registry, record.run)
-        findings.exact.keep(self.spec.problem.tolerance is None)
-        if self.job != self._asked.job:
-            findings.alias.renew(Alias(self._asked.job, msgspec.json.encode(self.spec)))
+        alias = aliases.alias_of(self._asked, self.spec)
+        Findings(self._cluster.registry, record.run).alias.renew(alias)
         if seen and seen.run != record.run:
             self._job_records.delete_report(seen.run)
         for volume in self.spec.gathered:
@@ -311,12 +361,12 @@ class _Run:
         recorded = [*self._seen.ended, self._seen.run] if self._seen else []
         return recorded + [run for held in self._disks.by_node.values() for run in held.part_runs]
 
-    def _superseded(self) -> list[VolumeSpec]:
+    def _superseded(self, spec: JobSpec) -> list[VolumeSpec]:
         """An earlier command's volumes, if this one labels or places them differently."""
         earlier: tuple[VolumeSpec, ...] = ()
         with suppress(UnknownJob):
-            earlier = read_spec(self._ledger.spec()).volumes if self._seen else ()
-        labels = [(volume.pixel_size, volume.parameters) for volume in self.spec.volumes]
+            earlier = migration.read_spec(self._ledger.spec()).volumes if self._seen else ()
+        labels = [(volume.pixel_size, volume.parameters) for volume in spec.volumes]
         return [
             volume for volume in earlier if (volume.pixel_size, volume.parameters) not in labels
         ]
@@ -398,6 +448,12 @@ class _Run:
             endings.forget_old_jobs(self._cluster)
             if done and self._options.cluster:
                 self._job_records.collected(done).post(True)
+
+
+def _repeated(spec: JobSpec, report: RunReport) -> list[str]:
+    if not 0 < spec.inherited <= report.discarded:
+        return []
+    return [f"the {spec.inherited} iterations that an earlier release had saved were done again"]
 
 
 def _iteration(record: JobRecord) -> int:

@@ -17,7 +17,7 @@ from nearhit.scans.frames import Frames
 from nearhit.scans.mends import Kind, Mends
 from nearhit.scans.prepare import stripes
 from nearhit.scans.prepare.pixel_values import why_no_flats
-from nearhit.scans.prepare.references import References, darks_for, measure_references
+from nearhit.scans.prepare.references import References, measure_references
 from nearhit.scans.read.angles import projection_angles
 from nearhit.scans.read.layout import Layout
 from nearhit.scans.source import ScanSource, selected_range
@@ -158,35 +158,15 @@ class Scan:
 
         The first call may read every chosen projection, and shows them to `visit` as stored.
         """
+        return self._digest(self.stored_digest(visit))
+
+    def stored_digest(self, visit: Callable[[int, np.ndarray], None] | None = None) -> bytes:
+        """Of the chosen frames as they are stored. Saved jobs are known by it."""
         if self._content is None:
             whole = Scan(msgspec.structs.replace(self.source, mends=None), self.layout)
             references = [f.digest() if f else b"none" for f in (whole.flats, whole.darks)]
             self._content = b"".join([whole.projections.digest(visit), *references])
-        return self._digest(self._content)
-
-    def outline(self) -> str:
-        """A digest like `fingerprint`, but without the projections' values."""
-        # Stored jobs are known by the plain means.
-        frames = self.projections, self.flats, self.darks
-        plain = measure_references(*frames, self._view, self._mends.dead, zingers=True)
-        references = msgspec.msgpack.encode(plain)
-        return self._digest(self.projections.stack.dtype.str.encode() + references)
-
-    def declared(self) -> str:
-        """A digest of what screening takes from the metadata, which may lie in other files."""
-        layout, digest = self.layout, xxhash.xxh3_128(self._chosen_angles.tobytes())
-        for frames in layout.projections, layout.flats, layout.darks:
-            for values in (frames.indices, frames.exposures, frames.monitor) if frames else ():
-                digest.update(b"none" if values is None else values.tobytes())
-        digest.update(repr((layout.flips, list(layout.invalid), layout.notes)).encode())
-        return digest.hexdigest()
-
-    def darks_in_use(self) -> str:
-        """A digest of those that the exposures choose, or nothing if all of them serve."""
-        if not (self.darks and self.flats):
-            return ""
-        chosen = np.array([darks_for(each, self.darks) for each in (self.projections, self.flats)])
-        return "" if chosen.all() else xxhash.xxh3_64_hexdigest(chosen.tobytes())
+        return self._content
 
     def _digest(self, content: bytes) -> str:
         source, mends = self.source, self._mends

@@ -1,28 +1,55 @@
-"""Finding a job that the registry has lost, if its id is not the one that its command works out.
-
-A job keeps its id through an upgrade, a move of its folder or a copy of its scan. Its receipts then
-carry an `Alias`.
-"""
+"""Finding a job that the registry has lost, from the `Alias` in its saves' receipts."""
 
 from collections.abc import Iterable
 
 import msgspec
+from msgspec.structs import replace
 
 from nearhit.cluster.handle import Cluster
+from nearhit.recon.command.same_request import Asked
 from nearhit.recon.job.findings import Alias
+from nearhit.recon.job.migration import read_spec
+from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.queue.capacity import solving_nodes
-from nearhit.state.ledger import ALIAS, Ledger
+from nearhit.scans.mends import Mends
+from nearhit.state.ledger import ALIAS, Ledger, job_of
 from nearhit.state.saves.recall import Recall
 
 
-def restore(cluster: Cluster, asked: str, lost: Iterable[str]) -> bool:
-    """Record again one of the `lost` jobs that was last run as the job `asked`, if there is one."""
+def alias_of(asked: Asked, spec: JobSpec) -> Alias:
+    return Alias(asked.job, msgspec.json.encode(_with_angles(spec, ())))
+
+
+def restore(cluster: Cluster, asked: Asked, lost: Iterable[str]) -> bool:
+    """Record again one of the `lost` jobs that was last run by this command, if there is one.
+
+    A job keeps its id through an upgrade, a move of its folder or a copy of its scan.
+    """
     for job in sorted(lost):
         disks = Recall(cluster, job, solving_nodes(cluster))
         for record in disks.later_runs(None)[:1]:
-            stored = disks.finding(record.run, ALIAS)
-            if stored and (alias := msgspec.msgpack.decode(stored, type=Alias)).job == asked:
-                Ledger(cluster.registry, job).store_spec(alias.spec)
+            if (alias := _alias(disks, record.run)) and alias.job == asked.job:
+                restore_spec(cluster, asked, disks, record.run)
                 disks.adopt(record.run, None)
                 return True
     return False
+
+
+def restore_spec(cluster: Cluster, asked: Asked, disks: Recall, run: str) -> None:
+    """Store the specification with which one of the disks' `later_runs` was saved."""
+    if alias := _alias(disks, run):
+        spec, encoded = read_spec(alias.spec), alias.spec
+        if not spec.problem.geometry.angles:
+            angles = asked.scan.mended(spec.source.mends or Mends()).angles
+            encoded = msgspec.json.encode(_with_angles(spec, tuple(angles.tolist())))
+        Ledger(cluster.registry, job_of(run)).store_spec(encoded)
+
+
+def _alias(disks: Recall, run: str) -> Alias | None:
+    stored = disks.finding(run, ALIAS)
+    return msgspec.msgpack.decode(stored, type=Alias) if stored else None
+
+
+def _with_angles(spec: JobSpec, angles: tuple[float, ...]) -> JobSpec:
+    geometry = replace(spec.problem.geometry, angles=angles)
+    return replace(spec, problem=replace(spec.problem, geometry=geometry))

@@ -34,13 +34,6 @@ def exact_unless_reuse_pays(spec: JobSpec, options: Options, nodes: list[Member]
     return spec
 
 
-def as_begun(spec: JobSpec, was_exact: bool) -> JobSpec:
-    """For a run whose specification is lost. Only the cache can go on from a narrow state."""
-    asked = spec.volumes[0].parameters["tolerance"]
-    assert asked is None or isinstance(asked, int | float)
-    return replace(spec, problem=replace(spec.problem, tolerance=None if was_exact else asked))
-
-
 def notices(spec: JobSpec, options: Options) -> list[str]:
     is_exact = spec.problem.tolerance is None and not spec.problem.direct
     return [_NOTICE] if is_exact and not options.no_cache else []

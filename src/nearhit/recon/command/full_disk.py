@@ -44,7 +44,8 @@ def _cancel_own_jobs(cluster: Cluster, source: ScanSource, options: Options) -> 
     from nearhit.engine.error_limits import check_tv_weights
     from nearhit.recon.command.make_job import make_job
     from nearhit.recon.command.report_place import check_report
-    from nearhit.recon.command.same_request import SPOILT, Asked
+    from nearhit.recon.command.same_request import Asked
+    from nearhit.recon.job.migration import FAULTS
     from nearhit.recon.job.synthetic import open_any
     from nearhit.recon.queue import capacity, endings
     from nearhit.scans.screening.screen import screen
@@ -63,7 +64,7 @@ def _cancel_own_jobs(cluster: Cluster, source: ScanSource, options: Options) -> 
         check_tv_weights(spec.survey, spec.problem.tv_weights)
         for volume in spec.gathered:
             check_replaceable(volume)
-        asked = Asked(cluster, scan, options, spec)
+        asked = Asked(cluster, opened, options, spec.identity)
         for job, record in list_jobs(cluster.registry).items():
-            if record.needs_state and asked.difference(job, record) in (None, *SPOILT):
+            if record.needs_state and asked.difference(job, record) in (None, *FAULTS):
                 endings.cancel(cluster, job, record.run)

@@ -1,5 +1,7 @@
 """The job that follows from a scan and the user's options."""
 
+from importlib.metadata import version
+
 import msgspec
 import numpy as np
 
@@ -9,13 +11,13 @@ from nearhit.engine.problem import Problem
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import default_slices, make_geometry
 from nearhit.lamino.solver import survey
-from nearhit.recon.command.same_request import job_id, named
+from nearhit.recon.command.same_request import named
+from nearhit.recon.job.identity import identity_of, job_id
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.job.slab_rows import rows_as_binned
-from nearhit.recon.job.spec import JobSpec, Request, Settled, digest
+from nearhit.recon.job.spec import Identity, JobSpec, Request, Settled
 from nearhit.recon.start.gaps import wide_share
-from nearhit.scans.content import added, content_part
 from nearhit.scans.frames import in_threads
 from nearhit.scans.prepare.noise_spread import noise_spread
 from nearhit.scans.prepare.preparer import Preparer
@@ -25,7 +27,9 @@ from nearhit.scans.source import ScanSource
 from nearhit.scans.volumes.spec import VolumeSpec, format_for
 
 
-def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, JobSpec]:
+def make_job(
+    source: ScanSource, scan: Scan, options: Options, identity: Identity | None = None
+) -> tuple[str, JobSpec]:
     """The job's id and its specification. What the user left open has a default for now."""
     scan_stamp = ScanStamp(scan).text
     axis = scan.axis(options.rotation_axis)
@@ -40,8 +44,7 @@ def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, Job
     window = written if rows != (0, -1) and options.lamino_angle and solves_all else None
     nz, z_offset = (depth, 0) if window else written
     preparer = Preparer(source, scan.references())
-    glimpse, sample = _few_views(scan, preparer)
-    found = survey.survey(sample, options.lamino_angle)
+    found = survey.survey(_few_views(scan, preparer), options.lamino_angle)
     if source.normalised is None:
         found = msgspec.structs.replace(found, spread=noise_spread(scan.flats, source.bin_factor))
     weighting = survey.DEFAULT_WEIGHTING if options.weighting is None else options.weighting
@@ -55,13 +58,11 @@ def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, Job
     )
     is_open = options.slices is None and (window or rows == (0, -1))
     slab = None if is_open else (nz, z_offset)
-    given = None if options.rotation_axis is None else axis, roll, slab
+    given = None if options.rotation_axis is None else axis, roll
     if window and is_open and found.is_wide and not direct:
         slab = window  # only the user can say where such a sample's faces are
     columns = scan.column(0), scan.column(1)
-    request = Request(
-        options.lamino_angle, *given[:2], slab, not options.no_checks, columns, window
-    )
+    request = Request(options.lamino_angle, *given, slab, not options.no_checks, columns, window)
     # Such a scan doesn't show each slice's level, and a floor at zero can then erase a faint layer.
     has_no_level = options.slices == "all" and options.lamino_angle and found.is_wide
     problem = Problem(
@@ -79,12 +80,6 @@ def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, Job
             f"--out {options.out} names a folder; add a file name such as volume.h5, "
             "or pass --save-format tiff or zarr"
         )
-    # The survey's figures are left out: their last digits may differ between machines.
-    outputs = list(map(str, options.outputs))
-    content = scan.outline() if scan.is_large else scan.fingerprint()
-    asked = formats, content, problem, given, found.cut_at, written
-    family = digest(outputs, *asked)
-    unsliced = digest(outputs, formats, content, problem, (*given[:2], None), found.cut_at, written)
     parameters = {
         "job": "",
         "lamino_angle": options.lamino_angle,
@@ -117,8 +112,9 @@ def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, Job
     )
     # An axis that is still to be found may make the grid narrower, down to the detector's width.
     tiles = tile_count(make_geometry(*shape, nz) if request.axis is None else geometry)
+    identity = identity or identity_of(scan, options)
     spec = JobSpec(
-        problem, source, scan_stamp, found, volumes, tiles, options.out_on_nodes, request=request
+        problem, source, scan_stamp, found, volumes, tiles, request, identity, version("nearhit")
     )
     frame_rows = scan.layout.projections.stack.shape[1]
     # Labelled so, the volumes need no remaking if the nodes settle on these defaults.
@@ -127,32 +123,21 @@ def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, Job
         spec,
         problem=expected.problem,
         volumes=expected.solved_volumes,
-        outline=family if scan.is_large else "",
-        family=family,
-        placeless=digest([path.name for path in options.outputs], *asked),
-        unsliced=unsliced if options.slices == "all" else "",
-        glimpse=glimpse,
-        declared=scan.declared(),
-        darks=scan.darks_in_use(),
+        out_on_nodes=options.out_on_nodes,
         gaps=wide_share(scan, preparer),
         cropped=scan.unbinned_height < frame_rows,
         off_middle=frame_rows // 2 - source.start_row not in range(scan.unbinned_height),
         decoding=scan.decoding_bytes,
     )
-    return (job := job_id(spec)), named(spec, job)
+    return (job := job_id(identity, options)), named(spec, job)
 
 
-def _few_views(scan: Scan, preparer: Preparer) -> tuple[str, np.ndarray]:
-    """The digest of some frames, which is part of a large job's id, and the views to survey."""
-    glimpsed, chosen = survey.evenly_in_time(len(scan.angles)), survey.views_to_survey(scan.angles)
+def _few_views(scan: Scan, preparer: Preparer) -> np.ndarray:
+    chosen = survey.views_to_survey(scan.angles)
     sample = np.empty((len(chosen), scan.height, scan.width), np.float32)
 
-    def read(index: int) -> list[np.ndarray]:
-        raw = scan.read_raw(index, index + 1)
-        parts = [content_part(raw, index)] if index in glimpsed else []
-        if index in chosen:
-            sample[chosen.index(index)] = preparer.prepare(raw, index)[0][0]
-        return parts
+    def read(index: int) -> None:
+        sample[chosen.index(index)] = preparer.prepare(scan.read_raw(index, index + 1), index)[0][0]
 
-    parts = in_threads(read, sorted({*glimpsed, *chosen}))
-    return added([part for each in parts for part in each]).tobytes().hex(), sample
+    in_threads(read, chosen)
+    return sample

@@ -52,8 +52,8 @@ def with_its_source(run: str) -> str:
 def _move(cluster: Cluster, asked: Asked, job: str, record: JobRecord) -> bool:
     # Commands that do this at once, or after one that was killed, all make the same run.
     run = asked.job + record.run.removeprefix(job)
-    spec, ledger = asked.resuming(job), Ledger(cluster.registry, asked.job)
-    assert spec.request and record.saved
+    spec, ledger = asked.resuming(job, record), Ledger(cluster.registry, asked.job)
+    assert spec and record.saved
     link_saves(cluster, record.run, run)
     if available(cluster, asked.job, replace(record, run=run), solving_nodes(cluster)):
         if not (is_recorded := bool(ledger.read())):

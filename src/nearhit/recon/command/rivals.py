@@ -6,13 +6,13 @@ from contextlib import suppress
 from nearhit.cluster import jobs
 from nearhit.cluster.handle import Cluster
 from nearhit.errors import NearhitError
-from nearhit.recon.command.same_request import OTHER, SPOILT, Asked
-from nearhit.recon.job import relay_messages
+from nearhit.recon.command.same_request import OTHER, Asked
+from nearhit.recon.job import migration, relay_messages
+from nearhit.recon.job.migration import read_spec
 from nearhit.recon.job.records import JobRecords
-from nearhit.recon.job.spec import JobSpec, read_spec
+from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.queue import endings
 from nearhit.recon.queue.admission import Queue
-from nearhit.recon.queue.held import hold_if_released
 from nearhit.scans.volumes.target import target_of
 from nearhit.state.errors import UnknownJob
 from nearhit.state.ledger import Ledger, list_jobs
@@ -23,7 +23,9 @@ from nearhit.wire.connection import Connection
 _ANSWER_SECONDS = 5.0
 
 
-def check_rivals(cluster: Cluster, asked: Asked, own: str, restart: bool) -> list[str]:
+def check_rivals(
+    cluster: Cluster, asked: Asked, spec: JobSpec, own: str, restart: bool
+) -> list[str]:
     """A notice for each such job that has stopped, or that could never finish and is ended here.
 
     One that is still running is an error: it would later replace this job's volume.
@@ -32,17 +34,19 @@ def check_rivals(cluster: Cluster, asked: Asked, own: str, restart: bool) -> lis
     for job, record in list_jobs(cluster.registry).items():
         if job != own and record.needs_state:
             with suppress(UnknownJob):
-                notices.append(_check_rival(cluster, asked, job, record, restart))
+                notices.append(_check_rival(cluster, asked, spec, job, record, restart))
     return [notice for notice in notices if notice]
 
 
-def _check_rival(cluster: Cluster, asked: Asked, job: str, record: JobRecord, restart: bool) -> str:
+def _check_rival(
+    cluster: Cluster, asked: Asked, spec: JobSpec, job: str, record: JobRecord, restart: bool
+) -> str:
     ledger = Ledger(cluster.registry, job)
     theirs = read_spec(ledger.spec())
-    if not (path := min(_places(asked.spec) & _places(theirs), default="")):
+    if not (path := min(_places(spec) & _places(theirs), default="")):
         return ""
     difference = asked.difference(job, record)
-    if difference in (None, *SPOILT):  # an earlier release made it from this very command
+    if difference in (None, *migration.FAULTS):  # an earlier release made it from this very command
         if restart:
             endings.cancel(cluster, job, record.run)
             return ""
@@ -54,13 +58,13 @@ def _check_rival(cluster: Cluster, asked: Asked, job: str, record: JobRecord, re
         and endings.cancel_if_unsaved(cluster, job, record.run)
     ):
         return f"cancelled job {job}, whose scan changed before it had been read"
-    if difference in SPOILT:
+    if difference in migration.FAULTS:
         ledger.set_status(None, "failed", f"it was made from {difference}", record.run)
-    if hold_if_released(cluster, job) or difference in SPOILT:
+    if migration.hold(cluster.registry, job) or difference in migration.FAULTS:
         Queue(cluster).advance()
         jobs.deactivate(cluster, job)
     if record.status == "running" and job in jobs.active(cluster):
-        if theirs.gathered and asked.spec.gathered:
+        if theirs.gathered and spec.gathered:
             raise output_taken(cluster, job, path, difference)
     elif job not in Queue(cluster).waiting():
         return (

@@ -43,12 +43,12 @@ class _Finding(Generic[Value]):
 
 
 class Alias(msgspec.Struct, frozen=True):
-    """For a job whose id is not the one that its command works out, as after an upgrade."""
+    """What the receipt of every save says of its job, in case the registry is lost."""
 
     job: str
-    """The id that the command does work out."""
+    """The id that the latest command worked out. After an upgrade or a move, the job's differs."""
     spec: bytes
-    """As it is stored. Such a job may have a problem that the command would not make."""
+    """As it is stored, but without the angles: every disk gets a copy at every save."""
 
 
 class Findings:
@@ -56,16 +56,12 @@ class Findings:
 
     def __init__(self, registry: Registry, run: str) -> None:
         self.settled = _Finding(registry, finding_key(run, "settled"), Settled)
-        self.examined = _Finding(registry, finding_key(run, "examined"), bool)
-        """Absent if `settled` has passed only the checks of 0.2.0, which were fewer."""
         self.samples = _Finding(registry, finding_key(run, "samples"), bytes)
         """The pixels for the misfit, so that the end of the job need not read the scan."""
         self.content = _Finding(registry, finding_key(run, "content"), bytes)
         """Of a large scan, the digest of the projections that the nodes read."""
-        self.exact = _Finding(registry, finding_key(run, "exact"), bool)
-        """Whether it is solved without the cache, which may depend on the nodes that it had."""
         self.refused = _Finding(registry, finding_key(run, "refused"), bool)
-        """Whether the checks have refused the solved volume, or an earlier release's geometry."""
+        """Whether the checks have refused the solved volume."""
         self.alias = _Finding(registry, finding_key(run, ALIAS), Alias)
 
 

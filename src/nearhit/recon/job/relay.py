@@ -22,11 +22,12 @@ from nearhit.parallel import split
 from nearhit.recon.job import relay_messages as asked
 from nearhit.recon.job.commands import Commands
 from nearhit.recon.job.fetched_frames import FetchedFrames
+from nearhit.recon.job.migration import read_spec
 from nearhit.recon.job.packing import pack
 from nearhit.recon.job.records import JobRecords, Orders, Progress
 from nearhit.recon.job.run_report import RunReport
 from nearhit.recon.job.scan_stamp import ScanStamp
-from nearhit.recon.job.spec import JobSpec, read_spec
+from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.job.synthetic import open_any
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.prepare.references import References

@@ -1,6 +1,7 @@
 """Everything that the workers need to know about a job."""
 
 import math
+from typing import Any
 
 import msgspec
 import xxhash
@@ -9,13 +10,13 @@ from msgspec.structs import replace
 from nearhit.engine.partition import tile_count
 from nearhit.engine.problem import Problem
 from nearhit.errors import NearhitError
-from nearhit.lamino.geometry import make_geometry
+from nearhit.lamino.geometry import Geometry, make_geometry
 from nearhit.lamino.solver.survey import Survey, choose_grid
 from nearhit.scans.source import ScanSource
 from nearhit.scans.volumes.writing import VolumeSpec
 
-FORMAT = 2
-"""Format 1 has no `request`, and reads as a job whose geometry is settled already."""
+FORMAT = 3
+"""A new field needs no new format if its default means what happened before it existed."""
 _NEARLY_LEVEL = math.radians(5)
 
 
@@ -28,6 +29,18 @@ class Settled(msgspec.Struct, frozen=True):
     """Its `nz` and `z_offset`. An earlier release may have stored ones that it guessed."""
     axis_assumed: bool = False
     """Whether the axis is the middle column because the scan shows none, under `--no-checks`."""
+    grid: Geometry | None = None
+    """What `JobSpec.settle` chose, without its angles. The saves fit no other."""
+
+
+class Identity(msgspec.Struct, frozen=True):
+    """What a command asked for, in the form in which commands are compared: see `identity.py`."""
+
+    options: dict[str, Any]
+    scan: dict[str, str]
+    """Digests of what the files hold, before any correction."""
+    files: str = ""
+    """Only for a large scan: its files' stamp, which stands in for most of the projections."""
 
 
 class Request(msgspec.Struct, frozen=True):
@@ -52,7 +65,10 @@ class Request(msgspec.Struct, frozen=True):
 
 
 class JobSpec(msgspec.Struct, frozen=True):
-    """A job as the `recon` command stores it. `settle` gives it the geometry that is solved."""
+    """A job as the `recon` command stores it. `settle` gives it the geometry that is solved.
+
+    A command that resumes the job keeps every field, but for those that `Asked.placed` renews.
+    """
 
     problem: Problem
     source: ScanSource
@@ -61,62 +77,57 @@ class JobSpec(msgspec.Struct, frozen=True):
     volumes: tuple[VolumeSpec, ...]
     """One for each TV weight."""
     tiles: int
+    request: Request
+    identity: Identity
+    release: str
+    """The version of nearhit that began the job."""
     out_on_nodes: bool = False
     format: int = FORMAT
-    request: Request | None = None
     settled: Settled | None = None
-    outline: str = ""
-    """Only for a large scan, its `family`, which then lacks the projections' values."""
-    family: str = ""
-    """A digest of the scan, the problem and the outputs. Up to 0.2.0 it was a small scan's id."""
-    placeless: str = ""
-    """The same without the outputs' folder."""
-    unsliced: str = ""
-    """Only with `--slices all`, the `family` of the same command without it."""
+    notices: tuple[str, ...] = ()
+    """For the user of every command that runs it."""
     home: str = ""
     """The cluster's folder, as the latest command saw it."""
     inherited: int = -1
     """The last iteration that an earlier release saved, if it saved any. 0 is the data term."""
-    glimpse: str = ""
-    """A digest of the projections that the survey read."""
     gaps: float = 0.0
     """The share of the detector that lies in wide gaps, whose filling takes memory."""
     cropped: bool = False
     """Whether only some of the scan's rows were chosen."""
     off_middle: bool = False
     """Whether those leave out its middle row."""
-    declared: str = ""
-    """The scan's `declared`, from which the mends were made."""
-    darks: str = ""
-    """The scan's `darks_in_use`. It is not in `family`, by which 0.2.0's jobs are known."""
     decoding: int = 0
     """The scan's `decoding_bytes`."""
 
     def settle(self, settled: Settled | None) -> "JobSpec":
         """The same job with this geometry. `volumes` stay as the command staged them."""
-        if settled is None or self.request is None:
+        if settled is None or self.settled:
             return self
+        angles = self.problem.geometry.angles
+        geometry = replace(settled.grid or self._choose_geometry(settled), angles=angles)
+        return replace(
+            self,
+            problem=replace(self.problem, geometry=geometry),
+            tiles=max(self.tiles, tile_count(geometry)),  # the team was chosen for `self.tiles`
+            settled=replace(settled, grid=replace(geometry, angles=())),
+        )
+
+    def _choose_geometry(self, settled: Settled) -> Geometry:
         g, tilt, axis = self.problem.geometry, self.request.tilt, settled.axis
         grid, offset_scan = choose_grid(
             self.survey, g.angles, tilt, g.width, axis, self.problem.direct
         )
         nz, z_offset = settled.slab
         far_side = grid is None and self.survey.fills_far_side(g.angles, g.width, axis)
-        geometry = make_geometry(
+        return make_geometry(
             g.angles, tilt, g.height, g.width, axis, nz, g.weighting, grid, z_offset,
             settled.roll, offset_scan, self.problem.direct, far_side,
         )  # fmt: skip
-        return replace(
-            self,
-            problem=replace(self.problem, geometry=geometry),
-            tiles=max(self.tiles, tile_count(geometry)),  # the team was chosen for `self.tiles`
-            settled=settled,
-        )
 
     def check_thickness_is_known(self) -> None:
         """Tilted views miss a cone of frequencies, which holds a flat sample's faces."""
         asked = self.request
-        if not asked or asked.slab or self.settled or self.problem.direct:
+        if asked.slab or self.settled or self.problem.direct:
             return
         if asked.checks and asked.tilt:
             why = "wider than the detector's view" if self.survey.is_wide else "tilted"
@@ -143,8 +154,6 @@ class JobSpec(msgspec.Struct, frozen=True):
     @property
     def _first_solved(self) -> int:
         """The volume's slice on which the solved slab starts. It may lie outside a window."""
-        if self.request is None:
-            return 0
         g, asked = self.problem.geometry, self.request
         depth, z_offset = asked.window or asked.slab or (self.volumes[0].shape[0], 0)
         return depth // 2 - z_offset + g.z_offset - g.nz // 2
@@ -158,7 +167,7 @@ class JobSpec(msgspec.Struct, frozen=True):
     @property
     def solved_volumes(self) -> tuple[VolumeSpec, ...]:
         """`volumes`, with the width that was solved and labelled with the settings used."""
-        if self.settled is None or self.request is None:
+        if self.settled is None:
             return self.volumes
         g, depth = self.problem.geometry, self.volumes[0].shape[0]
         first, kept = self._first_solved, self.written_slices
@@ -188,13 +197,6 @@ class JobSpec(msgspec.Struct, frozen=True):
     def gathered(self) -> tuple[VolumeSpec, ...]:
         """The volumes that are written whole, at their own paths."""
         return () if self.out_on_nodes else self.volumes
-
-
-def read_spec(stored: bytes) -> JobSpec:
-    spec = msgspec.json.decode(stored, type=JobSpec)
-    if spec.format > FORMAT:
-        raise NearhitError(f"the job has format {spec.format}, which needs a newer nearhit")
-    return spec
 
 
 def digest(*parts: object) -> str:

@@ -17,7 +17,8 @@ from nearhit.engine.budget import Budget
 from nearhit.errors import NearhitError
 from nearhit.recon.job.findings import as_solved
 from nearhit.recon.job.memory import size_text
-from nearhit.recon.job.spec import JobSpec, read_spec
+from nearhit.recon.job.migration import read_spec
+from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.queue import capacity, queue_record
 from nearhit.recon.queue.capacity import Holding, OutputDisk, Reservation
 from nearhit.state.ledger import Ledger

@@ -218,7 +218,7 @@ def check_nodes(
     try:
         budget_within(needs, limit, tightest)
     except NearhitError as refusal:
-        is_open = bool(spec.request and spec.request.roll is None and not spec.settled)
+        is_open = spec.request.roll is None and not spec.settled
         least = _needs(spec, len(team), needs.cores, any_roll=is_open).least_memory
         more = f" If the nodes find a roll, it may need {size_text(least)}."
         raise NearhitError(f"{refusal}{more * (least > needs.least_memory)}") from None

@@ -10,8 +10,8 @@ from nearhit.cluster.launch import local_disks
 from nearhit.cluster.membership import control
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.recon.job.home import has_own_nodes, is_a_copy, served_another, taken_over
+from nearhit.recon.job.migration import read_spec
 from nearhit.recon.job.records import JobRecords
-from nearhit.recon.job.spec import read_spec
 from nearhit.recon.queue.admission import Queue
 from nearhit.recon.queue.capacity import solving_nodes
 from nearhit.scans.volumes import staging

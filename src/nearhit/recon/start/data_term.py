@@ -43,8 +43,6 @@ class _Projections:
     def solve_for_gaps(self) -> None:
         """Collective. From now on, wide gaps are filled from what other views saw."""
         backend, g = self._backend, self._backend.geometry
-        if self._spec.request is None:
-            return  # a job that 0.1.0 began
         corners = corners_to_fill(g)
         gaps = Gaps(self._missing([0]), corners)
         if gaps.has_blocks:  # the shadow of something opaque may be one, until it moves
@@ -94,7 +92,7 @@ class _Projections:
         return frames
 
     def read(self, batch: slice) -> np.ndarray:
-        prepared, self.repaired[batch.start] = self._prepare(batch, bool(self._spec.outline))
+        prepared, self.repaired[batch.start] = self._prepare(batch, bool(self._spec.identity.files))
         return prepared
 
     def _prepare(self, batch: slice, digest: bool = False) -> tuple[np.ndarray, int]:
@@ -130,7 +128,7 @@ def compute_data_term(
             data_term = DataTerm(backend, spec.problem.direct, projections.gaps_to_refill())
             samples = data_term.transform(projections, None if method == "none" else clean)
         samples = team.allreduce(samples)
-        if spec.outline:
+        if spec.identity.files:
             content = team.allreduce(added(projections.content))
             if team.rank == 0:
                 findings.content.keep(content.tobytes())

@@ -10,10 +10,8 @@ from itertools import count
 
 import msgspec
 import numpy as np
-from msgspec.structs import replace
 
 from nearhit.cluster.handle import Cluster, Member
-from nearhit.errors import NearhitError
 from nearhit.lamino.checks.examiner import Examiner, Task
 from nearhit.lamino.checks.sampling import Sampling
 from nearhit.libc import trim_heaps
@@ -54,39 +52,25 @@ class Examination:
     def run(self, files: Files) -> JobSpec:
         """Collective. The job as it is to be solved."""
         asked, mesh, g = self._asked, self._mesh, self._asked.problem.geometry
-        if (request := asked.request) is None:
+        if asked.settled:
             return asked
+        request = asked.request
         settled = self._findings.settled.get() if mesh.rank == 0 else None
         is_moot = not request.checks and None not in (request.axis, request.roll)
         if mesh.rank == 0 and is_moot and not settled:
             given = Settled(g.axis, request.roll or 0.0, (g.nz, g.z_offset))
-            settled = self._findings.settled.keep(given)
+            settled = self._keep(given)
         if settled := mesh.share(settled, Settled | None):
-            is_due = mesh.rank == 0 and request.checks and not self._findings.examined.get()
-            if mesh.share(is_due, bool):
-                self._check_inherited(settled, files)
             return asked.settle(settled)
         asked.check_thickness_is_known()
         if settled := self._settle(asked, files):
             settling.check_room(self._cluster, self._job, asked, asked.settle(settled), self._team)
-            self._findings.examined.keep(True)
-            settled = self._findings.settled.keep(settled)
+            settled = self._keep(settled)
         return asked.settle(mesh.share(settled, Settled))
 
-    def _check_inherited(self, settled: Settled, files: Files) -> None:
-        """Collective. The saves fit no other geometry, so it is checked as if it had been given."""
-        assert self._asked.request
-        given = replace(self._asked.request, axis=settled.axis, roll=settled.roll)
-        try:
-            if self._settle(replace(self._asked, request=given), files):
-                self._findings.examined.keep(True)
-        except settling.Unfit as refusal:
-            self._findings.refused.keep(True)
-            raise NearhitError(
-                f"{refusal}. An earlier release began this job: with the same options, --restart "
-                "examines the scan afresh, and --no-checks goes on from the last save"
-            ) from None
-        self._mesh.barrier()
+    def _keep(self, settled: Settled) -> Settled:
+        """With its grid, so that no later release chooses another."""
+        return self._findings.settled.keep(self._asked.settle(settled).settled or settled)
 
     def _settle(self, spec: JobSpec, files: Files) -> Settled | None:
         """Collective. Only the leader gets the result."""

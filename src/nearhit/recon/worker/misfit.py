@@ -51,4 +51,4 @@ def measure_misfit(
 
 def floor_can_move_mass(spec: JobSpec) -> bool:
     asked, has_floor = spec.request, spec.problem.nonnegative
-    return bool(asked and asked.checks and asked.tilt and spec.survey.is_wide and has_floor)
+    return bool(asked.checks and asked.tilt and spec.survey.is_wide and has_floor)

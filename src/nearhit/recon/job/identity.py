@@ -1,0 +1,145 @@
+"""What makes two commands ask for the same job: their options, outputs and raw scan.
+
+Nothing that is worked out from those takes part, so screening, checks and grids may change between
+releases without orphaning a stored job. Every option is in one of the three tables here.
+"""
+
+from collections.abc import Mapping
+from typing import Any
+
+import msgspec
+import numpy as np
+from msgspec.structs import asdict
+
+from nearhit.cache.policy.gates import DEFAULT_TOLERANCE
+from nearhit.lamino.solver.survey import DEFAULT_WEIGHTING
+from nearhit.recon.job.options import Options
+from nearhit.recon.job.scan_stamp import ScanStamp
+from nearhit.recon.job.spec import Identity, digest
+from nearhit.scans.content import added, content_part
+from nearhit.scans.frames import in_threads
+from nearhit.scans.mends import Mends
+from nearhit.scans.scan import Scan
+from nearhit.scans.source import ScanSource
+from nearhit.scans.volumes.spec import SaveFormat, format_for
+
+IN_IDENTITY: dict[str, Any] = {
+    "lamino_angle": None,
+    "reconstruction_type": "full",
+    "rotation_axis": None,
+    "rotation_axis_roll": None,
+    "slices": None,
+    "lamino_start_row": 0,
+    "lamino_end_row": -1,
+    "iterations": 80,
+    "tv_weight": (1.0,),
+    "weighting": None,
+    "allow_negative": False,
+    "no_checks": False,
+    "no_cache": False,
+    "tolerance": None,
+    "out_on_nodes": False,
+    "beam": None,
+}
+"""Options that count by their value. Each is left out at the value given here, which means what
+happened before the option existed. Never change such a value, even if the default changes."""
+
+IN_SCAN_OR_OUTPUTS = (
+    "out", "save_format", "path", "flat_file_name", "dark_file_name", "data_path", "flat_path",
+    "dark_path", "angles_path", "image_key_path", "angles_file", "angles_column", "angle_units",
+    "angle_step", "skip_angles", "normalised", "binning", "start_row", "end_row", "start_proj",
+    "end_proj", "remove_stripe_method", "bright_ratio", "flip",
+)  # fmt: skip
+"""Options that count by their effect on `scan_digests` or `outputs`, so a copied scan is alike."""
+
+IRRELEVANT = (
+    "pixel_size", "overwrite", "nodes", "cluster", "memory", "cache_memory", "save_every",
+    "work_dir", "interface", "report", "restart",
+)  # fmt: skip
+"""Options that leave the voxels and their place alone. A command that resumes may change them."""
+
+_IDLE_IN_FBP = ("iterations", "tv_weight", "allow_negative", "no_cache", "tolerance")
+_SAMPLED_FRAMES = 16
+
+
+def identity_of(scan: Scan, options: Options) -> Identity:
+    """Any corrections that `scan` has are ignored. A small scan is read through, if not yet."""
+    raw = scan.mended(Mends()) if scan.source.mends else scan
+    files = digest(ScanStamp(raw).text, frame_choice(raw.source)) if raw.is_large else ""
+    return Identity(canonical(asdict(raw.source) | asdict(options)), scan_digests(raw), files)
+
+
+def job_id(identity: Identity, options: Options) -> str:
+    """The id of a new job. A stored job keeps its own, so only `Asked` says what is the same."""
+    scan = {name: value for name, value in identity.scan.items() if value}
+    parts = identity.options, scan, identity.files, outputs(options)
+    return digest(msgspec.msgpack.encode(parts, order="sorted"))
+
+
+def canonical(given: Mapping[str, Any]) -> dict[str, Any]:
+    """The options that count, with one spelling for each meaning."""
+    asked = {name: given[name] for name, before in IN_IDENTITY.items() if given[name] != before}
+    as_if_left_out = {
+        "weighting": DEFAULT_WEIGHTING,
+        "tolerance": given["tolerance"] if given["no_cache"] else DEFAULT_TOLERANCE,
+    }
+    idle = _IDLE_IN_FBP if given["reconstruction_type"] == "fbp" else ()
+    return {
+        name: _plain(value)
+        for name, value in asked.items()
+        if name not in idle and (name, value) not in as_if_left_out.items()
+    }
+
+
+def outputs(options: Options) -> list[tuple[str, SaveFormat]]:
+    return [(str(path), format_for(str(path), options.save_format)) for path in options.outputs]
+
+
+def scan_digests(raw: Scan) -> dict[str, str]:
+    """One for each thing that the files hold, which is empty if they lack it.
+
+    A stored job is compared only in the things that its release knew, so more may be added.
+    """
+    layout = raw.layout
+    stacks = layout.projections, layout.flats, layout.darks
+    found = {
+        "exposures": _digest_arrays(*(frames.exposures if frames else None for frames in stacks)),
+        "monitor": _digest_arrays(*(frames.monitor if frames else None for frames in stacks)),
+        "invalid": _digest_arrays(np.array(layout.invalid) if len(layout.invalid) else None),
+    }
+    if not raw.is_large:
+        return found | {"frames": raw.fingerprint()}
+    source, frames = raw.source, raw.projections
+    preparation = source.normalised, source.binning, source.remove_stripe_method
+    return found | {
+        "sample": sample_digest(raw),
+        "references": digest([each.digest() if each else b"" for each in (raw.flats, raw.darks)]),
+        "angles": _digest_arrays(raw.angles),
+        "preparation": digest(preparation, frames.stack.dtype.str, frames.frame_shape),
+    }
+
+
+def sample_digest(scan: Scan) -> str:
+    """Of a few projections that are evenly spread in time."""
+    chosen = {len(scan.angles) * index // _SAMPLED_FRAMES for index in range(_SAMPLED_FRAMES)}
+    parts = in_threads(lambda at: content_part(scan.read_raw(at, at + 1), at), sorted(chosen))
+    return added(parts).tobytes().hex()
+
+
+def frame_choice(source: ScanSource) -> tuple[object, ...]:
+    """The options that say which projections of the files are read, and which way round."""
+    ranges = source.start_row, source.end_row, source.start_proj, source.end_proj
+    return source.data_path, source.image_key_path, source.flip, *ranges
+
+
+def _digest_arrays(*arrays: np.ndarray | None) -> str:
+    parts = [None if each is None else np.asarray(each, "<f8").tobytes() for each in arrays]
+    return digest(parts) if any(parts) else ""
+
+
+def _plain(value: Any) -> Any:
+    """As it comes back from JSON. Numbers that are equal get the same bytes."""
+    if isinstance(value, list | tuple):
+        return [_plain(each) for each in value]
+    is_number = isinstance(value, int | float) and not isinstance(value, bool)
+    return float(value) + 0.0 if is_number else value

@@ -1,0 +1,143 @@
+"""Jobs that 0.3.0 (commit 3bf9bc0) saved go on with what they began with, and ask nothing again.
+
+For each of `CASES` the archive holds the scan `NAME.h5`, that release's volume `NAME-whole.h5`, and
+the work folder of a job that was stopped after saving iteration 20. `refused` ran to its end, where
+the checks refused its volume. Never remake the archive with a later version.
+"""
+
+import shutil
+from pathlib import Path
+
+import h5py
+import pytest
+
+import nearhit
+from nearhit import NearhitError
+from nearhit.cluster.handle import Cluster
+from nearhit.recon import driver
+from nearhit.recon.command.same_request import Asked
+from nearhit.recon.job.identity import identity_of
+from nearhit.recon.job.migration import read_spec
+from nearhit.recon.job.options import Options
+from nearhit.scans import open_scan
+from nearhit.scans import scan as scans
+from nearhit.scans.source import ScanSource
+from nearhit.scans.volumes.reading import open_volume
+from nearhit.state.ledger import Ledger, list_jobs
+from tests.recon.archives import unpacked
+from tests.recon.jobs import distance, read
+
+ARCHIVE = Path(__file__).with_name("saved-by-0.3.0.tar.xz")
+FOLDER = Path("/tmp/nearhit-saved-0.3.0")
+CASES = {
+    "half": {"slices": 6, "tolerance": 0.1},  # a cached half turn, whose axis was found
+    "arc": {"slices": 6, "rotation_axis": 15.0},  # off centre, on the detector's width
+    "far": {"lamino_angle": 0.0, "rotation_axis": 10.0, "normalised": "attenuation"},  # widened
+    "plate": {"slices": 6, "rotation_axis": 16.0, "no_cache": True},  # wide, in a flickering beam
+    "large": {"slices": 6},  # counted as a large scan, with a frame left out
+}
+REFUSED = {"slices": 16, "rotation_axis": 32.0, "normalised": "attenuation", "no_cache": True}
+NO_EXAMINATION = """
+from nearhit.recon.job.spec import JobSpec
+from nearhit.recon.worker import settling
+del settling.settle, JobSpec._choose_geometry
+"""
+
+
+@pytest.fixture
+def saved(tmp_path, monkeypatch, gate):
+    """With a release that refuses every scan, and can find no axis and no grid."""
+
+    def refuse(*_, **__):
+        raise NearhitError("today's screening refuses it")
+
+    monkeypatch.setattr(driver, "screen", refuse)
+    (tmp_path / "sitecustomize.py").write_text(gate.code + NO_EXAMINATION)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
+    with unpacked(ARCHIVE, FOLDER):
+        yield
+
+
+def options_of(case):
+    usual = {"lamino_angle": 20.0, "iterations": 60, "out": f"{FOLDER}/{case}-out.h5", "nodes": 2}
+    return usual | CASES.get(case, REFUSED)
+
+
+def solve(case, **more):
+    return nearhit.reconstruct(FOLDER / f"{case}.h5", **options_of(case) | more)
+
+
+def is_found(case, **changes):
+    given = {"path": f"{FOLDER}/{case}.h5"} | options_of(case) | changes
+    source = ScanSource(**{n: given.pop(n) for n in given.keys() & ScanSource.__struct_fields__})
+    cluster, options = Cluster.open(FOLDER / f"{case}-out.h5.work"), Options(**given)
+    with open_scan(source) as scan:
+        asked = Asked(cluster, scan, options, identity_of(scan, options))
+        return asked.find(records := list_jobs(cluster.registry)) in records
+
+
+def check_volume(case, path):
+    whole = FOLDER / f"{case}-whole.h5"
+    assert distance(read(path), read(whole)) < (0.01 if case == "half" else 1e-4)
+    with open_volume(path) as ours, open_volume(whole) as theirs:
+        for name in ("rotation_axis", "rotation_axis_roll", "grid"):
+            assert ours.parameters[name] == theirs.parameters[name]
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_a_job_gives_the_volume_that_its_own_release_would(saved, monkeypatch, case):
+    if case == "large":
+        monkeypatch.setattr(scans, "LARGE_SCAN", 0)
+    run = solve(case)
+    assert (run.resumed_from, run.discarded) == ([20], 0)
+    assert any("nearhit 0.3.0 began" in notice for notice in run.notices)
+    assert any("followed the flicker" in notice for notice in run.notices) == (case == "plate")
+    check_volume(case, run.volumes[0])
+    assert [path.name for path in FOLDER.glob(f"*{case}-out*")] == [f"{case}-out.h5"]
+
+
+def test_it_is_migrated_once_and_then_outlasts_its_registry(saved, gate):
+    def interrupt(progress):
+        if (progress.saved_iteration or 0) >= 30:
+            raise KeyboardInterrupt
+
+    with gate.shut(45), pytest.raises(KeyboardInterrupt):
+        solve("plate", save_every=10, progress=interrupt)
+    registry = Cluster.open(work := FOLDER / "plate-out.h5.work").registry
+    [job] = list_jobs(registry)
+    spec = read_spec(Ledger(registry, job).spec())
+    assert (spec.format, spec.release, spec.settled.axis) == (3, "0.3.0", 16)
+    shutil.rmtree(work / "registry")
+    run = solve("plate")
+    assert run.job == job and run.resumed_from[-1] >= 30
+    check_volume("plate", run.volumes[0])
+
+
+def test_a_restart_meets_todays_screening_and_keeps_the_save_until_it_passes(saved):
+    with pytest.raises(NearhitError, match="today's screening"):
+        solve("arc", restart=True)
+    assert solve("arc").resumed_from == [20]
+
+
+@pytest.mark.parametrize("case", ["arc", "large"])
+def test_no_other_command_gets_the_job(saved, monkeypatch, case):
+    if case == "large":
+        monkeypatch.setattr(scans, "LARGE_SCAN", 0)
+    others = {
+        "lamino_angle": 21.0, "rotation_axis": 16.0, "rotation_axis_roll": 0.5, "slices": 8,
+        "iterations": 61, "tv_weight": (2.0,), "weighting": 0.25, "allow_negative": True,
+        "no_checks": True, "no_cache": True, "tolerance": 0.05, "reconstruction_type": "fbp",
+        "out": f"{FOLDER}/other.h5", "binning": 1, "start_row": 1, "end_proj": 40, "beam": "steady",
+        "flip": "up-down", "bright_ratio": 0.9, "remove_stripe_method": "ti", "angle_step": 4.0,
+    }  # fmt: skip
+    assert not [name for name, value in others.items() if is_found(case, **{name: value})]
+    assert is_found(case, path=str(shutil.copy(FOLDER / f"{case}.h5", FOLDER / "copy.h5")))
+    for dataset in ("data", "data_white", "data_dark"):
+        with h5py.File(path := shutil.copy(FOLDER / f"{case}.h5", FOLDER / "copy.h5"), "a") as file:
+            file["exchange"][dataset][1, 5, 5] += 1
+        assert not is_found(case, path=str(path))
+
+
+def test_a_later_format_names_its_release():
+    with pytest.raises(NearhitError, match=r"nearhit 9\.0 in format 4"):
+        read_spec(b'{"format": 4, "release": "9.0"}')
