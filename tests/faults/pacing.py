@@ -39,7 +39,9 @@ def with_a_save(rig):
 @contextmanager
 def no_rollback(rig, what):
     def epochs():
-        return {(event.job, event.epoch) for event in rig.history.of("epoch")}
+        """Planned ones are no rollback, which `check_saves` verifies."""
+        planned = {(e.job, e.epoch) for e in rig.history.of("recovery") if e.planned}
+        return {(event.job, event.epoch) for event in rig.history.of("epoch")} - planned
 
     before = epochs()
     yield
@@ -52,7 +54,8 @@ def blaming(rig, *names, once=False):
     """If there is a recovery, the first must name some of these nodes and no other."""
     before = rig.epoch()
     yield
-    reasons = {e.epoch: e.reason for e in rig.events("recovery") if e.epoch > before}
+    failures = [event for event in rig.events("recovery") if not event.planned]
+    reasons = {event.epoch: event.reason for event in failures if event.epoch > before}
     named = reasons and {*re.findall(r"node\d+", reasons[min(reasons)])}
     if (reasons and not (named and named <= {*names})) or (once and len(reasons) != 1):
         raise Broken("right node named", f"{names} failed, and the reasons are {reasons}")

@@ -212,7 +212,8 @@ def _(module):
     @around(module.Elector, "next_epoch")
     def _(elect, self, *more):
         if (joined := elect(self, *more)) and (recoveries := joined.team.recoveries):
-            note("recovery", job=self._job, epoch=joined.record.epoch, reason=recoveries[-1].reason)
+            last, epoch = recoveries[-1], joined.record.epoch
+            note("recovery", job=self._job, epoch=epoch, reason=last.reason, planned=last.planned)
         return joined
 
 

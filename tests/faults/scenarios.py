@@ -142,7 +142,7 @@ QUIET = _both(
 )
 
 CHANGES_FROM = 391
-CHANGES = [*_both(("flap", "worker"), ("flap", "error")), ("quick_losses",)]
+CHANGES = [*_both(("flap", "worker"), ("flap", "error")), ("quick_losses",), ("reboot",)]
 RUNS = 421
 
 

@@ -1,6 +1,7 @@
 """Faults that repeat, and nodes that come and go by plan."""
 
 import signal
+import time
 
 from tests.faults.pacing import goes_on, victim, with_a_save
 from tests.faults.rig import Broken
@@ -11,12 +12,13 @@ def _next_epoch(rig, epoch):
     rig.advance(1)
 
 
-def _step_until(rig, condition, rule, most=3):
+def _step_until(rig, condition, rule, most=3, pace=0.0):
     """The leader decides only between iterations, and while no save is running."""
     for _ in range(most):
         rig.wait_until_idle()
         if condition():
             return
+        time.sleep(pace)
         rig.advance(1)
     raise Broken(rule, f"not after {most} more iterations")
 
@@ -46,3 +48,14 @@ def quick_losses(rig, chance):
         rig.signal(rig.family(chance.choice(rig.team()), "worker"), signal.SIGKILL)
         _next_epoch(rig, epoch)
     _step_until(rig, lambda: (save := rig.last_save()) and save.iteration, "gains ground")
+
+
+def reboot(rig, chance):
+    """The job goes on without a node, and takes it back since its iterations are slow enough."""
+    with_a_save(rig)
+    name, epoch = chance.choice(rig.team()), rig.epoch()
+    rig.kill(name)
+    _next_epoch(rig, epoch)
+    rig.start_nodes(name)
+    _step_until(rig, lambda: name in rig.team(), "team grows", most=30, pace=1.0)
+    goes_on(rig)

@@ -16,8 +16,10 @@ from nearhit.recon.job.records import Endpoint
 from nearhit.recon.worker import election
 from nearhit.recon.worker.election import Election, State, Worker
 from nearhit.recon.worker.listener import PROBE_SECONDS
+from nearhit.recon.worker.regrouping import Offer
 from nearhit.recon.worker.team import Team
 from nearhit.state.records import JobRecord, Saved, Tile
+from nearhit.team.ending import Ending
 from nearhit.team.silence import SILENCE
 
 
@@ -32,7 +34,8 @@ class Node:
     starved_until: float = 0.0
     epoch: int = 0
     serving: bool = False
-    dismissed_from: int = 0
+    offer: Offer | None = None
+    """The last that it has accepted, as a leader."""
     unreached: set = field(default_factory=set)
 
 
@@ -44,7 +47,7 @@ class World:
         self.record, self.team = JobRecord("job.0"), Team([], [], [])
         self.raised_at, self.failed_at, self.beat = [], None, None
         self.cut, self.holders, self.registry_away_until = set(), set(), 0.0
-        self.beats_arrive = True
+        self.beats_arrive, self.growth_pays, self.offers = True, False, []
         self._queue, self._order = [], count()
         for name in self.nodes:
             self.start(name, self.chance.uniform(0, 2))
@@ -136,6 +139,7 @@ class World:
                     due = self.now + PROBE_SECONDS
                     yield PROBE_SECONDS
                     lost += self.now - due
+                    event = election.Probed(event.workers, event.wanted, self.beat)
             if isinstance(instruction, election.Leave):
                 return
             assert node.endpoint in instruction.team.endpoints
@@ -151,7 +155,7 @@ class World:
         while silence < SILENCE and epoch == self.record.epoch and self.record.status == "running":
             if any(p.endpoint != s or (p.epoch == epoch and not p.serving) for p, s in peers):
                 break
-            if node.dismissed_from == epoch:
+            if node.offer and node.offer.epoch == epoch:
                 break
             unheard = {p.member.name for p, _ in peers if not self._hears(name, p.member.name)}
             silence = silence + 0.5 if unheard else 0.0
@@ -189,8 +193,10 @@ class World:
                     self.record = replace(self.record, epoch=record.epoch + 1, team=encoded)
                     self.team = team
                     self.raised_at.append(self.now)
-            case election.Dismiss(epoch, leader, _):
-                self.nodes[leader.address[0]].dismissed_from = epoch
+            case election.MakeOffer(leader, offer):
+                self.offers.append(offer)
+                if self.growth_pays:
+                    self.nodes[leader.address[0]].offer = offer
             case election.ReportLoss(record, _, True) if record.epoch == self.record.epoch:
                 self.record = replace(self.record, status="failed")
                 self.failed_at = self.failed_at or self.now
@@ -205,4 +211,6 @@ class World:
         if node.starved_until > self.now:
             return Worker(node.member, State.STARVED)
         state = State.SERVING if node.serving else State.FREE
-        return Worker(node.member, state, endpoint, frozenset(node.unreached))
+        grows = node.offer and node.offer.epoch == self.record.epoch
+        ending = Ending("it grew", planned=node.offer.nodes) if grows else None
+        return Worker(node.member, state, endpoint, frozenset(node.unreached), ending)

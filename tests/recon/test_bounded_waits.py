@@ -113,7 +113,7 @@ def test_swaps_that_always_lose_end_with_an_error(tmp_path, monkeypatch):
 
 def test_a_team_that_stops_for_a_save_says_why_and_not_for_ever(monkeypatch):
     monkeypatch.setattr(saving, "PATIENCE", 0.2)
-    monkeypatch.setattr(saving, "Team", Mock())
+    monkeypatch.setattr(saving.Team, "of", lambda _: saving.Team([], [], []))
     monkeypatch.setattr(saving, "CopyGuard", Mock())
     saver, stalled = Mock(team=[], waiting_for="the disk of b"), threading.Event()
     saves = saving.Saving(saver, Mesh(0, ["a"]), [], 10, None, 8)

@@ -139,7 +139,7 @@ def test_spares_that_are_cut_off_leave_the_team_alone():
         assert world.works() and len(world.raised_at) == 1, seed
 
 
-def test_a_minority_takes_on_the_others_after_its_next_save_and_no_other_team_does():
+def test_nodes_that_return_are_offered_at_once_and_again_after_each_save():
     for seed in range(400):
         world = running(seed)
         whole = len(world.team.members)
@@ -153,12 +153,13 @@ def test_a_minority_takes_on_the_others_after_its_next_save_and_no_other_team_do
             world.start(name, 1)
         world.run(10)
         assert world.works() and len(world.raised_at) == epochs, seed
+        assert bool(world.offers) == (size < whole), seed
+        world.growth_pays = True
         for _ in range(2):
             world.save(world.nodes)
             world.run(10)
-            grows = 2 * size < whole
-            assert world.works() and len(world.raised_at) == epochs + grows, seed
-            assert len(world.team.members) == (whole if grows else size), seed
+            assert world.works() and len(world.raised_at) == epochs + (size < whole), seed
+            assert len(world.team.members) == whole, seed
 
 
 def strike(world):

@@ -22,3 +22,5 @@ class Ending(msgspec.Struct, frozen=True):
     evidence: Evidence = Evidence.OWN
     leave_out: bool = False
     """Whether later epochs should do without the blamed node, though its worker answers."""
+    planned: tuple[str, ...] = ()
+    """If nothing has failed, the nodes that are to join or leave."""

@@ -94,14 +94,17 @@ class Mesh:
         leave_out: bool = False,
     ) -> None:
         """Only the first call counts. `Ending` explains the arguments."""
+        self.end_with(Ending(reason, blamed, evidence, leave_out))
+
+    def end_with(self, ending: Ending) -> None:
         with self._lock:
             if self.ending:
                 return
-            self.ending = Ending(reason, blamed, evidence, leave_out)
+            self.ending = ending
             self.on_failure = None  # it would keep the epoch's arrays
             self.ended.set()
         for lane in reversed(self.lanes):
-            lane.close(partial(MeshBroken, reason))
+            lane.close(partial(MeshBroken, ending.reason))
         while self._cancels:
             self._cancels.pop()()
 

@@ -8,12 +8,14 @@ from nearhit.engine.tally import Tally
 from nearhit.scans.mends import LeftOut
 
 
-class Recovery(msgspec.Struct):
-    """One new epoch after a failure."""
+class Recovery(msgspec.Struct, omit_defaults=True):
+    """One new epoch, after a failure or a change of nodes."""
 
     iteration: int
     """The saved iteration from which the job went on, or 0 if there was none yet."""
     reason: str
+    planned: bool = False
+    """Whether nothing had failed, and nodes only came or went."""
 
 
 class RunReport(Tally):

@@ -19,6 +19,8 @@ from nearhit.cluster.membership.member import Member
 from nearhit.recon.job.records import Endpoint
 from nearhit.recon.job.run_report import Recovery
 from nearhit.recon.worker.blame import at_fault, explain
+from nearhit.recon.worker.failures import Failures
+from nearhit.recon.worker.regrouping import Offer, gain
 from nearhit.recon.worker.team import Team
 from nearhit.state.records import JobRecord
 from nearhit.team.ending import Ending
@@ -32,10 +34,12 @@ GATHER_AFTER_FAILURE = 1.5
 TURN = 0.8
 """Workers take turns to propose, so that even in a long election few are probing at once."""
 MINORITY_DELAY = 5.0
+SETTLING = 1.0
+"""Nodes that come within this time of one another are offered to the team together."""
 LOST_AFTER = 30.0
 """How long saved tiles may be out of reach before the job refuses to go on."""
 FUTILE = 25
-"""This many recoveries in a row from the same save stop the job."""
+"""This many failures in a row after the same save stop the job."""
 _LONGEST_NAP = 0.5
 _FIRST = 2
 """Workers up to this place in line look often. An invitation wakes the others."""
@@ -89,6 +93,8 @@ class Probed:
     workers: list[Worker]
     wanted: int | None = None
     """The size of team that the user has asked for."""
+    beat: tuple[int, int] | None = None
+    """The leader's, read after the probes."""
 
 
 @dataclass(frozen=True)
@@ -145,12 +151,11 @@ class Propose:
 
 
 @dataclass(frozen=True)
-class Dismiss:
-    """Ask the leader to end its epoch, so that a larger team can be chosen."""
+class MakeOffer:
+    """Tell the leader of nodes that could join. It ends its epoch at a save, if that pays."""
 
-    epoch: int
     leader: Endpoint
-    reason: str
+    offer: Offer
 
 
 @dataclass(frozen=True)
@@ -176,7 +181,15 @@ class Leave:
 
 
 Instruction = (
-    ReadRegistry | ProbeTeam | ProbeAll | CheckSave | Propose | Dismiss | ReportLoss | Join | Leave
+    ReadRegistry
+    | ProbeTeam
+    | ProbeAll
+    | CheckSave
+    | Propose
+    | MakeOffer
+    | ReportLoss
+    | Join
+    | Leave
 )
 
 
@@ -240,7 +253,8 @@ class Election:
         self._missing_at: float | None = None
         self._outcast = False
         """Whether the team may be at work, but out of the cluster's reach and so unable to save."""
-        self._counted_at = record.saved
+        self._news_at: float | None = self._now
+        """Of the last change that calls for a count of the spares, until they are counted."""
         self._room = self._most
 
     def _on_read(self, read: RegistryRead) -> Instruction:
@@ -249,6 +263,7 @@ class Election:
             return Leave()
         if record.epoch != self._record.epoch:
             self._watch(record)
+        self._note_news(read)
         self._record, self._candidates, team = record, read.candidates, self._team
         self._date = read.date
         if self._veteran and not (self._left and self._left.record.epoch == record.epoch):
@@ -260,7 +275,7 @@ class Election:
         if read.beat and read.beat != self._beat:
             self._beat, self._beat_at = read.beat, self._now
         workers = list(zip(team.members, team.endpoints, strict=True))
-        counting = self._counted_at != record.saved and self._should_count_spares()
+        counting = self._should_count_spares()
         # Spares take turns, or a team that is only slow would have to answer them all.
         quiet = self._now - max(self._beat_at, self._probed_at)
         if not counting and self._over_at is None and quiet < TURN * (self._place() - _FIRST):
@@ -286,28 +301,38 @@ class Election:
         if whole_team and (stopped or self._outcast):
             return self._take_turn()
         self._over_at = None
-        fresh, self._counted_at = self._counted_at != self._record.saved, self._record.saved
-        if fresh and State.SERVING in states and self._should_count_spares():
+        if State.SERVING in states and self._should_count_spares():
             return ProbeAll(self._record.epoch)
         return self._look_again()
 
+    def _note_news(self, read: RegistryRead) -> None:
+        """Spares are counted when nodes have come, and after each save, as a ban may have ended."""
+        if set(read.candidates) - set(self._candidates) or (
+            self._news_at is None and read.record and read.record.saved != self._record.saved
+        ):
+            self._news_at = self._now
+
     def _should_count_spares(self) -> bool:
-        """The first spare does so just after a save, when a new epoch costs least."""
-        in_team = {node.name for node in self._team.members}
-        spares = [name for name in self._candidates if name not in in_team]
-        possible = min(len(self._candidates), self._room)
-        return spares[:1] == [self._name] and 2 * len(in_team) < possible
+        """The first few spares do so in turn."""
+        if self._news_at is None or (place := self._place()) > _FIRST:
+            return False
+        has_room = len(self._team.members) < min(len(self._candidates), self._room)
+        return has_room and self._now - self._news_at >= SETTLING * (1 + place)
 
     def _on_spares_counted(self, probed: Probed) -> Instruction:
+        assert self._news_at is not None
+        starting = {worker.state for worker in probed.workers} & {State.GONE, State.STARVED}
+        if starting and self._now - self._news_at < GATHER_AT_START:
+            return ReadRegistry(SETTLING)
+        self._news_at, self._probed, team = None, probed, self._team
         self._room = min(self._most, probed.wanted or self._most)
-        ready = {worker.node.name: worker.unreached for worker in probed.workers if worker.endpoint}
-        connected = fully_connected(ready)
-        nodes = [worker.node for worker in probed.workers if worker.node.name in connected]
-        size, possible = len(self._team.members), len(self._team_for(nodes, self._room))
-        if 2 * size >= possible:
+        ready = [worker for worker in probed.workers if worker.endpoint]
+        nodes = [w.node for w in self._choose(ready, team.left_out, team.failures)]
+        seats = team.seats()
+        new = tuple(node.name for node in nodes if node.name not in seats)
+        if not new or (share := gain(team.members, nodes, self._most)) <= 0:
             return self._look_again()
-        reason = f"the job ran on {size} of {possible} nodes, and took on the others"
-        return Dismiss(self._record.epoch, self._team.endpoints[0], reason)
+        return MakeOffer(team.endpoints[0], Offer(self._record.epoch, new, share))
 
     def _take_turn(self) -> Instruction:
         if self._over_at is None:
@@ -330,6 +355,8 @@ class Election:
         assert self._over_at is not None
         waited, states = self._now - self._over_at, {worker.state for worker in probed.workers}
         self._turn_from = self._now  # or everyone's probes would starve the workers further
+        if self._beat and probed.beat not in (None, self._beat) and not self._outcast:
+            return self._look_again()  # the leader has woken during the probes
         if states & {State.SERVING, State.STARVED} and waited < LONGEST_STARVATION:
             return self._look_again()
         patience = GATHER_AFTER_FAILURE if self._veteran else GATHER_AT_START
@@ -338,6 +365,7 @@ class Election:
         if State.GONE in states and waited < patience:
             return self._look_again()
         self._endings = [worker.ending for worker in probed.workers if worker.ending]
+        self._endings = [each for each in self._endings if each.planned] or self._endings
         free = [worker for worker in probed.workers if worker.state is State.FREE]
         # A worker that could not be reached because it had ended says nothing about the link.
         restarted = set(self._restarted(free))
@@ -374,40 +402,47 @@ class Election:
         old, free = self._team, self._probed.workers
         unwanted = {ending.blamed for ending in self._endings if ending.leave_out}
         left_out = old.left_out | {node.life for node in old.members if node.name in unwanted}
-        connected = fully_connected({worker.node.name: worker.unreached for worker in free})
-        lost = (old.seats().keys() - connected) | set(self._restarted(free))
-        faulty = at_fault(self._endings, lost, len(old.members))
-        failures = old.failures.with_losses(faulty, self._date)
-        if old.members:
-            failures = failures.with_recovery(self._date)
-        chosen = self._choose(free, left_out, failures.banned(self._date))
+        planned = {name for ending in self._endings for name in ending.planned}
+        failures = self._failures(planned)
+        chosen = self._choose(free, left_out, failures)
         present = {worker.node.name for worker in free}
         missing = [node.name for node in old.members if node.name not in present]
         reason = explain(self._endings, self._restarted(free), missing)
         if self._outcast:
             reason = "the job's workers were cut off from the other nodes"
         recovery = Recovery(
-            _saved_iteration(self._record), reason or "the job's workers had stopped"
+            _saved_iteration(self._record), reason or "the job's workers had stopped", bool(planned)
         )
         recoveries = [*old.recoveries, recovery] if old.endpoints or self._record.saved else []
         endpoints = [worker.endpoint for worker in chosen if worker.endpoint]
         members = [worker.node for worker in chosen]
         team = Team(members, endpoints, recoveries, left_out, failures=failures)
-        if team.failures_since_save and team.failures_since_save % FUTILE == 0:
+        if not planned and team.failures_since_save and team.failures_since_save % FUTILE == 0:
             futile = f"the job failed {FUTILE} times without a new save, last because "
             futile += recovery.reason
             return Propose(self._record, team, futile)
         return Propose(self._record, team)
 
+    def _failures(self, planned: Set[str]) -> Failures:
+        """A node that was to join and can't is lost too, or it would be offered without end."""
+        old, free = self._team, self._probed.workers
+        connected = fully_connected({worker.node.name: worker.unreached for worker in free})
+        expected = old.seats().keys() ^ planned
+        lost = (expected - connected) | set(self._restarted(free))
+        faulty = lost if planned else at_fault(self._endings, lost, len(expected))
+        failures = old.failures.with_losses(faulty, self._date)
+        return failures.with_recovery(self._date) if old.members and not planned else failures
+
     def _restarted(self, free: list[Worker]) -> list[str]:
         seats = self._team.seats()
         return [w.node.name for w in free if seats.get(w.node.name, w.endpoint) != w.endpoint]
 
-    def _choose(self, free: list[Worker], left_out: Set[str], banned: Set[str]) -> list[Worker]:
+    def _choose(self, free: list[Worker], left_out: Set[str], failures: Failures) -> list[Worker]:
         """In order of rank. A spare takes a lost node's place, so that the others' rows stay.
 
-        The lives that are `left_out` and the names that are `banned` serve only if needed.
+        The lives that are `left_out` and the nodes that `failures` ban serve only if needed.
         """
+        banned = failures.banned(self._date)
         left_out = left_out | {worker.node.life for worker in free if worker.node.name in banned}
         connected = fully_connected({worker.node.name: worker.unreached for worker in free})
         ranks = {node.name: rank for rank, node in enumerate(self._team.members)}

@@ -92,10 +92,9 @@ class Elector:
             case election.ReadRegistry(after):
                 self._canvasser.invited.wait(after)
                 self._canvasser.invited.clear()
-                record, progress = self._read_record(), self._job_records.progress.peek()
+                record, beat = self._read_record(), self._beat()
                 if record and record.status == "running":
                     self._check_seat()
-                beat = (progress.epoch, progress.beat) if progress and progress.beat else None
                 names = [node.name for node in self._candidates()]
                 return election.RegistryRead(record, beat, names, time.time())
             case election.ProbeTeam(epoch, workers):
@@ -106,7 +105,9 @@ class Elector:
                 nodes = [(node, seats.get(node.name)) for node in self._candidates()]
                 self._free = found = self._canvass(epoch, nodes, latest=True)
                 orders = self._job_records.orders.peek()
-                return election.Probed(found, orders.settings.nodes if orders else None)
+                return election.Probed(
+                    found, orders.settings.nodes if orders else None, self._beat()
+                )
             case election.CheckSave(record, reachable):
                 if not self._catches_up(record):
                     missing = available(self._cluster, self._job, record, reachable)
@@ -117,14 +118,8 @@ class Elector:
                 self._propose(record, team)
                 if futile:
                     self._fail(record.epoch + 1, futile)
-            case election.Dismiss(epoch, leader, reason):
-                progress, orders = (
-                    self._job_records.progress.peek(),
-                    self._job_records.orders.peek(),
-                )
-                solving = progress and progress.iteration < progress.iterations
-                if solving and not (orders and orders.suspend):
-                    self._listener.start(self._listener.probe(leader, epoch + 1, reason)).result()
+            case election.MakeOffer(leader, offer):
+                self._listener.start(self._listener.offer(leader, offer)).result()
             case election.ReportLoss(record, text, final=True) if not self._is_starting_up():
                 self.refuse(record.epoch, text)
             case election.ReportLoss(record, text):
@@ -135,6 +130,10 @@ class Elector:
                 )
                 self._job_records.progress.post(waiting)
         return None
+
+    def _beat(self) -> tuple[int, int] | None:
+        progress = self._job_records.progress.peek()
+        return (progress.epoch, progress.beat) if progress and progress.beat else None
 
     def _check_seat(self) -> None:
         if awake() - self._seated_at > _SEAT_SECONDS:

@@ -48,6 +48,7 @@ from nearhit.recon.worker.misfit import Refused, floor_can_move_mass
 from nearhit.recon.worker.outside import Outside, Party
 from nearhit.recon.worker.pace import Pace
 from nearhit.recon.worker.previews import Previews
+from nearhit.recon.worker.regrouping import Changes
 from nearhit.recon.worker.saving import CONSTANT, Order, Saving
 from nearhit.recon.worker.standstill import Standstill
 from nearhit.recon.worker.team import Team
@@ -77,9 +78,10 @@ class Epoch:
     """One worker's work with one team, from the last save until the job or the team ends."""
 
     def __init__(
-        self, cluster: Cluster, job: str, spec: JobSpec, record: JobRecord, team: Team, mesh: Mesh
-    ) -> None:
-        self._cluster, self._job, self._spec = cluster, job, spec
+        self, cluster: Cluster, job: str, spec: JobSpec, record: JobRecord, team: Team, mesh: Mesh,
+        changes: Changes,
+    ) -> None:  # fmt: skip
+        self._cluster, self._job, self._spec, self._changes = cluster, job, spec, changes
         self._record, self._team, self._mesh = record, team, mesh
         self._node = team.members[mesh.rank]
         self._leads = mesh.rank == 0
@@ -153,6 +155,7 @@ class Epoch:
                 self._orders.settings.save_every,
                 sum(tile.nbytes for tile in self._tiles(Order.STATE).values()),
                 bool(self._spec.gathered),
+                self._changes,
             )
             stack.enter_context(touch_state(backend, self._engine))
             self._started = True

@@ -16,6 +16,7 @@ from typing import Any, TypeVar
 import msgspec
 
 from nearhit.recon.job.records import Endpoint
+from nearhit.recon.worker.regrouping import Changes, Offer
 from nearhit.team.ending import Ending, Evidence
 from nearhit.team.mesh import Mesh
 from nearhit.team.silence import LONGEST_STARVATION
@@ -41,8 +42,6 @@ class _Join(msgspec.Struct, tag=True):
 class _Probe(msgspec.Struct, tag=True):
     epoch: int
     """The latest that the caller knows of."""
-    reason: str = ""
-    """Why a worker that is in an earlier epoch is to leave it."""
 
 
 class _Errand(msgspec.Struct, tag=True):
@@ -51,7 +50,7 @@ class _Errand(msgspec.Struct, tag=True):
     request: msgspec.Raw
 
 
-_Request = _Join | _Probe | _Errand
+_Request = _Join | _Probe | _Errand | Offer
 
 
 class Answer(msgspec.Struct):
@@ -82,6 +81,7 @@ class Listener:
         self.on_errand: Callable[[msgspec.Raw], Awaitable[Any]] | None = None
         self._secret, self._epoch = secret, 0
         self._mesh: Mesh | None = None
+        self._changes: dict[int, Changes] = {}
         self._opened = asyncio.Event()
         self._tasks: set[asyncio.Task[None]] = set()
         self._strangers: dict[asyncio.Task[Any], None] = {}  # oldest first
@@ -104,13 +104,22 @@ class Listener:
         """Run a coroutine on the listener's loop, from any thread."""
         return asyncio.run_coroutine_threadsafe(call, self._loop)
 
-    async def probe(self, endpoint: Endpoint, epoch: int, reason: str = "") -> Answer | None:
+    async def probe(self, endpoint: Endpoint, epoch: int) -> Answer | None:
         """None if that worker is silent. If it is in an earlier epoch than this, it leaves."""
         try:
-            answer: Answer = await self._ask(endpoint, _Probe(epoch, reason), Answer, PROBE_SECONDS)
+            answer: Answer = await self._ask(endpoint, _Probe(epoch), Answer, PROBE_SECONDS)
             return answer
         except OSError as error:
             return Answer(False) if isinstance(error, NotListening) else None
+
+    async def offer(self, leader: Endpoint, offer: Offer) -> None:
+        """If it is lost, it is made again after the next save."""
+        with suppress(OSError):
+            await self._ask(leader, offer, bool, PROBE_SECONDS)
+
+    def changes_in(self, epoch: int) -> Changes:
+        """It holds the latest offer for that epoch."""
+        return self._changes.setdefault(epoch, Changes())
 
     async def send_errand(self, endpoint: Endpoint, request: Any, kind: Any, seconds: float) -> Any:
         """What that worker's `on_errand` returns. Any failure is an `OSError`."""
@@ -178,8 +187,11 @@ class Listener:
             elif isinstance(request, _Errand):
                 if self.on_errand and not self.retired:
                     await calls.send(line, await self.on_errand(request.request))
+            elif isinstance(request, Offer):
+                self.changes_in(request.epoch).offer = request
+                await calls.send(line, True)
             elif isinstance(request, _Probe):
-                self._hear_of(request.epoch, request.reason)
+                self._hear_of(request.epoch)
                 ending = self._mesh.ending if self._mesh else None
                 state = not self.retired, self.serving, set(self.unreached), self._epoch, ending
                 await calls.send(line, Answer(*state))
@@ -208,6 +220,6 @@ class Listener:
         finally:
             self._strangers.pop(task, None)
 
-    def _hear_of(self, epoch: int, reason: str = "") -> None:
+    def _hear_of(self, epoch: int) -> None:
         if self._mesh and self._epoch < epoch:
-            self._mesh.end(reason or f"epoch {epoch} has begun")
+            self._mesh.end(f"epoch {epoch} has begun")

@@ -74,13 +74,14 @@ def serve(assignment: jobs.Assignment) -> None:
         mesh = _mesh_of(cluster, job, record.epoch, team, listener)
         lost_errors.mesh, led = mesh, mesh.rank == 0
         log.info("epoch %d: rank %d of %d", record.epoch, mesh.rank, mesh.size)
+        changes = listener.changes_in(record.epoch)
         try:
             step_out = partial(_step_out, node, mesh, listener, job_records)
             with watch.paused(), replaced_if_stuck(mesh.ended, step_out, lost_errors.look):
                 listener.open_mesh(record.epoch, mesh, team.endpoints)
                 if team.recoveries:
                     _free_last_epoch()  # again, as some of its threads may have ended only now
-                Epoch(cluster, job, spec, record, team, mesh).run()
+                Epoch(cluster, job, spec, record, team, mesh, changes).run()
         except (*RECOVERABLE, NearhitError) as error:
             if isinstance(error, StateLost) and lost == record.saved:
                 # Every node was reachable twice running, so the copies themselves are damaged.

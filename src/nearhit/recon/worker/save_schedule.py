@@ -40,6 +40,11 @@ class Schedule:
         self._seconds: deque[float] = deque(maxlen=9)
         self.best_pace = math.inf
 
+    @property
+    def pace(self) -> float | None:
+        """The seconds of an iteration, once a few have been timed."""
+        return median(self._seconds) if len(self._seconds) > 2 else None
+
     def note_iteration(self, now: float) -> None:
         if self._set_up:
             self._seconds.append(now - self._last)

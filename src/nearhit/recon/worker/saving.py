@@ -16,14 +16,15 @@ import numpy as np
 
 from nearhit import waits
 from nearhit.clock import awake
-from nearhit.cluster.membership.member import Member
 from nearhit.cluster.registry.base import RegistryUnavailable
+from nearhit.recon.worker.regrouping import Changes, Regrouping
 from nearhit.recon.worker.save_schedule import LONGEST_GAP, Schedule
 from nearhit.recon.worker.team import Team
 from nearhit.state.errors import Fenced, SaveDelayed, StateLost
 from nearhit.state.records import JobRecord, Manifest, Tile
 from nearhit.state.saves.guard import LOOK_SECONDS, SCRUB_SECONDS, CopyGuard
 from nearhit.state.saves.saver import Saver, Staged
+from nearhit.team.ending import Ending
 from nearhit.team.mesh import PATIENCE, Mesh, MeshBroken
 
 log = logging.getLogger(__name__)
@@ -65,6 +66,7 @@ class Saving:
         every: int | None,
         state_bytes: int,
         gathers_volume: bool = True,
+        changes: Changes | None = None,
     ) -> None:
         self._saver, self._mesh = saver, mesh
         self.iterations, self._every = iterations, every
@@ -88,7 +90,8 @@ class Saving:
         self._left_out, self._failures = team.left_out, team.failures
         self._is_stuck = team.failures_since_save > 1
         """Whether the last epoch gained nothing, and this one has yet to."""
-        self._regrouping: tuple[Member, str, float] | None = None
+        self._changes = changes or Changes()
+        self._regrouping: Regrouping | None = None
         saver.avoid(self._left_out)
         mesh.on_end(saver.close)
         self._guard = CopyGuard(saver)
@@ -144,7 +147,9 @@ class Saving:
         """
         node = self._saver.team[self._mesh.names.index(without)]
         if node.life not in self._left_out:
-            self._regrouping = node, reason, rate
+            self._regrouping = Regrouping(
+                Ending(reason, without, leave_out=True), (node.life,), rate
+            )
             self._schedule.best_pace = min(self._schedule.best_pace, pace)
 
     def decide(self, iteration: int, urgent: bool) -> Order:
@@ -154,11 +159,10 @@ class Saving:
             self._delay = _ONE_DISK
             return Order.NONE
         last = iteration == self.iterations
-        if self._regrouping and not (last or urgent):
-            node, reason, rate = self._regrouping
+        if not (last or urgent) and (regrouping := self._due_regrouping(iteration)):
             redo = self._schedule.seconds_to_redo(iteration, max(self.saved, default=None))
-            if redo < self._state_bytes * (1 if self._constant else _WITH_DATA) / rate:
-                self._mesh.end(reason, node.name, leave_out=True)
+            if redo < self._state_bytes * (1 if self._constant else _WITH_DATA) / regrouping.rate:
+                self._mesh.end_with(regrouping.ending)
             return Order.REGROUP | (Order.STATE if self._constant else Order.EVERYTHING)
         if self._guard.lost and self._is_idle() and awake() - self._began > _RETRY_GAP:
             self._constant = []  # the nodes still have everything in memory
@@ -186,6 +190,12 @@ class Saving:
         if not due:
             return Order.NONE
         return Order.STATE if self._constant else Order.EVERYTHING
+
+    def _due_regrouping(self, iteration: int) -> Regrouping | None:
+        if not self._regrouping:
+            left, schedule = self.iterations - iteration, self._schedule
+            self._regrouping = self._changes.due(left, schedule.pace, schedule.cost)
+        return self._regrouping
 
     def _expects_a_failure(self, iteration: int) -> bool:
         """So soon that a save is due, whatever the schedule."""
@@ -286,19 +296,19 @@ class Saving:
 
     def _clear_the_way(self) -> None:
         """Collective. A save that is running would wait for the slow node as a partner too."""
-        life = self._mesh.share(self._regrouping and self._regrouping[0].life, str)
+        lives = self._mesh.share(self._regrouping and self._regrouping.avoided, list[str])
         self._saver.close()
         self.wait_until_idle()
         self._saver.reopen()
         self._mesh.check()
-        self._saver.avoid([life])
+        self._saver.avoid(lives)
 
     def _end_after_saving(self, iteration: int) -> None:
         """Collective. If the save fails, the team goes on as it is."""
         self.wait_until_idle()
         regrouping, self._regrouping = self._regrouping, None
         if regrouping and iteration in self.saved:
-            self._mesh.end(regrouping[1], regrouping[0].name, leave_out=True)
+            self._mesh.end_with(regrouping.ending)
         self._mesh.share(None, None)
 
     def wait_until_idle(self) -> None:

@@ -31,7 +31,8 @@ class Team(msgspec.Struct):
 
     @property
     def failures_since_save(self) -> int:
-        return sum(each.iteration == self.recoveries[-1].iteration for each in self.recoveries)
+        failures = (each for each in self.recoveries if not each.planned)
+        return sum(each.iteration == self.recoveries[-1].iteration for each in failures)
 
     def seats(self) -> dict[str, Endpoint]:
         return {node.name: seat for node, seat in zip(self.members, self.endpoints, strict=True)}
@@ -40,6 +41,6 @@ class Team(msgspec.Struct):
         """A save may have been committed since this team was chosen. It resumes from that one."""
         recoveries = list(self.recoveries)
         if len(recoveries) > len(Team.of(record).recoveries) and record.saved:
-            recoveries[-1] = Recovery(record.saved.iteration, recoveries[-1].reason)
+            recoveries[-1] = replace(recoveries[-1], iteration=record.saved.iteration)
         stored = replace(self, members=[], endpoints=[]) if self.key else self
         return msgspec.msgpack.encode(replace(stored, recoveries=recoveries))

@@ -1,0 +1,20 @@
+---
+topic: Failures
+summary: The team stops at a save to take on nodes that repay it
+---
+# Nodes that come and go
+
+## New nodes
+
+Four nodes joined four at iteration 11 of 400, and the job ended on four. A spare ended the epoch only if the team would more than double, since it
+knew neither the pace nor the cost of a save. It did so just after a commit, which still lost the iterations that had run beside that save.
+
+Now the spare only finds out who could join, and makes the leader an offer. The leader knows the rest. If it accepts, it orders a save in that iteration and ends the epoch after it,
+as for a straggler. Waiting for the next scheduled save was rejected on paper: that is up to a third of the job away, and a doubled team would then gain 1.5 times at best.
+
+A change is reckoned at 2 s, three saves and five iterations. The stragglers' 30 iterations would do for one size of job only: a save is under one iteration of an exact job, and ten of a cached one.
+
+A spare that reaches the team but can't be reached would be offered and refused for ever. So a node that was to join and doesn't has a [loss](failures-that-repeat.md) counted.
+
+The extra probes shifted the simulated elections' random delays, and seed 950 then showed an older fault: spares replaced a paused leader that had woken during their last probe.
+They now read its beat again after probing.

@@ -1,0 +1,71 @@
+"""When a working team stops at a save to change its nodes. See journal/nodes-that-come-and-go.md.
+
+It only decides, and reads no clock.
+"""
+
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import msgspec
+
+from nearhit.cluster.membership.member import Member
+from nearhit.team.ending import Ending
+
+_SECONDS, _SAVES, _ITERATIONS = 2.0, 3, 5
+"""What a change of team costs: an election; a save, a load and its check; a cold start."""
+_MOST_NAMED = 3
+
+
+class Regrouping(NamedTuple):
+    """An end of the epoch that is to follow a save."""
+
+    ending: Ending
+    avoided: tuple[str, ...] = ()
+    """The lives of nodes that should hold none of that save."""
+    rate: float = math.inf
+    """Bytes a second at which the slowest node can send its part."""
+
+
+class Offer(msgspec.Struct, frozen=True, tag=True):
+    """A spare tells the leader of an `epoch` that these `nodes` could join it."""
+
+    epoch: int
+    nodes: tuple[str, ...]
+    gain: float
+    """The share of each iteration's time that they would save."""
+
+
+class Changes:
+    """What the leader of one epoch has heard. Any thread may tell it."""
+
+    def __init__(self) -> None:
+        self.offer: Offer | None = None
+
+    def due(self, left: int, pace: float | None, save: float) -> Regrouping | None:
+        """With `left` iterations to go, each of `pace` seconds, and saves of `save` seconds."""
+        if pace is None or not (offer := self.offer):
+            return None
+        self.offer = None
+        if left * pace * offer.gain <= _SECONDS + _SAVES * save + _ITERATIONS * pace:
+            return None
+        return Regrouping(Ending(f"the job took on {_named(offer.nodes)}", planned=offer.nodes))
+
+
+def gain(before: Sequence[Member], after: Sequence[Member], tiles: int) -> float:
+    """The share of an iteration's time that the second team saves.
+
+    About half of the work is planes, which are dealt evenly, and half is rows, which come in whole
+    `tiles`. All nodes get the same, so the one with the fewest cores sets the pace.
+    """
+
+    def load(team: Sequence[Member]) -> float:
+        return (tiles / len(team) + math.ceil(tiles / len(team))) / min(n.cores for n in team)
+
+    return 1 - load(after) / load(before)
+
+
+def _named(nodes: Sequence[str]) -> str:
+    if len(nodes) > _MOST_NAMED:
+        return f"{len(nodes)} nodes"
+    return f"node{'s' * (len(nodes) > 1)} {', '.join(nodes)}"

@@ -1,0 +1,87 @@
+"""Nodes that join a running job, and nodes that leave it by plan."""
+
+import pytest
+
+from nearhit.cluster.membership.member import Member
+from nearhit.recon.worker.failures import FIRST_BAN, Failures
+from nearhit.recon.worker.regrouping import Changes, Offer, gain
+from tests.recon.simulated_elections import World
+
+
+def nodes(*cores):
+    return [Member(name="", cores=each) for each in cores]
+
+
+@pytest.mark.parametrize(
+    ("before", "after", "tiles", "share"),
+    [
+        ([1] * 4, [1] * 8, 128, 0.5),
+        ([1] * 4, [1] * 5, 8, 0.1),
+        ([4] * 4, [4] * 7 + [1], 128, -1),
+    ],
+    ids=["doubled", "as many tiles on the fullest node", "a weak node sets the pace"],
+)
+def test_what_a_larger_team_gains(before, after, tiles, share):
+    assert gain(nodes(*before), nodes(*after), tiles) == pytest.approx(share)
+
+
+@pytest.mark.parametrize(
+    ("share", "left", "save", "accepted"),
+    [
+        (0.5, 70, 5, True),
+        (0.5, 10, 5, False),
+        (0.5, 70, 60, False),
+        (0.02, 70, 5, False),
+        (0.02, 2000, 5, True),
+    ],
+)
+def test_an_offer_is_accepted_if_the_rest_of_the_job_repays_it(share, left, save, accepted):
+    changes = Changes()
+    changes.offer = Offer(1, ("x",), share)
+    assert not changes.due(left, None, save)
+    assert bool(changes.due(left, 2.0, save)) == accepted
+    assert not changes.due(left, 2.0, save)
+
+
+def without(seed, size, *away):
+    world = World(seed, size)
+    for name in away:
+        world.crash(name)
+    assert world.run(10, world.works)
+    world.save(world.nodes)
+    world.growth_pays = True
+    return world
+
+
+def test_nodes_that_start_together_are_taken_on_together_and_that_is_no_failure():
+    for seed in range(50):
+        world = without(seed, 8, *(new := ("node1", "node5", "node6")))
+        for name in new:
+            world.start(name, world.chance.uniform(0.3, 4))
+            world.run(world.chance.uniform(0, 0.5))
+        world.run(20)
+        assert world.works() and len(world.names()) == 8, seed
+        assert [recovery.planned for recovery in world.team.recoveries] == [True], seed
+        assert world.team.failures == Failures(), seed
+
+
+def test_a_faulty_node_is_taken_on_only_after_its_ban():
+    world = without(0, 4)
+    for _ in range(2):
+        world.start("node2", 0.5)
+        assert world.run(10, world.works)
+    for size in (3, 4):
+        world.save(world.nodes)
+        world.run(FIRST_BAN)
+        assert world.works() and len(world.names()) == size
+
+
+def test_a_spare_that_the_team_cannot_reach_soon_stops_interrupting_it():
+    world = without(0, 4, "node3")
+    hears = world._hears
+    world._hears = lambda one, other: hears(one, other) and (other != "node3" or one == other)
+    world.start("node3", 0.5)
+    for _ in range(100):
+        world.save(world.nodes)
+        world.run(1)
+    assert world.works() and len(world.raised_at) == 3
