@@ -1,6 +1,6 @@
 """Whether this nearhit gives the volumes of another installation, on each route of the engine.
 
-    python -m benchmarks.same_volumes OTHER_PYTHON
+    python -m benchmarks.same_volumes OTHER_PYTHON [SCAN...]
 
 Exact volumes must agree bit for bit. For cached ones it prints both sides' hits and drift.
 """
@@ -56,10 +56,10 @@ def solve(python: str, scan: Path, words: str, sockets: bool) -> tuple[np.ndarra
             return file["exchange/data"][()], hits
 
 
-def main(other: str) -> None:
+def main(other: str, *only: str) -> None:
     same = True
     with tempfile.TemporaryDirectory() as folder:
-        for name, words, sockets in CASES:
+        for name, words, sockets in (case for case in CASES if not only or case[0] in only):
             fields, scan = SCANS[name], Path(folder, f"{name}.h5")
             if not scan.exists():
                 write_scan(Simulator(Simulation(tilt=20, **fields)), scan)
@@ -85,4 +85,4 @@ def main(other: str) -> None:
 
 
 if __name__ == "__main__":
-    main(sys.argv[1])
+    main(*sys.argv[1:])

@@ -12,6 +12,7 @@ _HOMES = {
     "connect": "nearhit.cache.client",
     "find_geometry": "nearhit.trials.search",
     "reconstruct": "nearhit.recon.api",
+    "solve": "nearhit.arrays.solving",
 }
 
 __all__ = ["NearhitError"]

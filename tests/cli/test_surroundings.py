@@ -63,7 +63,7 @@ def test_such_a_name_is_read_and_printed(run, tmp_path):
     assert b"caf\xe9:/exchange/data" in run("info", LATIN).stdout
 
 
-@pytest.mark.parametrize("name", ["scan", "flat_file_name", "angles_file"])
+@pytest.mark.parametrize("name", ["flat_file_name", "angles_file"])
 def test_an_array_is_no_path(tmp_path, name):
     given = {"scan": "scan.h5", name: np.broadcast_to(0, (2000,) * 3)}
     with pytest.raises(nearhit.NearhitError, match=f"{name} must be a file's path, not ndarray"):

@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 import torch
 
-from nearhit.arrays.checking import BadArgument
+from nearhit.checking import BadArgument
 
 Linear = Callable[[np.ndarray], np.ndarray]
 

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from nearhit.arrays.checking import BadArgument, count, number, real_array
+from nearhit.checking import BadArgument, count, number, real_array
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import make_geometry
 

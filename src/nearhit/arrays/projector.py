@@ -12,8 +12,8 @@ import numpy as np
 from numpy.typing import ArrayLike
 from scipy.sparse.linalg import LinearOperator
 
-from nearhit.arrays.checking import BadArgument, count, finite_stack
 from nearhit.arrays.geometry import Geometry
+from nearhit.checking import BadArgument, count, finite_stack
 from nearhit.lamino import geometry as model
 from nearhit.lamino.native.fft import Fft, fast_length
 from nearhit.lamino.operators import spectra

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from contextlib import nullcontext
 from functools import partial
 from operator import call
-from typing import Any, cast
+from typing import TYPE_CHECKING, Any, cast
 
 import msgspec
 
@@ -27,13 +27,19 @@ from nearhit.recon.job.records import Progress
 from nearhit.recon.job.run_report import RunReport
 from nearhit.scans.source import FILE_FIELDS, ScanSource, as_path
 
+if TYPE_CHECKING:
+    from numpy.typing import ArrayLike
+
 
 def reconstruct(
-    scan: str | os.PathLike[str],
+    scan: "str | os.PathLike[str] | ArrayLike",
     *,
     lamino_angle: float,
     out: str | os.PathLike[str],
     progress: Callable[[Progress], None] | None = None,
+    angles: "ArrayLike | None" = None,
+    flats: "ArrayLike | None" = None,
+    darks: "ArrayLike | None" = None,
     **options: Any,
 ) -> RunReport | None:
     """Reconstruct a scan into `out`, and return the figures of the run.
@@ -42,11 +48,32 @@ def reconstruct(
     `no_cache=True`, `tv_weight=[0.5, 1]`, `memory="16G"`. `progress` is called as the job runs.
     Under `srun` or `mpirun`, the lowest of the ranks that make the same call gets the figures, and
     the others get None.
+
+    `scan` is a path, or frames `[angle, row, col]`. With frames, give the `angles` in degrees, and
+    either `flats` and `darks` or `normalised`.
     """
     began = time.monotonic()
     if progress is not None and not callable(progress):
         raise NearhitError(f"progress must be a function, not {type(progress).__name__}")
-    options |= {"path": scan, "lamino_angle": lamino_angle, "out": out}
+    options |= {"lamino_angle": lamino_angle, "out": out}
+    arrays = {"angles": angles, "flats": flats, "darks": darks}
+    if not (hasattr(scan, "shape") or isinstance(scan, list | tuple)) or isinstance(scan, str):
+        for name in (name for name, array in arrays.items() if array is not None):
+            raise NearhitError(
+                f"`{name}` goes with a scan that is an array. With a file, name other files by "
+                "angles_file, flat_file_name and dark_file_name"
+            )
+        return _from_file(options | {"path": scan}, progress, began)
+    from nearhit.scans import from_arrays  # it imports NumPy
+
+    with from_arrays.saved_as_scan({"scan": scan, **arrays}, options) as path:
+        report = _from_file(options | {"path": path}, progress, began)
+    return report and msgspec.structs.replace(report, scan=from_arrays.NAME)
+
+
+def _from_file(
+    options: dict[str, Any], progress: Callable[[Progress], None] | None, began: float
+) -> RunReport | None:
     names = options.keys() & ScanSource.__struct_fields__
     source = ScanSource(**{name: _plain(name, options.pop(name)) for name in names})
     with limits.heeding():

@@ -95,8 +95,8 @@ def as_path(field: str, value: object) -> str:
         return os.fsdecode(value)
     name = "scan" if field == "path" else field
     raise NearhitError(
-        f"{name} must be a file's path, not {type(value).__name__}. Save arrays first, such as in "
-        "an HDF5 file's /exchange/data, data_white, data_dark and theta"
+        f"{name} must be a file's path, not {type(value).__name__}. Only reconstruct takes "
+        "arrays, as its scan, angles, flats and darks"
     )
 
 

@@ -1,6 +1,5 @@
 """The engine in the calling process, with a team of one."""
 
-import tempfile
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from pathlib import Path
@@ -18,13 +17,12 @@ from nearhit.team.alone import Alone
 
 @contextmanager
 def engine_alone(
-    problem: Problem, survey: Survey, cores: int = 1
+    problem: Problem, survey: Survey, cores: int = 1, store: BandStore | None = None
 ) -> Iterator[tuple[Engine, CpuBackend]]:
-    """An engine whose arrays are all in memory, and its backend. The data term is still zero."""
-    narrow = starts_narrow(problem.tolerance, problem.tv_weights)
-    store, team = BandStore(Budget.unlimited(cores, narrow), Path(tempfile.gettempdir())), Alone()
-    with (
-        closing(store),
-        closing(CpuBackend(problem.geometry, team, store, Hardware([cores]))) as backend,
-    ):
+    """An engine and its backend, whose data term is still zero. By default all is in memory."""
+    if store is None:  # this one never opens a file or starts a thread
+        narrow = starts_narrow(problem.tolerance, problem.tv_weights)
+        store = BandStore(Budget.unlimited(cores, narrow), Path())
+    team = Alone()
+    with closing(CpuBackend(problem.geometry, team, store, Hardware([cores]))) as backend:
         yield Engine(problem, survey, backend, team), backend

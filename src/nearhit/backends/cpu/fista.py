@@ -182,8 +182,9 @@ class Fista:
                     if stepping is None:
                         continue
                     rows = cuts[stepping]
+                    start = None if beta else state.volume.floats(self._sample(rows))
                     sums[:2] += wave.step(rows, follower and follower.reader(rows.start))
-                    sums[2:] += self._compare_steps(rows, beta)
+                    sums[2:] += self._compare_steps(rows, beta, start)
                 if follower:
                     with domain.timed("forward"):
                         task, last = partial(follower.finished, stepping), number == len(turns) - 1
@@ -205,10 +206,21 @@ class Fista:
                 leader.run(partial(descend, slice(first, stop)), nullcontext(), later=bool(edges))
             wave.send_edges(edges, None)
 
-    def _compare_steps(self, rows: slice, beta: float) -> tuple[float, float]:
-        """The step is read from the momentum, which a narrow volume's rounding doesn't reach."""
-        sample = np.arange(rows.start, rows.stop), self._heights[rows]
-        step = self.state.momentum(sample) / beta if beta else self.state.volume.floats(sample)
+    def _sample(self, rows: slice) -> tuple[np.ndarray, np.ndarray]:
+        return np.arange(rows.start, rows.stop), self._heights[rows]
+
+    def _compare_steps(
+        self, rows: slice, beta: float, start: np.ndarray | None
+    ) -> tuple[float, float]:
+        """The step is read from the momentum, which a narrow volume's rounding doesn't reach.
+
+        The first step has none, and is measured from the sample of its `start`.
+        """
+        state, sample = self.state, self._sample(rows)
+        if start is None:
+            step = state.momentum(sample) / beta
+        else:
+            step = state.volume.floats(sample) - start
         last = self._last_step[rows].astype(np.float64)
         self._last_step[rows] = step
         return float((step * last).sum()), float((last * last).sum())

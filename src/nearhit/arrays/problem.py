@@ -1,0 +1,49 @@
+"""From the arguments of `nearhit.solve` to the engine's problem, by the rules of `recon`."""
+
+import numpy as np
+
+from nearhit.arrays.geometry import Geometry
+from nearhit.cache.policy.gates import DEFAULT_TOLERANCE
+from nearhit.checking import BadArgument, count, number
+from nearhit.engine.error_limits import check_tv_weights
+from nearhit.engine.payoff import reuse_pays
+from nearhit.engine.problem import Problem
+from nearhit.errors import NearhitError
+from nearhit.lamino.solver.grid import solved_geometry
+from nearhit.lamino.solver.survey import Survey, survey, views_to_survey
+from nearhit.recon.job.options import MOST_ITERATIONS
+
+
+def make_problem(
+    frames: np.ndarray,
+    geometry: Geometry,
+    iterations: int,
+    tv_weight: float,
+    weighting: float,
+    allow_negative: bool,
+    no_cache: bool,
+    tolerance: float | None,
+) -> tuple[Problem, Survey]:
+    """The problem, and the survey of a few of the frames from which its grid was chosen."""
+    if count("iterations", iterations) > MOST_ITERATIONS:
+        raise BadArgument(f"iterations must be at most {MOST_ITERATIONS}, not {iterations}")
+    weights, weighting = (_not_negative("tv_weight", tv_weight),), number("weighting", weighting)
+    tolerance = None if tolerance is None else _not_negative("tolerance", tolerance)
+    angles, tilt, axis = np.radians(geometry.angles), geometry.lamino_angle, geometry.rotation_axis
+    axis = geometry.detector[1] / 2 if axis is None else axis
+    found, slab = survey(frames[views_to_survey(angles)], tilt), (geometry.slices, 0)
+    try:
+        solved = solved_geometry(found, angles, tilt, geometry.detector, axis, slab, weighting)
+        check_tv_weights(found, weights)
+    except NearhitError as error:
+        raise BadArgument(str(error).replace("--tv-weight", "tv_weight")) from None
+    if tolerance is None and reuse_pays(solved, found, over_sockets=False):
+        tolerance = DEFAULT_TOLERANCE
+    tolerance = None if no_cache else tolerance
+    return Problem(solved, weights, int(iterations), not allow_negative, tolerance), found
+
+
+def _not_negative(name: str, value: float) -> float:
+    if number(name, value) < 0:
+        raise BadArgument(f"{name} must not be negative, but it is {value}")
+    return float(value)

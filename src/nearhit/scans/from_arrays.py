@@ -1,0 +1,88 @@
+"""A program's arrays as a scan file, for the time of one job."""
+
+import shutil
+import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+import h5py
+import numpy as np
+
+from nearhit.checking import BadArgument, real_array
+from nearhit.errors import NearhitError
+
+NAME = "the given arrays"
+"""What messages and reports call such a scan."""
+_DATASETS = {"scan": "data", "flats": "data_white", "darks": "data_dark", "angles": "theta"}
+_STAND_INS = {"angles": ("angle_step", "angles_file"), "flats": ("normalised", "flat_file_name")}
+
+
+@contextmanager
+def saved_as_scan(given: dict[str, Any], options: dict[str, Any]) -> Iterator[str]:
+    """The path of a temporary Data Exchange file. `given` has the arrays by their arguments' names.
+
+    Workers are other processes, perhaps on other machines, and read the scan again after a failure.
+    """
+    arrays = _checked(given)
+    for name, others in _STAND_INS.items():
+        if name not in arrays and all(options.get(other) is None for other in others):
+            raise BadArgument(f"a scan that is an array needs {name}, or {' or '.join(others)}")
+    _check_room(sum(array.nbytes for array in arrays.values()))
+    with tempfile.TemporaryDirectory(prefix="nearhit-arrays-") as folder:
+        path = str(Path(folder, "arrays.h5"))
+        try:
+            with h5py.File(path, "w") as file:
+                for name, array in arrays.items():
+                    _write(file, f"exchange/{_DATASETS[name]}", array)
+                if "angles" in arrays:
+                    file["exchange/theta"].attrs["units"] = str(
+                        options.get("angle_units") or "degrees"
+                    )
+        except OSError as error:
+            raise NearhitError(
+                f"{NAME} can't be copied to {folder}: {error}. Set TMPDIR to another folder"
+            ) from None
+        del arrays
+        try:
+            yield path
+        except NearhitError as error:
+            error.args = (str(error).replace(path, NAME),)
+            raise
+
+
+def _check_room(size: int) -> None:
+    if size > shutil.disk_usage(folder := tempfile.gettempdir()).free:
+        raise NearhitError(
+            f"{folder} has no room for a copy of {NAME}, of {size >> 20} MiB. "
+            "Set TMPDIR to a folder that has"
+        )
+
+
+def _write(file: h5py.File, name: str, array: np.ndarray) -> None:
+    """A frame at a time, since h5py first copies all of an array that is not contiguous."""
+    dataset = file.create_dataset(name, array.shape, array.dtype)
+    for index, part in enumerate(array):
+        dataset[index] = part
+
+
+def _checked(given: dict[str, Any]) -> dict[str, np.ndarray]:
+    arrays = {name: real_array(name, each) for name, each in given.items() if each is not None}
+    if (frames := arrays["scan"]).ndim != 3 or not frames.size:
+        raise BadArgument(
+            f"scan must be a path, or frames as [angle, row, col], not of the shape {frames.shape}"
+        )
+    for name in arrays.keys() & {"flats", "darks"}:
+        if arrays[name].ndim > 3 or arrays[name].shape[-2:] != frames.shape[1:]:
+            raise BadArgument(
+                f"{name} must be one or more frames of the shape {frames.shape[1:]}, "
+                f"not {arrays[name].shape}"
+            )
+        arrays[name] = arrays[name].reshape(-1, *frames.shape[1:])
+    if "angles" in arrays and arrays["angles"].shape != frames.shape[:1]:
+        raise BadArgument(
+            f"angles must have one value for each of the {len(frames)} frames, "
+            f"not the shape {arrays['angles'].shape}"
+        )
+    return arrays

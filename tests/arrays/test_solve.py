@@ -1,0 +1,179 @@
+"""`nearhit.solve`, against the command and the truth."""
+
+import gc
+import os
+import socket
+import subprocess
+import threading
+import weakref
+from functools import cache
+
+import h5py
+import numpy as np
+import pytest
+from scipy.ndimage import gaussian_filter
+
+import nearhit
+from nearhit.engine.iteration import Engine
+from nearhit.engine.payoff import ALWAYS_CACHE_VARIABLE
+from nearhit.lamino.operators.planes import Planes
+from nearhit.lamino.simulation.scan import Simulation, Simulator
+from tests.recon.jobs import distance, read
+
+SCANS = {
+    "fits": {},
+    "wide": {"sample_width": 2, "tilt": -30},
+    "refilled": {"sample_width": 2, "axis": 35},
+    "offset": {"sample_width": 1.4, "axis": 46.5},
+    "untilted": {"tilt": 0, "arc": 180},
+}
+
+
+@cache
+def scan(name="fits", size=64, slices=16):
+    fields = {"size": size, "slices": slices, "tilt": 20} | SCANS[name]
+    simulator = Simulator(Simulation(**fields))
+    frames = simulator.attenuation()
+    frames.flags.writeable = False
+    shape = frames.shape[1:], simulator.slices, simulator.axis
+    return frames, nearhit.Geometry(simulator.degrees, fields["tilt"], *shape)
+
+
+@pytest.fixture
+def tallies(monkeypatch):
+    """Of the solves that the test runs."""
+    found, run = [], Engine.run
+    monkeypatch.setattr(Engine, "run", lambda engine: found.append(run(engine)))
+    return found
+
+
+@pytest.mark.parametrize("name", SCANS)
+def test_it_gives_the_commands_volume(name, tmp_path, tallies):
+    frames, g = scan(name)
+    with h5py.File(tmp_path / "scan.h5", "w") as file:
+        file["exchange/data"], file["exchange/theta"] = frames, g.angles
+    nearhit.reconstruct(
+        tmp_path / "scan.h5", lamino_angle=g.lamino_angle, out=tmp_path / "v.h5", slices=g.slices,
+        rotation_axis=g.rotation_axis, rotation_axis_roll=0, normalised="attenuation",
+        no_checks=True, no_cache=True, nodes=2,
+    )  # fmt: skip
+    exact = nearhit.solve(frames, g, no_cache=True)
+    np.testing.assert_array_equal(exact, read(tmp_path / "v.h5"), strict=True)
+    assert 0 < distance(nearhit.solve(frames, g), exact) < 0.01
+    assert not tallies[0].lookups and tallies[1].hit_rate > 0.1
+
+
+def test_it_inverts_the_projector():
+    g = nearhit.Geometry(np.arange(90) * 4, 20, (44, 64), 20, 30.5)
+    z, y, x = np.ogrid[-10:10, -32:32, -32:32]
+    balls = [
+        (z - c) ** 2 + (y - b) ** 2 + (x - a) ** 2 < 20 for a, b, c in [(9, 3, 2), (-4, 14, -3)]
+    ]
+    volume = gaussian_filter(balls[0] + 2.0 * balls[1], 1)
+    assert distance(nearhit.solve(nearhit.Projector(g).forward(volume), g), volume) < 0.05
+
+
+def test_it_starts_no_process_opens_no_socket_and_leaves_nothing(monkeypatch):
+    frames, g = scan()
+    nearhit.solve(frames, g, 1)  # for its imports
+    backends, run = [], Engine.run
+    monkeypatch.setattr(Engine, "run", lambda e: (backends.append(weakref.ref(e.backend)), run(e)))
+    for owner, name in (subprocess, "Popen"), (os, "fork"), (socket, "socket"):
+        monkeypatch.setattr(owner, name, None)
+    threads, cores = set(threading.enumerate()), os.sched_getaffinity(0)
+    gc.disable()
+    try:
+        nearhit.solve(frames, g, 5)
+        assert backends[0]() is None
+    finally:
+        gc.enable()
+    assert set(threading.enumerate()) <= threads and os.sched_getaffinity(0) == cores
+
+
+def test_a_small_scan_is_solved_exactly_unless_a_tolerance_is_given(monkeypatch, tallies):
+    monkeypatch.delenv(ALWAYS_CACHE_VARIABLE)
+    nearhit.solve(*scan(), 5)
+    nearhit.solve(*scan(), 5, tolerance=0.1)
+    assert [bool(tally.lookups) for tally in tallies] == [False, True]
+
+
+@pytest.mark.parametrize("name", ["fits", "wide", "refilled"])
+def test_a_start_near_the_end_saves_iterations(name):
+    frames, g = scan(name)
+    end = nearhit.solve(frames, g, no_cache=True)
+    start = nearhit.solve(frames, g, 30, no_cache=True)
+    start.flags.writeable = False
+    cold, warm = (nearhit.solve(frames, g, 5, initial=x, no_cache=True) for x in (None, start))
+    assert distance(warm, end) < 0.6 * distance(cold, end)
+
+
+def test_a_start_of_zeros_is_the_default():
+    cold = nearhit.solve(*scan(), 12, no_cache=True)
+    np.testing.assert_array_equal(nearhit.solve(*scan(), 12, initial=0 * cold, no_cache=True), cold)
+
+
+def test_a_far_start_keeps_the_cache_on_course_and_passes_for_no_overshoot(tallies):
+    start = np.random.default_rng(0).random((16, 64, 64)) * nearhit.solve(*scan(), 20).max()
+    exact, cached = (nearhit.solve(*scan(), initial=start, no_cache=way) for way in (True, False))
+    assert distance(cached, exact) < 0.01
+    assert tallies[-1].hit_rate > 0.1 and not tallies[-2].discarded
+
+
+def test_a_restart_goes_back_to_the_start(monkeypatch, tallies):
+    end, estimate = nearhit.solve(*scan(), no_cache=True), Planes.lipschitz.func
+    monkeypatch.setattr(Planes, "lipschitz", property(lambda planes: estimate(planes) / 4))
+    volume = nearhit.solve(*scan(), 6, initial=end)
+    assert tallies[-1].discarded and distance(volume, end) < 0.02
+
+
+def test_what_memory_lacks_goes_to_the_work_dir(tmp_path):
+    g = nearhit.Geometry(np.arange(0, 360, 2), 20, (200, 320), 100)
+    frames = np.zeros(g.frames_shape, np.float32)
+    frames[:, 80:120, 130:190] = 1
+    with pytest.raises(nearhit.NearhitError, match=r"needs .* 280 MiB.* work_dir"):
+        nearhit.solve(frames, g, 3, no_cache=True, memory="280M")
+    exact = nearhit.solve(frames, g, 3, no_cache=True)
+    on_disk = {"memory": "280M", "work_dir": tmp_path}
+    np.testing.assert_array_equal(nearhit.solve(frames, g, 3, no_cache=True, **on_disk), exact)
+    assert distance(nearhit.solve(frames, g, 3, **on_disk), exact) < 0.01
+    assert not list(tmp_path.iterdir())
+
+
+def test_any_real_dtype_and_layout_will_do():
+    frames, g = scan()
+    other = np.asfortranarray(frames, ">f8")
+    np.testing.assert_array_equal(nearhit.solve(other, g, 3), nearhit.solve(frames, g, 3))
+
+
+@pytest.mark.parametrize("level", [0, 1])
+@pytest.mark.parametrize(("views", "tilt", "detector"), [(1, 20, (1, 2)), (9, 0, (1, 33))])
+def test_the_smallest_and_emptiest_scans(views, tilt, detector, level):
+    g = nearhit.Geometry(np.arange(views) * 20, tilt, detector, 1)
+    volume = nearhit.solve(np.full(g.frames_shape, level), g, 12)
+    assert volume.shape == nearhit.Projector(g).volume_shape
+    assert np.isfinite(volume).all() and volume.any() == bool(level)
+
+
+@pytest.mark.parametrize(
+    ("wrong", "words"),
+    [
+        ({"device": "cuda"}, "device must be \"cpu\", not 'cuda'"),
+        ({"geometry": None}, "geometry must be a nearhit.Geometry"),
+        ({"frames": np.zeros((3, 4))}, r"frames must have the shape .*\[angle, row, col\]"),
+        ({"frames": np.zeros((3, 4, 5), complex)}, "frames must hold real numbers"),
+        ({"initial": np.zeros((64, 16, 64))}, r"initial must have the shape \(16, 64, 64\)"),
+        ({"initial": np.full((16, 64, 64), np.nan)}, "initial must be finite"),
+        ({"iterations": 0}, "iterations must be a positive whole number"),
+        ({"iterations": 10**6}, "iterations must be at most"),
+        ({"tv_weight": -1}, "tv_weight must not be negative"),
+        ({"tv_weight": [1, 2]}, "tv_weight must be a finite number"),
+        ({"tv_weight": 1e5}, "tv_weight 100000 is too strong"),
+        ({"tolerance": np.nan}, "tolerance must be a finite number"),
+        ({"weighting": 2}, "weighting must lie between 0 and 1"),
+        ({"memory": "1M"}, "needs at least .* `memory` is 1 MiB"),
+    ],
+)
+def test_a_wrong_argument_is_named(wrong, words):
+    frames, g = scan()
+    with pytest.raises(nearhit.NearhitError, match=words):
+        nearhit.solve(**{"frames": frames, "geometry": g} | wrong)
