@@ -70,8 +70,8 @@ def install(folder, way, damage=(), again=False, unseen=False, slow=False, on_di
     """The leader's entries are damaged after each of the steps in `damage`, once the last save is
     committed, and only once unless `again`. The check before a step misses damage that is `unseen`,
     as if that came just after it. If `slow`, its answers come as late as they may. With `on_disk`,
-    the damage is done to the offloaded array of that name. The epoch ends once before each step in
-    `fail`."""
+    the damage is done to the offloaded array of that name. The epoch ends before each step in
+    `fail`, likewise once unless `again`."""
     saving = []
     if unseen:
         Entries.are_sound = lambda self: True
@@ -91,7 +91,7 @@ def install(folder, way, damage=(), again=False, unseen=False, slow=False, on_di
             with open(Path(folder, "steps"), "a") as file:
                 facts = {"narrow": self.narrow, "convolves": backend.planes.operator.convolves}
                 print(json.dumps({"done": done, **facts}), file=file)
-            if done in fail and not struck.exists():
+            if done in fail and (again or not struck.exists()):
                 struck.touch()
                 saving[0].wait()
                 raise Damaged("a test ended the epoch")

@@ -96,10 +96,20 @@ def test_a_lasting_bad_spot_under_the_total_is_never_computed_on(tmp_path, monke
         solve(tmp_path, "cached.h5", nodes=1)
 
 
-def test_entries_that_are_always_damaged_in_use_stop_the_job(tmp_path, monkeypatch):
+def test_a_job_saves_its_way_past_entries_that_are_always_damaged_in_use(tmp_path, monkeypatch):
     simulate(tmp_path / "scan.h5", size=32, slices=8)
+    exact = solve(tmp_path, "exact.h5", slices=8, no_cache=True)
     hooks.use(monkeypatch, tmp_path, "shared", damage=(7,), again=True, unseen=True)
-    with pytest.raises(NearhitError, match="did not match its checksum"):
+    run = solve(tmp_path, "cached.h5", slices=8, save_every=5)
+    assert run.resumed_from[0] == 5 < run.resumed_from[-1]
+    assert all("did not match its checksum" in each.reason for each in run.recoveries)
+    assert_on_course(run, exact)
+
+
+def test_a_step_that_always_fails_stops_the_job(tmp_path, monkeypatch):
+    simulate(tmp_path / "scan.h5", size=32, slices=8)
+    hooks.use(monkeypatch, tmp_path, "shared", fail=(7,), again=True)
+    with pytest.raises(NearhitError, match=r"without a new save.*a test ended the epoch"):
         solve(tmp_path, "cached.h5", slices=8, save_every=5)
 
 

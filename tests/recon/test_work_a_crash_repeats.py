@@ -91,6 +91,10 @@ def test_a_single_failure_or_rare_ones_add_no_save(job, dates):
     assert job((), team=after_failures(*dates)) == job(())
 
 
+def test_no_save_is_added_to_those_asked_for_while_the_job_reaches_them(job):
+    assert job((), 30, team=after_failures(-30, -SET_UP, saves=[0, 30]))[1] == [30, 60, 90]
+
+
 def test_after_an_epoch_that_gained_nothing_the_first_iteration_is_saved(job):
     assert job((), 90, team=after_failures(-86_400, -SET_UP, saves=[0, 0]))[1] == [1, 90]
 

@@ -90,6 +90,9 @@ class Saving:
         self._left_out, self._failures = team.left_out, team.failures
         self._is_stuck = team.failures_since_save > 1
         """Whether the last epoch gained nothing, and this one has yet to."""
+        periods = [recovery.iteration // every for recovery in team.recoveries[-2:] if every]
+        self._every_suffices = len(set(periods)) > 1
+        """Whether the last epoch reached a save that the user asked for. Then none is added."""
         self._changes = changes or Changes()
         self._regrouping: Regrouping | None = None
         saver.avoid(self._left_out)
@@ -199,11 +202,13 @@ class Saving:
 
     def _expects_a_failure(self, iteration: int) -> bool:
         """So soon that a save is due, whatever the schedule."""
-        if self._retry_after is not None or not self._idle.is_set():
+        if self._every_suffices or self._retry_after is not None:
             return False
+        if self._is_stuck:
+            return self.wait()  # for the repair of the save that was loaded
         gap, left = awake() - self._began, self.iterations - iteration
         interval = self._failures.interval(time.time())
-        return self._is_stuck or self._schedule.is_due_between_failures(gap, left, interval)
+        return self._idle.is_set() and self._schedule.is_due_between_failures(gap, left, interval)
 
     def _is_time_to_retry(self) -> bool:
         return self._retry_after is not None and awake() - self._ended >= self._retry_after
