@@ -1,5 +1,6 @@
 """Nodes with real sockets, disks and registry, in one process so that tests can steer each step."""
 
+import errno
 import os
 import shutil
 import sys
@@ -89,11 +90,13 @@ class Rig(Cluster):
     def holders(self, pack: str) -> list[str]:
         return [name for name in self._running if pack in self.store(name).packs()]
 
-    def new_epoch(self, pager=None, memory=1 << 30) -> list[Saver]:
+    def new_epoch(self, pager=None, memory=1 << 30, copies=None) -> list[Saver]:
         """A saver for each node that is up; the first leads."""
         record = self.ledger.raise_epoch(self.ledger.read(), b"team")
         team = [node for node in self.nodes.values() if node.up]
-        savers = [Saver(self, JOB, record.epoch, node, team, pager, memory) for node in team]
+        savers = [
+            Saver(self, JOB, record.epoch, node, team, pager, memory, copies) for node in team
+        ]
         self._savers += savers
         return savers
 
@@ -125,6 +128,18 @@ class Rig(Cluster):
         if repair:
             savers[0].repair(manifest)
         return savers, manifest
+
+
+def on_disk(rig, node, step, action):
+    def hook(reached, details):
+        if reached == step and Path(details["folder"]).is_relative_to(rig.nodes[node].data_dir):
+            action()
+
+    return hook
+
+
+def no_space():
+    raise OSError(errno.ENOSPC, "No space left on device")
 
 
 def flip(path: Path, offset: int) -> None:

@@ -1,13 +1,11 @@
 """Crashes at every step, and disks, wires and leaders that misbehave."""
 
-import errno
 import itertools
 import shutil
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from pathlib import Path
 from typing import get_args
 
 import numpy as np
@@ -21,7 +19,7 @@ from nearhit.state.errors import Fenced, SaveDelayed, StateLost
 from nearhit.state.saves.saver import available
 from nearhit.wire import WireError, WireTimeout
 from nearhit.wire.connection import Connection
-from tests.state.rig import JOB, flip, rows_at
+from tests.state.rig import JOB, flip, no_space, on_disk, rows_at
 
 
 class Crash(WireError):
@@ -78,13 +76,13 @@ def test_a_crash_at_any_step_of_recovery(make_rig, hooks):
     for position in itertools.count():
         rig = make_rig("aaaa")
         rig.save(rig.new_epoch()[:1], 10)
-        rig.wipe("n1")
-        passed = crash_at(rig, hooks, position, "n2")
+        rig.wipe("n2")
+        passed = crash_at(rig, hooks, position, "n1")
         with suppress(Crash, SaveDelayed, StateLost):
             rig.resume()
         hooks.clear()
         seen.update(passed)
-        rig.wipe("n2")
+        rig.wipe("n1")
         _, manifest = rig.resume()
         assert manifest.iteration == 10
         assert rig.holders(manifest.tiles[0].pack) == ["n0", "n3"]
@@ -250,7 +248,7 @@ def test_a_save_is_not_committed_if_a_tile_that_it_carries_over_is_gone(make_rig
     rig = make_rig("aaaa")
     savers = rig.new_epoch()
     data = rig.secure(savers[2:3], 0, "data")
-    rig.wipe("n2"), rig.wipe("n3")
+    rig.wipe("n2"), rig.wipe("n0")
     with pytest.raises(StateLost, match="no disk holds 6 tiles from data/0"):
         rig.save(savers[:1], 1, data)
     assert rig.ledger.read().saved is None
@@ -296,18 +294,6 @@ def test_a_damaged_list_of_tiles_is_not_committed(rig):
     with pytest.raises(SaveDelayed, match="damaged"):
         savers[0].commit(1, [replace(first, offset=first.offset ^ 4096), *rest], b"")
     assert rig.ledger.read().saved is None
-
-
-def on_disk(rig, node, step, action):
-    def hook(reached, details):
-        if reached == step and Path(details["folder"]).is_relative_to(rig.nodes[node].data_dir):
-            action()
-
-    return hook
-
-
-def no_space():
-    raise OSError(errno.ENOSPC, "No space left on device")
 
 
 @pytest.mark.parametrize("step", ["pack.opened", "pack.writing", "pack.written"])

@@ -222,11 +222,11 @@ def save_spread(savers, iteration):
     return savers[0].commit(iteration, tiles, b""), dict(rows)
 
 
-@pytest.mark.parametrize(("hosts", "partners"), [("ab", 1), ("abc", 2), ("abcdefghijkl", 4)])
+@pytest.mark.parametrize(("hosts", "partners"), [("ab", 1), ("abc", 2), ("abcdefghijkl", 2)])
 def test_a_large_save_is_spread_evenly_over_few_pairs_of_disks(make_rig, spread, hosts, partners):
     manifest, _ = save_spread(make_rig(hosts).new_epoch(), 1)
     holders = {tile.pack: tile.holders for tile in manifest.tiles}.values()
-    assert set(Counter(second for _, second in holders).values()) == {partners}
+    assert set(Counter(second for _, second in holders).values()) == {saver_module.MOST_PACKS}
     assert len(set(holders)) == partners * len(hosts)
     assert len(set(map(frozenset, holders))) == partners * len(hosts) // 2
 

@@ -16,6 +16,14 @@ def node(
     name: Annotated[
         str | None, typer.Option(help="Unique in the cluster. By default the host name.")
     ] = None,
+    rack: Annotated[
+        str,
+        typer.Option(
+            metavar="NAME",
+            show_default=False,
+            help="The same for nodes that may fail together. By default Slurm's switch, if any.",
+        ),
+    ] = "",
     listen: Annotated[
         str, typer.Option(metavar="HOST", help="0.0.0.0 lets other machines connect.")
     ] = "127.0.0.1",
@@ -56,7 +64,9 @@ def node(
     from nearhit.cluster.launch import networks
     from nearhit.cluster.launch import node as this_node
     from nearhit.cluster.options import NodeOptions
+    from nearhit.errors import check_recordable
 
+    check_recordable(rack)
     if secret_file:
         os.environ[SECRET_FILE_VARIABLE] = str(secret_file.resolve())  # workers inherit it
     if interface:
@@ -73,6 +83,7 @@ def node(
         memory=memory,
         cache_memory=cache_memory,
         cache_only=cache_only,
+        rack=rack,
         listen=listen,
         advertise=advertise or this_node.default_advertise(listen),
         port=port,

@@ -28,6 +28,7 @@ class NodeOptions(msgspec.Struct, frozen=True, kw_only=True):
     cache_memory: int
     memory: int | None = None
     cache_only: bool = False
+    rack: str = ""
     listen: str = LOOPBACK
     advertise: str = LOOPBACK
     port: int = 0  # the first of four in a row; 0 takes any free ones

@@ -36,6 +36,13 @@ def machine_identity() -> str:
     return f"{socket.gethostname()}/{hashlib.sha256(boot).hexdigest()[:8]}"
 
 
+def slurm_rack() -> str:
+    """The switches or the block above this machine, as Slurm tells its tasks: `top.leaf.node`."""
+    levels = os.environ.get("SLURM_TOPOLOGY_ADDR", "").split(".")
+    pattern = os.environ.get("SLURM_TOPOLOGY_ADDR_PATTERN")  # a node's name may have dots too
+    return ".".join(levels[: pattern.count(".") if pattern else -1])
+
+
 def may_share_loopback(one: str, other: str) -> bool:
     """False only for identities that are known to name different machines."""
     (name, _, boot), (other_name, _, other_boot) = one.partition("/"), other.partition("/")

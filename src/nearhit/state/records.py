@@ -11,6 +11,7 @@ from nearhit.errors import NearhitError
 from nearhit.state.packs import EXTENT_SIZE, Extent, checksum
 
 FORMAT = 1
+LEAST_COPIES = 2
 
 Status = Literal["running", "interrupted", "done", "failed", "cancelled"]
 
@@ -61,6 +62,8 @@ class Saved(msgspec.Struct, frozen=True):
     iteration: int
     epoch: int
     manifest: Tile
+    copies: int = LEAST_COPIES
+    """On how many disks it is to be kept, by whoever looks after it."""
 
 
 class Receipt(msgspec.Struct, frozen=True):

@@ -25,7 +25,7 @@ from nearhit.cluster.membership import control, roster
 from nearhit.cluster.membership.member import Member, Pids
 from nearhit.cluster.options import NodeOptions
 from nearhit.cluster.registry.base import RegistryUnavailable
-from nearhit.cluster.resources import machine_identity, machine_memory
+from nearhit.cluster.resources import machine_identity, machine_memory, slurm_rack
 from nearhit.errors import NearhitError
 from nearhit.wire import Address, handshake
 from nearhit.wire.connection import Connection
@@ -237,6 +237,7 @@ class Agent:
         return Member(
             name=options.name,
             host=self._host,
+            rack=options.rack or slurm_rack(),
             cache_only=options.cache_only,
             agent=self._advertised(self._state_server.address),
             control=self._advertised(self._control_server.address),

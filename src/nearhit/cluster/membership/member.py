@@ -18,6 +18,7 @@ class Member(msgspec.Struct, frozen=True, kw_only=True, gc=False):
 
     name: str
     host: str = ""  # the same for nodes that share a machine, and so its disks and memory
+    rack: str = ""  # the same for nodes that are likely to fail together; empty if not known
     up: bool = True
     draining: bool = False  # told to stop: it still serves its disk, but takes no more work
     cache_only: bool = False

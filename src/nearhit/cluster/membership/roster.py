@@ -51,7 +51,7 @@ class View(msgspec.Struct, frozen=True, dict=True):
 
     @cached_property
     def in_order(self) -> list[Member]:
-        return sorted(self.members.values(), key=lambda member: _natural(member.name))
+        return sorted(self.members.values(), key=lambda member: natural_order(member.name))
 
     @property
     def poll_interval(self) -> float:
@@ -133,6 +133,6 @@ class Roster:
 
 
 @cache
-def _natural(name: str) -> str:
+def natural_order(name: str) -> str:
     """Sorts node2 before node10."""
     return re.sub(r"\d+", lambda digits: digits[0].zfill(12), name)

@@ -109,7 +109,7 @@ class Saving:
     @property
     def notice(self) -> str:
         """What the user should know about the saves, if anything."""
-        return self._delay or self._guard.problem
+        return self._delay or self._guard.problem or self._saver.shortage
 
     @property
     def can_save(self) -> bool:
@@ -130,6 +130,8 @@ class Saving:
         self._constant = [tile for tile in manifest.tiles if tile.name.startswith(CONSTANT)]
         if self._mesh.rank == 0:
             self._keep(manifest)
+            if self._saver.is_held_by_departed_nodes(self._constant):
+                self.forget_data_term()
             if self._saver.can_save:
                 self._in_background(lambda: self._saver.repair(manifest))
         return manifest

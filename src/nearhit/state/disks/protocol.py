@@ -28,6 +28,8 @@ class Disk(msgspec.Struct, frozen=True, array_like=True):
     id: str
     host: str
     address: Address
+    rack: str = ""
+    draining: bool = False
 
 
 class _Message(msgspec.Struct, frozen=True, tag=True):

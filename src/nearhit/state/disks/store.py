@@ -72,10 +72,10 @@ def shared_stores(cluster_folder: Path | None, run: str) -> list["PackStore"]:
     return handoff + node_stores(cluster_folder, run)
 
 
-def node_stores(cluster_folder: Path, run: str) -> list["PackStore"]:
-    """Those of the shared stores that are nodes' own."""
+def node_stores(cluster_folder: Path, run: str, but: Collection[str] = ()) -> list["PackStore"]:
+    """Those of the shared stores that are nodes' own, except those of the nodes in `but`."""
     nodes = cluster_folder / "nodes"
-    return _in_use([PackStore(nodes / name, run) for name in names_in(nodes)])
+    return _in_use([PackStore(nodes / name, run) for name in names_in(nodes) if name not in but])
 
 
 def _in_use(stores: list["PackStore"]) -> list["PackStore"]:

@@ -98,12 +98,11 @@ class Copies:
             raise lost(saved.iteration, [f"{contents.describe()}: {error}"]) from None
         return bytes(encoded)
 
-    def ensure_two(self, packs: list[PackContents], *, verify: bool) -> None:
-        """Give each pack two independent copies, or raise `SaveDelayed` after doing what can be.
+    def ensure(self, packs: list[PackContents], *, verify: bool) -> None:
+        """Give each pack the copies that the placement wants, as far as can be.
 
-        With `verify`, a copy counts only once its holder has read it through, and damaged
-        copies beyond the two are mended as well. The error is `StateLost` if some pack has no copy
-        left at all.
+        Raises `SaveDelayed` unless they are then enough, and `StateLost` if some pack has no copy
+        left at all. With `verify`, a copy counts only once its holder has read it through.
         """
         if not self._listing()[0]:
             self._peers.silent.clear()
@@ -116,10 +115,10 @@ class Copies:
             return [d for d in self.holders(pack) if d.id in asked and d not in good.get(pack, ())]
 
         lacking = [
-            c for c in packs if rotten(c.pack) or not self._placement.enough(good.get(c.pack, ()))
+            c for c in packs if rotten(c.pack) or not self._placement.apart(good.get(c.pack, ()))
         ]
         problems = parallel_map(
-            lambda c: self._ensure_two(c, good.get(c.pack, []), rotten(c.pack)), lacking, FAN_OUT
+            lambda c: self._complete(c, good.get(c.pack, []), rotten(c.pack)), lacking, FAN_OUT
         )
         for kind in (StateLost, SaveDelayed):
             if error := next((p for p in problems if isinstance(p, kind)), None):
@@ -174,39 +173,39 @@ class Copies:
                 holders.setdefault(pack, []).append(disk)
         return set(held), holders
 
-    def _ensure_two(
+    def _complete(
         self, contents: PackContents, good: list[Disk], rotten: list[Disk]
     ) -> NearhitError | None:
-        placement, good = self._placement, list(good)
-        listed = self.holders(contents.pack)
-        spread = placement.disks[hash(contents.pack) % len(placement.disks)]
-        answered = self._listing()[0]
+        placement, good, answered = self._placement, list(good), self._listing()[0]
+        silent = {d.node: "it doesn't answer" for d in placement.disks if d.id not in answered}
         problems: dict[str, str] = {}
-        for disk in dict.fromkeys(listed + placement.ring_from(good[0] if good else spread)):
-            if placement.enough(good):
-                break
-            if disk in good or not placement.helps(disk, good):
-                continue
-            if disk.id not in answered:
-                problems[disk.node] = "it doesn't answer"
-                continue
+
+        def copy_to(disk: Disk) -> bool:
             try:
                 self._restore(contents, disk, good)
             except OSError as error:
                 problems[disk.node] = cause(error)
-                continue
+                return False
             good.append(disk)
             reached("repair.copied", run=self._peers.run, pack=contents.pack, node=disk.node)
+            return True
+
+        for disk in rotten:  # needed or not, since a count that doesn't read them trusts them
+            copy_to(disk)
+        makers = [disk for disk in good if disk.node in contents.tiles[0].holders[:1]]
+        origin = [*makers, *good, placement.disks[hash(contents.pack) % len(placement.disks)]][0]
+        while more := placement.choose(origin, good, problems | silent):
+            if not copy_to(more[0]) and placement.enough(good):
+                break  # another rack is worth one try each time, and not one for each of its disks
         if placement.enough(good):
-            for disk in rotten:  # or a count that doesn't read them would take them for copies
-                if disk not in good and disk.node not in problems:
-                    with suppress(OSError):
-                        self._restore(contents, disk, good)
             return None
-        kind, holders = (SaveDelayed, "only one disk") if good else (StateLost, "no disk")
+        kind, holders = (
+            (SaveDelayed, "only one disk holds") if good else (StateLost, "no disk holds")
+        )
         if len(good) > 1:
-            holders = "only one host"
-        return kind(f"{holders} holds {contents.describe()}: {placement.shortfall(problems)}")
+            is_one_host = placement.spans_hosts and len({disk.host for disk in good}) == 1
+            holders = "only one host holds" if is_one_host else "too few disks hold"
+        return kind(f"{holders} {contents.describe()}: {placement.shortfall(problems | silent)}")
 
     def _restore(
         self,

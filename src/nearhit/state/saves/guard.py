@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING
 from nearhit.clock import awake
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.state.errors import SaveDelayed, StateLost
-from nearhit.state.records import Manifest
+from nearhit.state.records import LEAST_COPIES, Manifest
 
 if TYPE_CHECKING:  # it would bring NumPy, and 13 MB, into every agent
     from nearhit.state.saves.saver import Saver
@@ -38,7 +38,7 @@ class CopyGuard:
         """Whether some of it is on no disk that answers, so that only a new save can help."""
         self._saver = saver
         self._manifest: Manifest | None = None
-        self._disks: set[tuple[str, str]] | None = None
+        self._disks: set[tuple[str, str, bool]] | None = None
         self._due = 0.0
 
     @property
@@ -60,7 +60,8 @@ class CopyGuard:
         except RegistryUnavailable:
             return
         except (OSError, SaveDelayed, StateLost) as error:
-            problem = f"the last save is not on two disks: {error}"
+            count = "two" if self._saver.copies == LEAST_COPIES else self._saver.copies
+            problem = f"the last save is not on {count} disks: {error}"
             lost = isinstance(error, StateLost)
         self._due = now + (_RETRY_SECONDS if problem else _RECOUNT_SECONDS)
         if manifest is self._manifest:

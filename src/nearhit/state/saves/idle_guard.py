@@ -13,7 +13,7 @@ from nearhit.state.ledger import Ledger, job_of, may_delete
 from nearhit.state.records import by_pack
 from nearhit.state.saves.copies import Copies
 from nearhit.state.saves.guard import pause_after_scrub
-from nearhit.state.saves.placement import Placement, live_disks
+from nearhit.state.saves.placement import Placement, disk_states, live_disks
 from nearhit.state.saves.receipts import newest
 
 _RETRY_SECONDS = 10.0
@@ -36,7 +36,7 @@ class IdleGuard:
     def __init__(self, cluster: Cluster, name: str, data_dir: Path, scrubs: bool = False) -> None:
         self._scrubs = scrubs
         self._cluster, self._name, self._data_dir = cluster, name, data_dir
-        self._disks: set[tuple[str, str]] = set()
+        self._disks: set[tuple[str, str, bool]] = set()
         self._due: dict[str, float] = {}
         self._unfinished: set[str] = set()
         """Runs that stay this node's to restore, though their manifest may have reached others."""
@@ -50,13 +50,12 @@ class IdleGuard:
         self._unfinished.intersection_update(idle)
         if not idle:
             return
-        members = [node for node in view.in_order if node.up and not node.cache_only]
-        before, self._disks = self._disks, {(node.life, node.disk) for node in members}
+        before, self._disks = self._disks, disk_states(view.in_order)
         for run in idle:
             if (self._disks != before and not self._scrubs) or now >= self._due[run]:
                 began = awake()
                 try:
-                    self._restore(run, live_disks(members))
+                    self._restore(run, live_disks(view.in_order))
                     self._due[run] = now + self._pause(_RECOUNT_SECONDS, began)
                 except (OSError, NearhitError) as error:
                     if self._disks != before:
@@ -79,11 +78,11 @@ class IdleGuard:
         if not saved or (pack := saved.manifest.pack) not in store.packs():
             return
         peers = Peers(cluster.secret, run, epoch)  # a new epoch fences this work
-        copies = Copies(peers, Placement(disks), cluster.folder, store)
+        copies = Copies(peers, Placement(disks, saved.copies), cluster.folder, store)
         if run in self._unfinished or [d.node for d in copies.holders(pack)[:1]] == [self._name]:
             self._unfinished.add(run)
             tiles = copies.manifest(saved).tiles
             packs = by_pack([*tiles, saved.manifest])
             if packs := copies.damaged(packs) if self._scrubs else packs:
-                copies.ensure_two(packs, verify=self._scrubs)
+                copies.ensure(packs, verify=self._scrubs)
             self._unfinished.remove(run)

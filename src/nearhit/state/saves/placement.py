@@ -1,69 +1,126 @@
-"""Which disks may hold the two copies of a pack, and which to try first."""
+"""The one policy for where the copies of a pack go: how many, and how far apart.
+
+The disks form a ring, in order of rack, host and name, so disks that are likely to fail together
+are neighbours. A pack's copies are spaced evenly round that ring, starting at the node that made
+it. A disk so shares packs with few others, and few sets of losses take every copy of anything.
+See journal/copies-across-failure-domains.md.
+"""
 
 from collections import Counter
-from collections.abc import Collection, Iterable
-from itertools import chain
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from typing import NamedTuple
 
 from nearhit.cluster.membership.member import Member
+from nearhit.cluster.membership.roster import natural_order
 from nearhit.state.disks.protocol import Disk
+from nearhit.state.records import LEAST_COPIES
 
-MOST_PARTNERS = 4
+MOST_LOPSIDED = 8
+"""A rack with over so many times the disks of all others counts as none: it would swamp them."""
 
 
 def disk_of(member: Member) -> Disk:
-    return Disk(member.name, member.disk, member.host, member.agent)
+    return Disk(member.name, member.disk, member.host, member.agent, member.rack, member.draining)
 
 
 def live_disks(members: Iterable[Member]) -> list[Disk]:
     return [disk_of(member) for member in members if member.up and not member.cache_only]
 
 
-class Placement:
-    """The disks that are up, in a ring that alternates between hosts.
+def disk_states(members: Iterable[Member]) -> set[tuple[str, str, bool]]:
+    """Changes whenever a node drains, ends, starts or returns, or its disk is replaced."""
+    return {(m.life, m.disk, m.draining) for m in members if m.up and not m.cache_only}
 
-    A disk's partner is the next one round the ring that is on another host, so that every disk
-    takes about as many second copies as it sends. The disks of `avoided` nodes come last.
+
+class _Spread(NamedTuple):
+    """How many different things some copies are on. A draining node is not one that stays."""
+
+    disks: int
+    hosts: int
+    disks_that_stay: int
+    hosts_that_stay: int
+    racks: int
+
+
+class Placement:
+    """Places `copies` of each pack on the `disks` that are up, or one on each if they are fewer.
+
+    A pack has `enough` copies once they are on as many disks and hosts as can be, not counting
+    nodes that are about to leave. It is `apart` once they are in different racks too. That is
+    always tried, but a rack that is full or silent doesn't stop a job from saving.
+    The disks of `avoided` nodes are used only where no other will do.
     """
 
-    def __init__(self, disks: Iterable[Disk], avoided: Collection[str] = ()) -> None:
-        self._avoided = avoided
-        unique = {disk.id: disk for disk in disks}.values()
-        on_host: Counter[str] = Counter()
-        places = {}
-        for disk in sorted(unique, key=lambda disk: disk.node):
-            places[disk] = (on_host[disk.host], disk.host)
-            on_host[disk.host] += 1
-        self.disks = sorted(places, key=places.__getitem__)
-        self._several_hosts = len(on_host) > 1
+    def __init__(
+        self, disks: Iterable[Disk], copies: int = LEAST_COPIES, avoided: Collection[str] = ()
+    ) -> None:
+        self.disks = sorted({disk.id: disk for disk in disks}.values(), key=_ring_order)
+        self._places = {disk.id: place for place, disk in enumerate(self.disks)}
+        self._avoided = {*avoided, *(disk.node for disk in self.disks if disk.draining)}
+        sizes, total = Counter(disk.rack for disk in self.disks if disk.rack), len(self.disks)
+        self._racks = {
+            rack for rack, size in sizes.items() if size <= MOST_LOPSIDED * (total - size)
+        }
+        self._wanted = _Spread(*(min(count, copies) for count in self._spread(self.disks)))
 
-    def independent(self, one: Disk, other: Disk) -> bool:
-        return one.id != other.id and (one.host != other.host or not self._several_hosts)
+    @property
+    def copies(self) -> int:
+        """How many disks each pack gets."""
+        return self._wanted.disks
+
+    @property
+    def spans_hosts(self) -> bool:
+        return self._wanted.hosts > 1
 
     def enough(self, holders: Collection[Disk]) -> bool:
-        return any(self.independent(one, other) for one in holders for other in holders)
+        return self._lacking(holders) == 0
 
-    def helps(self, disk: Disk, holders: Collection[Disk]) -> bool:
-        """Whether a copy on `disk` would bring `holders` nearer to being enough."""
-        return not holders or any(self.independent(disk, holder) for holder in holders)
+    def apart(self, holders: Collection[Disk]) -> bool:
+        return self._lacking(holders, racks=True) == 0
 
-    def ring_from(self, first: Disk) -> list[Disk]:
-        start = next((n for n, disk in enumerate(self.disks) if disk.id == first.id), 0)
-        return sorted(
-            self.disks[start:] + self.disks[:start], key=lambda d: d.node in self._avoided
+    def outlasts_draining(self, holders: Collection[Disk]) -> bool:
+        """Whether the nodes that stay hold as many copies as they can."""
+        held, wanted = self._spread(holders), self._wanted
+        return (
+            held.disks_that_stay >= wanted.disks_that_stay
+            and held.hosts_that_stay >= wanted.hosts_that_stay
         )
 
-    def partners(self, own: Disk) -> list[Disk]:
-        """The disks on other hosts over which a large save is spread.
+    def choose(
+        self,
+        origin: Disk,
+        holders: Sequence[Disk],
+        unusable: Collection[str] = (),
+        failures: Mapping[str, int] = {},
+        number: int = 0,
+    ) -> list[Disk]:
+        """The disks to add to the `holders` of a pack that `origin` made, as far as any help.
 
-        They are the same from both sides, so that few pairs of disks hold both copies of anything.
-        In a long ring they don't include the next disk each way, whose links carry the halos.
+        `unusable` nodes are passed by, and those with most `failures` come last. The packs of one
+        save have rising `number`s.
         """
-        others = [disk for disk in self.ring_from(own) if disk.host != own.host]
-        others = [disk for disk in others if disk.node not in self._avoided]
-        if len(others) >= MOST_PARTNERS + 2:
-            others = others[1:-1]
-        both_ways = chain.from_iterable(zip(others, reversed(others), strict=True))
-        return list(dict.fromkeys(both_ways))[:MOST_PARTNERS]
+        planned, places = list(holders), self._ideal_places(origin, number)
+        usable = [disk for disk in self.disks if disk.node not in unusable]
+        while not self.apart(planned):
+            racks = self.enough(planned)
+            lacking = self._lacking(planned, racks)
+            drawbacks = {
+                disk: (
+                    failures.get(disk.node, 0),
+                    disk.node in self._avoided,
+                    self._lacking([*planned, disk], racks=True),
+                )
+                for disk in usable
+                if self._lacking([*planned, disk], racks) < lacking
+                if not (racks and failures.get(disk.node))
+            }
+            if not drawbacks:
+                break
+            least = min(drawbacks.values())
+            planned.append(
+                self._pick([d for d in drawbacks if drawbacks[d] == least], planned, places)
+            )
+        return planned[len(holders) :]
 
     def shortfall(self, problems: dict[str, str]) -> str:
         if not problems:
@@ -71,3 +128,54 @@ class Placement:
         listed = [f"{node}: {problem}" for node, problem in problems.items()]
         more = f"; and {len(listed) - 3} more" if len(listed) > 3 else ""
         return "; ".join(listed[:3]) + more
+
+    def _ideal_places(self, origin: Disk, number: int) -> list[int]:
+        """With two copies, every other pack goes to a neighbour of the first's, to use two links.
+
+        That disk's own packs come back the same way, so it adds as few fatal pairs as can be.
+        """
+        start, size = self._places.get(origin.id, 0), len(self.disks)
+        places = [(start + copy * size // self.copies) % size for copy in range(self.copies)]
+        if self.copies == 2 and number % 2:
+            if size % 2:
+                places[1] = (places[1] + 1) % size
+            elif (within := places[1] % (size // 2)) ^ 1 < size // 2:
+                places[1] += (within ^ 1) - within
+        return places
+
+    def _pick(self, candidates: list[Disk], planned: list[Disk], places: list[int]) -> Disk:
+        """The one for the ideal place that is furthest from any copy."""
+        taken = [self._places[disk.id] for disk in planned if disk.id in self._places]
+        place = max(places, key=lambda at: min((self._distance(at, t) for t in taken), default=0))
+        ideal = self.disks[place]
+        if ideal not in candidates and self._rack(ideal) in map(self._rack, planned):
+            return candidates[places[0] % len(candidates)]  # or a large rack would load one disk
+        return min(candidates, key=lambda disk: self._distance(self._places[disk.id], place))
+
+    def _distance(self, one: int, other: int) -> int:
+        return min(abs(one - other), len(self.disks) - abs(one - other))
+
+    def _lacking(self, holders: Collection[Disk], racks: bool = False) -> int:
+        """The fewest copies that must be added."""
+        held, wanted = self._spread(holders), self._wanted if racks else self._wanted[:-1]
+        short = (want - has for want, has in zip(wanted, held, strict=False))
+        return max(0, LEAST_COPIES - held.disks, *short)
+
+    def _spread(self, disks: Collection[Disk]) -> _Spread:
+        staying = [disk for disk in disks if not disk.draining]
+        return _Spread(
+            len({disk.id for disk in disks}),
+            len({disk.host for disk in disks}),
+            len({disk.id for disk in staying}),
+            len({disk.host for disk in staying}),
+            len({self._rack(disk) for disk in staying if disk.node not in self._avoided}),
+        )
+
+    def _rack(self, disk: Disk) -> tuple[str, str]:
+        """A host that is in no rack counts as a rack of its own."""
+        return (disk.rack, "") if disk.rack in self._racks else ("", disk.host)
+
+
+def _ring_order(disk: Disk) -> list[str]:
+    """A host's name ends with an id of its boot, which says nothing of where it stands."""
+    return [natural_order(name) for name in (disk.rack, disk.host.partition("/")[0], disk.node)]

@@ -1,10 +1,10 @@
-"""Saving a generation on two disks, committing it, and reading it back.
+"""Saving a generation on two or more disks, committing it, and reading it back.
 
     every node   packs = saver.stage_all(iteration, tiles, pool)  the solver waits for this alone
     every node   tiles = saver.secure_all(packs)                  in the background
     the leader   saver.commit(iteration, all_tiles, meta)         now the iteration is saved
 
-A node with many tiles stages them in several packs, each for another partner. A commit may carry
+A node with many tiles stages them in several packs. A commit may carry
 tiles over from the previous one. What it doesn't list, and is older than it, is deleted.
 """
 
@@ -14,7 +14,6 @@ from collections.abc import Collection, Iterator, Mapping
 from concurrent.futures import Executor
 from contextlib import contextmanager, suppress
 from functools import partial
-from itertools import zip_longest
 from pathlib import Path
 
 import msgspec
@@ -34,16 +33,28 @@ from nearhit.state.errors import Fenced, SaveDelayed, StateLost
 from nearhit.state.ledger import Ledger, may_delete
 from nearhit.state.offload.pager import Pager
 from nearhit.state.packs import BLOCK_SIZE
-from nearhit.state.records import JobRecord, Manifest, PackContents, Receipt, Saved, Tile, by_pack
+from nearhit.state.records import (
+    LEAST_COPIES,
+    JobRecord,
+    Manifest,
+    PackContents,
+    Receipt,
+    Saved,
+    Tile,
+    by_pack,
+)
 from nearhit.state.saves.copies import Copies, lost
+from nearhit.state.saves.departed import DepartedNodes
 from nearhit.state.saves.loading import Loading
 from nearhit.state.saves.own_disk import OwnDisk
-from nearhit.state.saves.placement import Placement, disk_of, live_disks
+from nearhit.state.saves.placement import Placement, disk_of, disk_states, live_disks
 from nearhit.state.saves.receipts import sealed
 from nearhit.state.saves.staging import Buffer, Snapshots, Staged, as_array
 from nearhit.state.steps import Step, reached
 
 LEAST_SPREAD_PACK = 32 << 20
+MOST_PACKS = 4
+"""Of one node in one save. Each has its own connections, since one doesn't fill a link."""
 _READERS = 10
 """Two for each holder of a node's rows, since it is links and disks that they wait for."""
 _READERS_A_CORE = 2
@@ -56,6 +67,7 @@ class Saver:
     """One node's part in the saves of one epoch.
 
     Tiles are staged in memory if they fit in `snapshot_memory`, and otherwise on this node's disk.
+    Without `copies`, it keeps as many as the job's last save has.
     """
 
     def __init__(
@@ -67,6 +79,7 @@ class Saver:
         team: list[Member],
         pager: Pager | None = None,
         snapshot_memory: int = 0,
+        copies: int | None = None,
     ) -> None:
         self._cluster = cluster
         self._ledger = Ledger(cluster.registry, job)
@@ -90,7 +103,9 @@ class Saver:
         self.team = team
         self._team = {member.name for member in team}
         self._avoided: set[str] = set()
-        self._placement = Placement(map(disk_of, team))
+        self.copies = copies or (record.saved.copies if record.saved else LEAST_COPIES)
+        self._placement = Placement(map(disk_of, team), self.copies)
+        self._departed = DepartedNodes(cluster, record.run)
         self._failures: Counter[str] = Counter()
         self._waits: list[str] = []
         self._committing = threading.Lock()  # keeps collection away from a running repair
@@ -112,6 +127,15 @@ class Saver:
         return len(self._placement.disks) > 1
 
     @property
+    def shortage(self) -> str:
+        """Why saves get fewer copies than were asked for, in words for the user."""
+        if not LEAST_COPIES <= (made := self._placement.copies) < self.copies:
+            return ""
+        return (
+            f"only {made} nodes with a disk are up, so saves have {made} copies, not {self.copies}"
+        )
+
+    @property
     def waiting_for(self) -> str | None:
         """What the save in flight is waiting for, in words for the user."""
         return next(iter(self._waits[:1]), None)
@@ -126,15 +150,14 @@ class Saver:
     def stage_all(
         self, iteration: int, tiles: Mapping[str, Buffer], pool: Executor | None
     ) -> list[Staged]:
-        """Deal the tiles out into a pack for each partner, if there are enough of them."""
+        """Deal the tiles out into packs that can travel side by side, if there are enough."""
         size = sum(as_array(tile).nbytes for tile in tiles.values())
-        partners = self._placement.partners(self._me)
-        count = max(min(len(partners), size // LEAST_SPREAD_PACK, len(tiles)), 1)
+        most = MOST_PACKS if self._placement.spans_hosts else 1
+        count = max(min(most, size // LEAST_SPREAD_PACK, len(tiles)), 1)
         packs: list[Staged] = []
         try:
             for first in range(count):
-                share = dict([*tiles.items()][first::count])
-                packs.append(self.stage(iteration, share, pool, *partners[first : first + 1]))
+                packs.append(self.stage(iteration, dict([*tiles.items()][first::count]), pool))
         except BaseException:
             for staged in packs:
                 staged.release()
@@ -143,26 +166,19 @@ class Saver:
 
     def secure_all(self, packs: list[Staged]) -> list[Tile]:
         """Secure the packs side by side. They are released whatever happens."""
-        partners = self._placement.partners(self._me) if len(packs) > 1 else []
-        pairs = zip_longest(packs, partners[: len(packs)])
         try:
-            secured = parallel_map(lambda pair: self.secure(*pair), pairs, len(packs))
+            secured = parallel_map(
+                lambda n: self.secure(packs[n], n), range(len(packs)), len(packs)
+            )
         finally:
             for staged in packs:
                 staged.release()
         return [tile for tiles in secured for tile in tiles]
 
-    def stage(
-        self,
-        iteration: int,
-        tiles: Mapping[str, Buffer],
-        pool: Executor | None,
-        partner: Disk | None = None,
-    ) -> Staged:
+    def stage(self, iteration: int, tiles: Mapping[str, Buffer], pool: Executor | None) -> Staged:
         """Copy the tiles into one pack, after which the caller may change them.
 
-        If neither memory nor this node's disk has room, they go straight to two other disks, of
-        which `partner` is tried first.
+        If neither memory nor this node's disk has room, they go straight to other disks.
         """
         staged = Staged(self._store, self._epoch, iteration, tiles, self._pager)
         try:
@@ -171,21 +187,20 @@ class Saver:
             except OSError as error:
                 staged.release()
                 staged = Staged(self._store, self._epoch, iteration, tiles, self._pager)
-                self._place(staged, partner, {self._me.node: cause(error)})
+                self._place(staged, 0, {self._me.node: cause(error)})
         except BaseException:
             staged.release()
             raise
         self._reached("save.staged", iteration)
         return staged
 
-    def secure(self, staged: Staged, partner: Disk | None = None) -> list[Tile]:
-        """Return once two independent disks hold the tiles, and release them.
+    def secure(self, staged: Staged, number: int = 0) -> list[Tile]:
+        """Return once enough disks hold this `number` of a node's packs, and release its tiles.
 
-        The second copy is tried first on `partner`, or else on the next disk in the ring.
         After `SaveDelayed`, call again or call `staged.release()`.
         """
         if not staged.holders:
-            self._place(staged, partner, {})
+            self._place(staged, number, {})
         self._reached("save.secured", staged.iteration, pack=staged.pack, holders=staged.holders)
         return [replace(tile, holders=staged.holders).sealed() for tile in staged.tiles]
 
@@ -202,14 +217,14 @@ class Saver:
         carried = [tile for tile in tiles if not is_pack_of(tile.pack, self._epoch, iteration)]
         if carried and (damaged := self._copies(refresh=True).damaged(by_pack(carried))):
             with self._committing, self._waiting("second copies"):
-                self._copies().ensure_two(damaged, verify=True)
+                self._copies().ensure(damaged, verify=True)
         with self._committing:
             self._reached("commit.started", iteration)
-            saved = Saved(iteration, self._epoch, self._store_manifest(manifest))
+            saved = Saved(iteration, self._epoch, self._store_manifest(manifest), self.copies)
             self._reached("commit.manifest_stored", iteration)
             packs = by_pack([*tiles, saved.manifest])
             with self._waiting("second copies"):
-                self._copies(refresh=True).ensure_two(packs, verify=False)
+                self._copies(refresh=True).ensure(packs, verify=False)
             self._reached("commit.copies_checked", iteration)
             self._peers.check_open()
             try:
@@ -266,10 +281,10 @@ class Saver:
             self._repair_failed = True
             packs = self._packs_of(manifest)
             with suppress(SaveDelayed, StateLost):  # first what is missing, which is more urgent
-                self._copies(refresh=True).ensure_two(packs, verify=False)
+                self._copies(refresh=True).ensure(packs, verify=False)
             with suppress(RegistryUnavailable):
                 self._collect(0, packs, self._ledger.findings(self._run))
-            self._copies().ensure_two(packs, verify=True)
+            self._copies().ensure(packs, verify=True)
             self._repair_failed = False
             self._reached("repair.finished", manifest.iteration)
 
@@ -277,7 +292,7 @@ class Saver:
         """Like `repair`, but it takes the disks' word for what they hold, and so is quick."""
         with self._committing, self._waiting("second copies of the last save"):
             packs = self._packs_of(manifest)
-            self._copies(refresh=True).ensure_two(packs, verify=self._repair_failed)
+            self._copies(refresh=True).ensure(packs, verify=self._repair_failed)
             self._repair_failed = False
 
     def scrub(self, manifest: Manifest) -> None:
@@ -286,12 +301,15 @@ class Saver:
             with self._committing, self._waiting("second copies of the last save"):
                 self._repair_failed, before = True, self._repair_failed
                 kept = {contents.pack for contents in self._packs_of(manifest)}
-                self._copies().ensure_two([c for c in damaged if c.pack in kept], verify=True)
+                self._copies().ensure([c for c in damaged if c.pack in kept], verify=True)
                 self._repair_failed = before
 
-    def disks_up(self) -> set[tuple[str, str]]:
-        """Changes whenever a node ends, starts or returns, or its disk is replaced."""
-        return {(m.life, m.disk) for m in self._cluster.members() if m.up and not m.cache_only}
+    def disks_up(self) -> set[tuple[str, str, bool]]:
+        return disk_states(self._cluster.members())
+
+    def is_held_by_departed_nodes(self, tiles: list[Tile]) -> bool:
+        """Saving such tiles anew frees their folders, since no copy of the last save is deleted."""
+        return self._departed.hold_for_good({tile.pack for tile in tiles})
 
     def avoid(self, lives: Collection[str]) -> None:
         """From now on these nodes take others' second copies only if no other disk can."""
@@ -308,13 +326,13 @@ class Saver:
         self._own_disk.settle()
         self._peers.reopen()
 
-    def _place(self, staged: Staged, partner: Disk | None, problems: dict[str, str]) -> None:
-        """Put the pack on two disks that have no known `problems`, and release it."""
+    def _place(self, staged: Staged, number: int, problems: dict[str, str]) -> None:
+        """Put the pack on enough disks that have no known `problems`, and release it."""
         holders: list[Disk] = []
-        self._write(staged, partner, holders, problems)
+        self._write(staged, number, holders, problems)
         if not self._placement.enough(holders):
             self._refresh_placement()
-            self._write(staged, partner, holders, problems)
+            self._write(staged, number, holders, problems)
         self._peers.check_open()
         if not self._placement.enough(holders):
             raise SaveDelayed(self._placement.shortfall(problems))
@@ -322,9 +340,9 @@ class Saver:
         staged.release()
 
     def _write(
-        self, staged: Staged, partner: Disk | None, holders: list[Disk], problems: dict[str, str]
+        self, staged: Staged, number: int, holders: list[Disk], problems: dict[str, str]
     ) -> None:
-        """Write here and to a partner at once, then to other disks in place of any that fails."""
+        """Write here and to partners at once, then to other disks in place of any that fails."""
 
         def write(disk: Disk) -> None:
             try:
@@ -342,18 +360,14 @@ class Saver:
             else:
                 holders.append(disk)
 
-        placement = self._placement
-        ring = placement.ring_from(self._me)
-        ring.sort(key=lambda d: (d.id != self._me.id, self._failures[d.node], d != partner))
-        while not placement.enough(holders):
-            chosen: list[Disk] = []
-            for disk in ring:
-                planned = holders + chosen
-                if placement.enough(planned):
-                    break
-                if disk.node not in problems and placement.helps(disk, planned):
-                    chosen.append(disk)
-            if not placement.enough(holders + chosen):
+        def plan() -> list[Disk]:
+            has_tried_here = self._me.node in {*problems, *(disk.node for disk in holders)}
+            own = [] if has_tried_here else [self._me]
+            planned = holders + own
+            return own + self._placement.choose(self._me, planned, problems, self._failures, number)
+
+        while not self._placement.enough(holders):
+            if not self._placement.enough(holders + (chosen := plan())):
                 break
             parallel_map(write, chosen, FAN_OUT)
         holders.sort(key=lambda disk: disk.id != self._me.id)
@@ -374,11 +388,15 @@ class Saver:
         assert self._saved
         receipt = sealed(self._cluster, self._run, Receipt(self._saved, self._saves, findings))
         keep = frozenset(contents.pack for contents in packs)
+
+        def collect(store: PackStore) -> None:
+            store.collect(self._epoch, iteration, keep, receipt)
+
         with suppress(OSError, Fenced, SaveDelayed):
             self._peers.broadcast(protocol.Collect(iteration, keep, receipt), self._placement.disks)
+            self._departed.collect({disk.node for disk in self._placement.disks}, collect)
             if self._cluster.folder:
-                store = handoff_store(self._cluster.folder, self._run)
-                store.collect(self._epoch, iteration, keep, receipt)
+                collect(handoff_store(self._cluster.folder, self._run))
 
     def _packs_of(self, manifest: Manifest) -> list[PackContents]:
         saved = self._saved
@@ -398,7 +416,8 @@ class Saver:
         with suppress(RegistryUnavailable):
             members = self._cluster.members(max_age)
             avoided = {member.name for member in members if member.life in self._avoided}
-            self._placement = Placement(live_disks(members), avoided)
+            self._placement = Placement(live_disks(members), self.copies, avoided)
+            self._me = next((d for d in self._placement.disks if d.id == self._me.id), self._me)
 
     @contextmanager
     def _waiting(self, what: str) -> Iterator[None]:

@@ -1,0 +1,175 @@
+"""Where copies go, and which losses a save then survives."""
+
+from collections import Counter
+from itertools import combinations
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from nearhit.cluster.resources import slurm_rack
+from nearhit.state.disks.protocol import Disk
+from nearhit.state.errors import SaveDelayed
+from nearhit.state.saves.idle_guard import IdleGuard
+from nearhit.state.saves.leaving import jobs_that_need
+from nearhit.state.saves.placement import Placement
+from nearhit.state.saves.saver import MOST_PACKS
+from tests.recon.jobs import wait_for
+from tests.state.rig import JOB, no_space, on_disk
+
+
+def holder_sets(racks, copies=2, per_host=1):
+    """Of a large save, by number of node. `racks` has an item for each node."""
+    disks = [
+        Disk(f"n{n}", str(n), f"m{n // per_host}", ("", 0), rack) for n, rack in enumerate(racks)
+    ]
+    placement = Placement(reversed(disks), copies)
+    return [
+        [int(disk.id) for disk in (own, *placement.choose(own, [own], number=number))]
+        for own in disks
+        for number in range(MOST_PACKS)
+    ]
+
+
+@pytest.mark.parametrize("nodes", [*range(4, 24), 64])
+def test_no_row_of_under_half_the_nodes_holds_both_copies_and_few_pairs_do(nodes):
+    pairs = holder_sets([""] * nodes)
+    assert min(min((a - b) % nodes, (b - a) % nodes) for a, b in pairs) >= nodes // 2 - 1
+    assert len(set(map(frozenset, pairs))) <= nodes
+    assert set(Counter(second for _, second in pairs).values()) == {MOST_PACKS}
+
+
+@pytest.mark.parametrize("copies", [3, 4])
+@pytest.mark.parametrize(
+    ("nodes", "per_host"), [(4, 1), (16, 1), (17, 1), (18, 1), (16, 4), (9, 2)]
+)
+def test_more_copies_are_on_as_many_hosts(nodes, per_host, copies):
+    for holders in holder_sets([""] * nodes, copies, per_host):
+        assert len({node // per_host for node in holders}) == len(holders) == copies
+
+
+@pytest.mark.parametrize("copies", [2, 3])
+@pytest.mark.parametrize("racks", ["ab" * 8, "abcd" * 4, "a" * 12 + "b" * 4, "aaabbbbbcccccccd"])
+def test_copies_are_in_as_many_racks_as_can_be_whatever_the_names(racks, copies):
+    sets = holder_sets(racks, copies)
+    for holders in sets:
+        assert len(holders) == copies
+        assert len({racks[node] for node in holders}) == min(copies, len(set(racks)))
+    load = Counter(node for holders in sets for node in holders[1:])
+    assert max(load.values()) <= 3 * (copies - 1) * MOST_PACKS
+
+
+def test_one_stray_node_does_not_get_a_whole_racks_copies():
+    load = Counter(second for _, second in holder_sets("a" * 63 + "b"))
+    assert set(load.values()) == {MOST_PACKS}
+
+
+@pytest.mark.parametrize(
+    ("address", "pattern", "rack"),
+    [
+        ("top.leaf3.n7", "switch.switch.node", "top.leaf3"),
+        ("b1.n7.example.org", "block.node", "b1"),
+        ("n7", "node", ""),
+        ("leaf3.n7", "", "leaf3"),
+        ("", "", ""),
+    ],
+)
+def test_slurms_topology_names_the_rack(monkeypatch, address, pattern, rack):
+    monkeypatch.setenv("SLURM_TOPOLOGY_ADDR", address)
+    monkeypatch.setenv("SLURM_TOPOLOGY_ADDR_PATTERN", pattern)
+    assert slurm_rack() == rack
+
+
+def look_while_idle(rig):
+    rig.roster = SimpleNamespace(view=SimpleNamespace(jobs=(), in_order=rig.members()))
+    for node in rig.members():
+        if node.up:
+            IdleGuard(rig, node.name, Path(node.data_dir)).look(0)
+
+
+def in_racks(rig, racks):
+    rig.nodes = {n: replace(rig.nodes[n], rack=r) for n, r in zip(rig.nodes, racks, strict=True)}
+    return rig
+
+
+def test_a_save_outlives_a_quarter_of_the_nodes_in_a_row_and_then_the_next_quarter(make_rig):
+    rig = make_rig("abcdefghijklmnop")
+    rig.save(rig.new_epoch(), 1)
+    for row in (range(4), range(4, 7)):
+        for number in row:
+            rig.wipe(f"n{number}")
+        assert rig.resume()[1].iteration == 1
+
+
+@pytest.mark.parametrize("lost", [*combinations(range(4), 2)])
+def test_three_copies_outlive_any_two_nodes(make_rig, lost):
+    rig = make_rig("abcd")
+    rig.save(rig.new_epoch(copies=3), 1)
+    for number in lost:
+        rig.wipe(f"n{number}")
+    savers, _ = rig.resume()
+    assert "2 copies, not 3" in savers[0].shortage
+    assert len(rig.save(savers, 2).tiles[0].holders) == 2
+
+
+def test_the_number_of_copies_is_stored_with_the_save(make_rig):
+    rig = make_rig("abcde")
+    manifest = rig.save(rig.new_epoch(copies=3), 1)
+    rig.wipe("n1")
+    look_while_idle(rig)
+    assert {len(rig.holders(tile.pack)) for tile in manifest.tiles} == {3}
+    assert {len(tile.holders) for tile in rig.save(rig.resume()[0], 2).tiles} == {3}
+
+
+def test_a_save_with_too_few_copies_does_not_count(make_rig, hooks):
+    rig = make_rig("abc")
+    hooks.append(on_disk(rig, "n2", "pack.opened", no_space))
+    with pytest.raises(SaveDelayed, match="n2: No space left"):
+        rig.save(rig.new_epoch(copies=3), 1)
+
+
+def test_a_full_rack_does_not_stop_saves_and_gets_its_copies_once_it_has_room(make_rig, hooks):
+    rig = in_racks(make_rig("abcd"), "xyxy")
+    hooks += [on_disk(rig, name, "pack.opened", no_space) for name in ("n1", "n3")]
+    manifest = rig.save(savers := rig.new_epoch(), 1)
+    hooks.clear()
+    savers[0].restore(manifest)
+    rig.wipe("n0"), rig.wipe("n2")
+    assert rig.resume()[1].iteration == 1
+
+
+@pytest.mark.parametrize(("hosts", "leaving"), [("abcd", ["n0"]), ("abc", ["n0", "n1"])])
+@pytest.mark.parametrize("by", ["a new save", "the leader", "the agents"])
+def test_a_draining_node_is_needed_until_the_others_have_its_copies(make_rig, hosts, leaving, by):
+    rig = make_rig(hosts)
+    manifest = rig.save(savers := rig.new_epoch(), 1)
+    for name in leaving:
+        rig.nodes[name] = replace(rig.nodes[name], draining=True)
+    assert jobs_that_need(rig, rig.nodes["n0"]) == [JOB]
+    if by == "a new save":
+        manifest = rig.save(savers, 2)
+    elif by == "the leader":
+        savers[0].restore(manifest)
+    else:
+        look_while_idle(rig)
+    assert not any(jobs_that_need(rig, rig.nodes[name]) for name in leaving)
+    for name in leaving:
+        rig.wipe(name)
+    assert all(
+        len(rig.holders(t.pack)) >= min(2, len(hosts) - len(leaving)) for t in manifest.tiles
+    )
+    assert rig.resume(repair=False)[1] == manifest
+
+
+def test_a_departed_nodes_old_copies_go_with_the_next_save_and_no_sooner(make_rig):
+    rig = make_rig("abcd")
+    rig.save(rig.new_epoch(), 1)
+    rig.stop("n3")
+    (rig.folder / "nodes").mkdir(exist_ok=True)
+    left = Path(rig.nodes["n3"].data_dir).rename(rig.folder / "nodes/n3")
+    packs = set(left.rglob("*.pack"))
+    savers, _ = rig.resume()
+    assert set(left.rglob("*.pack")) == packs != set()
+    rig.save(savers, 2)
+    wait_for(lambda: not any(left.rglob("*.pack")), "the old copies to go")
