@@ -74,9 +74,9 @@ def older_save_resumed(module):
     """A new epoch forgets the last save, and starts from the beginning."""
 
     @around(module.Ledger, "raise_epoch")
-    def _(advance, self, seen, team):
+    def _(advance, self, *arguments):
         self._change(lambda record: module.replace(record, saved=None))
-        return advance(self, seen, team)
+        return advance(self, *arguments)
 
 
 @plant("nearhit.cache.local.codes")

@@ -134,4 +134,5 @@ def summary(report: RunReport, noticed: Container[str] = ()) -> str:
         parts.append(f"{report.repaired_pixels} bad pixels repaired")
     lines = [f"wrote {path}" for path in report.volumes]
     lines += [", ".join(parts), ", ".join(_fit(report))]
+    lines += [f"note: {each.reason}" for each in report.recoveries if each.set_aside is not None]
     return "\n".join([*lines, *(f"note: {n}" for n in report.notices if n not in noticed)])

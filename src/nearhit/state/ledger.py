@@ -153,6 +153,26 @@ class Ledger:
             self._registry.swap(finding_key(run, name), 0, value)
         return self._change(catch_up, absent=None if seen else found)
 
+    def take_back(self, seen: JobRecord) -> JobRecord:
+        """Make the save that was set aside the last again, unless another epoch or save has come.
+
+        It gets the new epoch's number, so that its receipts are newer than any made meanwhile.
+        """
+
+        def go_back(record: JobRecord) -> JobRecord:
+            is_as_seen = (record.run, record.epoch, record.saved) == (
+                seen.run,
+                seen.epoch,
+                seen.saved,
+            )
+            if not (is_as_seen and record.needs_state and (aside := record.set_aside)):
+                return record
+            saved = replace(aside.saved, epoch=record.epoch + 1)
+            record = replace(record, set_aside=None, set_aside_epochs=0)
+            return replace(record, epoch=saved.epoch, team=b"", saved=saved, saves=aside.saves)
+
+        return self._change(go_back)
+
     def skip_to_epoch(self, run: str, epoch: int) -> JobRecord:
         """One that a restored registry has forgotten, so that its number is not used again."""
 
@@ -163,18 +183,26 @@ class Ledger:
         return self._change(skip)
 
     def raise_epoch(
-        self, seen: JobRecord, team: bytes | Callable[[JobRecord], bytes]
+        self,
+        seen: JobRecord,
+        team: bytes | Callable[[JobRecord], bytes],
+        starts_again: bool = False,
     ) -> JobRecord | None:
         """Start the epoch after `seen`'s, unless someone else has or the job has ended.
 
         The result names the last save, which no earlier epoch can change from now on. It may be
         later than `seen`'s, so a `team` that depends on it can be a function of the record.
+        An epoch that `starts_again` sets `seen`'s save aside, and so needs that to be the last.
         """
         token = os.urandom(8).hex()
 
         def advance(record: JobRecord) -> JobRecord:
             if (record.run, record.epoch, record.status) != (seen.run, seen.epoch, "running"):
                 return record
+            if starts_again:
+                if record.saved != seen.saved:
+                    return record
+                record = _without_its_save(record)
             stored = team if isinstance(team, bytes) else team(record)
             return replace(record, epoch=record.epoch + 1, team=stored, raised_by=token)
 
@@ -244,7 +272,8 @@ class Ledger:
         """
 
         def give_up(record: JobRecord) -> JobRecord:
-            is_spared = run not in (None, record.run) or (unless_saved and record.saved)
+            has_saved = record.saved or record.set_aside
+            is_spared = run not in (None, record.run) or (unless_saved and has_saved)
             if is_spared or not record.needs_state:
                 return record
             return replace(record, status="cancelled", saved=None, discarded=True)
@@ -313,6 +342,13 @@ class Ledger:
 
     def _unknown(self) -> UnknownJob:
         return UnknownJob(f"This cluster has no job {self._job}")
+
+
+def _without_its_save(record: JobRecord) -> JobRecord:
+    aside, saved = record.set_aside, record.saved
+    if saved and not (aside and aside.saved.iteration > saved.iteration):
+        aside = Receipt(saved, record.saves, {})
+    return replace(record, saved=None, saves=[], set_aside=aside, set_aside_epochs=record.epoch)
 
 
 def _with_its_run(record: JobRecord) -> list[str]:

@@ -64,6 +64,8 @@ class Saved(msgspec.Struct, frozen=True):
     manifest: Tile
     copies: int = LEAST_COPIES
     """On how many disks it is to be kept, by whoever looks after it."""
+    seconds: float = 3600.0
+    """How long the job has worked to get here. An hour is assumed if its release didn't say."""
 
 
 class Receipt(msgspec.Struct, frozen=True):
@@ -101,6 +103,10 @@ class JobRecord(msgspec.Struct, frozen=True):
     """The job's latest earlier runs, each of which had finished or been discarded."""
     overwrites: list[str] = []
     """The runs whose parts on the nodes the user has asked this one to replace."""
+    set_aside: Receipt | None = None
+    """The furthest save that the run has gone on without, because it stayed out of reach."""
+    set_aside_epochs: int = 0
+    """The saves of epochs up to this are set aside: no disk deletes them before the run ends."""
 
     @property
     def needs_state(self) -> bool:

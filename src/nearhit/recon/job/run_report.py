@@ -16,6 +16,8 @@ class Recovery(msgspec.Struct, omit_defaults=True):
     reason: str
     planned: bool = False
     """Whether nothing had failed, and nodes only came or went."""
+    set_aside: int | None = None
+    """The saved iteration that stayed out of reach, if the job started again from the scan."""
 
 
 class RunReport(Tally):

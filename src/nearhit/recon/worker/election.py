@@ -37,7 +37,7 @@ MINORITY_DELAY = 5.0
 SETTLING = 1.0
 """Nodes that come within this time of one another are offered to the team together."""
 LOST_AFTER = 30.0
-"""How long saved tiles may be out of reach before the job refuses to go on."""
+"""Saved tiles that are out of reach are waited for at least this long."""
 FUTILE = 25
 """This many failures in a row after the same save stop the job."""
 _LONGEST_NAP = 0.5
@@ -53,6 +53,14 @@ class State(Enum):
     STARVED = "it doesn't answer yet, but its agent sees it running or waiting for a core"
     GONE = "it has certainly ended, or has not started"
     SILENT = "nothing is known"
+
+
+class LastResort(Enum):
+    """What a job does if its last save stays out of reach."""
+
+    WAIT = "it waits for as long as it takes"
+    STOP = "it stops, and keeps its state"
+    START_AGAIN = "it starts again from the scan, once that would have been quicker than waiting"
 
 
 @dataclass(frozen=True)
@@ -102,6 +110,7 @@ class SaveChecked:
     """Answers `CheckSave` with what is out of reach."""
 
     missing: list[str]
+    last_resort: LastResort = LastResort.STOP
 
 
 Event = RegistryRead | Probed | SaveChecked | None
@@ -148,6 +157,8 @@ class Propose:
     record: JobRecord
     team: Team
     futile: str = ""
+    starts_again: bool = False
+    """Whether the new epoch sets the record's save aside."""
 
 
 @dataclass(frozen=True)
@@ -233,7 +244,7 @@ class Election:
             case Probed():
                 self._last = self._on_all_probed(event)
             case SaveChecked():
-                self._last = self._on_save_checked(event.missing)
+                self._last = self._on_save_checked(event.missing, event.last_resort)
             case None if self._last is None or isinstance(self._last, Propose):
                 self._last = ReadRegistry(0)
             case None:
@@ -382,7 +393,7 @@ class Election:
             return CheckSave(self._record, [worker.node for worker in free])
         return self._propose()
 
-    def _on_save_checked(self, missing: list[str]) -> Instruction:
+    def _on_save_checked(self, missing: list[str], last_resort: LastResort) -> Instruction:
         if not missing:
             self._missing_at = None
             return self._propose()
@@ -396,7 +407,28 @@ class Election:
             + ", ".join(missing[:8])
             + (f" and {len(missing) - 8} more" if len(missing) > 8 else "")
         )
-        return ReportLoss(self._record, text, self._now - self._missing_at >= LOST_AFTER)
+        waited, patience = self._now - self._missing_at, max(LOST_AFTER, self._seconds_to_redo())
+        if last_resort is LastResort.STOP:
+            return ReportLoss(self._record, text, waited >= LOST_AFTER)
+        notice = f"{text}; waiting for one of their nodes to return"
+        if last_resort is LastResort.WAIT:
+            return ReportLoss(self._record, notice, False)
+        if waited < patience:
+            notice += f", for up to {patience:.0f} s, and then starting again from the scan"
+            return ReportLoss(self._record, notice, False)
+        return self._start_again(f"started again from the scan, since for {waited:.0f} s {text}")
+
+    def _seconds_to_redo(self) -> float:
+        """Until the workers that are left would be back at the last save."""
+        assert self._record.saved
+        fewer = len(self._team.members) / len(self._probed.workers)
+        return self._record.saved.seconds * max(fewer, 1)
+
+    def _start_again(self, reason: str) -> Propose:
+        team = self._propose().team
+        recovery = Recovery(0, reason, set_aside=_saved_iteration(self._record))
+        team = replace(team, recoveries=[*team.recoveries[:-1], recovery])
+        return Propose(self._record, team, starts_again=True)
 
     def _propose(self) -> Propose:
         old, free = self._team, self._probed.workers

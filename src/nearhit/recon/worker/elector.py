@@ -18,18 +18,17 @@ from nearhit.recon.job.findings import as_solved
 from nearhit.recon.job.records import JobRecords, Progress
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.queue import capacity
-from nearhit.recon.queue.admission import Queue
 from nearhit.recon.worker import election
+from nearhit.recon.worker.absent_save import last_resort
 from nearhit.recon.worker.canvass import Canvasser, Seats
 from nearhit.recon.worker.election import Election, Event, Instruction, Join, Leave, State, Worker
-from nearhit.recon.worker.listener import PROBE_SECONDS, Listener
+from nearhit.recon.worker.listener import Listener
 from nearhit.recon.worker.team import Team
 from nearhit.state.errors import Fenced
 from nearhit.state.ledger import Ledger
 from nearhit.state.records import JobRecord
 from nearhit.state.saves.recall import Recall
 from nearhit.state.saves.saver import available
-from nearhit.wire.connection import Connection
 
 log = logging.getLogger(__name__)
 
@@ -110,17 +109,16 @@ class Elector:
                 )
             case election.CheckSave(record, reachable):
                 if not self._catches_up(record):
-                    missing = available(self._cluster, self._job, record, reachable)
-                    return election.SaveChecked(missing)
+                    return self._check_save(record, reachable)
             case election.Propose(record) if not record.saved and self._catches_up(record):
                 pass
-            case election.Propose(record, team, futile):
-                self._propose(record, team)
+            case election.Propose(record, team, futile, starts_again):
+                self._propose(record, team, starts_again)
                 if futile:
                     self._fail(record.epoch + 1, futile)
             case election.MakeOffer(leader, offer):
                 self._listener.start(self._listener.offer(leader, offer)).result()
-            case election.ReportLoss(record, text, final=True) if not self._is_starting_up():
+            case election.ReportLoss(record, text, final=True):
                 self.refuse(record.epoch, text)
             case election.ReportLoss(record, text):
                 assert record.saved
@@ -146,21 +144,14 @@ class Elector:
         nodes = [worker.node for worker in self._free if worker.state is State.FREE]
         return Recall(self._cluster, self._job, nodes).catch_up(record) != record
 
-    def _is_starting_up(self) -> bool:
-        """Whether a standing cluster has been down as a whole, and no command waits for the job.
-
-        Its nodes may then return in their own time, and nobody would resume a job that had failed.
-        """
-        lives = {node.life for node in self._candidates()}
-        if any(node.life in lives for node in self._team.members):
-            return False
-        if all(ticket.job != self._job for ticket in Queue(self._cluster).tickets()):
-            return False
-        orders = self._job_records.orders.peek()
-        for address in orders.relays if orders else ():
-            with suppress(OSError), Connection.open(address, self._cluster.secret, PROBE_SECONDS):
-                return False
-        return True
+    def _check_save(self, record: JobRecord, reachable: list[Member]) -> election.SaveChecked:
+        """A node without a worker may still serve its disk."""
+        cluster, job = self._cluster, self._job
+        up = [node for node in cluster.members() if node.up]
+        missing = available(cluster, job, record, reachable)
+        if not (missing := missing and available(cluster, job, record, up)):
+            return election.SaveChecked([])
+        return election.SaveChecked(missing, last_resort(cluster, job, self._team.members))
 
     def _read_record(self) -> JobRecord | None:
         """With its whole team."""
@@ -182,13 +173,13 @@ class Elector:
         stored = self._cluster.registry.peek(key)
         return _decode(stored) if stored else Team([], [], [])
 
-    def _propose(self, record: JobRecord, team: Team) -> None:
+    def _propose(self, record: JobRecord, team: Team, starts_again: bool) -> None:
         log.info("proposing epoch %d with %d nodes", record.epoch + 1, len(team.endpoints))
         registry, replaced = self._cluster.registry, self._team.key
         if len(team.members) > MOST_IN_RECORD:
             team = replace(team, key=f"seats/{self._job}/teams/{os.urandom(8).hex()}")
             registry.post(team.key, msgspec.msgpack.encode(team))
-        if raised := self._ledger.raise_epoch(record, team.as_stored_in):
+        if raised := self._ledger.raise_epoch(record, team.as_stored_in, starts_again):
             endpoints = [worker.endpoint for worker in self._free if worker.endpoint]
             self._canvasser.team = encoded = msgspec.msgpack.encode(team)
             self._listener.start(self._canvasser.invite(encoded, endpoints))

@@ -81,6 +81,7 @@ class Collect(_Message, frozen=True):
     iteration: int
     keep: frozenset[str]
     receipt: SealedReceipt
+    spared_epochs: int
 
 
 class KeepReceipt(_Message, frozen=True):

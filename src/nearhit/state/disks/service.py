@@ -124,8 +124,8 @@ class StateService:
             if peers.epoch is not None:
                 store.fence(peers.epoch)
             match relay.operation:
-                case protocol.Collect(iteration, keep, receipt):
-                    store.collect(peers.epoch_to_write, iteration, keep, receipt)
+                case protocol.Collect(iteration, keep, receipt, spared):
+                    store.collect(peers.epoch_to_write, iteration, keep, receipt, spared)
                 case protocol.KeepReceipt(receipt):
                     store.keep_receipt(receipt)
                 case protocol.Link(source):

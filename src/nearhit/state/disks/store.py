@@ -180,13 +180,19 @@ class PackStore:
         return True
 
     def collect(
-        self, epoch: int, iteration: int, keep: Collection[str], receipt: SealedReceipt
+        self,
+        epoch: int,
+        iteration: int,
+        keep: Collection[str],
+        receipt: SealedReceipt,
+        spared_epochs: int = 0,
     ) -> None:
         """Delete what is older than that epoch and iteration, except the packs of the last save.
 
         Those are `keep`. No whole pack goes until this disk holds that save's `receipt`, so the
         newest receipt always names a save that exists. Any later save is built from this one and
         from newer packs, so the order and the lateness of these calls don't matter.
+        The packs of epochs up to `spared_epochs` stay too.
         """
 
         def superseded(match: re.Match[str]) -> bool:
@@ -196,7 +202,8 @@ class PackStore:
         partial = self._matching(_PARTIAL_NAME)
         self._delete([m[0] for m in partial if superseded(m) or int(m[3]) < epoch])
         if self.keep_receipt(receipt):
-            self._delete([m[0] for m in self._matching(PACK_NAME) if superseded(m)])
+            packs = self._matching(PACK_NAME)
+            self._delete([m[0] for m in packs if superseded(m) and int(m[1]) > spared_epochs])
 
     def _delete(self, names: list[str]) -> None:
         for name in names:

@@ -64,8 +64,12 @@ class Recall:
         If it is the disks that are behind, they get the receipt of the record's save.
         """
         receipt = self._newest(record.run) or self._in_place_of_a_receipt(record)
+        if receipt and record.set_aside and receipt.saved.epoch <= record.set_aside_epochs:
+            receipt = None
         if receipt and record.needs_state and receipt.is_newer_than(record.saved):
             return self._ledger.adopt(record.run, receipt, self._last_epoch, record)
+        if self._has_come_back(record):
+            return self._ledger.take_back(record)
         disks_lag = receipt.saved != record.saved if receipt else len(record.saves) == 1
         if record.needs_state and record.saved and disks_lag:
             self._send_receipt(record, record.saved)
@@ -95,16 +99,27 @@ class Recall:
         assert receipt
         return self._ledger.adopt(run, receipt, self._last_epoch, record)
 
+    def _has_come_back(self, record: JobRecord) -> bool:
+        """Whether a save that was set aside is whole again, and further than the job has got."""
+        if not (record.needs_state and (aside := record.set_aside)):
+            return False
+        if record.saved and record.saved.iteration >= aside.saved.iteration:
+            return False
+        return self._is_whole(record, aside.saved)
+
+    def _is_whole(self, record: JobRecord, saved: Saved) -> bool:
+        candidate = replace(record, saved=saved)
+        return not available(self._cluster, job_of(record.run), candidate, self._members)
+
     def _send_receipt(self, record: JobRecord, saved: Saved) -> None:
         """The nodes stopped between a commit and its receipts, and the save is about to be shown.
 
         A save that isn't whole gets none, since it may be a restored registry's, and long gone.
         """
         cluster, run = self._cluster, record.run
-        members = [member for member in self._members if member.name in self.by_node]
-        if not available(cluster, job_of(run), record, members):
+        if self._is_whole(record, saved):
             receipt = sealed(cluster, run, Receipt(saved, record.saves, self._ledger.findings(run)))
-            disks = [disk_of(member) for member in members]
+            disks = [disk_of(member) for member in self._members if member.name in self.by_node]
             Peers(cluster.secret, run, None).broadcast(protocol.KeepReceipt(receipt), disks)
 
     def _in_place_of_a_receipt(self, record: JobRecord) -> Receipt | None:
@@ -115,18 +130,14 @@ class Recall:
         if not record.needs_state:
             return None
 
-        def is_whole(saved: Saved) -> bool:
-            candidate = replace(record, saved=saved)
-            return not available(self._cluster, job_of(record.run), candidate, self._members)
-
         last = record.saved
         found = [*self._hinted(record.run), *self._uncommitted(record)]
         later = [each for each in found if each.is_newer_than(last)]
         later = [each for each in later if not last or each.saved.iteration > last.iteration]
-        if not later or (last and is_whole(last)):
+        if not later or (last and self._is_whole(record, last)):
             return None
         later.sort(key=lambda each: (each.saved.iteration, each.saved.epoch), reverse=True)
-        return next((each for each in later if is_whole(each.saved)), None)
+        return next((each for each in later if self._is_whole(record, each.saved)), None)
 
     def _hinted(self, run: str) -> list[Receipt]:
         """Another copy's saves are true states of this run, if it found the same in the scan."""

@@ -21,6 +21,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from nearhit import waits
+from nearhit.clock import awake
 from nearhit.cluster.handle import Cluster, Member
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
@@ -91,6 +92,8 @@ class Saver:
         self.record = record
         """The job's, as the epoch began."""
         self._saved, self._saves = record.saved, record.saves
+        self._job_began = awake() - (record.saved.seconds if record.saved else 0)
+        """As if the job had never been interrupted."""
         self._findings: dict[str, bytes] = {}
         self.large_findings: dict[str, bytes] = {}
         """For each manifest."""
@@ -220,7 +223,8 @@ class Saver:
                 self._copies().ensure(damaged, verify=True)
         with self._committing:
             self._reached("commit.started", iteration)
-            saved = Saved(iteration, self._epoch, self._store_manifest(manifest), self.copies)
+            stored, seconds = self._store_manifest(manifest), round(awake() - self._job_began, 1)
+            saved = Saved(iteration, self._epoch, stored, self.copies, seconds)
             self._reached("commit.manifest_stored", iteration)
             packs = by_pack([*tiles, saved.manifest])
             with self._waiting("second copies"):
@@ -387,13 +391,14 @@ class Saver:
         """
         assert self._saved
         receipt = sealed(self._cluster, self._run, Receipt(self._saved, self._saves, findings))
-        keep = frozenset(contents.pack for contents in packs)
+        keep, spared = frozenset(contents.pack for contents in packs), self.record.set_aside_epochs
 
         def collect(store: PackStore) -> None:
-            store.collect(self._epoch, iteration, keep, receipt)
+            store.collect(self._epoch, iteration, keep, receipt, spared)
 
         with suppress(OSError, Fenced, SaveDelayed):
-            self._peers.broadcast(protocol.Collect(iteration, keep, receipt), self._placement.disks)
+            order = protocol.Collect(iteration, keep, receipt, spared)
+            self._peers.broadcast(order, self._placement.disks)
             self._departed.collect({disk.node for disk in self._placement.disks}, collect)
             if self._cluster.folder:
                 collect(handoff_store(self._cluster.folder, self._run))

@@ -1,0 +1,48 @@
+"""A job that starts again keeps the save that was out of reach, and uses it if that still pays."""
+
+import pytest
+
+from nearhit.state.saves.recall import Recall
+from tests.state.rig import JOB
+
+AWAY = "n0", "n2"
+
+
+def caught_up(rig):
+    return Recall(rig, JOB, [n for n in rig.members() if n.up]).catch_up(rig.ledger.read())
+
+
+@pytest.fixture
+def started_again(make_rig):
+    rig = make_rig("abcd")
+    rig.save(rig.new_epoch(), 10)
+    for name in AWAY:
+        rig.stop(name)
+    rig.ledger.raise_epoch(rig.ledger.read(), b"team", starts_again=True)
+    return rig
+
+
+@pytest.mark.parametrize(("reached", "resumed"), [(3, 10), (12, 12)])
+def test_the_further_save_counts_once_the_nodes_are_back(started_again, reached, resumed):
+    rig = started_again
+    assert caught_up(rig).saved is None  # though the disks' receipts name one
+    kept = set(rig.store("n1").packs())
+    rig.save(rig.new_epoch(), reached)
+    assert caught_up(rig).saves == [reached] and kept < set(rig.store("n1").packs())
+    for name in AWAY:
+        rig.start(name)
+    for _ in range(2):
+        assert caught_up(rig).saves == [resumed]
+        assert rig.resume()[1].iteration == resumed
+
+
+def test_a_job_that_then_fails_before_it_saves_is_not_deleted(started_again):
+    assert started_again.ledger.mark_discarded(unless_saved=True).needs_state
+
+
+def test_a_save_that_was_committed_meanwhile_is_not_set_aside(rig):
+    rig.save(savers := rig.new_epoch(), 1)
+    seen = rig.ledger.read()
+    rig.save(savers, 2)
+    assert not rig.ledger.raise_epoch(seen, b"team", starts_again=True)
+    assert rig.resume()[1].iteration == 2
