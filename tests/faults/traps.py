@@ -131,20 +131,20 @@ def _add_steps(rig, reach, note):
     link = existing("nearhit.cache.remote.transport.link")
     protocol = existing("nearhit.state.disks.protocol")
 
-    def caller():
-        return sys._getframe(3).f_globals["__name__"]
+    def caller(above=0):
+        return sys._getframe(3 + above).f_globals["__name__"]
 
     @around(socket.socket, "recv_into")
     def _(receive, self, buffer, *more):
-        if (count := receive(self, buffer, *more)) and caller() == link:
+        if (count := receive(self, buffer, *more)) and link in (caller(), caller(1)):
             reach("wire.cache", memoryview(buffer).cast("B")[:count])
         return count
 
-    @around(socket.socket, "recv")
-    def _(receive, self, *more):
-        if (data := receive(self, *more)) and caller() == link:
-            reach("wire.cache", data := bytearray(data))
-        return bytes(data)
+    @around(socket.socket, "recvmsg_into")
+    def _(receive, self, buffers, *more):
+        if (received := receive(self, buffers, *more))[0] and caller(1) == link:
+            reach("wire.cache", buffers[0][: received[0]])
+        return received
 
     @on_import("nearhit.wire.connection")
     def _(module):

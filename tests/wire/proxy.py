@@ -6,8 +6,11 @@ from contextlib import contextmanager, suppress
 
 
 @contextmanager
-def flipping(target, at, towards_server=True, host="127.0.0.1"):
-    """The address of a way to `target` that flips a bit in byte `at` of each connection."""
+def flipping(target, at, towards_server=True, host="127.0.0.1", overheard=None):
+    """The address of a way to `target` that flips a bit in byte `at` of each connection.
+
+    All that crosses it is added to `overheard`.
+    """
 
     def pump(source, sink, left):
         with suppress(OSError):
@@ -15,6 +18,8 @@ def flipping(target, at, towards_server=True, host="127.0.0.1"):
                 if 0 <= left < len(data):
                     data[left] ^= 4
                 left -= len(data)
+                if overheard is not None:
+                    overheard.extend(data)
                 sink.sendall(data)
         for end in (source, sink):
             with suppress(OSError):

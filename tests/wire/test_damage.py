@@ -15,9 +15,9 @@ from nearhit.recon.worker.listener import Listener
 from nearhit.team.mesh import Mesh, MeshBroken
 from nearhit.wire import Unauthenticated, WireError, frames, handshake
 from nearhit.wire.connection import Connection
+from tests.wire.echo import SECRET, Note, frame, until_hang_up
 from tests.wire.proxy import flipping
 from tests.wire.sealing import sealed
-from tests.wire.test_hostile import SECRET, Note, address, frame, until_hang_up  # noqa: F401
 
 HANDSHAKE = 56
 HOSTS = ["127.0.0.1", "127.0.0.2"]
@@ -26,7 +26,7 @@ HOSTS = ["127.0.0.1", "127.0.0.2"]
 
 @pytest.mark.parametrize("host", HOSTS)
 @pytest.mark.parametrize("towards_server", [True, False])
-def test_a_flipped_bit_anywhere_in_a_frame_ends_the_connection(address, host, towards_server):  # noqa: F811
+def test_a_flipped_bit_anywhere_in_a_frame_ends_the_connection(address, host, towards_server):
     payload = bytes(range(40))
     for at in range(HANDSHAKE + frames.PREFIX.size, HANDSHAKE + len(frame(Note("Note"), payload))):
         with (
@@ -39,7 +39,7 @@ def test_a_flipped_bit_anywhere_in_a_frame_ends_the_connection(address, host, to
             connection.receive_bytes()
 
 
-def test_the_last_byte_of_a_payload_that_is_read_in_parts_is_checked_too(address):  # noqa: F811
+def test_the_last_byte_of_a_payload_that_is_read_in_parts_is_checked_too(address):
     with (
         flipping(address, 90_000, towards_server=False) as way,
         Connection.open(way, SECRET, timeout=30) as connection,
@@ -51,18 +51,13 @@ def test_the_last_byte_of_a_payload_that_is_read_in_parts_is_checked_too(address
             connection.receive_into(bytearray(1))
 
 
-def test_a_frame_cannot_be_repeated_or_moved_to_another_connection(address):  # noqa: F811
+def test_a_frame_cannot_be_repeated_or_moved_to_another_connection(address):
     with Connection.open(address, SECRET, 30) as first, Connection.open(address, SECRET) as second:
         first.socket.sendall(recorded := sealed(first, frame(Note("once"))))
         assert first.receive(Note)[0] == Note("Note")
         for connection in (first, second):
             connection.socket.sendall(recorded)
             assert until_hang_up(connection.socket) == b""
-
-
-def test_between_machines_payloads_are_signed(address):  # noqa: F811
-    with flipping(address, -1, host=HOSTS[1]) as way, Connection.open(way, SECRET) as connection:
-        assert connection.seals.sending.digest([b"x"]) == hashlib.sha256(b"x").digest()[:16]
 
 
 @pytest.mark.parametrize("host", HOSTS)
@@ -87,7 +82,7 @@ def test_a_damaged_message_between_workers_ends_the_epoch(host, at, expected):
                 mesh.end("the test is over")
 
 
-def test_a_wrong_secret_is_named_to_the_caller(address):  # noqa: F811
+def test_a_wrong_secret_is_named_to_the_caller(address):
     with pytest.raises(Unauthenticated, match="different cluster secret"):
         Connection.open(address, b"t" * 32, timeout=30)
 
@@ -105,7 +100,7 @@ class Roster:
         self.members = lambda: members
 
 
-def test_a_running_node_of_another_release_is_named_and_a_stale_row_is_not(address):  # noqa: F811
+def test_a_running_node_of_another_release_is_named_and_a_stale_row_is_not(address):
     def answer_as_version_1():
         with old.accept()[0] as sock:
             sock.sendall(sock.recv(24, socket.MSG_WAITALL) + bytes(32))

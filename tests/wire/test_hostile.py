@@ -2,96 +2,20 @@
 
 import os
 import socket
-import threading
 import time
 import tracemalloc
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, suppress
 
-import msgspec
 import pytest
-import uvloop
 from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
-from nearhit.wire import Unauthenticated, WireError, frames, handshake
+from nearhit.wire import Unauthenticated, frames, handshake
 from nearhit.wire.connection import Connection
 from nearhit.wire.handshake import Handshake
-from nearhit.wire.server import MAX_STRANGERS, Server
-from nearhit.wire.stream import FrameProtocol
+from nearhit.wire.server import MAX_STRANGERS
+from tests.wire.echo import LIMIT, SECRET, Note, Other, frame, until_hang_up
 from tests.wire.sealing import sealed
-
-SECRET = b"s" * 32
-LIMIT = 1 << 20
-
-
-class Note(msgspec.Struct, tag=True):
-    text: str
-    numbers: list[int] = []
-
-
-class Other(msgspec.Struct, tag=True):
-    anything: dict[str, object] = {}
-
-
-Header = Note | Other
-
-
-def frame(header, payload=b""):
-    return frames.encode_head(header, len(payload)) + payload
-
-
-@contextmanager
-def threaded(crashes):
-    def echo(connection):
-        try:
-            while True:
-                header, _ = connection.receive(Header)
-                connection.send(Note(type(header).__name__), connection.receive_bytes(LIMIT))
-        except WireError:
-            raise
-        except Exception as error:
-            crashes.append(error)
-
-    with Server("127.0.0.1", SECRET, echo) as server:
-        yield server.address
-
-
-@contextmanager
-def looped(crashes):
-    class Echo(FrameProtocol):
-        def frame_received(self, header, payload):
-            self.send(Note(type(header).__name__), payload)
-
-    loop = uvloop.new_event_loop()
-    loop.set_exception_handler(lambda _, context: crashes.append(context))
-    server = loop.run_until_complete(
-        loop.create_server(lambda: Echo(SECRET, Header, max_payload=LIMIT), "127.0.0.1", 0)
-    )
-    thread = threading.Thread(target=loop.run_forever)
-    thread.start()
-    yield server.sockets[0].getsockname()
-    loop.call_soon_threadsafe(server.close)
-    loop.call_soon_threadsafe(loop.stop)
-    thread.join()
-    loop.close()
-
-
-@pytest.fixture(scope="module", params=[threaded, looped])
-def address(request):
-    crashes = []
-    with request.param(crashes) as address:
-        yield address
-    assert not crashes
-
-
-def until_hang_up(sock):
-    """Everything that the server sends. Fails if the server keeps the connection open."""
-    sock.settimeout(30)
-    received = b""
-    with suppress(ConnectionResetError):
-        while chunk := sock.recv(1 << 16):
-            received += chunk
-    return received
 
 
 def exchange(sock, data):
@@ -210,5 +134,5 @@ def test_silent_strangers_do_not_lock_members_out(address):
 def test_another_protocol_version_is_named():
     opening = bytearray(Handshake(SECRET, client=True).opening)
     opening[7] += 1
-    with pytest.raises(Unauthenticated, match="version 3, not 2"):
+    with pytest.raises(Unauthenticated, match=r"another release .* version 4, not 3"):
         Handshake(SECRET, client=False).feed(bytes(opening))

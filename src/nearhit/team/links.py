@@ -1,8 +1,8 @@
 """One-way connections that never block, and the thread that serves many of them.
 
-A message is a head of fixed size and then its bytes. So the read that ends one message can also
-fetch the next head, and no byte passes through a buffer on its way to its array. The head ends with
-a `Seal`'s mark, and a message counts as arrived only once that has verified it.
+A message is a head of fixed size and then its bytes. So on one machine the read that ends a message
+can also fetch the next head, and no byte passes through a buffer on its way to its array. A message
+counts as arrived only once the connection's `Seal` has verified it.
 """
 
 import os
@@ -18,8 +18,8 @@ from contextlib import suppress
 import numpy as np
 
 from nearhit.clock import awake
-from nearhit.wire.frames import Buffer, Damaged, WireError, byte_views
-from nearhit.wire.seal import MARK_SIZE, PayloadCheck, Seal
+from nearhit.wire.frames import Buffer, Damaged, WireError, byte_views, drop_front
+from nearhit.wire.seal import PayloadCheck, Seal
 
 Tag = tuple[str, int, int]
 Landing = tuple[list[memoryview], Callable[[], None]]
@@ -27,8 +27,6 @@ Landing = tuple[list[memoryview], Callable[[], None]]
 
 _KIND_BYTES = 40
 _HEAD = struct.Struct(f"<{_KIND_BYTES}sqqQ")  # the tag, and the size of the rest
-_HEAD_SIZE = _HEAD.size + MARK_SIZE
-_MAX_VECTORS = 1024  # IOV_MAX
 _TURN_BYTES = 1 << 20
 """Once a connection has moved this much, the others that are ready get their turn."""
 _TCP_INFO = struct.Struct("=BxBB20xI28xI")
@@ -105,7 +103,7 @@ class Outbox:
         self._queue: deque[tuple[list[memoryview], Future[None]]] = deque()
         self._lock = threading.Lock()
         self._error: Callable[[], Exception] | None = None
-        self._head_left = _HEAD_SIZE
+        self._head_size = self._head_left = 0
         self._used = True
         self._unanswered_since: float | None = None
 
@@ -114,6 +112,7 @@ class Outbox:
             for views, _ in self._queue:
                 head = bytes(views[0])
                 views[0] = memoryview(head + seal.mark(head, seal.digest(views[1:])))
+            self._head_size = self._head_left = _HEAD.size + seal.mark_size
             self._socket, self._seal, self._unanswered_since = sock, seal, None
             self._poller.watch(sock, _WRITABLE, self._on_ready)
 
@@ -128,13 +127,13 @@ class Outbox:
             if self._seal:
                 head += self._seal.mark(head, digest or self._seal.digest(views))
             parts: list[Buffer] = [memoryview(head), *views]
-            if self._socket and not (self._queue or self._error):
+            if self._socket and self._seal and not (self._queue or self._error):
                 self._used = True
                 try:
-                    count = self._socket.sendmsg(parts[:_MAX_VECTORS], (), socket.MSG_NOSIGNAL)
+                    count = self._seal.send(self._socket, parts)
                 except OSError:  # the poller tries again, and reports a broken connection
                     count = 0
-                if count == _HEAD_SIZE + size:
+                if count == self._head_size + size:
                     self.posted += size
                     self.sent += size
                     return _SENT
@@ -188,8 +187,8 @@ class Outbox:
             if events != select.EPOLLOUT:
                 raise WireError("the connection was closed")
             with self._lock:
-                if self._socket and not self._error:
-                    self._send(self._socket, done)
+                if self._socket and self._seal and not self._error:
+                    self._send(self._socket, self._seal, done)
         except BlockingIOError:
             pass
         except OSError as error:
@@ -197,16 +196,16 @@ class Outbox:
         for future in done:
             future.set_result(None)
 
-    def _send(self, sock: socket.socket, done: list[Future[None]]) -> None:
+    def _send(self, sock: socket.socket, seal: Seal, done: list[Future[None]]) -> None:
         queue, turn_ends, self._used = self._queue, self.sent + _TURN_BYTES, True
         while queue:
             views, future = queue[0]
-            self._note_sent(sock.sendmsg(views[:_MAX_VECTORS], (), socket.MSG_NOSIGNAL))
+            self._note_sent(seal.send(sock, views))
             if views:
                 return
             done.append(future)
             queue.popleft()
-            self._head_left = _HEAD_SIZE
+            self._head_left = self._head_size
             if queue and self.sent >= turn_ends:
                 return
         self._poller.change(sock, select.EPOLLRDHUP)
@@ -216,7 +215,7 @@ class Outbox:
         of_head = min(count, self._head_left)
         self._head_left -= of_head
         self.sent += count - of_head
-        _drop(self._queue[0][0], count)
+        drop_front(self._queue[0][0], count)
 
 
 class Inbox:
@@ -232,7 +231,7 @@ class Inbox:
     ) -> None:
         self.heard = awake()
         self._socket, self._seal, self._land, self._lost = sock, seal, land, lost
-        self._head = memoryview(bytearray(_HEAD_SIZE))
+        self._head = memoryview(bytearray(_HEAD.size + seal.mark_size))
         self._views = [self._head]
         """The rest of the message that is arriving, and then the next head."""
         self._arriving: tuple[PayloadCheck, Landing] | None = None
@@ -251,16 +250,16 @@ class Inbox:
 
     def _read(self) -> None:
         self.heard, moved, views = awake(), 0, self._views
-        while moved < _TURN_BYTES:
+        while moved < _TURN_BYTES or self._seal.holds_unread:
             try:
-                if not (count := self._socket.recvmsg_into(views[:_MAX_VECTORS])[0]):
+                if not (count := self._seal.receive(self._socket, views)):
                     raise WireError("the connection was closed")
             except BlockingIOError:
                 return
             except OSError as error:
                 return self._lost(error)
             moved += count
-            _drop(views, count)
+            drop_front(views, count)
             if self._arriving and len(views) <= 1:
                 (check, (into, arrived)), self._arriving = self._arriving, None
                 check.finish(*into)
@@ -275,14 +274,3 @@ class Inbox:
                 self._arriving = check, (into, arrived)
             else:
                 arrived()
-
-
-def _drop(views: list[memoryview], count: int) -> None:
-    """Take `count` bytes off the front."""
-    whole = 0
-    while whole < len(views) and count >= len(views[whole]):
-        count -= len(views[whole])
-        whole += 1
-    del views[:whole]
-    if count:
-        views[0] = views[0][count:]

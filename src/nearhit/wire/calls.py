@@ -13,7 +13,7 @@ from nearhit.clock import awake
 from nearhit.wire import frames
 from nearhit.wire.frames import Address, NotListening, Unauthenticated, WireError, WireTimeout
 from nearhit.wire.handshake import Handshake
-from nearhit.wire.seal import MARK_SIZE, UNCHECKED, leaves_machine
+from nearhit.wire.seal import UNCHECKED, leaves_machine
 
 _LOOK_SECONDS = 0.1
 Result = TypeVar("Result")
@@ -53,8 +53,7 @@ async def connect(
         trying(sock)
         try:
             await loop.sock_connect(sock, place)
-            handshake = Handshake(secret, client=True, signs=leaves_machine(sock))
-            return await authenticate(sock, handshake)
+            return await authenticate(sock, secret, client=True)
         except BaseException as error:
             sock.close()
             if not isinstance(error, OSError):
@@ -64,7 +63,8 @@ async def connect(
     raise failure(f"cannot connect to {host}:{port}: {cause}")
 
 
-async def authenticate(sock: socket.socket, handshake: Handshake) -> Line:
+async def authenticate(sock: socket.socket, secret: bytes, *, client: bool) -> Line:
+    handshake = Handshake(secret, client=client, encrypts=leaves_machine(sock))
     loop = asyncio.get_running_loop()
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     await loop.sock_sendall(sock, handshake.opening)
@@ -81,16 +81,23 @@ async def authenticate(sock: socket.socket, handshake: Handshake) -> Line:
 async def send(line: Line, header: Any) -> None:
     head = frames.encode_head(header, 0)
     mark = line.seals.sending.mark(head, UNCHECKED)
-    await asyncio.get_running_loop().sock_sendall(line.sock, head + mark)
+    for batch in line.seals.sending.pack([memoryview(head + mark)]):
+        await asyncio.get_running_loop().sock_sendall(line.sock, b"".join(batch))
 
 
 async def receive(line: Line, kind: Any) -> Any:
     """The header of a frame that has no payload."""
-    prefix = await _exactly(line.sock, frames.PREFIX.size)
-    size, _ = frames.decode_prefix(prefix, max_payload=0)
-    rest = await _exactly(line.sock, size + MARK_SIZE)
-    line.seals.receiving.check(prefix + rest[:size], rest[size:])
-    return frames.decode_header(rest[:size], kind)
+    seal, data = line.seals.receiving, bytearray()
+
+    async def read_up_to(size: int) -> None:
+        while len(data) < size:
+            data.extend(seal.unpack(await _exactly(line.sock, seal.next_read(size - len(data)))))
+
+    await read_up_to(frames.PREFIX.size)
+    end = frames.PREFIX.size + frames.decode_prefix(data, max_payload=0)[0]
+    await read_up_to(end + seal.mark_size)
+    seal.check(data[:end], data[end:])
+    return frames.decode_header(data[frames.PREFIX.size : end], kind)
 
 
 async def ask(address: Address, secret: bytes, request: Any, kind: Any) -> Any:

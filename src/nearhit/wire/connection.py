@@ -1,4 +1,4 @@
-"""A blocking, authenticated connection that carries frames without copying payloads."""
+"""A blocking, authenticated connection that carries frames."""
 
 import socket
 import struct
@@ -18,9 +18,8 @@ from nearhit.wire.frames import (
     WireTimeout,
 )
 from nearhit.wire.handshake import Handshake
-from nearhit.wire.seal import MARK_SIZE, PayloadCheck, leaves_machine
+from nearhit.wire.seal import PayloadCheck, leaves_machine
 
-_MAX_VECTORS = 1024  # IOV_MAX
 _SLICES = 8
 """A timeout is waited out in this many parts, so that a pause of this process uses up only one."""
 _ROUND_TRIP = struct.Struct("=148xI")  # the shortest so far, in microseconds
@@ -62,8 +61,8 @@ class Connection:
         except OSError as error:
             kind = _CONNECT_ERRORS.get(type(error), WireError)
             raise kind(f"cannot connect to {host}:{port}: {error}") from None
-        signs = leaves_machine(connection.socket)
-        connection.authenticate(Handshake(secret, client=True, signs=signs), timeout)
+        encrypts = leaves_machine(connection.socket)
+        connection.authenticate(Handshake(secret, client=True, encrypts=encrypts), timeout)
         connection.settimeout(timeout)
         return connection
 
@@ -82,7 +81,13 @@ class Connection:
             finally:
                 left -= min(time.monotonic() - began, timeout / _SLICES)
 
-        self._send_views(frames.byte_views([handshake.opening]))
+        def send_some(views: list[memoryview]) -> int:
+            return self.socket.send(views[0], socket.MSG_NOSIGNAL)
+
+        def send(message: bytes) -> None:
+            self._move(frames.byte_views([message]), send_some, self._sending, "sending to")
+
+        send(handshake.opening)
         while handshake.wanted:
             message = bytearray(handshake.wanted)
             self._move([memoryview(message)], receive_some, self._receiving, "authenticating with")
@@ -90,9 +95,9 @@ class Connection:
                 answer = handshake.feed(bytes(message))
             except Unauthenticated as error:
                 with suppress(WireError):
-                    self._send_views(frames.byte_views([error.answer]))
+                    send(error.answer)
                 raise self._failure(error, "authenticating with") from None
-            self._send_views(frames.byte_views([answer]))
+            send(answer)
         self.seals = handshake
         self.settimeout(None)
 
@@ -124,13 +129,14 @@ class Connection:
             return sum(_MOVED.unpack(info))
         return 0
 
-    def send(self, header: Any, *buffers: Buffer, checked: bool = True) -> None:
+    def send(self, header: Any, *buffers: Buffer) -> None:
         """Send one frame whose payload is the C-contiguous buffers, one after another."""
         views = frames.byte_views(buffers)
         head = frames.encode_head(header, sum(map(len, views)))
-        digest = self.seals.sending.digest(views if checked else ())
+        digest = self.seals.sending.digest(views)
         with self._sending:
-            self._send_views([memoryview(head + self.seals.sending.mark(head, digest)), *views])
+            views.insert(0, memoryview(head + self.seals.sending.mark(head, digest)))
+            self._move(views, self._send_some, self._sending, "sending to")
 
     def receive(self, kind: Any) -> tuple[Any, int]:
         """The next header and its payload's size. Read all of the payload before the next one."""
@@ -138,7 +144,7 @@ class Connection:
             raise self._failure(WireError("the last payload was not read"), "receiving from")
         prefix = self._receive_exactly(frames.PREFIX.size)
         header_size, payload_size = self._checked(frames.decode_prefix, prefix)
-        rest = memoryview(self._receive_exactly(header_size + MARK_SIZE))
+        rest = memoryview(self._receive_exactly(header_size + self.seals.receiving.mark_size))
         encoded, mark = rest[:header_size], rest[header_size:]
         self._payload = self._checked(self.seals.receiving.check, prefix + encoded, mark)
         header = self._checked(frames.decode_header, encoded, kind)
@@ -187,28 +193,20 @@ class Connection:
         return data
 
     def _receive_some(self, views: list[memoryview]) -> int:
-        return self.socket.recvmsg_into(views, 0, socket.MSG_WAITALL)[0]
+        return self.seals.receiving.receive(self.socket, views, socket.MSG_WAITALL)
 
     def _send_some(self, views: list[memoryview]) -> int:
-        return self.socket.sendmsg(views, (), socket.MSG_NOSIGNAL)
-
-    def _send_views(self, views: list[memoryview]) -> None:
-        self._move(views, self._send_some, self._sending, "sending to")
+        return self.seals.sending.send(self.socket, views)
 
     def _move(
         self, views: list[memoryview], step: Callable[[Any], int], lock: Any, action: str
     ) -> None:
-        first = 0
         try:
             with lock:
-                while first < len(views):
-                    if not (count := _patiently(step, views[first : first + _MAX_VECTORS])):
+                while views:
+                    if not (count := _patiently(step, views)):
                         raise WireError("the connection was closed")
-                    while first < len(views) and count >= len(views[first]):
-                        count -= len(views[first])
-                        first += 1
-                    if count:
-                        views[first] = views[first][count:]
+                    frames.drop_front(views, count)
         except OSError as error:
             raise self._failure(error, action) from None
 

@@ -1,7 +1,7 @@
 """The frame format, without any I/O.
 
 A frame is a 12-byte prefix (header size as uint32, payload size as uint64, little-endian), a
-MessagePack header, and a raw payload. On a connection, a `Seal`'s mark follows the header.
+MessagePack header, and a raw payload. On one machine, a `Seal`'s mark follows the header.
 """
 
 import struct
@@ -45,6 +45,17 @@ class Damaged(WireError):
 def byte_views(buffers: Iterable[Buffer]) -> list[memoryview]:
     """Flat views of the buffers that are not empty."""
     return [view.cast("B") for buffer in buffers if (view := memoryview(buffer)).nbytes]
+
+
+def drop_front(views: list[memoryview], count: int) -> None:
+    """Take `count` bytes off the front."""
+    whole = 0
+    while whole < len(views) and count >= len(views[whole]):
+        count -= len(views[whole])
+        whole += 1
+    del views[:whole]
+    if count:
+        views[0] = views[0][count:]
 
 
 def encode_head(header: Any, payload_size: int) -> bytes:

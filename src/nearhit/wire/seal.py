@@ -1,15 +1,14 @@
-"""What shows that a message arrived as it was sent, without any I/O.
+"""What protects one direction of a connection, and how that is done on one machine.
 
-A message's head is followed by a *mark*: a digest of the payload, and a tag over the head, that
-digest and the message's number, keyed for this connection and direction. So a head is verified
-before its sizes are believed. Between machines the digest is SHA-256, which makes the mark a
-signature. On one machine only damage is to be feared, and XXH3 is ten times as fast.
+Between machines, `encryption` turns the whole stream into records. On one machine only damage is to
+be feared, and payloads move without a copy: a message's head is followed by a *mark*, which has an
+XXH3 digest of the payload, and a tag over the head, that digest and the message's number. Either
+way a head is verified before its sizes are believed.
 """
 
-import hashlib
 import hmac
 import socket
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Protocol
 
 import xxhash
@@ -17,14 +16,9 @@ import xxhash
 from nearhit.wire.frames import Buffer, Damaged
 
 _DIGEST_SIZE = _TAG_SIZE = 16
-MARK_SIZE = _DIGEST_SIZE + _TAG_SIZE
 UNCHECKED = bytes(_DIGEST_SIZE)
 """In place of a digest, for a payload that is empty or that its reader verifies in another way."""
-
-
-class _Hash(Protocol):
-    def update(self, data: Buffer, /) -> None: ...
-    def digest(self) -> bytes: ...
+_MAX_VECTORS = 1024  # IOV_MAX
 
 
 def leaves_machine(sock: socket.socket) -> bool:
@@ -34,19 +28,54 @@ def leaves_machine(sock: socket.socket) -> bool:
         return True
 
 
-class Seal:
-    """One direction of a connection. Messages must be marked, and checked, in their order."""
+class Seal(Protocol):
+    """One direction of a connection, for one thread at a time. All its bytes must pass through."""
 
-    def __init__(self, key: bytes, *, signs: bool) -> None:
-        self._key, self._count = key, 0
-        self._new_hash = hashlib.sha256 if signs else xxhash.xxh3_128
+    mark_size: int
+
+    @property
+    def holds_unread(self) -> bool:
+        """Whether `receive` has bytes to give for which the socket won't become readable."""
 
     def digest(self, payload: Iterable[Buffer]) -> bytes:
-        """Thread-safe."""
-        state: _Hash | None = None
+        """For `mark`. Thread-safe."""
+
+    def mark(self, head: Buffer, digest: bytes) -> bytes:
+        """What follows a message's head. Messages must be marked, and checked, in their order."""
+
+    def check(self, head: Buffer, mark: Buffer) -> "PayloadCheck":
+        """Raises `Damaged` unless the head is as it was sent."""
+
+    def send(self, sock: socket.socket, views: Sequence[memoryview]) -> int:
+        """Like `sendmsg`. The next call must begin with the bytes that this one didn't count."""
+
+    def receive(self, sock: socket.socket, views: Sequence[memoryview], flags: int = 0) -> int:
+        """Like `recvmsg_into`. 0 at the end of the stream."""
+
+    def pack(self, views: Sequence[memoryview]) -> Iterable[Sequence[Buffer]]:
+        """In place of `send`, for an event loop: what to write, in batches that it may keep."""
+
+    def unpack(self, data: bytes) -> bytes:
+        """In place of `receive`: the bytes of messages that `data` completes."""
+
+    def next_read(self, size: int) -> int:
+        """How much to read for `unpack` if `size` bytes are wanted, and nothing beyond them."""
+
+
+class LocalSeal:
+    """The `Seal` of a connection that stays on one machine."""
+
+    mark_size = _DIGEST_SIZE + _TAG_SIZE
+    holds_unread = False
+
+    def __init__(self, key: bytes) -> None:
+        self._key, self._count = key, 0
+
+    def digest(self, payload: Iterable[Buffer]) -> bytes:
+        state: xxhash.xxh3_128 | None = None
         for part in payload:
-            (state := state or self._new_hash()).update(part)
-        return state.digest()[:_DIGEST_SIZE] if state else UNCHECKED
+            (state := state or xxhash.xxh3_128()).update(part)
+        return state.digest() if state else UNCHECKED
 
     def mark(self, head: Buffer, digest: bytes) -> bytes:
         self._count += 1
@@ -57,15 +86,30 @@ class Seal:
         digest = bytes(mark[:_DIGEST_SIZE])
         if not hmac.compare_digest(self.mark(head, digest), bytes(mark)):
             raise Damaged("the head of a message was damaged on its way")
-        return PayloadCheck(digest, None if digest == UNCHECKED else self._new_hash())
+        return PayloadCheck(digest)
+
+    def send(self, sock: socket.socket, views: Sequence[memoryview]) -> int:
+        return sock.sendmsg(views[:_MAX_VECTORS], (), socket.MSG_NOSIGNAL)
+
+    def receive(self, sock: socket.socket, views: Sequence[memoryview], flags: int = 0) -> int:
+        return sock.recvmsg_into(views[:_MAX_VECTORS], 0, flags)[0]
+
+    def pack(self, views: Sequence[memoryview]) -> Iterable[Sequence[Buffer]]:
+        return [views]
+
+    def unpack(self, data: bytes) -> bytes:
+        return data
+
+    def next_read(self, size: int) -> int:
+        return size
 
 
 class PayloadCheck:
     """Give it a payload's parts in order, and believe them only once `finish` has returned."""
 
-    def __init__(self, digest: bytes, state: _Hash | None) -> None:
-        self._digest, self._state = digest, state
-        self.is_needed = state is not None
+    def __init__(self, digest: bytes) -> None:
+        self.is_needed = digest != UNCHECKED
+        self._digest, self._state = digest, xxhash.xxh3_128() if self.is_needed else None
 
     def update(self, *parts: Buffer) -> None:
         if self._state:
@@ -74,5 +118,5 @@ class PayloadCheck:
 
     def finish(self, *last: Buffer) -> None:
         self.update(*last)
-        if self._state and self._state.digest()[:_DIGEST_SIZE] != self._digest:
+        if self._state and self._state.digest() != self._digest:
             raise Damaged("a message was damaged on its way")

@@ -10,6 +10,7 @@ from typing import Self
 from nearhit.wire import handshake
 from nearhit.wire.connection import Connection
 from nearhit.wire.frames import Address, WireError
+from nearhit.wire.seal import leaves_machine
 
 MAX_STRANGERS = 256  # connections that have yet to prove themselves
 _BACKLOG = 4096
@@ -109,7 +110,8 @@ class Server:
     def _admit(self, connection: Connection) -> bool:
         admitted = False
         with suppress(WireError):
-            proof = handshake.Handshake(self._secret, client=False)
+            encrypts = leaves_machine(connection.socket)
+            proof = handshake.Handshake(self._secret, client=False, encrypts=encrypts)
             connection.authenticate(proof, handshake.TIMEOUT)
             admitted = True
         with self._lock:

@@ -5,7 +5,7 @@ from typing import Any, cast
 
 from nearhit.wire import frames, handshake
 from nearhit.wire.frames import Buffer, Unauthenticated, WireError, WireTimeout
-from nearhit.wire.seal import MARK_SIZE
+from nearhit.wire.seal import leaves_machine
 
 
 class FrameProtocol(asyncio.Protocol):
@@ -16,13 +16,14 @@ class FrameProtocol(asyncio.Protocol):
     """
 
     transport: asyncio.Transport
+    _handshake: handshake.Handshake
     unchecked: tuple[type, ...] = ()
     """The headers whose payloads carry checksums of their own, and may change as they are sent."""
 
     def __init__(
         self, secret: bytes, kind: Any, *, client: bool = False, max_payload: int = 64 << 20
     ) -> None:
-        self._handshake = handshake.Handshake(secret, client=client)
+        self._secret = secret
         self._kind = kind
         self._client = client
         self._max_payload = max_payload
@@ -51,10 +52,13 @@ class FrameProtocol(asyncio.Protocol):
         if not self.transport.is_closing():
             seal = self._handshake.sending
             mark = seal.mark(head, seal.digest(views if checked else ()))
-            self.transport.writelines([head + mark, *views])
+            for batch in seal.pack([memoryview(head + mark), *views]):
+                self.transport.writelines(batch)
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
+        encrypts = leaves_machine(transport.get_extra_info("socket"))
+        self._handshake = handshake.Handshake(self._secret, client=self._client, encrypts=encrypts)
         self._timer = asyncio.get_running_loop().call_later(
             handshake.TIMEOUT, self._refuse, WireTimeout("the peer did not authenticate in time")
         )
@@ -78,6 +82,29 @@ class FrameProtocol(asyncio.Protocol):
             asyncio.get_running_loop().call_soon(self.data_received, b"")
 
     def data_received(self, data: bytes) -> None:
+        try:
+            if self._handshake.wanted:
+                data = self._authenticate(data)
+            if not self._handshake.wanted:
+                self._take_frames(self._handshake.receiving.unpack(data))
+        except WireError as error:
+            self._refuse(error)
+
+    def _authenticate(self, data: bytes) -> bytes:
+        """Returns whatever came after the handshake."""
+        self._pending += data
+        while len(self._pending) >= (wanted := self._handshake.wanted):
+            message, self._pending = bytes(self._pending[:wanted]), self._pending[wanted:]
+            if answer := self._handshake.feed(message):
+                self.transport.write(answer)
+            if not self._handshake.wanted:
+                rest, self._pending = bytes(self._pending), bytearray()
+                self._timer.cancel()
+                self.authenticated()
+                return rest
+        return b""
+
+    def _take_frames(self, data: bytes) -> None:
         if self._pending:
             self._pending += data
             if len(self._pending) < self._needed:
@@ -85,33 +112,20 @@ class FrameProtocol(asyncio.Protocol):
             view = memoryview(self._pending).toreadonly()
         else:
             view = memoryview(data)
-        try:
-            while not self._stalled and not self.transport.is_closing():
-                self._needed = 0
-                if not (used := self._consume(view)):
-                    break
-                view = view[used:]
-        except WireError as error:
-            self._refuse(error)
-        else:
-            self._pending = bytearray(view)
+        while not self._stalled and not self.transport.is_closing():
+            self._needed = 0
+            if not (used := self._consume(view)):
+                break
+            view = view[used:]
+        self._pending = bytearray(view)
 
     def _consume(self, view: memoryview) -> int:
-        """Handle the first message in `view` and return its size, or 0 if it is incomplete."""
-        if wanted := self._handshake.wanted:
-            if len(view) < wanted:
-                return 0
-            if answer := self._handshake.feed(bytes(view[:wanted])):
-                self.transport.write(answer)
-            if not self._handshake.wanted:
-                self._timer.cancel()
-                self.authenticated()
-            return wanted
+        """Handle the first frame in `view` and return its size, or 0 if it is incomplete."""
         if len(view) < frames.PREFIX.size:
             return 0
         header_size, payload_size = frames.decode_prefix(view, self._max_payload)
         middle = frames.PREFIX.size + header_size
-        start = middle + MARK_SIZE
+        start = middle + self._handshake.receiving.mark_size
         end = start + payload_size
         if len(view) < end:
             self._needed = end

@@ -129,7 +129,7 @@ def take_trial(link: Connection) -> None:
 def _send_trial(link: Connection) -> float:
     block, sent, began = bytes(_BLOCK), 0, time.monotonic()
     while not sent or time.monotonic() - began < _TRIAL_SECONDS:
-        link.send(True, block, checked=False)  # a digest would be slower than a fast network
+        link.send(True, block)
         sent += len(block)
     link.send(False)
     link.receive(bool)

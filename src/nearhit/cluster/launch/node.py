@@ -22,6 +22,7 @@ from nearhit.cluster.membership.member import Member
 from nearhit.cluster.options import NodeOptions, Plan
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
+from nearhit.wire import handshake
 
 _JOIN_PATIENCE = 180.0  # etcd may be starting too, or busy with a thousand other joins
 _log = logging.getLogger(__name__)
@@ -76,6 +77,11 @@ def _check_newcomer(cluster: Cluster, me: Member) -> None:
     for other in cluster.roster.refresh().members.values():
         if not other.up:
             continue
+        if other.protocol != me.protocol and handshake.speaks(other.control, other.protocol, 1.0):
+            raise NearhitError(
+                f"node {other.name} of {cluster.spec} runs another release of nearhit. Stop all "
+                "nodes, install the same release everywhere, and start them again; saved jobs go on"
+            )
         if other.name == me.name:
             if other.control != me.control and control.probe(other, cluster.secret):
                 raise NearhitError(f"a node named {me.name} is up on {other.host}; pass --name")

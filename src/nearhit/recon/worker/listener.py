@@ -21,7 +21,6 @@ from nearhit.team.ending import Ending, Evidence
 from nearhit.team.mesh import Mesh
 from nearhit.team.silence import LONGEST_STARVATION
 from nearhit.wire import NotListening, calls
-from nearhit.wire.handshake import Handshake
 from nearhit.wire.server import listen
 
 PROBE_SECONDS = 1.5
@@ -214,7 +213,7 @@ class Listener:
             oldest.cancel()
         try:
             async with asyncio.timeout(LONGEST_STARVATION):
-                line = await calls.authenticate(sock, Handshake(self._secret, client=False))
+                line = await calls.authenticate(sock, self._secret, client=False)
                 incarnation, request = await calls.receive(line, tuple[str, _Request])
                 return line, incarnation, request
         finally:

@@ -6,21 +6,21 @@ import select
 import socket
 import time
 from collections.abc import Callable, Iterable
-from typing import TypeVar
+from importlib import import_module
 
 from nearhit.cache.remote.transport import protocol
 from nearhit.wire import Address, Buffer, WireError, frames
 from nearhit.wire.handshake import Handshake
-from nearhit.wire.seal import MARK_SIZE, PayloadCheck, leaves_machine
+from nearhit.wire.seal import PayloadCheck, leaves_machine
 
 Sinks = Callable[[protocol.Reply], list[memoryview]]
 """Given a reply, the buffers that its payload is to fill."""
 
-_Read = TypeVar("_Read", bytes, int)
-_READ = 1 << 16
+_READ = 1 << 14
 _DISCARD = memoryview(bytearray(1 << 18))
 
-# Builds the decoder, which would take half of the first lookup's time.
+# Either of these would take much of the first lookup's time.
+import_module("nearhit.wire.encryption")
 frames.decode_header(frames.encode_head(protocol.Done(), 0)[frames.PREFIX.size :], protocol.Reply)
 
 
@@ -38,10 +38,10 @@ class Link:
             raise OSError(error, os.strerror(error))
         self.header: protocol.Reply | None = None  # of the reply that is arriving
         self.received = 0  # bytes of its payload that may be used
-        self._handshake = Handshake(secret, client=True, signs=leaves_machine(self.socket))
+        self._handshake = Handshake(secret, client=True, encrypts=leaves_machine(self.socket))
         self._outgoing = [memoryview(self._handshake.opening)]
         self._held: list[list[memoryview]] = []  # requests that wait for the handshake
-        self._incoming = bytearray()
+        self._incoming, self._room = bytearray(), memoryview(bytearray(_READ))
         self.unread = self._size = 0
         self._choose_sinks: Sinks | None = None
         self._sinks: list[memoryview] = []
@@ -79,10 +79,11 @@ class Link:
         try:
             while self.header is None:
                 if not self._parse():
-                    self._incoming += self._checked(self.socket.recv(_READ))
+                    self._read_more()
             while self.unread:
                 self._fill()
-                if self.unread and time.monotonic() > until:
+                can_pause = self.unread and not self._handshake.receiving.holds_unread
+                if can_pause and time.monotonic() > until:
                     return None
         except BlockingIOError:
             return None
@@ -101,13 +102,20 @@ class Link:
     def _write(self) -> None:
         while self._outgoing:
             try:
-                sent = self.socket.sendmsg(self._outgoing, (), socket.MSG_NOSIGNAL)
+                if self.fresh:
+                    sent = self.socket.send(self._outgoing[0], socket.MSG_NOSIGNAL)
+                else:
+                    sent = self._handshake.sending.send(self.socket, self._outgoing)
             except BlockingIOError:
                 return
-            while self._outgoing and sent >= len(self._outgoing[0]):
-                sent -= len(self._outgoing.pop(0))
-            if sent:
-                self._outgoing[0] = self._outgoing[0][sent:]
+            frames.drop_front(self._outgoing, sent)
+
+    def _read_more(self) -> None:
+        if self.fresh:
+            count = self.socket.recv_into(self._room, self._handshake.wanted - len(self._incoming))
+        else:
+            count = self._handshake.receiving.receive(self.socket, [self._room])
+        self._incoming += self._room[: self._checked(count)]
 
     def _parse(self) -> bool:
         incoming = self._incoming
@@ -124,12 +132,13 @@ class Link:
         if len(incoming) < frames.PREFIX.size:
             return False
         size, unread = frames.decode_prefix(incoming)
-        if len(incoming) < (end := frames.PREFIX.size + size) + MARK_SIZE:
+        mark_size = self._handshake.receiving.mark_size
+        if len(incoming) < (end := frames.PREFIX.size + size) + mark_size:
             return False
-        mark = incoming[end : end + MARK_SIZE]
+        mark = incoming[end : end + mark_size]
         self._payload = self._handshake.receiving.check(incoming[:end], mark)
         header = frames.decode_header(incoming[frames.PREFIX.size : end], protocol.Reply)
-        del incoming[: end + MARK_SIZE]
+        del incoming[: end + mark_size]
         if self._choose_sinks is not None:
             self._sinks = [sink for sink in self._choose_sinks(header) if sink]
             if sum(map(len, self._sinks)) != unread:
@@ -143,7 +152,7 @@ class Link:
             sink[:count] = self._incoming[:count]
             del self._incoming[:count]
         else:
-            count = self._checked(self.socket.recv_into(sink))
+            count = self._checked(self._handshake.receiving.receive(self.socket, [sink]))
         self.unread -= count
         self._payload.update(sink[:count])
         self.received += 0 if self._payload.is_needed else count
@@ -151,7 +160,7 @@ class Link:
             self._sinks[:1] = [sink[count:]] if count < len(sink) else []
 
     @staticmethod
-    def _checked(received: _Read) -> _Read:
+    def _checked(received: int) -> int:
         if not received:
             raise WireError("the connection was closed")
         return received
