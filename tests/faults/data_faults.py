@@ -17,6 +17,7 @@ from tests.faults.pacing import (
     victim,
     with_a_save,
 )
+from tests.faults.rack_faults import lose_every_holder
 from tests.faults.rig import Broken
 
 _PAGE = 4096
@@ -172,24 +173,19 @@ def bad_disk(rig, chance, how, who):
 
 
 def lose_both_copies(rig, chance, how):
-    """The job must refuse and say what is lost. Once the copies are back, it must resume."""
+    """If they are damaged, the job must refuse and say what is lost, and resume once mended."""
+    if how == "away":
+        return lose_every_holder(rig, chance, "return")
     rig.advance(6)
     rig.wait_until_idle()
-    holders = sorted(rig.holders(rig.last_save().tiles["data-0"]))
     since, bit = time.time(), 1 << chance.randrange(8)
-    if how == "damaged":
-        for name in rig.names:
-            _damage(rig, name, bit)
-        force_recovery(rig, chance)
-    else:
-        rig.kill(*holders)
+    for name in rig.names:
+        _damage(rig, name, bit)
+    force_recovery(rig, chance)
     code, said = rig.command_ends(), rig.said()
     if not code or "tile" not in said or any(e.t > since for e in rig.history.of("iteration")):
         raise Broken("refusal", f"with both copies {how}, the command gave {code}: {said}")
-    if how == "damaged":
-        for name in rig.names:
-            _damage(rig, name, bit, "disk mended")
-    else:
-        rig.start_nodes(*holders)
+    for name in rig.names:
+        _damage(rig, name, bit, "disk mended")
     rig.start_command()
-    rig.advance(6)
+    return rig.advance(6)

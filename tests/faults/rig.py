@@ -125,6 +125,7 @@ class Rig(ExitStack):
             words += ["--listen", "0.0.0.0"] if self.network else []
             words += ["--cache-only"] if name == "cacher" else []
             words += ["--memory", self.scenario.memory] if self.scenario.memory else []
+            words += ["--rack", f"rack{index % racks}"] if (racks := self.scenario.racks) else []
             host = {"NEARHIT_MACHINE": f"host{index // 2}"} if self.scenario.paired else {}
             self.spawn(name, [*NEARHIT, *words], index, **{history.NODE: name}, **host)
         self.wait(lambda: all(joins(name) > before[name] for name in names), f"{names} to join")
@@ -137,6 +138,7 @@ class Rig(ExitStack):
         words = ["recon", *self._scan_options, *outputs]
         words += ["--tolerance", DEFAULT_TOLERANCE] if scenario.cached else ["--no-cache"]
         words += ["--save-every", scenario.save_every] if scenario.save_every else []
+        words += ["--copies", scenario.copies] if scenario.copies else []
         if scenario.venue == "private":
             words += ["--nodes", nodes or scenario.nodes, "--work-dir", self.cluster]
         else:

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from itertools import groupby
 
 from nearhit.scans.volumes.drift import measure_drift
-from tests.faults import data_faults, faults, team_faults
+from tests.faults import data_faults, faults, rack_faults, team_faults
 from tests.faults.check import check
 from tests.faults.history import Violation
 from tests.faults.rig import ITERATIONS, NEARHIT, Broken, Rig
@@ -18,7 +18,7 @@ from tests.recon.jobs import distance, read
 
 ROUNDING = 1e-5
 DRIFT, SAMPLE_DRIFT = 0.01, 0.02
-_FAULTS = vars(faults) | vars(data_faults) | vars(team_faults)
+_FAULTS = vars(faults) | vars(data_faults) | vars(team_faults) | vars(rack_faults)
 _GEOMETRY = ["--lamino-angle", "20", "--slices", "16"]
 
 

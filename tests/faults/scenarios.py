@@ -33,6 +33,9 @@ class Scenario:
     cache_node: bool = False
     paired: bool = False
     """Two nodes to a host."""
+    racks: int = 0
+    """The nodes take turns among so many."""
+    copies: int | None = None
     etcd: bool = False
     sockets: bool = False
     groups: bool = False
@@ -143,10 +146,22 @@ QUIET = _both(
 
 CHANGES_FROM = 391
 CHANGES = [*_both(("flap", "worker"), ("flap", "error")), ("quick_losses",), ("reboot",)]
-RUNS = 421
+
+RACKS_FROM = 421
+RACKS = [
+    (("lose_rack",), {"nodes": 8, "racks": 2}),
+    (("lose_rack",), {"nodes": 16, "racks": 4}),
+    (("lose_row",), {"nodes": 9}),
+    (("lose_row",), {"nodes": 16}),
+    (("lose_every_holder", "return"), {"nodes": 5}),
+    (("lose_every_holder", "for good"), {"nodes": 4}),
+]
+RUNS = 445
 
 
 def scenario(seed):
+    if seed >= RACKS_FROM:
+        return _racks(seed)
     if seed >= CHANGES_FROM:
         return _changes(seed)
     if seed >= QUIET_FROM:
@@ -161,6 +176,20 @@ def scenario(seed):
 def _save_every(chance, default=False):
     chance.random()  # unused, but without this draw every seed would stand for another scenario
     return None if default else chance.randint(1, 4)
+
+
+def _racks(seed):
+    chance, (first, cluster) = random.Random(seed), RACKS[(seed - RACKS_FROM) % len(RACKS)]
+    return Scenario(
+        (first, chance.choice(_both(("kill", "node"), ("wipe", "stopped")))),
+        seed,
+        sockets=chance.random() < 0.5,
+        scan=chance.choice(list(SCANS)),
+        cached=chance.random() < 0.5,
+        save_every=chance.randint(1, 4),
+        clients=0,
+        **cluster,
+    )
 
 
 def _changes(seed):

@@ -229,7 +229,6 @@ Finishing.run = full
 """
 
 
-@pytest.mark.xfail(strict=True, reason="only the registry can say whose failure counts")
 def test_a_volume_that_cannot_be_written_is_named_without_the_registry(scan, tmp_path, monkeypatch):
     monkeypatch.setenv(SECRET_VARIABLE, "s" * 32)
     impatient = "from nearhit.recon.command import watching\nwatching.SILENCE = 15.0\n"

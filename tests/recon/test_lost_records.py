@@ -134,7 +134,6 @@ def test_a_command_that_is_ended_after_its_job_is_done_finishes(solve, tmp_path,
     assert sorted(os.listdir(tmp_path)) == ["run.json", "v.h5"]
 
 
-@pytest.mark.xfail(strict=True, reason="only a running agent deletes old packs")
 def test_fewer_nodes_take_over_the_others_saves(solve, wanted, tmp_path):
     saved = stop_after(solve, stop_after(solve, 20, nodes=4) + 20)
     holders = {pack.parents[2].name for pack in tmp_path.glob("v.h5.work/nodes/*/state/*/*.pack")}

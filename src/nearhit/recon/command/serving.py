@@ -38,6 +38,7 @@ class Relay:
         self.report: RunReport | None = None
         self.report_epoch = 0
         self.refusal = ""
+        self.failing: asked.Failing | None = None
         self.is_stalled = False
 
     def answer(self, link: Connection) -> None:
@@ -92,6 +93,8 @@ class Relay:
                 self.report = msgspec.json.decode(payload, type=RunReport)
             case asked.Refuse(why):
                 self.refusal = why
+            case asked.Failing():
+                self.failing = request
         return b""
 
     def _own(self, draft: Draft) -> Draft:

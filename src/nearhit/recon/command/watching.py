@@ -207,9 +207,22 @@ class Watch:
                 self._check_workers()
                 self._mention_silence()
         except RegistryUnavailable as error:
+            self._end_if_failing(error)
             if not self._trouble:
                 self._trouble = f"nothing can be saved, since {error}"
                 self._tell(notice=self._trouble)
+
+    def _end_if_failing(self, trouble: RegistryUnavailable) -> None:
+        """Nobody can record a failure now, nor recover from it, so there is nothing to wait for.
+
+        The word of a node that a later epoch has replaced doesn't count.
+        """
+        failing, heard = self._relay.failing, filter(None, (self._posted, self._relayed))
+        if failing and all(progress.epoch <= failing.epoch for progress in heard):
+            why = f"{failing.why}. That can't be recorded, since {trouble}"
+            raise self._handed_off(
+                NodesFailed(f"{why}. Running the command again resumes the job.")
+            )
 
     def _mention_silence(self) -> None:
         if awake() - self._heard_at > _WORTH_A_NOTE and self._posted and not self._posted.notice:

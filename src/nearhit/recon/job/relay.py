@@ -225,6 +225,9 @@ class Files:
         request = asked.Announce(final=isinstance(news, RunReport), epoch=epoch)
         return self._commands.tell_all(request, msgspec.json.encode(news))
 
+    def tell_failure(self, why: str, epoch: int) -> None:
+        self._commands.tell_all(asked.Failing(why, epoch), b"")
+
     def tell_refusal(self, why: str) -> None:
         self._commands.tell_all(asked.Refuse(why), b"")
 

@@ -44,6 +44,13 @@ class Refuse(msgspec.Struct, tag=True):
     why: str
 
 
+class Failing(msgspec.Struct, tag=True):
+    """One node is about to fail the job in the registry, which may be on the same full disk."""
+
+    why: str
+    epoch: int
+
+
 class Begin(msgspec.Struct, tag=True):
     draft: Draft
     wanted: VolumeSpec
@@ -81,6 +88,6 @@ class Answer(msgspec.Struct):
 
 
 Request = (
-    Ping | GetReferences | Read | RenewStamp | CheckScan | Announce | Refuse
+    Ping | GetReferences | Read | RenewStamp | CheckScan | Announce | Refuse | Failing
     | Begin | CheckDraft | Write | Commit | Finish
 )  # fmt: skip

@@ -208,6 +208,8 @@ class Epoch:
             # Before the peers notice, so that they don't start another epoch.
             cause = str(error) if isinstance(error, NearhitError) else repr(error)
             with suppress(*RECOVERABLE):
+                self._files.tell_failure(cause, self._record.epoch)
+            with suppress(*RECOVERABLE):
                 self._ledger.set_status(self._record.epoch, "failed", cause, self._record.run)
         self._mesh.end(f"node {node.name}: {error}", node.name, leave_out=leave_out)
 
