@@ -1,6 +1,7 @@
 ---
 topic: Bugs
 summary: Messages between processes had no checksum and no signature, and ranks listened on every interface
+replaced: Signing between machines, by [encrypted-records](encrypted-records.md)
 ---
 
 # Messages between processes had no checksum and no signature, and ranks listened on every interface

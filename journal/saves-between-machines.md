@@ -1,7 +1,7 @@
 ---
 topic: Saving
 summary: Spread a save over partners, and don't compress it
-replaced: When to save, and giving way, by [less-to-redo](less-to-redo.md)
+replaced: When to save, and giving way, by [less-to-redo](less-to-redo.md). The partners, by [copies-across-failure-domains](copies-across-failure-domains.md)
 ---
 
 # Saves between machines: fewer, spread out, and not compressed

@@ -47,6 +47,7 @@ class World:
         self.record, self.team = JobRecord("job.0"), Team([], [], [])
         self.raised_at, self.failed_at, self.beat = [], None, None
         self.cut, self.holders, self.registry_away_until = set(), set(), 0.0
+        self.last_resort = election.LastResort.STOP
         self.beats_arrive, self.growth_pays, self.offers = True, False, []
         self._queue, self._order = [], count()
         for name in self.nodes:
@@ -184,7 +185,7 @@ class World:
                 return election.Probed(found, self.wanted)
             case election.CheckSave(_, reachable):
                 held = self.holders & {member.name for member in reachable}
-                return election.SaveChecked([] if held else ["tile 0"])
+                return election.SaveChecked([] if held else ["tile 0"], self.last_resort)
             case election.Propose(record, team, futile):
                 names = {member.name for member in team.members}
                 assert 0 < len(names) == len(team.endpoints) <= (self.wanted or 64) and not futile
