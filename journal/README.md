@@ -132,10 +132,11 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 
 | Entry | Summary | Replaced |
 |---|---|---|
+| [copies-across-failure-domains](copies-across-failure-domains.md) | Space a pack's copies evenly round a ring of racks, hosts and names |  |
 | [finding-copies-by-asking](finding-copies-by-asking.md) | Ask the disks what they hold, and don't record it |  |
 | [less-to-redo](less-to-redo.md) | Save so that a crash costs a bounded share of the job |  |
 | [packs-and-direct-io](packs-and-direct-io.md) | A save is one pack, written directly to two disks |  |
-| [saves-between-machines](saves-between-machines.md) | Spread a save over partners, and don't compress it | When to save, and giving way, by [less-to-redo](less-to-redo.md) |
+| [saves-between-machines](saves-between-machines.md) | Spread a save over partners, and don't compress it | When to save, and giving way, by [less-to-redo](less-to-redo.md). The partners, by [copies-across-failure-domains](copies-across-failure-domains.md) |
 
 ## Failures
 
@@ -149,12 +150,14 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [quiet-failures](quiet-failures.md) | Any thread's error, or a standstill, ends the epoch |  |
 | [recovery-without-a-coordinator](recovery-without-a-coordinator.md) | Any worker may start the next epoch | Its turns and probes, by [many-peers](many-peers.md) |
 | [silence-and-starvation](silence-and-starvation.md) | Count silence only while we could have heard | Its pulses and probes, by [many-peers](many-peers.md) |
+| [waiting-for-an-absent-save](waiting-for-an-absent-save.md) | Wait for a save's holders as long as solving again would take, then start again and keep the old packs |  |
 
 ## Clusters and their machines
 
 | Entry | Summary | Replaced |
 |---|---|---|
 | [admitting-jobs](admitting-jobs.md) | Jobs queue for memory and disk |  |
+| [encrypted-records](encrypted-records.md) | Between machines the whole stream travels as AES-GCM records, cached results too |  |
 | [forking-nodes-from-one-launcher](forking-nodes-from-one-launcher.md) | Import once, then fork every node |  |
 | [limits-and-names](limits-and-names.md) | Heed `ulimit`, and take names that are not UTF-8 |  |
 | [many-peers](many-peers.md) | Workers talk over our own mesh, on epoll |  |
@@ -327,7 +330,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-faint-contrast-had-no-room](bug-faint-contrast-had-no-room.md) | Faint features' contrast came close to its limit, and passed it in small scans |  |
 | [bug-fault-tests-skip-the-gates](bug-fault-tests-skip-the-gates.md) | The fault tests ran only unchecked lookups, and the cost rule's tests had been eased. |  |
 | [bug-faults-that-look-like-a-sample](bug-faults-that-look-like-a-sample.md) | Faults of the beam, the exposure or the references give a wrong volume that no screening can find |  |
-| [bug-fewer-nodes-filled-the-disk](bug-fewer-nodes-filled-the-disk.md) | Resuming on fewer nodes kept the others' copies, and could fill a disk that had held the job |  |
+| [bug-fewer-nodes-filled-the-disk](bug-fewer-nodes-filled-the-disk.md) | Resuming on fewer nodes kept the others' copies, and could fill a disk that had held the job | The others' copies now go with the first save, by [copies-across-failure-domains](copies-across-failure-domains.md) |
 | [bug-fewer-ranks-could-not-reach-their-machines-saves](bug-fewer-ranks-could-not-reach-their-machines-saves.md) | Fewer ranks could not reach the saves on their own machine |  |
 | [bug-finished-job-begins-again](bug-finished-job-begins-again.md) | A job that finished as its command came back began again from nothing |  |
 | [bug-finished-parts-deleted](bug-finished-parts-deleted.md) | A finished `--out-on-nodes` volume was deleted by a rerun, or by restoring the registry |  |
@@ -363,7 +366,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-markers-showed-too-late](bug-markers-showed-too-late.md) | Beside many dense markers, `recon` changed unresolved features by 12%, and without a tilt by far more |  |
 | [bug-measuring-the-step-overran-memory](bug-measuring-the-step-overran-memory.md) | Measuring the step size took two volumes that `--memory` didn't count |  |
 | [bug-membership-flapped-in-an-even-split](bug-membership-flapped-in-an-even-split.md) | In a partition of two nodes against two, the halves kept convicting each other and returning |  |
-| [bug-messages-were-neither-checked-nor-signed](bug-messages-were-neither-checked-nor-signed.md) | Messages between processes had no checksum and no signature, and ranks listened on every interface |  |
+| [bug-messages-were-neither-checked-nor-signed](bug-messages-were-neither-checked-nor-signed.md) | Messages between processes had no checksum and no signature, and ranks listened on every interface | Signing between machines, by [encrypted-records](encrypted-records.md) |
 | [bug-mirrors-use-up-descriptors](bug-mirrors-use-up-descriptors.md) | Mirrors used up the descriptors of the solver and of the cache process |  |
 | [bug-misfit-of-a-few-slices](bug-misfit-of-a-few-slices.md) | An untilted run of a few slices reported a misfit near 1 |  |
 | [bug-misread-job-of-first-release-resumes](bug-misread-job-of-first-release-resumes.md) | A job that 0.1.0 began on a misread scan was resumed |  |

@@ -153,6 +153,8 @@ RACKS = [
     (("lose_rack",), {"nodes": 16, "racks": 4}),
     (("lose_row",), {"nodes": 9}),
     (("lose_row",), {"nodes": 16}),
+    (("lose_any_two",), {"nodes": 6, "copies": 3}),
+    (("lose_any_two",), {"nodes": 16, "copies": 3}),
     (("lose_every_holder", "return"), {"nodes": 5}),
     (("lose_every_holder", "for good"), {"nodes": 4}),
 ]

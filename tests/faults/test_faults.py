@@ -68,6 +68,7 @@ SHORT = {
     "stalled disk": Scenario((("stalled_first_save", "member"),), save_every=None, clients=0),
     "both copies damaged": Scenario((("lose_both_copies", "damaged"),), clients=0),
     "rack lost": Scenario((("lose_rack",),), nodes=4, racks=2, clients=0),
+    "two of three holders lost": Scenario((("lose_any_two",),), nodes=4, copies=3, clients=0),
     "every holder lost": Scenario((("lose_every_holder", "for good"),), nodes=4, clients=0),
     "spare lost": Scenario((("lose_spare", "kill"),), nodes=4, spare=True, clients=0),
     "crash in the exchange": Scenario(

@@ -49,6 +49,7 @@ def plan(
     tv_weights: Annotated[int, Option(min=1, max=16, help="How many weights a sweep has.")] = 1,
     stripes: Annotated[bool, Option("--stripes", help="Stripes are to be removed.")] = False,
     no_cache: Annotated[bool, Option("--no-cache", help="The exact solve.")] = False,
+    copies: Annotated[int, Option(min=2, max=_MOST, help="Disks that hold a save.")] = 2,
     as_json: Annotated[bool, Option("--json", help="Print JSON, in bytes.")] = False,
 ) -> None:
     """Say how much memory and disk each node needs. `recon` makes the same check."""
@@ -63,13 +64,14 @@ def plan(
     from nearhit.lamino.solver.survey import Survey, choose_grid, wide_grid
     from nearhit.recon.job.memory import MemoryNeeds, size_text
     from nearhit.recon.job.options import check_roll
-    from nearhit.recon.queue.capacity import corner_share
+    from nearhit.recon.queue.capacity import check_copies, corner_share, saves_disk
 
     check_roll(roll := rotation_axis_roll or 0.0)
     if nodes is None:
-        nodes = default_nodes()
+        nodes = default_nodes(copies)
         cores = cores or max(share_cores(machine_cores(), nodes))
     cores = cores or 8
+    check_copies(copies, nodes)
     cut = Survey(wide_grid(width, lamino_angle), 0, 0, ("left", "right"))
 
     def plan_for(axis: float, any_roll: bool = False) -> tuple[Geometry, MemoryNeeds]:
@@ -100,7 +102,7 @@ def plan(
         ("memory", full, "memory for full speed"),
         ("iterating_memory", needs.iterating_memory, "  for the iterations only"),
         ("least_memory", least, "least --memory"),
-        ("saves_disk", needs.saves_disk, "disk for saves"),
+        ("saves_disk", saves_disk(needs, copies), "disk for saves"),
         ("scratch_disk", needs.scratch_disk(budget), "disk for offloaded state"),
     ]
     output = tv_weights * 4 * side**2 * geometry.nz

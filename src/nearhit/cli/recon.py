@@ -104,6 +104,9 @@ def recon(
     save_every: Annotated[
         int | None, _option(_NODES, "Save every Nth iteration.", show_default="by cost")
     ] = None,
+    copies: Annotated[
+        int | None, _option(_NODES, "Disks that hold a save, at least 2.", show_default="2")
+    ] = None,
     work_dir: Annotated[
         str | None, _option(_NODES, "Where a private cluster keeps state.", show_default="OUT.work")
     ] = None,

@@ -80,9 +80,9 @@ def _group_limits(files: dict[str, list[str]]) -> Iterator[list[int]]:
                     yield [int(word) for path in paths for word in path.read_text().split()]
 
 
-def default_nodes() -> int:
-    """How many nodes a private cluster has: one for four cores, from 2 to 8."""
-    return min(max(machine_cores() // 4, 2), 8)
+def default_nodes(copies: int | None = None) -> int:
+    """How many nodes a private cluster has: one for four cores up to 8, and one for each copy."""
+    return max(min(machine_cores() // 4, 8), copies or 2)
 
 
 def share_cores(cores: int, nodes: int) -> list[int]:

@@ -34,7 +34,13 @@ from nearhit.recon.job.spec import Identity, JobSpec
 from nearhit.recon.job.synthetic import open_any
 from nearhit.recon.queue import endings
 from nearhit.recon.queue.admission import OutputTaken, Queue, Ticket
-from nearhit.recon.queue.capacity import OutputDisk, check_nodes, check_thickness, solving_nodes
+from nearhit.recon.queue.capacity import (
+    OutputDisk,
+    check_copies,
+    check_nodes,
+    check_thickness,
+    solving_nodes,
+)
 from nearhit.scans.mends import Mends
 from nearhit.scans.scan import Scan
 from nearhit.scans.screening.screen import screen
@@ -44,7 +50,7 @@ from nearhit.scans.volumes.spec import VolumeSpec
 from nearhit.scans.volumes.target import target_of
 from nearhit.state.errors import UnknownJob
 from nearhit.state.ledger import Ledger, list_jobs
-from nearhit.state.records import JobRecord
+from nearhit.state.records import JobRecord, copies_to_keep
 from nearhit.state.saves.recall import Recall
 from nearhit.state.saves.saver import available, delete_in_folder, delete_saves
 from nearhit.wire.server import Server
@@ -93,7 +99,8 @@ def drive(
             server = stack.enter_context(
                 Server(reaching.facing(nodes), cluster.secret, served.answer)
             )
-            orders = Orders(Settings(options.save_every, options.nodes), (server.address,))
+            settings = Settings(options.save_every, options.nodes, options.copies)
+            orders = Orders(settings, (server.address,))
             watch = Watch(cluster, job, run.ticket(), orders, served, watcher)
             stalls.follow(watch)
             run.submit(watch)
@@ -314,13 +321,22 @@ class _Run:
     def check_room(self, nodes: list[Member]) -> None:
         others = Queue(self._cluster).holdings(but=self.job)
         resumes = bool(self._seen and self._seen.needs_state)
-        check_nodes(self._cluster, self.as_solved(), nodes[: self._most_nodes], others, resumes)
+        if not self._resumed:
+            check_copies(self._copies, len(nodes))
+        team = nodes[: self._most_nodes]
+        check_nodes(self._cluster, self.as_solved(), team, others, resumes, self._copies)
 
     def ticket(self) -> Ticket | None:
         if not self._options.cluster:
             return None
         paths = tuple(str(target_of(volume)) for volume in self.spec.gathered)
-        return Ticket(self.job, paths, OutputDisk.of(self.spec), self._most_nodes)
+        return Ticket(
+            self.job, paths, OutputDisk.of(self.spec), self._most_nodes, copies=self._copies
+        )
+
+    @property
+    def _copies(self) -> int:
+        return copies_to_keep(self._options.copies, self._resumed)
 
     def submit(self, watch: Watch) -> None:
         seen, superseded = self._seen, self._superseded(self.spec)

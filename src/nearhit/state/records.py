@@ -113,6 +113,11 @@ class JobRecord(msgspec.Struct, frozen=True):
         return self.status != "done" and not self.discarded
 
 
+def copies_to_keep(asked: int | None, record: JobRecord | None) -> int:
+    """Unless another number is `asked` for, as many as the job's last save has."""
+    return asked or (record.saved.copies if record and record.saved else LEAST_COPIES)
+
+
 class PackContents(NamedTuple):
     """The tiles of one pack that a manifest needs, in the order in which they lie."""
 

@@ -74,7 +74,7 @@ def cluster_for(
         with joining(deputise=_stop_jobs, conclude=_check_finished):
             yield None
         return
-    nodes = options.nodes or default_nodes()
+    nodes = options.nodes or default_nodes(options.copies)
     started = succeeded = False
     is_new = not holds_cluster(folder)
     try:

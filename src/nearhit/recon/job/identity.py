@@ -54,7 +54,7 @@ IN_SCAN_OR_OUTPUTS = (
 
 IRRELEVANT = (
     "pixel_size", "overwrite", "nodes", "cluster", "memory", "cache_memory", "save_every",
-    "work_dir", "interface", "report", "restart",
+    "copies", "work_dir", "interface", "report", "restart",
 )  # fmt: skip
 """Options that leave the voxels and their place alone. A command that resumes may change them."""
 

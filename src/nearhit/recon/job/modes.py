@@ -41,7 +41,7 @@ def _type_is(*types: str) -> Callable[[Given], bool]:
 
 _DATASETS = ("data_path", "angles_path", "image_key_path")
 _REFERENCES = ("flat_file_name", "dark_file_name", "flat_path", "dark_path", "bright_ratio")
-_ITERATING = ("iterations", "tolerance", "save_every")
+_ITERATING = ("iterations", "tolerance", "save_every", "copies")
 _SEARCHES = tuple(
     f"{what}_search_{how}" for what in ("center", "lamino", "roll") for how in ("width", "step")
 )

@@ -48,6 +48,7 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     memory: int | None = None
     cache_memory: int | None = None
     save_every: int | None = None
+    copies: int | None = None
     work_dir: str | None = None
     interface: str | None = None
     report: str | None = None
@@ -60,6 +61,8 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
         for name in ("nodes", "save_every"):
             if (value := getattr(self, name)) is not None and value < 1:
                 raise NearhitError(f"--{name.replace('_', '-')} must be at least 1, not {value}")
+        if self.copies is not None and self.copies < 2:
+            raise NearhitError(f"--copies must be at least 2, not {self.copies}")
         if not 1 <= len(set(self.tv_weight)) == len(self.tv_weight) <= MOST_WEIGHTS:
             raise NearhitError(f"--tv-weight takes 1 to {MOST_WEIGHTS} different weights")
         limits = [("tolerance", self.tolerance or 0), *(("tv-weight", w) for w in self.tv_weight)]

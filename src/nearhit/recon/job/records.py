@@ -46,6 +46,7 @@ class Settings(msgspec.Struct, frozen=True):
 
     save_every: int | None = None
     nodes: int | None = None
+    copies: int | None = None
 
 
 class Orders(msgspec.Struct):

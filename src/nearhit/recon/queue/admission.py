@@ -22,6 +22,7 @@ from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.queue import capacity, queue_record
 from nearhit.recon.queue.capacity import Holding, OutputDisk, Reservation
 from nearhit.state.ledger import Ledger
+from nearhit.state.records import LEAST_COPIES
 from nearhit.team.mesh import Mesh
 
 
@@ -35,6 +36,7 @@ class Ticket(msgspec.Struct, frozen=True):
     """The most that it will use."""
     reservation: Reservation | None = None
     """None while it waits."""
+    copies: int = LEAST_COPIES
 
 
 class OutputTaken(NearhitError):
@@ -99,11 +101,13 @@ class Queue:
         limit, _ = capacity.memory_left(team, team)
 
         def update(tickets: list[Ticket]) -> list[Ticket]:
-            if not any(ticket.job == job and ticket.reservation for ticket in tickets):
+            if not (own := next((t for t in tickets if t.job == job and t.reservation), None)):
                 return tickets
             others = [holding.reservation for holding in _holdings(tickets, job)]
             left, _ = capacity.memory_left(team, capacity.solving_nodes(self._cluster), others)
-            new = capacity.reserve(spec, capacity.needs_of(spec, team), team, min(left, limit))
+            new = capacity.reserve(
+                spec, capacity.needs_of(spec, team), team, min(left, limit), own.copies
+            )
             return [replace(t, reservation=new) if t.job == job else t for t in tickets]
 
         for ticket in self._change(update):
@@ -136,7 +140,7 @@ class Queue:
         if others and left < needs.memory:
             wanted = min(needs.memory, capacity.memory_left(team, nodes)[0])
             return f"{size_text(wanted)} of memory on {node.name}"
-        mine = Holding(capacity.reserve(spec, needs, team, left), ticket.output_disk)
+        mine = Holding(capacity.reserve(spec, needs, team, left, ticket.copies), ticket.output_disk)
         for disk in capacity.disk_use(self._cluster, nodes, mine, others) if others else ():
             if disk.reserved and disk.needed > disk.free - disk.reserved:
                 return f"{size_text(disk.needed)} on {disk.name}"

@@ -19,6 +19,7 @@ from nearhit.lamino.geometry import Geometry
 from nearhit.recon.job.memory import MemoryNeeds, size_text
 from nearhit.recon.job.spec import JobSpec
 from nearhit.scans.volumes.target import target_of
+from nearhit.state.records import LEAST_COPIES
 from nearhit.state.saves.saver import free_space
 
 _OF_THE_MACHINE = 0.9
@@ -170,10 +171,25 @@ def budget_within(needs: MemoryNeeds, limit: int, node: Member) -> Budget:
     return needs.budget(limit, whose)
 
 
-def reserve(spec: JobSpec, needs: MemoryNeeds, team: list[Member], limit: int) -> Reservation:
+def saves_disk(needs: MemoryNeeds, copies: int) -> int:
+    return needs.saves_disk * copies // LEAST_COPIES
+
+
+def check_copies(copies: int, nodes: int) -> None:
+    """By default, one node may solve without saves."""
+    if copies > max(nodes, LEAST_COPIES):
+        raise NearhitError(
+            f"--copies {copies} needs as many nodes with a disk, not {nodes}; "
+            "start more nodes, or lower --copies"
+        )
+
+
+def reserve(
+    spec: JobSpec, needs: MemoryNeeds, team: list[Member], limit: int, copies: int
+) -> Reservation:
     """As much of `limit` as the job has a use for, and the disk that it then needs."""
     memory = max(min(needs.useful_memory, limit), needs.least_memory)
-    disk = needs.saves_disk + needs.scratch_disk(budget_within(needs, memory, team[0]))
+    disk = saves_disk(needs, copies) + needs.scratch_disk(budget_within(needs, memory, team[0]))
     disk += spec.out_on_nodes * _output_bytes(spec) // len(team)
     return Reservation(tuple(node.name for node in team), memory, disk)
 
@@ -207,7 +223,12 @@ def disk_use(
 
 
 def check_nodes(
-    cluster: Cluster, spec: JobSpec, team: list[Member], others: Sequence[Holding], resumes: bool
+    cluster: Cluster,
+    spec: JobSpec,
+    team: list[Member],
+    others: Sequence[Holding],
+    resumes: bool,
+    copies: int,
 ) -> None:
     """Refuse now a job that no team of this size or less could hold, even after the `others`."""
     nodes = solving_nodes(cluster)
@@ -224,7 +245,7 @@ def check_nodes(
         raise NearhitError(f"{refusal}{more * (least > needs.least_memory)}") from None
     if not resumes:  # or else its own files take up the space
         check_disks(
-            cluster, Holding(reserve(spec, needs, team, limit), OutputDisk.of(spec)), others
+            cluster, Holding(reserve(spec, needs, team, limit, copies), OutputDisk.of(spec)), others
         )
 
 

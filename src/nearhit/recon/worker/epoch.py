@@ -137,7 +137,7 @@ class Epoch:
             backend.timer.seconds["examine"] = examining
             saver = Saver(
                 self._cluster, self._job, self._record.epoch, self._node, self._team.members,
-                store.pager, budget.snapshot,
+                store.pager, budget.snapshot, self._orders.settings.copies,
             )  # fmt: skip
             stack.callback(saver.close)
             # Again, to unblock every thread before the callbacks above wait for them.

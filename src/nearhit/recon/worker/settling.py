@@ -9,9 +9,11 @@ from nearhit.lamino.checks.examiner import Ask
 from nearhit.lamino.checks.finding import Finding
 from nearhit.lamino.checks.sampling import Sampling
 from nearhit.lamino.geometry import default_slices, missing_arc
+from nearhit.recon.job.records import JobRecords
 from nearhit.recon.job.spec import JobSpec, Settled
 from nearhit.recon.queue.admission import Queue
 from nearhit.recon.queue.capacity import check_nodes
+from nearhit.state.records import copies_to_keep
 
 
 class Unfit(NearhitError):
@@ -55,4 +57,9 @@ def check_room(
     if solved.problem.geometry.n > asked.problem.geometry.n:
         # It has checked its own disk, which the nodes may not see.
         solved = replace(solved, volumes=solved.solved_volumes if solved.out_on_nodes else ())
-        check_nodes(cluster, solved, team, Queue(cluster).holdings(but=job), resumes=False)
+        orders, others = (
+            JobRecords(cluster.registry, job).orders.peek(),
+            Queue(cluster).holdings(job),
+        )
+        copies = copies_to_keep(orders.settings.copies if orders else None, None)
+        check_nodes(cluster, solved, team, others, resumes=False, copies=copies)

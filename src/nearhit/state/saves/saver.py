@@ -43,6 +43,7 @@ from nearhit.state.records import (
     Saved,
     Tile,
     by_pack,
+    copies_to_keep,
 )
 from nearhit.state.saves.copies import Copies, lost
 from nearhit.state.saves.departed import DepartedNodes
@@ -106,7 +107,7 @@ class Saver:
         self.team = team
         self._team = {member.name for member in team}
         self._avoided: set[str] = set()
-        self.copies = copies or (record.saved.copies if record.saved else LEAST_COPIES)
+        self.copies = copies_to_keep(copies, record)
         self._placement = Placement(map(disk_of, team), self.copies)
         self._departed = DepartedNodes(cluster, record.run)
         self._failures: Counter[str] = Counter()
