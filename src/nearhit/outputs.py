@@ -23,12 +23,14 @@ PICTURE_MARK = {"Software": "nearhit"}
 """The metadata of every PNG file."""
 TRUTH_MARK = "nearhit's true volume"
 """The `description` of a simulated sample's voxels."""
+SHIFTS_MARK = "# nearhit: how far the image of each view has moved, in unbinned pixels"
+"""The first line of a list of shifts."""
 _MOST_JSON_BYTES = 256 << 20
 _HEAD_BYTES = 1 << 14
 
 Kind = Literal[
     "report", "report page", "picture", "trial record", "trial slice",
-    "h5 volume", "volume description", "simulated scan", "true volume",
+    "h5 volume", "volume description", "simulated scan", "true volume", "list of shifts",
 ]  # fmt: skip
 
 
@@ -170,6 +172,7 @@ _TESTS: dict[Kind, Callable[[BinaryIO], bool]] = {
     "report page": _starts(b"<!doctype html>\n", b"default-src 'none'", b">Reconstruction of "),
     "picture": _starts(b"\x89PNG", b"Software\0nearhit"),
     "trial record": lambda file: _json(file).keys() >= {"option", "suggestion", "trials"},
+    "list of shifts": _starts(SHIFTS_MARK.encode()),
     "trial slice": _is_trial_slice,
     "volume description": _is_volume_description,
     "h5 volume": lambda file: _hdf5(file) == "h5 volume",

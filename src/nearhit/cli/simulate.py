@@ -11,7 +11,7 @@ from nearhit.errors import NearhitError
 
 def simulate(
     scan: Annotated[Path, Argument(help="The Data Exchange file to write.")],
-    phantom: Annotated[str, Option(help="chip, tissue or particles.")] = "chip",
+    phantom: Annotated[str, Option(help="chip, tissue, particles, board or solder.")] = "chip",
     size: Annotated[int, Option(help="Detector width in pixels.")] = 128,
     slices: Annotated[
         int | None, Option(min=1, help="Thickness of the slab.", show_default="size / 4")
@@ -32,19 +32,36 @@ def simulate(
     rows: Annotated[
         int | None, Option(min=1, help="Detector height.", show_default="holds a sample that fits")
     ] = None,
+    attenuation: Annotated[float, Option(help="Along the longest ray, at the mean density.")] = 0.8,
+    jitter: Annotated[
+        float, Option(help="Pixels by which the stage jitters, wobbles and drifts.")
+    ] = 0.0,
+    detector_blur: Annotated[float, Option(help="The scintillator's sigma in pixels.")] = 0.0,
+    propagation_distance: Annotated[
+        float, Option(help="Millimetres to the detector, which give phase fringes.")
+    ] = 0.0,
+    energy: Annotated[float, Option(help="For fringes: in keV.")] = 25.0,
+    pixel_size: Annotated[float, Option(help="For fringes: in micrometres.")] = 1.6,
+    delta_beta: Annotated[float, Option(help="For fringes: the sample's δ/β.")] = 100.0,
+    true_shifts: Annotated[Path | None, Option(help="Also write the stage's shifts here.")] = None,
     truth: Annotated[Path | None, Option(help="Also write the true volume here.")] = None,
     overwrite: Annotated[bool, Option("--overwrite", help="Replace existing files.")] = False,
 ) -> None:
     """Simulate a scan of a phantom, with flats, darks and photon noise."""
     from nearhit.lamino.simulation.scan import Simulation, Simulator
     from nearhit.lamino.simulation.scan_file import write_scan, write_truth
+    from nearhit.scans.read.shift_text import shifts_text
 
     if truth and truth.resolve() == scan.resolve():
         raise NearhitError("--truth must name another file than the scan")
+    if true_shifts and true_shifts.resolve() in (scan.resolve(), truth and truth.resolve()):
+        raise NearhitError("--true-shifts must name a file of its own")
+    if true_shifts:
+        outputs.refuse_another_kind(true_shifts, "list of shifts", "--true-shifts")
     outputs.refuse_another_kind(scan, "simulated scan", "name for the scan")
     if truth:
         outputs.refuse_another_kind(truth, "true volume", "--truth")
-    for path in filter(None, [scan, truth]):
+    for path in filter(None, [scan, truth, true_shifts]):
         if path.exists() and not overwrite:
             raise NearhitError(f"{path} exists; pass --overwrite to replace it")
     simulator = Simulator(
@@ -60,11 +77,21 @@ def simulate(
             axis=rotation_axis,
             sample_width=sample_width,
             height=rows or 0,
+            attenuation=attenuation,
+            jitter=jitter,
+            detector_blur=detector_blur,
+            propagation_distance=propagation_distance,
+            energy=energy,
+            pixel_size=pixel_size,
+            delta_beta=delta_beta,
         )
     )
     write_scan(simulator, scan)
     if truth:
         write_truth(simulator, truth)
+    if true_shifts:
+        with outputs.replacing(true_shifts, "list of shifts") as new:
+            new.write_text(shifts_text(simulator.shifts))
     axis = "" if rotation_axis is None else f" --rotation-axis {rotation_axis:g}"
     print(f"{scan}: {len(simulator.angles)} projections of {size} x {simulator.height} pixels")
     print(f"Reconstruct with --lamino-angle {lamino_angle:g} --slices {simulator.slices}{axis}")

@@ -15,6 +15,8 @@ from nearhit.lamino.simulation.projector import CENTRE, COS, HALF, SIN, Kind, sh
 FAINT_FEATURES = 8
 FAINT_CONTRAST = 0.15  # of the density around them
 _CLEARANCE = 2.0  # radii of plain background around the centre of a faint feature
+_BOARD_LAYERS = 8
+_COPPER, _SOLDER = 5.5, 160.0  # densities on top of the resin's
 
 
 @dataclass(frozen=True)
@@ -150,17 +152,50 @@ def _particles(disc: _Disc) -> list[np.ndarray]:
     return [grains, pores]
 
 
+def _board(disc: _Disc) -> list[np.ndarray]:
+    """Eight layers of resin: three with copper tracks, vias between those, and pores outside."""
+    rng, parts, pitch = disc.rng, [], 10 * disc.unit
+    line = np.arange(-disc.radius, disc.radius, pitch)
+    sites = np.stack(np.meshgrid(line, line), axis=-1).reshape(-1, 2)
+    for layer in range(_BOARD_LAYERS):
+        has_tracks, has_vias = layer in (1, 3, 5), layer in (2, 4)
+        places = sites[rng.random(len(sites)) < (0.22 if has_tracks else 0.18)]
+        count = len(places)
+        centres, half = np.empty((2, count, 3))
+        centres[:, :2] = places + pitch * rng.uniform(-0.14, 0.14, (count, 2)) * (1 + has_tracks)
+        centres[:, 2] = ((2 * layer + 1) / _BOARD_LAYERS - 1) * disc.half
+        half[:, :2] = disc.unit * rng.uniform(1.3, 3.5, (count, 1))
+        half[:, 2] = 0.999 * disc.half / _BOARD_LAYERS
+        if has_tracks:
+            half[:, :2] = disc.unit * rng.uniform([5, 0.9], [22, 2.2], (count, 2))
+        turns = (rng.random(count) < 0.35) * np.pi / 2
+        density = _COPPER if has_tracks or has_vias else -1.0
+        parts.append(disc.admit(shapes(Kind.BOX, centres, half, density, turns)))
+    return parts
+
+
+def _solder(disc: _Disc) -> list[np.ndarray]:
+    """A board with balls of solder in its last three layers, which pass almost no photons."""
+    radius = 2.99 * disc.half / _BOARD_LAYERS
+    line = np.arange(-disc.radius, disc.radius, 9 * radius) + disc.rng.uniform(0, 9 * radius)
+    centres = np.stack(np.meshgrid(line, line, [disc.half - 1.001 * radius]), -1).reshape(-1, 3)
+    balls = shapes(Kind.ELLIPSOID, centres, radius, _SOLDER)
+    return [*_board(disc), disc.admit(balls)]
+
+
 PHANTOMS: dict[str, Callable[[_Disc], list[np.ndarray]]] = {
     "chip": _chip,
     "tissue": _tissue,
     "particles": _particles,
 }
+BOARDS = {"board": _board, "solder": _solder}
+"""Samples with the sharp edges and the metal that show an instrument's faults."""
 
 
 def make_phantom(name: str, size: int, thickness: float, radius: float, seed: int) -> Phantom:
     """A disc for a detector `size` pixels wide, with faint features where it is always in view."""
-    if name not in PHANTOMS:
-        raise NearhitError(f"there is no phantom {name!r}; choose from {', '.join(PHANTOMS)}")
+    if name not in (known := PHANTOMS | BOARDS):
+        raise NearhitError(f"there is no phantom {name!r}; choose from {', '.join(known)}")
     rng = np.random.default_rng(seed)
     unit = max((size**2 * thickness / (128**2 * 26)) ** (1 / 6), 0.75)
     bearing = (np.arange(FAINT_FEATURES) + rng.uniform(0, 0.3, FAINT_FEATURES)) / FAINT_FEATURES
@@ -173,7 +208,7 @@ def make_phantom(name: str, size: int, thickness: float, radius: float, seed: in
     parts = [
         shapes(Kind.CYLINDER, [0, 0, 0], [radius, radius, thickness / 2], 1.0),
         shapes(Kind.ELLIPSOID, faint[:, :3], faint[:, 3:], FAINT_CONTRAST),
-        *PHANTOMS[name](_Disc(radius, thickness / 2, unit, faint, rng)),
+        *known[name](_Disc(radius, thickness / 2, unit, faint, rng)),
     ]
     return Phantom(np.concatenate(parts), radius, thickness, faint)
 

@@ -13,17 +13,18 @@ import msgspec
 import numpy as np
 
 from nearhit.errors import NearhitError
-from nearhit.lamino.simulation import projector
+from nearhit.lamino.simulation import instrument, projector
 from nearhit.lamino.simulation.phantoms import Phantom, make_phantom
 from nearhit.parallel import parallel_map
+from nearhit.stages.phase import fresnel_area
 
 REFERENCE_FRAMES = 20
 _FILL = 0.92  # of the field of view, by a sample that fits
 _DEPTH = 0.8  # of the slices
-_ATTENUATION = 0.8  # along the longest ray through material of the mean density
 _DARK_LEVEL, _READ_NOISE, _BRIGHTEST = 100.0, 2.0, 40_000.0
 _PIXELS_AT_ONCE = 1 << 17
-_BEAM, _PROJECTION, _FLAT, _DARK = range(4)
+_BEAM, _PROJECTION, _FLAT, _DARK, _STAGE = range(5)
+_ALWAYS_RECORDED = 11  # fields; stored jobs know their recipe by these
 
 
 class Simulation(msgspec.Struct, frozen=True, kw_only=True):
@@ -40,6 +41,20 @@ class Simulation(msgspec.Struct, frozen=True, kw_only=True):
     axis: float | None = None  # size / 2
     sample_width: float | None = None  # diameter over detector width; just fits
     height: int = 0  # detector rows; just holds the shadow of a sample that fits
+    attenuation: float = 0.8  # along the longest ray through material of the mean density
+    jitter: float = 0.0  # pixels: the root mean square of the stage's jitter, wobble and drift
+    detector_blur: float = 0.0  # pixels
+    propagation_distance: float = 0.0  # mm; the rest matter only with this
+    energy: float = 25.0  # keV
+    pixel_size: float = 1.6  # µm
+    delta_beta: float = 100.0
+
+    def record(self) -> bytes:
+        """As JSON, without later fields that have their defaults."""
+        later = msgspec.structs.fields(self)[_ALWAYS_RECORDED:]
+        idle = {each.name for each in later if getattr(self, each.name) == each.default}
+        fields = msgspec.structs.asdict(self)
+        return msgspec.json.encode({name: fields[name] for name in fields if name not in idle})
 
     def __post_init__(self) -> None:
         width = 1 if self.sample_width is None else self.sample_width
@@ -55,10 +70,22 @@ class Simulation(msgspec.Struct, frozen=True, kw_only=True):
             "the sample width must be from 0.25 to 8 detector widths": 0.25 <= width <= 8,
             "the rotation axis must be in the middle half of the detector": self.axis is None
             or abs(self.axis - self.size / 2) <= self.size / 4,
+            "the attenuation must be above 0 and at most 20": 0 < self.attenuation <= 20,
+            "the jitter must be from 0 to 100 pixels": 0 <= self.jitter <= 100,
+            "the detector blur must be from 0 to 20 pixels": 0 <= self.detector_blur <= 20,
+            "the energy must be from 0.1 to 1000 keV": 0.1 <= self.energy <= 1000,
+            "the pixel size must be from 0.001 to 1000 µm": 1e-3 <= self.pixel_size <= 1000,
+            "delta over beta must be from 0 to 1e5": 0 <= self.delta_beta <= 1e5,
         }
         for rule, holds in rules.items():
             if not holds:
                 raise NearhitError(rule)
+        if not 0 <= self.fresnel_area <= 100:
+            raise NearhitError("wavelength times distance must be from 0 to 100 square pixels")
+
+    @property
+    def fresnel_area(self) -> float:
+        return fresnel_area(self.energy, self.propagation_distance, self.pixel_size)
 
 
 class Simulator:
@@ -83,19 +110,40 @@ class Simulator:
         path = 1 / max(cos / (2 * phantom.radius), sin / phantom.thickness)
         density = projector.mass(phantom.shapes) / (math.pi * phantom.radius**2 * phantom.thickness)
         table = phantom.shapes.copy()
-        table[:, projector.DENSITY] *= _ATTENUATION / (path * density)
+        table[:, projector.DENSITY] *= spec.attenuation / (path * density)
         self.phantom = replace(phantom, shapes=table)
 
+    @cached_property
+    def shifts(self) -> np.ndarray:
+        """How far each view's image has moved, as `[view, 2]`: along columns and rows."""
+        rng = self._random(_STAGE, 0)
+        return instrument.stage_shifts(rng, self.angles, self.tilt, self.simulation.jitter)
+
     def line_integrals(self, index: int) -> np.ndarray:
-        """Projection `index` without noise."""
-        return projector.project(
-            self.phantom.shapes, self.angles[index], self.tilt, self.height, self.width, self.axis
-        )[0]
+        """Projection `index` without noise, fringes or blur."""
+        table, axis = self._on_stage(index)
+        angle = self.angles[index]
+        return projector.project(table, angle, self.tilt, self.height, self.width, axis)[0]
+
+    def _on_stage(self, index: int) -> tuple[np.ndarray, float]:
+        """The shapes and the axis, where the stage has them in this view."""
+        if not self.simulation.jitter:
+            return self.phantom.shapes, self.axis
+        across, down = self.shifts[index].tolist()
+        return instrument.lowered(self.phantom.shapes, down, self.tilt), self.axis + across
+
+    def _transmission(self, index: int) -> np.ndarray:
+        spec = self.simulation
+        if not spec.propagation_distance:
+            depths = self.line_integrals(index)
+            return np.exp(np.negative(depths, out=depths), out=depths)
+        table, axis = self._on_stage(index)
+        view = table, self.angles[index], self.tilt, (self.height, self.width), axis
+        return instrument.behind_free_space(*view, spec.fresnel_area, spec.delta_beta)
 
     def frame(self, index: int) -> np.ndarray:
         """The uint16 counts of projection `index`."""
-        photons = self.line_integrals(index)
-        np.exp(np.negative(photons, out=photons), out=photons)
+        photons = self._transmission(index)
         photons *= self._beam
         return self._detect(photons, _PROJECTION, index)
 
@@ -153,6 +201,8 @@ class Simulator:
         if photons is not None:
             for rows in self._bands():
                 frame[rows] = rng.poisson(photons[rows])
+            if blur := self.simulation.detector_blur:
+                frame = instrument.spread_light(frame, blur)
         for counts in (frame[rows] for rows in self._bands()):
             counts *= _BRIGHTEST / max(self.simulation.dose, _BRIGHTEST / 16)
             noise = rng.standard_normal(counts.shape, np.float32)

@@ -14,6 +14,11 @@ from nearhit.lamino.simulation.scan import REFERENCE_FRAMES, Simulation, Simulat
 from nearhit.parallel import parallel_map
 
 _RECORD = "/process/simulation"
+_INSTRUMENT = {
+    "/measurement/instrument/monochromator/energy": ("energy", "keV"),
+    "/measurement/instrument/detector/distance": ("propagation_distance", "mm"),
+    "/measurement/instrument/detector/actual_pixel_size_x": ("pixel_size", "um"),
+}
 
 
 def write_scan(simulator: Simulator, path: Path) -> None:
@@ -22,7 +27,11 @@ def write_scan(simulator: Simulator, path: Path) -> None:
     def fill(file: h5py.File) -> None:
         file["/exchange/theta"] = simulator.degrees
         file["/exchange/theta"].attrs["units"] = "degrees"
-        file[_RECORD] = msgspec.json.encode(simulator.simulation)
+        file[_RECORD] = simulator.simulation.record()
+        if simulator.simulation.propagation_distance:
+            for place, (field, units) in _INSTRUMENT.items():
+                file[place] = getattr(simulator.simulation, field)
+                file[place].attrs["units"] = units
         for name, make, count in [
             ("data_dark", simulator.dark, REFERENCE_FRAMES),
             ("data_white", simulator.flat, REFERENCE_FRAMES),

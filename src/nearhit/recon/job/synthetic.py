@@ -65,7 +65,7 @@ def open_any(source: ScanSource) -> Scan:
         simulator = Simulator(msgspec.convert(fields, Simulation))
     except msgspec.ValidationError as error:
         raise NearhitError(f"{source.path} is not a recipe for a scan: {error}") from None
-    recipe = msgspec.json.encode(simulator.simulation)
+    recipe = simulator.simulation.record()
 
     def frames(count: int, make: Callable[[int], np.ndarray]) -> Frames:
         shape = (count, simulator.height, simulator.width)

@@ -30,7 +30,7 @@ _OTHER_UNITS = re.compile(
     re.IGNORECASE,
 )
 _HEADING = re.compile(r"[^0-9]{0,40}(?:angles?|theta|omega|phi|units?)[^0-9]{1,20}", re.IGNORECASE)
-_COMMENT = re.compile(r"#(?!N/A\b|[A-Z/0]{3,8}[!?])")  # but not a spreadsheet's `#DIV/0!`
+COMMENT = re.compile(r"#(?!N/A\b|[A-Z/0]{3,8}[!?])")  # but not a spreadsheet's `#DIV/0!`
 _PYTHON_LIST = re.compile(r"\s*\[([^][]*)\]\s*")
 
 Row = tuple[int, list[str]]  # a line's number and its cells
@@ -38,11 +38,11 @@ Row = tuple[int, list[str]]  # a line's number and its cells
 
 def read_angles(path: Path, column: int | None = None) -> AngleList:
     """`column` counts from 1, and is needed only if the file doesn't show which holds angles."""
-    text = _read_text(path)
+    text = read_text(path, "angles")
     lines = _lines(path, text)
     written = dict(enumerate(text.splitlines(), 1))
     content = [
-        (n, bare) for n, line in lines if (bare := _COMMENT.split(line, maxsplit=1)[0]).strip()
+        (n, bare) for n, line in lines if (bare := COMMENT.split(line, maxsplit=1)[0]).strip()
     ]
     separator = _separator(path, [line for _, line in content], column)
     rows = [(number, _cells(line, separator)) for number, line in content]
@@ -177,15 +177,16 @@ def _values(cells: list[str]) -> np.ndarray | None:
     return np.array(numbers, float) if 2 * len(numbers) > len(cells) else None
 
 
-def _read_text(path: Path) -> str:
+def read_text(path: Path, content: str) -> str:
+    """A small text file. `content` names what it should hold, for errors."""
     try:
         if path.stat().st_size > MOST_BYTES:
-            raise NearhitError(f"{path} is over {MOST_BYTES >> 20} MB, too large to be angles")
+            raise NearhitError(f"{path} is over {MOST_BYTES >> 20} MB, too large to be {content}")
         return path.read_text(encoding="utf-8-sig")
     except OSError as error:
-        raise NearhitError(f"cannot read the angles in {path}: {error.strerror}") from None
+        raise NearhitError(f"cannot read the {content} in {path}: {error.strerror}") from None
     except UnicodeDecodeError:
-        raise NearhitError(f"{path} is not UTF-8 text; save the angles again as UTF-8") from None
+        raise NearhitError(f"{path} is not UTF-8 text; save the {content} again as UTF-8") from None
 
 
 def _lines(path: Path, text: str) -> list[tuple[int, str]]:

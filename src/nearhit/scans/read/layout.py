@@ -36,6 +36,27 @@ class AngleList:
 
 
 @dataclass(frozen=True)
+class Quantity:
+    """One value, or one for each projection, as stored."""
+
+    values: np.ndarray
+    unit: float | None
+    """In micrometres or keV. None if the file names no known unit."""
+    origin: str
+
+
+@dataclass(frozen=True)
+class Instrument:
+    """What the files declare of it."""
+
+    translations: tuple[Quantity, ...] = ()
+    """The sample's place along each axis of its stage."""
+    energy: Quantity | None = None
+    distance: Quantity | None = None
+    """From the sample to the detector."""
+
+
+@dataclass(frozen=True)
 class Layout:
     """The parts of a scan. `pixel_size` is in micrometres."""
 

@@ -1,0 +1,56 @@
+"""Paganin's phase retrieval, for a sample of one material some distance before the detector.
+
+The transmission's spectrum is divided by `1 + π λ z (δ/β) f²`, with wavelength `λ`, distance `z`
+and frequency `f`. What remains is the transmission in contact with the sample, so the volume is
+still attenuation per pixel.
+"""
+
+import math
+from dataclasses import dataclass
+from functools import lru_cache
+
+import numpy as np
+
+_KEV_NANOMETRES = 1.23984198  # a photon's energy times its wavelength
+_REACH = 8  # lengths, beyond which the filter has a thousandth of its weight
+
+
+def fresnel_area(energy: float, distance: float, pixel_size: float) -> float:
+    """Wavelength times distance in square pixels, from keV, millimetres and micrometres."""
+    return _KEV_NANOMETRES / energy * distance / pixel_size**2
+
+
+def paganin_length(energy: float, distance: float, pixel_size: float, delta_beta: float) -> float:
+    """The pixels over which the filter's weight falls by a factor of e, from the same units."""
+    return math.sqrt(fresnel_area(energy, distance, pixel_size) * delta_beta / (4 * math.pi))
+
+
+@dataclass(frozen=True)
+class Paganin:
+    """From transmission with fringes to that without. The frame is mirrored at its edges."""
+
+    length: float
+
+    @property
+    def reach(self) -> int:
+        """How many pixels away a pixel still matters."""
+        return math.ceil(_REACH * self.length)
+
+    def apply(self, frames: np.ndarray, first: int = 0) -> np.ndarray:
+        from scipy import fft  # slow to import
+
+        for frame in frames:
+            darkest = frame.min()  # the filter's slight ringing must not reach zero
+            spectrum = fft.dctn(frame)
+            spectrum *= _gains(self.length, *frame.shape)
+            np.maximum(fft.idctn(spectrum, overwrite_x=True), darkest, out=frame)
+        return frames
+
+    def memory(self, rows: int, columns: int) -> int:
+        return 8 * rows * columns
+
+
+@lru_cache(1)
+def _gains(length: float, rows: int, columns: int) -> np.ndarray:
+    down, across = ((np.pi * length / n * np.arange(n, dtype="f4")) ** 2 for n in (rows, columns))
+    return 1 / (1 + down[:, None] + across)
