@@ -65,6 +65,8 @@ class Geometry(msgspec.Struct, frozen=True):
     """Radians by which the axis leans in the detector's plane. Frames are turned upright first."""
     offset_scan: bool = False
     """Whether the misfit leaves out the side of the axis that the detector does not cover."""
+    blur: float = 0.0
+    """The standard deviation, in pixels, of the Gaussian by which the detector blurs each view."""
 
     @property
     def planes(self) -> int:
@@ -162,6 +164,7 @@ def make_geometry(
     offset_scan: bool = False,
     unfolded: bool = False,
     far_side: bool = False,
+    blur: float = 0.0,
 ) -> Geometry:
     """Choose the grid and the padded detector for a scan whose `angles` are in radians.
 
@@ -223,4 +226,5 @@ def make_geometry(
         z_offset=int(z_offset),
         roll=math.radians(roll_degrees),
         offset_scan=offset_scan,
+        blur=float(blur),
     )

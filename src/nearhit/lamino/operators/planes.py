@@ -15,6 +15,9 @@ Two symmetries of the angles each halve a kernel's memory and the time to make i
 opposite pairs, T is real and even. If `-t` is an angle whenever `t` is, T is even in X. An even
 number of equal steps over a full turn has the first, and if it starts at 0, both.
 
+The detector's blur is a Gaussian, and so a factor for each plane times one for each `ku`. `project`
+and `backproject` each apply it once and the kernel holds its square, so it costs an iteration nothing.
+
 An offset scan's misfit also has a factor for each detector column, on both sides of the weight.
 That is no convolution, so its normal operator projects and backprojects, and a plane's kernel holds
 only the plane's number. But untilted, opposite views are mirror images. If every view has its
@@ -33,6 +36,7 @@ from nearhit.lamino.native.fft import Fft
 from nearhit.lamino.operators.gridding import Gridding, plane_tables, plane_work
 from nearhit.lamino.operators.lipschitz import lipschitz
 from nearhit.lamino.operators.spectra import (
+    blur_gains,
     column_frequencies,
     column_phases,
     column_shares,
@@ -51,7 +55,10 @@ _OFFSET_NORM = 2  # the most that a column of an offset scan counts
 class Planes:
     """A plane is float32 `[y, 2, x]`: real and imaginary parts, row by row. Thread-safe."""
 
-    def __init__(self, geometry: Geometry) -> None:
+    def __init__(
+        self, geometry: Geometry, gains: tuple[np.ndarray, np.ndarray] | None = None
+    ) -> None:
+        """`gains` take the place of the geometry's `blur_gains`."""
         self.geometry = geometry
         self._native = builds.operators()
         n, width = geometry.n, geometry.padded_width
@@ -59,8 +66,10 @@ class Planes:
         self._gridding = Gridding(n, width, fft)
         self._angles = np.array(geometry.angles)
         self._offsets = row_frequencies(geometry) * math.sin(geometry.tilt)
-        self._weights = (misfit_weights(geometry) / math.sqrt(width)).astype(np.float32)
-        self._unweighted = np.full(width, 1 / math.sqrt(width), np.float32)
+        self._gains, across = (each.astype(np.float32) for each in gains or blur_gains(geometry))
+        self._unweighted = np.float32(1 / math.sqrt(width)) * across
+        self._weights = (misfit_weights(geometry) / math.sqrt(width)).astype(np.float32) * across
+        self._kernel_weights = self._weights * across
         # Untilted, opposite angles sample the same line, so half a turn is as good as a whole one.
         turn = self._angles if geometry.tilt else np.r_[self._angles, self._angles + np.pi]
         self._paired = _same_angles(turn, turn + np.pi, _SYMMETRY_PIXELS / n)
@@ -106,10 +115,13 @@ class Planes:
         """
         if not self.convolves:
             out[:] = p
-        elif self.geometry.tilt:
+            return
+        if self.geometry.tilt:
             self._make_kernel(p, out)
         else:
             out[:] = self._untilted_kernel
+        if self._gains[p] != 1:
+            out *= self._gains[p] ** 2
 
     def kernel_layout(self) -> np.ndarray:
         """For each `[y, x]` frequency of a plain FFT, the flat index of its gain in a kernel."""
@@ -141,12 +153,14 @@ class Planes:
         weights = self._weights
         if self.geometry.offset_scan:
             spectrum, weights = self._weigh_by_column(spectrum), self._unweighted
+        weights = weights * self._gains[p]
         self._gridding.from_lines(self._angles, self._offsets[p], spectrum, weights, out[::-1])
 
     def project(self, p: int, plane: Any) -> np.ndarray:
         """Plane `p`'s `[angle, column]` spectrum, unweighted. The plane may be a port."""
         plane = plane[::-1] if isinstance(plane, np.ndarray) else (plane, plane)
-        return self._gridding.to_lines(self._angles, self._offsets[p], self._unweighted, plane)
+        weights = self._unweighted * self._gains[p]
+        return self._gridding.to_lines(self._angles, self._offsets[p], weights, plane)
 
     def _weigh_by_column(self, spectrum: np.ndarray) -> np.ndarray:
         from scipy import fft  # slow to import, but several times as fast as NumPy's on many rows
@@ -178,7 +192,7 @@ class Planes:
             # Sampled so, the plane's pixel [i, j] is T at dY = i and dX = j.
             shifts = np.exp(0.5j * n * self._offsets[p] * (np.cos(angles) - np.sin(angles)))
             self._gridding.from_lines(
-                angles, self._offsets[p], phases, self._weights, quadrant, shifts
+                angles, self._offsets[p], phases, self._kernel_weights, quadrant, shifts
             )
             if self._paired:
                 quadrant[:, 1] = 0

@@ -39,6 +39,12 @@ def misfit_weights(geometry: Geometry) -> np.ndarray:
     return weights
 
 
+def blur_gains(geometry: Geometry) -> tuple[np.ndarray, np.ndarray]:
+    """What the detector's blur leaves of each plane, and of each column frequency."""
+    down, across = row_frequencies(geometry), column_frequencies(geometry)
+    return np.exp(-((geometry.blur * down) ** 2) / 2), np.exp(-((geometry.blur * across) ** 2) / 2)
+
+
 def column_shares(geometry: Geometry) -> np.ndarray:
     """How much each padded column of an offset scan counts in the misfit.
 
