@@ -4,6 +4,7 @@ import math
 
 import numpy as np
 
+from nearhit.lamino.rigid_moves import without_rigid_moves
 from nearhit.lamino.simulation import projector
 
 _FINER = 2  # the wave is propagated on a grid this much finer than the pixels
@@ -17,13 +18,9 @@ def stage_shifts(
 
     What would only move the sample or the axis is left out, so the true volume stays in place.
     """
-    sin, cos, lean = np.sin(angles), np.cos(angles), math.sin(tilt)
     wobble = np.sin(np.outer(angles, [3, 2]) + rng.uniform(0, 2 * np.pi, 2))
     shifts = rng.normal(size=wobble.shape) + wobble + np.linspace(-1, 1, len(angles))[:, None]
-    none, one = 0 * angles, 0 * angles + 1
-    harmless = [(cos, -sin * lean), (sin, cos * lean), (one, none), (none, one)]
-    basis = np.stack([np.stack(pair, axis=1).ravel() for pair in harmless], axis=1)
-    shifts -= (basis @ np.linalg.lstsq(basis, shifts.ravel())[0]).reshape(-1, 2)
+    shifts = without_rigid_moves(shifts, angles, tilt)
     return np.asarray(shifts * size / max(shifts.std(), 1e-6))
 
 
