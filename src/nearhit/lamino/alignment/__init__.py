@@ -1,0 +1,1 @@
+"""Finding how far the image of each view has moved."""
