@@ -1,7 +1,7 @@
 """`nearhit plan`: the memory and disk that a job needs, from its scan or that scan's shape."""
 
 import json
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, Literal
 
 from typer import Option
 
@@ -48,12 +48,14 @@ def plan(
     ] = False,
     tv_weights: Annotated[int, Option(min=1, max=16, help="How many weights a sweep has.")] = 1,
     stripes: Annotated[bool, Option("--stripes", help="Stripes are to be removed.")] = False,
+    align: Annotated[bool, Option("--align", help="As for recon.")] = False,
+    ray_weights: Annotated[Literal["none", "counts"], Option(help="As for recon.")] = "none",
     no_cache: Annotated[bool, Option("--no-cache", help="The exact solve.")] = False,
     copies: Annotated[int, Option(min=2, max=_MOST, help="Disks that hold a save.")] = 2,
     as_json: Annotated[bool, Option("--json", help="Print JSON, in bytes.")] = False,
 ) -> None:
     """Say how much memory and disk each node needs. `recon` makes the same check."""
-    angles, height, width, axis, gaps, decoding = _views(source, shape, rotation_axis)
+    angles, height, width, axis, gaps, decoding, source = _views(source, shape, rotation_axis)
     thickness = None if (given := parse_slices(slices)) == "all" else given
     if thickness is not None and not 1 <= thickness <= _MOST:
         raise NearhitError(f"--slices must be 1 to {_MOST} or all, not {slices}")
@@ -62,9 +64,10 @@ def plan(
     from nearhit.cluster.resources import default_nodes, machine_cores, parse_size, share_cores
     from nearhit.lamino.geometry import Geometry, make_geometry
     from nearhit.lamino.solver.survey import Survey, choose_grid, wide_grid
-    from nearhit.recon.job.memory import MemoryNeeds, size_text
+    from nearhit.recon.job.memory import Instrument, MemoryNeeds, size_text
     from nearhit.recon.job.options import check_roll
     from nearhit.recon.queue.capacity import check_copies, corner_share, saves_disk
+    from nearhit.scans.prepare.preparer import chain_for
 
     check_roll(roll := rotation_axis_roll or 0.0)
     if nodes is None:
@@ -73,6 +76,8 @@ def plan(
     cores = cores or 8
     check_copies(copies, nodes)
     cut = Survey(wide_grid(width, lamino_angle), 0, 0, ("left", "right"))
+    chain = chain_for(source or ScanSource(""))
+    instrument = Instrument(chain, align or bool(chain.moves), align, ray_weights == "counts")
 
     def plan_for(axis: float, any_roll: bool = False) -> tuple[Geometry, MemoryNeeds]:
         grid, offset = choose_grid(
@@ -87,7 +92,7 @@ def plan(
         job = tv_weights, not no_cache, stripes
         filled, factor = gaps + corner_share(geometry, any_roll), source.bin_factor if source else 1
         return geometry, MemoryNeeds.of(
-            geometry, nodes, cores, *job, None, filled, factor, decoding
+            geometry, nodes, cores, *job, None, filled, factor, decoding, instrument
         )
 
     geometry, needs = plan_for(width / 2 if axis is None else axis)
@@ -128,22 +133,30 @@ def plan(
 
 def _views(
     source: ScanSource | None, shape: tuple[int, int, int] | None, axis: float | None
-) -> tuple["np.ndarray", int, int, float | None, float, int]:
+) -> tuple["np.ndarray", int, int, float | None, float, int, ScanSource | None]:
     """The angles, a prepared frame's rows, columns, axis and share of gaps, and `decoding_bytes`.
 
-    A shape means an even turn, and no gaps.
+    Last comes the source with its mends. A shape means an even turn, and no gaps.
     """
     if source and not shape:
         from nearhit.recon.job.synthetic import open_any
         from nearhit.recon.start.gaps import wide_share
+        from nearhit.scans.instrument import corrected
         from nearhit.scans.prepare.preparer import Preparer
-        from nearhit.scans.screening.screen import screen
 
         with open_any(source) as opened:
-            scan = screen(opened, checks=False)
+            scan = corrected(opened, checks=False)
             gaps = wide_share(scan, Preparer(scan.source, scan.references()))
             column = None if axis is None else scan.axis(axis)
-            return scan.angles, scan.height, scan.width, column, gaps, scan.decoding_bytes
+            return (
+                scan.angles,
+                scan.height,
+                scan.width,
+                column,
+                gaps,
+                scan.decoding_bytes,
+                scan.source,
+            )
     if source or not shape:
         raise NearhitError("name either a scan or --shape ANGLES ROWS COLUMNS")
     if not 1 <= min(shape) <= max(shape) <= _MOST:
@@ -151,4 +164,12 @@ def _views(
 
     import numpy as np
 
-    return np.linspace(0, 2 * np.pi, shape[0], endpoint=False), shape[1], shape[2], axis, 0.0, 0
+    return (
+        np.linspace(0, 2 * np.pi, shape[0], endpoint=False),
+        shape[1],
+        shape[2],
+        axis,
+        0.0,
+        0,
+        None,
+    )

@@ -7,7 +7,7 @@ from typing import Annotated, Any, Literal
 import psutil
 from typer import Option
 
-from nearhit.cli.options.scan import with_scan_options
+from nearhit.cli.options.scan import INSTRUMENT, with_scan_options
 from nearhit.cli.trials import with_trials
 from nearhit.cluster.launch import stop_signal
 from nearhit.errors import NearhitError
@@ -81,6 +81,15 @@ def recon(
     allow_negative: Annotated[
         bool, _option(_SOLVER, "No non-negativity, for phase data.", "--allow-negative")
     ] = False,
+    align: Annotated[
+        bool, _option(INSTRUMENT, "Find each view's shift, and save them beside --out.", "--align")
+    ] = False,
+    detector_blur: Annotated[
+        float, _option(INSTRUMENT, "Undo a Gaussian blur, in unbinned pixels.", metavar="SIGMA")
+    ] = 0.0,
+    ray_weights: Annotated[
+        Literal["none", "counts"], _option(INSTRUMENT, "Trust rays behind metal by their photons.")
+    ] = "none",
     no_checks: Annotated[
         bool, _option(_SOLVER, "Solve even if the scan or the geometry looks wrong.", "--no-checks")
     ] = False,

@@ -8,7 +8,7 @@ import numpy as np
 def without_rigid_moves(
     shifts: np.ndarray, angles: np.ndarray, tilt: float, keep_axis: bool = False
 ) -> np.ndarray:
-    """`[view, 2]` shifts, less the move along X, Y and Z, and of the axis, that is most like them."""
+    """`[view, 2]` shifts, less the move of the sample and of the axis that is most like them."""
     sin, cos, lean = np.sin(angles), np.cos(angles), math.sin(tilt)
     none, one = np.zeros(len(angles)), np.ones(len(angles))
     moves = [(one, none), (cos, -sin * lean), (sin, cos * lean), (none, one)]

@@ -16,7 +16,7 @@ from nearhit.cluster.membership.member import Member
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.engine.error_limits import check_tv_weights
 from nearhit.errors import NearhitError
-from nearhit.recon.command import aliases, exact_choice, reaching, refused, rivals
+from nearhit.recon.command import aliases, exact_choice, found_shifts, reaching, refused, rivals
 from nearhit.recon.command.errand import Watcher
 from nearhit.recon.command.make_job import make_job
 from nearhit.recon.command.report_place import check_report
@@ -41,9 +41,9 @@ from nearhit.recon.queue.capacity import (
     check_thickness,
     solving_nodes,
 )
+from nearhit.scans.instrument import corrected
 from nearhit.scans.mends import Mends
 from nearhit.scans.scan import Scan
-from nearhit.scans.screening.screen import screen
 from nearhit.scans.source import ScanSource
 from nearhit.scans.volumes import staging
 from nearhit.scans.volumes.spec import VolumeSpec
@@ -69,6 +69,7 @@ def drive(
     laps = _Laps(began)
     laps.end("imports")
     check_report(source, options)
+    found_shifts.check_place(options)
     with ExitStack() as stack:
         stalls = stack.enter_context(StallWatch(source.path, options, watcher))
         scan = stack.enter_context(open_any(source))
@@ -118,6 +119,7 @@ def drive(
             report.phases = laps.seconds | report.phases
         report.left_out = list(mends.left_out)
         report.notices += mends.describe() + run.saves_out_of_reach()
+        found_shifts.deliver(report, scan, options)
         report.seconds = time.monotonic() - began
         if options.report:
             _write_report(Path(options.report), report)
@@ -187,7 +189,7 @@ class _NewJob:
 
     def _make(self) -> JobSpec:
         with self._stamp.unchanged():
-            self._screened = scan = screen(self._scan, checks=not self._options.no_checks)
+            self._screened = scan = corrected(self._scan, checks=not self._options.no_checks)
             self._laps.end("screen")
             _, spec = make_job(scan.source, scan, self._options, self.identity)
             self._laps.end("survey")

@@ -1,4 +1,4 @@
-"""What the options and the files say about the instrument: each view's shift, and phase retrieval."""
+"""What the options and the files say about the instrument: its shifts, and phase retrieval."""
 
 from pathlib import Path
 
@@ -11,6 +11,7 @@ from nearhit.scans.mends import Mends
 from nearhit.scans.read.layout import Quantity
 from nearhit.scans.read.shift_text import read_shifts
 from nearhit.scans.scan import Scan
+from nearhit.scans.screening.screen import screen
 from nearhit.scans.translations import Unsettled, declared_shifts
 from nearhit.stages.phase import paganin_length
 
@@ -18,22 +19,26 @@ _MOST_SHIFT = 1 / 4  # of the frame
 _STEADY = 0.02  # the share by which a declared energy or distance may vary
 
 
-def with_instrument(scan: Scan, checks: bool) -> Scan:
-    """The screened scan, with its shifts and its phase filter among its mends.
+def corrected(
+    scan: Scan, checks: bool = True, fingerprint: bool = True, aligns: bool = False
+) -> Scan:
+    """The scan after `screen`, with its shifts and its phase filter among its mends.
 
-    Without `checks`, declared translations that can't be used are left alone.
+    Declared translations that can't be used are left alone without `checks`, or if a job `aligns`.
     """
-    mends, notes = scan.source.mends or Mends(), []
     length, declared = phase_filter(scan)
-    notes += [f"took {value} from {origin}" for value, origin in declared]
+    given_shifts(scan)  # a mistake in the file need not wait for the screening
+    scan = screen(scan, checks, fingerprint)
+    mends = scan.source.mends or Mends()
+    notes = [f"took {value} from {origin}" for value, origin in declared]
     if (shifts := given_shifts(scan)) is None:
         try:
             shifts, fields = declared_shifts(scan)
         except Unsettled as doubt:
-            if checks:
+            if checks and not aligns:
                 raise NearhitError(
-                    f"{doubt}. Pass each view's shift in pixels with --shifts-file, or "
-                    "--no-checks to ignore the translations"
+                    f"{doubt}. Pass each view's shift in pixels with --shifts-file, --align to "
+                    "find them, or --no-checks to ignore the translations"
                 ) from None
             notes.append(f"ignored a translation: {doubt}")
         else:
@@ -85,7 +90,7 @@ def _check_size(scan: Scan, shifts: np.ndarray) -> None:
 
 
 def phase_filter(scan: Scan) -> tuple[float, list[tuple[str, str]]]:
-    """Paganin's length in unbinned pixels or 0, and each value that the file gave, with its place."""
+    """Paganin's length in unbinned pixels or 0, and what the file declared, with its origin."""
     source, instrument, taken = scan.source, scan.layout.instrument, []
     if source.retrieve_phase_method == "none":
         return 0.0, []
@@ -118,7 +123,7 @@ def phase_filter(scan: Scan) -> tuple[float, list[tuple[str, str]]]:
     length = paganin_length(energy, distance, pixel_size, source.retrieve_phase_delta_beta)
     if length > scan.raw_width:
         raise NearhitError(
-            f"Paganin's filter would blur over {length:.3g} pixels, more than the frame; check that "
-            "--energy is in keV, --propagation-distance in mm and --pixel-size in µm"
+            f"Paganin's filter would blur over {length:.3g} pixels, more than the frame; check "
+            "that --energy is in keV, --propagation-distance in mm and --pixel-size in µm"
         )
     return float(f"{length:.6g}"), taken

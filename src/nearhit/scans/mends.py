@@ -9,6 +9,9 @@ import msgspec
 Kind = Literal["projection", "flat", "dark"]
 Block = tuple[int, int, int, int]
 """The start and the stop of some rows and then of some columns, in frames as they are stored."""
+ShiftTable = tuple[tuple[float, float], ...]
+"""For each projection that is used, the unbinned columns and rows by which its image has moved,
+once the frames' flips are undone."""
 
 _MOST_RUNS = 12
 
@@ -35,6 +38,10 @@ class Mends(msgspec.Struct, frozen=True):
     """The light that reached every dark, as a share of flat less dark."""
     dead: tuple[Block, ...] = ()
     """Pixels that measured nothing in the projections, whatever they hold."""
+    shifts: ShiftTable = ()
+    """Those that the user or the files gave. Empty for a stage that is taken as steady."""
+    phase_length: float = 0.0
+    """That of Paganin's filter in unbinned pixels, or 0 without phase retrieval."""
 
     def dropped(self, kind: Kind) -> list[int]:
         return [frame.index for frame in self.left_out if frame.kind == kind]

@@ -32,7 +32,8 @@ class Scan:
 
     `angles` are in radians, and `pixel_size` is a prepared pixel's in micrometres, or None.
     `numbers` gives each projection's number in the files. The frames that `source.mends` leaves out
-    are in none of these. The user's rows and columns count in frames as they are stored.
+    are in none of these, but in the `chosen` range of numbers.
+    The user's rows and columns count in frames as they are stored.
     """
 
     def __init__(self, source: ScanSource, layout: Layout) -> None:
@@ -55,7 +56,7 @@ class Scan:
         self._mends = source.mends or Mends()
         self._content: bytes | None = None
         self._references: References | None = None
-        chosen = selected_range(
+        self.chosen = chosen = selected_range(
             source.start_proj, source.end_proj, len(layout.projections), "--{}-proj", "projections"
         )
         self.numbers = np.setdiff1d(np.array(chosen), self._mends.dropped("projection"))

@@ -13,9 +13,10 @@ AngleUnits = Literal["degrees", "radians"]
 Normalised = Literal["transmission", "attenuation"]
 Flip = Literal["none", "left-right", "up-down", "both"]
 Beam = Literal["steady", "changing"]
+PhaseMethod = Literal["none", "paganin"]
 StripeMethod = Literal["none", "fw", "ti", "vo-all"]
 
-FILE_FIELDS = ("path", "flat_file_name", "dark_file_name", "angles_file")
+FILE_FIELDS = ("path", "flat_file_name", "dark_file_name", "angles_file", "shifts_file")
 
 
 @waits.on(waits.SCAN)
@@ -48,6 +49,11 @@ class ScanSource(msgspec.Struct, frozen=True):
     bright_ratio: float | None = None
     flip: Flip | None = None
     beam: Beam | None = None
+    shifts_file: str | None = None
+    retrieve_phase_method: PhaseMethod = "none"
+    retrieve_phase_delta_beta: float | None = None
+    energy: float | None = None
+    propagation_distance: float | None = None
 
     @property
     def bin_factor(self) -> int:
@@ -79,10 +85,27 @@ class ScanSource(msgspec.Struct, frozen=True):
             raise NearhitError(
                 f"--binning is an exponent from 0 to 8 (2 means 4×), not {source.binning}"
             )
-        sizes = {"--pixel-size": source.pixel_size, "--bright-ratio": source.bright_ratio}
+        of_phase = {
+            "--retrieve-phase-delta-beta": source.retrieve_phase_delta_beta,
+            "--energy": source.energy,
+            "--propagation-distance": source.propagation_distance,
+        }
+        sizes = of_phase | {
+            "--pixel-size": source.pixel_size,
+            "--bright-ratio": source.bright_ratio,
+        }
         for option, size in sizes.items():
             if size is not None and not 0 < size < float("inf"):
                 raise NearhitError(f"{option} must be positive, not {size}")
+        if source.retrieve_phase_method == "none":
+            if given := [option for option, value in of_phase.items() if value]:
+                raise NearhitError(f"{given[0]} needs --retrieve-phase-method paganin")
+        elif not source.retrieve_phase_delta_beta:
+            raise NearhitError("Paganin's filter needs the sample's --retrieve-phase-delta-beta")
+        elif source.normalised == "attenuation":
+            raise NearhitError(
+                "--retrieve-phase-method needs counts or transmission, not --normalised attenuation"
+            )
         origins = (source.angles_file, source.angles_path, source.angle_step)
         if sum(origin is not None for origin in origins) > 1:
             raise NearhitError("pass only one of --angles-file, --angles-path and --angle-step")

@@ -8,10 +8,10 @@ import numpy as np
 from nearhit import waits
 from nearhit.errors import NearhitError
 from nearhit.scans.frames import Frames
+from nearhit.scans.instrument import corrected
 from nearhit.scans.mends import Mends
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.scan import Scan
-from nearhit.scans.screening.screen import screen
 
 _SAMPLED_PROJECTIONS = 5
 
@@ -24,9 +24,9 @@ def summarise(scan: Scan) -> dict[str, Any]:
         return None if frames is None else {"count": len(frames), "from": frames.stack.name}
 
     try:
-        scan, fault = screen(scan), None
+        scan, fault = corrected(scan), None
     except NearhitError as error:
-        scan, fault = screen(scan, checks=False), str(error)
+        scan, fault = corrected(scan, checks=False), str(error)
     mends = scan.source.mends or Mends()
     preparer = Preparer(scan.source, scan.references())
     picks = np.unique(np.linspace(0, len(scan.angles) - 1, _SAMPLED_PROJECTIONS).astype(int))

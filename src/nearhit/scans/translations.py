@@ -57,7 +57,9 @@ def declared_shifts(scan: Scan) -> tuple[np.ndarray | None, list[str]]:
             shown = "don't show which way"
             if errors[at].max() < 0.1:
                 shown = f"move {np.hypot(*effects[at]):.2f} times as far (is --pixel-size right?)"
-            raise Unsettled(f"{name} moves the sample by {reach:.3g} pixels, but the frames {shown}")
+            raise Unsettled(
+                f"{name} moves the sample by {reach:.3g} pixels, but the frames {shown}"
+            )
     used = [name for name, direction in zip(fields, directions, strict=True) if direction.any()]
     return places @ directions, used
 

@@ -9,6 +9,7 @@ from dataclasses import dataclass, replace
 from typing import Protocol
 
 import numpy as np
+from numpy.typing import ArrayLike
 
 from nearhit.stages.roll import Roll
 
@@ -55,6 +56,14 @@ class Chain:
         for move in reversed(self.moves):
             frames = move.revert(frames, first)
         return frames
+
+    def shifted(self, shifts: ArrayLike) -> "Chain":
+        """The same filters, and then these `[view, 2]` shifts undone, in the output's pixels."""
+        if not np.any(shifts):
+            return replace(self, moves=())
+        from nearhit.stages.shifts import Shifts  # SciPy is slow to import
+
+        return replace(self, moves=(Shifts(np.asarray(shifts, np.float64)),))
 
     def rolled(self, axis: float, roll: float) -> "Chain":
         """The same chain, ending with the turn that undoes a roll in radians."""

@@ -21,10 +21,10 @@ from nearhit.recon.job.modes import check_modes
 from nearhit.recon.job.slab_rows import rows_as_binned
 from nearhit.recon.job.synthetic import open_any
 from nearhit.recon.queue.capacity import check_thickness
-from nearhit.scans.prepare.preparer import Preparer
+from nearhit.scans.instrument import corrected
+from nearhit.scans.prepare.preparer import Preparer, rows_mixed
 from nearhit.scans.prepare.stripes import remove_stripes
 from nearhit.scans.scan import Scan
-from nearhit.scans.screening.screen import screen
 from nearhit.scans.slab import choose_slab
 from nearhit.scans.source import ScanSource, as_path
 from nearhit.trials.folder import Trial, TrialFolder, Trials, folder_beside
@@ -85,13 +85,15 @@ def run_trials(
     memory = memory or psutil.virtual_memory().available // 2
     with ExitStack() as stack:
         found = stack.enter_context(open_any(source))
-        scan = screen(found, checks=False, fingerprint=False)
+        scan = corrected(found, checks=False, fingerprint=False)
         axis = scan.axis(options.rotation_axis)
         z = _slice_position(scan, options)
         values = options.values(scan.raw_width, source.bin_factor)
         rows = rows_needed(_candidates(scan, options, values, axis), z, scan.height, scan.width)
         if not rows:
             raise NearhitError("the detector doesn't see the trial slice; change --nsino")
+        more = rows_mixed(scan.source)
+        rows = range(max(rows.start - more, 0), min(rows.stop + more, scan.height))
         output = TrialFolder(Path(folder), options, len(values) * 4 * scan.width**2)
         stack.enter_context(output)
         pool = stack.enter_context(ThreadPoolExecutor(len(os.sched_getaffinity(0))))

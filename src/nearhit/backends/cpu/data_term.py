@@ -9,7 +9,7 @@ from typing import Protocol
 import numpy as np
 
 from nearhit.backends.cpu.backend import CpuBackend
-from nearhit.backends.cpu.refill import refills_for
+from nearhit.backends.cpu.refill import Distrust, refills_for
 from nearhit.backends.cpu.spectra_routes import StackedSpectra, StreamedSpectra
 from nearhit.engine.budget import BATCH_BYTES
 from nearhit.engine.iteration import Refill
@@ -41,14 +41,14 @@ class Views(Protocol):
 class DataTerm:
     """Makes a backend's data term, in two collective steps: `transform`, then `backproject`.
 
-    It is `direct` for a filtered backprojection. `gaps` is the share of each upright pixel that
-    was not measured, if those are to be filled again from a rough solve.
+    It is `direct` for a filtered backprojection. What is `distrusted` is filled again from a rough
+    solve.
     """
 
     def __init__(
-        self, backend: CpuBackend, direct: bool = False, gaps: np.ndarray | None = None
+        self, backend: CpuBackend, direct: bool = False, distrusted: Distrust | None = None
     ) -> None:
-        self._backend, self._gaps, self._fbp = backend, gaps, None
+        self._backend, self._distrusted, self._fbp = backend, distrusted, None
         if direct:
             from nearhit.lamino.operators.fbp import Fbp  # SciPy is slow to import
 
@@ -97,7 +97,7 @@ class DataTerm:
             planes = self._route.backproject()
             local.each_tile(local.z.adjoint, planes, [backend.data_term], write=False)
             if not self._fbp:
-                return refills_for(backend, self._route.spectra, self._gaps)
+                return refills_for(backend, self._route.spectra, self._distrusted)
             for y, row in enumerate(backend.data_term, local.rows.start):
                 with backend.store.pager.using([row]):
                     self._fbp.clear_corners(row, y)
@@ -105,7 +105,11 @@ class DataTerm:
 
     def _choose_route(self, cuts: list[slice]) -> StackedSpectra | StreamedSpectra:
         backend, work = self._backend, (self._fbp or self._backend.planes.operator).backproject
-        if backend.planes.is_streaming and not backend.store.is_on_disk and self._gaps is None:
+        if (
+            backend.planes.is_streaming
+            and not backend.store.is_on_disk
+            and self._distrusted is None
+        ):
             with_kernels = not self._fbp and backend.store.budget.roomy
             return StreamedSpectra(backend, work, with_kernels)
         return StackedSpectra(backend, work, cuts)

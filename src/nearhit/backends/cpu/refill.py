@@ -2,9 +2,14 @@
 
 The first fill of a gap, or of the columns beside the detector, is coarse, and tells the volume that
 it has no detail. The data term is linear in the fill, so the fill can be exchanged for a sharp one.
+
+Weights on rays would break the planes' convolution. But a ray of weight `w` pulls on the volume as
+one of full weight does that holds `w` of the measurement and `1 - w` of the volume's shadow. So
+starved rays are filled again too, in part.
 """
 
 from collections.abc import Callable
+from typing import NamedTuple
 
 import numpy as np
 
@@ -18,18 +23,28 @@ from nearhit.spans import length
 from nearhit.team.stacks import Stack
 
 _GAP_ROUNDS = 2
+_WHOLE = np.float32(255)  # a share of 1, as a byte
+
+
+class Distrust(NamedTuple):
+    """Pixels of the placed frames that are in part or wholly replaced by the volume's shadow."""
+
+    anywhere: np.ndarray
+    """Marks those of any view."""
+    shares: Callable[[int, np.ndarray], np.ndarray]
+    """From a view's number and its frame, how much of each pixel is replaced. For any thread."""
 
 
 def refills_for(
-    backend: CpuBackend, detector: Stack | AtOwners, gaps: np.ndarray | None
+    backend: CpuBackend, detector: Stack | AtOwners, distrusted: Distrust | None
 ) -> list[Refill]:
     """Collective. `detector` holds the filled projections' spectra, and may be overwritten."""
     refills: list[Refill] = []
     if backend.geometry.refilled:
         refills.append(_Margin(backend, detector).refill)
-    if gaps is not None:
+    if distrusted:
         assert not isinstance(detector, dict)
-        refills += [_InGaps(backend, detector, gaps).refill] * _GAP_ROUNDS
+        refills += [_OnDetector(backend, detector, distrusted).refill] * _GAP_ROUNDS
     return refills
 
 
@@ -80,15 +95,25 @@ class _Margin:
         )
 
 
-class _InGaps:
-    """What the detector's gaps were filled with, in this node's projections."""
+class _OnDetector:
+    """What the distrusted pixels were filled with, in this node's projections."""
 
-    def __init__(self, backend: CpuBackend, detector: Stack, gaps: np.ndarray) -> None:
+    def __init__(self, backend: CpuBackend, detector: Stack, distrusted: Distrust) -> None:
         self._backend, self._detector, g = backend, detector, backend.geometry
-        self._mask = spectra.pad(g, gaps[None])[0] > 0.5
+        self._mask = spectra.pad(g, distrusted.anywhere[None])[0] > 0
         shape = length(backend.local.angles), int(self._mask.sum())
         self._filled = backend.store.cold_array("gaps", shape, np.float32)
-        self._each_view(self._exchanged, write=False)
+        self._shares = backend.store.cold_array("distrust", shape, np.uint8)
+
+        def begin(angle: int, view: np.ndarray) -> None:
+            padded = spectra.from_spectra(g, view)
+            shares = distrusted.shares(
+                backend.local.angles.start + angle, spectra.unpad(g, padded)[0]
+            )
+            self._filled[angle] = padded[0, self._mask]
+            self._shares[angle] = np.rint(_WHOLE * spectra.pad(g, shares[None])[0, self._mask])
+
+        self._each_view(begin, write=False)
 
     def refill(self) -> None:
         """Collective. Fill with the shadow of the first solve's volume."""
@@ -122,14 +147,15 @@ class _InGaps:
             task(*item)
 
         for band in self._detector.bands(read=True, write=write):
-            with backend.store.pager.using([self._filled[done : done + band.shape[1]]]):
+            views = slice(done, done + band.shape[1])
+            with backend.store.pager.using([self._filled[views], self._shares[views]]):
                 parallel_map(run, list(enumerate(_views(band), done)), backend.planes.pool)
             done += band.shape[1]
 
     def _exchanged(self, angle: int, view: np.ndarray) -> np.ndarray:
-        """Take what this view has behind the gaps as their fill. Returns the change."""
+        """Take what this view has in those pixels as their fill. Returns the change."""
         sharp = spectra.from_spectra(self._backend.geometry, view)[0, self._mask]
-        change = sharp - self._filled[angle]
+        change = (sharp - self._filled[angle]) * (self._shares[angle] / _WHOLE)
         self._filled[angle] = sharp
         return change
 

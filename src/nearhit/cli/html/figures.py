@@ -60,6 +60,16 @@ def convergence(run: RunReport) -> bytes:
     return _png(axes)
 
 
+def shifts(run: RunReport) -> bytes:
+    axes = _chart(run, "shift in unbinned pixels")
+    axes.set(xlabel="projection", xlim=(0, len(run.shifts)))
+    across, down = np.transpose(run.shifts)
+    axes.plot(across, color=_BLUE, linewidth=0.8, label="columns")
+    axes.plot(down, color=_RED, linewidth=0.8, label="rows")
+    axes.legend(ncols=2, frameon=False)
+    return _png(axes)
+
+
 def timeline(run: RunReport) -> bytes:
     axes = _chart(run, "seconds")
     seconds = run.iteration_seconds

@@ -75,6 +75,7 @@ def render(run: RunReport, folder: Path) -> str:
         *(_tag("p", notice, class_="notice") for notice in run.notices),
         _section("Slices", *(_volume(Path(path), folder, run.job) for path in run.volumes)),
         *((_convergence(run), _reuse(run), _saves(run)) if run.iterations else ()),
+        *((_shifts(run),) if run.shifts else ()),
         _time(run),
         _details(run),
     )
@@ -140,6 +141,11 @@ def _convergence(run: RunReport) -> _Html:
         return _section("Convergence", _tag("p", "The run recorded no steps."))
     caption = f"Each iteration's step over the volume's norm. The last was {run.change[-1]:.2g}."
     return _section("Convergence", _pair(_figure(figures.convergence(run), caption)))
+
+
+def _shifts(run: RunReport) -> _Html:
+    caption = "How far each view's image had moved. These shifts were undone."
+    return _section("The stage", _pair(_figure(figures.shifts(run), caption)))
 
 
 def _time(run: RunReport) -> _Html:

@@ -15,6 +15,7 @@ from nearhit.scans.source import ScanSource
 
 Command = Callable[..., None]
 
+INSTRUMENT = "The instrument"
 _KEYWORD = inspect.Parameter.KEYWORD_ONLY
 _HELP: dict[str, dict[str, tuple[str | None, str]]] = {
     "Reading the scan": {
@@ -34,7 +35,7 @@ _HELP: dict[str, dict[str, tuple[str | None, str]]] = {
         "bright_ratio": ("RATIO", "The flats' exposure over the projections', if not the file's."),
         "beam": (None, "Whether the beam changed, if nothing in the files recorded that."),
         "flip": (None, "How the stored frames are flipped, if the file doesn't say or is wrong."),
-        "pixel_size": ("MICRONS", "The size of an unbinned pixel, to record in the output."),
+        "pixel_size": ("MICRONS", "The size of an unbinned pixel at the sample."),
     },
     "Preparing the scan": {
         "binning": ("EXPONENT", "Average 2^EXPONENT pixels each way: 2 means 4×."),
@@ -43,6 +44,13 @@ _HELP: dict[str, dict[str, tuple[str | None, str]]] = {
         "start_proj": ("N", "The first projection to use."),
         "end_proj": ("N", "The projection after the last to use; -1 means all."),
         "remove_stripe_method": (None, "Remove stripes, which become rings. Needs algotom."),
+    },
+    INSTRUMENT: {
+        "shifts_file": ("PATH", "Each view's shift in unbinned pixels: along columns, then rows."),
+        "retrieve_phase_method": (None, "Turn phase fringes into areas, with Paganin's filter."),
+        "retrieve_phase_delta_beta": ("RATIO", "For that filter: the sample's δ/β."),
+        "energy": ("KEV", "For that filter, if the file doesn't declare it."),
+        "propagation_distance": ("MM", "Likewise: from the sample to the detector."),
     },
 }
 

@@ -41,7 +41,9 @@ class Views:
 
     def __init__(self, frames: np.ndarray, geometry: Geometry, pool: Executor | None) -> None:
         self._geometry, self._pool = geometry, pool
-        self._parts = [slice(at, at + _VIEWS_PER_TASK) for at in range(0, len(frames), _VIEWS_PER_TASK)]
+        self._parts = [
+            slice(at, at + _VIEWS_PER_TASK) for at in range(0, len(frames), _VIEWS_PER_TASK)
+        ]
         self._periods = [fft.next_fast_len(size + _SEAM, real=True) for size in frames.shape[1:]]
         self._spectra = parallel_map(lambda part: self._transform(frames[part]), self._parts, pool)
 

@@ -1,4 +1,4 @@
-"""The small copies of a scan on which its views are aligned. Their size doesn't grow with the scan."""
+"""The small copies on which a scan's views are aligned. They don't grow with the scan."""
 
 import math
 
@@ -18,7 +18,7 @@ _SPARE_SLICES = 2  # binning and smoothing thicken the sample
 
 
 class Plan:
-    """`views` make up the copies. The finest is binned by `factor`, and each of `levels` further."""
+    """`views` make up the copies. The finest is binned by `factor`, and `levels` further."""
 
     def __init__(self, angles: np.ndarray, height: int, width: int) -> None:
         self.angles = angles

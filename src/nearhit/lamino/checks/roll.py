@@ -6,7 +6,6 @@ from functools import lru_cache
 import numpy as np
 
 from nearhit.lamino.geometry import Geometry, is_full_turn
-from nearhit.stages.roll import upright as upright
 
 _LEAST_SHARE = 0.01  # of the pixels; repeating the nearest does for less
 

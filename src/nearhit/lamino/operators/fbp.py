@@ -15,8 +15,9 @@ from msgspec.structs import replace
 
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.operators.planes import Planes
-from nearhit.lamino.operators.spectra import column_shares
+from nearhit.lamino.operators.spectra import blur_gains, column_shares
 
+_WIENER = 0.02  # the detector's blur is undone until it leaves about the root of this
 _HOLE = 4  # times the usual step
 _STEPS = 4  # like steps near one another, which make a sampling
 _ROUNDING = 1e-6  # radians
@@ -81,7 +82,9 @@ class Fbp:
 
     def __init__(self, geometry: Geometry) -> None:
         self._geometry = g = geometry
-        self.backproject = Planes(replace(g, weighting=0.0, offset_scan=False)).backproject
+        down, across = ((1 + _WIENER) * gain / (gain**2 + _WIENER) for gain in blur_gains(g))
+        plain = replace(g, weighting=0.0, offset_scan=False)
+        self.backproject = Planes(plain, (down, across)).backproject
         angles = np.array(g.angles)
         weights = angle_weights(angles, 2 * np.pi if g.tilt or g.offset_scan else np.pi)
         self._is_paired = np.full(len(angles), g.offset_scan)

@@ -16,7 +16,7 @@ opposite pairs, T is real and even. If `-t` is an angle whenever `t` is, T is ev
 number of equal steps over a full turn has the first, and if it starts at 0, both.
 
 The detector's blur is a Gaussian, and so a factor for each plane times one for each `ku`. `project`
-and `backproject` each apply it once and the kernel holds its square, so it costs an iteration nothing.
+and `backproject` each apply it once and the kernel holds its square, at no cost to an iteration.
 
 An offset scan's misfit also has a factor for each detector column, on both sides of the weight.
 That is no convolution, so its normal operator projects and backprojects, and a plane's kernel holds

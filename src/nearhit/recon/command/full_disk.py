@@ -48,13 +48,13 @@ def _cancel_own_jobs(cluster: Cluster, source: ScanSource, options: Options) -> 
     from nearhit.recon.job.migration import FAULTS
     from nearhit.recon.job.synthetic import open_any
     from nearhit.recon.queue import capacity, endings
-    from nearhit.scans.screening.screen import screen
+    from nearhit.scans.instrument import corrected
     from nearhit.scans.volumes.target import check_replaceable
     from nearhit.state.ledger import list_jobs
 
     check_report(source, options)
     with open_any(source) as opened:
-        scan = screen(opened, checks=not options.no_checks)
+        scan = corrected(opened, not options.no_checks, aligns=options.align)
         _, spec = make_job(scan.source, scan, options)
         spec.check_thickness_is_known()
         if options.slices:

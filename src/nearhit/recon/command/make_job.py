@@ -9,6 +9,7 @@ from nearhit.cache.policy.gates import DEFAULT_TOLERANCE
 from nearhit.engine.partition import tile_count
 from nearhit.engine.problem import Problem
 from nearhit.errors import NearhitError
+from nearhit.lamino.alignment.plan import Plan
 from nearhit.lamino.geometry import default_slices, make_geometry
 from nearhit.lamino.solver import survey
 from nearhit.recon.command.same_request import named
@@ -31,6 +32,7 @@ def make_job(
     source: ScanSource, scan: Scan, options: Options, identity: Identity | None = None
 ) -> tuple[str, JobSpec]:
     """The job's id and its specification. What the user left open has a default for now."""
+    identity = identity or identity_of(scan, options)
     scan_stamp = ScanStamp(scan).text
     axis = scan.axis(options.rotation_axis)
     shape = (scan.angles, options.lamino_angle, scan.height, scan.width, axis)
@@ -53,16 +55,28 @@ def make_job(
     grid, offset_scan = survey.choose_grid(
         found, scan.angles, options.lamino_angle, scan.width, axis, direct
     )
+    blur = options.detector_blur / source.bin_factor
     geometry = make_geometry(
-        *shape, nz, weighting, grid, z_offset, roll or 0.0, offset_scan, direct
+        *shape, nz, weighting, grid, z_offset, roll or 0.0, offset_scan, direct, blur=blur
     )
+    if options.align:
+        Plan(scan.angles, scan.height, scan.width)  # refuses too small a scan
     is_open = options.slices is None and (window or rows == (0, -1))
     slab = None if is_open else (nz, z_offset)
     given = None if options.rotation_axis is None else axis, roll
     if window and is_open and found.is_wide and not direct:
         slab = window  # only the user can say where such a sample's faces are
     columns = scan.column(0), scan.column(1)
-    request = Request(options.lamino_angle, *given, slab, not options.no_checks, columns, window)
+    request = Request(
+        options.lamino_angle,
+        *given,
+        slab,
+        not options.no_checks,
+        columns,
+        window,
+        aligns=options.align,
+        weighs_rays=options.ray_weights == "counts",
+    )
     # Such a scan doesn't show each slice's level, and a floor at zero can then erase a faint layer.
     has_no_level = options.slices == "all" and options.lamino_angle and found.is_wide
     problem = Problem(
@@ -96,6 +110,9 @@ def make_job(
         for name, value in msgspec.structs.asdict(source).items()
         if value is not None and value not in source.files and name != "mends"
     }
+    for name in ("align", "detector_blur", "ray_weights"):
+        if name in identity.options:
+            parameters[name] = getattr(options, name)
     if direct:
         parameters["reconstruction_type"] = "fbp"
     size = geometry.crop.stop - geometry.crop.start
@@ -112,7 +129,6 @@ def make_job(
     )
     # An axis that is still to be found may make the grid narrower, down to the detector's width.
     tiles = tile_count(make_geometry(*shape, nz) if request.axis is None else geometry)
-    identity = identity or identity_of(scan, options)
     spec = JobSpec(
         problem, source, scan_stamp, found, volumes, tiles, request, identity, version("nearhit")
     )
@@ -137,7 +153,7 @@ def _few_views(scan: Scan, preparer: Preparer) -> np.ndarray:
     sample = np.empty((len(chosen), scan.height, scan.width), np.float32)
 
     def read(index: int) -> None:
-        sample[chosen.index(index)] = preparer.prepare(scan.read_raw(index, index + 1), index)[0][0]
+        sample[chosen.index(index)] = preparer.view(scan, index)
 
     in_threads(read, chosen)
     return sample

@@ -5,6 +5,7 @@ releases without orphaning a stored job. Every option is in one of the three tab
 """
 
 from collections.abc import Mapping
+from contextlib import suppress
 from typing import Any
 
 import msgspec
@@ -18,9 +19,11 @@ from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.job.spec import Identity, digest
 from nearhit.scans.content import added, content_part
 from nearhit.scans.frames import in_threads
+from nearhit.scans.instrument import given_shifts, phase_filter
 from nearhit.scans.mends import Mends
 from nearhit.scans.scan import Scan
 from nearhit.scans.source import ScanSource
+from nearhit.scans.translations import Unsettled, moving
 from nearhit.scans.volumes.spec import SaveFormat, format_for
 
 IN_IDENTITY: dict[str, Any] = {
@@ -40,6 +43,11 @@ IN_IDENTITY: dict[str, Any] = {
     "tolerance": None,
     "out_on_nodes": False,
     "beam": None,
+    "shifts_file": None,
+    "retrieve_phase_method": "none",
+    "align": False,
+    "detector_blur": 0.0,
+    "ray_weights": "none",
 }
 """Options that count by their value. Each is left out at the value given here, which means what
 happened before the option existed. Never change such a value, even if the default changes."""
@@ -48,7 +56,8 @@ IN_SCAN_OR_OUTPUTS = (
     "out", "save_format", "path", "flat_file_name", "dark_file_name", "data_path", "flat_path",
     "dark_path", "angles_path", "image_key_path", "angles_file", "angles_column", "angle_units",
     "angle_step", "skip_angles", "normalised", "binning", "start_row", "end_row", "start_proj",
-    "end_proj", "remove_stripe_method", "bright_ratio", "flip",
+    "end_proj", "remove_stripe_method", "bright_ratio", "flip", "retrieve_phase_delta_beta",
+    "energy", "propagation_distance",
 )  # fmt: skip
 """Options that count by their effect on `scan_digests` or `outputs`, so a copied scan is alike."""
 
@@ -66,7 +75,22 @@ def identity_of(scan: Scan, options: Options) -> Identity:
     """Any corrections that `scan` has are ignored. A small scan is read through, if not yet."""
     raw = scan.mended(Mends()) if scan.source.mends else scan
     files = digest(ScanStamp(raw).text, frame_choice(raw.source)) if raw.is_large else ""
-    return Identity(canonical(asdict(raw.source) | asdict(options)), scan_digests(raw), files)
+    given = asdict(raw.source) | asdict(options) | _by_effect(raw)
+    return Identity(canonical(given), scan_digests(raw), files)
+
+
+def _by_effect(raw: Scan) -> dict[str, Any]:
+    """Shifts count by their values, and phase retrieval by its filter, however that was given."""
+    length, _ = phase_filter(raw)
+    shifts = _digest_arrays(given_shifts(raw))
+    return {"shifts_file": shifts or None, "retrieve_phase_method": length or "none"}
+
+
+def _translations(raw: Scan) -> str:
+    """In pixels, and only if they can be used."""
+    with suppress(Unsettled):
+        return "" if raw.source.shifts_file else _digest_arrays(*moving(raw).values())
+    return ""
 
 
 def job_id(identity: Identity, options: Options) -> str:
@@ -105,6 +129,7 @@ def scan_digests(raw: Scan) -> dict[str, str]:
     found = {
         "exposures": _digest_arrays(*(frames.exposures if frames else None for frames in stacks)),
         "monitor": _digest_arrays(*(frames.monitor if frames else None for frames in stacks)),
+        "translations": _translations(raw),
         "invalid": _digest_arrays(np.array(layout.invalid) if len(layout.invalid) else None),
     }
     if not raw.is_large:

@@ -12,12 +12,14 @@ from nearhit.cache.split.owed import owed_bytes
 from nearhit.engine.budget import BATCH_BYTES, STREAMED_COPIES, WINDOWS_AHEAD, Budget, Threads
 from nearhit.engine.partition import tile_count
 from nearhit.errors import NearhitError
+from nearhit.lamino.alignment.plan import Plan
 from nearhit.lamino.checks.sampling import Sampling, is_arc
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.native.fft import fast_length
 from nearhit.lamino.operators.planes import Planes, piece_width
 from nearhit.parallel import split
 from nearhit.spans import length
+from nearhit.stages.chain import Chain
 from nearhit.team.socket_exchange import LEAST_LANES
 
 _PROCESSES = 150 << 20
@@ -29,6 +31,9 @@ _GAP_SOLVE = 130 << 20
 _ROW_THREAD = 6 << 20
 """A block of a save on its way to or from the disk, and the scratch of TV and the z transform."""
 _FRAMES_PER_THREAD, _REFERENCES = 6, 3
+_FRAMES_BESIDE_STAGES = 2
+_WITH_SHARES = 1.25
+"""A pixel that is filled again has a byte beside its float."""
 _HALO_BYTES = 64
 """For each voxel of a row: TV's fronts, the halos, and the copies that these differ from."""
 _BEFORE_THE_SOLVE = 125 << 20
@@ -66,6 +71,16 @@ def size_text(size: float, *, is_room: bool = False) -> str:
     if size >= 2**30:
         return f"{whole(10 * size / 2**30) / 10:.1f} GiB"
     return f"{whole(size / 2**20)} MiB"
+
+
+class Instrument(NamedTuple):
+    """What a job does about its instrument, as far as that takes memory."""
+
+    chain: Chain = Chain()
+    moves: bool = False
+    """Whether views are shifted, so that gaps fall on other pixels in each."""
+    aligns: bool = False
+    weighs_rays: bool = False
 
 
 class _Binning(NamedTuple):
@@ -143,6 +158,7 @@ class MemoryNeeds:
         gaps: float = 0.0,
         bin_factor: int = 1,
         decoding: int = 0,
+        instrument: Instrument = Instrument(),  # noqa: B008
     ) -> "MemoryNeeds":
         """No `solves` is a filtered backprojection. By default a cached state is `narrow`.
 
@@ -163,15 +179,21 @@ class MemoryNeeds:
         gridding = int((_CONVOLVING + _GRIDDING) * plane) + spectrum
         filtering = stripes * 48 * g.width * (len(g.angles) + g.width)
         binning = _Binning.of(g, bin_factor)
-        reading = _FRAMES_PER_THREAD * max(frame, BATCH_BYTES) + binning.thread
+        batch = max(frame, BATCH_BYTES)
+        staging = _FRAMES_BESIDE_STAGES * batch + instrument.chain.memory(g.height, g.width)
+        reading = max(_FRAMES_PER_THREAD * batch + binning.thread, staging)
         convolving = int((_ROUGHLY if narrow else _CONVOLVING) * plane)
         first, usual = (
             code_bytes(width, each) if cached else 8 * g.n for each in (bits // 2, _USUAL_BITS)
         )
-        libraries = stripes * _STRIPE_LIBRARIES + bool(g.wide or gaps) * _MARGIN_LIBRARIES
+        libraries = (
+            stripes * _STRIPE_LIBRARIES
+            + bool(g.wide or gaps or instrument.moves) * _MARGIN_LIBRARIES
+        )
         libraries += binning.references
         spectra = g.planes * angles * 8 * g.padded_width
-        in_gaps = bool(gaps) * spectra + int(gaps * angles * frame)
+        refilled = 1.0 if instrument.weighs_rays or (gaps and instrument.moves) else gaps
+        in_gaps = bool(refilled) * spectra + int(_WITH_SHARES * refilled * angles * frame)
         return cls(
             rows=rows,
             volume=4 * rows * g.nz * g.n,
@@ -197,9 +219,24 @@ class MemoryNeeds:
             frame_thread=reading,
             setup_thread=max(filtering, gridding, reading) + (LEAST_LANES + 1) * largest,
             plane=largest,
-            examining=_examining(g) + binning.references + binning.thread + decoding,
+            examining=_examining(g, instrument.aligns)
+            + binning.references
+            + binning.thread
+            + decoding,
             gap_solve=bool(gaps) * _GAP_SOLVE,
-            wide=cls.of(g, nodes, cores, solves, cached, stripes, False, gaps, bin_factor, decoding)
+            wide=cls.of(
+                g,
+                nodes,
+                cores,
+                solves,
+                cached,
+                stripes,
+                False,
+                gaps,
+                bin_factor,
+                decoding,
+                instrument,
+            )
             if narrow
             else None,
         )
@@ -387,7 +424,12 @@ class MemoryNeeds:
 
 
 def examining_threads(
-    geometry: Geometry, cores: int, limit: int | None, bin_factor: int = 1, decoding: int = 0
+    geometry: Geometry,
+    cores: int,
+    limit: int | None,
+    bin_factor: int = 1,
+    decoding: int = 0,
+    aligns: bool = False,
 ) -> int:
     """How many may make the small copy of the scan and examine it, before there is a budget."""
     if not limit:
@@ -395,11 +437,14 @@ def examining_threads(
     each = _FRAMES_PER_THREAD * max(4 * geometry.height * geometry.width, BATCH_BYTES)
     each = max(each, _smoothing(_sampling(geometry)))
     binning = _Binning.of(geometry, bin_factor)
-    room = limit - _PROCESSES - _examining(geometry) - binning.references - decoding
+    room = limit - _PROCESSES - _examining(geometry, aligns) - binning.references - decoding
     return max(min(room // (each + binning.thread), cores), 1)
 
 
-def _examining(geometry: Geometry) -> int:
+def _examining(geometry: Geometry, aligns: bool = False) -> int:
+    if aligns:
+        plan = Plan(np.array(geometry.angles), geometry.height, geometry.width)
+        return _MARGIN_LIBRARIES + max(plan.memory(geometry), _examining(geometry))
     sampling = _sampling(geometry)
     copy = 4 * len(sampling.views) * sampling.size
     refitting = copy + min(_REFITTING * copy, _MOST_REFITTING)

@@ -75,6 +75,9 @@ _MODES = (
     ),
 )
 _NEUTRAL = {
+    "align": (False,),
+    "detector_blur": (0,),
+    "ray_weights": ("none",),
     "flip": ("none",),
     "dark_path": ("none",),
     "bright_ratio": (1,),

@@ -12,6 +12,7 @@ from nearhit.scans.slab import Slices
 MOST_WEIGHTS = 16
 MOST_ITERATIONS = 10_000
 MOST_ROLL = 45.0
+MOST_BLUR = 20.0
 
 
 def check_roll(roll: float) -> None:
@@ -37,6 +38,9 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     tv_weight: tuple[float, ...] = (1.0,)
     weighting: float | None = None
     allow_negative: bool = False
+    align: bool = False
+    detector_blur: float = 0.0
+    ray_weights: Literal["none", "counts"] = "none"
     no_checks: bool = False
     no_cache: bool = False
     tolerance: float | None = None
@@ -58,6 +62,10 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
         if not 1 <= self.iterations <= MOST_ITERATIONS:
             raise NearhitError(f"--iterations must be 1 to {MOST_ITERATIONS}: {self.iterations}")
         check_roll(self.rotation_axis_roll or 0)
+        if not 0 <= self.detector_blur <= MOST_BLUR:
+            raise NearhitError(
+                f"--detector-blur must be 0 to {MOST_BLUR:g} pixels, not {self.detector_blur:g}"
+            )
         for name in ("nodes", "save_every"):
             if (value := getattr(self, name)) is not None and value < 1:
                 raise NearhitError(f"--{name.replace('_', '-')} must be at least 1, not {value}")

@@ -45,6 +45,8 @@ class RunReport(Tally):
     """The largest resident size of any worker, in bytes."""
     bytes_sent: int = 0
     """Sent between workers in the last epoch, saves excluded."""
+    shifts: list[tuple[float, float]] = []
+    """Each chosen projection's shift that was undone, as `--shifts-file` lists them."""
     left_out: list[LeftOut] = []
     """The projections, flats and darks that were not used. `notices` lists every mend in words."""
     notices: list[str] = []

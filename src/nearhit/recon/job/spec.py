@@ -12,8 +12,11 @@ from nearhit.engine.problem import Problem
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import Geometry, make_geometry
 from nearhit.lamino.solver.survey import Survey, choose_grid
+from nearhit.scans.mends import Mends, ShiftTable
+from nearhit.scans.prepare.preparer import chain_for
 from nearhit.scans.source import ScanSource
 from nearhit.scans.volumes.writing import VolumeSpec
+from nearhit.stages.chain import Chain
 
 FORMAT = 3
 """A new field needs no new format if its default means what happened before it existed."""
@@ -31,6 +34,8 @@ class Settled(msgspec.Struct, frozen=True):
     """Whether the axis is the middle column because the scan shows none, under `--no-checks`."""
     grid: Geometry | None = None
     """What `JobSpec.settle` chose, without its angles. The saves fit no other."""
+    shifts: ShiftTable = ()
+    """Under `--align`, those that the nodes found, on top of any that were given."""
 
 
 class Identity(msgspec.Struct, frozen=True):
@@ -57,6 +62,8 @@ class Request(msgspec.Struct, frozen=True):
     """Prepared columns 0 and 1, as values of `--rotation-axis`."""
     window: tuple[int, int] | None = None
     """The `nz` and `z_offset` of the slices to write, if they were chosen by their rows."""
+    aligns: bool = False
+    weighs_rays: bool = False
 
     def column(self, axis: float) -> float:
         """A prepared column as a value of `--rotation-axis`."""
@@ -121,8 +128,19 @@ class JobSpec(msgspec.Struct, frozen=True):
         far_side = grid is None and self.survey.fills_far_side(g.angles, g.width, axis)
         return make_geometry(
             g.angles, tilt, g.height, g.width, axis, nz, g.weighting, grid, z_offset,
-            settled.roll, offset_scan, self.problem.direct, far_side,
+            settled.roll, offset_scan, self.problem.direct, far_side, g.blur,
         )  # fmt: skip
+
+    @property
+    def shifts(self) -> ShiftTable:
+        """Those that are undone."""
+        return (self.settled and self.settled.shifts) or (self.source.mends or Mends()).shifts
+
+    @property
+    def chain(self) -> Chain:
+        """All the stages that its frames pass through."""
+        g = self.problem.geometry
+        return chain_for(self.source, self.shifts).rolled(g.axis, g.roll)
 
     def check_thickness_is_known(self) -> None:
         """Tilted views miss a cone of frequencies, which holds a flat sample's faces."""

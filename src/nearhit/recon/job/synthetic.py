@@ -53,7 +53,7 @@ def open_any(source: ScanSource) -> Scan:
     from nearhit.lamino.simulation.scan import REFERENCE_FRAMES, Simulation, Simulator
 
     source = source.checked()
-    if len(source.files) > 1:
+    if source.flat_file_name or source.dark_file_name or source.angles_file:
         raise NearhitError(f"the recipe {source.path} brings its own flats, darks and angles")
     fields = _read_fields(Path(source.path))
     if unknown := fields.keys() - Simulation.__struct_fields__:

@@ -16,7 +16,7 @@ from nearhit.engine.error_limits import starts_narrow
 from nearhit.errors import NearhitError
 from nearhit.lamino.checks.roll import can_fill_corners, corners_to_fill
 from nearhit.lamino.geometry import Geometry
-from nearhit.recon.job.memory import MemoryNeeds, size_text
+from nearhit.recon.job.memory import Instrument, MemoryNeeds, size_text
 from nearhit.recon.job.spec import JobSpec
 from nearhit.scans.volumes.target import target_of
 from nearhit.state.records import LEAST_COPIES
@@ -121,6 +121,7 @@ def corner_share(geometry: Geometry, any_roll: bool = False) -> float:
 
 
 def _needs(spec: JobSpec, nodes: int, cores: int, any_roll: bool = False) -> MemoryNeeds:
+    asked = spec.request
     return MemoryNeeds.of(
         spec.problem.geometry,
         nodes,
@@ -132,6 +133,7 @@ def _needs(spec: JobSpec, nodes: int, cores: int, any_roll: bool = False) -> Mem
         spec.gaps + corner_share(spec.problem.geometry, any_roll),
         spec.source.bin_factor,
         spec.decoding,
+        Instrument(spec.chain, asked.aligns or bool(spec.shifts), asked.aligns, asked.weighs_rays),
     )
 
 

@@ -6,8 +6,9 @@ import numpy as np
 
 from nearhit.backends.cpu.backend import CpuBackend
 from nearhit.backends.cpu.data_term import DataTerm
+from nearhit.backends.cpu.refill import Distrust
 from nearhit.engine.iteration import Refill
-from nearhit.lamino.checks.roll import corners_to_fill, upright
+from nearhit.lamino.checks.roll import corners_to_fill
 from nearhit.lamino.solver import margin
 from nearhit.lamino.solver.misfit import Probe
 from nearhit.recon.job.findings import Findings
@@ -18,6 +19,7 @@ from nearhit.scans.content import added, content_part
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.prepare.stripes import remove_stripes
 from nearhit.spans import length, shifted
+from nearhit.stages import rays
 
 
 class _Projections:
@@ -30,15 +32,24 @@ class _Projections:
         self.angles = backend.local.angles
         self._spec, g = spec, backend.geometry
         self.raw_pixels = g.height * g.width * spec.source.bin_factor**2
+        self._chain = spec.chain
         self.repaired: dict[int, int] = {}
         self.content: list[np.ndarray] = []
         self._gaps: tuple[Gaps, margin.Coarse] | None = None
 
-    def gaps_to_refill(self) -> np.ndarray | None:
-        """Their upright mask, if the small solve is too coarse to have the last word."""
-        if self._gaps and self._gaps[0].needs_refill:
-            return self._gaps[0].upright_mask(self._backend.geometry)
-        return None
+    def to_refill(self) -> Distrust | None:
+        """Starved rays, and gaps for which the small solve is too coarse to have the last word."""
+        spec, g = self._spec, self._backend.geometry
+        gaps = self._gaps[0] if self._gaps and self._gaps[0].needs_refill else None
+
+        def shares(view: int, frame: np.ndarray) -> np.ndarray:
+            starved = rays.distrust(frame) if spec.request.weighs_rays else np.zeros_like(frame)
+            return np.maximum(starved, gaps.placed_mask(self._chain, view) > 0.5 if gaps else 0)
+
+        if spec.request.weighs_rays:
+            return Distrust(np.ones((g.height, g.width), bool), shares)
+        shifts = np.divide(spec.shifts, spec.source.bin_factor)
+        return Distrust(gaps.ever_filled(g, shifts), shares) if gaps else None
 
     def solve_for_gaps(self) -> None:
         """Collective. From now on, wide gaps are filled from what other views saw."""
@@ -80,15 +91,15 @@ class _Projections:
         return sample_in_views(backend.team.allreduce(total))
 
     def __getitem__(self, index: int) -> np.ndarray:
-        g = self._backend.geometry
-        return upright(self._prepare(slice(index, index + 1))[0], g.axis, g.roll)[0]
+        frames, _ = self._prepare(slice(index, index + 1))
+        return self._chain.place(frames, self.angles.start + index)[0]
 
     def upright(self, frames: np.ndarray, span: slice) -> np.ndarray:
-        """These frames, of this `span` of all the angles, without their roll."""
+        """These frames, of this `span` of all the angles, without their shifts and roll."""
         g = self._backend.geometry
-        frames = upright(frames, g.axis, g.roll)
+        frames = self._chain.place(frames, span.start)
         if self._gaps:
-            self._gaps[0].fill_corners(g, self._gaps[1], frames, span)
+            self._gaps[0].fill_corners(g, self._chain, self._gaps[1], frames, span)
         return frames
 
     def read(self, batch: slice) -> np.ndarray:
@@ -104,7 +115,7 @@ class _Projections:
         prepared, repaired = self._preparer.prepare(raw, span.start)
         if self._gaps:
             gaps, coarse = self._gaps
-            gaps.fill(self._backend.geometry, coarse, prepared, span)
+            gaps.fill(self._backend.geometry, self._chain, coarse, prepared, span)
         return prepared, repaired
 
 
@@ -125,7 +136,7 @@ def compute_data_term(
         with files.frames() as frames:
             projections = _Projections(backend, spec, frames, preparer)
             projections.solve_for_gaps()
-            data_term = DataTerm(backend, spec.problem.direct, projections.gaps_to_refill())
+            data_term = DataTerm(backend, spec.problem.direct, projections.to_refill())
             samples = data_term.transform(projections, None if method == "none" else clean)
         samples = team.allreduce(samples)
         if spec.identity.files:

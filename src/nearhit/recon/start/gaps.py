@@ -17,7 +17,7 @@ from nearhit.scans.mends import numbered
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.prepare.repair import fill_across
 from nearhit.scans.scan import Scan
-from nearhit.stages.roll import upright
+from nearhit.stages.chain import Chain
 
 _LEAST_SHARE = 0.01  # of the pixels; interpolation does for less
 _EFFORT = margin.Effort(columns=96, most_layers=32, views=95, iterations=60, reach=1.0)
@@ -71,35 +71,53 @@ class Gaps:
     ) -> margin.Coarse:
         """Collective, like `margin.solve_coarse`."""
         effort = _WIDE_EFFORT if geometry.wide else _EFFORT._replace(reach=0)
-        missing = self.upright_mask(geometry)
+        missing = self.placed_mask(Chain().rolled(geometry.axis, geometry.roll))  # on average
         return margin.solve_coarse(geometry, projections, angles, group, pool, effort, missing)
 
-    def upright_mask(self, geometry: Geometry) -> np.ndarray:
-        """The share of each pixel of an upright frame that is filled."""
+    def placed_mask(self, chain: Chain, view: int = 0) -> np.ndarray:
+        """The share of each pixel of a placed frame that is filled."""
         filled = self.mask[None].astype(np.float32) * self.wide
-        missing = upright(filled, geometry.axis, geometry.roll)[0]
+        missing = chain.place(filled, view)[0]
         return missing if self.corners is None else np.where(self.corners, np.float32(1), missing)
 
+    def ever_filled(self, geometry: Geometry, shifts: np.ndarray) -> np.ndarray:
+        """The pixels of a placed frame that may be filled, under any of these shifts."""
+        mask = self.placed_mask(Chain().rolled(geometry.axis, geometry.roll)) > 0.5
+        if not shifts.any():
+            return mask
+        from scipy.ndimage import maximum_filter  # slow to import, and seldom needed
+
+        return np.asarray(maximum_filter(mask, 1 + 2 * math.ceil(np.hypot(*shifts.T).max())))
+
     def fill_corners(
-        self, geometry: Geometry, coarse: margin.Coarse, frames: np.ndarray, angles: slice
+        self,
+        geometry: Geometry,
+        chain: Chain,
+        coarse: margin.Coarse,
+        frames: np.ndarray,
+        angles: slice,
     ) -> None:
         """In upright frames, whose corners repeat the nearest pixel. Thread-safe."""
         if self.corners is None:
             return
-        axis, roll = geometry.axis, geometry.roll
-        for frame, angle in zip(frames, geometry.angles[angles], strict=True):
-            shadow = margin.shadow(coarse, angle)[None]
-            repeated = upright(upright(shadow, axis, -roll), axis, roll)
+        for view, frame in enumerate(frames, angles.start):
+            shadow = margin.shadow(coarse, geometry.angles[view])[None]
+            repeated = chain.place(chain.on_detector(shadow, view), view)
             frame[self.corners] += (shadow - repeated)[0, self.corners]
 
     def fill(
-        self, geometry: Geometry, coarse: margin.Coarse, frames: np.ndarray, angles: slice
+        self,
+        geometry: Geometry,
+        chain: Chain,
+        coarse: margin.Coarse,
+        frames: np.ndarray,
+        angles: slice,
     ) -> None:
         """Replace the gaps in these `[angle, row, col]` frames. Thread-safe."""
         if not self.wide:
             return
-        for frame, angle in zip(frames, geometry.angles[angles], strict=True):
-            shadow = upright(margin.shadow(coarse, angle)[None], geometry.axis, -geometry.roll)[0]
+        for view, frame in enumerate(frames, angles.start):
+            [shadow] = chain.on_detector(margin.shadow(coarse, geometry.angles[view])[None], view)
             misfit = frame - shadow
             if self._filled.any():
                 misfit[self._filled] = np.nan

@@ -2,18 +2,24 @@
 
 Each node bins the sampled frames among those that it will read anyway. The first few nodes get the
 whole copy and share the measurements, while the leader only chooses which to make next. The job
-either stops with what is wrong, or goes on with the axis and roll that were settled.
+either stops with what is wrong, or goes on with the axis and roll that were settled. Under
+`--align`, the views' shifts are found first, and the aligned scan is examined.
 """
 
+from collections import deque
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from itertools import count
+from typing import cast
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from nearhit.cluster.handle import Cluster, Member
+from nearhit.lamino.alignment.plan import Plan
 from nearhit.lamino.checks.examiner import Examiner, Task
-from nearhit.lamino.checks.sampling import Sampling
+from nearhit.lamino.checks.sampling import Sampling, binned_by
 from nearhit.libc import trim_heaps
 from nearhit.parallel import parallel_map, split
 from nearhit.recon.job.findings import Findings
@@ -21,10 +27,12 @@ from nearhit.recon.job.memory import examining_threads
 from nearhit.recon.job.relay import Files
 from nearhit.recon.job.spec import JobSpec, Settled
 from nearhit.recon.worker import settling
+from nearhit.scans.mends import ShiftTable
+from nearhit.scans.prepare.preparer import chain_for
+from nearhit.stages.chain import Chain
 from nearhit.team.mesh import Mesh, Tag
 
-_COPY: Tag = ("small copy", 0, 0)
-_TASKS, _RESULTS = "examine", "examined"
+_COPY, _TASKS, _RESULTS = "small copy", "examine", "examined"
 _MOST_EXAMINERS = 8
 
 
@@ -44,10 +52,15 @@ class Examination:
         self._findings, self._team, self._mesh = findings, team, mesh
         self._node = node = team[mesh.rank]
         self._threads = examining_threads(
-            spec.problem.geometry, node.cores, node.memory, spec.source.bin_factor, spec.decoding
+            spec.problem.geometry,
+            node.cores,
+            node.memory,
+            spec.source.bin_factor,
+            spec.decoding,
+            spec.request.aligns,
         )
         self._examiners = range(min(mesh.size, _MOST_EXAMINERS))
-        self._rounds = count()
+        self._rounds, self._copies = count(), count()
 
     def run(self, files: Files) -> JobSpec:
         """Collective. The job as it is to be solved."""
@@ -56,7 +69,7 @@ class Examination:
             return asked
         request = asked.request
         settled = self._findings.settled.get() if mesh.rank == 0 else None
-        is_moot = not request.checks and None not in (request.axis, request.roll)
+        is_moot = not (request.checks or request.aligns or None in (request.axis, request.roll))
         if mesh.rank == 0 and is_moot and not settled:
             given = Settled(g.axis, request.roll or 0.0, (g.nz, g.z_offset))
             settled = self._keep(given)
@@ -76,18 +89,44 @@ class Examination:
         """Collective. Only the leader gets the result."""
         g = spec.problem.geometry
         sampling = Sampling(np.array(g.angles), g.height, g.width)
-        if not sampling.is_enough:
-            return None if self._mesh.rank else settling.settle(spec, sampling, lambda _: [])
-        settled = self._examine(spec, sampling, files)
+        shifts = self._align(spec, files) if spec.request.aligns else ()
+        if sampling.is_enough:
+            settled = self._examine(spec, sampling, files, chain_for(spec.source, shifts))
+        else:
+            settled = None if self._mesh.rank else settling.settle(spec, sampling, lambda _: [])
         if self._node.memory:
             trim_heaps()
-        return settled
+        return settled and replace(settled, shifts=shifts)
 
-    def _examine(self, spec: JobSpec, sampling: Sampling, files: Files) -> Settled | None:
-        if (copy := self._small_copy(sampling, files)) is None:
+    def _align(self, spec: JobSpec, files: Files) -> ShiftTable:
+        """Collective. Every view's shift, which the leader finds from copies of a few at a time."""
+        g, chain, shifts = spec.problem.geometry, chain_for(spec.source), None
+        plan = Plan(np.array(g.angles), g.height, g.width)
+
+        def copies() -> Iterator[np.ndarray]:
+            for views in plan.batches():
+                mine = self._shrink(views, plan.factor, files, chain)
+                self._mesh.barrier()  # until the leader has room for them
+                yield self._collect(views, mine, range(1))
+
+        if self._mesh.rank:
+            deque(copies(), maxlen=0)
+        else:
+            with ThreadPoolExecutor(self._threads, "examine") as pool:
+                shifts = settling.align(spec, plan, copies(), pool, self._mesh.check)
+        return cast(ShiftTable, self._mesh.share(shifts, ShiftTable))
+
+    def _examine(
+        self, spec: JobSpec, sampling: Sampling, files: Files, chain: Chain
+    ) -> Settled | None:
+        views = sampling.views
+        copy = self._collect(
+            views, self._shrink(views, sampling.factor, files, chain), self._examiners
+        )
+        if self._mesh.rank not in self._examiners:
             return None
         with ThreadPoolExecutor(self._threads, "examine") as pool:
-            examiner = Examiner(sampling, copy, pool)
+            examiner = Examiner(sampling, copy.reshape(len(views), -1), pool)
             if self._mesh.rank:
                 self._help(examiner)
                 return None
@@ -97,37 +136,41 @@ class Examination:
             self._send(rank, dismissal, None)
         return settled
 
-    def _small_copy(self, sampling: Sampling, files: Files) -> np.ndarray | None:
-        """Collective. Only the examiners get it."""
-        mesh, spans = self._mesh, split(len(sampling.scan_angles), self._mesh.size)
-        shares = [slice(*np.searchsorted(sampling.views, [at.start, at.stop])) for at in spans]
-        mine = self._shrink(sampling, sampling.views[shares[mesh.rank]].tolist(), files)
-        for rank in self._examiners:
-            if rank != mesh.rank and len(mine):
-                mesh.post(rank, _COPY, mine.reshape(-1))
-        if mesh.rank not in self._examiners:
-            return None
-        copy = np.empty((len(sampling.views), sampling.size), np.float32)
-        for rank, share in enumerate(shares):
-            if share.start < share.stop:
-                rows = mine if rank == mesh.rank else mesh.receive(rank, _COPY).view(np.float32)
-                copy[share] = rows.reshape(-1, sampling.size)
-        return copy
+    def _shares(self, views: np.ndarray) -> list[slice]:
+        """Which of these sorted views each node reads."""
+        spans = split(len(self._asked.problem.geometry.angles), self._mesh.size)
+        return [slice(*np.searchsorted(views, [at.start, at.stop])) for at in spans]
 
-    def _shrink(self, sampling: Sampling, views: list[int], files: Files) -> np.ndarray:
-        """Collective. These views, as rows of the small copy."""
-        rows, preparer = np.empty((len(views), sampling.size), np.float32), files.preparer()
-        if not views:
-            return rows
+    def _shrink(self, views: np.ndarray, factor: int, files: Files, chain: Chain) -> np.ndarray:
+        """Collective. This node's share of these views, binned."""
+        g, preparer = self._asked.problem.geometry, files.preparer()
+        mine = views[self._shares(views)[self._mesh.rank]].tolist()
+        small = np.empty((len(mine), g.height // factor, g.width // factor), np.float32)
+        if not mine:
+            return small
         with files.frames() as frames:
 
-            def shrink(row: int) -> None:
+            def shrink(at: int) -> None:
                 self._mesh.check()
-                raw = frames.read_raw(views[row], views[row] + 1)
-                rows[row] = sampling.shrink(preparer.prepare(raw, views[row])[0][0])
+                small[at] = binned_by(preparer.view(frames, mine[at], chain), factor)
 
-            parallel_map(shrink, range(len(views)), self._threads)
-        return rows
+            parallel_map(shrink, range(len(mine)), self._threads)
+        return small
+
+    def _collect(self, views: np.ndarray, mine: np.ndarray, ranks: range) -> np.ndarray:
+        """Collective. Every node's share of these views at `ranks`, and no view elsewhere."""
+        mesh, tag = self._mesh, (_COPY, next(self._copies), 0)
+        for rank in ranks:
+            if rank != mesh.rank and len(mine):
+                mesh.post(rank, tag, mine.reshape(-1))
+        if mesh.rank not in ranks:
+            return mine[:0]
+        copy = np.empty((len(views), *mine.shape[1:]), np.float32)
+        for rank, share in enumerate(self._shares(views)):
+            if share.start < share.stop:
+                part = mine if rank == mesh.rank else mesh.receive(rank, tag).view(np.float32)
+                copy[share] = part.reshape(-1, *mine.shape[1:])
+        return copy
 
     def _deal(self, examiner: Examiner, tasks: list[Task]) -> list[list[float]]:
         """The leader's side of one round."""

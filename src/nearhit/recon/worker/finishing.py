@@ -139,6 +139,7 @@ class Finishing:
             save_seconds=saving.seconds,
             nodes=self.mesh.size,
             cache=spec.problem.tolerance is not None,
+            shifts=list(spec.shifts),
             misfit=measured.misfit,
             parameters=dict(spec.solved_volumes[0].parameters),
             phases=dict(self.backend.timer.seconds),

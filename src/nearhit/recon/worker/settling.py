@@ -1,9 +1,14 @@
 """From a small copy of the scan to the geometry that a job solves, or to the reason it stops."""
 
+from collections.abc import Callable, Iterator
+from concurrent.futures import Executor
+
+import numpy as np
 from msgspec.structs import replace
 
 from nearhit.cluster.handle import Cluster, Member
 from nearhit.errors import NearhitError
+from nearhit.lamino.alignment.plan import Plan
 from nearhit.lamino.checks.examine import Given, examine
 from nearhit.lamino.checks.examiner import Ask
 from nearhit.lamino.checks.finding import Finding
@@ -13,11 +18,34 @@ from nearhit.recon.job.records import JobRecords
 from nearhit.recon.job.spec import JobSpec, Settled
 from nearhit.recon.queue.admission import Queue
 from nearhit.recon.queue.capacity import check_nodes
+from nearhit.scans.mends import ShiftTable
 from nearhit.state.records import copies_to_keep
 
 
 class Unfit(NearhitError):
     """The checks have refused a geometry."""
+
+
+def align(
+    spec: JobSpec,
+    plan: Plan,
+    copies: Iterator[np.ndarray],
+    pool: Executor,
+    check: Callable[[], None],
+) -> ShiftTable:
+    """The shifts that the copies show, on top of those given. Raises if the job must stop."""
+    from nearhit.lamino.alignment.search import find_shifts  # SciPy is slow to import
+
+    asked, g = spec.request, spec.problem.geometry
+    axis, roll = asked.axis is not None, asked.roll is not None
+    found = find_shifts(plan, g, copies, pool, knows_axis=axis, knows_roll=roll, check=check)
+    if found.doubt and asked.checks:
+        raise NearhitError(
+            f"the views can't be aligned: {found.doubt}. Check --lamino-angle and --slices, give "
+            "--rotation-axis, or pass --shifts-file in place of --align"
+        )
+    shifts = found.shifts * spec.source.bin_factor + (spec.shifts or 0.0)
+    return tuple(map(tuple, shifts.round(3).tolist()))
 
 
 def settle(spec: JobSpec, sampling: Sampling, ask: Ask) -> Settled:

@@ -3,20 +3,23 @@
 Each frame is prepared by itself, so the result doesn't depend on how frames are batched.
 """
 
+import math
 from typing import Protocol
 
 import numpy as np
 
 from nearhit.errors import NearhitError
-from nearhit.scans.mends import Mends
+from nearhit.scans.mends import Mends, ShiftTable
 from nearhit.scans.prepare.pixel_values import equal_to
 from nearhit.scans.prepare.references import References
 from nearhit.scans.prepare.repair import BlankFrame, Repairer
 from nearhit.scans.source import ScanSource
 from nearhit.stages.chain import Chain, Stage
+from nearhit.stages.phase import Paganin
 from nearhit.stages.pixels import Binning, MinusLog, binned
 
 _PIXELS_AT_ONCE = 1 << 17
+_INTERPOLATED = 8  # rows on each side that a shift by part of a pixel draws on
 _DEAD_RESPONSE = 0.01  # of the median pixel's
 
 
@@ -26,14 +29,26 @@ class RawFrames(Protocol):
     def read_raw(self, start: int, stop: int, /) -> np.ndarray: ...
 
 
-def chain_for(source: ScanSource) -> Chain:
-    """The stages that a scan's options ask for. A reader adds the roll, once that is settled."""
+def chain_for(source: ScanSource, shifts: ShiftTable = ()) -> Chain:
+    """A scan's stages, with any `shifts` in place of its own. Readers add the roll."""
+    mends = source.mends or Mends()
     filters: list[Stage] = []
     if source.binning:
         filters.append(Binning(source.bin_factor))
+    if mends.phase_length:
+        filters.append(Paganin(mends.phase_length / source.bin_factor))
     if source.normalised != "attenuation":
         filters.append(MinusLog())
-    return Chain(tuple(filters))
+    return Chain(tuple(filters)).shifted(np.divide(shifts or mends.shifts, source.bin_factor))
+
+
+def rows_mixed(source: ScanSource) -> int:
+    """From how many prepared rows away the chain may bring something into a row."""
+    mends = source.mends or Mends()
+    moves = [abs(down) + _INTERPOLATED * source.bin_factor for _, down in mends.shifts if down]
+    return math.ceil(
+        (Paganin(mends.phase_length).reach + max(moves, default=0)) / source.bin_factor
+    )
 
 
 class Preparer:
@@ -64,7 +79,8 @@ class Preparer:
             dead = references.frame(references.response) == 0
         self._dead = dead
         gaps = bool(self._mends.gap_values or self._mends.dead)
-        self._repairer = Repairer(dead, references.noise, self._take_log, gaps)
+        fringes = self._mends.phase_length > 0
+        self._repairer = Repairer(dead, references.noise, self._take_log, gaps, fringes)
 
     def prepare(self, raw: np.ndarray, first: int | None = None) -> tuple[np.ndarray, int]:
         """Attenuation as float32 `[angle, row, col]`, and how many raw pixels were repaired.
@@ -92,10 +108,10 @@ class Preparer:
                 target[...] = frames
         return out, repaired
 
-    def view(self, frames: RawFrames, index: int) -> np.ndarray:
-        """One projection, read and passed through the whole chain."""
+    def view(self, frames: RawFrames, index: int, chain: Chain | None = None) -> np.ndarray:
+        """One projection, read and passed through the whole chain, or placed by another."""
         prepared, _ = self.prepare(frames.read_raw(index, index + 1), index)
-        return self.chain.place(prepared, index)[0]
+        return (chain or self.chain).place(prepared, index)[0]
 
     def missing(self, raw: np.ndarray) -> np.ndarray:
         """The prepared pixels that are mostly dead, or marked as gaps in this raw frame."""

@@ -3,6 +3,7 @@
 import numpy as np
 
 _HOT_RATIO = 1.25
+_BRIGHTEST_FRINGE = 4.0  # times the open beam
 _HOT_DEVIATIONS = 6
 _DIM = 0.005  # transmission below which a pixel may have dropped out
 _LIT = 0.05  # and above which its neighbours show that it has
@@ -22,18 +23,24 @@ class Repairer:
     """Fills bad pixels in corrected frames. `noise` is the open beam's relative noise.
 
     `dead` marks pixels that never respond. With `gaps`, the rims of gaps are interpolated like
-    their insides, which is more exact than the median of the neighbours on one side.
+    their insides, which is more exact than the median of the neighbours on one side. With
+    `fringes`, a small grain may focus the beam on one pixel, which is then not hot.
     """
 
     def __init__(
-        self, dead: np.ndarray | None, noise: float, transmission: bool, gaps: bool
+        self,
+        dead: np.ndarray | None,
+        noise: float,
+        transmission: bool,
+        gaps: bool,
+        fringes: bool = False,
     ) -> None:
         self._gaps = gaps
         self._dead = np.empty(0, np.intp) if dead is None else np.flatnonzero(dead)
         self._transmission = transmission
         self._lowest = np.float32(0 if transmission else -_LARGEST)
         self._dim = np.float32(_DIM if transmission else -_LARGEST)
-        bright = max(_HOT_RATIO, 1 + _HOT_DEVIATIONS * noise)
+        bright = max(_BRIGHTEST_FRINGE if fringes else _HOT_RATIO, 1 + _HOT_DEVIATIONS * noise)
         self._bright = np.float32(bright if transmission else _LARGEST)
 
     def repair(self, frames: np.ndarray) -> int:

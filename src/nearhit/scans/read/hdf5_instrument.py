@@ -1,4 +1,4 @@
-"""What an HDF5 file declares about the instrument: the stage's moves, the energy and the distance."""
+"""What an HDF5 file declares about the instrument: translations, energy and distance."""
 
 import h5py
 import numpy as np

@@ -12,6 +12,7 @@ from nearhit.scans.frames import Frames, LevelStack
 from nearhit.scans.read import hdf5, hdf5_declared, hdf5_flips, hdf5_values
 from nearhit.scans.read.angles import names_a_count, units_named
 from nearhit.scans.read.hdf5_frame_numbers import frame_numbers
+from nearhit.scans.read.hdf5_instrument import MICROMETRES, read_instrument
 from nearhit.scans.read.hdf5_stack import Hdf5Stack
 from nearhit.scans.read.layout import NO_DARKS, AngleList, Layout
 from nearhit.scans.source import ScanSource
@@ -21,12 +22,6 @@ Role = Literal["flat", "dark"]
 _EXCHANGE_DATA = "/exchange/data"
 _EXCHANGE_NAMES = {"flat": "data_white", "dark": "data_dark"}
 _IMAGE_KEYS = {"projection": 0, "flat": 1, "dark": 2, "invalid": 3, "alignment": -1}
-_MICROMETRES = {"m": 1e6, "cm": 1e4, "mm": 1e3, "um": 1.0, "µm": 1.0, "μm": 1.0, "nm": 1e-3}
-_MICROMETRES |= {"micron": 1.0, "angstrom": 1e-4, "å": 1e-4} | {
-    prefix + metre: size
-    for prefix, size in {"": 1e6, "centi": 1e4, "milli": 1e3, "micro": 1.0, "nano": 1e-3}.items()
-    for metre in ("meter", "metre")
-}
 _OBLONG = 0.01
 
 
@@ -71,6 +66,7 @@ def read_layout(file: h5py.File, source: ScanSource) -> Layout:
         flips=(False, False) if source.flip else hdf5_flips.flips(file, detectors),
         invalid=() if keys is None else np.flatnonzero(keys == _IMAGE_KEYS["invalid"]).tolist(),
         frame_numbers=frame_numbers(file, data_path, stack.shape[0]),
+        instrument=read_instrument(file, data_path, detectors, projections),
         notes=tuple(notes),
     )
 
@@ -345,5 +341,5 @@ def _micrometres(file: h5py.File, path: str) -> float | None:
     ):
         return None
     size = float(np.ravel(dataset[()])[0])
-    scale = _MICROMETRES.get(hdf5.units(dataset).lower().removesuffix("s"), 0.0)
+    scale = MICROMETRES.get(hdf5.units(dataset).lower().removesuffix("s"), 0.0)
     return float(f"{size * scale:.7g}") if 0 < size < np.inf else None

@@ -74,5 +74,6 @@ class Layout:
     """The first hole in a numbered series of files."""
     frame_numbers: np.ndarray | None = None
     """The camera's own number for each frame of the projections' stack."""
+    instrument: Instrument = Instrument()
     notes: tuple[str, ...] = ()
     """For the user: what the files declared that changed how they are read."""

@@ -1,0 +1,34 @@
+"""The file in which `--align` leaves the shifts that it found."""
+
+from pathlib import Path
+
+import numpy as np
+
+from nearhit import outputs
+from nearhit.recon.job.options import Options
+from nearhit.recon.job.run_report import RunReport
+from nearhit.scans.instrument import as_listed
+from nearhit.scans.read.shift_text import shifts_text
+from nearhit.scans.scan import Scan
+
+
+def _path(options: Options) -> Path:
+    return options.outputs[0].with_name(f"{Path(options.out).stem}.shifts.txt")
+
+
+def check_place(options: Options) -> None:
+    if options.align:
+        outputs.check(_path(options), "list of shifts", "--out")
+
+
+def deliver(report: RunReport, scan: Scan, options: Options) -> None:
+    """Put the report's shifts into the form that `--shifts-file` reads, and save found ones."""
+    if not report.shifts:
+        return
+    table = as_listed(scan, np.array(report.shifts))
+    report.shifts = list(map(tuple, table.tolist()))
+    if options.align:
+        outputs.write(_path(options), shifts_text(table).encode(), "list of shifts", "--out")
+        size = f"by {np.sqrt(np.mean(table**2)):.2f} pixels, and at most {np.abs(table).max():.1f}"
+        found = f"the views had moved {size}" if table.any() else "the views had not moved"
+        report.notices.append(f"{found}; their shifts are in {_path(options)}")
