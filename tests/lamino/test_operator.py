@@ -27,6 +27,8 @@ SCANS = {
     "one row": dict(tilt_degrees=0, height=1, width=20),
     "wide": dict(tilt_degrees=25, height=10, width=21, slices=6, grid=35),
     "thin slab": dict(tilt_degrees=10, height=60, width=34, slices=4),
+    "blurred": dict(tilt_degrees=20, height=32, width=48, slices=12, blur=0.8),
+    "blurred and level": dict(tilt_degrees=0, height=8, width=30, blur=0.8),
 }
 
 

@@ -33,6 +33,8 @@ TURN = 48
 RAW = {"normalised": "transmission", "data_path": "/more/level", "angles_path": "/exchange/theta"}
 KEYED = {"data_path": "/more/keyed", "angles_path": "/exchange/theta"}
 LISTED = {"angles_file": "angles.txt", "angles_column": 1}
+PHASE = {"retrieve_phase_method": "paganin", "retrieve_phase_delta_beta": 9.0, "pixel_size": 1.0}
+PHASE |= {"energy": 20.0, "propagation_distance": 5.0}
 OTHER_JOB = {
     "path": ({}, {"path": "other.h5"}),
     "flat_file_name": ({}, {"flat_file_name": "references.h5"}),
@@ -57,6 +59,14 @@ OTHER_JOB = {
     "bright_ratio": ({}, {"bright_ratio": 0.9}),
     "flip": ({}, {"flip": "up-down"}),
     "beam": ({}, {"beam": "steady"}),
+    "shifts_file": ({"shifts_file": "left.txt"}, {"shifts_file": "right.txt"}),
+    "retrieve_phase_method": ({}, PHASE),
+    "retrieve_phase_delta_beta": (PHASE, PHASE | {"retrieve_phase_delta_beta": 10.0}),
+    "energy": (PHASE, PHASE | {"energy": 21.0}),
+    "propagation_distance": (PHASE, PHASE | {"propagation_distance": 6.0}),
+    "align": ({}, {"align": True}),
+    "detector_blur": ({}, {"detector_blur": 0.5}),
+    "ray_weights": ({}, {"ray_weights": "counts"}),
     "lamino_angle": ({}, {"lamino_angle": TILT + 1}),
     "out": ({}, {"out": "../v"}),
     "reconstruction_type": ({}, {"reconstruction_type": "fbp"}),
@@ -110,6 +120,8 @@ def files(tmp_path_factory):
                 file[f"{group}/theta"].attrs["units"] = "degrees"
     np.savetxt(folder / "angles.txt", np.stack([theta, theta + 1], 1))
     np.savetxt(folder / "long.txt", 7.5 * np.arange(len(theta) + 1))
+    for name, shift in {"left.txt": -1, "copy.txt": -1, "right.txt": 1}.items():
+        np.savetxt(folder / name, [[shift, 0]] * len(theta))
     return folder
 
 
@@ -173,6 +185,12 @@ def test_ids_stay_as_format_3_first_made_them(cluster, command, tmp_path):
     assert found.options == {"lamino_angle": 20, "slices": 4, "iterations": 7, "tv_weight": [2]}
     pinned = "8ec8428a83057b79" if given.opened.is_large else "c11cac30b8480333"
     assert identity.job_id(found, given.options) == pinned
+
+
+def test_shifts_count_by_their_values_and_the_pixel_size_once_it_changes_the_filter(command):
+    job = command(shifts_file="left.txt").store()
+    assert command(shifts_file="copy.txt").find() == job != command().find()
+    assert command(**PHASE).store() != command(**PHASE | {"pixel_size": 2.0}).find()
 
 
 def with_a_new_field(kind):

@@ -108,7 +108,10 @@ def _gauss_newton(views: np.ndarray, seen: np.ndarray, shadows: np.ndarray) -> n
     weighted = slopes * (seen**2).reshape(count, 1, -1)
     normal = (weighted @ slopes.swapaxes(1, 2)).astype(np.float64)
     ridge = _RIDGE * np.trace(normal, axis1=1, axis2=2) + np.finfo(np.float32).tiny
-    pull = weighted @ (shadows - views).reshape(count, -1, 1)
+    # A view that shows less of the shadow, as a lattice's may at this resolution, is pulled less.
+    alike, whole = (np.einsum("vyx,vyx->v", shadows * seen**2, each) for each in (views, shadows))
+    shown = np.clip(alike / (whole + np.finfo(np.float32).tiny), 0, 1)[:, None, None]
+    pull = weighted @ (shown * (shown * shadows - views)).reshape(count, -1, 1)
     return np.linalg.solve(normal + ridge[:, None, None] * np.eye(2), pull)[..., 0]
 
 
@@ -140,7 +143,7 @@ class Model:
             check()
             misfits = views.misfits(shifts, shadows)
             left.append(np.einsum("vyx,vyx->v", misfits, misfits))
-            if done == 1 and np.mean(left[1] < _MOST_UNEXPLAINED * left[0]) < 0.5:
+            if done == 1 and not _is_explained(*left):
                 return None
             _add_fit(operator, pad(g, misfits), self._volume)
             if not g.wide and frames.mean() > 0:
@@ -166,6 +169,13 @@ class Model:
         for _ in range(2 * _STEPS):
             shifts = shifts + views.corrections(shifts, shadows)
         return shifts
+
+
+def _is_explained(energies: np.ndarray, left: np.ndarray) -> bool:
+    """Whether a volume explains some of most views, and is at odds with hardly any."""
+    return bool(
+        np.mean(left < _MOST_UNEXPLAINED * energies) > 0.5 and np.mean(left > energies) < 0.1
+    )
 
 
 def _add_fit(operator: Operator, padded: np.ndarray, volume: np.ndarray) -> None:

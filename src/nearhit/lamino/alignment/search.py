@@ -66,7 +66,9 @@ def find_shifts(
             start = _turned(start, -scan.roll)
         model = Model(plan.geometry(scan, level), pool)
         limit = _SETTLED if level == 1 else _ROUGHLY_SETTLED
-        if fitted := model.fit(frames, start, limit, _MOST_ROUNDS, check):
+        # Fine detail alone may repeat, so it can show that views haven't moved but not how far.
+        only_looks = level == 1 < len(plan.levels) and not models
+        if fitted := model.fit(frames, start, limit, 1 if only_looks else _MOST_ROUNDS, check):
             models[level], shifts[plan.views], change = model, fitted[0] * level, fitted[1]
     del finest, frames
     for views, copy in zip(plan.batches()[1:], copies, strict=True):
@@ -78,12 +80,12 @@ def find_shifts(
     doubt = ""
     if 1 not in models:
         doubt = "they share no detail"
-    elif is_negligible(shifts):
+    elif is_negligible(shifts / (1 + only_looks)):
         shifts[:] = 0
+    elif only_looks:
+        doubt = "they have moved, but share only fine detail, which a regular sample repeats"
     elif change > RESOLUTION:
         doubt = "their shifts don't settle"
-    elif len(models) == 1 < len(plan.levels):
-        doubt = "they share only fine detail, which a regular sample repeats"
     return Found(_turned(shifts, scan.roll) * plan.factor, doubt)
 
 

@@ -22,6 +22,7 @@ REFERENCE_FRAMES = 20
 _FILL = 0.92  # of the field of view, by a sample that fits
 _DEPTH = 0.8  # of the slices
 _DARK_LEVEL, _READ_NOISE, _BRIGHTEST = 100.0, 2.0, 40_000.0
+_FRINGE_ROOM = 4  # times the open beam, lest bright fringes saturate
 _PIXELS_AT_ONCE = 1 << 17
 _BEAM, _PROJECTION, _FLAT, _DARK, _STAGE = range(5)
 _ALWAYS_RECORDED = 11  # fields; stored jobs know their recipe by these
@@ -203,8 +204,10 @@ class Simulator:
                 frame[rows] = rng.poisson(photons[rows])
             if blur := self.simulation.detector_blur:
                 frame = instrument.spread_light(frame, blur)
+        gain = _BRIGHTEST / max(self.simulation.dose, _BRIGHTEST / 16)
+        gain /= _FRINGE_ROOM if self.simulation.propagation_distance else 1
         for counts in (frame[rows] for rows in self._bands()):
-            counts *= _BRIGHTEST / max(self.simulation.dose, _BRIGHTEST / 16)
+            counts *= gain
             noise = rng.standard_normal(counts.shape, np.float32)
             counts += _READ_NOISE * noise + (_DARK_LEVEL + 0.5)
             counts.clip(0, 65535, out=counts)

@@ -63,7 +63,7 @@ _MODES = (
     _Mode(
         _type_is("fbp"),
         "--reconstruction-type fbp has no solver and no TV",
-        ("tv_weight",),
+        ("tv_weight", "ray_weights"),
         (*_ITERATING, "weighting"),
     ),
     _Mode(lambda given: given.get("no_cache"), "--no-cache reuses nothing", idle=("tolerance",)),
@@ -72,6 +72,16 @@ _MODES = (
         _type_is("try", "try_lamino", "try_roll"),
         "a trial backprojects slices on this machine, and writes them as TIFF",
         idle=(*_ITERATING, "tv_weight", "weighting", "save_format", "report", "cluster", "nodes"),
+    ),
+    _Mode(
+        _type_is("try", "try_lamino", "try_roll"),
+        "a trial has no solver. It can use the --shifts-file that a full run's --align saves",
+        ("align",),
+    ),
+    _Mode(
+        _type_is("try", "try_lamino", "try_roll"),
+        "a trial has no solver",
+        idle=("detector_blur", "ray_weights"),
     ),
 )
 _NEUTRAL = {

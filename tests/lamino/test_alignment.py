@@ -1,0 +1,84 @@
+"""Finding the views' shifts, on arrays from the ray projector."""
+
+import math
+import tracemalloc
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+from nearhit import NearhitError
+from nearhit.lamino.alignment.plan import Plan
+from nearhit.lamino.alignment.search import find_shifts
+from nearhit.lamino.checks.sampling import binned_by
+from nearhit.lamino.geometry import make_geometry
+from nearhit.lamino.simulation.phantoms import volume_phantom
+from nearhit.lamino.simulation.projector import Kind, shapes
+from nearhit.lamino.simulation.scan import Simulation, Simulator
+from nearhit.lamino.solver.survey import survey
+from nearhit.stages.roll import upright
+from nearhit.stages.shifts import moved
+
+BOARD = {"phantom": "board", "size": 128, "slices": 20, "height": 56, "sample_width": 2.5}
+
+
+def found(simulator, frames=None):
+    frames = simulator.attenuation() if frames is None else frames
+    plan, tilt = Plan(simulator.angles, *frames.shape[1:]), simulator.simulation.tilt
+    g = make_geometry(
+        simulator.angles, tilt, *frames.shape[1:],
+        slices=simulator.slices, grid=survey(frames[::8], tilt).grid,
+    )  # fmt: skip
+    copies = (np.array([binned_by(frames[at], plan.factor) for at in b]) for b in plan.batches())
+    with ThreadPoolExecutor(1) as pool:
+        result = find_shifts(plan, g, copies, pool, knows_axis=False, knows_roll=False)
+    return result, plan.memory(g)
+
+
+def lattice(jitter):
+    line = np.arange(-160, 160, 8.0)
+    cells = shapes(Kind.BOX, np.stack(np.meshgrid(line, line, [-4, 4]), -1).reshape(-1, 3), 2, 5)
+    sample = volume_phantom(np.concatenate([cells, shapes(Kind.BOX, [0, 0, 0], [160, 160, 8], 1)]))
+    return Simulator(Simulation(**BOARD, jitter=jitter), sample)
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [
+        {"jitter": 3.0},
+        {"angles": 300, "axis": 75.3, "tilt": -25.0},
+        {"phantom": "particles", "sample_width": 0.8, "tilt": 0.0, "arc": 180.0},
+    ],
+    ids=["up to ten pixels", "more views than the copy holds, off centre", "half a level turn"],
+)
+def test_shifts_are_found_to_a_tenth_of_a_pixel(changes):
+    simulator = Simulator(Simulation(**BOARD | {"jitter": 1.5} | changes))
+    (shifts, doubt), _ = found(simulator)
+    assert not doubt and np.std(shifts - simulator.shifts) < 0.1
+
+
+def test_shifts_are_those_on_a_rolled_detector():
+    steady, shaky = (Simulator(Simulation(**BOARD, jitter=jitter)) for jitter in (0, 2))
+    frames = moved(upright(steady.attenuation(), 64, -math.radians(4)), shaky.shifts)
+    assert np.std(found(steady, frames)[0].shifts - shaky.shifts) < 0.1
+
+
+def test_a_regular_chip_is_left_alone_if_steady_and_doubted_if_not():
+    (shifts, doubt), _ = found(lattice(0))
+    assert not doubt and not shifts.any()
+    assert found(lattice(2))[0].doubt
+
+
+def test_the_search_takes_the_memory_that_its_plan_states():
+    simulator = Simulator(Simulation(**BOARD, jitter=1))
+    frames = simulator.attenuation()
+    tracemalloc.start()
+    _, stated = found(simulator, frames)
+    peak = tracemalloc.get_traced_memory()[1]
+    tracemalloc.stop()
+    assert stated / 2 < peak < stated
+
+
+def test_a_scan_of_a_few_rows_is_refused():
+    with pytest.raises(NearhitError, match="--align needs at least"):
+        Plan(np.arange(180.0), 2, 640)

@@ -1,0 +1,50 @@
+"""Files of shifts, as people and programs save them."""
+
+import numpy as np
+import pytest
+
+from nearhit import NearhitError
+from nearhit.scans.read.shift_text import read_shifts, shifts_text
+
+SHIFTS = [[0.5, -1.25], [-2, 3], [1.5, 0.75], [0, -0.5]]
+
+
+def lines(form, heading="", order=range(4)):
+    return heading + "".join(form.format(*SHIFTS[at], n=at + 1) + "\n" for at in order)
+
+
+SAVED = {
+    "our own": shifts_text(np.array(SHIFTS)),
+    "numpy": lines("{:.18e} {:.18e}"),
+    "windows": "\ufeff" + lines("{},{}\r", "dx,dy\r\n") + ",\r\n",
+    "decimal commas": lines("{};{}").replace(".", ","),
+    "decimal commas and spaces": lines("{}  {}").replace(".", ","),
+    "title and comments": lines("{}\t{} # ok", "Stage log of scan 12\n\n"),
+    "rows first": lines("{1} {0}", "# rows (px) columns (px)\n"),
+    "pandas": lines("{n},{0},{1}", ",a,b\n"),
+    "sorted by another column": lines("{n},{0},{1}", "view,x,y\n", [1, 3, 0, 2]),
+    "more columns": lines('p{n}.tif,7.5,"{0}","{1}"', "file,angle,shift_x,shiftY\n"),
+}
+
+
+@pytest.mark.parametrize("form", SAVED)
+def test_a_saved_file_reads_like_a_clean_one(tmp_path, form):
+    (path := tmp_path / "shifts.txt").write_text(SAVED[form], encoding="utf-8")
+    assert read_shifts(path).tolist() == SHIFTS
+
+
+@pytest.mark.parametrize(
+    ("text", "words"),
+    [
+        ("", "holds no shifts"),
+        (lines("{}"), "each line needs"),
+        (lines("{} {}") + "3\n" + lines("{} {}") * 2, "line 5"),
+        (lines("{} {}") + "nan 1\n", "line 5"),
+        (lines("{} {} 0.1"), "3 columns"),
+        (lines("{},{}", "x (um),y (um)\n"), "in pixels"),
+    ],
+)
+def test_a_bad_file_is_refused_with_its_fault(tmp_path, text, words):
+    (path := tmp_path / "shifts.txt").write_text(text)
+    with pytest.raises(NearhitError, match=words):
+        read_shifts(path)
