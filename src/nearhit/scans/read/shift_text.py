@@ -2,6 +2,7 @@
 
 import csv
 import re
+import unicodedata
 from pathlib import Path
 
 import numpy as np
@@ -30,7 +31,9 @@ def shifts_text(shifts: np.ndarray) -> str:
 def read_shifts(path: Path) -> np.ndarray:
     """`[view, 2]`: along the columns, then the rows. Headings may name them in another order."""
     written = read_text(path, "shifts").splitlines()
-    lines = [_PIXELS.sub("", line.replace("−", "-")) for line in written]
+    lines = [
+        _PIXELS.sub("", unicodedata.normalize("NFKC", line).replace("−", "-")) for line in written
+    ]
     bare = [COMMENT.split(line, maxsplit=1)[0] for line in lines]
     numeric = [line for line in bare if re.search("[0-9]", line)]
     if not numeric:
@@ -42,6 +45,8 @@ def read_shifts(path: Path) -> np.ndarray:
     if len(columns) < 2:
         raise NearhitError(f"{path} has lines such as {quote(typical)}, but {_FORM}")
 
+    # A number in these shows a line of data. A title such as `Scan 12` has spaces too.
+    telling = columns[:1] if separator == " " else columns
     headings: list[str] = []
     table: list[list[float]] = []
     for at, line in enumerate(bare):
@@ -50,7 +55,7 @@ def read_shifts(path: Path) -> np.ndarray:
         values = [float(cells[n].replace(",", ".")) for n in numbers]
         if numbers == columns and np.isfinite(values).all():
             table.append(values)
-        elif re.search(r"\w", line) and (table or columns[0] in numbers):
+        elif re.search(r"\w", line) and (table or set(numbers) & set(telling)):
             raise NearhitError(f"{path}, line {at + 1} reads {quote(written[at])}, but {_FORM}")
         elif not table and len(names := _headings(lines[at], separator)) > columns[-1]:
             is_heading = separator != " " or len(names) == len(usual)
