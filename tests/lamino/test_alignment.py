@@ -63,6 +63,13 @@ def test_shifts_are_those_on_a_rolled_detector():
     assert np.std(found(steady, frames)[0].shifts - shaky.shifts) < 0.1
 
 
+def test_a_single_view_that_jumped_far_is_brought_back():
+    steady, shifts = Simulator(Simulation(**BOARD)), np.zeros((128, 2))
+    shifts[70] = 14, -9
+    result, _ = found(steady, moved(steady.attenuation(), shifts))
+    assert np.abs(result.shifts - shifts).max() < 0.5
+
+
 def test_a_regular_chip_is_left_alone_if_steady_and_doubted_if_not():
     (shifts, doubt), _ = found(lattice(0))
     assert not doubt and not shifts.any()

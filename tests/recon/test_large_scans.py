@@ -58,7 +58,7 @@ def test_a_resumed_job_keeps_its_mends_without_screening_again(scan, tmp_path, m
         file["exchange/data"][40] = 0
     with gate.shut(200), pytest.raises(KeyboardInterrupt):
         solve(path, progress=interrupt)
-    monkeypatch.setattr(driver, "screen", None)
+    monkeypatch.setattr(driver, "corrected", None)
     report = solve(path)
     assert report.resumed_from and [frame.index for frame in report.left_out] == [21, 40]
 

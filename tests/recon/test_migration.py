@@ -51,7 +51,7 @@ def saved(tmp_path, monkeypatch, gate):
     def refuse(*_, **__):
         raise NearhitError("today's screening refuses it")
 
-    monkeypatch.setattr(driver, "screen", refuse)
+    monkeypatch.setattr(driver, "corrected", refuse)
     (tmp_path / "sitecustomize.py").write_text(gate.code + NO_EXAMINATION)
     monkeypatch.setenv("PYTHONPATH", str(tmp_path))
     with unpacked(ARCHIVE, FOLDER):

@@ -19,6 +19,7 @@ from nearhit.lamino.operators.whole import Operator
 from nearhit.lamino.rigid_moves import without_rigid_moves
 from nearhit.parallel import parallel_map
 from nearhit.stages.roll import upright
+from nearhit.stages.shifts import measure_shift, moved
 
 _SMOOTHING, _BROAD = 0.6, 3.0  # pixels: detail between these sizes is matched
 _EDGE = 2.5  # pixels over which the detector's edge fades
@@ -26,6 +27,7 @@ _SEAM = 8  # pixels between a frame and its periodic repeat
 _STEPS = 3  # of conjugate gradients in a round, and of a view's shift against a finished volume
 _MOMENTUM = 0.4, 0.8
 _MOST_UNEXPLAINED = 0.85  # of most views' energy, by the first volume
+_STRAY = 0.5  # of its energy: a view that is left with more, and twice the usual, may be far off
 _RIDGE = 0.003  # of a view's contrast: along a direction that shows less, it hardly moves
 _VIEWS_PER_TASK = 16
 RESOLUTION = 0.03
@@ -66,8 +68,8 @@ class Views:
         return self._each(lambda views, seen, shadows: (views - shadows) * seen, shifts, shadows)
 
     def corrections(self, shifts: np.ndarray, shadows: np.ndarray) -> np.ndarray:
-        """What to add to each view's shift, by one Gauss-Newton step of at most a pixel."""
-        return self._each(_gauss_newton, shifts, shadows).clip(-1, 1)
+        """What to add to each view's shift."""
+        return self._each(_corrections, shifts, shadows)
 
     def _each(
         self, task: Callable[..., np.ndarray], shifts: np.ndarray, shadows: np.ndarray
@@ -101,6 +103,23 @@ def _derivative(size: int) -> np.ndarray:
     return (-2 / size * (np.sin(phases) * frequencies) @ np.cos(phases).T).astype(np.float32)
 
 
+def _corrections(views: np.ndarray, seen: np.ndarray, shadows: np.ndarray) -> np.ndarray:
+    """A step of at most a pixel, or a jump for a stray view whose slopes lead nowhere."""
+    steps, left = _gauss_newton(views, seen, shadows).clip(-1, 1), _left(views, seen, shadows)
+    for at in np.flatnonzero(left > max(_STRAY, 2 * np.median(left))).tolist():
+        jump = measure_shift(views[at] * seen[at], shadows[at])[None]
+        view, measured = (moved(each[at][None], -jump) for each in (views, seen))
+        if _left(view, measured, shadows[at][None])[0] < min(left[at], 1) / 2:
+            steps[at] = jump[0]
+    return steps
+
+
+def _left(views: np.ndarray, seen: np.ndarray, shadows: np.ndarray) -> np.ndarray:
+    """The share of each view's energy that its shadow leaves unexplained."""
+    left, whole = (np.square(each * seen).sum(axis=(1, 2)) for each in (views - shadows, views))
+    return np.asarray(left / np.maximum(whole, 1e-6 * left + np.finfo(np.float32).tiny))
+
+
 def _gauss_newton(views: np.ndarray, seen: np.ndarray, shadows: np.ndarray) -> np.ndarray:
     count, rows, columns = views.shape
     both = shadows @ _derivative(columns).T, _derivative(rows) @ shadows
@@ -108,10 +127,7 @@ def _gauss_newton(views: np.ndarray, seen: np.ndarray, shadows: np.ndarray) -> n
     weighted = slopes * (seen**2).reshape(count, 1, -1)
     normal = (weighted @ slopes.swapaxes(1, 2)).astype(np.float64)
     ridge = _RIDGE * np.trace(normal, axis1=1, axis2=2) + np.finfo(np.float32).tiny
-    # A view that shows less of the shadow, as a lattice's may at this resolution, is pulled less.
-    alike, whole = (np.einsum("vyx,vyx->v", shadows * seen**2, each) for each in (views, shadows))
-    shown = np.clip(alike / (whole + np.finfo(np.float32).tiny), 0, 1)[:, None, None]
-    pull = weighted @ (shown * (shown * shadows - views)).reshape(count, -1, 1)
+    pull = weighted @ (shadows - views).reshape(count, -1, 1)
     return np.linalg.solve(normal + ridge[:, None, None] * np.eye(2), pull)[..., 0]
 
 
@@ -173,9 +189,8 @@ class Model:
 
 def _is_explained(energies: np.ndarray, left: np.ndarray) -> bool:
     """Whether a volume explains some of most views, and is at odds with hardly any."""
-    return bool(
-        np.mean(left < _MOST_UNEXPLAINED * energies) > 0.5 and np.mean(left > energies) < 0.1
-    )
+    better, worse = np.mean(left < _MOST_UNEXPLAINED * energies), np.mean(left > energies)
+    return bool(better > 0.5 and worse < 0.1)
 
 
 def _add_fit(operator: Operator, padded: np.ndarray, volume: np.ndarray) -> None:

@@ -56,7 +56,8 @@ def find_shifts(
         if (axis := _examined(_binned(finest, level, pool), angles, given, pool).axis) is not None:
             scan = replace(scan, axis=(axis + 0.5) * level * plan.factor - 0.5)
 
-    shifts, models = np.zeros((len(plan.angles), 2)), {}  # in pixels of the finest copy
+    models: dict[int, Model] = {}
+    shifts = np.zeros((len(plan.angles), 2))  # in pixels of the finest copy
     change = math.inf
     for level in plan.levels:
         frames, start = _binned(finest, level, pool), shifts[plan.views] / level

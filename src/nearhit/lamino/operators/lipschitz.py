@@ -12,7 +12,12 @@ import msgspec
 import numpy as np
 
 from nearhit.lamino.geometry import Geometry
-from nearhit.lamino.operators.spectra import column_frequencies, misfit_weights, row_frequencies
+from nearhit.lamino.operators.spectra import (
+    blur_gains,
+    column_frequencies,
+    misfit_weights,
+    row_frequencies,
+)
 from nearhit.lamino.operators.ztransform import z_matrix
 
 _SIZE = 16  # of the coarse grid
@@ -71,7 +76,8 @@ def _smooth_norm(geometry: Geometry) -> float:
     turn = np.sort(np.mod(geometry.angles, 2 * np.pi))
     count = min(len(turn), _ANGLES)
     angles = turn[((np.arange(count) + 0.5) * len(turn) / count).astype(int), None]
-    weights = np.tile(misfit_weights(geometry)[low], count).astype(np.float32)
+    weights = misfit_weights(geometry) * blur_gains(geometry)[1] ** 2
+    weights = np.tile(weights[low], count).astype(np.float32)
     weights *= len(turn) / count * pixel**2 / geometry.padded_width
 
     def waves(frequencies: np.ndarray) -> np.ndarray:
@@ -109,5 +115,6 @@ def _ripple_norm(geometry: Geometry, path: float, bunch: float) -> float:
         ends = np.searchsorted(twice, half_turn + min(1 / cycles, np.pi))
         near = int((ends - np.arange(len(half_turn))).max())
         beams = min(near + bunch * crossing, 2 * len(half_turn))  # a folded pixel holds two beams
+        beams *= math.exp(-((2 * math.pi * geometry.blur * cycles / reach) ** 2))
         norm = max(norm, beams * (2 * cycles / reach) ** geometry.weighting)
     return norm * path

@@ -16,6 +16,7 @@ def solved_geometry(
     weighting: float,
     roll: float = 0.0,
     direct: bool = False,
+    blur: float = 0.0,
 ) -> Geometry:
     """Its grid holds what the survey saw. `slab` is `nz` and `z_offset`; see `make_geometry`."""
     (height, width), (nz, z_offset) = detector, slab
@@ -23,5 +24,5 @@ def solved_geometry(
     far_side = grid is None and survey.fills_far_side(angles, width, axis)
     return make_geometry(
         angles, tilt, height, width, axis, nz, weighting, grid, z_offset,
-        roll, offset_scan, direct, far_side,
+        roll, offset_scan, direct, far_side, blur,
     )  # fmt: skip

@@ -10,8 +10,9 @@ from msgspec.structs import replace
 from nearhit.engine.partition import tile_count
 from nearhit.engine.problem import Problem
 from nearhit.errors import NearhitError
-from nearhit.lamino.geometry import Geometry, make_geometry
-from nearhit.lamino.solver.survey import Survey, choose_grid
+from nearhit.lamino.geometry import Geometry
+from nearhit.lamino.solver.grid import solved_geometry
+from nearhit.lamino.solver.survey import Survey
 from nearhit.scans.mends import Mends, ShiftTable
 from nearhit.scans.prepare.preparer import chain_for
 from nearhit.scans.source import ScanSource
@@ -120,15 +121,10 @@ class JobSpec(msgspec.Struct, frozen=True):
         )
 
     def _choose_geometry(self, settled: Settled) -> Geometry:
-        g, tilt, axis = self.problem.geometry, self.request.tilt, settled.axis
-        grid, offset_scan = choose_grid(
-            self.survey, g.angles, tilt, g.width, axis, self.problem.direct
-        )
-        nz, z_offset = settled.slab
-        far_side = grid is None and self.survey.fills_far_side(g.angles, g.width, axis)
-        return make_geometry(
-            g.angles, tilt, g.height, g.width, axis, nz, g.weighting, grid, z_offset,
-            settled.roll, offset_scan, self.problem.direct, far_side, g.blur,
+        g, tilt = self.problem.geometry, self.request.tilt
+        return solved_geometry(
+            self.survey, g.angles, tilt, (g.height, g.width), settled.axis, settled.slab,
+            g.weighting, settled.roll, self.problem.direct, g.blur,
         )  # fmt: skip
 
     @property
