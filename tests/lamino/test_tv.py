@@ -8,22 +8,11 @@ from nearhit.backends.cpu import tv
 from nearhit.backends.cpu.state import State, in_memory
 from nearhit.cache.local.codes import Table, narrow_values, pass_rows
 from nearhit.lamino.solver.momentum import momentum
+from tests.engine.states import contents, plain_prox
 
 pytestmark = pytest.mark.usefixtures("each_width")
 DUAL_UNIT = 510
 ROUGH = 3.7e-4  # the most error of a processor's inverse root, which shortens a narrow dual
-
-
-def plain_prox(v, anchor, p, weight, floor):
-    def primal(p):
-        return np.maximum(
-            v + weight * sum(np.diff(p[a], axis=a, prepend=0) for a in range(3)), floor
-        )
-
-    u = primal(p) - anchor
-    p = p + np.stack([np.diff(u, axis=a, append=u.take([-1], a)) for a in range(3)]) / (12 * weight)
-    p /= np.maximum(1, np.linalg.norm(p, axis=0))
-    return primal(p), p
 
 
 def wide_state(shape):
@@ -55,12 +44,6 @@ def step(state, *settings):
 def narrow_dual(state):
     words = state.dual[..., : state.shape[2]]
     return np.array([words << 22 - 10 * axis >> 22 for axis in range(3)]) / DUAL_UNIT
-
-
-def contents(state):
-    """Its dual, volume and `ahead`, without the padding of narrow lines."""
-    every = slice(None)
-    return state.dual[..., : state.shape[2]], state.volume.floats(every), state.ahead(every)
 
 
 SHAPES = [(9, 7, 34), (1, 1, 2), (5, 1, 16), (2, 70, 5), (40, 37, 1), (3, 4, 261)]

@@ -15,8 +15,8 @@ from nearhit.cache.local.codes import WHOLE, Damaged, Table, code_bytes, narrow_
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.operators.ztransform import ZTransform
 from nearhit.team.mesh import MeshBroken
-from tests.lamino.test_tv import contents
-from tests.recon.test_mesh import on_each_rank
+from tests.engine.states import contents
+from tests.team.ranks import on_each_rank
 
 N, NZ, STEPS = 40, 36, 12
 GEOMETRY = make_geometry(np.linspace(0, 2 * np.pi, 8, endpoint=False), 20, N, N, slices=NZ)

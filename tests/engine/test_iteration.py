@@ -20,9 +20,9 @@ from nearhit.lamino.operators.planes import Planes, from_pieces
 from nearhit.team import socket_exchange
 from nearhit.team.mesh import MeshBroken
 from nearhit.team.trip import Trip
+from tests.engine.team import WAYS, on_team
 from tests.recon.jobs import distance
 from tests.recon.late_answers import HeldTrip
-from tests.recon.team import WAYS, on_team
 
 USUAL = Case("particles", 64, iterations=30)
 FAINT = Case("tissue", 48, width=3, contrast=0.01, plate=1.25, dose=1e7, iterations=20)

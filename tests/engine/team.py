@@ -10,7 +10,7 @@ from nearhit.backends.cpu.hardware import Hardware
 from nearhit.engine.tally import Tally
 from nearhit.team.mesh import MeshBroken
 from tests.recon.hooks import spent
-from tests.recon.test_mesh import on_each_rank
+from tests.team.ranks import on_each_rank
 
 CORES = 2
 WAYS = ("shared", "streamed", "stacked", "offloaded", "offloaded and streamed")

@@ -7,7 +7,7 @@ import pytest
 from benchmarks.reuse.trials import Case, Trial
 from nearhit.backends.cpu.backend import CpuBackend
 from nearhit.lamino.native import builds
-from tests.recon.team import on_team
+from tests.engine.team import on_team
 
 pytestmark = pytest.mark.usefixtures("one_blas_thread")
 

@@ -14,23 +14,7 @@ from nearhit.team import silence
 from nearhit.team.mesh import Mesh, MeshBroken
 from nearhit.team.scatter import share_long
 from tests.recon.jobs import wait_for
-
-
-def on_each_rank(size, task, *options):
-    doors = [Listener("127.0.0.1", "127.0.0.1", b"a secret of the mesh tests") for _ in range(size)]
-    finished = threading.Barrier(size)
-
-    def run(rank):
-        mesh = Mesh(rank, [f"node{n}" for n in range(size)], *options)
-        doors[rank].open_mesh(1, mesh, [listener.endpoint for listener in doors])
-        try:
-            return task(mesh)
-        finally:
-            finished.wait(60)
-            mesh.end("the test is over")
-
-    with ThreadPoolExecutor(size) as pool:
-        return list(pool.map(run, range(size)))
+from tests.team.ranks import on_each_rank
 
 
 def test_a_sum_passes_through_every_level_of_the_tree():

@@ -11,8 +11,8 @@ from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.operators.lipschitz import is_doubtful
 from nearhit.lamino.operators.planes import Planes
+from tests.engine.team import on_team
 from tests.recon.jobs import TILT, simulate
-from tests.recon.team import on_team
 
 pytestmark = pytest.mark.usefixtures("one_blas_thread")
 

@@ -1,0 +1,103 @@
+"""The engine on a backend that shares none of the CPU's passes, state, entries or exchange.
+
+It is built as one for a single accelerator would be: a hit leaves its plane's result in place.
+"""
+
+import msgspec
+import numpy as np
+import pytest
+
+from benchmarks.reuse.trials import Case, Trial
+from nearhit.cache.keys.contrast import contrast_of_rows, sums_of_norm
+from nearhit.cache.keys.key import Sketch
+from nearhit.engine.backend import Measures, Sums
+from nearhit.engine.iteration import Engine
+from nearhit.engine.phases import PhaseTimer
+from nearhit.lamino.solver.momentum import momentum
+from nearhit.team.alone import Alone
+from tests.engine.states import plain_prox
+from tests.recon.jobs import distance
+
+pytestmark = pytest.mark.usefixtures("one_blas_thread")
+SKETCH = Sketch(1)
+
+
+def nothing(*_, **__):
+    pass
+
+
+class PlainBackend:
+    offers_narrow = False
+    allocate = prepare = release = nothing
+
+    def __init__(self, trial):
+        self.trial, self.timer = trial, PhaseTimer()
+        self.lipschitz = trial.operator.planes.lipschitz
+
+    def exact(self, solve, step):
+        self.passes = Exact(self.trial, step)
+        return self.passes
+
+    def cached(self, solve, step, rounded):
+        self.passes = InPlace(self.trial, step)
+        return self.passes
+
+
+class Exact:
+    def __init__(self, trial, step):
+        self.operator, self.data_term, self.constants = trial.operator, trial.data_term, step
+        self.x = self.ahead = self.last = np.zeros_like(trial.data_term)
+        self.dual, self.convolved = np.zeros((3, *self.x.shape)), 0
+        self.operator.work[...] = 0
+
+    def convolve(self):
+        self.compute(self.operator.every_plane)
+
+    def compute(self, planes):
+        self.operator.convolve(self.ahead, planes)
+        self.convolved += len(planes)
+
+    def step(self, done, shortening, early=None):
+        (size, threshold, _), beta, normal = self.constants, momentum(done), np.empty_like(self.x)
+        self.operator.z.adjoint(self.operator.work, normal)
+        v = self.ahead - shortening * size * (normal - self.data_term)
+        x, self.dual = plain_prox(v, beta * self.x, self.dual, shortening * threshold, 0)
+        x = x.astype(np.float32)
+        step, last = x - self.x, self.last
+        self.x, self.ahead, self.last = x, x + beta * step, step
+        pairs = (step, step), (x, x), (step, last), (last, last)
+        return Sums(*(float(np.vdot(*pair)) for pair in pairs))
+
+
+class InPlace(Exact):
+    key_size, owners, sends_early = 2 * SKETCH.size, None, False
+    drain = nothing
+
+    def convolve(self, more):
+        results = self.operator.work.reshape(len(self.operator.work), -1)
+        before, self.answers = results.copy(), np.zeros((3, len(results)))
+        if more:
+            self.compute(more.missed)
+            new, old = results[more.missed], before[more.missed]
+            self.answers[:2, more.missed] = np.square([new - old, new], dtype=float).sum(2)
+
+    def are_sound(self):
+        return True
+
+    def measure(self):
+        slices = SKETCH.of_rows(self.ahead, 0)
+        keys = self.operator.z.of_row(slices)
+        contrast = contrast_of_rows(self.ahead.__getitem__, self.ahead.shape, 0)
+        contrast += sums_of_norm(np.square(slices, dtype=float).sum())
+        return Measures(keys.reshape(len(keys), -1), contrast, self.answers)
+
+
+@pytest.mark.parametrize("tolerance", [None, 0.1], ids=["exact", "cached"])
+def test_it_reaches_the_cpus_volume_and_computes_only_the_misses(tolerance):
+    trial = Trial(Case("particles", 64, iterations=50))
+    problem = msgspec.structs.replace(trial.problem(), tolerance=tolerance)
+    backend = PlainBackend(trial)
+    tally = Engine(problem, trial.survey, backend, Alone()).run()
+    assert distance(trial.output(backend.passes.x), trial.exact) < (0.005 if tolerance else 0.001)
+    assert backend.passes.convolved == 49 * trial.geometry.planes - tally.hits_local
+    assert (tally.hit_rate > 0.2) == bool(tolerance)
