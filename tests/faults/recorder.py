@@ -217,6 +217,15 @@ def _(module):
         return joined
 
 
+@on_import("nearhit.recon.worker.epoch")
+def _(module):
+    @around(module.Epoch, "_look_for_drains")
+    def _(look, self):
+        look(self)
+        if drain := self._changes.drain:
+            note("leaving", job=self._job, epoch=self._record.epoch, nodes=drain.ending.planned)
+
+
 @on_import("nearhit.recon.worker.saving")
 def _(module):
     @around(module.Saving, "decide")

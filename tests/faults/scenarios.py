@@ -145,7 +145,13 @@ QUIET = _both(
 )
 
 CHANGES_FROM = 391
-CHANGES = [*_both(("flap", "worker"), ("flap", "error")), ("quick_losses",), ("reboot",)]
+CHANGES = [
+    *_both(("flap", "worker"), ("flap", "error"), ("drain",)),
+    ("quick_losses",),
+    ("reboot",),
+    ("rolling_restart",),
+    ("drain_all",),
+]
 
 RACKS_FROM = 421
 RACKS = [

@@ -3,7 +3,7 @@
 import signal
 import time
 
-from tests.faults.pacing import goes_on, victim, with_a_save
+from tests.faults.pacing import goes_on, no_rollback, victim, with_a_save
 from tests.faults.rig import Broken
 
 
@@ -59,3 +59,53 @@ def reboot(rig, chance):
     rig.start_nodes(name)
     _step_until(rig, lambda: name in rig.team(), "team grows", most=30, pace=1.0)
     goes_on(rig)
+
+
+def _drained(rig, *names):
+    """Send SIGTERM, after which one iteration must be enough for the nodes to exit."""
+    agents = [rig.processes[name] for name in names]
+    for agent in agents:
+        agent.terminate()
+    rig.wait(lambda: _leader_knows_of(rig, names), "the leader to hear of it", rule="drained")
+    rig.release(1)
+    rig.wait(lambda: all(agent.poll() == 0 for agent in agents), "their exit", rule="drained")
+    if impatient := [name for name in names if "in vain" in rig.log(name).read_text()]:
+        raise Broken("drained", f"{impatient} gave up waiting")
+
+
+def _leader_knows_of(rig, names):
+    heard = [event.nodes for event in rig.events("leaving") if event.epoch == rig.epoch()]
+    return {*names} & {*rig.team()} <= {name for nodes in heard for name in nodes}
+
+
+def _replace(rig, name):
+    _drained(rig, name)
+    rig.history.refresh()
+    if few := [pack for pack in rig.last_save().packs if len(rig.holders(pack) - {name}) < 2]:
+        raise Broken("drained", f"{name} has left {few} on one disk")
+    rig.replace_disk(name)
+    rig.start_nodes(name)
+    rig.advance(2)
+
+
+def drain(rig, chance, who):
+    rig.advance(chance.randint(0, 6))
+    with no_rollback(rig, "a drain"):
+        _replace(rig, victim(rig, chance, who))
+        goes_on(rig)
+
+
+def rolling_restart(rig, chance):
+    """Each node comes back with an empty disk."""
+    with no_rollback(rig, "a rolling restart"):
+        for name in chance.sample(rig.names, len(rig.names)):
+            _replace(rig, name)
+        goes_on(rig)
+
+
+def drain_all(rig, chance):
+    rig.advance(chance.randint(0, 6))
+    with no_rollback(rig, "a drain of all nodes"):
+        _drained(rig, *rig.names)
+        rig.start_nodes(*rig.names)
+        goes_on(rig)

@@ -16,7 +16,6 @@ from nearhit.recon.job.records import Endpoint
 from nearhit.recon.worker import election
 from nearhit.recon.worker.election import Election, State, Worker
 from nearhit.recon.worker.listener import PROBE_SECONDS
-from nearhit.recon.worker.regrouping import Offer
 from nearhit.recon.worker.team import Team
 from nearhit.state.records import JobRecord, Saved, Tile
 from nearhit.team.ending import Ending
@@ -34,8 +33,8 @@ class Node:
     starved_until: float = 0.0
     epoch: int = 0
     serving: bool = False
-    offer: Offer | None = None
-    """The last that it has accepted, as a leader."""
+    plans: dict = field(default_factory=dict)
+    """By epoch: the nodes that it has decided, as the leader, to take on or let go."""
     unreached: set = field(default_factory=set)
 
 
@@ -49,6 +48,7 @@ class World:
         self.cut, self.holders, self.registry_away_until = set(), set(), 0.0
         self.last_resort = election.LastResort.STOP
         self.beats_arrive, self.growth_pays, self.offers = True, False, []
+        self.least_team = 1
         self._queue, self._order = [], count()
         for name in self.nodes:
             self.start(name, self.chance.uniform(0, 2))
@@ -84,12 +84,21 @@ class World:
     def start(self, name, after):
         node = self.nodes[name]
         node.up, node.serving, node.unreached = True, False, set()
+        node.member = replace(node.member, draining=False)
         node.endpoint = Endpoint((name, 0), str(next(self._order)))
         node.starved_until = self.now + after  # it is importing
         self._later(after, self._work(node), node)
 
     def crash(self, name):
         self.nodes[name].up, self.nodes[name].endpoint = False, None
+
+    def drain(self, *names):
+        """They stop once the team is without them."""
+        for name in names:
+            self.nodes[name].member = replace(self.nodes[name].member, draining=True)
+        assert self.run(3, lambda: self.names().isdisjoint(names))
+        for name in names:
+            self.crash(name)
 
     def isolate(self, *names):
         """Cut these off from the rest, which find them dead. They still reach the registry."""
@@ -106,6 +115,9 @@ class World:
         iteration = self.record.saved.iteration + 1 if self.record.saved else 1
         saved = Saved(iteration, self.record.epoch, Tile("manifest", 0, "pack", 0, ()))
         self.record, self.holders = replace(self.record, saved=saved), set(holders)
+
+    def _fits(self, team):
+        return len(team) >= self.least_team
 
     def _later(self, delay, steps, node):
         heapq.heappush(
@@ -124,7 +136,9 @@ class World:
     def _work(self, node):
         left, lost = None, 0.0  # the time in which it didn't run, which its clock leaves out
         while True:
-            machine = Election(node.member.name, node.endpoint, 64, left, self.now - lost)
+            machine = Election(
+                node.member.name, node.endpoint, 64, left, self.now - lost, self._fits
+            )
             event = None
             while True:
                 instruction = machine.handle(event, self.now - lost)
@@ -156,7 +170,10 @@ class World:
         while silence < SILENCE and epoch == self.record.epoch and self.record.status == "running":
             if any(p.endpoint != s or (p.epoch == epoch and not p.serving) for p, s in peers):
                 break
-            if node.offer and node.offer.epoch == epoch:
+            leaving = tuple(peer.member.name for peer, _ in peers if peer.member.draining)
+            if leaving and node.endpoint == team.endpoints[0]:
+                node.plans.setdefault(epoch, leaving)
+            if epoch in node.plans:
                 break
             unheard = {p.member.name for p, _ in peers if not self._hears(name, p.member.name)}
             silence = silence + 0.5 if unheard else 0.0
@@ -197,7 +214,7 @@ class World:
             case election.MakeOffer(leader, offer):
                 self.offers.append(offer)
                 if self.growth_pays:
-                    self.nodes[leader.address[0]].offer = offer
+                    self.nodes[leader.address[0]].plans[offer.epoch] = offer.nodes
             case election.ReportLoss(record, _, True) if record.epoch == self.record.epoch:
                 self.record = replace(self.record, status="failed")
                 self.failed_at = self.failed_at or self.now
@@ -212,6 +229,6 @@ class World:
         if node.starved_until > self.now:
             return Worker(node.member, State.STARVED)
         state = State.SERVING if node.serving else State.FREE
-        grows = node.offer and node.offer.epoch == self.record.epoch
-        ending = Ending("it grew", planned=node.offer.nodes) if grows else None
+        planned = node.plans.get(self.record.epoch)
+        ending = Ending("by plan", planned=planned) if planned else None
         return Worker(node.member, state, endpoint, frozenset(node.unreached), ending)

@@ -3,6 +3,9 @@
 import pytest
 
 from nearhit.cluster.membership.member import Member
+from nearhit.recon.job.records import Progress
+from nearhit.recon.worker import drain
+from nearhit.recon.worker.election import FUTILE
 from nearhit.recon.worker.failures import FIRST_BAN, Failures
 from nearhit.recon.worker.regrouping import Changes, Offer, gain
 from tests.recon.simulated_elections import World
@@ -85,3 +88,51 @@ def test_a_spare_that_the_team_cannot_reach_soon_stops_interrupting_it():
         world.save(world.nodes)
         world.run(1)
     assert world.works() and len(world.raised_at) == 3
+
+
+def test_a_rolling_restart_is_no_failure_even_where_no_save_comes_between():
+    world = without(0, FUTILE + 5)
+    for name in world.nodes:
+        world.drain(name)
+        assert world.run(3, world.works)
+        world.start(name, 0.5)
+        world.run(world.chance.uniform(0, 4))
+    world.run(10)
+    assert world.works() and world.names() == world.nodes.keys()
+    assert all(recovery.planned for recovery in world.team.recoveries)
+    assert world.team.failures == Failures()
+
+
+@pytest.mark.parametrize(("leaving", "least"), [(4, 1), (2, 3)], ids=["all", "short of memory"])
+def test_a_job_waits_for_drained_nodes_that_it_cannot_do_without(leaving, least):
+    for seed in range(20):
+        world = without(seed, 4)
+        world.least_team, names = least, world.chance.sample(sorted(world.nodes), leaving)
+        world.drain(*names)
+        world.run(100)
+        assert (world.names(), world.record.status) == (set(), "running"), seed
+        for name in names:
+            world.start(name, 0.5)
+        assert world.run(10, world.works) and len(world.names()) == 4, seed
+        assert [recovery.planned for recovery in world.team.recoveries] == [True], seed
+
+
+def test_the_leader_lets_only_its_own_draining_nodes_go_whatever_that_costs():
+    team, changes = [Member(name=name, life=name.upper()) for name in "ab"], Changes()
+    roster = {name: Member(name=name, life=name.upper(), draining=True) for name in "bc"}
+    changes.note_roster(team[:1], roster)
+    assert not changes.due(1, None, 1000)
+    changes.note_roster(team, roster)
+    due = changes.due(1, None, 1000)
+    assert (due.ending.planned, due.avoided) == (("b",), ("B",))
+
+
+def test_a_draining_node_gives_each_phase_of_a_job_its_time_and_no_more():
+    def stays(now, state):
+        progress = Progress("job", 80, state, seconds_to_stop=30)
+        return bool(patience.allows([drain.for_job("job", progress)], now))
+
+    patience = drain.Patience()
+    assert stays(0, "loading") and stays(500, "loading")
+    assert stays(590, "solving") and stays(619 + drain.ELECTION, "solving")
+    assert not stays(621 + drain.ELECTION, "solving")

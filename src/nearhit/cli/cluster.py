@@ -99,6 +99,8 @@ def _jobs(cluster: "Cluster") -> list[dict[str, Any]]:
 
 def _node_row(node: dict[str, Any]) -> dict[str, Any]:
     state = "down" if not node["up"] else "up" if node["cache"] else "up, no cache"
+    if node["up"] and node["draining"]:
+        state = "draining"
     return {
         "node": node["name"],
         "state": state,

@@ -55,7 +55,7 @@ class Agent:
         self._host = machine_identity()
         self._machine_memory = machine_memory()
         self._requests = 0
-        self._stopping = self._has_relabelled = False
+        self._draining = self._stopping = self._has_relabelled = False
         self._folder = self._take_folder()
         self._alarm, self._bell = socket.socketpair()
         self._bell.setblocking(False)
@@ -79,7 +79,10 @@ class Agent:
         self._scraping = threading.BoundedSemaphore(4)
 
     def run(self, join: Callable[[Presence], None], stop_signals: Sequence[int]) -> None:
-        """Serve until told to stop. `join` must publish the node's row and start its presence."""
+        """Serve until told to stop. `join` must publish the node's row and start its presence.
+
+        Of the `stop_signals`, SIGTERM drains the node first.
+        """
         signal.set_wakeup_fd(self._bell.fileno(), warn_on_full_buffer=False)
         signal.signal(signal.SIGCHLD, lambda *_: None)
         try:
@@ -96,10 +99,13 @@ class Agent:
             self._shut_down()
 
     def _loop(self) -> None:
+        drain = threading.Thread(target=self._drain, name="drain", daemon=True)
         events = select.poll()
         events.register(self._alarm, select.POLLIN)
         events.register(self._metrics, select.POLLIN)
         while not self._stopping and not self._presence.ended:
+            if self._draining and not drain.ident:
+                drain.start()
             self._tend_disk()
             due = min(self._cache.tend(), self._tend_workers(self._cluster.roster.view.jobs))
             for descriptor, _ in events.poll(1000 * min(_TICK, max(0, due - time.monotonic()))):
@@ -120,8 +126,19 @@ class Agent:
         for child in processes:
             child.wait(_REAPING)
 
-    def _stop(self, *_: object) -> None:
-        self._stopping = True
+    def _stop(self, number: int, _: object) -> None:
+        if number == signal.SIGTERM and not self._options.cache_only:
+            self._draining = True
+        else:
+            self._stopping = True
+
+    def _drain(self) -> None:
+        try:
+            self._presence.refresh_soon()
+            pkgutil.resolve_name(self._options.programs.drain)(self._cluster, self._presence.member)
+        finally:
+            self._stopping = True
+            self._ring()
 
     def _ring(self) -> None:
         with suppress(BlockingIOError):
@@ -238,6 +255,7 @@ class Agent:
             name=options.name,
             host=self._host,
             rack=options.rack or slurm_rack(),
+            draining=self._draining,
             cache_only=options.cache_only,
             agent=self._advertised(self._state_server.address),
             control=self._advertised(self._control_server.address),

@@ -40,6 +40,7 @@ LOST_AFTER = 30.0
 """Saved tiles that are out of reach are waited for at least this long."""
 FUTILE = 25
 """This many failures in a row after the same save stop the job."""
+_TOO_FEW = "the nodes that are up have too little memory; waiting for those that were stopped"
 _LONGEST_NAP = 0.5
 _FIRST = 2
 """Workers up to this place in line look often. An invitation wakes the others."""
@@ -388,7 +389,13 @@ class Election:
             return self._look_again()
         if self._outcast and (size < 2 or waited < MINORITY_DELAY):
             return self._look_again()
-        self._probed = Probed(free, probed.wanted)
+        self._probed, old = Probed(free, probed.wanted), self._team
+        if not old.members:
+            chosen = self._choose(free, old.left_out, old.failures)
+            if chosen and old.is_drained and self._record.saved and not self._can_solve(chosen):
+                return ReportLoss(self._record, _TOO_FEW, False)
+            if not chosen or (old.is_drained and not self._can_solve(chosen)):
+                return self._look_again()
         if self._record.saved:
             return CheckSave(self._record, [worker.node for worker in free])
         return self._propose()
@@ -437,8 +444,10 @@ class Election:
         planned = {name for ending in self._endings for name in ending.planned}
         failures = self._failures(planned)
         chosen = self._choose(free, left_out, failures)
+        if planned and not self._can_solve(chosen):
+            chosen = []
         present = {worker.node.name for worker in free}
-        missing = [node.name for node in old.members if node.name not in present]
+        missing = [node.name for node in old.members if node.name not in present | planned]
         reason = explain(self._endings, self._restarted(free), missing)
         if self._outcast:
             reason = "the job's workers were cut off from the other nodes"
@@ -446,6 +455,8 @@ class Election:
             _saved_iteration(self._record), reason or "the job's workers had stopped", bool(planned)
         )
         recoveries = [*old.recoveries, recovery] if old.endpoints or self._record.saved else []
+        if old.is_drained:  # that recovery ends only now
+            recoveries = old.recoveries
         endpoints = [worker.endpoint for worker in chosen if worker.endpoint]
         members = [worker.node for worker in chosen]
         team = Team(members, endpoints, recoveries, left_out, failures=failures)
@@ -454,6 +465,9 @@ class Election:
             futile += recovery.reason
             return Propose(self._record, team, futile)
         return Propose(self._record, team)
+
+    def _can_solve(self, workers: list[Worker]) -> bool:
+        return bool(workers) and self._fits([worker.node for worker in workers])
 
     def _failures(self, planned: Set[str]) -> Failures:
         """A node that was to join and can't is lost too, or it would be offered without end."""
@@ -474,6 +488,7 @@ class Election:
 
         The lives that are `left_out` and the nodes that `failures` ban serve only if needed.
         """
+        free = [worker for worker in free if not worker.node.draining]
         banned = failures.banned(self._date)
         left_out = left_out | {worker.node.life for worker in free if worker.node.name in banned}
         connected = fully_connected({worker.node.name: worker.unreached for worker in free})

@@ -365,7 +365,15 @@ class Epoch:
                 self._post()
                 if not self._files.registry_is_down:
                     self._previews.look()
+                    self._look_for_drains()
             self._mesh.ended.wait(_BEAT)
+
+    def _look_for_drains(self) -> None:
+        """A team that waits for its command reaches no next iteration, so it lets them go now."""
+        self._changes.note_roster(self._team.members, self._cluster.roster.refresh(_BEAT).members)
+        is_saving = self._started and self._saving.was_busy_within(0)
+        if (drain := self._changes.drain) and self._progress.notice == WAITING and not is_saving:
+            self._mesh.end_with(drain.ending)
 
     def _post(self, state: str | None = None) -> None:
         progress = self._progress

@@ -4,7 +4,7 @@ It only decides, and reads no clock.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -41,11 +41,19 @@ class Changes:
 
     def __init__(self) -> None:
         self.offer: Offer | None = None
+        self.drain: Regrouping | None = None
+
+    def note_roster(self, team: Sequence[Member], roster: Mapping[str, Member]) -> None:
+        listed = (roster.get(node.name, node) for node in team)
+        if leaving := {node.name: node.life for node in listed if node.draining}:
+            names = tuple(leaving)
+            ending = Ending(f"the job let {_named(names)} go, to be stopped", planned=names)
+            self.drain = Regrouping(ending, tuple(leaving.values()))
 
     def due(self, left: int, pace: float | None, save: float) -> Regrouping | None:
         """With `left` iterations to go, each of `pace` seconds, and saves of `save` seconds."""
-        if pace is None or not (offer := self.offer):
-            return None
+        if self.drain or pace is None or not (offer := self.offer):
+            return self.drain
         self.offer = None
         if left * pace * offer.gain <= _SECONDS + _SAVES * save + _ITERATIONS * pace:
             return None

@@ -95,6 +95,7 @@ class Saving:
         """Whether the last epoch reached a save that the user asked for. Then none is added."""
         self._changes = changes or Changes()
         self._regrouping: Regrouping | None = None
+        self._regroups_from = -math.inf
         saver.avoid(self._left_out)
         mesh.on_end(saver.close)
         self._guard = CopyGuard(saver)
@@ -197,7 +198,7 @@ class Saving:
         return Order.STATE if self._constant else Order.EVERYTHING
 
     def _due_regrouping(self, iteration: int) -> Regrouping | None:
-        if not self._regrouping:
+        if not self._regrouping and awake() >= self._regroups_from:
             left, schedule = self.iterations - iteration, self._schedule
             self._regrouping = self._changes.due(left, schedule.pace, schedule.cost)
         return self._regrouping
@@ -316,6 +317,7 @@ class Saving:
         regrouping, self._regrouping = self._regrouping, None
         if regrouping and iteration in self.saved:
             self._mesh.end_with(regrouping.ending)
+        self._regroups_from = awake() + (self._retry_after or 0)
         self._mesh.share(None, None)
 
     def wait_until_idle(self) -> None:

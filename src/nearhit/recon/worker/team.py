@@ -30,6 +30,11 @@ class Team(msgspec.Struct):
         return msgspec.msgpack.decode(record.team, type=cls)
 
     @property
+    def is_drained(self) -> bool:
+        """Whether the job waits for nodes, having let go more than it can do without."""
+        return not self.members and bool(self.recoveries) and self.recoveries[-1].planned
+
+    @property
     def failures_since_save(self) -> int:
         failures = (each for each in self.recoveries if not each.planned)
         return sum(each.iteration == self.recoveries[-1].iteration for each in failures)

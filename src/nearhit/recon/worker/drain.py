@@ -1,0 +1,93 @@
+"""How long a node that has been told to stop stays for its jobs. Its agent runs this.
+
+Its row says that it is draining. So each job's leader saves and goes on without it, and the guards
+of the saves move its copies. The node only waits for that. See journal/nodes-that-come-and-go.md.
+"""
+
+import logging
+import time
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import msgspec
+
+from nearhit.clock import awake
+from nearhit.cluster.handle import Cluster, Member
+from nearhit.cluster.registry.base import RegistryUnavailable
+from nearhit.recon.job.records import JobRecords, Progress
+from nearhit.recon.worker.team import Team
+from nearhit.state.saves.leaving import jobs_that_need
+
+LONGEST = 600.0
+"""Seconds for work whose length nobody knows: reading, loading, writing, and moving copies."""
+ELECTION = 15.0
+REGISTRY = 15.0
+_LOOKS = 10
+"""In the time in which an idle node reads the roster once."""
+_log = logging.getLogger(__name__)
+
+
+class Wait(NamedTuple):
+    """What keeps the node, and for how long at most."""
+
+    what: str
+    seconds: float
+
+
+class Patience:
+    """Gives each wait its time, from when it was first seen. It reads no clock."""
+
+    def __init__(self) -> None:
+        self._since: dict[str, float] = {}
+
+    def allows(self, waits: Sequence[Wait], now: float) -> list[Wait]:
+        return [w for w in waits if now - self._since.setdefault(w.what, now) < w.seconds]
+
+
+def for_job(job: str, progress: Progress | None) -> Wait:
+    """A job that solves has said how long a last save may take. Each phase has its own time."""
+    if progress and progress.state == "solving" and progress.seconds_to_stop:
+        what = f"job {job} to save and end epoch {progress.epoch}"
+        return Wait(what, progress.seconds_to_stop + ELECTION)
+    return Wait(f"job {job}, which is {progress.state if progress else 'starting'}", LONGEST)
+
+
+def until_unneeded(cluster: Cluster, node: Member) -> None:
+    patience, told = Patience(), ""
+    while waits := _waits(cluster, node):
+        awaited = "; ".join(wait.what for wait in waits)
+        if not patience.allows(waits, awake()):
+            return _log.warning("stopping, after waiting in vain for %s", awaited)
+        if awaited != told:
+            _log.info("draining: waiting for %s. SIGINT stops the node at once", told := awaited)
+        time.sleep(cluster.poll_interval / _LOOKS)
+
+
+def _waits(cluster: Cluster, node: Member) -> list[Wait]:
+    copies = Wait("other nodes to take its copies of saves", LONGEST)
+    try:
+        view = cluster.roster.refresh()
+        if not any(n.up and not n.cache_only and n.name != node.name for n in view.in_order):
+            return []  # nothing can be saved
+        teams = {job: _team(cluster, job) for job in sorted(view.jobs)}
+        if serving := [job for job, team in teams.items() if node.name in team]:
+            posts = {job: JobRecords(cluster.registry, job).progress for job in serving}
+            return [for_job(job, post.peek()) for job, post in posts.items()]
+        leaderless = {job for job, team in teams.items() if not team}  # nobody moves their copies
+        return [copies] if set(jobs_that_need(cluster, node)) - leaderless else []
+    except RegistryUnavailable:
+        return [Wait("the registry", REGISTRY)] if cluster.roster.view.jobs else []
+    except OSError:
+        return [copies]
+
+
+def _team(cluster: Cluster, job: str) -> set[str]:
+    record = JobRecords(cluster.registry, job).ledger.read()
+    if not record or record.status != "running":
+        return set()
+    team = Team.of(record)
+    if team.key:
+        if not (stored := cluster.registry.peek(team.key)):
+            raise RegistryUnavailable("the team has just been replaced")
+        team = msgspec.msgpack.decode(stored, type=Team)
+    return set(team.seats())
