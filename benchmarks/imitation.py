@@ -68,6 +68,16 @@ class Machines(Network):
         node.wait()
         shutil.rmtree(disk, ignore_errors=True)
 
+    def kill_worker(self, machine):
+        for process in psutil.Process(self._nodes[machine][0].pid).children(recursive=True):
+            if process.name() == "nearhit-worker":
+                process.kill()
+
+    def drain(self, machine):
+        node, _ = self._nodes[machine]
+        node.terminate()
+        node.wait()
+
     def replace(self, machine):
         self.start(machine, *self._nodes[machine][1])
 
