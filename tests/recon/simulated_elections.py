@@ -205,7 +205,8 @@ class World:
                 return election.SaveChecked([] if held else ["tile 0"], self.last_resort)
             case election.Propose(record, team, futile):
                 names = {member.name for member in team.members}
-                assert 0 < len(names) == len(team.endpoints) <= (self.wanted or 64) and not futile
+                assert names or team.is_drained
+                assert len(names) == len(team.endpoints) <= (self.wanted or 64) and not futile
                 if (record.epoch, "running") == (self.record.epoch, self.record.status):
                     encoded = msgspec.msgpack.encode(team)
                     self.record = replace(self.record, epoch=record.epoch + 1, team=encoded)

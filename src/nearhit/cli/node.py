@@ -58,7 +58,7 @@ def node(
         typer.Option(help="For etcd; or set NEARHIT_SECRET_FILE or NEARHIT_SECRET."),
     ] = None,
 ) -> None:
-    """Join a cluster and serve until stopped. The same command works on every machine."""
+    """Join a cluster and serve until SIGTERM drains the node. The same works on every machine."""
     from nearhit.cluster import cluster_folder, resources
     from nearhit.cluster.handle import SECRET_FILE_VARIABLE, Cluster
     from nearhit.cluster.launch import networks
