@@ -145,7 +145,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [failures-that-repeat](failures-that-repeat.md) | A node is left out after its second loss, for longer each time, and saves follow the observed rate of failures |  |
 | [fault-testing](fault-testing.md) | Record system calls, and hold the job at a gate |  |
 | [jobs-that-nobody-watches](jobs-that-nobody-watches.md) | Agents look after jobs that have no worker or command |  |
-| [nodes-that-come-and-go](nodes-that-come-and-go.md) | The team stops at a save to take on nodes that repay it |  |
+| [nodes-that-come-and-go](nodes-that-come-and-go.md) | The team stops at a save to take on nodes that repay it, and to let drained ones go |  |
 | [promises-from-outside](promises-from-outside.md) | Check the promises again with only what a user has |  |
 | [quiet-failures](quiet-failures.md) | Any thread's error, or a standstill, ends the epoch |  |
 | [recovery-without-a-coordinator](recovery-without-a-coordinator.md) | Any worker may start the next epoch | Its turns and probes, by [many-peers](many-peers.md) |

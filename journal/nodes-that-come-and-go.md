@@ -1,6 +1,6 @@
 ---
 topic: Failures
-summary: The team stops at a save to take on nodes that repay it
+summary: The team stops at a save to take on nodes that repay it, and to let drained ones go
 ---
 # Nodes that come and go
 
@@ -18,3 +18,16 @@ A spare that reaches the team but can't be reached would be offered and refused 
 
 The extra probes shifted the simulated elections' random delays, and seed 950 then showed an older fault: spares replaced a paused leader that had woken during their last probe.
 They now read its beat again after probing.
+
+## Nodes that are stopped
+
+SIGTERM to a node was a crash. A rolling restart of 8 took 2.4 times as long, and one of 30 ended the job at the 25th.
+
+| Question | Options | Choice |
+|---|---|---|
+| How do others hear of it? | The agent tells its workers, which tell their leaders; or a flag in its row of the roster | The flag. Elections, the placement of copies and the guards of idle jobs all read the roster already |
+| When may the agent exit? | When its workers have; or when no job's record names it | The record. A worker that exits early takes with it the news that the epoch ended by plan |
+| All nodes drain at once | Each waits for a time; or the election raises an epoch with no team | The empty team, so that one rule serves. It also serves where the rest have too little memory, which would have stopped the job |
+| What cuts it short? | A second SIGTERM; or SIGINT | SIGINT, since `timeout` sends its signal both to the child and to its group |
+
+A job that waits for its command reaches no next iteration, so its leader ends the epoch at once. That may repeat iterations, but counts as no failure.
