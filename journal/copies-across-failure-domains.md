@@ -29,6 +29,8 @@ with two connections each, halve the old risk and keep four connections. **Its s
 
 - **Racks are tried, and hosts required.** If the only other rack is full or silent, a save in one rack is better than none. Each commit and each recount tries again, once for each pack.
 - **A rack with over 8 times the disks of all others counts as none.** Slurm may hand out 63 nodes under one switch and 1 under another, which would then take 63 copies.
+- **Copies within a quarter of the hosts get one more,** if no racks are known. Otherwise the data term of a job that began on two nodes, or under an earlier release, would stay on neighbours to the end.
+- **The ideal disk is tried before any search.** Searching 1,000 disks took about 15 ms a pack, which the leader would pay for thousands of packs after a rack's loss.
 - **Draining** is two more counts: disks and hosts that stay. So no special case is needed when all but one node drain.
 - **The number of copies is in the save's record and receipts,** so agents keep it for a job without workers. Readers never needed the policy: they ask the disks, so earlier saves load as they are.
 

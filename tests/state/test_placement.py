@@ -60,6 +60,14 @@ def test_copies_are_in_as_many_racks_as_can_be_whatever_the_names(racks, copies)
     assert max(load.values()) <= 3 * (copies - 1) * MOST_PACKS
 
 
+def test_a_slow_node_takes_no_copy_and_sends_only_one():
+    disks = [Disk(name, name, name, ("", 0)) for name in "abcd"]
+    placement = Placement(disks, avoided=["a"])
+    for own in disks:
+        [partner] = placement.choose(own, [own])
+        assert partner.node != "a"
+
+
 def test_one_stray_node_does_not_get_a_whole_racks_copies():
     load = Counter(second for _, second in holder_sets("a" * 63 + "b"))
     assert set(load.values()) == {MOST_PACKS}
@@ -100,6 +108,18 @@ def test_a_save_outlives_a_quarter_of_the_nodes_in_a_row_and_then_the_next_quart
         for number in row:
             rig.wipe(f"n{number}")
         assert rig.resume()[1].iteration == 1
+
+
+def test_copies_that_have_become_neighbours_get_another_far_away(make_rig):
+    rig = make_rig("abcdefgh")
+    for name in (late := [*rig.nodes][2:]):
+        rig.stop(name)
+    manifest = rig.save(savers := rig.new_epoch(), 1)
+    for name in late:
+        rig.start(name)
+    savers[0].restore(manifest)
+    rig.wipe("n0"), rig.wipe("n1")
+    assert rig.resume()[1].iteration == 1
 
 
 @pytest.mark.parametrize("lost", [*combinations(range(4), 2)])

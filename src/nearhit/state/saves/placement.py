@@ -8,6 +8,7 @@ See journal/copies-across-failure-domains.md.
 
 from collections import Counter
 from collections.abc import Collection, Iterable, Mapping, Sequence
+from itertools import combinations
 from typing import NamedTuple
 
 from nearhit.cluster.membership.member import Member
@@ -40,14 +41,16 @@ class _Spread(NamedTuple):
     disks_that_stay: int
     hosts_that_stay: int
     racks: int
+    quarters: int
+    """1 if a quarter of the hosts in a row have them all, and otherwise 2."""
 
 
 class Placement:
     """Places `copies` of each pack on the `disks` that are up, or one on each if they are fewer.
 
     A pack has `enough` copies once they are on as many disks and hosts as can be, not counting
-    nodes that are about to leave. It is `apart` once they are in different racks too. That is
-    always tried, but a rack that is full or silent doesn't stop a job from saving.
+    nodes that are about to leave. It is `apart` once they are in different racks too, or far
+    apart if none is known. That is always tried, but a full or silent rack doesn't stop the saves.
     The disks of `avoided` nodes are used only where no other will do.
     """
 
@@ -56,12 +59,16 @@ class Placement:
     ) -> None:
         self.disks = sorted({disk.id: disk for disk in disks}.values(), key=_ring_order)
         self._places = {disk.id: place for place, disk in enumerate(self.disks)}
+        hosts = dict.fromkeys(disk.host for disk in self.disks)
+        self._hosts = {host: place for place, host in enumerate(hosts)}
         self._avoided = {*avoided, *(disk.node for disk in self.disks if disk.draining)}
         sizes, total = Counter(disk.rack for disk in self.disks if disk.rack), len(self.disks)
         self._racks = {
             rack for rack, size in sizes.items() if size <= MOST_LOPSIDED * (total - size)
         }
-        self._wanted = _Spread(*(min(count, copies) for count in self._spread(self.disks)))
+        welcome = self._spread([disk for disk in self.disks if disk.node not in self._avoided])
+        most = self._spread(self.disks)._replace(racks=welcome.racks, quarters=welcome.quarters)
+        self._wanted = _Spread(*(min(count, copies) for count in most))
 
     @property
     def copies(self) -> int:
@@ -76,7 +83,7 @@ class Placement:
         return self._lacking(holders) == 0
 
     def apart(self, holders: Collection[Disk]) -> bool:
-        return self._lacking(holders, racks=True) == 0
+        return self._lacking(holders, apart=True) == 0
 
     def outlasts_draining(self, holders: Collection[Disk]) -> bool:
         """Whether the nodes that stay hold as many copies as they can."""
@@ -100,26 +107,8 @@ class Placement:
         save have rising `number`s.
         """
         planned, places = list(holders), self._ideal_places(origin, number)
-        usable = [disk for disk in self.disks if disk.node not in unusable]
-        while not self.apart(planned):
-            racks = self.enough(planned)
-            lacking = self._lacking(planned, racks)
-            drawbacks = {
-                disk: (
-                    failures.get(disk.node, 0),
-                    disk.node in self._avoided,
-                    self._lacking([*planned, disk], racks=True),
-                )
-                for disk in usable
-                if self._lacking([*planned, disk], racks) < lacking
-                if not (racks and failures.get(disk.node))
-            }
-            if not drawbacks:
-                break
-            least = min(drawbacks.values())
-            planned.append(
-                self._pick([d for d in drawbacks if drawbacks[d] == least], planned, places)
-            )
+        while not self.apart(planned) and (disk := self._next(planned, places, unusable, failures)):
+            planned.append(disk)
         return planned[len(holders) :]
 
     def shortfall(self, problems: dict[str, str]) -> str:
@@ -143,21 +132,42 @@ class Placement:
                 places[1] += (within ^ 1) - within
         return places
 
-    def _pick(self, candidates: list[Disk], planned: list[Disk], places: list[int]) -> Disk:
-        """The one for the ideal place that is furthest from any copy."""
+    def _next(
+        self,
+        planned: list[Disk],
+        places: list[int],
+        unusable: Collection[str],
+        failures: Mapping[str, int],
+    ) -> Disk | None:
+        """Of the disks that help most, the one for the ideal place that is furthest from a copy."""
+        has_enough, size = self.enough(planned), len(self.disks)
+        lacking = self._lacking(planned, apart=has_enough)
+
+        def helps(disk: Disk) -> bool:
+            if disk.node in unusable or (has_enough and failures.get(disk.node)):
+                return False
+            return self._lacking([*planned, disk], apart=has_enough) < lacking
+
+        def drawbacks(disk: Disk) -> tuple[int, bool, int]:
+            left = self._lacking([*planned, disk], apart=True)
+            return failures.get(disk.node, 0), disk.node in self._avoided, left
+
         taken = [self._places[disk.id] for disk in planned if disk.id in self._places]
-        place = max(places, key=lambda at: min((self._distance(at, t) for t in taken), default=0))
-        ideal = self.disks[place]
-        if ideal not in candidates and self._rack(ideal) in map(self._rack, planned):
-            return candidates[places[0] % len(candidates)]  # or a large rack would load one disk
-        return min(candidates, key=lambda disk: self._distance(self._places[disk.id], place))
+        place = max(places, key=lambda at: min((_distance(at, t, size) for t in taken), default=0))
+        ideal, none = self.disks[place], (0, False, self._lacking(planned, apart=True) - 1)
+        if helps(ideal) and drawbacks(ideal) == none:  # as nearly always, so no search is needed
+            return ideal
+        if not (helpful := {disk: drawbacks(disk) for disk in filter(helps, self.disks)}):
+            return None
+        least = min(helpful.values())
+        best = [disk for disk in helpful if helpful[disk] == least]
+        if ideal not in best and self._rack(ideal) in map(self._rack, planned):
+            return best[places[0] % len(best)]  # or a large rack would load one disk
+        return min(best, key=lambda disk: _distance(self._places[disk.id], place, size))
 
-    def _distance(self, one: int, other: int) -> int:
-        return min(abs(one - other), len(self.disks) - abs(one - other))
-
-    def _lacking(self, holders: Collection[Disk], racks: bool = False) -> int:
+    def _lacking(self, holders: Collection[Disk], apart: bool = False) -> int:
         """The fewest copies that must be added."""
-        held, wanted = self._spread(holders), self._wanted if racks else self._wanted[:-1]
+        held, wanted = self._spread(holders), self._wanted if apart else self._wanted[:-2]
         short = (want - has for want, has in zip(wanted, held, strict=False))
         return max(0, LEAST_COPIES - held.disks, *short)
 
@@ -168,12 +178,24 @@ class Placement:
             len({disk.host for disk in disks}),
             len({disk.id for disk in staying}),
             len({disk.host for disk in staying}),
-            len({self._rack(disk) for disk in staying if disk.node not in self._avoided}),
+            len({self._rack(disk) for disk in staying}),
+            0 if self._racks else self._quarters(staying),
         )
+
+    def _quarters(self, disks: list[Disk]) -> int:
+        """Copies can be close if the cluster has grown, or an earlier release made them."""
+        hosts = len(self._hosts)
+        pairs = combinations({self._hosts.get(disk.host, 0) for disk in disks}, 2)
+        return bool(disks) + any(_distance(*pair, hosts) >= hosts // 4 for pair in pairs)
 
     def _rack(self, disk: Disk) -> tuple[str, str]:
         """A host that is in no rack counts as a rack of its own."""
         return (disk.rack, "") if disk.rack in self._racks else ("", disk.host)
+
+
+def _distance(one: int, other: int, size: int) -> int:
+    """Between two places of a ring."""
+    return min(abs(one - other), size - abs(one - other))
 
 
 def _ring_order(disk: Disk) -> list[str]:
