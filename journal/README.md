@@ -69,6 +69,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 |---|---|---|
 | [demo](demo.md) | A flat scan, sized to the machine |  |
 | [digest-on-the-nodes](digest-on-the-nodes.md) | The nodes digest the scan, and the command doesn't read it all |  |
+| [doubtful-volumes](doubtful-volumes.md) | A doubted volume is written under another name, and a misfit near 1 beyond the flats' noise is a doubt |  |
 | [fencing-the-output](fencing-the-output.md) | Each epoch writes a volume of its own |  |
 | [set-up-between-machines](set-up-between-machines.md) | Overlap the set-up's work with its sending |  |
 | [solving-on-a-guess](solving-on-a-guess.md) | Start to solve while the scan is examined, and smaller savings | The guess, by [one-path](one-path.md) |
@@ -134,6 +135,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 |---|---|---|
 | [copies-across-failure-domains](copies-across-failure-domains.md) | Space a pack's copies evenly round a ring of racks, hosts and names |  |
 | [finding-copies-by-asking](finding-copies-by-asking.md) | Ask the disks what they hold, and don't record it |  |
+| [knowing-a-job-by-its-request](knowing-a-job-by-its-request.md) | A job is known by its options and its raw scan, keeps what it began with, and older jobs are migrated in one module |  |
 | [less-to-redo](less-to-redo.md) | Save so that a crash costs a bounded share of the job |  |
 | [packs-and-direct-io](packs-and-direct-io.md) | A save is one pack, written directly to two disks |  |
 | [saves-between-machines](saves-between-machines.md) | Spread a save over partners, and don't compress it | When to save, and giving way, by [less-to-redo](less-to-redo.md). The partners, by [copies-across-failure-domains](copies-across-failure-domains.md) |
@@ -221,7 +223,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-job-forgotten-meanwhile-stopped-other-commands](bug-a-job-forgotten-meanwhile-stopped-other-commands.md) | A job that was forgotten just after it was listed stopped other commands |  |
 | [bug-a-kept-report-can-name-parts-that-are-gone](bug-a-kept-report-can-name-parts-that-are-gone.md) | A command could succeed and name `--out-on-nodes` parts that the user had moved away |  |
 | [bug-a-kill-while-replacing-a-folder-volume](bug-a-kill-while-replacing-a-folder-volume.md) | A kill while `--overwrite` replaced a TIFF or Zarr volume left nothing at `--out` |  |
-| [bug-a-killed-take-over-left-a-draft](bug-a-killed-take-over-left-a-draft.md) | A kill while `--no-checks` took over a refused solve left a hidden draft for good |  |
+| [bug-a-killed-take-over-left-a-draft](bug-a-killed-take-over-left-a-draft.md) | A kill while `--no-checks` took over a refused solve left a hidden draft for good | The take-over, by [doubtful-volumes](doubtful-volumes.md) |
 | [bug-a-large-dense-part-passed-for-the-bulk](bug-a-large-dense-part-passed-for-the-bulk.md) | A dense part that filled a quarter of the sample passed for its bulk, and spoilt the rest |  |
 | [bug-a-late-answer-could-follow-a-fresh-start](bug-a-late-answer-could-follow-a-fresh-start.md) | A late answer could have been added to a total that had just started afresh |  |
 | [bug-a-launch-made-third-copies](bug-a-launch-made-third-copies.md) | A launch's first ranks copied the saves of those that had yet to join |  |
@@ -230,7 +232,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-login-never-rejoined-a-restored-etcd](bug-a-login-never-rejoined-a-restored-etcd.md) | With a login, no node rejoined an etcd that was restored from a backup |  |
 | [bug-a-lost-registry-skipped-the-floors-check](bug-a-lost-registry-skipped-the-floors-check.md) | After a lost registry the floor's check was skipped, and with etcd down its refusal never came |  |
 | [bug-a-mark-in-the-flats-overflowed](bug-a-mark-in-the-flats-overflowed.md) | A bad pixel's mark in flats of a wider type than the projections gave a traceback |  |
-| [bug-a-mat-of-thin-fibres-is-refused](bug-a-mat-of-thin-fibres-is-refused.md) | A sound mat of thin fibres is refused after its solve, as if it had phase fringes |  |
+| [bug-a-mat-of-thin-fibres-is-refused](bug-a-mat-of-thin-fibres-is-refused.md) | A sound mat of thin fibres is refused after its solve, as if it had phase fringes | The refusal, by [doubtful-volumes](doubtful-volumes.md) |
 | [bug-a-moving-plate-or-an-opaque-part-gave-a-false-roll](bug-a-moving-plate-or-an-opaque-part-gave-a-false-roll.md) | A plate that drifts or bobs got a false roll, and an opaque part a false axis |  |
 | [bug-a-node-never-rejoined-a-restored-registry](bug-a-node-never-rejoined-a-restored-registry.md) | A node never rejoined a registry that was restored from a backup |  |
 | [bug-a-node-of-another-release-hung-the-job](bug-a-node-of-another-release-hung-the-job.md) | One node of an earlier release took a job alone, and never delivered the volume |  |
@@ -322,7 +324,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-dropped-leader-replaces-report](bug-dropped-leader-replaces-report.md) | A dropped leader replaced a finished job's report with parts that don't exist |  |
 | [bug-dropped-nexus-declarations](bug-dropped-nexus-declarations.md) | Declared exposures, flips, image keys and the sense of rotation were dropped |  |
 | [bug-earlier-machines-kept-saves-unnamed](bug-earlier-machines-kept-saves-unnamed.md) | A job that finished on other machines left a save on the earlier ones, and nothing named it |  |
-| [bug-earlier-releases-jobs-were-misjudged](bug-earlier-releases-jobs-were-misjudged.md) | The command resumed two kinds of spoilt job, and gave up two others for a false reason |  |
+| [bug-earlier-releases-jobs-were-misjudged](bug-earlier-releases-jobs-were-misjudged.md) | The command resumed two kinds of spoilt job, and gave up two others for a false reason | Starting afresh for other corrections, by [knowing-a-job-by-its-request](knowing-a-job-by-its-request.md) |
 | [bug-empty-frames-of-a-compact-sample](bug-empty-frames-of-a-compact-sample.md) | Empty projections were kept if the sample covered under a fifth of the frame |  |
 | [bug-etcd-refused-a-certificate-with-a-login](bug-etcd-refused-a-certificate-with-a-login.md) | An etcd that wanted both a client certificate and a login refused every request |  |
 | [bug-every-tensor-result-was-copied](bug-every-tensor-result-was-copied.md) | A wrapped PyTorch function took 1.10 to 1.17 times as long where reuse didn't pay |  |
@@ -358,6 +360,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-large-scan-cancels-a-queued-job](bug-large-scan-cancels-a-queued-job.md) | Submitting a large scan cancelled another scan's queued job |  |
 | [bug-large-scan-gets-another-selections-job](bug-large-scan-gets-another-selections-job.md) | A command for other frames of a large scan resumed, joined or changed the first choice's job |  |
 | [bug-late-kill-says-already-exists](bug-late-kill-says-already-exists.md) | After a kill just as the volume was named, the same command said that it already exists |  |
+| [bug-late-threads-crashed-the-exit](bug-late-threads-crashed-the-exit.md) | The relay's threads could outlive the command, and HDF5 then crashed at exit |  |
 | [bug-light-between-narrow-slits-taken-for-gaps](bug-light-between-narrow-slits-taken-for-gaps.md) | Counts between narrow slits were taken for the marks of detector gaps |  |
 | [bug-locations-outgrow-memory](bug-locations-outgrow-memory.md) | A client's records of locations were outside `memory` |  |
 | [bug-lookup-waits-while-memory-is-freed](bug-lookup-waits-while-memory-is-freed.md) | A lookup stalled for a second while its client gave memory back |  |
@@ -432,7 +435,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-the-command-crashed-after-its-summary](bug-the-command-crashed-after-its-summary.md) | The command crashed or hung after its summary, in three runs of one fault campaign |  |
 | [bug-the-examination-overran-the-least-memory](bug-the-examination-overran-the-least-memory.md) | The examination of a small scan took up to 23 MiB more than the least `--memory` |  |
 | [bug-the-floor-empties-a-layer-beside-fringes](bug-the-floor-empties-a-layer-beside-fringes.md) | With the true slices, the floor at zero empties a plain layer beside strong phase fringes |  |
-| [bug-the-floors-refusal-lost-the-solve](bug-the-floors-refusal-lost-the-solve.md) | When the floor's check stopped a run after its last iteration, the solve was lost |  |
+| [bug-the-floors-refusal-lost-the-solve](bug-the-floors-refusal-lost-the-solve.md) | When the floor's check stopped a run after its last iteration, the solve was lost | The take-over, by [doubtful-volumes](doubtful-volumes.md) |
 | [bug-the-matching-flats-were-left-out](bug-the-matching-flats-were-left-out.md) | The flats that matched the scan were left out, and brighter ones kept |  |
 | [bug-the-next-command-got-a-removed-work-folder](bug-the-next-command-got-a-removed-work-folder.md) | A command that waited for a work folder got it just after it had been removed |  |
 | [bug-the-rim-was-judged-by-the-wrong-noise-and-peak](bug-the-rim-was-judged-by-the-wrong-noise-and-peak.md) | Air passed for a wide sample behind a scintillator, and a light plate passed for air beside dense grains |  |

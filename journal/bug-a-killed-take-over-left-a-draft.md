@@ -1,6 +1,7 @@
 ---
 topic: Bugs
 summary: A kill while `--no-checks` took over a refused solve left a hidden draft for good
+replaced: The take-over, by [doubtful-volumes](doubtful-volumes.md)
 ---
 
 # A kill while `--no-checks` took over a refused solve left a hidden draft for good

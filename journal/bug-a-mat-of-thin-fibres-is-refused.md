@@ -1,6 +1,7 @@
 ---
 topic: Bugs
 summary: A sound mat of thin fibres is refused after its solve, as if it had phase fringes
+replaced: The refusal, by [doubtful-volumes](doubtful-volumes.md)
 ---
 
 # A sound mat of thin fibres is refused after its solve

@@ -1,6 +1,7 @@
 ---
 topic: Bugs
 summary: The command resumed two kinds of spoilt job, and gave up two others for a false reason
+replaced: Starting afresh for other corrections, by [knowing-a-job-by-its-request](knowing-a-job-by-its-request.md)
 ---
 
 # The command resumed two kinds of spoilt job, and gave up two others for a false reason

@@ -1,6 +1,7 @@
 ---
 topic: Bugs
 summary: When the floor's check stopped a run after its last iteration, the solve was lost
+replaced: The take-over, by [doubtful-volumes](doubtful-volumes.md)
 ---
 
 # When the floor's check stopped a run after its last iteration, the solve was lost

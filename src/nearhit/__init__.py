@@ -7,6 +7,7 @@ from nearhit.errors import NearhitError
 
 # Loaded on first use, so that agents and cache processes never import the solver.
 _HOMES = {
+    "DoubtfulVolume": "nearhit.recon.job.run_report",
     "Geometry": "nearhit.arrays.geometry",
     "Projector": "nearhit.arrays.projector",
     "connect": "nearhit.cache.client",

@@ -12,7 +12,7 @@ import h5py
 import pytest
 
 import nearhit
-from nearhit import NearhitError
+from nearhit import DoubtfulVolume, NearhitError
 from nearhit.cluster.handle import Cluster
 from nearhit.recon import driver
 from nearhit.recon.command.same_request import Asked
@@ -111,6 +111,18 @@ def test_it_is_migrated_once_and_then_outlasts_its_registry(saved, gate):
     run = solve("plate")
     assert run.job == job and run.resumed_from[-1] >= 30
     check_volume("plate", run.volumes[0])
+
+
+def test_a_refused_job_gives_its_volume_as_doubtful(saved):
+    with pytest.raises(DoubtfulVolume, match="floor at zero emptied") as raised:
+        solve("refused")
+    assert raised.value.report.resumed_from == [60]
+    check_volume("refused", FOLDER / "refused-out.doubtful.h5")
+
+
+def test_or_under_its_own_name_with_no_checks_as_that_release_advised(saved):
+    assert solve("refused", no_checks=True).resumed_from == [60]
+    check_volume("refused", FOLDER / "refused-out.h5")
 
 
 def test_a_restart_meets_todays_screening_and_keeps_the_save_until_it_passes(saved):

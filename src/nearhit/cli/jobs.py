@@ -36,6 +36,9 @@ def list_(cluster: _Place) -> None:
         reached = f"{progress.iteration if progress else 0}/{spec.problem.iterations}"
         saved = record.saved.iteration if record.saved else "-"
         outputs = ", ".join(volume.path for volume in spec.volumes)
+        report = JobRecords(handle.registry, job).report(record).peek()
+        if status == "done" and report and report.doubts:
+            status, outputs = "doubtful", ", ".join(report.volumes) if spec.gathered else outputs
         print(f"{job:<17} {status:<11} {reached:<10} {saved:<6} {outputs}")
 
 

@@ -151,6 +151,7 @@ def recon(
         result = run(source, options, watcher, began)
     if result:
         print(summary(result, noticed), file=lossy(sys.stdout), flush=True)
+        result.raise_doubts()
 
 
 def _weights(text: str) -> list[float]:

@@ -47,7 +47,7 @@ def reconstruct(
     The options are those of `nearhit recon`, with underscores: `rotation_axis=1290.5`,
     `no_cache=True`, `tv_weight=[0.5, 1]`, `memory="16G"`. `progress` is called as the job runs.
     Under `srun` or `mpirun`, the lowest of the ranks that make the same call gets the figures, and
-    the others get None.
+    the others get None. If a check doubts the finished volume, `DoubtfulVolume` says where it is.
 
     `scan` is a path, or frames `[angle, row, col]`. With frames, give the `angles` in degrees, and
     either `flats` and `darks` or `normalised`.
@@ -63,12 +63,16 @@ def reconstruct(
                 f"`{name}` goes with a scan that is an array. With a file, name other files by "
                 "angles_file, flat_file_name and dark_file_name"
             )
-        return _from_file(options | {"path": scan}, progress, began)
-    from nearhit.scans import from_arrays  # it imports NumPy
+        report = _from_file(options | {"path": scan}, progress, began)
+    else:
+        from nearhit.scans import from_arrays  # it imports NumPy
 
-    with from_arrays.saved_as_scan({"scan": scan, **arrays}, options) as path:
-        report = _from_file(options | {"path": path}, progress, began)
-    return report and msgspec.structs.replace(report, scan=from_arrays.NAME)
+        with from_arrays.saved_as_scan({"scan": scan, **arrays}, options) as path:
+            report = _from_file(options | {"path": path}, progress, began)
+        report = report and msgspec.structs.replace(report, scan=from_arrays.NAME)
+    if report:
+        report.raise_doubts()
+    return report
 
 
 def _from_file(

@@ -16,7 +16,7 @@ from nearhit.cluster.membership.member import Member
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.engine.error_limits import check_tv_weights
 from nearhit.errors import NearhitError
-from nearhit.recon.command import aliases, exact_choice, found_shifts, reaching, refused, rivals
+from nearhit.recon.command import aliases, exact_choice, found_shifts, reaching, rivals
 from nearhit.recon.command.errand import Watcher
 from nearhit.recon.command.make_job import make_job
 from nearhit.recon.command.report_place import check_report
@@ -221,8 +221,6 @@ class _Run:
         if self.job not in records and self._finds_a_save_elsewhere(records):
             records = self._find_job()
         job = self.job
-        if options.no_checks:
-            refused.cancel_source(cluster, job, records)
         self._ledger: Ledger = Ledger(cluster.registry, job)
         self._job_records: JobRecords = JobRecords(cluster.registry, job)
         self._seen: JobRecord | None = self._caught_up(records.get(job))
@@ -248,13 +246,9 @@ class _Run:
 
     def _finds_a_save_elsewhere(self, records: dict[str, JobRecord]) -> bool:
         """Under another job's id. If so, it is recorded as this command's."""
-        cluster, options = self._cluster, self._options
         if self._disks.later_runs(None):
             return False
-        if aliases.restore(cluster, self._asked, self._disks.other_jobs - records.keys()):
-            return True
-        goes_on = options.no_checks and not options.restart
-        return goes_on and refused.take_over(cluster, self._asked, records)
+        return aliases.restore(self._cluster, self._asked, self._disks.other_jobs - records.keys())
 
     def _caught_up(self, record: JobRecord | None) -> JobRecord | None:
         """With the save that the disks hold, if the registry has lost it."""
@@ -447,7 +441,6 @@ class _Run:
         """Nothing will run for this work folder again on the machines of earlier allocations."""
         cluster, run = self._cluster, self._run or (self._seen.run if self._seen else "")
         up = [node for node in cluster.roster.view.in_order if node.up]
-        run = refused.with_its_source(run)
         left = [] if self._options.cluster else local_disks.left_on_other_machines(cluster, run, up)
         return [f"saves may remain, for you to delete, in {', '.join(left)}"] if left else []
 

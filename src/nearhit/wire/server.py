@@ -14,6 +14,7 @@ from nearhit.wire.seal import leaves_machine
 
 MAX_STRANGERS = 256  # connections that have yet to prove themselves
 _BACKLOG = 4096
+_ENDING_SECONDS = 10.0  # for handlers to end; one may be waiting for a stalled disk
 _KEEPALIVE = {"TCP_KEEPIDLE": 60, "TCP_KEEPINTVL": 10, "TCP_KEEPCNT": 6}
 
 
@@ -45,6 +46,7 @@ class Server:
         self._lock = threading.Lock()
         self._connections: set[Connection] = set()
         self._strangers: dict[Connection, None] = {}  # oldest first
+        self._threads: list[threading.Thread] = []
         self._closed = False
         self._acceptor = threading.Thread(target=self._accept, name="accept", daemon=True)
         self._acceptor.start()
@@ -54,7 +56,10 @@ class Server:
         return len(self._connections)
 
     def close(self) -> None:
-        """Stop listening and close every connection, which wakes the handlers."""
+        """Stop listening and close every connection, and wait for the handlers that this wakes.
+
+        A thread that is left at the interpreter's exit keeps its objects, which crashes HDF5.
+        """
         self._closed = True
         with suppress(OSError):
             self._listener.shutdown(socket.SHUT_RDWR)
@@ -64,6 +69,9 @@ class Server:
             connections = list(self._connections)
         for connection in connections:
             connection.close()
+        deadline = time.monotonic() + _ENDING_SECONDS
+        for thread in set(self._threads) - {threading.current_thread()}:
+            thread.join(deadline - time.monotonic())
 
     def __enter__(self) -> Self:
         return self
@@ -87,8 +95,12 @@ class Server:
                     oldest = next(iter(self._strangers))
                     del self._strangers[oldest]
                     oldest.close()
+            if len(self._threads) > 2 * len(self._connections):
+                self._threads = [thread for thread in self._threads if thread.is_alive()]
+            thread = threading.Thread(target=self._serve, args=(connection,), daemon=True)
             try:
-                threading.Thread(target=self._serve, args=(connection,), daemon=True).start()
+                thread.start()
+                self._threads.append(thread)
             except RuntimeError:  # out of threads for now
                 self._drop(connection)
 

@@ -72,6 +72,10 @@ def render(run: RunReport, folder: Path) -> str:
         "body",
         _tag("h1", title),
         _cards(run),
+        *(
+            _tag("p", f"Doubtful: {why}", class_="notice")
+            for why in dict.fromkeys(run.doubts.values())
+        ),
         *(_tag("p", notice, class_="notice") for notice in run.notices),
         _section("Slices", *(_volume(Path(path), folder, run.job) for path in run.volumes)),
         *((_convergence(run), _reuse(run), _saves(run)) if run.iterations else ()),

@@ -9,8 +9,6 @@ Fringes are a few pixels wide, and a binned copy has none. So only the solved vo
 
 import numpy as np
 
-from nearhit.errors import NearhitError
-
 _EXCESS = 0.07  # of the projections' mean
 _SOME, _SURE = 0.2, 0.35  # of a pixel's noise, which the floor also turns into mass
 _PLAIN = 0.5  # the projections' median over their mean; sparse parts in air have no layer to lose
@@ -19,8 +17,8 @@ _EMPTY = 1 / 3  # of a slice's voxels
 
 def check_floor(
     measured: np.ndarray, residual: np.ndarray, noise: float, zeros: np.ndarray
-) -> list[str]:
-    """Raises if the volume contradicts the scan. Gives a notice if air would look the same.
+) -> tuple[str, str]:
+    """A doubt if the volume contradicts the scan, and a notice if air would look the same.
 
     `residual` is the volume's shadow less the data at the `measured` pixels, which have this
     `noise`. `zeros` is each slice's share of voxels on the floor, near the axis.
@@ -28,17 +26,15 @@ def check_floor(
     level, excess = float(measured.mean()), float(residual.mean())
     has_a_layer = np.median(measured) > _PLAIN * level > 0
     if not (has_a_layer and zeros.max() > _EMPTY and excess > _SOME * noise):
-        return []
+        return "", ""
     seen = (
         f"the floor at zero emptied much of {np.sum(zeros > _EMPTY)} of the {len(zeros)} slices, "
         f"and left the volume {excess / level:.0%} denser than the scan allows"
     )
     if excess > max(_EXCESS * level, _SURE * noise):
-        raise NearhitError(
-            f"{seen}. The scan needs negative values, as phase fringes do; "
-            "pass --allow-negative, or retrieve the phase first"
-        )
-    return [
+        remedy = "pass --allow-negative, or retrieve the phase first"
+        return f"{seen}. The scan needs negative values, as phase fringes do; {remedy}", ""
+    return "", (
         f"{seen}. If those slices hold a plain layer and not air, phase fringes have drawn its "
         "density into other slices; pass --allow-negative"
-    ]
+    )

@@ -146,3 +146,5 @@ def _check_finished(cluster: Cluster, jobs: set[str]) -> None:
         if job in jobs and record.status != "done":
             why = record.message or f"job {job} has stopped; run the command again"
             raise hand_off_failed(cluster, job, NearhitError(why))
+        if job in jobs and (report := JobRecords(cluster.registry, job).report(record).peek()):
+            report.raise_doubts()

@@ -19,6 +19,7 @@ from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.job.slab_rows import rows_as_binned
 from nearhit.recon.job.spec import Identity, JobSpec, Request, Settled
 from nearhit.recon.start.gaps import wide_share
+from nearhit.scans.frame_noise import frame_noise
 from nearhit.scans.frames import in_threads
 from nearhit.scans.prepare.noise_spread import noise_spread
 from nearhit.scans.prepare.preparer import Preparer
@@ -46,7 +47,8 @@ def make_job(
     window = written if rows != (0, -1) and options.lamino_angle and solves_all else None
     nz, z_offset = (depth, 0) if window else written
     preparer = Preparer(source, scan.references())
-    found = survey.survey(_few_views(scan, preparer), options.lamino_angle)
+    views = _few_views(scan, preparer)
+    found = survey.survey(views, options.lamino_angle)
     if source.normalised is None:
         found = msgspec.structs.replace(found, spread=noise_spread(scan.flats, source.bin_factor))
     weighting = survey.DEFAULT_WEIGHTING if options.weighting is None else options.weighting
@@ -140,6 +142,7 @@ def make_job(
         problem=expected.problem,
         volumes=expected.solved_volumes,
         out_on_nodes=options.out_on_nodes,
+        frame_noise=None if direct else frame_noise(scan, preparer, float(views[0].mean())),
         gaps=wide_share(scan, preparer),
         cropped=scan.unbinned_height < frame_rows,
         off_middle=frame_rows // 2 - source.start_row not in range(scan.unbinned_height),

@@ -63,11 +63,8 @@ class Asked:
     def difference(self, job: str, record: JobRecord) -> str | None:
         """What the stored job has instead, in words for the user. None if it is this one."""
         if job not in self._differences:
-            self._differences[job] = self._compare(job, record, not self._options.no_checks)
+            self._differences[job] = self._compare(job, record)
         return self._differences[job]
-
-    def is_this_with_checks(self, job: str, record: JobRecord) -> bool:
-        return self._compare(job, record, has_checks=True) is None
 
     def resuming(self, job: str, record: JobRecord) -> JobSpec | None:
         """The specification with which a run of that same job goes on.
@@ -109,7 +106,7 @@ class Asked:
         found = self._differences.items()
         return {job: why for job, why in found if why and why in migration.FAULTS}
 
-    def _compare(self, job: str, record: JobRecord, has_checks: bool) -> str | None:
+    def _compare(self, job: str, record: JobRecord) -> str | None:
         stored = read_spec(encoded := Ledger(self._registry, job).spec())
         old = self._old_job(encoded, record) if stored.format < FORMAT else None
         if not self._has_same_outputs(stored, record):
@@ -117,15 +114,14 @@ class Asked:
         if not (old.is_this_commands(job, record) if old else self._is_alike(stored, record)):
             return OTHER
         checked = old.has_checks if old else "no_checks" not in stored.identity.options
-        if checked != has_checks:
+        if checked == self._options.no_checks:
             return "the checks on" if checked else "--no-checks"
         if stored.out_on_nodes != self._options.out_on_nodes:
             return "--out-on-nodes" if stored.out_on_nodes else "no --out-on-nodes"
         return old.fault() if old else None
 
     def _old_job(self, encoded: bytes, record: JobRecord) -> OldJob:
-        findings = Findings(self._registry, record.run)
-        return OldJob(encoded, findings, self.scan, self._options, self._identity)
+        return OldJob(encoded, self._registry, record.run, self.scan, self._options, self._identity)
 
     def _has_same_outputs(self, stored: JobSpec, record: JobRecord) -> bool:
         """They may have moved with the work folder, or be mounted elsewhere on this machine."""

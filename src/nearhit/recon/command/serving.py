@@ -24,7 +24,7 @@ _BEAT_SECONDS = 1.0
 
 
 class Relay:
-    """`progress`, `report` and `refusal` are what the leader could not post."""
+    """`progress` and `report` are what the leader could not post."""
 
     def __init__(self, job: str, spec: JobSpec, scan: Scan, stamp: ScanStamp) -> None:
         self._job, self._scan, self._stamp = job, scan, stamp
@@ -37,7 +37,6 @@ class Relay:
         self.progress: Progress | None = None
         self.report: RunReport | None = None
         self.report_epoch = 0
-        self.refusal = ""
         self.failing: asked.Failing | None = None
         self.is_stalled = False
 
@@ -83,16 +82,14 @@ class Relay:
                     self._writer(draft).write(writing.Block(y0, z0, *unpack(payload)))
             case asked.Commit(draft, cuts):
                 self._writer(draft).commit(cuts)
-            case asked.Finish(draft):
+            case asked.Finish(draft, is_doubtful):
                 with self._naming:
-                    writing.finish(self._own(draft))
+                    return writing.finish(self._own(draft), is_doubtful).encode()
             case asked.Announce(final=False):
                 self.progress = msgspec.json.decode(payload, type=Progress)
             case asked.Announce(final=True, epoch=epoch):
                 self.report_epoch = epoch
                 self.report = msgspec.json.decode(payload, type=RunReport)
-            case asked.Refuse(why):
-                self.refusal = why
             case asked.Failing():
                 self.failing = request
         return b""
@@ -119,8 +116,10 @@ def _beating(link: Connection, is_stalled: Callable[[], bool]) -> Iterator[threa
                 if busy.is_set():
                     link.send(asked.Answer(busy=True, stalled=is_stalled()))
 
-    threading.Thread(target=beat, name="beat", daemon=True).start()
+    (thread := threading.Thread(target=beat, name="beat", daemon=True)).start()
     try:
         yield busy
     finally:
         ended.set()
+        link.close()  # a beat may be waiting for a node that doesn't read
+        thread.join()

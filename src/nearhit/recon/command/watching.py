@@ -136,8 +136,6 @@ class Watch:
         while awake() - self._heard_at < SILENCE:
             if self._relay.report:
                 return self._relay.report
-            if self._relay.refusal:
-                raise self._handed_off(NearhitError(self._relay.refusal))
             if should_stop():
                 return None
             with suppress(RegistryUnavailable):

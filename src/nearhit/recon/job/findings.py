@@ -60,8 +60,6 @@ class Findings:
         """The pixels for the misfit, so that the end of the job need not read the scan."""
         self.content = _Finding(registry, finding_key(run, "content"), bytes)
         """Of a large scan, the digest of the projections that the nodes read."""
-        self.refused = _Finding(registry, finding_key(run, "refused"), bool)
-        """Whether the checks have refused the solved volume."""
         self.alias = _Finding(registry, finding_key(run, ALIAS), Alias)
 
 

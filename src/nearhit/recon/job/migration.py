@@ -14,6 +14,7 @@ The rules below are frozen copies of 0.3.0's. They must not follow changes elsew
 """
 
 import math
+import re
 from typing import Any
 
 import msgspec
@@ -39,7 +40,7 @@ from nearhit.scans.prepare.references import measure_references
 from nearhit.scans.scan import Scan
 from nearhit.scans.slab import choose_slab
 from nearhit.scans.volumes.reading import open_volume
-from nearhit.state.ledger import Ledger
+from nearhit.state.ledger import Ledger, finding_key
 from nearhit.state.records import JobRecord
 
 HELD = "an earlier release began this job, so it waits until its command is run again"
@@ -117,10 +118,17 @@ class OldJob:
     """A job of format 1 or 2, beside a command that may have made it. `scan` is uncorrected."""
 
     def __init__(
-        self, stored: bytes, findings: Findings, scan: Scan, options: Options, identity: Identity
+        self,
+        stored: bytes,
+        registry: Registry,
+        run: str,
+        scan: Scan,
+        options: Options,
+        identity: Identity,
     ) -> None:
         self._old: _Json = msgspec.json.decode(stored)
-        self._spec, self._findings = read_spec(stored), findings
+        self._spec, self._findings = read_spec(stored), Findings(registry, run)
+        self._was_refused = bool(registry.get(finding_key(run, "refused")))
         self._scan, self._options, self._identity = scan, options, identity
         self._mends = self._spec.source.mends or Mends()
         self._has_family = bool(self._old.get("family"))
@@ -143,8 +151,9 @@ class OldJob:
 
     @property
     def has_checks(self) -> bool:
-        """0.1.0 had neither checks nor `--no-checks`, so its jobs suit any command."""
-        return not self._options.no_checks if self._spec.format == 1 else self._spec.request.checks
+        """0.1.0 had no `--no-checks`, and 0.3.0 gave a refused job to either command."""
+        suits_either = self._spec.format == 1 or self._was_refused
+        return not self._options.no_checks if suits_either else self._spec.request.checks
 
     def fault(self) -> str | None:
         """One of `FAULTS`, if any. 0.3.0 has looked for them in the jobs that it stored."""
@@ -164,12 +173,14 @@ class OldJob:
         spec = self._as_solved()
         if record.saved and not self._has_family:
             spec = replace(spec, inherited=record.saved.iteration)
+        checks = spec.request.checks and self.has_checks
         columns = self._scan.column(0), self._scan.column(1)
         return replace(
             spec,
             format=FORMAT,
             identity=self._identity,
-            request=replace(spec.request, columns=columns),
+            request=replace(spec.request, columns=columns, checks=checks),
+            doubt=_refusal(record) if self._was_refused and checks else "",
             notices=self._notices(spec),
         )
 
@@ -328,6 +339,12 @@ class OldJob:
         if read := self._findings.content.get():
             return read == content(scan)
         return is_untouched and not record.saved
+
+
+def _refusal(record: JobRecord) -> str:
+    """Without that release's advice on how to get the volume."""
+    why = re.split(r"\. (With --no-checks|An earlier release)", record.message)[0]
+    return "nearhit 0.3.0 refused it" + (f": {why}" if record.status == "failed" else "")
 
 
 def _grid(

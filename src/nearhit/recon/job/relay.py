@@ -228,9 +228,6 @@ class Files:
     def tell_failure(self, why: str, epoch: int) -> None:
         self._commands.tell_all(asked.Failing(why, epoch), b"")
 
-    def tell_refusal(self, why: str) -> None:
-        self._commands.tell_all(asked.Refuse(why), b"")
-
     def begin(self, draft: Draft, wanted: VolumeSpec) -> bool:
         """The run's folder here may be an earlier command's, and the present one elsewhere."""
         if self._sees(draft):
@@ -257,13 +254,13 @@ class Files:
             if len(relayed.served_by) == 1:
                 return None
 
-    def finish(self, draft: Draft) -> None:
+    def finish(self, draft: Draft, is_doubtful: bool) -> str:
+        """Returns the volume's path."""
         is_here = _is_begun_here(draft) or staging.is_published(draft.spec, draft.run)
         if is_here and self._sees(draft):
             with suppress(WriteForbidden):
-                return writing.finish(draft)
-        self._commands.ask(asked.Finish(draft))
-        return None
+                return writing.finish(draft, is_doubtful)
+        return self._commands.ask(asked.Finish(draft, is_doubtful)).content.decode()
 
     def _commands_lack(self, draft: Draft) -> bool:
         """False if none answers."""

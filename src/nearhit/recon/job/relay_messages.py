@@ -38,12 +38,6 @@ class Announce(msgspec.Struct, tag=True):
     """The one that made the report."""
 
 
-class Refuse(msgspec.Struct, tag=True):
-    """The checks have refused the solved volume, and the registry can't be told."""
-
-    why: str
-
-
 class Failing(msgspec.Struct, tag=True):
     """One node is about to fail the job in the registry, which may be on the same full disk."""
 
@@ -76,7 +70,10 @@ class Commit(msgspec.Struct, tag=True):
 
 
 class Finish(msgspec.Struct, tag=True):
+    """The answer is the volume's path."""
+
     draft: Draft
+    is_doubtful: bool
 
 
 class Answer(msgspec.Struct):
@@ -88,6 +85,6 @@ class Answer(msgspec.Struct):
 
 
 Request = (
-    Ping | GetReferences | Read | RenewStamp | CheckScan | Announce | Refuse | Failing
+    Ping | GetReferences | Read | RenewStamp | CheckScan | Announce | Failing
     | Begin | CheckDraft | Write | Commit | Finish
 )  # fmt: skip

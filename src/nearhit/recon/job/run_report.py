@@ -5,6 +5,7 @@
 import msgspec
 
 from nearhit.engine.tally import Tally
+from nearhit.errors import NearhitError
 from nearhit.scans.mends import LeftOut
 
 
@@ -26,11 +27,15 @@ class RunReport(Tally):
     job: str = ""
     scan: str = ""
     volumes: list[str] = []
+    doubts: dict[str, str] = {}
+    """Those of the volumes that a check doubts, each with the reason."""
     seconds: float = 0.0
     """From the start of the command that collected the result to the finished volume."""
     iterations: int = 0
     misfit: float | None = None
     """An estimate of |projection of the volume - data| / |data| (first TV weight)."""
+    noise_misfit: float | None = None
+    """The misfit that the scan's noise alone would give."""
     saved: list[int] = []
     resumed_from: list[int] = []
     recoveries: list[Recovery] = []
@@ -50,3 +55,30 @@ class RunReport(Tally):
     left_out: list[LeftOut] = []
     """The projections, flats and darks that were not used. `notices` lists every mend in words."""
     notices: list[str] = []
+
+    def raise_doubts(self) -> None:
+        if self.doubts:
+            raise DoubtfulVolume(self)
+
+
+class DoubtfulVolume(NearhitError):
+    """The job has finished, but a check doubts a volume. That was written under another name.
+
+    `path` is where it lies, and `report` has the run's figures. Of a sweep or of parts on the
+    nodes, `report.doubts` lists every such file.
+    """
+
+    def __init__(self, report: RunReport) -> None:
+        super().__init__(report)
+        self.report, self.path = report, next(iter(report.doubts))
+
+    def __str__(self) -> str:
+        by_reason: dict[str, list[str]] = {}
+        for path, reason in self.report.doubts.items():
+            by_reason.setdefault(reason, []).append(path)
+        return "\n".join(
+            f"the volume is doubtful, so it was written as {first}"
+            + (f" and {len(others)} more" if others else "")
+            + f": {reason}"
+            for reason, (first, *others) in by_reason.items()
+        )

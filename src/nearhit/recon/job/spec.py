@@ -94,10 +94,14 @@ class JobSpec(msgspec.Struct, frozen=True):
     settled: Settled | None = None
     notices: tuple[str, ...] = ()
     """For the user of every command that runs it."""
+    doubt: str = ""
+    """Why its volumes are doubtful, if that is known before they are solved."""
     home: str = ""
     """The cluster's folder, as the latest command saw it."""
     inherited: int = -1
     """The last iteration that an earlier release saved, if it saved any. 0 is the data term."""
+    frame_noise: float | None = None
+    """The scan's `frame_noise`. Without it, a misfit near 1 can't be told from noise."""
     gaps: float = 0.0
     """The share of the detector that lies in wide gaps, whose filling takes memory."""
     cropped: bool = False

@@ -44,7 +44,6 @@ from nearhit.recon.worker.examination import Examination
 from nearhit.recon.worker.file_stalls import FileStalls
 from nearhit.recon.worker.finishing import Finishing
 from nearhit.recon.worker.idleness import Idleness
-from nearhit.recon.worker.misfit import Refused, floor_can_move_mass
 from nearhit.recon.worker.outside import Outside, Party
 from nearhit.recon.worker.pace import Pace
 from nearhit.recon.worker.previews import Previews
@@ -160,7 +159,7 @@ class Epoch:
             stack.enter_context(touch_state(backend, self._engine))
             self._started = True
             refills = self._start()
-            if self._leads and floor_can_move_mass(self._spec):
+            if self._leads and self._spec.request.checks:
                 saver.large_findings = {_SAMPLES: self._findings.samples.get() or b""}
             if problem.direct:
                 return self._finish()
@@ -336,21 +335,7 @@ class Epoch:
             self._cluster, self._job, self._record, self._team, self._mesh, self._backend,
             self._findings, self._saving, self._files, self._post,
         )  # fmt: skip
-        try:
-            finishing.run(self._spec, self._engine.figures())
-        except Refused as refusal:
-            self._save_the_end()
-            finishing.refuse(f"{refusal}. With --no-checks, the same command writes it anyway")
-
-    def _save_the_end(self) -> None:
-        """Collective. So that a volume that has been refused can still be had."""
-        saving, last = self._saving, self._engine.last_iteration
-        order = Order.NONE
-        if self._leads and not self._files.registry_is_down and saving.wait():
-            order = Order.NONE if last in saving.saved else saving.decide(last, True)
-        if order := Order(self._mesh.share(int(order), int)):
-            self._save(last, order, msgspec.msgpack.encode(self._engine.figures()))
-            saving.wait_together()
+        finishing.run(self._spec, self._engine.figures())
 
     def _watch(self) -> None:
         standstill = Standstill(self._mesh, self._progress)

@@ -31,8 +31,9 @@ from nearhit.team.mesh import Mesh
 _RETRY_SECONDS = 0.5
 _VERDICT_SECONDS = 5.0
 """On top of the time after which a leader that alone lacks the registry is replaced."""
-_Usage = tuple[int, int, list[str]]
-"""A worker's peak memory, the bytes that it sent, and the files that it keeps."""
+_DOUBTED_BEFORE = "the nodes that wrote it found that it contradicts the scan, and were then lost"
+_Usage = tuple[int, int, dict[str, str]]
+"""A worker's peak memory, the bytes that it sent, and the files that it keeps with their doubts."""
 
 
 @dataclass
@@ -71,9 +72,9 @@ class Finishing:
             with backend.timer.timed("write"):
                 with suppress(RegistryUnavailable):
                     self.post("finishing")
-                for draft in drafts if spec.gathered else ():
-                    files.finish(draft)
-            report = self._report(spec, tally, usage, measured)
+                named = self._name(drafts, measured) if spec.gathered else {}
+            named |= {path: doubt for _, _, parts in usage for path, doubt in parts.items()}
+            report = self._report(spec, tally, usage, measured, named)
         patience = awake() + silence.LONGEST_WITNESSED + _VERDICT_SECONDS
         while not mesh.share(report and self._record_done(spec, report), bool | None):
             is_lost = files.registry_is_down and awake() > patience
@@ -83,24 +84,13 @@ class Finishing:
             mesh.ended.wait(_RETRY_SECONDS)
         mesh.barrier()
 
-    def refuse(self, why: str) -> None:
-        """Collective, in place of the end. The commands need not wait for the registry either."""
-        mesh = self.mesh
-        while not mesh.share(mesh.rank == 0 and self._record_refusal(why), bool):
-            mesh.ended.wait(_RETRY_SECONDS)
-        mesh.barrier()
-
-    def _record_refusal(self, why: str) -> bool:
-        ledger = Ledger(self.cluster.registry, self.job, patience=0)
-        if self.files.registry_is_down:
-            self.files.tell_refusal(why)
-        try:
-            self.findings.refused.keep(True)
-            ledger.set_status(self.record.epoch, "failed", why, self.record.run)
-        except RegistryUnavailable:
-            self.files.tell_refusal(why)
-            return False
-        return True
+    def _name(self, drafts: list[Draft], measured: list[Measured]) -> dict[str, str]:
+        """Give the volumes their names. Returns each one's path and its doubt, if any."""
+        named = {}
+        for draft, each in zip(drafts, measured, strict=True):
+            path = self.files.finish(draft, is_doubtful=bool(each.doubt))
+            named[path] = each.doubt or ("" if path == draft.spec.path else _DOUBTED_BEFORE)
+        return named
 
     def _record_done(self, spec: JobSpec, report: RunReport) -> bool:
         """False if the registry takes no writes. The commands then get the report from here.
@@ -123,15 +113,20 @@ class Finishing:
         return True
 
     def _report(
-        self, spec: JobSpec, tally: Tally, usage: list[_Usage], measured: Measured
+        self,
+        spec: JobSpec,
+        tally: Tally,
+        usage: list[_Usage],
+        measured: list[Measured],
+        named: dict[str, str],
     ) -> RunReport:
-        saving = self.saving
+        saving, notice = self.saving, next((each.notice for each in measured if each.notice), "")
         return RunReport(
             **msgspec.structs.asdict(tally),
             job=self.job,
             scan=spec.source.path,
-            volumes=[volume.path for volume in spec.gathered]
-            + [part for _, _, parts in usage for part in parts],
+            volumes=list(named),
+            doubts={path: doubt for path, doubt in named.items() if doubt},
             iterations=spec.problem.iterations,
             saved=saving.saved,
             resumed_from=[recovery.iteration for recovery in self.team.recoveries],
@@ -140,10 +135,11 @@ class Finishing:
             nodes=self.mesh.size,
             cache=spec.problem.tolerance is not None,
             shifts=list(spec.shifts),
-            misfit=measured.misfit,
+            misfit=measured[0].misfit,
+            noise_misfit=measured[0].noise_misfit,
             parameters=dict(spec.solved_volumes[0].parameters),
             phases=dict(self.backend.timer.seconds),
             peak_memory=max(peak for peak, _, _ in usage),
             bytes_sent=sum(sent for _, sent, _ in usage),
-            notices=[*filter(None, [saving.notice, spec.density_notice]), *measured.notices],
+            notices=[*filter(None, [saving.notice, spec.density_notice, notice])],
         )

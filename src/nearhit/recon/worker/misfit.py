@@ -1,54 +1,63 @@
-"""How well the finished volume explains the scan."""
+"""How well the finished volumes explain the scan, and whether to doubt them."""
 
+from contextlib import suppress
 from typing import NamedTuple
+
+import numpy as np
 
 from nearhit.backends.cpu.backend import CpuBackend
 from nearhit.backends.cpu.measuring import project_columns, share_of_zeros
-from nearhit.backends.cpu.state import Volume
-from nearhit.errors import NearhitError
+from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.lamino.checks.floor import check_floor
+from nearhit.lamino.checks.unexplained import check_explained, pixel_noise
 from nearhit.lamino.solver.misfit import Probe
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.spec import JobSpec
 
 
-class Refused(NearhitError):
-    """The floor has spoilt a solved volume. Every node raises it."""
-
-
 class Measured(NamedTuple):
+    """Of one volume. The figures are those of `RunReport`."""
+
     misfit: float | None = None
-    notices: tuple[str, ...] = ()
-    refusal: str = ""
+    noise_misfit: float | None = None
+    doubt: str = ""
+    notice: str = ""
 
 
-def measure_misfit(
-    backend: CpuBackend, spec: JobSpec, findings: Findings, volume: Volume
-) -> Measured:
-    """Collective. Only the leader gets the figure, or a refusal if the floor spoilt the volume.
+def measure_volumes(backend: CpuBackend, spec: JobSpec, findings: Findings) -> list[Measured]:
+    """Collective. One for each volume, but only the leader's hold anything."""
+    return [
+        _measure(backend, spec, findings, number)
+        if not spec.problem.direct and (spec.request.checks or not number)
+        else Measured()
+        for number in range(len(spec.volumes))
+    ]
 
-    A job that an earlier release began may have kept no pixels to compare with, and gets none.
-    """
-    probe = Probe(backend.geometry)
+
+def _measure(backend: CpuBackend, spec: JobSpec, findings: Findings, number: int) -> Measured:
+    """A job whose registry was lost may have no pixels to compare with, and gets no figures."""
+    probe, volume, samples = Probe(backend.geometry), backend.volumes[number], None
     with backend.timer.timed("misfit"):
         columns = project_columns(backend, probe, volume)
-        zeros = share_of_zeros(backend, volume) if floor_can_move_mass(spec) else None
-        if (
-            backend.team.rank
-            or (samples := probe.from_bytes(findings.samples.get() or b"")) is None
-        ):
-            return Measured()
-        notices = []
-        if zeros is not None:
-            residual, survey = probe.residual(samples, columns), spec.survey
-            noise = max(survey.tv_noise, survey.whole_noise)
-            try:
-                notices = check_floor(samples[:, 0], residual, noise, zeros)
-            except NearhitError as error:
-                return Measured(refusal=str(error))
-        return Measured(probe.misfit(samples, columns), tuple(notices))
+        zeros = share_of_zeros(backend, volume) if _floor_can_move_mass(spec) else None
+    with suppress(RegistryUnavailable):  # any that exist are in the leader's memory
+        samples = None if backend.team.rank else probe.from_bytes(findings.samples.get() or b"")
+    if samples is None:
+        return Measured()
+    misfit, survey, doubt, notice = probe.misfit(samples, columns), spec.survey, "", ""
+    if zeros is not None:
+        noise = max(survey.tv_noise, survey.whole_noise)
+        doubt, notice = check_floor(samples[:, 0], probe.residual(samples, columns), noise, zeros)
+    size = float(np.sqrt(np.square(samples[:, 0], dtype="f8").mean()))
+    if spec.frame_noise is None or not size:
+        return Measured(misfit, None, doubt, notice)
+    noise_misfit, problem = pixel_noise(spec.frame_noise, survey.noise) / size, spec.problem
+    if spec.request.checks:
+        solve = problem.iterations, problem.tv_weights[number]
+        doubt = doubt or check_explained(misfit, noise_misfit, *solve)
+    return Measured(misfit, noise_misfit, doubt, notice)
 
 
-def floor_can_move_mass(spec: JobSpec) -> bool:
+def _floor_can_move_mass(spec: JobSpec) -> bool:
     asked, has_floor = spec.request, spec.problem.nonnegative
     return bool(asked.checks and asked.tilt and spec.survey.is_wide and has_floor)

@@ -2,7 +2,7 @@
 
 import os
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from functools import partial
 from itertools import pairwise
 from pathlib import Path
@@ -14,17 +14,17 @@ import numpy as np
 from nearhit.backends.cpu.backend import CpuBackend
 from nearhit.backends.cpu.state import Volume
 from nearhit.cluster.membership.member import Member
-from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
 from nearhit.parallel import parallel_map
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.parts import Parts
 from nearhit.recon.job.relay import Files, RelayedWriter, VolumeSink
 from nearhit.recon.job.spec import JobSpec
-from nearhit.recon.worker.misfit import Measured, Refused, floor_can_move_mass, measure_misfit
+from nearhit.recon.worker.misfit import Measured, measure_volumes
 from nearhit.scans.volumes import staging, writing
 from nearhit.scans.volumes.spec import VolumeSpec
 from nearhit.scans.volumes.staging import Draft
+from nearhit.scans.volumes.target import doubtful_name
 from nearhit.spans import length, shifted
 from nearhit.state.errors import DiskFailed
 from nearhit.state.ledger import job_of
@@ -48,8 +48,8 @@ def write_and_measure(
     files: Files,
     findings: Findings,
     drafts: list[Draft],
-) -> tuple[list[str], Measured]:
-    """Collective. Returns `NODE:PATH` for each file that stays on this node, and the misfit.
+) -> tuple[dict[str, str], list[Measured]]:
+    """Collective. Returns the doubt of each `NODE:PATH` that stays here, and each volume's misfit.
 
     Writing waits for disks and measuring for the network, so they overlap where memory allows.
     """
@@ -57,36 +57,32 @@ def write_and_measure(
     begun = [files.begin(*pair) for pair in pairs] if spec.gathered and not mesh.rank else []
     begun = mesh.share(begun, list[bool])
 
-    def judge() -> Measured:
-        each = [measure_misfit(backend, spec, findings, volume) for volume in solved]
-        if refusal := mesh.share(next(filter(None, (one.refusal for one in each)), ""), str):
-            raise Refused(refusal)
-        return Measured(each[0].misfit, next(filter(None, (one.notices for one in each)), ()))
+    mine = [_Rows(backend, spec, volume) for volume in solved]
 
-    def measure() -> Measured:
-        if floor_can_move_mass(spec):
-            return judge()
-        with suppress(RegistryUnavailable):  # the pixels to compare with are kept there
-            if not spec.problem.direct:
-                return measure_misfit(backend, spec, findings, solved[0])
-        return Measured()
+    def measure() -> list[Measured]:
+        found = measure_volumes(backend, spec, findings)
+        return [each._replace(doubt=each.doubt or spec.doubt) for each in found]
 
-    def write() -> list[Draft]:
-        mine = [_Rows(backend, spec, volume) for volume in solved]
-        if spec.out_on_nodes:
-            return _write_parts(node, spec, mine, drafts[0])
+    def write() -> None:
         for rows, draft, volume, due in zip(mine, drafts, spec.solved_volumes, begun, strict=True):
             if due and length(rows.place):
                 files.write(draft, partial(rows.write, volume, rows.place.start))
-        return []
 
-    steps: list[Callable[[], Any]] = [measure, write]
-    unlimited = node.memory is None and backend.store.budget.window is None
-    measured, parts = parallel_map(lambda step: step(), steps, 2 if unlimited else None)
-    if spec.out_on_nodes:
-        mesh.barrier()  # no part replaces an earlier one until all are whole
-        _name_parts(node, parts)
-    return [f"{node.name}:{part.spec.path}" for part in parts], measured
+    if spec.gathered:
+        steps: list[Callable[[], Any]] = [measure, write]
+        unlimited = node.memory is None and backend.store.budget.window is None
+        return {}, parallel_map(lambda step: step(), steps, 2 if unlimited else None)[0]
+    measured = measure()  # first, since it decides the parts' names
+    doubts = mesh.share([each.doubt for each in measured], list[str])
+    volumes = [
+        msgspec.structs.replace(volume, path=doubtful_name(Path(volume.path))) if doubt else volume
+        for volume, doubt in zip(spec.solved_volumes, doubts, strict=True)
+    ]
+    parts = _write_parts(node, volumes, mine, drafts[0])
+    mesh.barrier()  # no part replaces an earlier one until all are whole
+    _name_parts(node, parts)
+    names = [f"{node.name}:{part.spec.path}" for part in parts]
+    return dict(zip(names, doubts, strict=False)), measured
 
 
 class _Rows:
@@ -151,14 +147,16 @@ def _cuts(span: range, step: int) -> list[int]:
     return [span.start, *range(span.start - span.start % step + step, span.stop, step), span.stop]
 
 
-def _write_parts(node: Member, spec: JobSpec, mine: list[_Rows], like: Draft) -> list[Draft]:
+def _write_parts(
+    node: Member, volumes: list[VolumeSpec], mine: list[_Rows], like: Draft
+) -> list[Draft]:
     """Whole drafts, which have no names yet. `like` gives the run and the epoch."""
     here, place, drafts = Parts(node.data_dir), mine[0].place, []
     if not length(place):
         return []
-    with _on_own_disk(), staging.explained(spec.volumes[0]):
+    with _on_own_disk(), staging.explained(volumes[0]):
         here.declare(like.run, like.epoch)
-    for volume, rows in zip(spec.solved_volumes, mine, strict=True):
+    for volume, rows in zip(volumes, mine, strict=True):
         part = _part(volume, place, here.folder(job_of(like.run)), like.run)
         if os.path.lexists(part.path) and not part.overwrite:
             staging.check(part)  # it refuses, and another team would be no remedy

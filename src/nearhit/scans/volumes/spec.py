@@ -9,8 +9,8 @@ from nearhit.errors import NearhitError
 
 SaveFormat = Literal["h5", "tiff", "zarr"]
 
-_SUFFIXES: dict[str, SaveFormat] = {".zarr": "zarr", ".tif": "tiff", ".tiff": "tiff"}
-_SUFFIXES |= dict.fromkeys((".h5", ".hdf5", ".hdf", ".nxs"), "h5")
+SUFFIXES: dict[str, SaveFormat] = {".zarr": "zarr", ".tif": "tiff", ".tiff": "tiff"}
+SUFFIXES |= dict.fromkeys((".h5", ".hdf5", ".hdf", ".nxs"), "h5")
 
 
 class VolumeSpec(msgspec.Struct, frozen=True):
@@ -28,8 +28,8 @@ class VolumeSpec(msgspec.Struct, frozen=True):
 
 def format_for(path: str, asked: SaveFormat | None = None) -> SaveFormat:
     """The format that was asked for, or else the one that the path's suffix names, or HDF5."""
-    named = _SUFFIXES.get(os.path.splitext(os.path.normpath(path))[1].lower())
-    if asked not in (None, *_SUFFIXES.values()):
+    named = SUFFIXES.get(os.path.splitext(os.path.normpath(path))[1].lower())
+    if asked not in (None, *SUFFIXES.values()):
         raise NearhitError(f"--save-format must be h5, tiff or zarr, not {asked!r}")
     if asked and named and asked != named:
         raise NearhitError(f"--save-format {asked} doesn't fit the name {path}")

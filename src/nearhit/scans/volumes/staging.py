@@ -15,6 +15,7 @@ import shutil
 import tempfile
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
+from itertools import chain
 from pathlib import Path
 
 import msgspec
@@ -29,7 +30,7 @@ from nearhit.scans.volumes import pyramid
 from nearhit.scans.volumes.formats import create_empty
 from nearhit.scans.volumes.reading import open_volume
 from nearhit.scans.volumes.spec import VolumeSpec
-from nearhit.scans.volumes.target import check_replaceable, swap, target_of
+from nearhit.scans.volumes.target import check_replaceable, doubtful_places, swap, target_of
 
 _SPARE_BYTES = 1 << 20
 _FORBIDDEN = (errno.EACCES, errno.EPERM, errno.EROFS)
@@ -102,6 +103,7 @@ def check(spec: VolumeSpec, inputs: Iterable[str] = ()) -> None:
             if Path(name).resolve().is_relative_to(target.resolve()):
                 raise NearhitError(f"the output {target} would replace the input {name}")
         check_replaceable(spec)
+        _check_not_doubted_before(spec)
         with tempfile.TemporaryFile(dir=target.parent) as probe:
             probe.write(b"probe")
         levels = pyramid.shapes(spec.shape) if spec.format == "zarr" else [spec.shape]
@@ -112,6 +114,17 @@ def check(spec: VolumeSpec, inputs: Iterable[str] = ()) -> None:
         raise NearhitError(
             f"{target} needs {needed / 1e9:.3g} GB, but its disk has {free / 1e9:.3g} GB free"
         )
+
+
+def _check_not_doubted_before(spec: VolumeSpec) -> None:
+    """Or a scheduler that retries failed commands would make the same volume again and again."""
+    job = spec.parameters.get("job")
+    for place in doubtful_places(spec) if job and not spec.overwrite else ():
+        if (_run_of(place.path) or "").startswith(f"{job}."):
+            raise NearhitError(
+                f"{place.path} already holds this job's volume, which a check doubted; change the "
+                "options as that run advised, or pass --overwrite to solve it again"
+            )
 
 
 def _bytes_in(stage: Path) -> int:
@@ -145,12 +158,22 @@ def is_prepared(spec: VolumeSpec, run: str) -> bool:
 
 @waits.on(waits.VOLUME)
 def is_published(spec: VolumeSpec, run: str) -> bool:
-    """Whether this run has given the volume its name already. It may have failed just after."""
+    return bool(published_path(spec, run))
+
+
+@waits.on(waits.VOLUME)
+def published_path(spec: VolumeSpec, run: str) -> str | None:
+    """The name that this run has given the volume, if any. It may have failed just after."""
     nfs.refresh_way_to(target_of(spec))
-    if os.path.isfile(spec.path) or os.path.isdir(spec.path):
-        with suppress(NearhitError), open_volume(spec.path) as found:
-            return found.run == run
-    return False
+    places = chain([spec], doubtful_places(spec))
+    return next((place.path for place in places if _run_of(place.path) == run), None)
+
+
+def _run_of(path: str) -> str | None:
+    if os.path.isfile(path) or os.path.isdir(path):
+        with suppress(NearhitError), open_volume(path) as found:
+            return found.run
+    return None
 
 
 @waits.on(waits.VOLUME)
@@ -191,12 +214,13 @@ def _create(draft: Draft, wanted: VolumeSpec) -> None:
 
 
 @waits.on(waits.VOLUME)
-def publish(draft: Draft) -> None:
-    """Give a whole volume its name."""
-    target = target_of(draft.spec)
+def publish(draft: Draft, is_doubtful: bool = False) -> str:
+    """Give a whole volume its name, or one that marks it as doubtful. Returns that path."""
+    spec = _doubtful_place(draft.spec) if is_doubtful else draft.spec
+    target = target_of(spec)
     _check_current(draft)
     try:
-        check_replaceable(draft.spec)
+        check_replaceable(spec)
     except NearhitError as error:
         raise NearhitError(f"{error} (the new volume is kept at {draft.volume})") from None
     if draft.volume.is_dir() and os.path.lexists(target):
@@ -206,6 +230,17 @@ def publish(draft: Draft) -> None:
         draft.volume.rename(target)
     sync_folder(target.parent)
     shutil.rmtree(draft.folder / _CLAIMED, ignore_errors=True)  # the old volume, by now
+    return spec.path
+
+
+def _doubtful_place(spec: VolumeSpec) -> VolumeSpec:
+    """Nothing stands in its way: it takes a free name, unless it may overwrite the first."""
+    places = list(doubtful_places(spec))
+    with suppress(NearhitError):
+        if not os.path.islink(places[0].path):
+            check_replaceable(places[0])
+            return places[0]
+    return places[-1]
 
 
 @waits.on(waits.VOLUME)

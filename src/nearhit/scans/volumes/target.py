@@ -2,25 +2,46 @@
 
 import os
 import re
+from collections.abc import Iterator
 from contextlib import suppress
+from itertools import count
 from pathlib import Path
 
 import psutil
+from msgspec.structs import replace
 
 from nearhit import libc, outputs, waits
 from nearhit.cluster.disk import nfs
 from nearhit.errors import NearhitError
 from nearhit.scans.volumes.formats import PARAMETERS_FILE
-from nearhit.scans.volumes.spec import VolumeSpec
+from nearhit.scans.volumes.spec import SUFFIXES, VolumeSpec
 
 _REPLACEABLE = re.compile(r"recon_[0-9]+\.tiff|\.z(group|attrs|metadata)|\.DS_Store|\.(_|nfs).*")
 """In a volume's folder: its own files, and the litter of file browsers and of NFS."""
+_LONGEST_STEM = 230  # bytes, which leaves room for a mark and a suffix
 
 
 @waits.on(waits.VOLUME)
 def target_of(spec: VolumeSpec) -> Path:
     """A link stays, and the volume goes where it leads."""
     return Path(os.path.realpath(spec.path) if os.path.islink(spec.path) else spec.path)
+
+
+def doubtful_name(path: Path, number: int = 1) -> str:
+    """`NAME.doubtful.h5` for `NAME.h5`, and then `NAME.doubtful-2.h5`."""
+    suffix = path.suffix if path.suffix.lower() in SUFFIXES else ""
+    stem = path.name.removesuffix(suffix).encode()[:_LONGEST_STEM].decode(errors="ignore")
+    mark = "doubtful" if number == 1 else f"doubtful-{number}"
+    return str(path.parent / f"{stem}.{mark}{suffix}")
+
+
+@waits.on(waits.VOLUME)
+def doubtful_places(spec: VolumeSpec) -> Iterator[VolumeSpec]:
+    """Where the volume may go if a check doubts it: the names that are taken, then a free one."""
+    for number in count(1):
+        yield (place := replace(spec, path=doubtful_name(target_of(spec), number)))
+        if not os.path.lexists(place.path):
+            return
 
 
 @waits.on(waits.VOLUME)

@@ -183,17 +183,21 @@ class Writer:
 
 
 @waits.on(waits.VOLUME)
-def finish(draft: Draft) -> None:
-    """Give the volume its name, once every row is committed. Harmless if that has been done."""
-    if not staging.is_published(draft.spec, draft.run):
+def finish(draft: Draft, is_doubtful: bool = False) -> str:
+    """Give the volume its name, once every row is committed. Harmless if that has been done.
+
+    Returns its path, which is not the one asked for if it is doubtful.
+    """
+    if not (path := staging.published_path(draft.spec, draft.run)):
         try:
             with explained(draft.spec):
                 Writer(draft).complete()
-                staging.publish(draft)
+                path = staging.publish(draft, is_doubtful)
         except NearhitError:
-            if not staging.is_published(draft.spec, draft.run) or draft.folder.exists():
+            if not (path := staging.published_path(draft.spec, draft.run)) or draft.folder.exists():
                 raise  # or else another command has finished it meanwhile
     staging.abandon(draft.spec, draft.run)
+    return path
 
 
 def _aligned(shape: tuple[int, ...]) -> np.ndarray:
