@@ -174,6 +174,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | Entry | Summary | Replaced |
 |---|---|---|
 | [declared-waits](declared-waits.md) | Code is marked with what it waits for; watchdogs no longer go by modules' names |  |
+| [engine](engine.md) | One engine decides, and a backend, a team and a band store do the work, in a worker and in `nearhit.solve` alike |  |
 
 ## Bugs
 
