@@ -2,15 +2,12 @@
 
 import errno
 import os
-from pathlib import Path
 
 import pytest
 
 from nearhit.cluster.disk import direct
-from nearhit.state.disks.store import PackStore
 from nearhit.state.offload import transfers
 from nearhit.state.packs import PAGE, aligned_buffer
-from nearhit.state.saves.saver import link_saves
 
 
 @pytest.fixture
@@ -53,19 +50,3 @@ def test_offloaded_state_moves_in_pieces_that_direct_io_refuses(direct_file):
     transfers.transfer(direct_file, sent, pieces, write=True)
     transfers.transfer(direct_file, received, pieces, write=False)
     assert received == sent
-
-
-def test_another_run_takes_over_packs_where_links_cannot_cross_folders(rig, monkeypatch):
-    def link(source, target, link=os.link):
-        if Path(source).parent != Path(target).parent:
-            raise OSError(errno.EPERM, "Operation not permitted")
-        link(source, target)
-
-    def contents(store):
-        return {pack: (store.folder / pack).read_bytes() for pack in store.packs()}
-
-    rig.save(rig.new_epoch(), 1)
-    monkeypatch.setattr(os, "link", link)
-    link_saves(rig, rig.ledger.read().run, "other.1")
-    for store in map(rig.store, rig.nodes):
-        assert contents(PackStore(store.data_dir, "other.1")) == contents(store) != {}

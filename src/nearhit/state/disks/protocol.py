@@ -97,13 +97,7 @@ class Sweep(_Message, frozen=True):
     """The sender's own word that the run has finished, for a registry that takes no writes."""
 
 
-class Link(_Message, frozen=True):
-    """Give the request's run the packs of another, without copying them."""
-
-    source: RunName
-
-
-Broadcast = List | Collect | KeepReceipt | Sweep | Link
+Broadcast = List | Collect | KeepReceipt | Sweep
 
 
 class Relay(_Message, frozen=True):

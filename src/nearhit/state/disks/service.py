@@ -128,8 +128,6 @@ class StateService:
                     store.collect(peers.epoch_to_write, iteration, keep, receipt, spared)
                 case protocol.KeepReceipt(receipt):
                     store.keep_receipt(receipt)
-                case protocol.Link(source):
-                    store.link_packs_of(source, working)
                 case protocol.Sweep(finished=True):
                     self._discard(peers.run)
                 case protocol.Sweep() if store.folder.exists():

@@ -14,14 +14,14 @@ import os
 import re
 import shutil
 import threading
-from collections.abc import Callable, Collection
+from collections.abc import Collection
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
 from nearhit.clock import awake
 from nearhit.cluster.disk import nfs
-from nearhit.cluster.disk.files import draft, link_or_copy, sync_folder
+from nearhit.cluster.disk.files import draft, sync_folder
 from nearhit.state.errors import Fenced
 from nearhit.state.packs import PackReader, PackWriter
 from nearhit.state.steps import reached
@@ -209,12 +209,6 @@ class PackStore:
         for name in names:
             reached("collect.deleting", folder=str(self.folder), pack=name)
             (self.folder / name).unlink(missing_ok=True)
-
-    def link_packs_of(self, run: str, working: Callable[[], None] = lambda: None) -> None:
-        """Those that this disk holds of another run. A pack never changes, so both may have it."""
-        source = PackStore(self.data_dir, run)
-        for pack in source.packs():
-            link_or_copy(source.folder / pack, self.folder / pack, working)
 
     def discard(self) -> None:
         reached("discard.deleting", folder=str(self.folder))

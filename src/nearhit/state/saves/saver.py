@@ -470,14 +470,6 @@ def free_space(cluster: Cluster, members: list[Member]) -> list[tuple[Member, pr
     return [(member, space) for member, space in answers if space]
 
 
-def link_saves(cluster: Cluster, source: str, run: str) -> None:
-    """Give `run` the packs of the run `source`, on every disk that can. Check what it has then."""
-    Peers(cluster.secret, run, None).broadcast(protocol.Link(source), live_disks(cluster.members()))
-    for store in shared_stores(cluster.folder, source):
-        with suppress(OSError):
-            PackStore(store.data_dir, run).link_packs_of(source)
-
-
 def discard(cluster: Cluster, job: str, run: str | None = None) -> None:
     """Delete a run's state, ending it if it is unfinished. Nodes that are down do so later."""
     record = Ledger(cluster.registry, job).mark_discarded(run)
