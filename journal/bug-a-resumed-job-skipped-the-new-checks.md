@@ -1,6 +1,7 @@
 ---
 topic: Bugs
 summary: A job that 0.2.0 had examined skipped every check that came later
+replaced: The stop, by [knowing-a-job-by-its-request](knowing-a-job-by-its-request.md)
 ---
 
 # A job that 0.2.0 had examined skipped every check that came later

@@ -43,3 +43,4 @@ All were found, with the same problem and volumes. The tests resume an archive o
 - `--beam steady` is now part of the request, even where it changes nothing.
 - 0.3.0 started a job of 0.2.0 afresh if it corrected the scan differently. Such a job now goes on with its own corrections, and says so.
   In the archived case the two volumes differ by 0.24%. The faults that the stored job itself shows, no TV and false layers, still keep it from resuming.
+- 0.3.0 stopped such a job if its geometry failed the newer checks. It now goes on, and its volume is [doubtful](doubtful-volumes.md).

@@ -56,6 +56,8 @@ class Findings:
 
     def __init__(self, registry: Registry, run: str) -> None:
         self.settled = _Finding(registry, finding_key(run, "settled"), Settled)
+        self.doubt = _Finding(registry, finding_key(run, "doubt"), str)
+        """What the checks hold against an inherited geometry. Empty if it has passed them."""
         self.samples = _Finding(registry, finding_key(run, "samples"), bytes)
         """The pixels for the misfit, so that the end of the job need not read the scan."""
         self.content = _Finding(registry, finding_key(run, "content"), bytes)

@@ -66,7 +66,7 @@ class Examination:
         """Collective. The job as it is to be solved."""
         asked, mesh, g = self._asked, self._mesh, self._asked.problem.geometry
         if asked.settled:
-            return asked
+            return replace(asked, doubt=asked.doubt or self._doubt(asked.settled, files))
         request = asked.request
         settled = self._findings.settled.get() if mesh.rank == 0 else None
         is_moot = not (request.checks or request.aligns or None in (request.axis, request.roll))
@@ -80,6 +80,21 @@ class Examination:
             settling.check_room(self._cluster, self._job, asked, asked.settle(settled), self._team)
             settled = self._keep(settled)
         return asked.settle(mesh.share(settled, Settled))
+
+    def _doubt(self, settled: Settled, files: Files) -> str:
+        """Collective. An inherited geometry has passed few checks, but the saves fit no other."""
+        asked, leads = self._asked, self._mesh.rank == 0
+        if asked.inherited < 0 or not asked.request.checks:
+            return ""
+        known = self._findings.doubt.get() if leads else None
+        if self._mesh.share(known is not None, bool):
+            return known or ""
+        given = replace(asked.request, axis=settled.axis, roll=settled.roll)
+        try:
+            self._settle(replace(asked, request=given), files)
+        except settling.Unfit as refusal:
+            return self._findings.doubt.keep(f"{refusal}. An earlier release began this job")
+        return self._findings.doubt.keep("") if leads else ""
 
     def _keep(self, settled: Settled) -> Settled:
         """With its grid, so that no later release chooses another."""
@@ -130,11 +145,19 @@ class Examination:
             if self._mesh.rank:
                 self._help(examiner)
                 return None
-            settled = settling.settle(spec, sampling, lambda each: self._deal(examiner, each))
+            try:
+                settled = settling.settle(spec, sampling, lambda each: self._deal(examiner, each))
+            except settling.Unfit:
+                if spec.settled:  # then the job goes on
+                    self._dismiss()
+                raise
+        self._dismiss()
+        return settled
+
+    def _dismiss(self) -> None:
         dismissal = (_TASKS, next(self._rounds), 0)
         for rank in self._examiners[1:]:
             self._send(rank, dismissal, None)
-        return settled
 
     def _shares(self, views: np.ndarray) -> list[slice]:
         """Which of these sorted views each node reads."""

@@ -6,6 +6,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 
 import msgspec
+from msgspec.structs import replace
 
 from nearhit.backends.cpu.backend import CpuBackend
 from nearhit.clock import awake
@@ -23,6 +24,7 @@ from nearhit.recon.worker.output import write_and_measure
 from nearhit.recon.worker.saving import Saving
 from nearhit.recon.worker.team import Team
 from nearhit.scans.volumes.staging import Draft
+from nearhit.scans.volumes.target import is_doubtful_name
 from nearhit.state.ledger import Ledger
 from nearhit.state.records import JobRecord
 from nearhit.team import silence
@@ -57,7 +59,7 @@ class Finishing:
         """Only the last step needs the registry, and the command need not wait for that."""
         backend, mesh, files = self.backend, self.mesh, self.files
         with backend.timer.timed("write"):
-            spec = files.latest_spec().settle(spec.settled)
+            spec = replace(files.latest_spec().settle(spec.settled), doubt=spec.doubt)
             drafts = [Draft(volume, self.record.run, self.record.epoch) for volume in spec.volumes]
             parts, measured = write_and_measure(
                 backend, mesh, self.team.members[mesh.rank], spec, files, self.findings, drafts
@@ -89,7 +91,8 @@ class Finishing:
         named = {}
         for draft, each in zip(drafts, measured, strict=True):
             path = self.files.finish(draft, is_doubtful=bool(each.doubt))
-            named[path] = each.doubt or ("" if path == draft.spec.path else _DOUBTED_BEFORE)
+            was_doubted = path != draft.spec.path and is_doubtful_name(path)
+            named[path] = each.doubt or (_DOUBTED_BEFORE if was_doubted else "")
         return named
 
     def _record_done(self, spec: JobSpec, report: RunReport) -> bool:

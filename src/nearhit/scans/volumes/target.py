@@ -35,6 +35,10 @@ def doubtful_name(path: Path, number: int = 1) -> str:
     return str(path.parent / f"{stem}.{mark}{suffix}")
 
 
+def is_doubtful_name(path: str) -> bool:
+    return bool(re.search(r"\.doubtful(-\d+)?(\.\w+)?$", path))
+
+
 @waits.on(waits.VOLUME)
 def doubtful_places(spec: VolumeSpec) -> Iterator[VolumeSpec]:
     """Where the volume may go if a check doubts it: the names that are taken, then a free one."""
