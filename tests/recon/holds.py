@@ -6,8 +6,7 @@ import time
 from pathlib import Path
 
 from nearhit.cluster import jobs
-from nearhit.recon import driver
-from nearhit.recon.command import stopping
+from nearhit.recon.command import new_job, stopping
 from nearhit.recon.worker import elector, epoch, finishing, saving
 from nearhit.state.saves.saver import Saver
 from tests.faults.recorder import around
@@ -61,7 +60,7 @@ def install(folder):
                 hold(Path(folder, "signalled").exists)
 
     if phase == "opening":
-        hold_at(driver, "screen")
+        hold_at(new_job, "corrected")
     if phase == "electing":
         hold_at(elector.Elector, "next_epoch")
     if phase == "loading":

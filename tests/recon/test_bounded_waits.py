@@ -14,7 +14,7 @@ from nearhit.cluster.handle import Cluster
 from nearhit.cluster.registry import base
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.cluster.registry.rolling import RollingRecord
-from nearhit.recon.command import errand
+from nearhit.recon.command import background_call
 from nearhit.recon.job import file_waits, parts
 from nearhit.recon.job.records import Progress
 from nearhit.recon.worker import saving
@@ -46,7 +46,7 @@ os._exit(0)
     assert said.endswith("still watched: []\n")
 
 
-def test_an_errand_calls_back_on_the_callers_thread_and_sees_its_errors():
+def test_a_background_call_calls_back_on_the_callers_thread_and_sees_its_errors():
     threads = []
 
     def watcher(progress):
@@ -58,10 +58,10 @@ def test_an_errand_calls_back_on_the_callers_thread_and_sees_its_errors():
             tell(Progress("", 1))
         return "done"
 
-    assert errand.run(task, watcher) == "done" and threads == [threading.current_thread()]
+    assert background_call.run(task, watcher) == "done" and threads == [threading.current_thread()]
 
 
-def test_ctrl_c_ends_an_errand_before_the_caller_goes_on():
+def test_ctrl_c_ends_a_background_call_before_the_caller_goes_on():
     ended = []
 
     def task(tell):
@@ -74,18 +74,18 @@ def test_ctrl_c_ends_an_errand_before_the_caller_goes_on():
             ended.append(True)
 
     with pytest.raises(KeyboardInterrupt):
-        errand.run(task, lambda _: None)
+        background_call.run(task, lambda _: None)
     assert ended
 
 
-def test_an_errand_is_not_stopped_by_the_programs_own_waits(tmp_path, monkeypatch):
+def test_a_background_call_is_not_stopped_by_the_programs_own_waits(tmp_path, monkeypatch):
     for name in ("LONGEST", "LOOK"):
         monkeypatch.setattr(file_waits, name, 0.05)
-    monkeypatch.setattr(errand, "GRACE", 0.05)
+    monkeypatch.setattr(background_call, "GRACE", 0.05)
     os.mkfifo(pipe := tmp_path / "pipe")
     (reader := threading.Thread(target=pipe.read_bytes)).start()
     try:
-        errand.run(lambda _: time.sleep(1), print)
+        background_call.run(lambda _: time.sleep(1), print)
     finally:
         pipe.write_bytes(b"")
         reader.join()

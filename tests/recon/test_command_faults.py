@@ -2,6 +2,7 @@
 
 import json
 import os
+import pkgutil
 import shutil
 import signal
 import subprocess
@@ -15,7 +16,6 @@ import nearhit
 from nearhit import NearhitError
 from nearhit.cluster.launch import local
 from nearhit.cluster.membership import control
-from nearhit.recon import driver
 from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.scans import open_scan
 from nearhit.scans.source import ScanSource
@@ -79,17 +79,17 @@ def test_a_scan_that_changes_once_it_is_saved_does_no_harm(cluster, scans, tmp_p
     assert distance(read(tmp_path / "v.h5"), read(tmp_path / "wanted.h5")) < 1e-4
 
 
-@pytest.mark.parametrize("step", ["make_job", "check_nodes"])
+@pytest.mark.parametrize("step", ["new_job.make_job", "run.check_nodes"])
 def test_a_scan_that_changes_before_the_nodes_read_it_is_refused(
     cluster, scans, tmp_path, monkeypatch, step
 ):
-    original = getattr(driver, step)
+    original = pkgutil.resolve_name(step := f"nearhit.recon.command.{step}")
 
     def overwrite_first(*arguments):
         shutil.copyfile(scans[1], scans[0])
         return original(*arguments)
 
-    monkeypatch.setattr(driver, step, overwrite_first)
+    monkeypatch.setattr(step, overwrite_first)
     with pytest.raises(NearhitError, match=r"scan\.h5 has changed"):
         solve(cluster, scans[0], tmp_path / "v.h5")
 
@@ -105,7 +105,7 @@ def test_a_scan_with_a_new_date_and_the_same_content_is_read(
             os.replace(shutil.copyfile(scans[0], tmp_path / "copy.h5"), scans[0])
         os.utime(scans[0], (1, 1))
 
-    monkeypatch.setattr(driver, "check_nodes", renew)
+    monkeypatch.setattr("nearhit.recon.command.run.check_nodes", renew)
     solve(cluster, scans[0], tmp_path / "v.h5", iterations=5)
     assert distance(read(tmp_path / "v.h5"), read(tmp_path / "wanted.h5")) < 1e-4
 

@@ -22,8 +22,8 @@ STALLER = """
 import os, sys, time
 from nearhit.recon.job import file_waits
 from nearhit.cli import stuck
-from nearhit.recon.command import errand
-stuck.GRACE = errand.GRACE = 2
+from nearhit.recon.command import background_call
+stuck.GRACE = background_call.GRACE = 2
 file_waits.NOTICE_SECONDS, file_waits.LONGEST, file_waits.LOOK = 1, {longest}, 0.1
 
 def hook(event, arguments):

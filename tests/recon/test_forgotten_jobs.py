@@ -45,7 +45,7 @@ def test_the_search_for_a_commands_job_passes_it_by(asked, tmp_path, status):
     assert command.find(list_jobs(cluster.registry)) == command.job
 
 
-def test_so_do_the_search_for_rivals_and_the_list(scan, tmp_path):
+def test_so_do_the_search_for_conflicts_and_the_list(scan, tmp_path):
     with local.private(tmp_path / "cluster", 1) as cluster:
         half_forgotten(cluster, "failed")
         options = {"slices": 16, "iterations": 2, "cluster": cluster.spec}

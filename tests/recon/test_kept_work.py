@@ -13,7 +13,6 @@ import pytest
 import nearhit
 from nearhit import NearhitError
 from nearhit.cluster.launch import local
-from nearhit.recon import driver
 from nearhit.recon.command.watching import Watch
 from nearhit.recon.job.records import JobRecords
 from nearhit.recon.job.run_report import RunReport
@@ -155,7 +154,7 @@ def test_a_job_that_ends_as_its_command_returns_is_collected(cluster, solve, lea
         Watch(cluster, job, None, None, None, None).start()
         ended.append(finished(cluster, job))
 
-    monkeypatch.setattr(driver, "check_nodes", end_first)
+    monkeypatch.setattr("nearhit.recon.command.run.check_nodes", end_first)
     assert solve().job == job
     assert Ledger(cluster.registry, job).read().run == ended[0].run
 

@@ -9,8 +9,7 @@ import pytest
 
 import nearhit
 from nearhit import NearhitError
-from nearhit.recon import driver
-from nearhit.recon.command import same_request
+from nearhit.recon.command import new_job, same_request
 from nearhit.scans import frames, open_scan
 from nearhit.scans import scan as scans
 from nearhit.scans.screening import screen as screening
@@ -58,7 +57,7 @@ def test_a_resumed_job_keeps_its_mends_without_screening_again(scan, tmp_path, m
         file["exchange/data"][40] = 0
     with gate.shut(200), pytest.raises(KeyboardInterrupt):
         solve(path, progress=interrupt)
-    monkeypatch.setattr(driver, "corrected", None)
+    monkeypatch.setattr(new_job, "corrected", None)
     report = solve(path)
     assert report.resumed_from and [frame.index for frame in report.left_out] == [21, 40]
 
@@ -100,7 +99,7 @@ def test_one_changed_pixel_makes_another_job_and_keeps_the_first(interrupted, tm
 
 def test_a_change_before_the_nodes_read_is_refused(scan, tmp_path, monkeypatch):
     path = shutil.copy(scan, tmp_path / "scan.h5")
-    monkeypatch.setattr(driver, "check_nodes", lambda *_: os.utime(path, (1, 1)))
+    monkeypatch.setattr("nearhit.recon.command.run.check_nodes", lambda *_: os.utime(path, (1, 1)))
     with pytest.raises(NearhitError, match=r"scan\.h5 has changed"):
         solve(path)
 

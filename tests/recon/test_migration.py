@@ -14,7 +14,7 @@ import pytest
 import nearhit
 from nearhit import DoubtfulVolume, NearhitError
 from nearhit.cluster.handle import Cluster
-from nearhit.recon import driver
+from nearhit.recon.command import new_job
 from nearhit.recon.command.same_request import Asked
 from nearhit.recon.job.identity import identity_of
 from nearhit.recon.job.migration import read_spec
@@ -51,7 +51,7 @@ def saved(tmp_path, monkeypatch, gate):
     def refuse(*_, **__):
         raise NearhitError("today's screening refuses it")
 
-    monkeypatch.setattr(driver, "corrected", refuse)
+    monkeypatch.setattr(new_job, "corrected", refuse)
     (tmp_path / "sitecustomize.py").write_text(gate.code + NO_EXAMINATION)
     monkeypatch.setenv("PYTHONPATH", str(tmp_path))
     with unpacked(ARCHIVE, FOLDER):

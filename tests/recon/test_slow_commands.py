@@ -65,7 +65,7 @@ def test_a_slow_disk_is_not_taken_for_a_cut_link(calls, monkeypatch):
     monkeypatch.setattr(commands, "_ANSWER_SECONDS", SILENT, raising=False)
     stamp = MagicMock()
     stamp.check.side_effect = lambda _: time.sleep(3 * SILENT)
-    calls.serve(serving.Relay("job", MagicMock(), MagicMock(), stamp).answer)
+    calls.serve(serving.Relay("job", MagicMock(), MagicMock(stamp=stamp)).answer)
     assert not notices_during(calls, asked.CheckScan(""))
     assert stamp.check.call_count == 1
 
@@ -130,7 +130,7 @@ def test_the_wait_for_a_silent_command_ends(calls, monkeypatch):
 
 
 def test_a_neighbour_tries_the_command_that_was_run_again(calls):
-    relay = serving.Relay("job", MagicMock(), MagicMock(), MagicMock())
+    relay = serving.Relay("job", MagicMock(), MagicMock())
     first = calls.serve(relay.answer)
     assert calls.any_answers()
     calls.serve(relay.answer)
@@ -169,7 +169,7 @@ def test_two_commands_may_begin_and_finish_a_draft_at_once(draft, monkeypatch, t
 @pytest.mark.parametrize("both_stalled", [False, True])
 def test_a_command_whose_disk_has_stalled_is_left_for_one_whose_disk_answers(calls, both_stalled):
     stamps = MagicMock(), MagicMock()
-    first, second = (serving.Relay("job", MagicMock(), MagicMock(), stamp) for stamp in stamps)
+    first, second = (serving.Relay("job", MagicMock(), MagicMock(stamp=stamp)) for stamp in stamps)
     first.is_stalled, second.is_stalled = True, both_stalled
     stamps[0].check.side_effect = lambda _: calls._mesh.ended.wait(3 if both_stalled else 60)
     calls.addresses = [calls.serve(relay.answer).address for relay in (first, second)]
@@ -179,7 +179,7 @@ def test_a_command_whose_disk_has_stalled_is_left_for_one_whose_disk_answers(cal
 
 def test_it_is_asked_again_if_the_other_cannot_serve_the_request(calls):
     stamps, wakes_at = (MagicMock(), MagicMock()), time.monotonic() + 4 * SILENT
-    first, second = (serving.Relay("job", MagicMock(), MagicMock(), stamp) for stamp in stamps)
+    first, second = (serving.Relay("job", MagicMock(), MagicMock(stamp=stamp)) for stamp in stamps)
     first.is_stalled = True
     stamps[0].check.side_effect = lambda _: time.sleep(max(wakes_at - time.monotonic(), 0))
     stamps[1].check.side_effect = NearhitError("this machine has no such draft")
@@ -194,7 +194,7 @@ def test_a_stalled_command_stops_the_job_only_if_no_other_can_serve_it(
 ):
     cluster = Cluster.open(tmp_path, create=True)
     (ledger := Ledger(cluster.registry, "job")).create(b"")
-    other = serving.Relay("job", MagicMock(), MagicMock(), MagicMock())
+    other = serving.Relay("job", MagicMock(), MagicMock())
     other.is_stalled = other_is_stalled
     with Server("127.0.0.1", cluster.secret, other.answer) as server:
         for address in (server.address, ("127.0.0.1", 0)):
@@ -234,7 +234,7 @@ def test_the_successor_of_a_paused_command_is_called_before_it(calls):
         link.receive(str)
         requests.append(link.receive(asked.Request)[0])
         if len(requests) == 1:
-            calls.serve(serving.Relay("job", MagicMock(), MagicMock(), MagicMock()).answer)
+            calls.serve(serving.Relay("job", MagicMock(), MagicMock()).answer)
         link.receive(bool)
 
     calls.serve(paused)

@@ -1,11 +1,13 @@
-"""`nearhit jobs list`, `nearhit jobs preview` and `nearhit jobs cancel`."""
+"""`nearhit jobs`: `list`, `preview`, `collect` and `cancel`."""
 
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
-app = typer.Typer(no_args_is_help=True, help="List, preview and cancel jobs.")
+from nearhit.errors import NearhitError
+
+app = typer.Typer(no_args_is_help=True, help="List, preview, collect and cancel jobs.")
 
 _Place = Annotated[
     str, typer.Argument(metavar="DIR|URL", help="A cluster, or the work folder of a private one.")
@@ -52,7 +54,6 @@ def preview(
     from nearhit import outputs
     from nearhit.cli.html.figures import draw_preview
     from nearhit.cluster.handle import Cluster
-    from nearhit.errors import NearhitError
     from nearhit.recon.job.preview import fetch_preview
 
     if out.suffix.lower() != ".png":
@@ -61,6 +62,38 @@ def preview(
     fetched = fetch_preview(Cluster.open(cluster), job)
     outputs.write(out, draw_preview(fetched), "picture", "--out")
     print(f"wrote {out}, after iteration {fetched.iteration}")
+
+
+@app.command()
+def collect(
+    words: Annotated[
+        list[str],
+        typer.Argument(metavar="[DIR|URL] JOB", help="A cluster or a work folder, and a job's id."),
+    ],
+    out: Annotated[str, typer.Option(metavar="VOLUME.h5", help="The volume to write.")],
+    cluster: Annotated[
+        str | None,
+        typer.Option(metavar="DIR|URL", help="In place of the argument.", show_default="OUT.work"),
+    ] = None,
+    overwrite: Annotated[
+        bool, typer.Option("--overwrite", help="Replace an existing volume.")
+    ] = False,
+) -> None:
+    """Write a job's volume, without its scan or its first command."""
+    from nearhit.cli.progress import progress_bar, summary
+    from nearhit.recon.command import collecting
+
+    *places, job = [cluster, *words] if cluster else words
+    if len(places) > 1:
+        raise typer.BadParameter("name one cluster and one job")
+    if not (places or Path(f"{out}.work").expanduser().exists()):
+        raise NearhitError(f"name the cluster or the work folder of job {job}: --cluster DIR|URL")
+    noticed: set[str] = set()
+    with progress_bar(noticed=noticed) as watcher:
+        place = places[0] if places else f"{out}.work"
+        report = collecting.collect(place, job, out, overwrite, watcher)
+    print(summary(report, noticed))
+    report.raise_doubts()
 
 
 @app.command()

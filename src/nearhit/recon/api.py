@@ -16,9 +16,9 @@ from nearhit.cluster.launch.stop_signal import StopSignal
 from nearhit.cluster.registry.etcd_url import is_url
 from nearhit.cluster.resources import parse_size
 from nearhit.errors import NearhitError, check_recordable
-from nearhit.recon.command import errand
+from nearhit.recon.command import background_call
+from nearhit.recon.command.background_call import Watcher
 from nearhit.recon.command.choose_cluster import awaits_hand_off, cluster_for, work_folder
-from nearhit.recon.command.errand import Watcher
 from nearhit.recon.command.full_disk import make_room
 from nearhit.recon.command.task_group import task_group
 from nearhit.recon.job.modes import check_modes
@@ -84,8 +84,10 @@ def _from_file(
         source, parsed = source.checked(), parse_options(options)
         check_modes(msgspec.structs.asdict(source) | msgspec.structs.asdict(parsed))
         try:
-            return run(source, _anchored(parsed), progress or (lambda _: None), began, errand.run)
-        except errand.DiskStalled as error:
+            return run(
+                source, _anchored(parsed), progress or (lambda _: None), began, background_call.run
+            )
+        except background_call.DiskStalled as error:
             raise NearhitError(str(error)) from None
 
 

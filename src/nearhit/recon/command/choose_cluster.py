@@ -14,7 +14,7 @@ from nearhit.cluster.launch.tasks import Ranks
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.cluster.resources import default_nodes
 from nearhit.errors import NearhitError
-from nearhit.recon.command.errand import DiskStalled
+from nearhit.recon.command.background_call import DiskStalled
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.records import JobRecords
 from nearhit.state.disks.store import PackStore, runs_in

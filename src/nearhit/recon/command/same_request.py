@@ -82,10 +82,12 @@ class Asked:
         """With all that a later command may change: where the files lie, and the pixel size."""
         source, volumes = replace(self.scan.source, mends=spec.source.mends), []
         size = {"pixel_size": source.pixel_size} if source.pixel_size else {}
-        for volume, (path, _) in zip(spec.volumes, outputs(self._options), strict=True):
+        for volume, (path, kind) in zip(spec.volumes, outputs(self._options), strict=True):
             labels = {name: v for name, v in volume.parameters.items() if name != "pixel_size"}
             volume = replace(volume, pixel_size=self.scan.pixel_size, parameters=labels | size)
-            volumes.append(replace(volume, path=path, overwrite=self._options.overwrite))
+            volumes.append(
+                replace(volume, path=path, format=kind, overwrite=self._options.overwrite)
+            )
         spec = replace(spec, source=source, scan_stamp=self._stamp, identity=self._identity)
         spec = replace(spec, home=self._home, decoding=self.scan.decoding_bytes)
         return named(replace(spec, volumes=tuple(volumes)), job)

@@ -3,8 +3,10 @@
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from nearhit.cluster.resources import machine_cores
 from nearhit.errors import NearhitError
@@ -16,6 +18,7 @@ from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.job.spec import JobSpec
 from nearhit.scans.scan import Scan
 from nearhit.scans.volumes import staging, writing
+from nearhit.scans.volumes.spec import VolumeSpec
 from nearhit.scans.volumes.staging import Draft
 from nearhit.wire import WireError
 from nearhit.wire.connection import Connection
@@ -23,12 +26,26 @@ from nearhit.wire.connection import Connection
 _BEAT_SECONDS = 1.0
 
 
-class Relay:
-    """`progress` and `report` are what the leader could not post."""
+class ServedScan(NamedTuple):
+    scan: Scan
+    stamp: ScanStamp
 
-    def __init__(self, job: str, spec: JobSpec, scan: Scan, stamp: ScanStamp) -> None:
-        self._job, self._scan, self._stamp = job, scan, stamp
-        self._outputs = {volume.path for volume in spec.volumes}
+
+class Relay:
+    """`progress` and `report` are what the leader could not post.
+
+    `moved` gives the volume for each path that nodes may still know from an earlier command.
+    """
+
+    def __init__(
+        self,
+        job: str,
+        spec: JobSpec,
+        served: ServedScan | None = None,
+        moved: dict[str, VolumeSpec] | None = None,
+    ) -> None:
+        self._job, self._served = job, served
+        self._outputs = (moved or {}) | {volume.path: volume for volume in spec.volumes}
         # Every thread of every node may ask at once, and each request has its own working memory.
         self._working = threading.BoundedSemaphore(2 * machine_cores())
         self._naming = threading.Lock()
@@ -60,20 +77,19 @@ class Relay:
             return f"the command failed to serve a node: {error!r}", b""
 
     def _serve(self, request: asked.Request, payload: bytearray) -> bytes:
-        scan = self._scan
         match request:
             case asked.GetReferences():
-                return msgspec.msgpack.encode(scan.references())
+                return msgspec.msgpack.encode(self._files.scan.references())
             case asked.Read(start, stop):
                 with self._working:
-                    return pack([scan.read_raw(start, stop)])
+                    return pack([self._files.scan.read_raw(start, stop)])
             case asked.RenewStamp():
-                return self._stamp.renew(scan).encode()
+                return self._files.stamp.renew(self._files.scan).encode()
             case asked.CheckScan(stamp):
-                self._stamp.check(stamp)
+                self._files.stamp.check(stamp)
             case asked.Begin(draft, wanted):
                 with self._naming:
-                    return bytes([staging.begin(self._own(draft), wanted)])
+                    return bytes([staging.begin(self._own(draft), self._placed(wanted))])
             case asked.CheckDraft(draft):
                 with staging.explained(draft.spec):
                     self._own(draft).layout()
@@ -94,10 +110,21 @@ class Relay:
                 self.failing = request
         return b""
 
+    @property
+    def _files(self) -> ServedScan:
+        if not self._served:
+            raise NearhitError(f"job {self._job} needs its scan; run its recon command again")
+        return self._served
+
     def _own(self, draft: Draft) -> Draft:
-        if draft.spec.path not in self._outputs:
-            raise NearhitError(f"the command was not asked to write {draft.spec.path}")
-        return draft
+        return replace(draft, spec=self._placed(draft.spec))
+
+    def _placed(self, volume: VolumeSpec) -> VolumeSpec:
+        if not (own := self._outputs.get(volume.path)):
+            raise NearhitError(f"the command was not asked to write {volume.path}")
+        if own.path == volume.path:
+            return volume
+        return replace(volume, path=own.path, format=own.format, overwrite=own.overwrite)
 
     def _writer(self, draft: Draft) -> writing.Writer:
         if (key := (draft.spec.path, draft.run, draft.epoch)) not in self._writers:

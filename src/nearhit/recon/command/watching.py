@@ -15,7 +15,7 @@ from nearhit.cluster.launch.stop_signal import StopSignal
 from nearhit.cluster.membership import control
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
-from nearhit.recon.command.errand import Watcher
+from nearhit.recon.command.background_call import Watcher
 from nearhit.recon.command.serving import Relay
 from nearhit.recon.command.stopping import hand_off_failed, order_stop, stop_job
 from nearhit.recon.job import file_waits

@@ -27,28 +27,30 @@ class DiskStalled(NearhitError):
 
 
 class _Recalled(BaseException):
-    """Raised in the errand's thread, in place of what interrupted the caller."""
+    """Raised in the background thread, in place of what interrupted the caller."""
 
 
 def run(task: Callable[[Watcher], Result], watcher: Watcher) -> Result:
     """As `task(watcher)`. The watcher is still called on this thread, and Ctrl-C ends both."""
-    errand, grace = _Errand(task), GRACE
+    call, grace = _Call(task), GRACE
     try:
-        errand.thread.start()
-        return errand.attend(watcher)
+        call.thread.start()
+        return call.attend(watcher)
     except DiskStalled:
         grace = 0.0  # it has had that already
         raise
     finally:
-        errand.recall(grace)
+        call.recall(grace)
 
 
-class _Errand(Generic[Result]):
+class _Call(Generic[Result]):
     def __init__(self, task: Callable[[Watcher], Result]) -> None:
         self._news = queue.SimpleQueue[tuple[Progress, Future[None]] | None]()
         self._outcome: Future[Result] = Future()
         self._recalled = False
-        self.thread = threading.Thread(target=self._work, args=(task,), name="errand", daemon=True)
+        self.thread = threading.Thread(
+            target=self._work, args=(task,), name="reconstruct", daemon=True
+        )
 
     def attend(self, watcher: Watcher) -> Result:
         waits, cause, deadline = file_waits.Waits(self.thread), "", float("inf")

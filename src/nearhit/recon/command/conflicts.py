@@ -23,7 +23,7 @@ from nearhit.wire.connection import Connection
 _ANSWER_SECONDS = 5.0
 
 
-def check_rivals(
+def check_conflicts(
     cluster: Cluster, asked: Asked, spec: JobSpec, own: str, restart: bool
 ) -> list[str]:
     """A notice for each such job that has stopped, or that could never finish and is ended here.
@@ -34,11 +34,11 @@ def check_rivals(
     for job, record in list_jobs(cluster.registry).items():
         if job != own and record.needs_state:
             with suppress(UnknownJob):
-                notices.append(_check_rival(cluster, asked, spec, job, record, restart))
+                notices.append(_check_job(cluster, asked, spec, job, record, restart))
     return [notice for notice in notices if notice]
 
 
-def _check_rival(
+def _check_job(
     cluster: Cluster, asked: Asked, spec: JobSpec, job: str, record: JobRecord, restart: bool
 ) -> str:
     ledger = Ledger(cluster.registry, job)
@@ -54,7 +54,7 @@ def _check_rival(
             return ""
     elif (
         asked.is_for_rewritten_files(job, record)
-        and not _has_a_command(cluster, job)
+        and not has_a_command(cluster, job)
         and endings.cancel_if_unsaved(cluster, job, record.run)
     ):
         return f"cancelled job {job}, whose scan changed before it had been read"
@@ -68,7 +68,7 @@ def _check_rival(
             raise output_taken(cluster, job, path, difference)
     elif job not in Queue(cluster).waiting():
         return (
-            f"{_rival(job, difference)} left {path} unfinished. This run does not use its "
+            f"{_described(job, difference)} left {path} unfinished. This run does not use its "
             f"state, which stays on disk until `{_cancel_command(cluster, job)}`"
         )
     return ""
@@ -76,7 +76,7 @@ def _check_rival(
 
 def output_taken(cluster: Cluster, job: str, path: str, difference: str | None) -> NearhitError:
     return NearhitError(
-        f"{_rival(job, difference)} is still making {path}; "
+        f"{_described(job, difference)} is still making {path}; "
         f"choose another --out, or end it with `{_cancel_command(cluster, job)}`"
     )
 
@@ -85,7 +85,7 @@ def _places(spec: JobSpec) -> set[str]:
     return {str(target_of(volume)) for volume in spec.volumes}
 
 
-def _has_a_command(cluster: Cluster, job: str) -> bool:
+def has_a_command(cluster: Cluster, job: str) -> bool:
     """Such a command may see other files under the same names. It judges them itself."""
     orders = JobRecords(cluster.registry, job).orders.peek()
     for address in orders.relays if orders else ():
@@ -98,7 +98,7 @@ def _has_a_command(cluster: Cluster, job: str) -> bool:
     return False
 
 
-def _rival(job: str, difference: str | None) -> str:
+def _described(job: str, difference: str | None) -> str:
     return f"job {job}, with {difference or OTHER},"
 
 

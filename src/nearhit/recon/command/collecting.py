@@ -1,0 +1,116 @@
+"""`nearhit jobs collect`: finishing a job without its scan, in place of a command that is lost."""
+
+import time
+from contextlib import nullcontext
+
+from msgspec.structs import replace
+
+from nearhit.cluster.handle import Cluster
+from nearhit.cluster.launch import local
+from nearhit.cluster.launch.stop_signal import StopSignal
+from nearhit.cluster.launch.tasks import Ranks
+from nearhit.errors import NearhitError
+from nearhit.recon.command import (
+    conflicts,
+    reaching,
+)
+from nearhit.recon.command.background_call import Watcher
+from nearhit.recon.command.choose_cluster import cluster_for
+from nearhit.recon.command.decisions import Step
+from nearhit.recon.command.finding import Found
+from nearhit.recon.command.run import Run
+from nearhit.recon.command.serving import Relay
+from nearhit.recon.job import identity, migration
+from nearhit.recon.job.options import Options
+from nearhit.recon.job.records import JobRecords, Orders, Settings
+from nearhit.recon.job.run_report import RunReport
+from nearhit.recon.job.spec import FORMAT, JobSpec
+from nearhit.recon.queue.capacity import (
+    solving_nodes,
+)
+from nearhit.scans.mends import Mends
+from nearhit.scans.volumes import staging
+from nearhit.state.records import JobRecord
+from nearhit.state.saves.recall import Recall
+
+_PAST_READING = ("solving", "writing", "finishing")
+
+
+def collect(place: str, job: str, out: str, overwrite: bool, watcher: Watcher) -> RunReport:
+    """Write the job's volume to `out`, after any iterations that are left.
+
+    `place` is a standing cluster, or a work folder, whose nodes are then started here.
+    """
+    began, cluster, stop = time.monotonic(), Cluster.open(place), StopSignal()
+    spec, _ = _collectable(cluster, job)
+    orders = JobRecords(cluster.registry, job).orders.peek() or Orders(Settings())
+    is_private = bool(cluster.folder) and not local.is_standing(place)
+    options = Options(
+        lamino_angle=spec.request.tilt,
+        out=out,
+        tv_weight=spec.problem.tv_weights,
+        overwrite=overwrite,
+        cluster=None if is_private else place,
+        work_dir=place if is_private else None,
+        nodes=None if is_private else orders.settings.nodes,
+        save_every=orders.settings.save_every,
+        copies=orders.settings.copies,
+    )
+    with (
+        stop.caught() if is_private else nullcontext(),
+        cluster_for(options, Ranks(0, 1), "", stop) as ready,
+    ):
+        assert ready
+        reaching.check_releases(cluster := ready())
+        report = _finish(cluster, job, options, watcher, stop)
+    report.seconds = time.monotonic() - began
+    return report
+
+
+def _collectable(cluster: Cluster, job: str) -> tuple[JobSpec, JobRecord]:
+    job_records = JobRecords(cluster.registry, job)
+    spec, record = migration.read_spec(job_records.ledger.spec()), job_records.ledger.read()
+    if record and record.status == "done":
+        report = job_records.report(record).peek()
+        paths = report.volumes if report else [volume.path for volume in spec.volumes]
+        raise NearhitError(f"job {job} has finished, and wrote {', '.join(paths)}")
+    if not (record and record.needs_state):
+        raise NearhitError(f"job {job} was cancelled, and its state is deleted")
+    if spec.format < FORMAT:
+        raise NearhitError(f"job {job}: {migration.HELD}")
+    if spec.out_on_nodes:
+        raise NearhitError(f"job {job} has --out-on-nodes, so its nodes keep the volume")
+    if conflicts.has_a_command(cluster, job):
+        raise NearhitError(f"job {job} still has a command that waits for it; end that first")
+    progress = job_records.progress.peek()
+    is_solving = record.status == "running" and progress and progress.state in _PAST_READING
+    if not (record.saved or (is_solving and solving_nodes(cluster))):
+        raise NearhitError(
+            f"job {job} has no save, so it needs its scan; run its recon command again"
+        )
+    return spec, record
+
+
+def _finish(
+    cluster: Cluster, job: str, options: Options, watcher: Watcher, stop: StopSignal
+) -> RunReport:
+    stored, record = _collectable(cluster, job)
+    moved = {
+        volume.path: replace(volume, path=path, format=kind, overwrite=options.overwrite)
+        for volume, (path, kind) in zip(stored.volumes, identity.outputs(options), strict=True)
+    }
+    spec, disks = replace(stored, volumes=(*moved.values(),)), Recall(cluster, job, [])
+    run = Run(cluster, Found(job, spec, disks, record, Step.RESUME, []), options)
+    run.check_outputs(spec.source.files)
+    run.check_room(run.nodes())
+    with run.serving(relay := Relay(job, spec, moved=moved), watcher) as watch:
+        run.submit(watch)
+        report = watch.until_done(stop, lambda: False)
+        assert report
+        run.conclude(report, relay)
+    for volume in stored.volumes:
+        staging.abandon(volume, record.run)
+    report.notices += [*spec.notices, *(spec.source.mends or Mends()).describe()]
+    report.notices += run.saves_out_of_reach()
+    run.clean_up()
+    return report

@@ -1,0 +1,100 @@
+"""What the registry and the nodes' disks hold of the job that a command asks for."""
+
+from contextlib import suppress
+from typing import NamedTuple
+
+from nearhit.cluster.handle import Cluster
+from nearhit.recon.command import aliases, decisions
+from nearhit.recon.command.decisions import Step
+from nearhit.recon.command.new_job import NewJob
+from nearhit.recon.command.same_request import Asked
+from nearhit.recon.job import migration
+from nearhit.recon.job.records import JobRecords
+from nearhit.recon.job.run_report import RunReport
+from nearhit.recon.job.spec import JobSpec
+from nearhit.recon.queue.capacity import (
+    solving_nodes,
+)
+from nearhit.scans.volumes import staging
+from nearhit.scans.volumes.spec import VolumeSpec
+from nearhit.state.errors import UnknownJob
+from nearhit.state.ledger import list_jobs
+from nearhit.state.records import JobRecord
+from nearhit.state.saves.recall import Recall
+from nearhit.state.saves.saver import available
+
+
+class Found(NamedTuple):
+    """One reading of a job. A command goes by it until it submits, though the job may end."""
+
+    job: str
+    spec: JobSpec
+    disks: Recall
+    record: JobRecord | None
+    step: Step
+    superseded: list[VolumeSpec]
+    """An earlier command's volumes, whose drafts this one has no use for."""
+    report: RunReport | None = None
+    """If the step is to report."""
+
+    @property
+    def resumed(self) -> JobRecord | None:
+        return self.record if self.step is Step.RESUME else None
+
+
+def find_run(cluster: Cluster, asked: Asked, new: NewJob, restart: bool) -> Found:
+    job, record, disks = _read(cluster, asked)
+    job_records, earlier, stored = JobRecords(cluster.registry, job), list[VolumeSpec](), None
+    is_collected = bool(record and record.status == "done" and job_records.collected(record).peek())
+    step = decisions.next_step(record, restart, is_collected)
+    if record:
+        with suppress(UnknownJob):  # another command may have forgotten it by now
+            earlier += migration.read_spec(job_records.ledger.spec()).volumes
+            stored = None if step is Step.BEGIN else asked.resuming(job, record)
+    if stored:
+        found = Found(
+            job, stored, disks, record, step, decisions.superseded(earlier, stored.volumes)
+        )
+        if step is Step.RESUME:
+            return found
+        if report := _report_of(found, job_records):
+            return found._replace(report=report)
+    if not new.is_made:  # a large scan takes long, in which the job may change
+        new.begin()
+        return find_run(cluster, asked, new, restart)
+    spec = asked.placed(new.spec_for(solving_nodes(cluster)), job)
+    step = Step.BEGIN if step is Step.REPORT else step
+    return Found(job, spec, disks, record, step, decisions.superseded(earlier, spec.volumes))
+
+
+def _read(cluster: Cluster, asked: Asked) -> tuple[str, JobRecord | None, Recall]:
+    """The job's record is brought up to the save that the disks hold, if the registry lost that."""
+    job = asked.find(records := list_jobs(cluster.registry))
+    disks = Recall(cluster, job, solving_nodes(cluster))
+    is_unknown = job not in records and not disks.later_runs(None)
+    if is_unknown and aliases.restore(cluster, asked, disks.other_jobs - records.keys()):
+        job = asked.find(records := list_jobs(cluster.registry))
+        disks = Recall(cluster, job, solving_nodes(cluster))
+
+    def is_whole(run: JobRecord) -> bool:
+        return not available(cluster, job, run, solving_nodes(cluster))
+
+    later = disks.later_runs(record := records.get(job))
+    whole = list(filter(is_whole, later))
+    own = disks.catch_up(record) if whole and record and record.needs_state else None
+    if run := decisions.run_to_adopt(record, own if own and is_whole(own) else None, later, whole):
+        aliases.restore_spec(cluster, asked, disks, run)
+        return job, disks.adopt(run, record), disks
+    return job, own or (record and disks.catch_up(record)), disks
+
+
+def _report_of(found: Found, job_records: JobRecords) -> RunReport | None:
+    """That of a finished run, if its volumes are still as this command wants them."""
+    record, spec = found.record, found.spec
+    assert record
+    if found.superseded or not all(staging.is_published(v, record.run) for v in spec.gathered):
+        return None
+    report = job_records.report(record).peek()
+    if not spec.out_on_nodes:
+        return report or migration.report_without_figures(found.job, spec, record)
+    return None if report and found.disks.missing_parts(report.volumes) else report

@@ -1,0 +1,93 @@
+"""The job that a command submits if no stored one is the same."""
+
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from nearhit.cluster.membership.member import Member
+from nearhit.errors import NearhitError
+from nearhit.recon.command import (
+    exact_choice,
+)
+from nearhit.recon.command.make_job import make_job
+from nearhit.recon.job.identity import identity_of
+from nearhit.recon.job.options import Options
+from nearhit.recon.job.scan_stamp import ScanStamp
+from nearhit.recon.job.spec import Identity, JobSpec
+from nearhit.recon.queue.capacity import (
+    check_thickness,
+)
+from nearhit.scans.instrument import corrected
+from nearhit.scans.mends import Mends
+from nearhit.scans.scan import Scan
+
+
+class Laps:
+    """The command's own phases, which follow one another."""
+
+    def __init__(self, began: float) -> None:
+        self.seconds: dict[str, float] = {}
+        self._since = began
+
+    def end(self, phase: str, at: float | None = None) -> None:
+        now = at or time.monotonic()
+        self.seconds[phase] = self.seconds.get(phase, 0.0) + now - self._since
+        self._since = now
+
+
+class NewJob:
+    """The job that follows from today's screening. A command that finds a stored one needs none."""
+
+    def __init__(self, scan: Scan, stamp: ScanStamp, options: Options, laps: Laps) -> None:
+        self._scan, self._stamp, self._options, self._laps = scan, stamp, options, laps
+        self._screened = scan
+        self._refusal: NearhitError | None = None
+        self._identity: Identity | None = None
+        self._spec: JobSpec | None = None
+
+    def begin(self) -> None:
+        """Make it before it is known to be needed. So a refusal waits too."""
+        try:
+            self._spec = self._make()
+        except NearhitError as refusal:
+            self._refusal = refusal
+
+    @property
+    def is_made(self) -> bool:
+        return bool(self._spec or self._refusal)
+
+    @contextmanager
+    def refusal_first(self) -> Iterator[None]:
+        """A refusal of the scan or of the options comes before any error in the block."""
+        try:
+            yield
+        except NearhitError:
+            if self._refusal:
+                raise self._refusal from None
+            raise
+
+    @property
+    def identity(self) -> Identity:
+        self._identity = self._identity or identity_of(self._scan, self._options)
+        return self._identity
+
+    def spec_for(self, nodes: list[Member]) -> JobSpec:
+        if self._refusal:
+            raise self._refusal
+        self._spec = self._spec or self._make()
+        return exact_choice.exact_unless_reuse_pays(self._spec, self._options, nodes)
+
+    def scan_with(self, mends: Mends) -> Scan:
+        """The screened one if it will do, since that has its mean flat and dark already."""
+        is_alike = (self._screened.source.mends or Mends()) == mends
+        return self._screened if is_alike else self._scan.mended(mends)
+
+    def _make(self) -> JobSpec:
+        with self._stamp.unchanged():
+            self._screened = scan = corrected(self._scan, checks=not self._options.no_checks)
+            self._laps.end("screen")
+            _, spec = make_job(scan.source, scan, self._options, self.identity)
+            self._laps.end("survey")
+        if self._options.slices:
+            check_thickness(spec.problem.geometry)
+        return spec

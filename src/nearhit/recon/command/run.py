@@ -1,0 +1,246 @@
+"""A command's steps before and after the wait for its job."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+
+import msgspec
+
+from nearhit.cluster import last_user
+from nearhit.cluster.handle import Cluster
+from nearhit.cluster.launch import local_disks
+from nearhit.cluster.membership.member import Member
+from nearhit.cluster.registry.base import RegistryUnavailable
+from nearhit.engine.error_limits import check_tv_weights
+from nearhit.errors import NearhitError
+from nearhit.recon.command import conflicts, reaching
+from nearhit.recon.command.background_call import Watcher
+from nearhit.recon.command.finding import Found
+from nearhit.recon.command.serving import Relay
+from nearhit.recon.command.watching import Watch
+from nearhit.recon.job import migration
+from nearhit.recon.job.findings import Alias, Findings, as_solved
+from nearhit.recon.job.options import Options
+from nearhit.recon.job.records import JobRecords, Orders, Progress, Settings
+from nearhit.recon.job.run_report import RunReport
+from nearhit.recon.job.spec import JobSpec
+from nearhit.recon.queue import endings
+from nearhit.recon.queue.admission import OutputTaken, Queue, Ticket
+from nearhit.recon.queue.capacity import (
+    OutputDisk,
+    check_copies,
+    check_nodes,
+    solving_nodes,
+)
+from nearhit.scans.volumes import staging
+from nearhit.scans.volumes.target import target_of
+from nearhit.state.errors import UnknownJob
+from nearhit.state.ledger import Ledger
+from nearhit.state.records import copies_to_keep
+from nearhit.state.saves.recall import Recall
+from nearhit.state.saves.saver import delete_in_folder, delete_saves
+from nearhit.wire.server import Server
+
+
+class Run:
+    """Checks that the job can run, submits it, and tidies up after it."""
+
+    def __init__(self, cluster: Cluster, found: Found, options: Options) -> None:
+        self._cluster, self._options, self._superseded = cluster, options, found.superseded
+        self.job, self.spec, self._disks = found.job, found.spec, found.disks
+        self._seen, self._resumed = found.record, found.resumed
+        self._job_records = JobRecords(cluster.registry, self.job)
+        self._ledger = self._job_records.ledger
+        self._most_nodes = min(options.nodes or self.spec.tiles, self.spec.tiles)
+        self._run, self._has_prepared = "", False
+
+    def nodes(self) -> list[Member]:
+        if not (nodes := solving_nodes(cluster := self._cluster)):
+            raise NearhitError(f"the cluster {cluster.spec} has no node with a disk that is up")
+        return nodes
+
+    @contextmanager
+    def serving(self, relay: Relay, watcher: Watcher) -> Iterator[Watch]:
+        """Within the block the nodes can reach `relay`, once the job is submitted."""
+        cluster, options = self._cluster, self._options
+        with Server(reaching.facing(self.nodes()), cluster.secret, relay.answer) as server:
+            settings = Settings(options.save_every, options.nodes, options.copies)
+            orders = Orders(settings, (server.address,))
+            yield Watch(cluster, self.job, self._ticket(), orders, relay, watcher)
+
+    def conclude(self, report: RunReport, relay: Relay) -> None:
+        """Raise unless the volumes are here, and record the end if the leader could not."""
+        self._check_delivered()
+        self._check_parts(report)
+        if relay.report:
+            self._record_done(report, relay.report_epoch)
+
+    def check_outputs(self, inputs: list[str]) -> None:
+        """Refuse now what would stop the volumes, but for any that this very run has published."""
+        own = self._resumed.run if self._resumed else None
+        for volume in self.spec.gathered:
+            try:
+                staging.check(volume, inputs)
+            except NearhitError:
+                if not (own and staging.is_published(volume, own)):
+                    raise
+        if self.spec.out_on_nodes and not self._options.overwrite:
+            for node, held in self._disks.by_node.items():
+                if held.parts and held.part_runs.keys() != {own}:
+                    raise NearhitError(
+                        f"{node}:{held.parts[0]} already exists; pass --overwrite to replace it"
+                    )
+
+    def check_thickness_is_known(self, faulty_jobs: dict[str, str]) -> None:
+        try:
+            self.as_solved().check_thickness_is_known()
+        except NearhitError as error:
+            faulty = faulty_jobs.items()
+            why = "".join(f". Job {job}, with {why}, can't be resumed" for job, why in faulty)
+            raise NearhitError(f"{error}{why}") from None
+
+    def as_solved(self) -> JobSpec:
+        """With the geometry that the nodes have settled, if the job goes on from there."""
+        if self._resumed:
+            return as_solved(self._cluster.registry, self.spec, self._resumed)
+        return self.spec
+
+    def check_tv_weights(self) -> None:
+        """A job that has begun may go on."""
+        if not (self._resumed or self.spec.problem.direct):
+            check_tv_weights(self.spec.survey, self.spec.problem.tv_weights)
+
+    def check_room(self, nodes: list[Member]) -> None:
+        others = Queue(self._cluster).holdings(but=self.job)
+        resumes = bool(self._seen and self._seen.needs_state)
+        if not self._resumed:
+            check_copies(self._copies, len(nodes))
+        team = nodes[: self._most_nodes]
+        check_nodes(self._cluster, self.as_solved(), team, others, resumes, self._copies)
+
+    def _ticket(self) -> Ticket | None:
+        if not self._options.cluster:
+            return None
+        paths = tuple(str(target_of(volume)) for volume in self.spec.gathered)
+        return Ticket(
+            self.job, paths, OutputDisk.of(self.spec), self._most_nodes, copies=self._copies
+        )
+
+    @property
+    def _copies(self) -> int:
+        return copies_to_keep(self._options.copies, self._resumed)
+
+    def submit(self, watch: Watch, alias: Alias | None = None) -> None:
+        seen = self._seen
+        if seen and self._options.restart:
+            endings.cancel(self._cluster, self.job, seen.run)
+        migration.hold(self._cluster.registry, self.job)
+        self._job_records.ended.post(None)
+        self._job_records.progress.post(Progress(self.job, self.spec.problem.iterations))
+        after = seen.run if seen and not self._resumed else ""
+        record = self._ledger.create(msgspec.json.encode(self.spec), after, self._overwritten())
+        self._run = record.run
+        if record.status == "done":
+            return
+        if alias:
+            Findings(self._cluster.registry, record.run).alias.renew(alias)
+        if seen and seen.run != record.run:
+            self._job_records.delete_report(seen.run)
+        for volume in self.spec.gathered:
+            staging.prepare(volume, record.run)
+            last_user.note(staging.folder_of(volume, record.run), self._cluster.folder)
+            if seen and seen.status == "done":
+                staging.abandon(volume, seen.run)
+        self._has_prepared = True
+        watch.give_orders()  # at which the leader reads the specification again
+        for volume in self._superseded:
+            staging.abandon(volume, seen.run if seen else record.run)
+        try:
+            with suppress(RegistryUnavailable):  # the wait tries again
+                watch.start()
+        except OutputTaken as taken:
+            endings.cancel_if_unsaved(self._cluster, self.job, record.run)
+            raise conflicts.output_taken(self._cluster, taken.job, taken.path, None) from None
+
+    def _overwritten(self) -> list[str]:
+        """The earlier runs that may have left parts, also on nodes that are down."""
+        if not (self.spec.out_on_nodes and self._options.overwrite):
+            return []
+        recorded = [*self._seen.ended, self._seen.run] if self._seen else []
+        return recorded + [run for held in self._disks.by_node.values() for run in held.part_runs]
+
+    def _check_delivered(self) -> None:
+        """The same command on another machine may have had the volume, on a disk of its own.
+
+        Whoever names a volume then removes its run's folder. If that is gone here, the volume is
+        the user's, who may have moved it or opened it already.
+        """
+        for volume in self.spec.gathered:
+            is_named_here = self._has_prepared and not staging.is_prepared(volume, self._run)
+            if is_named_here or staging.is_published(volume, self._run):
+                continue
+            record = self._ledger.read()  # another command may have restarted the job
+            if not (record and staging.is_published(volume, record.run)):
+                staging.empty(volume, self._run)  # other commands here go by that folder too
+                raise NearhitError(
+                    f"job {self.job} has finished, but {volume.path} on this machine is not its "
+                    "volume, which has been moved or went to that path on another machine. Copy it "
+                    "from there, or run the command again"
+                )
+
+    def _check_parts(self, report: RunReport) -> None:
+        """A job that this command joined may have finished long before, with the registry down."""
+        if self.spec.out_on_nodes and self._resumed:
+            up = [node for node in self._cluster.roster.view.in_order if node.up]
+            disks = Recall(self._cluster, self.job, [node for node in up if not node.cache_only])
+            if gone := disks.missing_parts(report.volumes):
+                raise NearhitError(
+                    f"job {self.job} has finished, but its part {gone[0]} has been moved or "
+                    "deleted since. Run the command again to make the volume anew"
+                )
+
+    def _record_done(self, report: RunReport, epoch: int) -> None:
+        """For a leader that could not write to the registry, most likely on a full disk.
+
+        The volumes are whole and have their names, so the saves can go first and make room.
+        """
+        cluster, fence = self._cluster, epoch if self.spec.out_on_nodes else None
+        with suppress(RegistryUnavailable):
+            if not (record := self._ledger.read()) or record.run != self._run:
+                return
+            if fence not in (None, record.epoch):
+                raise NearhitError(
+                    f"job {self.job} has gone on with other nodes; run the command again"
+                )
+            delete_in_folder(cluster, record.run)
+            try:
+                self._job_records.report(record).post(report)
+                ledger = Ledger(cluster.registry, self.job, patience=2.0)
+                ledger.set_status(fence, "done", run=record.run)
+            except RegistryUnavailable:
+                delete_saves(cluster, record.run, finished=True)
+                # A node that is down needs the record, which the leader mends as soon as it can.
+                if not self._options.cluster or endings.all_are_up(cluster):
+                    self._ledger.delete()  # takes no room, and ends the job just as well
+
+    def saves_out_of_reach(self) -> list[str]:
+        """Nothing will run for this work folder again on the machines of earlier allocations."""
+        cluster, run = self._cluster, self._run or (self._seen.run if self._seen else "")
+        up = [node for node in cluster.roster.view.in_order if node.up]
+        left = [] if self._options.cluster else local_disks.left_on_other_machines(cluster, run, up)
+        return [f"saves may remain, for you to delete, in {', '.join(left)}"] if left else []
+
+    def clean_up(self) -> None:
+        """The job is finished whether or not the registry answers. A later command tidies up.
+
+        Until the report counts as collected, the same command gets it again. So that comes last,
+        and for a private cluster only once its nodes have ended.
+        """
+        for volume in self.spec.gathered if self._run else ():
+            staging.abandon(volume, self._run)  # this command may have come as the job ended
+        with suppress(RegistryUnavailable, UnknownJob):
+            record = self._ledger.read()
+            if done := record if record and record.status == "done" else None:
+                endings.release(self._cluster, self.job, done.run)
+            endings.forget_old_jobs(self._cluster)
+            if done and self._options.cluster:
+                self._job_records.collected(done).post(True)

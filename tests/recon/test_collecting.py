@@ -1,0 +1,93 @@
+"""`jobs collect` writes a job's volume after its command and its scan have been lost."""
+
+import os
+import shutil
+import subprocess
+
+import pytest
+
+import nearhit
+from nearhit.cluster import cluster_folder
+from nearhit.cluster.handle import Cluster
+from nearhit.cluster.launch import local
+from nearhit.recon.job.commands import WAITING
+from nearhit.recon.job.records import JobRecords
+from nearhit.scans.volumes.reading import open_volume
+from nearhit.state.ledger import list_jobs
+from tests.recon.jobs import TILT, command, distance, read, wait_for
+
+OPTIONS = {"lamino_angle": TILT, "slices": 16, "iterations": 60, "no_cache": True}
+
+
+@pytest.fixture(scope="module")
+def wanted(scan, tmp_path_factory):
+    out = tmp_path_factory.mktemp("wanted") / "v.h5"
+    return read(nearhit.reconstruct(scan, out=out, nodes=1, **OPTIONS).volumes[0])
+
+
+@pytest.fixture
+def lose_the_command(scan, tmp_path, gate):
+    """With its machine's files, once `has_come(progress)`."""
+
+    def lose(has_come, **options):
+        def interrupt(progress):
+            if has_come(progress):
+                raise KeyboardInterrupt(progress.id)
+
+        (lost := tmp_path / "lost").mkdir()
+        options |= OPTIONS | {"out": lost / "v.h5", "progress": interrupt}
+        with gate.shut(40):
+            with pytest.raises(KeyboardInterrupt) as stopped:
+                nearhit.reconstruct(shutil.copy(scan, lost), **options)
+            shutil.rmtree(lost)
+        return stopped.value.args[0]
+
+    return lose
+
+
+def collect(*words):
+    line = command("jobs", "collect", *words)
+    done = subprocess.run(line, capture_output=True, text=True, timeout=200)
+    return done.returncode, done.stdout + done.stderr
+
+
+def test_a_lone_node_that_waits_with_the_solved_volume_hands_it_over(
+    lose_the_command, wanted, tmp_path
+):
+    with local.private(tmp_path / "cluster", 1) as cluster:
+        cluster_folder.mark_standing(cluster.folder)
+        job = lose_the_command(lambda progress: progress.iteration, cluster=cluster.spec)
+        progress = JobRecords(cluster.registry, job).progress
+        wait_for(lambda: progress.peek().notice == WAITING, "the node to miss its command")
+        status, said = collect(job, "--cluster", cluster.spec, "--out", out := tmp_path / "a.zarr")
+        assert status == 0 and f"wrote {out}" in said and "resumed" not in said, said
+        with open_volume(out) as volume:
+            assert distance(volume.read(), wanted) < 1e-5
+        status, said = collect(cluster.spec, job, "--out", tmp_path / "b.h5")
+        assert status == 1 and f"has finished, and wrote {out}" in said
+
+
+def test_a_work_folders_sweep_goes_on_from_its_save(lose_the_command, wanted, tmp_path):
+    options = {"work_dir": (work := tmp_path / "work"), "nodes": 2, "tv_weight": [1, 2]}
+    job = lose_the_command(lambda progress: progress.saved_iteration, save_every=10, **options)
+    (taken := tmp_path / "taken_tv2.0.h5").write_text("mine")
+    assert collect(work, job, "--out", tmp_path / "taken.h5")[0] == 1
+    assert taken.read_text() == "mine"
+    status, said = collect(work, job, "--out", tmp_path / "v.h5")
+    assert status == 0 and "resumed from" in said, said
+    assert distance(read(tmp_path / "v_tv1.0.h5"), wanted) < 1e-5
+    assert sorted(os.listdir(tmp_path)) == [taken.name, "v_tv1.0.h5", "v_tv2.0.h5"]
+
+
+def test_a_job_that_has_a_command_or_needs_its_scan_is_left_alone(lose_the_command, tmp_path):
+    def is_refused(progress):
+        if progress.iteration:
+            assert "still has a command" in collect(work, progress.id, "--out", out)[1]
+        return progress.iteration
+
+    work, out = tmp_path / "work", tmp_path / "v.h5"
+    job = lose_the_command(is_refused, work_dir=work, nodes=1)
+    assert "needs its scan" in collect(work, job, "--out", out)[1]
+    assert "no job 0123" in collect(work, "0123", "--out", out)[1]
+    assert "--cluster" in collect(job, "--out", out)[1]
+    assert list_jobs(Cluster.open(work).registry)[job].needs_state
