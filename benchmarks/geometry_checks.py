@@ -74,10 +74,8 @@ def sound(seed: int) -> dict[str, bool | float]:
     return result
 
 
-def volume_error(
-    scan: varied_scans.VariedScan, frames: np.ndarray, degrees: np.ndarray, given: Given
-) -> float:
-    """The relative error of a solve in this process, in the slices that the sample fills."""
+def solve(frames: np.ndarray, degrees: np.ndarray, given: Given) -> np.ndarray:
+    """`[y, z, x]`, as wide as the detector."""
     angles, (_, height, width), (nz, z_offset) = np.radians(degrees), frames.shape, given.slab
     seen = survey.survey(frames[:: max(len(frames) // survey.SURVEY_FRAMES, 1)], given.tilt)
     grid, offset = survey.choose_grid(seen, angles, given.tilt, width, given.axis)
@@ -89,13 +87,22 @@ def volume_error(
     volume = solve_padded(g, padded, seen, iterations=ITERATIONS)
     n = width - width % 2
     middle = slice((g.n - n) // 2, (g.n + n) // 2)
+    return volume[middle, :, middle]
+
+
+def volume_error(
+    scan: varied_scans.VariedScan, frames: np.ndarray, degrees: np.ndarray, given: Given
+) -> float:
+    """The relative error of a solve in this process, in the slices that the sample fills."""
+    volume, (nz, z_offset) = solve(frames, degrees, given), given.slab
+    n = len(volume)
     if isinstance(scan, layered_scans.LayeredScan):
         truth = scan.parts(n, nz).sum(axis=0).swapaxes(0, 1)
     else:
         shapes = scan.shapes.copy()
         shapes[:, 3] -= z_offset
         truth = projector.sample_rows(shapes, n, nz)
-    return float(np.linalg.norm(volume[middle, :, middle] - truth) / np.linalg.norm(truth))
+    return float(np.linalg.norm(volume - truth) / np.linalg.norm(truth))
 
 
 def wrong_runs(

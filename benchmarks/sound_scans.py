@@ -65,7 +65,7 @@ def run(seed: int) -> tuple[list[str], list[str], list[float]]:
         scan.write(path := f"{folder}/scan.h5")
 
         def solve(**options) -> np.ndarray:
-            out = f"{folder}/volume.h5"
+            out, options = f"{folder}/volume.h5", {"rotation_axis": "auto"} | options
             nearhit.reconstruct(path, lamino_angle=scan.tilt, out=out, overwrite=True, **options)
             return shares(scan, out)
 

@@ -11,8 +11,3 @@ def still(reason: str, *values) -> list:
 
 def asked_for(*values) -> list:
     return still("the axis is asked for, not found", *values)
-
-
-def close_call(value):
-    """A value that fails so narrowly that another CPU's rounding may let it pass."""
-    return pytest.param(value, marks=pytest.mark.xfail(strict=False, reason="rounding decides it"))

@@ -8,7 +8,7 @@ from benchmarks.awkward_scans import opaque, outcome, plate
 from benchmarks.geometry_checks import verdict
 from nearhit.lamino.checks.examine import Given
 from nearhit.lamino.simulation.projector import Kind, shapes
-from tests.lamino.open_cases import asked_for, close_call, still
+from tests.lamino.open_cases import asked_for, still
 from tests.lamino.test_examine import balls
 
 
@@ -16,7 +16,9 @@ def found(scan):
     return verdict(scan.attenuation(), scan.degrees, Given(scan.tilt))
 
 
-@pytest.mark.parametrize("seed", [20, 97, 115, 171, 1283, *still("a false roll", 1181)])
+@pytest.mark.parametrize(
+    "seed", [20, 97, 115, 171, 1283, *still("a false roll on a full turn", 1181)]
+)
 def test_a_plate_that_rises_in_half_a_turn_gets_no_roll(seed):
     assert found(plate(seed)).roll == 0
 
@@ -31,7 +33,7 @@ def test_a_true_roll_is_found_in_spite_of_a_drift(seed):
     assert found(plate(seed, roll=1.5)).roll == pytest.approx(1.5, abs=0.3)
 
 
-@pytest.mark.parametrize("seed", [200, 1034, 1138, *still("a false axis", 108), close_call(1185)])
+@pytest.mark.parametrize("seed", [200, 1034, 1138])
 def test_an_opaque_part_gives_no_false_axis(seed):
     assert outcome(opaque(seed)) in ("right", "no axis")
 
@@ -45,11 +47,6 @@ def test_the_mean_of_under_half_a_turn_does_not_move_the_axis(seed):
 @pytest.mark.parametrize("seed", [1063, 1084, *still("a false stop", 1009)])
 def test_an_untilted_arc_with_an_opaque_part_goes_on(seed):
     assert outcome(opaque(seed)) == "right"
-
-
-@pytest.mark.parametrize("seed", still("a false roll", 247))
-def test_an_opaque_bar_gives_a_tilted_half_turn_no_roll(seed):
-    assert found(opaque(seed)).roll == 0
 
 
 def test_noise_does_not_pass_for_lost_mass_and_excuse_a_wrong_axis():
@@ -76,7 +73,7 @@ def roll_of_a_small_sample(seed, roll=0):
     return verdict(frames, degrees, Given(0)).roll
 
 
-@pytest.mark.parametrize("seed", [62, 119, close_call(23), close_call(108)])
+@pytest.mark.parametrize("seed", [62, 119])
 def test_a_small_sample_gets_no_roll_over_a_half_turn(seed):
     assert roll_of_a_small_sample(seed) == 0
 

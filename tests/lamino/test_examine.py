@@ -15,14 +15,9 @@ from nearhit.scans.opening import open_files
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.source import ScanSource
 from tests.lamino.open_cases import asked_for, still
+from tests.lamino.samples import balls
 
 TURN = np.arange(120) * 3.0
-
-
-def balls(radius, low, high, count, density=0.03, seed=0):
-    rng = np.random.default_rng(seed)
-    centres = rng.uniform([-radius, -radius, low + 2], [radius, radius, high - 2], (count, 3))
-    return shapes(Kind.ELLIPSOID, centres[np.hypot(*centres[:, :2].T) < radius], 2, density)
 
 
 def seen(table, degrees=TURN, tilt=25, height=72, width=96, axis=50.3):

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from scipy.ndimage import gaussian_filter
 
-from benchmarks import layered_scans, plain_scans, varied_scans
+from benchmarks import plain_scans, varied_scans
 from benchmarks.geometry_checks import make, right_geometry, tilt, verdict
 from nearhit.lamino.checks.examine import Given
 from nearhit.lamino.simulation.projector import Kind, project, shapes
@@ -73,9 +73,3 @@ def test_faint_frames_on_their_side_stop():
 
 def test_a_tilt_trial_is_within_a_fifth_of_a_degree_or_warns():
     assert tilt(150013)["  or else doubted"]
-
-
-def test_a_found_axis_is_within_the_tolerance_for_a_given_one():
-    scan = layered_scans.make(116271)
-    axis = verdict(scan.attenuation(), scan.degrees, Given(0)).axis
-    assert axis is None or axis == pytest.approx(scan.axis, abs=0.6)

@@ -28,16 +28,33 @@ def test_only_the_true_geometry_foretells_views(tilt, half):
     assert true < 0.8 * min(other_tilt, other_axis, 0.25)
 
 
-@pytest.mark.parametrize(("seed", "off"), [(77053, 3), (130033, 3), (77047, -1.5), (77055, -1.5)])
+@pytest.mark.parametrize(("seed", "off"), [(77053, 3), (77047, -1.5), (77055, -1.5)])
 def test_a_tilt_that_gains_the_views_too_little_stops(seed, off):
     scan = make(seed)
     frames, right = scan.attenuation(), right_geometry(scan)
     found = verdict(frames, scan.degrees, right._replace(tilt=scan.tilt + off)).finding
-    assert (found.cause, found.value) == (
-        "tilt",
-        pytest.approx(scan.tilt, abs=1.2 if off > 2 else 0.3),
-    )
+    assert (found.cause, found.value) == ("tilt", pytest.approx(scan.tilt, abs=0.3))
     assert verdict(frames, scan.degrees, right).finding is None
+
+
+@pytest.fixture(scope="module")
+def noisy_foil():
+    """Its tilt, and the findings for one 3° off and for the true one."""
+    scan = make(130033)
+    frames, right = scan.attenuation(), right_geometry(scan)
+    givens = right._replace(tilt=scan.tilt + 3), right
+    return scan.tilt, *(verdict(frames, scan.degrees, given).finding for given in givens)
+
+
+def test_so_does_that_of_a_noisy_foil(noisy_foil):
+    _, wrong, right = noisy_foil
+    assert (wrong.cause, right) == ("tilt", None)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="at 25 photons it is 1.06° off")
+def test_the_tilt_that_is_named_for_it_is_as_close(noisy_foil):
+    tilt, wrong, _ = noisy_foil
+    assert wrong.value == pytest.approx(tilt, abs=0.3)
 
 
 @pytest.mark.parametrize("seed", [91056, 120111])

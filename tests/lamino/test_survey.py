@@ -9,7 +9,6 @@ from nearhit.lamino.operators import spectra
 from nearhit.lamino.simulation import projector
 from nearhit.lamino.simulation.scan import Simulation, Simulator
 from nearhit.lamino.solver import survey
-from tests.lamino.open_cases import still
 
 
 def surveyed(**options):
@@ -101,19 +100,6 @@ def test_a_light_plate_beside_dense_grains_is_no_air(spread):
         assert not survey.survey(behind_a_scintillator(fits, spread), 20).cut_at
 
 
-@pytest.mark.parametrize(
-    "level, creeps", [(0.04, False), (-0.04, False), (0.3, False), (0.04, True)]
-)
-@pytest.mark.parametrize("columns", [slice(176, None), slice(160, 172)], ids=["edge", "band"])
-def test_air_that_differs_from_the_flats_is_no_sample_on_the_far_side(columns, level, creeps):
-    angles = np.arange(16) * np.pi / 16
-    ball = projector.shapes(projector.Kind.ELLIPSOID, [0, 0, 0], [42, 38, 18], 0.005)
-    frames = projector.project(ball, angles, 0, 48, 192, 54.3)
-    frames += np.random.default_rng(0).normal(0, 0.007, frames.shape)
-    frames[..., columns] += level * (np.linspace(0, 1, 16)[:, None, None] if creeps else 1)
-    assert not survey.survey(frames, 0).fills_far_side(angles, 192, 54.3)
-
-
 HALF_TURN = np.arange(16) * np.pi / 16
 
 
@@ -124,17 +110,12 @@ def beside_a_bead(distance, depth):
     return frames + np.random.default_rng(0).normal(0, 0.003, frames.shape)
 
 
-@pytest.mark.parametrize("depth", [0.3, 0.06, *still("the beam may change as much", 0.015)])
-def test_a_light_sample_on_the_far_side_shows_beside_a_dense_bead(depth):
-    assert survey.survey(beside_a_bead(90, depth), 0).fills_far_side(HALF_TURN, 192, 54.3)
-
-
 @pytest.mark.parametrize("columns", [slice(None), slice(16), slice(170, None)])
 def test_a_beam_that_sways_is_no_light_sample_beside_a_dense_bead(columns):
     frames = beside_a_bead(0, 0.3)
     frames[..., columns] += 0.04 * np.sin(HALF_TURN)[:, None, None] ** 8
     found = survey.survey(frames, 0)
-    assert not (found.cut_at or found.fills_far_side(HALF_TURN, 192, 54.3))
+    assert not found.cut_at
 
 
 def test_a_stripe_of_the_beam_that_shakes_cuts_no_dense_sample():

@@ -92,7 +92,7 @@ def test_the_measured_tooth_agrees_with_algotom(outside_data, tmp_path):
     pytest.importorskip("numba").set_num_threads(1)
     theirs = reconstruction.fbp_reconstruction(sinogram, 295.6, np.radians(theta), gpu=False)
     options = {"lamino_angle": 0, "slices": None, "rotation_axis": 295.6}
-    ours = fbp(outside_data / "tooth.h5", tmp_path / "v.h5", **options)[0]
+    ours = fbp(outside_data / "tooth.h5", tmp_path / "v.h5", **options)[0, 23:-23, 23:-23]
     ours, theirs = (gaussian_filter(each, 2)[130:510, 130:510] for each in (ours, theirs))
     assert ours.sum() == pytest.approx(theirs.sum(), rel=0.01)
     assert distance(ours, theirs) < 0.05

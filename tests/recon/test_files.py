@@ -85,7 +85,7 @@ def test_a_slab_is_that_part_of_the_whole_volume(solve, tmp_path, tilt, binning)
         {"tv_weight": 0},
         {"tv_weight": 4, "no_cache": False},
         {"allow_negative": True},
-        {"end_proj": 45},
+        {"end_proj": 45, "rotation_axis": "auto"},
         {"binning": 1, "allow_negative": True},  # a binned bead rings, and clipping that adds mass
         {"start_row": 10, "end_row": 31},
     ],

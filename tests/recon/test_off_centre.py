@@ -103,15 +103,25 @@ def far_side_scan(folder, tilt, height, axis):
 @pytest.mark.parametrize("tilt, height, axis, size", [(20, 64, 22, 146), (0, 20, 64, 128)])
 def test_a_half_turn_keeps_a_sample_on_the_far_side(tmp_path, tilt, height, axis, size):
     sample, scan = far_side_scan(tmp_path, tilt, height, axis)
-    report = solve(scan, tilt, slices=20, rotation_axis=None if tilt else axis)
+    report = solve(scan, tilt, slices=20, rotation_axis="auto" if tilt else axis)
     assert read(report.volumes[0]).shape == (20, size, size)
     assert error(report, sample) < 0.25
 
 
-def test_such_a_half_turn_stops_if_the_detector_cuts_the_sample_elsewhere(tmp_path):
-    _, scan = far_side_scan(tmp_path, 20, 36, 22)
-    with pytest.raises(NearhitError, match="only a full turn"):
-        solve(scan, 20, slices=20, rotation_axis=22)
+def test_also_if_the_detector_cuts_the_sample_elsewhere(tmp_path):
+    sample, scan = far_side_scan(tmp_path, 20, 36, 22)
+    report = solve(scan, 20, slices=20, rotation_axis=22)
+    assert read(report.volumes[0]).shape == (20, 146, 146)
+    assert error(report, sample) < 0.35
+
+
+def test_also_if_it_is_as_faint_as_a_beams_changes(tmp_path):
+    body = projector.shapes(projector.Kind.ELLIPSOID, [0, 54, 0], [12, 12, 8], 0.0006)
+    pin = projector.shapes(projector.Kind.ELLIPSOID, [0, 0, 0], 6, 0.05)
+    scan = write(tmp_path / "scan.h5", np.r_[body, pin], 0, 20, axis=26, degrees=TURN / 2)
+    volume = read(solve(scan, 0, rotation_axis=26).volumes[0])
+    truth = projector.sample_rows(body, 138, 20).swapaxes(0, 1)
+    assert volume[truth > 0].mean() == pytest.approx(truth[truth > 0].mean(), rel=0.2)
 
 
 @pytest.mark.parametrize("degrees", [TURN / 2, TURN], ids=["half turn", "full turn"])

@@ -74,7 +74,7 @@ def test_one_node_says_that_nothing_is_saved(scan, tmp_path):
 def test_the_measured_tooth_has_its_known_sum(outside_data, tmp_path):
     options = {"lamino_angle": 0, "slices": None, "rotation_axis": 295.6, "nodes": 2}
     volume, _ = solve(outside_data / "tooth.h5", tmp_path / "tooth.h5", **options)
-    assert volume.shape == (2, 640, 640)
+    assert volume.shape == (2, 686, 686)  # a half turn, solved out to the far edge
     assert volume[0].sum() == pytest.approx(289.4, rel=0.02)
 
 

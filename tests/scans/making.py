@@ -10,6 +10,7 @@ import tifffile
 
 from nearhit.scans import open_scan
 from nearhit.scans.prepare.preparer import Preparer
+from nearhit.scans.screening.screen import screen
 from nearhit.scans.source import ScanSource
 from nearhit.scans.volumes import staging, writing
 
@@ -79,6 +80,13 @@ def read(path, **options):
         attenuation, repaired = Preparer(scan.source, scan.references()).prepare(raw, 0)
         assert attenuation.shape == (len(scan.angles), scan.height, scan.width)
         return attenuation, np.rad2deg(scan.angles), repaired
+
+
+def screened(path, **options):
+    """The mends of a job that has no checks."""
+    options = {name: str(v) if hasattr(v, "suffix") else v for name, v in options.items()}
+    with open_scan(ScanSource(str(path), **options)) as scan:
+        return screen(scan, checks=False).source.mends
 
 
 def assert_reads_as(made, path, **options):

@@ -8,7 +8,7 @@ import pytest
 import tifffile
 
 from nearhit.errors import NearhitError
-from tests.scans.making import assert_reads_as, make, read, write_exchange, write_tiffs
+from tests.scans.making import assert_reads_as, make, screened, write_exchange, write_tiffs
 
 KEPT = np.delete(np.arange(14), [5, 6])
 STEP = 25.0
@@ -62,6 +62,11 @@ def tagged_tiffs(folder, made, numbers):
     return folder
 
 
+def assert_goes_on(made, path, **options):
+    screened(path, **options)
+    assert_reads_as(made, path, **options)
+
+
 LAYOUTS = [tomoscan, linked_detector_file, nxtomo_with_flats_amid, tagged_tiffs]
 
 
@@ -71,17 +76,17 @@ def test_even_angles_are_refused_across_dropped_frames(tmp_path, made, write):
     np.savetxt(planned := tmp_path / "planned.txt", STEP * np.arange(14))
     for options in {"angle_step": STEP}, {"angles_file": planned, "skip_angles": 0}:
         with pytest.raises(NearhitError, match=DROPPED):
-            read(path, **options)
-    assert_reads_as(made, path)
-    assert len(read(path, angle_step=STEP, start_proj=5)[0]) == 7
+            screened(path, **options)
+    assert_goes_on(made, path)
+    screened(path, angle_step=STEP, start_proj=5)
 
 
 @pytest.mark.parametrize("write", LAYOUTS)
 def test_stored_angles_that_ignore_the_gap_must_be_confirmed(tmp_path, write):
     path = write(tmp_path, even := make(), KEPT)
     with pytest.raises(NearhitError, match=f"{DROPPED}.*--skip-angles 0"):
-        read(path)
-    assert_reads_as(even, path, skip_angles=0)
+        screened(path)
+    assert_goes_on(even, path, skip_angles=0)
 
 
 @pytest.mark.parametrize("write", [tomoscan, tagged_tiffs])
@@ -91,9 +96,9 @@ def test_stored_angles_that_ignore_the_gap_must_be_confirmed(tmp_path, write):
     ids=["whole", "summed exposures", "counter restarts", "not counted"],
 )
 def test_numbers_without_a_gap_stop_nothing(tmp_path, write, numbers):
-    assert_reads_as(even := make(), write(tmp_path, even, numbers), angle_step=30.0)
+    assert_goes_on(even := make(), write(tmp_path, even, numbers), angle_step=30.0)
 
 
 def test_nor_does_a_step_scan_with_a_camera_that_runs_freely(tmp_path):
     numbers = np.cumsum([0, 3, 1, 4, 2, 5, 3, 2, 6, 4, 3, 2])
-    assert_reads_as(even := make(), tomoscan(tmp_path, even, numbers))
+    assert_goes_on(even := make(), tomoscan(tmp_path, even, numbers))

@@ -143,7 +143,6 @@ def test_a_flat_that_contradicts_its_exposure_stops_the_run(tmp_path):
     assert not mends_of(path, bright_ratio=1.0).left_out
 
 
-@pytest.mark.xfail(strict=True, reason="so short an exposure counts as a fault")
 def test_very_short_exposures_are_believed(tmp_path):
     on_frames = np.repeat([0.15, 2], [20, COUNT - 20])
     assert_mended(timed_scan(tmp_path / "s.nx", [2] * 6, [2] * 6, on_frames, 0), tolerance=0.01)

@@ -373,25 +373,6 @@ def test_a_decay_of_any_shape_is_read_from_the_air(tmp_path):
     np.testing.assert_allclose(found.beam, beam, atol=0.003)
 
 
-@pytest.mark.parametrize("end", [1, 0.8])
-def test_a_decay_behind_a_plate_is_read_where_the_turn_closes(tmp_path, end):
-    beam = np.geomspace(1, end, COUNT)
-    plate = 0.3 + 0.1 * np.cos(np.radians(2 * DEGREES)) + 0.05 * np.sin(np.radians(DEGREES))
-    found = mends_of(write_exchange(tmp_path / "s.h5", scan_with(beam * np.exp(-plate)))).beam
-    assert bool(found) == (end < 1)
-    np.testing.assert_allclose(found or 1, beam, atol=0.007)  # straight or exponential is open
-
-
-@pytest.mark.parametrize("end", [1, 0.8])
-def test_a_decay_behind_a_plate_is_read_from_the_ends_of_a_half_turn(tmp_path, end):
-    beam = np.geomspace(1, end, COUNT)
-    made = scan_with(beam * np.exp(-0.3 - 0.1 * np.cos(np.radians(DEGREES + 50))))
-    made.degrees = DEGREES / 2
-    found = mends_of(write_exchange(tmp_path / "s.h5", made)).beam
-    assert bool(found) == (end < 1)
-    np.testing.assert_allclose(found or 1, beam, atol=0.01)
-
-
 def test_a_plate_that_only_darkens_as_it_turns_is_left_alone(tmp_path):
     degrees = np.linspace(0, 60, COUNT)
     made = scan_with(np.exp(-0.05 / np.cos(np.radians(degrees))))

@@ -5,7 +5,11 @@ import pytest
 import tifffile
 
 from nearhit.errors import NearhitError
+from nearhit.lamino.geometry import make_geometry
+from nearhit.lamino.solver import margin
+from nearhit.lamino.solver.beam_fit import KnownBeam
 from nearhit.scans import open_scan
+from nearhit.scans.mends import Mends
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.screening.screen import screen
 from nearhit.scans.source import ScanSource
@@ -25,6 +29,7 @@ from tests.scans.test_screening import (
     write_keyed,
 )
 
+TILT = -30
 TIME = np.linspace(0, 1, COUNT)
 BEAMS = {
     "steady": np.ones(COUNT),
@@ -37,7 +42,7 @@ BEAMS = {
 
 
 def wide_scan(arc, beam=1.0, flats=(1.0,) * 6, base=0.2):
-    """A sheet with spots, seen under a tilt of 30°. `base` may change from view to view."""
+    """A sheet with spots, seen under the `TILT`. `base` may change from view to view."""
     rng, degrees = np.random.default_rng(2), TIME * arc
     spots = rng.uniform(-40, 40, (300, 2)) @ [1, 1j] * np.exp(1j * np.radians(degrees))[:, None]
     across = np.exp(-((np.arange(WIDTH) - WIDTH / 2 - spots.real[..., None]) ** 2) / 6)
@@ -47,13 +52,22 @@ def wide_scan(arc, beam=1.0, flats=(1.0,) * 6, base=0.2):
     return Made(made.frames, made.flats, made.darks, degrees, truth), truth
 
 
-def offset(path, truth, **options):
-    """The root mean square, over the views, of the mean error in attenuation."""
+def errors(path, truth, **options):
+    """Each chosen view's mean error in attenuation, after screening and the nodes' fit."""
     with open_scan(ScanSource(str(path), **options)) as opened:
-        scan = screen(opened)
-        assert not (scan.source.mends and scan.source.mends.left_out)
-        found = Preparer(scan.source, scan.references()).prepare(scan.read_raw(0, COUNT), 0)[0]
-    return np.sqrt(np.mean((found - truth).mean(axis=(1, 2)) ** 2))
+        scan = screen(opened, tilt=TILT)
+        mends, raw = scan.source.mends or Mends(), scan.read_raw(0, len(scan.angles))
+        assert not mends.left_out
+        found = Preparer(scan.source, scan.references()).prepare(raw, 0)[0]
+    g = make_geometry(scan.angles, TILT, HEIGHT, WIDTH, slices=4, grid=64)
+    beam = KnownBeam(mends.level_views, scan.source.beam == "changing")
+    if beam.views and (means := margin.solve_coarse(g, found, beam=beam).steady):
+        means.restore(found, g.angles)
+    return (found - truth[scan.numbers]).mean(axis=(1, 2))
+
+
+def offset(path, truth, **options):
+    return np.sqrt(np.mean(errors(path, truth, **options) ** 2))
 
 
 @pytest.mark.parametrize("arc", [120, 160, -250, 360])
@@ -70,10 +84,15 @@ def test_a_plate_that_turns_is_not_taken_for_a_beam(tmp_path, arc, start):
     assert not mends_of(write_exchange(tmp_path / "s.h5", wide_scan(arc, base=plate)[0])).beam
 
 
-def test_a_decay_is_told_from_a_plate_where_views_repeat(tmp_path):
-    plate = 0.3 / np.sqrt(1 - 0.6 * np.sin(np.radians(TIME * 270)) ** 2)
-    made, truth = wide_scan(270, BEAMS["straight"], base=plate)
-    assert offset(write_exchange(tmp_path / "s.h5", made), truth) < 0.01
+@pytest.mark.parametrize("beam", ["straight", "fast at first"])
+@pytest.mark.parametrize("arc", [120, 150, 180, 270])
+@pytest.mark.parametrize("start", [0, 50, 90])
+def test_a_decay_and_a_window_that_turns_are_taken_out_together(tmp_path, beam, arc, start):
+    window = 0.3 / np.sqrt(1 - 0.67 * np.sin(np.radians(start + TIME * arc)) ** 2)
+    made, truth = wide_scan(arc, BEAMS[beam], base=window)
+    sheet = errors(write_exchange(tmp_path / "s.h5", made), truth) + window
+    assert sheet.std() < 0.002
+    assert window.min() - 0.02 < sheet.mean() < window[0] + 0.02
 
 
 @pytest.mark.parametrize("beam", ["straight", "fast at first"])

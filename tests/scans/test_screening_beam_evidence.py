@@ -11,7 +11,7 @@ from nearhit.scans.mends import Mends
 from nearhit.scans.screening import screen as screening
 from tests.scans.making import write_exchange
 from tests.scans.test_screening import COUNT, TRUTH, WIDTH, mends_of, scan_with, write_keyed
-from tests.scans.test_screening_arcs import BEAMS, TIME, offset, wide_scan
+from tests.scans.test_screening_arcs import TIME, errors, offset, wide_scan
 
 IN_AIR = np.exp(TRUTH * (np.arange(WIDTH) < 8))
 COURSES = {
@@ -123,13 +123,6 @@ def test_two_plates_on_a_short_arc_are_no_beam(tmp_path):
         assert mends_of(write_exchange(tmp_path / "s.h5", wide_scan(100, base=base)[0])) == Mends()
 
 
-@pytest.mark.parametrize("arc", [180, 270])
-@pytest.mark.parametrize("start", [0, 50, 90])
-def test_a_curved_decay_is_told_from_a_plate(tmp_path, arc, start):
-    made, truth = wide_scan(arc, BEAMS["fast at first"], base=plate(arc, start, 0.67))
-    assert offset(write_exchange(tmp_path / "s.h5", made), truth, beam="changing") < 0.02
-
-
 @pytest.mark.parametrize("large", [False, True])
 @pytest.mark.parametrize("flats", ["before", "both", "both, dated"])
 @pytest.mark.parametrize("start, end", [(45, 90), (0, 45), (30, 60), (80, 88)])
@@ -137,11 +130,14 @@ def test_a_range_gets_the_whole_scans_beam(tmp_path, monkeypatch, large, flats, 
     if large:
         monkeypatch.setattr(screening, "SMALL_SCAN", 0)
     beam, lit = 1 - 0.1 * TIME, np.repeat([1, 1 if flats == "before" else 0.9], 4)
-    made, path = wide_scan(720, beam, lit)[0], tmp_path / "s.h5"
+    (made, truth), path = wide_scan(720, beam, lit), tmp_path / "s.h5"
     path = write_keyed(path, made, 4) if flats == "both, dated" else write_exchange(path, made)
-    mends = mends_of(path, start_proj=start, end_proj=end)
-    assert not mends.left_out
-    np.testing.assert_allclose(mends.beam, beam[start:end] / lit.mean(), atol=0.006)
+    options = {"start_proj": start, "end_proj": end}
+    if flats == "before" and start:  # the sample may have thickened since
+        with pytest.raises(NearhitError, match="--beam changing"):
+            mends_of(path, **options)
+        options["beam"] = "changing"
+    assert np.abs(errors(path, truth, **options)).max() < 0.006
 
 
 @pytest.mark.parametrize("passed", [0, 0.5, 0.8])
@@ -158,10 +154,7 @@ def test_a_slight_fall_is_followed_in_a_little_noisy_air(tmp_path):
     assert mends_of(write_lit(tmp_path / "s.h5", scan, np.linspace(1, 0.98, len(scan.data)))).beam
 
 
-LIKE_A_PLATE = pytest.mark.xfail(strict=True, reason="a plate that turns has the same course")
-
-
-@pytest.mark.parametrize("course", ["flicker", pytest.param("sag", marks=LIKE_A_PLATE)])
+@pytest.mark.parametrize("course", ["flicker", "sag", "waves"])
 def test_a_beam_that_ends_where_it_began_is_followed_without_air(tmp_path, course):
     made, truth = wide_scan(180, COURSES[course])
     assert offset(write_exchange(tmp_path / "s.h5", made), truth) < 0.01

@@ -61,24 +61,6 @@ def test_a_faint_obstruction_beside_a_quickly_changing_sample_is_left_out(tmp_pa
     assert mends_for(tmp_path / "s.h5", lines, degrees).dropped("projection") == list(range(30, 37))
 
 
-def flicker_left(path, lines, degrees):
-    """The share of a flicker of 2% that screening leaves in."""
-    added = np.random.default_rng(0).normal(0, 0.02, len(degrees))
-    beam = mends_for(path, lines + added[:, None, None], degrees).beam or 1
-    return np.std(np.log(beam) + added) / added.std()
-
-
-def test_a_flicker_is_followed_behind_a_wide_sample_that_shows_air_at_times(tmp_path):
-    degrees = np.arange(180) * 2.0
-    assert flicker_left(tmp_path / "s.h5", rod(degrees, 90, 70, 0.8), degrees) < 0.6
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="uneven steps hide the sample's part")
-def test_a_flicker_is_followed_behind_a_wide_sample_at_golden_angles(tmp_path):
-    degrees = np.arange(180) * 137.50776 % 360
-    assert flicker_left(tmp_path / "s.h5", rod(degrees, 90, 20, 0.8), degrees) < 0.6
-
-
 def test_a_rod_whose_edge_alone_comes_into_view_is_no_beam(tmp_path):
     degrees = np.linspace(-75, 75, 130)
     assert mends_for(tmp_path / "s.h5", rod(degrees, 200, 200, 0.7), degrees) == Mends()

@@ -77,7 +77,8 @@ def test_a_scan_without_noise_is_not_taken_for_saturated(tmp_path):
     made = scan_with()
     made.frames = np.rint(OPEN * GAIN * np.exp(-TRUTH * (TRUTH > 0.1)))
     made.flats = np.rint(OPEN * GAIN * np.ones((6, 1, 1)))
-    assert mends_of(write_exchange(tmp_path / "s.h5", made, without=("data_dark",))) == Mends()
+    path = write_exchange(tmp_path / "s.h5", made, without=("data_dark",))
+    assert mends_of(path) == Mends(notes=("found no darks, so took them as zero",))
 
 
 def test_flats_among_the_views_of_a_faint_sample_are_left_out(tmp_path):
@@ -93,19 +94,6 @@ def test_a_small_sample_that_leaves_the_view_loses_no_frame(tmp_path):
     assert not mends_of(
         write_exchange(tmp_path / "s.h5", scan_with(np.exp(TRUTH - truth)))
     ).left_out
-
-
-@pytest.mark.parametrize("arc", [120, 150, 180])
-@pytest.mark.parametrize("start", [0, 50, 90])
-def test_a_decay_is_told_from_a_plate_on_a_short_arc(tmp_path, arc, start):
-    plate = 0.3 / np.sqrt(1 - 0.67 * np.sin(np.radians(start + TIME * arc)) ** 2)
-    made, truth = wide_scan(arc, BEAMS["straight"], base=plate)
-    path, answer = write_exchange(tmp_path / "s.h5", made), None
-    if (arc, start) == (120, 90):  # two plates and a steady beam fit these views as well
-        with pytest.raises(NearhitError, match="--beam changing"):
-            mends_of(path)
-        answer = "changing"
-    assert offset(path, truth, beam=answer) < 0.02
 
 
 def test_a_steady_weak_beam_is_the_same_scan_as_a_thicker_sheet(tmp_path):

@@ -7,7 +7,7 @@ from nearhit.errors import NearhitError
 from nearhit.scans.mends import Mends
 from tests.scans.making import write_exchange
 from tests.scans.test_screening import COUNT, TRUTH, mends_of, scan_with, write_keyed
-from tests.scans.test_screening_arcs import TIME, wide_scan
+from tests.scans.test_screening_arcs import TIME, errors, wide_scan
 from tests.scans.test_screening_beam_evidence import IN_AIR
 
 CUTS = {
@@ -76,9 +76,16 @@ def test_a_decay_in_the_range_is_followed_whatever_was_cut_off(tmp_path):
 @pytest.mark.parametrize("beam", [1 - 0.08 * (TIME > 0.7), 1 - 0.15 * TIME + 0.1 * (TIME > 0.3)])
 def test_a_range_between_two_groups_of_flats_gets_its_own_level(tmp_path, air, start, end, beam):
     lit = np.repeat(beam[[0, -1]], 4)
-    made = scan_with(beam[:, None, None] * IN_AIR, lit) if air else wide_scan(360, beam, lit)[0]
-    found = mends_of(write_keyed(tmp_path / "s.nx", made, 4), start_proj=start, end_proj=end).beam
-    np.testing.assert_allclose(found, beam[start:end] / lit.mean(), atol=0.01)
+    made, truth = wide_scan(360, beam, lit)
+    if air:
+        made, truth = scan_with(beam[:, None, None] * IN_AIR, lit), TRUTH - np.log(IN_AIR)
+    path = write_keyed(tmp_path / "s.nx", made, 4)
+    options = {"start_proj": start, "end_proj": end}
+    if not air and end < COUNT and beam[start] > 1:  # only the range itself shows the refill
+        with pytest.raises(NearhitError, match="--beam changing"):
+            mends_of(path, **options)
+        options["beam"] = "changing"
+    assert np.abs(errors(path, truth, **options)).max() < 0.01
 
 
 def test_a_light_plate_is_no_air_in_a_range_either(tmp_path):

@@ -8,10 +8,7 @@ import pytest
 import tifffile
 
 from nearhit.errors import NearhitError
-from nearhit.scans import open_scan
-from nearhit.scans.screening.screen import screen
-from nearhit.scans.source import ScanSource
-from tests.scans.making import assert_reads_as, read, write_exchange, write_tiffs
+from tests.scans.making import assert_reads_as, screened, write_exchange, write_tiffs
 
 
 @pytest.fixture
@@ -20,14 +17,12 @@ def scan(tmp_path, made):
 
 
 def assert_takes_zero(path, **options):
-    with open_scan(ScanSource(str(path), **{k: str(v) for k, v in options.items()})) as opened:
-        assert opened.darks is None
-        assert "found no darks, so took them as zero" in screen(opened, False).source.mends.notes
+    assert "found no darks, so took them as zero" in screened(path, **options).notes
 
 
 def assert_named_options_mend(made, path, **options):
     with pytest.raises(NearhitError, match=r"found no darks.*--dark-path none") as refusal:
-        read(path, **options)
+        screened(path, **options)
     named = re.findall(r"--(dark-[a-z-]+) (/[^ ,]+)", str(refusal.value))
     assert_reads_as(made, path, **options, **{k.replace("-", "_"): v for k, v in named})
     assert_takes_zero(path, **options, dark_path="none")
@@ -55,7 +50,7 @@ def test_darks_beside_the_scan_or_among_its_flats(tmp_path, scan, made, name):
     flats = write_tiffs(tmp_path / "references", made.flats, "flat_{}.tif")
     tifffile.imwrite(tmp_path / name, made.darks, photometric="minisblack")
     with pytest.raises(NearhitError, match=f"{name} is named or marked like them"):
-        read(scan, flat_file_name=flats)
+        screened(scan, flat_file_name=flats)
     assert_reads_as(made, scan, flat_file_name=flats, dark_file_name=tmp_path / name)
     assert_takes_zero(scan, flat_file_name=flats, dark_path="none")
 

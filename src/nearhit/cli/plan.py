@@ -7,6 +7,7 @@ from typer import Option
 
 from nearhit.cli.options.scan import with_scan_options
 from nearhit.errors import NearhitError
+from nearhit.recon.job.options import check_roll, given_column, parse_axis
 from nearhit.scans.slab import parse_slices
 from nearhit.scans.source import ScanSource
 
@@ -39,8 +40,8 @@ def plan(
         str | None, Option(metavar="SIZE", help="Show how the job runs within this limit.")
     ] = None,
     rotation_axis: Annotated[
-        float | None,
-        Option(metavar="COLUMN", help="As for recon; with --shape, after binning."),
+        str | None,
+        Option(metavar="COL|auto", help="As for recon; with --shape, after binning."),
     ] = None,
     rotation_axis_roll: Annotated[float | None, Option(metavar="DEG", help="As for recon.")] = None,
     fits: Annotated[
@@ -55,17 +56,17 @@ def plan(
     as_json: Annotated[bool, Option("--json", help="Print JSON, in bytes.")] = False,
 ) -> None:
     """Say how much memory and disk each node needs. `recon` makes the same check."""
-    angles, height, width, axis, gaps, decoding, source = _views(source, shape, rotation_axis)
+    column = given_column(parse_axis(rotation_axis))
+    angles, height, width, axis, gaps, decoding, source = _views(source, shape, column)
     thickness = None if (given := parse_slices(slices)) == "all" else given
     if thickness is not None and not 1 <= thickness <= _MOST:
         raise NearhitError(f"--slices must be 1 to {_MOST} or all, not {slices}")
     stripes = stripes or bool(source and source.remove_stripe_method != "none")
 
     from nearhit.cluster.resources import default_nodes, machine_cores, parse_size, share_cores
-    from nearhit.lamino.geometry import Geometry, make_geometry
+    from nearhit.lamino.geometry import Geometry, is_off_centre_arc, make_geometry
     from nearhit.lamino.solver.survey import Survey, choose_grid, wide_grid
     from nearhit.recon.job.memory import Instrument, MemoryNeeds, size_text
-    from nearhit.recon.job.options import check_roll
     from nearhit.recon.queue.capacity import check_copies, corner_share, saves_disk
     from nearhit.scans.prepare.preparer import chain_for
 
@@ -85,7 +86,7 @@ def plan(
         )
         geometry = make_geometry(
             angles, lamino_angle, height, width, axis, thickness, grid=grid, roll_degrees=roll,
-            offset_scan=offset,
+            offset_scan=offset, far_side=fits and is_off_centre_arc(angles, width, axis),
         )  # fmt: skip
         if geometry.planes > _MOST:
             raise NearhitError(f"a tilt of {lamino_angle:g}° needs more than {_MOST} planes")

@@ -11,6 +11,7 @@ from nearhit.cli.options.scan import INSTRUMENT, with_scan_options
 from nearhit.cli.trials import with_trials
 from nearhit.cluster.launch import stop_signal
 from nearhit.errors import NearhitError
+from nearhit.recon.job.options import parse_axis
 from nearhit.scans.slab import parse_slices
 from nearhit.scans.source import ScanSource
 
@@ -20,7 +21,8 @@ def _option(panel: str, text: str, *flags: str, **more: Any) -> Any:
 
 
 _VOLUME, _SOLVER, _NODES = "Geometry and output", "Solver", "Nodes and saving"
-_FOUND = "from the data"
+_FOUND = "found, on a full turn"
+_AXIS = "Unbinned detector column. auto: accept the one found on less than a full turn."
 _SLICES = (
     "The sample's thickness after binning, centred. A tilted sample that is wider than the "
     "detector needs it. all: every slice that is seen, without such a sample's absolute density."
@@ -40,8 +42,8 @@ def recon(
     ],
     out: Annotated[str, _option(_VOLUME, "The volume to write.", metavar="VOLUME.h5")],
     rotation_axis: Annotated[
-        float | None,
-        _option(_VOLUME, "Unbinned detector column.", metavar="COL", show_default=_FOUND),
+        str | None,
+        _option(_VOLUME, _AXIS, metavar="COL|auto", show_default=_FOUND),
     ] = None,
     rotation_axis_roll: Annotated[
         float | None,
@@ -136,6 +138,7 @@ def recon(
     given = {name: value for name, value in locals().items() if value is not None}
     del given["source"]
     given |= {"tv_weight": _weights(tv_weight), "slices": parse_slices(slices)}
+    given["rotation_axis"] = parse_axis(rotation_axis)
     began = time.monotonic() - _age()
     stop_signal.hold_again()
 

@@ -92,6 +92,6 @@ def simulate(
     if true_shifts:
         with outputs.replacing(true_shifts, "list of shifts") as new:
             new.write_text(shifts_text(simulator.shifts))
-    axis = "" if rotation_axis is None else f" --rotation-axis {rotation_axis:g}"
+    axis = f" --rotation-axis {simulator.axis:g}" * (rotation_axis is not None or arc < 360)
     print(f"{scan}: {len(simulator.angles)} projections of {size} x {simulator.height} pixels")
     print(f"Reconstruct with --lamino-angle {lamino_angle:g} --slices {simulator.slices}{axis}")

@@ -7,6 +7,7 @@ from typing import Any
 from nearhit.cli.options.scan import Command, extend, options_from
 from nearhit.cluster.launch import stop_signal
 from nearhit.recon.command.task_group import task_group
+from nearhit.recon.job.options import given_column, parse_axis
 from nearhit.scans.slab import parse_slices
 from nearhit.scans.source import ScanSource
 from nearhit.trials.options import TrialOptions
@@ -37,6 +38,7 @@ def with_trials(command: Command) -> Command:
         else:
             stop_signal.release()
             given["slices"] = parse_slices(given["slices"])
+            given["rotation_axis"] = given_column(parse_axis(given["rotation_axis"]))
             options = TrialOptions(**{name: given[name] for name in TrialOptions.__struct_fields__})
             with task_group(given["source"], options, given["out"], together=False) as group:
                 if group.place:

@@ -67,6 +67,8 @@ class Geometry(msgspec.Struct, frozen=True):
     """Whether the misfit leaves out the side of the axis that the detector does not cover."""
     blur: float = 0.0
     """The standard deviation, in pixels, of the Gaussian by which the detector blurs each view."""
+    far_side: bool = False
+    """Whether the output of part of a turn reaches as far from the axis as the far edge does."""
 
     @property
     def planes(self) -> int:
@@ -78,8 +80,8 @@ class Geometry(msgspec.Struct, frozen=True):
         """The range of y, and of x, that is output."""
         if not (self.wide or self.offset_scan):
             return slice(0, self.n)
-        near_edge = _is_near_edge(self.width, self.axis)
-        size = min(self.n, field_width(self.width, self.axis, self.offset_scan and near_edge))
+        to_far_edge = self.far_side or (self.offset_scan and _is_near_edge(self.width, self.axis))
+        size = min(self.n, field_width(self.width, self.axis, to_far_edge))
         return slice((self.n - size) // 2, (self.n + size) // 2)
 
     @property
@@ -120,6 +122,10 @@ def suits_offset_scan(angles: ArrayLike, tilt: float, width: int, axis: float) -
     """Whether the axis is well off the detector's middle, and the angles make most of a turn."""
     share = _OFF_CENTRE_TILTED if tilt else _OFF_CENTRE
     return _turns_off_centre(angles, width, axis, share, _WIDEST_OFFSET_GAP)
+
+
+def is_off_centre_arc(angles: ArrayLike, width: int, axis: float) -> bool:
+    return bool(abs(axis - (width - 1) / 2) > _OFF_CENTRE_PIXELS and not is_full_turn(angles))
 
 
 def missing_arc(angles: ArrayLike, tilt_degrees: float, width: int, axis: float) -> float | None:
@@ -227,4 +233,5 @@ def make_geometry(
         roll=math.radians(roll_degrees),
         offset_scan=offset_scan,
         blur=float(blur),
+        far_side=far_side,
     )

@@ -20,7 +20,11 @@ _STEADY = 0.02  # the share by which a declared energy or distance may vary
 
 
 def corrected(
-    scan: Scan, checks: bool = True, fingerprint: bool = True, aligns: bool = False
+    scan: Scan,
+    checks: bool = True,
+    fingerprint: bool = True,
+    aligns: bool = False,
+    tilt: float | None = None,
 ) -> Scan:
     """The scan after `screen`, with its shifts and its phase filter among its mends.
 
@@ -28,7 +32,7 @@ def corrected(
     """
     length, declared = phase_filter(scan)
     given_shifts(scan)  # a mistake in the file need not wait for the screening
-    scan = screen(scan, checks, fingerprint)
+    scan = screen(scan, checks, fingerprint, tilt)
     mends = scan.source.mends or Mends()
     notes = [f"took {value} from {origin}" for value, origin in declared]
     if (shifts := given_shifts(scan)) is None:

@@ -42,6 +42,8 @@ class Mends(msgspec.Struct, frozen=True):
     """Those that the user or the files gave. Empty for a stage that is taken as steady."""
     phase_length: float = 0.0
     """That of Paganin's filter in unbinned pixels, or 0 without phase retrieval."""
+    level_views: tuple[int, ...] = ()
+    """If the nodes are to fit a wide sample's beam: some used projections whose beam is known."""
 
     def dropped(self, kind: Kind) -> list[int]:
         return [frame.index for frame in self.left_out if frame.kind == kind]

@@ -10,7 +10,7 @@ from nearhit import waits
 from nearhit.errors import NearhitError
 from nearhit.scans import signed_counts, unwritten_angles
 from nearhit.scans.frames import Frames, LevelStack
-from nearhit.scans.read import angle_rows, hdf5, hdf5_layout, unused_darks
+from nearhit.scans.read import angle_rows, hdf5, hdf5_layout
 from nearhit.scans.read.angle_text import read_angles
 from nearhit.scans.read.layout import NO_DARKS, Layout
 from nearhit.scans.scan import Scan
@@ -31,7 +31,6 @@ def open_files(source: ScanSource) -> Scan:
             if source.dark_path == NO_DARKS:
                 raise NearhitError(f"pass either --dark-file-name or --dark-path {NO_DARKS}")
             layout = replace(layout, darks=_references(source, "dark", files))
-        unused_darks.check(layout, source)
         _check_flipped_alike(layout)
         layout = _as_the_user_says(_with_levels_spread(layout), source)
         scan = Scan(source, signed_counts.unwrapped(layout, source))

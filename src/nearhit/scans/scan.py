@@ -142,6 +142,8 @@ class Scan:
         """The same scan with these mends. It is open for as long as this one."""
         scan = Scan(msgspec.structs.replace(self.source, mends=mends), self.layout)
         scan._content = self._content
+        if (mends.left_out, mends.dead) == (self._mends.left_out, self._mends.dead):
+            scan._references = self._references
         return scan
 
     def read_raw(self, start: int, stop: int) -> np.ndarray:

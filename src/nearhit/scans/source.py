@@ -16,6 +16,8 @@ Beam = Literal["steady", "changing"]
 PhaseMethod = Literal["none", "paganin"]
 StripeMethod = Literal["none", "fw", "ti", "vo-all"]
 
+LEAST_FITTED_TILT = 4.0
+"""Degrees. Below this, a beam that no air shows is fitted only with `--beam changing`."""
 FILE_FIELDS = ("path", "flat_file_name", "dark_file_name", "angles_file", "shifts_file")
 
 

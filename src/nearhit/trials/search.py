@@ -18,6 +18,7 @@ from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.operators.fbp import angle_weights
 from nearhit.parallel import parallel_map
 from nearhit.recon.job.modes import check_modes
+from nearhit.recon.job.options import given_column
 from nearhit.recon.job.slab_rows import rows_as_binned
 from nearhit.recon.job.synthetic import open_any
 from nearhit.recon.queue.capacity import check_thickness
@@ -59,6 +60,7 @@ def find_geometry(
         options | {"path": scan},
         enc_hook=lambda value: value.tolist() if hasattr(value, "tolist") else os.fspath(value),
     )
+    plain["rotation_axis"] = given_column(plain.get("rotation_axis"))
     reading = {name: plain.pop(name) for name in plain.keys() & ScanSource.__struct_fields__}
     try:
         trial = msgspec.convert(plain, TrialOptions)

@@ -15,6 +15,7 @@ from nearhit.engine.budget import BATCH_BYTES
 from nearhit.engine.iteration import Refill
 from nearhit.lamino.operators import spectra
 from nearhit.lamino.solver import margin
+from nearhit.lamino.solver.beam_fit import KnownBeam, ViewMeans
 from nearhit.lamino.solver.misfit import Probe
 from nearhit.parallel import parallel_map, threads_of
 from nearhit.spans import batches, length, shifted
@@ -49,23 +50,31 @@ class DataTerm:
         self, backend: CpuBackend, direct: bool = False, distrusted: Distrust | None = None
     ) -> None:
         self._backend, self._distrusted, self._fbp = backend, distrusted, None
+        self.fitted_beam: ViewMeans | None = None
         if direct:
             from nearhit.lamino.operators.fbp import Fbp  # SciPy is slow to import
 
             self._fbp = Fbp(backend.geometry)
 
     def transform(
-        self, views: Views, clean: Callable[[np.ndarray], None] | None = None
+        self,
+        views: Views,
+        clean: Callable[[np.ndarray], None] | None = None,
+        beam: KnownBeam | None = None,
     ) -> np.ndarray:
         """Make the views' spectra, and return this node's share of the samples for the misfit.
 
-        `clean` first changes the `[angle, column]` sinogram of each detector row, in place.
+        `clean` first changes the `[angle, column]` sinogram of each detector row, in place. With
+        the known `beam` of some views, a wide sample's is fitted, and `fitted_beam` then set.
         """
         backend, fbp = self._backend, self._fbp
         g, mine, coarse = backend.geometry, backend.local.angles, None
         if g.wide:
             with backend.timer.timed("margin"):
-                coarse = margin.solve_coarse(g, views, mine, backend.team, backend.planes.pool)
+                coarse = margin.solve_coarse(
+                    g, views, mine, backend.team, backend.planes.pool, beam=beam
+                )
+            self.fitted_beam = coarse.steady
 
         each = 8 * g.planes * g.padded_width + bool(clean) * 4 * g.height * g.width
         cuts = backend.store.windows(length(mine), each)
@@ -78,6 +87,8 @@ class DataTerm:
             span = shifted(batch, mine.start)
             frames = parts[0].swapaxes(0, 1) if cleaned else views.read(batch)
             frames = views.upright(frames, span)
+            if self.fitted_beam:
+                self.fitted_beam.restore(frames, g.angles[span])
             padded = margin.fill(g, coarse, frames, span) if coarse else spectra.pad(g, frames)
             with route.filling(batch, parts[-1]) as out:
                 spectra.to_spectra(g, fbp.filter(padded, span) if fbp else padded, out)

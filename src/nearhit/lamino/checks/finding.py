@@ -48,12 +48,13 @@ _MESSAGES: dict[Cause, str] = {
     "tilt": "the scan fits another tilt better{figures}; pass --lamino-angle {value:g}. "
     "It is measured from plain tomography, and its sign depends on which way the stage turns",
     "axis": "the scan fits another rotation axis much better{figures}; "
-    "pass --rotation-axis {value:.2f}, or leave the option out",
+    "pass --rotation-axis {value:.2f}, or auto",
     "no axis": "the scan doesn't show where its rotation axis is, so pass --rotation-axis "
     "({value:g} is the middle column; --reconstruction-type try shows slices for a range of axes). "
-    "A wrong --lamino-angle, or frames out of the order of their angles, can hide the axis too",
+    "A wrong --lamino-angle, frames out of the order of their angles, or a stage that jitters "
+    "(pass --align) can hide the axis too",
     "roll": "the scan fits another lean of the axis much better{figures}; "
-    "pass --rotation-axis-roll {value:.2f}, or leave the option out",
+    "pass --rotation-axis-roll {value:.2f}",
     "sideways": "the scan fits a horizontal rotation axis much better than a vertical one, as if "
     "the camera lay on its side; save the frames, flats and darks with their rows and columns "
     "swapped, or turned by 90 degrees",

@@ -21,7 +21,7 @@ def solved_geometry(
     """Its grid holds what the survey saw. `slab` is `nz` and `z_offset`; see `make_geometry`."""
     (height, width), (nz, z_offset) = detector, slab
     grid, offset_scan = choose_grid(survey, angles, tilt, width, axis, direct)
-    far_side = grid is None and survey.fills_far_side(angles, width, axis)
+    far_side = survey.may_fill_far_side(angles, width, axis)
     return make_geometry(
         angles, tilt, height, width, axis, nz, weighting, grid, z_offset,
         roll, offset_scan, direct, far_side, blur,

@@ -12,6 +12,7 @@ from typing import NamedTuple, Protocol
 import numpy as np
 
 from nearhit.lamino.geometry import Geometry, field_width
+from nearhit.lamino.solver.beam_fit import KnownBeam, ViewMeans, fit_means
 from nearhit.lamino.solver.coarse import Cells, Projector, best_radius, fit
 from nearhit.parallel import parallel_map
 
@@ -72,12 +73,14 @@ class Coarse(NamedTuple):
     cols: _Axis
     fitted: np.ndarray
     """`whole`, before its outside was smoothed."""
+    steady: ViewMeans | None = None
+    """If the beam was fitted: the means to give the frames before they are filled."""
 
 
 def _extent(g: Geometry, effort: Effort) -> tuple[float, float, float, float]:
     """A cell's width and height, how far such cells reach, and how far wider ones do, if any."""
     sin, cos = abs(math.sin(g.tilt)), math.cos(g.tilt)
-    field = max(g.width, field_width(g.width, g.axis, g.offset_scan))
+    field = max(g.width, field_width(g.width, g.axis, g.offset_scan or g.far_side))
     cell = max(field / effort.columns, 1)
     layer = max(cell / 2, g.nz / effort.most_layers, 1)
     u = max(g.axis, g.width - 1 - g.axis)
@@ -102,10 +105,12 @@ def solve_coarse(
     pool: Executor | None = None,
     effort: Effort = Effort(),  # noqa: B008
     missing: np.ndarray | None = None,
+    beam: KnownBeam | None = None,
 ) -> Coarse:
     """Collective: each rank passes its own range of the angles, and all get the same answer.
 
-    `missing` marks the detector's pixels that measured nothing.
+    `missing` marks the detector's pixels that measured nothing. With the known `beam` of some
+    views, that of the others is fitted first.
     """
     g = geometry
     u = np.arange(g.width) - g.axis
@@ -119,8 +124,9 @@ def solve_coarse(
     every = np.array(g.angles)
     count = min(effort.views, len(every))
     chosen = np.argsort(every % (2 * np.pi), kind="stable")[np.arange(count) * len(every) // count]
+    chosen = np.r_[chosen, beam.views] if beam else chosen
     mine = range(len(every))[angles]
-    views = np.zeros((count, cols.measured.count, rows.measured.count), np.float32)
+    views = np.zeros((len(chosen), cols.measured.count, rows.measured.count), np.float32)
 
     def shrink(view: int) -> None:
         views[view] = cols.binning @ projections[chosen[view] - mine.start].T @ rows.binning.T
@@ -131,9 +137,13 @@ def solve_coarse(
     cells = lateral, depth, cols.measured, rows.measured
     if g.wide and not far:  # a sample that is squeezed into the even cells would read too dense
         wider = Projector(*cells, g.tilt, _LEVEL_REACH * reach)
-        if best_radius(wider, views.mean(axis=0)) > reach:
+        if best_radius(wider, views[:count].mean(axis=0)) > reach:
             far = _LEVEL_REACH * reach
     measuring = Projector(*cells, g.tilt, far)
+    steady = fit_means(measuring, g.tilt, far, every[chosen], views, beam) if beam else None
+    views, chosen = views[:count], chosen[:count]
+    if steady:
+        steady.restore(views, every[chosen])
     counted = True if missing is None else cols.binning @ missing.T @ rows.binning.T < _MOST_MISSING
     whole = fitted = fit(measuring, every[chosen], views, effort.iterations, pool, counted, far > 0)
     edge = np.clip((g.n / 2 - 1 - abs(measuring.centres)) / lateral.size - 0.5, 0, 1).astype("f4")
@@ -143,7 +153,7 @@ def solve_coarse(
     # from the data would harm the volume.
     whole = inside + _blurred(whole, len(edge)) * (1 - window)
     projector = Projector(lateral, depth, cols.cells, rows.cells, g.tilt, far)
-    return Coarse(inside, whole, projector, rows, cols, fitted)
+    return Coarse(inside, whole, projector, rows, cols, fitted, steady)
 
 
 def shadow(coarse: Coarse, angle: float) -> np.ndarray:
@@ -163,7 +173,7 @@ def fill(
     geometry: Geometry, coarse: Coarse, projections: np.ndarray, angles: slice = slice(None)
 ) -> np.ndarray:
     """Padded `[angle, row, col]` projections for a range of the angles. Thread-safe."""
-    inside, whole, projector, rows, cols, _ = coarse
+    inside, whole, projector, rows, cols, *_ = coarse
     padded = np.empty((len(projections), geometry.padded_height, geometry.padded_width), np.float32)
     for out, measured, angle in zip(padded, projections, geometry.angles[angles], strict=True):
         turn = projector.turn(np.array([angle]))

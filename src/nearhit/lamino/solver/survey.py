@@ -12,6 +12,7 @@ from nearhit.lamino.geometry import (
     fast_length,
     field_width,
     is_full_turn,
+    is_off_centre_arc,
     suits_offset_scan,
 )
 from nearhit.lamino.operators.spectra import column_shares, misfit_weights
@@ -21,7 +22,6 @@ DEFAULT_TV_WEIGHT = 1.0
 SURVEY_FRAMES = 16
 
 _AIR = 0.04  # of the peak: the detector's rim sees only air if it stays below this
-_DEEP = 0.15  # of the peak: more than a beam's shape changes
 _UNEVEN = 1.5
 _PLATE, _PLATE_CONTRAST = 0.02, 10  # an attenuation that is no air, unless `_AIR` is this far above
 _SWAY = 0.05  # the attenuation that an unsteady beam may feign in a few views
@@ -56,8 +56,6 @@ class Survey(msgspec.Struct, frozen=True):
     """The brightest pixel, if a small sample in air of exactly zero leaves `peak` at zero."""
     spread: float = 1.0
     """The flats' `noise_spread`. TV follows `noise`, and so is weaker by this much."""
-    shadow: tuple[int, int] | None = None
-    """The first and the last column over which the sample's shadow moves."""
 
     @property
     def whole_noise(self) -> float:
@@ -78,13 +76,9 @@ class Survey(msgspec.Struct, frozen=True):
         """Whether the edge that is nearer to the axis cuts the shadow."""
         return ("left" if 2 * axis < width else "right") in self.cut_at
 
-    def fills_far_side(self, angles: ArrayLike, width: int, axis: float) -> bool:
-        """Whether the shadow lies over half the detector's width from the axis.
-
-        In part of a turn, such a sample may never swing past the nearer edge.
-        """
-        reach = max(abs(column - axis) for column in self.shadow or (axis,))
-        return reach > width / 2 and not is_full_turn(angles)
+    def may_fill_far_side(self, angles: ArrayLike, width: int, axis: float) -> bool:
+        """In part of a turn, a sample may reach the far edge and never swing past the near one."""
+        return is_off_centre_arc(angles, width, axis) and not self.is_cut_near(width, axis)
 
 
 def views_to_survey(angles: np.ndarray) -> list[int]:
@@ -117,31 +111,10 @@ def survey(projections: np.ndarray, tilt: float) -> Survey:
     lines = projections[:, :: max(height // _LINES, 1)]
     peak = float(np.quantile(np.abs(lines), 0.99))
     noise = _noise_of(np.diff(lines, 2))
-    cuts, spread = _views_cut(projections, bool(tilt), peak, noise)
+    cuts = _views_cut(projections, bool(tilt), peak, noise)
     grid = wide_grid(width, tilt) if cuts else None
     small_peak = 0.0 if peak else float(np.abs(projections).max())
-    is_barely_cut, shadow = sum(cuts.values()) == 1, _shadow(projections, peak, spread)
-    return Survey(grid, noise, peak, tuple(cuts), is_barely_cut, small_peak, shadow=shadow)
-
-
-def _shadow(projections: np.ndarray, peak: float, noise: float) -> tuple[int, int] | None:
-    """Only changing shade counts, in a run of columns. The rest may be the beam."""
-    every = _Rim.of(projections.swapaxes(1, 2), slice(None))
-    depths, doubt = np.abs(every.levels), _SIGMAS * noise / np.sqrt(every.pixels)
-    shaded = depths - depths.min(axis=0) > _DEEP * peak + doubt
-    shaded |= _passing_shade(every.levels) > _least_matter(peak) + doubt  # a pin may set the peak
-    runs = np.flatnonzero((shaded[:, :-2] & shaded[:, 1:-1] & shaded[:, 2:]).any(axis=(0, 2)))
-    return (int(runs[0]), int(runs[-1]) + 2) if len(runs) else None
-
-
-def _passing_shade(levels: np.ndarray) -> np.ndarray:
-    """The part of `[view, column, part]` that comes and goes again, and that the edges lack.
-
-    A beam that creeps doesn't come back, and one that flickers or sways does so at an edge too.
-    """
-    before, after = np.minimum.accumulate(levels), np.minimum.accumulate(levels[::-1])[::-1]
-    passing = levels - np.maximum(before, after)
-    return np.asarray(np.minimum(levels, passing - passing[:, [0, -1]].max(axis=1, keepdims=True)))
+    return Survey(grid, noise, peak, tuple(cuts), sum(cuts.values()) == 1, small_peak)
 
 
 def _least_matter(peak: float) -> float:
@@ -149,10 +122,8 @@ def _least_matter(peak: float) -> float:
     return max(_PLATE, _AIR * peak / _PLATE_CONTRAST)
 
 
-def _views_cut(
-    projections: np.ndarray, tilted: bool, peak: float, noise: float
-) -> tuple[dict[str, int], float]:
-    """For each edge that cuts the shadow, in how many views it does; and the noise of the rim."""
+def _views_cut(projections: np.ndarray, tilted: bool, peak: float, noise: float) -> dict[str, int]:
+    """For each edge that cuts the shadow, in how many views it does."""
     columns = projections.swapaxes(1, 2)
     inwards = {"left": columns, "right": columns[:, ::-1]}
     if tilted:  # untilted, what is above or below the rows casts no shadow on them
@@ -169,7 +140,7 @@ def _views_cut(
         # On both sides it is a shaking beam, or tips whose loss harms less than a fitted margin.
         cuts = cuts if light["left"] and light["right"] else light
         cuts |= {edge: len(projections) for edge, rim in rims.items() if rim.is_plate(peak, spread)}
-    return {edge: views for edge, views in cuts.items() if views}, spread
+    return {edge: views for edge, views in cuts.items() if views}
 
 
 class _Rim(NamedTuple):
@@ -224,6 +195,8 @@ def choose_grid(
 
     A `direct` backprojection needs a filled margin for the views whose opposite is missing.
     """
+    if found.grid and found.may_fill_far_side(angles, width, axis):
+        return wide_grid(field_width(width, axis, True), tilt), False
     if not found.is_cut_near(width, axis) or not suits_offset_scan(angles, tilt, width, axis):
         return found.grid, False
     fits = len(found.cut_at) == 1 and (not direct or is_full_turn(angles))

@@ -54,7 +54,9 @@ def _cancel_own_jobs(cluster: Cluster, source: ScanSource, options: Options) -> 
 
     check_report(source, options)
     with open_any(source) as opened:
-        scan = corrected(opened, not options.no_checks, aligns=options.align)
+        scan = corrected(
+            opened, not options.no_checks, aligns=options.align, tilt=options.lamino_angle
+        )
         _, spec = make_job(scan.source, scan, options)
         spec.check_thickness_is_known()
         if options.slices:

@@ -14,7 +14,7 @@ from nearhit.lamino.geometry import default_slices, make_geometry
 from nearhit.lamino.solver import survey
 from nearhit.recon.command.same_request import named
 from nearhit.recon.job.identity import identity_of, job_id
-from nearhit.recon.job.options import Options
+from nearhit.recon.job.options import Options, given_column
 from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.job.slab_rows import rows_as_binned
 from nearhit.recon.job.spec import Identity, JobSpec, Request, Settled
@@ -35,7 +35,7 @@ def make_job(
     """The job's id and its specification. What the user left open has a default for now."""
     identity = identity or identity_of(scan, options)
     scan_stamp = ScanStamp(scan).text
-    axis = scan.axis(options.rotation_axis)
+    axis = scan.axis(column := given_column(options.rotation_axis))
     shape = (scan.angles, options.lamino_angle, scan.height, scan.width, axis)
     make_geometry(*shape, slices=1)  # refuses a bad tilt before any frame is read
     depth = default_slices(scan.height, options.lamino_angle)
@@ -65,7 +65,7 @@ def make_job(
         Plan(scan.angles, scan.height, scan.width)  # refuses too small a scan
     is_open = options.slices is None and (window or rows == (0, -1))
     slab = None if is_open else (nz, z_offset)
-    given = None if options.rotation_axis is None else axis, roll
+    given = None if column is None else axis, roll
     if window and is_open and found.is_wide and not direct:
         slab = window  # only the user can say where such a sample's faces are
     columns = scan.column(0), scan.column(1)
@@ -78,6 +78,7 @@ def make_job(
         window,
         aligns=options.align,
         weighs_rays=options.ray_weights == "counts",
+        accepts_axis=options.rotation_axis == "auto",
     )
     # Such a scan doesn't show each slice's level, and a floor at zero can then erase a faint layer.
     has_no_level = options.slices == "all" and options.lamino_angle and found.is_wide

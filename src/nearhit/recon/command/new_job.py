@@ -84,7 +84,12 @@ class NewJob:
 
     def _make(self) -> JobSpec:
         with self._stamp.unchanged():
-            self._screened = scan = corrected(self._scan, checks=not self._options.no_checks)
+            self._screened = scan = corrected(
+                self._scan,
+                checks=not self._options.no_checks,
+                aligns=self._options.align,
+                tilt=self._options.lamino_angle,
+            )
             self._laps.end("screen")
             _, spec = make_job(scan.source, scan, self._options, self.identity)
             self._laps.end("survey")

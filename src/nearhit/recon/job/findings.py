@@ -60,6 +60,8 @@ class Findings:
         """What the checks hold against an inherited geometry. Empty if it has passed them."""
         self.samples = _Finding(registry, finding_key(run, "samples"), bytes)
         """The pixels for the misfit, so that the end of the job need not read the scan."""
+        self.beam = _Finding(registry, finding_key(run, "beam"), str)
+        """For the user, if the nodes have fitted a changing beam."""
         self.content = _Finding(registry, finding_key(run, "content"), bytes)
         """Of a large scan, the digest of the projections that the nodes read."""
         self.alias = _Finding(registry, finding_key(run, ALIAS), Alias)

@@ -104,6 +104,7 @@ def canonical(given: Mapping[str, Any]) -> dict[str, Any]:
     """The options that count, with one spelling for each meaning."""
     asked = {name: given[name] for name, before in IN_IDENTITY.items() if given[name] != before}
     as_if_left_out = {
+        "rotation_axis": "auto",
         "weighting": DEFAULT_WEIGHTING,
         "tolerance": given["tolerance"] if given["no_cache"] else DEFAULT_TOLERANCE,
     }

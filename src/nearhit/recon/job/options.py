@@ -23,13 +23,25 @@ def check_roll(roll: float) -> None:
         )
 
 
+def parse_axis(text: str | None) -> float | Literal["auto"] | None:
+    try:
+        return None if text is None else "auto" if text == "auto" else float(text)
+    except ValueError:
+        raise NearhitError(f"--rotation-axis takes a column or `auto`, not {text!r}") from None
+
+
+def given_column(axis: float | Literal["auto"] | None) -> float | None:
+    """None if the axis is to be found."""
+    return None if axis == "auto" else axis
+
+
 class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """The options of `recon` that are not about reading the scan, named as on the command line."""
 
     lamino_angle: float
     out: str
     reconstruction_type: Literal["full", "fbp"] = "full"
-    rotation_axis: float | None = None
+    rotation_axis: float | Literal["auto"] | None = None
     rotation_axis_roll: float | None = None
     slices: Slices | None = None
     lamino_start_row: int = 0

@@ -11,17 +11,19 @@ from nearhit.engine.partition import tile_count
 from nearhit.engine.problem import Problem
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import Geometry
+from nearhit.lamino.solver.beam_fit import KnownBeam
 from nearhit.lamino.solver.grid import solved_geometry
 from nearhit.lamino.solver.survey import Survey
 from nearhit.scans.mends import Mends, ShiftTable
 from nearhit.scans.prepare.preparer import chain_for
-from nearhit.scans.source import ScanSource
+from nearhit.scans.source import LEAST_FITTED_TILT, ScanSource
 from nearhit.scans.volumes.writing import VolumeSpec
 from nearhit.stages.chain import Chain
 
 FORMAT = 3
 """A new field needs no new format if its default means what happened before it existed."""
 _NEARLY_LEVEL = math.radians(5)
+_UNFITTED_BEAM = "; if the beam changed with no air in view to show it, pass --beam changing"
 
 
 class Settled(msgspec.Struct, frozen=True):
@@ -65,6 +67,8 @@ class Request(msgspec.Struct, frozen=True):
     """The `nz` and `z_offset` of the slices to write, if they were chosen by their rows."""
     aligns: bool = False
     weighs_rays: bool = False
+    accepts_axis: bool = False
+    """Whether an axis that is found on less than a full turn may be used."""
 
     def column(self, axis: float) -> float:
         """A prepared column as a value of `--rotation-axis`."""
@@ -142,6 +146,12 @@ class JobSpec(msgspec.Struct, frozen=True):
         g = self.problem.geometry
         return chain_for(self.source, self.shifts).rolled(g.axis, g.roll)
 
+    @property
+    def known_beam(self) -> KnownBeam | None:
+        """Only if the nodes are to fit the beam."""
+        views = self.source.mends and self.problem.geometry.wide and self.source.mends.level_views
+        return KnownBeam(views, self.source.beam == "changing") if views else None
+
     def check_thickness_is_known(self) -> None:
         """Tilted views miss a cone of frequencies, which holds a flat sample's faces."""
         asked = self.request
@@ -167,7 +177,7 @@ class JobSpec(msgspec.Struct, frozen=True):
         return (
             "the sample is wider than the detector's view, and under 5° of tilt the scan hardly "
             "shows how wide, so the volume's mean density is an estimate"
-        )
+        ) + _UNFITTED_BEAM * (not self.source.beam and abs(self.request.tilt) < LEAST_FITTED_TILT)
 
     @property
     def _first_solved(self) -> int:

@@ -127,6 +127,7 @@ def compute_data_term(
     Returns how many of this node's pixels were repaired, and the refills that are still to be made.
     """
     g, team, method = backend.geometry, backend.team, spec.source.remove_stripe_method
+    beam = spec.known_beam
 
     def clean(sinogram: np.ndarray) -> None:
         remove_stripes(method, sinogram[:, None], np.array(g.angles))
@@ -137,7 +138,7 @@ def compute_data_term(
             projections = _Projections(backend, spec, frames, preparer)
             projections.solve_for_gaps()
             data_term = DataTerm(backend, spec.problem.direct, projections.to_refill())
-            samples = data_term.transform(projections, None if method == "none" else clean)
+            samples = data_term.transform(projections, None if method == "none" else clean, beam)
         samples = team.allreduce(samples)
         if spec.identity.files:
             content = team.allreduce(added(projections.content))
@@ -145,4 +146,6 @@ def compute_data_term(
                 findings.content.keep(content.tobytes())
         if team.rank == 0:  # an earlier release may have read the scan differently
             findings.samples.renew(Probe(g).to_bytes(samples))
+            if beam:
+                findings.beam.renew(data_term.fitted_beam.notice if data_term.fitted_beam else "")
     return sum(projections.repaired.values()), data_term.backproject()

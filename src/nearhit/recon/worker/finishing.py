@@ -124,6 +124,9 @@ class Finishing:
         named: dict[str, str],
     ) -> RunReport:
         saving, notice = self.saving, next((each.notice for each in measured if each.notice), "")
+        beam = None
+        with suppress(RegistryUnavailable):
+            beam = self.findings.beam.get() if spec.known_beam else None
         return RunReport(
             **msgspec.structs.asdict(tally),
             job=self.job,
@@ -144,5 +147,5 @@ class Finishing:
             phases=dict(self.backend.timer.seconds),
             peak_memory=max(peak for peak, _, _ in usage),
             bytes_sent=sum(sent for _, sent, _ in usage),
-            notices=[*filter(None, [saving.notice, spec.density_notice, notice])],
+            notices=[*filter(None, [saving.notice, spec.density_notice, beam, notice])],
         )

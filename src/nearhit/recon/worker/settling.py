@@ -12,10 +12,10 @@ from nearhit.lamino.alignment.plan import Plan
 from nearhit.lamino.checks.examine import Given, examine
 from nearhit.lamino.checks.examiner import Ask
 from nearhit.lamino.checks.finding import Finding
-from nearhit.lamino.checks.sampling import Sampling
-from nearhit.lamino.geometry import default_slices, missing_arc
+from nearhit.lamino.checks.sampling import Sampling, usual_step
+from nearhit.lamino.geometry import default_slices, is_full_turn, missing_arc
 from nearhit.recon.job.records import JobRecords
-from nearhit.recon.job.spec import JobSpec, Settled
+from nearhit.recon.job.spec import JobSpec, Request, Settled
 from nearhit.recon.queue.admission import Queue
 from nearhit.recon.queue.capacity import check_nodes
 from nearhit.scans.mends import ShiftTable
@@ -71,11 +71,34 @@ def settle(spec: JobSpec, sampling: Sampling, ask: Ask) -> Settled:
         raise Unfit(verdict.finding.message(asked.column))
     axis = g.axis if verdict.axis is None else verdict.axis
     missing = missing_arc(g.angles, asked.tilt, g.width, axis)
-    seen = spec.survey
-    is_cut_far_out = seen.cut_at and seen.fills_far_side(g.angles, g.width, axis)
-    if missing and asked.checks and (seen.is_cut_near(g.width, axis) or is_cut_far_out):
+    if missing and asked.checks and spec.survey.is_cut_near(g.width, axis):
         raise Unfit(Finding("short turn", missing).message())
+    if asked.checks and not _made_a_full_turn(spec):
+        _ask_about(asked, axis, verdict.roll)
     return Settled(float(axis), float(verdict.roll), slab, verdict.axis is None)
+
+
+def _made_a_full_turn(spec: JobSpec) -> bool:
+    """The projections that screening left out count too."""
+    angles = np.array(spec.problem.geometry.angles)
+    lost = len(spec.source.mends.dropped("projection")) if spec.source.mends else 0
+    return is_full_turn(angles) or is_full_turn(angles, (lost + 1.5) * usual_step(angles))
+
+
+def _ask_about(asked: Request, axis: float, roll: float) -> None:
+    """Part of a turn sometimes shows a false axis or roll, and no test of its views can tell."""
+    found, remedies = [], []
+    if asked.axis is None and not asked.accepts_axis:
+        found.append(f"its rotation axis at column {asked.column(axis):.2f}")
+        remedies.append("--rotation-axis auto to accept that axis, or --rotation-axis COLUMN")
+    if asked.roll is None and roll:
+        found.append(f"a lean of the axis by {roll:.2f}°")
+        remedies.append(f"--rotation-axis-roll {roll:.2f} to accept that lean, or 0 for none")
+    if found:
+        raise Unfit(
+            f"the scan shows {' and '.join(found)}, but less than a full turn can mislead. Pass "
+            f"{'; and '.join(remedies)}. --reconstruction-type try and try_roll show trial slices"
+        )
 
 
 def check_room(

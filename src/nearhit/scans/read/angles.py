@@ -5,7 +5,6 @@ import re
 import numpy as np
 
 from nearhit.errors import NearhitError
-from nearhit.scans.read import dropped_frames
 from nearhit.scans.read.layout import AngleList, Layout
 from nearhit.scans.source import AngleUnits, ScanSource
 
@@ -108,9 +107,7 @@ def projection_angles(layout: Layout, chosen: range, source: ScanSource) -> Angl
             "or else --angles-file FILE with them in degrees"
         )
     radians = values if units == "radians" else np.deg2rad(values)
-    angles = AngleList(radians, "radians", f"{stored.origin}, in {units or 'degrees'}")
-    dropped_frames.check_angles(angles, layout, chosen, source)
-    return angles
+    return AngleList(radians, "radians", f"{stored.origin}, in {units or 'degrees'}")
 
 
 def _check_none_invalid(layout: Layout, chosen: range) -> None:

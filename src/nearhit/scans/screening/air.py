@@ -10,7 +10,6 @@ import numpy as np
 
 from nearhit.scans.screening.beam import REPEATS, beside_smooth_beam, unexplained
 from nearhit.scans.screening.levels import Places
-from nearhit.scans.screening.plates import paths
 
 _LEAST_VIEWS, _LEAST_PATCHES = 12, 3
 _LEAST_CHANGE = 0.01  # in attenuation
@@ -23,6 +22,8 @@ _IN_STEP = 0.15  # and how much other air, or a fitted course
 _SLIGHT, _STRAIGHT = 0.04, 0.1  # in attenuation, and the share of its variance off a line
 _SMOOTHER = 1.7  # a ratio of variances
 _LEAST_COLUMNS, _LEAST_SPREAD = 3, 0.004  # of patches, and in attenuation, for an edge to show
+_SLANTS = np.array([0.1, 0.3, 0.5, 0.6, 0.7, 0.75, 0.8, 0.85, 0.9, 0.97, 0.9999])  # largest sin²
+_TURNS = np.radians(np.arange(0, 180, 1))
 
 
 class Air(NamedTuple):
@@ -96,15 +97,6 @@ def from_air(
     )
 
 
-def contradicts(attenuation: np.ndarray, added: np.ndarray) -> bool:
-    """Whether some patches go on matching the flats while the beam is said to change by `added`."""
-    lightest = np.sort(attenuation, axis=1)[:, :_LEAST_PATCHES].mean(axis=1)
-    clear = np.abs(lightest) < _AIR
-    if np.count_nonzero(clear) < max(_LEAST_VIEWS, len(clear) / 5):
-        return False
-    return bool(added[clear].std() > max(4 * lightest[clear].std(), _LEAST_CHANGE))
-
-
 def _crossed(air: np.ndarray, times: np.ndarray, angles: np.ndarray) -> np.ndarray | None:
     """The slow part of `air`, if the rest is a sample's: interlacing makes that look like noise."""
     slow = np.polynomial.Polynomial.fit(times, air, 4)(times)
@@ -154,10 +146,16 @@ def _leaves_the_flats(air: np.ndarray, times: np.ndarray, error: float) -> bool:
     return bool(changes and low < _AIR and high > -_AIR)
 
 
+def _window_paths(angles: np.ndarray) -> np.ndarray:
+    """`[plate, view]`: the beam's path through plates of unit thickness, however they are held."""
+    sines = np.sin(angles + _TURNS[:, None]) ** 2
+    return np.concatenate([1 / np.sqrt(1 - slant * sines) for slant in _SLANTS])
+
+
 def _is_a_window(air: np.ndarray, angles: np.ndarray, error: float, may_be_fringe: bool) -> bool:
     """Whether a thin plate that covers the detector explains the change, or any behind a fringe."""
     few = slice(None, None, 1 + len(air) // 400)
-    through, air = paths(angles[few]), air[few]
+    through, air = _window_paths(angles[few]), air[few]
     if may_be_fringe:
         through, air = through - through.mean(axis=1, keepdims=True), air - air.mean()
     amounts = np.maximum(through @ air / (through**2).sum(axis=1), 0)

@@ -13,11 +13,10 @@ from nearhit.scans.prepare.pixel_values import is_full_scale
 
 LEAST_CHANGE = 0.005
 """A beam that changes by less is left alone."""
-NO_READING = 0.1
-"""Of the median exposure or monitor value: less counts as a fault."""
 REPEATS = np.radians(200)
 """From this arc on, half a turn's repeats tell any sample from a beam."""
 
+_NO_READING = 0.1  # of the usual one: a monitor that reads less has failed, or had no beam
 _UNLIT = 0.3  # of the brightest flat
 _ODD_FLAT = 0.08  # in mean attenuation, against the flats taken with it
 _LIT_DARK = 0.005  # of the beam
@@ -85,13 +84,24 @@ def declared_beam(
 ) -> tuple[np.ndarray, np.ndarray]:
     """What the exposure times, and the monitor if asked, say of each projection and each flat."""
     times = _both(projections, flats, projections.exposures, flats.exposures)
-    readings = _both(projections, flats, projections.monitor, flats.monitor)
+    readings = _both(projections, flats, _readings(projections), _readings(flats))
     beam = times
     if monitor and projections.monitor is not None:
         integrates = np.log(readings / times).std() < np.log(readings).std()
         beam = readings if integrates else readings * times
     beam = beam / beam[len(projections) :].mean()
     return beam[: len(projections)], beam[len(projections) :]
+
+
+def _readings(frames: Frames) -> np.ndarray | None:
+    """The monitor's for the whole stack, with NaN for any that is too low for its exposure."""
+    if frames.monitor is None or (own := _valid(frames.monitor, frames)) is None:
+        return None
+    times = _valid(frames.exposures, frames)
+    share = 1 if times is None else np.minimum(times / np.median(times), 1)
+    readings = frames.monitor.copy()
+    readings[frames.indices[own <= _NO_READING * np.median(own) * share]] = np.nan
+    return readings
 
 
 def _both(
@@ -111,7 +121,6 @@ def _valid(values: np.ndarray | None, frames: Frames) -> np.ndarray | None:
     good = np.isfinite(values) & (values > 0)
     if not good.any():
         return None
-    good &= values > NO_READING * np.median(values[good])
     return np.interp(frames.indices, frames.indices[good], values[good])
 
 

@@ -7,7 +7,7 @@ being bad, and the sample may have changed since. `attenuation` is `[projection,
 import numpy as np
 
 from nearhit.scans.screening.beam import REPEATS, beside_smooth_beam, unexplained
-from nearhit.scans.screening.shared_change import thirds
+from nearhit.scans.screening.levels import thirds
 
 _AIR, _LEAST_PATCHES = 0.01, 3
 _ROUGH = 0.3  # of a change: how much a smooth course, or the frames, may stray from it

@@ -73,6 +73,12 @@ class Patches:
         return np.concatenate(in_threads(lambda at: self._levels(read(*at)), batches))
 
 
+def thirds(attenuation: np.ndarray) -> np.ndarray:
+    """Each view's light, middling and dark patches, which don't change as structure moves."""
+    parts = np.array_split(np.sort(attenuation, axis=1), min(3, attenuation.shape[1]), axis=1)
+    return np.stack([part.mean(axis=1) for part in parts], axis=1)
+
+
 def together(frames: Frames) -> list[tuple[int, int]]:
     """Ranges of frames to read at once, so that nothing is decoded twice."""
     if (depth := (frames.stack.decoded_together or (1, 1))[0]) == 1:

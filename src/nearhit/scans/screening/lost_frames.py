@@ -9,6 +9,11 @@ from collections.abc import Callable
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 
+from nearhit.scans.screening.levels import thirds
+
+SHALLOW, MANY = 0.35, 0.1
+"""An attenuation, and a share of the scan: frames that are so dim for so long had a weaker beam."""
+
 _LEAST_JUMP = 0.1  # of mean attenuation, from one frame to the next
 _LEAST_RAMP = 1.0  # and within `_RAMP_ANGLE`
 _RAMP_ANGLE = np.radians(5)
@@ -82,6 +87,17 @@ def not_by_a_pin(
         if narrow and moves and np.median(added, axis=1).max() < _LEAST_JUMP:
             bad[run] = False
     return bad
+
+
+def not_by_the_beam(bad: np.ndarray, patches: np.ndarray, angles: np.ndarray) -> np.ndarray:
+    """The `bad` frames, but for many that are evenly and slightly dim, as before a refill."""
+    order, dim, levels = np.argsort(angles, kind="stable"), np.zeros_like(bad), thirds(patches)
+    for start, stop in _runs(bad[order]) if not bad.all() else ():
+        ends = [(start, start - 1)] * int(start > 0) + [(stop - 1, stop)] * int(stop < len(order))
+        jump = max((levels[order[own]] - levels[order[other]] for own, other in ends), key=np.mean)
+        dim[order[start:stop]] = 2 * np.ptp(jump) < jump.mean() < SHALLOW
+    dim &= levels[:, 0] < np.median(levels[~dim, 0]) + 2 * SHALLOW
+    return bad & ~dim if dim.mean() > MANY else bad
 
 
 def _runs(marks: np.ndarray) -> np.ndarray:

@@ -5,7 +5,7 @@ import numpy as np
 from nearhit.errors import NearhitError
 from nearhit.scans.frames import Frames
 from nearhit.scans.prepare.pixel_values import few_of
-from nearhit.scans.screening.beam import LEAST_CHANGE, NO_READING
+from nearhit.scans.screening.beam import LEAST_CHANGE
 
 SAME_EXPOSURE = 0.02
 _ROUGHLY = 0.25
@@ -99,7 +99,6 @@ def check_dark_current(
         return
     if np.ptp(times) <= 2 * SAME_EXPOSURE * times.max():
         return
-    own = own[own > NO_READING * np.median(own)]  # the others are left out
     errors = np.polyval(np.polyfit(times, levels, 1), own) - used
     matched = np.isclose(own, np.median(own), SAME_EXPOSURE, 0)
     errors[matched & np.isclose(times, np.median(own), SAME_EXPOSURE, 0).any()] = 0

@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from copy import copy
 from dataclasses import replace
+from functools import cache
 from typing import Literal
 
 import msgspec
@@ -20,23 +21,27 @@ from nearhit.scans.frames import Frames, in_threads
 from nearhit.scans.mends import LeftOut, Mends, numbered
 from nearhit.scans.prepare.fixed_pattern import light_in_darks
 from nearhit.scans.prepare.pixel_values import few_of
+from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.prepare.references import darks_for, zingers_of_two
 from nearhit.scans.read.layout import ZERO_DARKS
 from nearhit.scans.scan import Scan
 from nearhit.scans.screening import (
     beam,
     chosen_range,
+    covered,
     dark_current,
+    dropped_frames,
     intruders,
     lost_frames,
     monitor,
     odd_darks,
     outages,
+    rims,
     seams,
     undeclared_beam,
+    unused_darks,
 )
 from nearhit.scans.screening.blank_darks import never_filled
-from nearhit.scans.screening.flicker import flicker
 from nearhit.scans.screening.levels import Patches, cheap_band, together
 from nearhit.scans.screening.line_sums import LineSums
 from nearhit.scans.screening.pixels import (
@@ -53,6 +58,7 @@ _NO_SAMPLE = "no sample in view, or overexposed"
 _OUTAGE = "the detector, or a part of it, was dark, bright or frozen"
 _COVERED = "something came into a part of the view"
 _BRIGHT_FLAT = "brighter than the flats taken with it"
+_BY_AIR = "followed the air beside the sample"
 _SAY_WHICH = (
     "Pass --beam steady to leave them as they are, or --beam changing to scale them by the "
     "likeliest beam"
@@ -75,18 +81,24 @@ _MOST_ATTENUATION = 10  # larger values are phase, which no beam scales
 _FRINGE_ROWS = 8  # so few may lie wholly in a bright phase fringe
 
 
-def screen(scan: Scan, checks: bool = True, fingerprint: bool = True) -> Scan:
+def screen(
+    scan: Scan, checks: bool = True, fingerprint: bool = True, tilt: float | None = None
+) -> Scan:
     """The scan with its mends, which `source.mends` lists. It is open for as long as `scan`.
 
-    Without `checks`, faults that can't be mended raise no error. With `fingerprint`, every frame
-    is seen, and unless the scan is large its fingerprint is taken and kept.
+    Without `checks`, only what the files declare can raise an error. With `fingerprint`, every
+    frame is seen, and unless the scan is large its fingerprint is taken and kept. Only for a job's
+    `tilt`, in degrees, is a beam that no air shows left to the nodes' fit.
     """
     if scan.layout.format == "recipe":
         return scan
+    unused_darks.check(scan.layout, scan.source)
+    dropped_frames.check(scan)
     with ThreadPoolExecutor(1) as beside, np.errstate(all="ignore"):
         if scan.is_large:  # most scans need no mend, and then their mean flat and dark stand
             beside.submit(scan.references)
-        screening = _Screening(scan, checks, fingerprint)
+        may_fit = covered.may_fit(scan.source, tilt)
+        screening = _Screening(scan, checks, fingerprint, may_fit)
         failure = None
         try:
             mended = screening.mend()
@@ -102,7 +114,7 @@ def screen(scan: Scan, checks: bool = True, fingerprint: bool = True) -> Scan:
         while died.any() or spoilt:
             seen, mended = (
                 mended.numbers,
-                _Screening(scan, checks, fingerprint, died, spoilt).mend(),
+                _Screening(scan, checks, fingerprint, may_fit, died, spoilt).mend(),
             )
             if np.isin(mended.numbers, seen).all():
                 break
@@ -143,6 +155,7 @@ class _Screening:
         scan: Scan,
         checks: bool,
         for_a_job: bool,
+        may_fit: bool,
         died: np.ndarray | bool = False,
         spoilt: dict[int, str] | None = None,
     ) -> None:
@@ -179,7 +192,8 @@ class _Screening:
         # Whether the projections gave the beam, and if so whether flats at both ends bear it out.
         self._level: Literal["recorded", "guessed", "closed"] = "recorded"
         self._doubtful: list[int] = []
-        self._air_in_doubt = False  # without checks, nobody is asked, and its change is left alone
+        self._may_fit = may_fit
+        self._measured_at = self._scan.numbers[:1]  # the projections whose beam is known
 
     def mend(self) -> Scan:
         scan, saturation = self._part, self._pixels.saturation
@@ -244,6 +258,27 @@ class _Screening:
         else:
             self._doubt_lost()
             self._follow_projections([0, len(self._seen) - 1])
+        if self._level == "recorded" and self._scan.source.beam != "steady":
+            self._follow_rims()
+
+    def _follow_rims(self) -> None:
+        attenuation = self._attenuation(self._beam)[self._sound()]
+        if np.abs(attenuation).max() > _MOST_ATTENUATION or covered.always_has_air(attenuation):
+            return
+        scan = self._scan.mended(Mends(tuple(self._left_out))) if self._left_out else self._scan
+        at = np.flatnonzero(self._seen)[self._sound()]
+        preparer = cache(lambda: Preparer(scan.source, scan.references()))
+
+        def frame(view: int) -> np.ndarray:
+            prepared, _ = preparer().prepare(scan.read_raw(at[view], at[view] + 1), at[view])
+            return np.asarray(prepared[0] + np.log(self._beam[at[view]]))
+
+        added = None
+        with suppress(NearhitError):  # a frame that can't be prepared is named later
+            added = rims.from_rims(attenuation.mean(axis=1), [0, len(at) - 1], frame)
+        if added is not None:
+            self._allow(_BY_AIR, np.exp(-np.interp(scan.numbers, scan.numbers[at], added)))
+            self._level = "guessed"
 
     def _with_the_ranges_beam(self) -> "_Screening":
         """A copy that has judged the beam: by the chosen frames alone, unless they need others."""
@@ -275,14 +310,28 @@ class _Screening:
                 if source.beam == "changing" and not doubt and np.ptp(added) > 0:
                     return wider
                 if self._checks and not (source.beam or error):
-                    raise NearhitError(
-                        f"the chosen projections of {source.path} differ in brightness from those "
-                        "outside their range, and don't show whether the beam changed or the "
-                        f"sample. {_SAY_WHICH}"
-                    )
+                    raise self._range_differs()
         if error:
             raise error
+        if not in_air and own._level == "recorded":
+            left = wider._attenuation(own._beam)[sound]
+            own._allow_for_a_fall(covered.change_before(left, chosen, times, own._measured_at))
         return own
+
+    def _allow_for_a_fall(self, fall: float) -> None:
+        """Between the flats and the chosen range, if the user says that it was the beam's."""
+        if fall and self._scan.source.beam == "changing":
+            strengths = np.full(len(self._beam), np.exp(-fall))
+            self._allow("followed the change between the flats and the chosen range", strengths)
+        elif fall and self._checks and not self._scan.source.beam:
+            raise self._range_differs()
+
+    def _range_differs(self) -> NearhitError:
+        return NearhitError(
+            f"the chosen projections of {self._scan.source.path} differ in brightness from those "
+            "outside their range, and don't show whether the beam changed or the "
+            f"sample. {_SAY_WHICH}"
+        )
 
     def _attempt(self) -> tuple["_Screening", NearhitError | None]:
         """A copy that has judged the beam by the frames seen so far, and what stopped it."""
@@ -306,8 +355,6 @@ class _Screening:
             self._check_dark_current()
         if self._checks and self._seen.all():
             seams.check_order(scan, self._attenuation(self._beam), self._sound(), self._opaque)
-        if self._seen.all():
-            self._follow_flicker()
         self._left_out[:0] = [
             LeftOut("projection", int(scan.numbers[at]), reasons[at]) for at in sorted(reasons)
         ]
@@ -317,7 +364,21 @@ class _Screening:
         strengths = tuple(kept.round(5).tolist()) if changes else ()
         left_out, notes = tuple(self._left_out), tuple(self._notes)
         pixels = self._pixels
-        return Mends(left_out, strengths, pixels.gap_values, notes, self._dark_light, pixels.dead)
+        mends = Mends(left_out, strengths, pixels.gap_values, notes, self._dark_light, pixels.dead)
+        if not self._is_fitted(self._sound()):
+            return mends
+        times, seen = np.delete(scan.numbers, list(reasons)), scan.numbers[self._seen]
+        means = np.interp(times, seen, self._attenuation(self._beam).mean(axis=1))
+        views = covered.views_beside(times, means, self._measured_at)
+        return msgspec.structs.replace(mends, level_views=views)
+
+    def _is_fitted(self, sound: np.ndarray) -> bool:
+        """Whether the beam is left to the nodes' fit, given which seen projections are sound."""
+        if not self._may_fit or not sound.any():
+            return False
+        attenuation = self._attenuation(self._beam)[sound]
+        is_phase = np.abs(attenuation).max() > _MOST_ATTENUATION
+        return not (is_phase or covered.always_has_air(attenuation))
 
     def _check_dark_current(self) -> None:
         scan, sound = self._scan.mended(Mends(tuple(self._left_out))), self._sound()
@@ -428,14 +489,15 @@ class _Screening:
             self._note_beam("allowed for unequal exposure times", exposed)
 
         shown = self._shown_beam(declared)
-        if shown and shown.absolute and not shown.proven:
+        if shown and not shown.proven:
             shown = None  # the flats say more than air that the sample crosses
         passed = np.quantile(self._transmission(declared), 0.9, axis=1)
         span = self._span()
 
         def misfit(drift: np.ndarray) -> np.ndarray:
             if shown is None:
-                return self._misfit(declared * drift)
+                means = self._attenuation(declared * drift)[self._sound()].mean(axis=1)
+                return np.append(self._misfit(declared * drift), means.std())
             return np.atleast_1d((np.log(drift) + shown.added)[span].std())
 
         def matches_air(open_beam: np.ndarray, time: float) -> bool:
@@ -476,24 +538,27 @@ class _Screening:
         if mixed:
             taken = np.searchsorted(scan.projections.indices[:-1], flats.indices[kept])
             flats_at = [int(taken[self._distance(taken).argmin()])]
+        if declared is not exposed:  # the monitor is followed
+            self._measured_at = scan.numbers
+        elif mixed or (verdict.drift != 1).any():
+            self._measured_at = scan.numbers[np.unique(taken if mixed else flats_at)]
+        elif self._only_begins_brighter_than_the_flats():
+            self._measured_at = scan.numbers[-1:]
         if (verdict.drift == 1).all():
             self._follow_projections(flats_at)
-        elif shown and shown.like_lean and not scan.source.beam:
-            if self._checks and misfit(verdict.drift)[0] > _OFF_THE_LINE:
-                raise self._beam_or_sample(shown)
-            self._allow("interpolated between flats from different times", verdict.drift)
-        elif (
-            shown
-            and shown.refines(verdict.drift, span)
-            and misfit(verdict.drift)[0] > _OFF_THE_LINE
-        ):
+        elif shown and misfit(verdict.drift)[0] > _OFF_THE_LINE:
             nearest = flats_at[self._distance(np.array(flats_at)).argmin()]
             end = min(max(nearest, span.start), span.stop - 1)
-            self._allow(shown.action, verdict.drift[end] * np.exp(shown.added[end] - shown.added))
+            self._allow(_BY_AIR, verdict.drift[end] * np.exp(shown.added[end] - shown.added))
             whole = not self._distance(np.array([0, len(self._seen) - 1])).any()
             self._level = "closed" if whole and shown.closes(verdict.drift, span) else "guessed"
         else:
             self._allow("interpolated between flats from different times", verdict.drift)
+
+    def _only_begins_brighter_than_the_flats(self) -> bool:
+        """Then undated flats were taken at the end."""
+        light = np.quantile(self._attenuation(self._beam)[self._sound()], 0.15, axis=1)
+        return bool(np.median(light[:_NEAR_FLATS]) < -_BRIGHTER < np.median(light[-_NEAR_FLATS:]))
 
     def _follow_monitor(
         self, flats: Frames, levels: np.ndarray, on_flats: np.ndarray
@@ -589,7 +654,6 @@ class _Screening:
         if not (shown.proven or source.beam):
             if self._checks:
                 raise self._beam_or_sample(shown)
-            self._air_in_doubt = shown.absolute
             return
         if not shown.absolute:
             steady = self._attenuation(self._beam * np.exp(-added))[self._sound()]
@@ -599,7 +663,7 @@ class _Screening:
             end = next((at for at in nearest if light + added[at] > least), nearest[0])
             added = added - added[end]
         if self._chosen.all() or np.abs(added[self._chosen]).max() > beam.LEAST_CHANGE:
-            self._allow(shown.action, np.exp(-added))
+            self._allow(_BY_AIR, np.exp(-added))
             self._level = "guessed"
 
     def _beam_or_sample(self, shown: undeclared_beam.Shown) -> NearhitError:
@@ -608,16 +672,6 @@ class _Screening:
             f"{-np.expm1(-np.ptp(shown.added[self._span()])):.0%}, and they don't show how much "
             f"of that is the beam and how much the turning sample. {_SAY_WHICH}"
         )
-
-    def _follow_flicker(self) -> None:
-        source, sound = self._scan.source, self._sound()
-        if source.beam == "steady" or source.normalised == "attenuation" or self._air_in_doubt:
-            return
-        added = flicker(self._attenuation(self._beam)[sound], self._scan.angles[sound])
-        if added is not None:
-            strengths = np.ones(len(sound))
-            strengths[sound] = np.exp(-added)
-            self._allow("followed the flicker that the whole frame shows", strengths)
 
     def _allow(self, action: str, strengths: np.ndarray) -> None:
         self._beam = self._beam * strengths
@@ -652,7 +706,9 @@ class _Screening:
         if self._checks:
             kept = np.delete(np.arange(len(darks)), list(reasons))
             known = darks.only(kept), levels[kept].mean(axis=1), flats, flat_level - means[1].mean()
-            for frames, mean in zip((self._part.projections, flats), means, strict=True):
+            light = np.fmax.reduce(self._levels[self._chosen] - means[0], axis=1)
+            exposed = self._part.projections.only(~(light <= _DARKEST * known[-1]))
+            for frames, mean in zip((exposed, flats), means, strict=True):
                 odd_darks.check_dark_current(*known, frames, mean.mean())
         if (means[0] == means[1]).all():
             pair = few_of(sound_flats, 2), few_of(darks.only(own[~lit]), 2)
@@ -743,7 +799,8 @@ class _Screening:
             # The logarithm of a nearly opaque patch leaps as an edge uncovers its first pixels.
             floor = np.maximum(_DARKEST, _OPAQUE * np.quantile(values, 0.85, axis=1, keepdims=True))
             patches = -np.log(np.maximum(values, floor).clip(max=2))
-            passed = values.mean(axis=1)
+            # An aborted exposure holds only noise, whatever it would be scaled by.
+            passed = values.mean(axis=1) * np.minimum(self._exposed[seen], 1)
             unlit = passed <= min(_DARKEST, _NO_BEAM * np.quantile(passed, 0.9))
         reasons = dict.fromkeys(seen[unlit].tolist(), "no beam")
         numbers = enumerate(self._scan.numbers.tolist() if self._spoilt else ())
@@ -759,6 +816,9 @@ class _Screening:
                 bad = test(patches[rest].mean(axis=1), self._scan.angles[seen[rest]])
                 if test is lost_frames.blocked and bad.any():
                     bad = self._beside_opaque_edges(bad, seen[rest], patches[rest])
+                    if self._is_fitted(np.isin(seen, seen[rest][~bad])):
+                        angles = self._scan.angles[seen[rest]]
+                        bad = lost_frames.not_by_the_beam(bad, patches[rest], angles)
                 reasons |= dict.fromkeys(seen[rest][bad].tolist(), reason)
         return reasons
 

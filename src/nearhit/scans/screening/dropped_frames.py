@@ -6,29 +6,29 @@ In a fly scan the stage turns on meanwhile, so even angles would be wrong for ev
 import numpy as np
 
 from nearhit.errors import NearhitError
-from nearhit.scans.read.layout import AngleList, Layout
-from nearhit.scans.source import ScanSource
+from nearhit.scans.scan import Scan
 
 
-def check_angles(angles: AngleList, layout: Layout, chosen: range, source: ScanSource) -> None:
-    """Stop if the chosen projections' `angles`, in radians, go on evenly where frames are lost."""
+def check(scan: Scan) -> None:
+    """Stop if the chosen projections' angles go on evenly where frames were lost."""
+    layout, source = scan.layout, scan.source
     listed = layout.angles if source.angle_step is None else None
     counts = len(layout.projections), layout.projections.stack.shape[0]
     is_complete = listed is not None and len(listed.values) in counts
     if layout.frame_numbers is None or (is_complete and source.skip_angles is not None):
         return
-    lost = _lost_after(layout.frame_numbers, layout.projections.indices[chosen.start : chosen.stop])
+    lost = _lost_after(layout.frame_numbers, scan.projections.indices)
     if is_complete and 2 * np.count_nonzero(lost) > len(lost):
         return  # a camera that ran freely, and was read at each angle
-    turned = np.abs((np.diff(angles.values) + np.pi) % (2 * np.pi) - np.pi)
+    turned = np.abs((np.diff(scan.angles) + np.pi) % (2 * np.pi) - np.pi)
     usual = np.median(turned[lost == 0] if (lost == 0).any() else turned)
     if not len(ignored := np.flatnonzero((lost > 0) & (np.abs(turned - usual) < usual / 4))):
         return
     at, others = ignored[0], int(lost.sum() - lost[ignored[0]])
     raise NearhitError(
         f"the camera's frame numbers in {source.path} show {lost[at]} dropped after projection "
-        f"{chosen.start + at}{f', and {others} elsewhere' * bool(others)}, but the angles "
-        f"({angles.origin}) go on evenly there, so the later ones would be wrong; pass "
+        f"{scan.numbers[at]}{f', and {others} elsewhere' * bool(others)}, but the angles "
+        f"({scan.angles_origin}) go on evenly there, so the later ones would be wrong; pass "
         "--angles-file FILE with one angle for each stored projection"
         + ", or --skip-angles 0 if the stage did not turn meanwhile"
         * is_complete

@@ -1,0 +1,74 @@
+"""Behind a sample that covers the detector, the nodes fit each view's beam."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+import nearhit
+from benchmarks import varied_scans
+from benchmarks.changing_beam import SLICES, Plate
+from nearhit.lamino.simulation.projector import project
+from tests.recon.jobs import distance, read
+
+FITTED = "fitted each projection's brightness"
+
+
+def solve(folder, scan, **options):
+    scan.write(folder / "scan.h5")
+    given = {"lamino_angle": scan.tilt, "rotation_axis": scan.axis, "slices": SLICES}
+    given |= {"iterations": 20, "nodes": 1, "no_cache": True, "overwrite": True} | options
+    report = nearhit.reconstruct(folder / "scan.h5", out=folder / "v.h5", **given)
+    return read(report.volumes[0]), " ".join(report.notices)
+
+
+def lit(scan, beam):
+    return replace(scan, data=np.rint((scan.data - 100.0) * beam[:, None, None] + 100).astype("u2"))
+
+
+def harm(volume, wanted):
+    return np.linalg.norm(volume - wanted) / np.linalg.norm(wanted - wanted.mean())
+
+
+@pytest.fixture(scope="module")
+def steady(tmp_path_factory):
+    scan, _ = Plate(0, "stepped", False, "steady").scan()
+    return scan, solve(tmp_path_factory.mktemp("steady"), scan)[0]
+
+
+def test_a_sag_is_taken_out_on_any_number_of_nodes_unless_the_beam_is_steady(tmp_path, steady):
+    scan, wanted = steady
+    scan = lit(scan, 1 - 0.1 * np.sin(np.radians(scan.degrees) / 2) ** 2)
+    volume, notices = solve(tmp_path, scan)
+    assert harm(volume, wanted) < 0.03
+    assert FITTED in notices
+    assert distance(solve(tmp_path, scan, nodes=3)[0], volume) < 1e-4
+    left_in, notices = solve(tmp_path, scan, beam="steady")
+    assert harm(left_in, wanted) > 0.2
+    assert FITTED not in notices
+
+
+def test_a_large_refill_costs_no_projection(tmp_path, steady):
+    scan, wanted = steady
+    volume, notices = solve(tmp_path, lit(scan, 1 - 0.25 * (scan.degrees / 220 % 1)))
+    assert harm(volume, wanted) < 0.03
+    assert "left out" not in notices
+
+
+def test_layers_that_feign_a_lean_are_left_as_they_are(tmp_path):
+    scan, _ = Plate(0, "patchy", False, "steady").scan()
+    np.testing.assert_array_equal(solve(tmp_path, scan)[0], solve(tmp_path, scan, beam="steady")[0])
+
+
+def test_an_untilted_scan_is_fitted_only_if_the_user_says_that_the_beam_changed(tmp_path, steady):
+    scan, _ = steady
+    grains = scan.shapes[:900][np.hypot(*scan.shapes[:900, 1:3].T) < 60]
+    lines = 0.3 + 0.1 * project(grains, np.radians(scan.degrees), 0, SLICES, 64)
+    data, flats, darks = varied_scans.detect(
+        lines, scan.degrees, [], 5000, np.random.default_rng(0)
+    )
+    scan = replace(scan, data=data, flats=flats, darks=darks, tilt=0)
+    wanted, decayed = solve(tmp_path, scan)[0], lit(scan, 1 - scan.degrees / 1800)
+    left_in, notices = solve(tmp_path, decayed)
+    assert FITTED not in notices and "--beam changing" in notices
+    assert harm(solve(tmp_path, decayed, beam="changing")[0], wanted) < harm(left_in, wanted) / 2
