@@ -1,6 +1,7 @@
 ---
 topic: Bugs
 summary: Beside a dense pin, an off-centre scan lost the far part of a light sample
+replaced: Its search for a far part, by [asking-about-arcs](asking-about-arcs.md)
 ---
 
 # A dense pin hid how far a light sample reaches

@@ -1,6 +1,7 @@
 ---
 topic: Bugs
 summary: A flicker behind a wide sample was left in if a tenth of the views showed air
+replaced: By [fitting-the-beam](fitting-the-beam.md)
 ---
 
 # A flicker behind a wide sample was left in if a tenth of the views showed air

@@ -1,6 +1,7 @@
 ---
 topic: Bugs
 summary: A wide plate that was not level was "corrected" as a changing beam
+replaced: By [fitting-the-beam](fitting-the-beam.md)
 ---
 
 # A wide plate that was not level was "corrected" as a changing beam

@@ -1,6 +1,7 @@
 ---
 topic: Bugs
 summary: With `--start-proj`, screening allowed for the wrong beam, and a wide plate came out 41% too dense
+replaced: Where no air is in view, by [fitting-the-beam](fitting-the-beam.md)
 ---
 
 # With `--start-proj`, screening allowed for the wrong beam, and a wide plate came out 41% too dense

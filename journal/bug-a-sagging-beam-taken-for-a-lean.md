@@ -1,6 +1,7 @@
 ---
 topic: Bugs
 summary: A beam that sagged, or fell in an S, was taken for a leaning plate
+replaced: By [fitting-the-beam](fitting-the-beam.md)
 ---
 
 # A beam that sagged, or fell in an S, was taken for a leaning plate

@@ -1,6 +1,7 @@
 ---
 topic: Bugs
 summary: A large sample far from the axis was "corrected" as a changing beam
+replaced: Where no air is in view, by [fitting-the-beam](fitting-the-beam.md)
 ---
 
 # A large sample far from the axis was "corrected" as a changing beam

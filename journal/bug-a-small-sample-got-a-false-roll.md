@@ -1,6 +1,7 @@
 ---
 topic: Bugs
 summary: Noise in the air beside a small sample gave a false roll over an untilted half turn
+replaced: What was still open, by [asking-about-arcs](asking-about-arcs.md)
 ---
 
 # A small sample got a false roll over an untilted half turn

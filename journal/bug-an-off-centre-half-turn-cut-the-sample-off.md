@@ -1,6 +1,7 @@
 ---
 topic: Bugs
 summary: A half turn about an off-centre axis lost the part of a sample that lay far from the axis
+replaced: Its search for a far part, by [asking-about-arcs](asking-about-arcs.md)
 ---
 
 # A half turn about an off-centre axis cut the sample off

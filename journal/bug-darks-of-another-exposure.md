@@ -1,6 +1,7 @@
 ---
 topic: Bugs
 summary: Darks of another exposure were subtracted in silence
+replaced: Its short exposures, by [bug-what-the-files-recorded-was-ignored](bug-what-the-files-recorded-was-ignored.md)
 ---
 
 # Darks of another exposure were subtracted in silence

@@ -1,6 +1,7 @@
 ---
 topic: Bugs
 summary: Two plates on a short arc were "corrected" as a decay, and a curved decay behind a plate was followed wrongly
+replaced: By [fitting-the-beam](fitting-the-beam.md)
 ---
 
 # Two plates on a short arc were "corrected" as a decay, and a curved decay behind a plate was followed wrongly
