@@ -72,7 +72,6 @@ SAME_FRAMES = pytest.mark.xfail(
         undated_late_flats,
         transmission_given_as_attenuation,
         scaled_counts_of_an_even_beam,
-        beam_that_changes_like_a_plate,
         even_light_in_every_dark,
         steadily_weaker_beam,
     ],
@@ -83,6 +82,10 @@ def test_a_fault_that_looks_like_a_sample_is_mended_or_stops(tmp_path, fault):
     except NearhitError:
         return
     assert error < 0.01
+
+
+def test_a_beam_that_changes_like_a_plate_is_taken_out(tmp_path):
+    assert beam_that_changes_like_a_plate(tmp_path / "s.h5") < 0.01
 
 
 def test_a_beam_that_changes_like_a_plate_is_the_same_scan_as_that_plate():

@@ -81,7 +81,7 @@ def test_a_range_between_two_groups_of_flats_gets_its_own_level(tmp_path, air, s
         made, truth = scan_with(beam[:, None, None] * IN_AIR, lit), TRUTH - np.log(IN_AIR)
     path = write_keyed(tmp_path / "s.nx", made, 4)
     options = {"start_proj": start, "end_proj": end}
-    if not air and end < COUNT and beam[start] > 1:  # only the range itself shows the refill
+    if not air and end < COUNT:  # no flats lie beside it
         with pytest.raises(NearhitError, match="--beam changing"):
             mends_of(path, **options)
         options["beam"] = "changing"
