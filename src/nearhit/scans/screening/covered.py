@@ -58,7 +58,6 @@ def change_before(
     light, nearest = thirds(attenuation)[:, 0], apart[:, chosen].min(axis=1).argmin()
     beside, order = np.median(light[near[:, :3]], axis=1), near[nearest]
     change = float(np.median(light[order[chosen[order]][:3]]) - beside[nearest])
-    low, high = np.quantile(light[chosen], [0.1, 0.9])
-    is_clearer = 4 * _SAME < beside[nearest] < low - _SAME
-    is_darker = len(beside) > 1 and np.ptp(beside) < 4 * _SAME and beside.min() > high + _SAME
-    return change if (is_clearer or is_darker) and abs(change) > 2 * _SAME else 0.0
+    is_clearer = 4 * _SAME < beside[nearest] < np.quantile(light[chosen], 0.1) - _SAME
+    are_alike = len(beside) > 1 and np.ptp(beside) < 4 * _SAME
+    return change if (is_clearer or are_alike) and abs(change) > 2 * _SAME else 0.0
