@@ -3,6 +3,7 @@
 import signal
 import time
 
+from tests.faults.disks import Disks
 from tests.faults.pacing import goes_on, no_rollback, victim, with_a_save
 from tests.faults.rig import Broken
 
@@ -80,8 +81,8 @@ def _leader_knows_of(rig, names):
 
 def _replace(rig, name):
     _drained(rig, name)
-    rig.history.refresh()
-    if few := [pack for pack in rig.last_save().packs if len(rig.holders(pack) - {name}) < 2]:
+    disks = Disks(rig.history.refresh())
+    if few := [p for p in rig.last_save().packs if len(rig.holders(p, disks) - {name}) < 2]:
         raise Broken("drained", f"{name} has left {few} on one disk")
     rig.replace_disk(name)
     rig.start_nodes(name)
