@@ -31,3 +31,7 @@ SIGTERM to a node was a crash. A rolling restart of 8 took 2.4 times as long, an
 | What cuts it short? | A second SIGTERM; or SIGINT | SIGINT, since `timeout` sends its signal both to the child and to its group |
 
 A job that waits for its command reaches no next iteration, so its leader ends the epoch at once. That may repeat iterations, but counts as no failure.
+
+**What failed.** In one of about 30 drains among 20 nodes the save was refused, since "no disk holds" a pack that two did. A regrouping cancels all calls to disks and
+at once allows new ones. The guard, which the same drain had just woken, then took the disks of its cancelled calls for silent, and the commit passed them by.
+That cause is inferred from the record, in which both copies exist. A broadcast that was cancelled now marks nobody. Test: `tests/state/test_peers.py`.

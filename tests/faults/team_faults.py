@@ -81,8 +81,8 @@ def _leader_knows_of(rig, names):
 
 def _replace(rig, name):
     _drained(rig, name)
-    disks = Disks(rig.history.refresh())
-    if few := [p for p in rig.last_save().packs if len(rig.holders(p, disks) - {name}) < 2]:
+    disks, save = Disks(rig.history.refresh()), rig.last_save()
+    if few := save and [p for p in save.packs if len(rig.holders(p, disks) - {name}) < 2]:
         raise Broken("drained", f"{name} has left {few} on one disk")
     rig.replace_disk(name)
     rig.start_nodes(name)

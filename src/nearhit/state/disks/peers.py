@@ -84,7 +84,7 @@ class Peers:
         self._secret = secret
         self._lock = threading.Lock()
         self._open: set[Connection] = set()
-        self._closed = False
+        self._closed, self._closings = False, 0
         self.silent: dict[Disk, float] = {}
         """When disks last failed to answer a broadcast, which for a while then passes them by."""
 
@@ -140,7 +140,7 @@ class Peers:
                     continue
             return {}
 
-        since = time.monotonic() - _SHUNNED_SECONDS
+        since, closings = time.monotonic() - _SHUNNED_SECONDS, self._closings
         asked = [disk for disk in disks if self.silent.get(disk, since) <= since]
         branches = [asked[first::FAN_OUT] for first in range(min(FAN_OUT, len(asked)))]
         held = {
@@ -148,13 +148,14 @@ class Peers:
             for part in parallel_map(tell, branches, FAN_OUT)
             for id_, packs in part.items()
         }
-        self.check_open()  # or every disk would pass for silent
+        if self._closed or self._closings != closings:  # or disks would pass for silent
+            raise SaveDelayed("the save was cancelled")
         self.silent |= {disk: time.monotonic() for disk in asked if disk.id not in held}
         return held
 
     def close(self) -> None:
         with self._lock:
-            self._closed = True
+            self._closed, self._closings = True, self._closings + 1
             connections = list(self._open)
         for connection in connections:
             connection.close()
