@@ -12,6 +12,7 @@ _HOMES = {
     "Projector": "nearhit.arrays.projector",
     "connect": "nearhit.cache.client",
     "find_geometry": "nearhit.trials.search",
+    "find_shifts": "nearhit.arrays.instrument",
     "reconstruct": "nearhit.recon.api",
     "solve": "nearhit.arrays.solving",
 }

@@ -50,6 +50,12 @@ def test_given_and_found_shifts_give_a_steady_stages_volume(stages):
     assert solve(shaky, align=True, reconstruction_type="fbp")[1].shifts == report.shifts
 
 
+def test_a_run_names_align_if_its_views_disagree_by_half_a_pixel(stages, tmp_path):
+    shaky, _ = simulate(tmp_path / "scan.h5", jitter=0.5)
+    said = ["--align" in " ".join(solve(scan)[1].notices) for scan in (stages[0], shaky)]
+    assert said == [False, True]
+
+
 def test_a_binned_backprojection_and_a_trial_take_unbinned_shifts(stages, tmp_path):
     steady, shaky, _ = stages
     given = {"shifts_file": shaky.with_suffix(".txt")}

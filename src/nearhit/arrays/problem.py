@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from nearhit.arrays.geometry import Geometry
+from nearhit.arrays.instrument import Frames, axis_of
 from nearhit.cache.policy.gates import DEFAULT_TOLERANCE
 from nearhit.checking import BadArgument, count, number
 from nearhit.engine.error_limits import check_tv_weights
@@ -10,30 +10,34 @@ from nearhit.engine.payoff import reuse_pays
 from nearhit.engine.problem import Problem
 from nearhit.errors import NearhitError
 from nearhit.lamino.solver.grid import solved_geometry
-from nearhit.lamino.solver.survey import Survey, survey, views_to_survey
-from nearhit.recon.job.options import MOST_ITERATIONS
+from nearhit.lamino.solver.survey import Survey
+from nearhit.recon.job.options import MOST_BLUR, MOST_ITERATIONS
 
 
 def make_problem(
-    frames: np.ndarray,
-    geometry: Geometry,
+    frames: Frames,
     iterations: int,
     tv_weight: float,
     weighting: float,
     allow_negative: bool,
     no_cache: bool,
     tolerance: float | None,
+    detector_blur: float,
 ) -> tuple[Problem, Survey]:
     """The problem, and the survey of a few of the frames from which its grid was chosen."""
     if count("iterations", iterations) > MOST_ITERATIONS:
         raise BadArgument(f"iterations must be at most {MOST_ITERATIONS}, not {iterations}")
     weights, weighting = (_not_negative("tv_weight", tv_weight),), number("weighting", weighting)
     tolerance = None if tolerance is None else _not_negative("tolerance", tolerance)
-    angles, tilt, axis = np.radians(geometry.angles), geometry.lamino_angle, geometry.rotation_axis
-    axis = geometry.detector[1] / 2 if axis is None else axis
-    found, slab = survey(frames[views_to_survey(angles)], tilt), (geometry.slices, 0)
+    if (blur := _not_negative("detector_blur", detector_blur)) > MOST_BLUR:
+        raise BadArgument(f"detector_blur must be at most {MOST_BLUR:g} pixels, not {blur:g}")
+    geometry = frames.geometry
+    angles, tilt, axis = np.radians(geometry.angles), geometry.lamino_angle, axis_of(geometry)
+    found, slab = frames.survey(), (geometry.slices, 0)
     try:
-        solved = solved_geometry(found, angles, tilt, geometry.detector, axis, slab, weighting)
+        solved = solved_geometry(
+            found, angles, tilt, geometry.detector, axis, slab, weighting, blur=blur
+        )
         check_tv_weights(found, weights)
     except NearhitError as error:
         raise BadArgument(str(error).replace("--tv-weight", "tv_weight")) from None

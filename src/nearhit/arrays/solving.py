@@ -10,10 +10,18 @@ from numpy.typing import ArrayLike
 from threadpoolctl import threadpool_limits
 
 from nearhit.arrays.geometry import Geometry
+from nearhit.arrays.instrument import (
+    Frames,
+    check_geometry,
+    checked_shifts,
+    phase_chain,
+    shifts_left,
+)
 from nearhit.arrays.problem import make_problem
 from nearhit.backends.cpu.alone import engine_alone
 from nearhit.backends.cpu.backend import CpuBackend
 from nearhit.backends.cpu.data_term import DataTerm
+from nearhit.backends.cpu.refill import Distrust
 from nearhit.checking import BadArgument, count, finite_stack
 from nearhit.cluster.resources import machine_cores, machine_memory, parse_size
 from nearhit.engine.error_limits import starts_narrow
@@ -23,8 +31,9 @@ from nearhit.errors import NearhitError
 from nearhit.lamino import geometry as model
 from nearhit.lamino.solver.survey import DEFAULT_TV_WEIGHT, DEFAULT_WEIGHTING
 from nearhit.parallel import parallel_map
-from nearhit.recon.job.memory import MemoryNeeds, size_text
+from nearhit.recon.job.memory import Instrument, MemoryNeeds, size_text
 from nearhit.spans import length
+from nearhit.stages.rays import distrust
 
 
 def solve(
@@ -39,6 +48,15 @@ def solve(
     allow_negative: bool = False,
     no_cache: bool = False,
     tolerance: float | None = None,
+    shifts: ArrayLike | None = None,
+    align: bool = False,
+    retrieve_phase_method: str = "none",
+    retrieve_phase_delta_beta: float | None = None,
+    energy: float | None = None,
+    propagation_distance: float | None = None,
+    pixel_size: float | None = None,
+    detector_blur: float = 0.0,
+    ray_weights: str = "none",
     memory: int | str | None = None,
     work_dir: str | os.PathLike[str] | None = None,
 ) -> np.ndarray:
@@ -49,25 +67,36 @@ def solve(
     TV's weight is `tv_weight` times one that follows the frames' noise.
 
     The keywords mean what `recon`'s options do, and the volume is the one that `recon` writes.
+    `shifts` is an array `[view, (columns, rows)]` in place of `--shifts-file`.
     Neither the frames nor the geometry are screened. The solve uses all of this process's cores.
     What does not fit in `memory`, by default all that is free, is kept in files in `work_dir`.
     """
     if device != "cpu":
         raise BadArgument(f'device must be "cpu", not {device!r}: nearhit has no other backend')
-    if not isinstance(geometry, Geometry):
-        raise BadArgument(f"geometry must be a nearhit.Geometry, not {type(geometry).__name__}")
-    frames = finite_stack("frames", frames, geometry.frames_shape, "[angle, row, col]")
+    if ray_weights not in ("none", "counts"):
+        raise BadArgument(f'ray_weights must be "none" or "counts", not {ray_weights!r}')
+    check_geometry(geometry)
+    chain = phase_chain(
+        retrieve_phase_method, energy=energy, propagation_distance=propagation_distance,
+        pixel_size=pixel_size, retrieve_phase_delta_beta=retrieve_phase_delta_beta,
+    )  # fmt: skip
+    views = Frames(frames, geometry, chain.shifted(shifts := checked_shifts(shifts, geometry)))
+    if align:
+        views.chain = chain.shifted(shifts + shifts_left(views))
     problem, survey = make_problem(
-        frames, geometry, iterations, tv_weight, weighting, allow_negative, no_cache, tolerance
+        views, iterations, tv_weight, weighting, allow_negative, no_cache, tolerance, detector_blur
     )
+    weighs = ray_weights == "counts"
+    instrument = Instrument(views.chain, bool(views.chain.moves), weighs_rays=weighs)
+    starved = Distrust(np.ones(geometry.detector, bool), lambda _, frame: distrust(frame))
     start, cores = None if initial is None else _on_grid(problem.geometry, initial), machine_cores()
     with (
         threadpool_limits(1, "blas"),  # as in a worker: the engine's own threads use the cores
-        closing(_new_store(problem, cores, memory, work_dir)) as store,
+        closing(_new_store(problem, instrument, cores, memory, work_dir)) as store,
         engine_alone(problem, survey, cores, store) as (engine, backend),
     ):
-        data_term = DataTerm(backend)
-        data_term.transform(_Frames(frames))
+        data_term = DataTerm(backend, distrusted=starved if weighs else None)
+        data_term.transform(views)
         refills = data_term.backproject()
         del data_term  # it holds the spectra
         engine.sharpen(refills)
@@ -76,22 +105,6 @@ def solve(
             engine.start_from(start)
         engine.run()
         return _result(backend)
-
-
-class _Frames:
-    """`Views` of an array, which is upright as it is."""
-
-    def __init__(self, frames: np.ndarray) -> None:
-        self._frames, self.raw_pixels = frames, frames[0].size
-
-    def read(self, batch: slice) -> np.ndarray:
-        return self._frames[batch]
-
-    def upright(self, frames: np.ndarray, span: slice) -> np.ndarray:
-        return frames
-
-    def __getitem__(self, index: int) -> np.ndarray:
-        return self._frames[index]
 
 
 def _volume_shape(g: model.Geometry) -> tuple[int, int, int]:
@@ -119,11 +132,15 @@ def _result(backend: CpuBackend) -> np.ndarray:
 
 
 def _new_store(
-    problem: Problem, cores: int, memory: int | str | None, work_dir: str | os.PathLike[str] | None
+    problem: Problem,
+    instrument: Instrument,
+    cores: int,
+    memory: int | str | None,
+    work_dir: str | os.PathLike[str] | None,
 ) -> BandStore:
     g, cached = problem.geometry, problem.tolerance is not None
     narrow = starts_narrow(problem.tolerance, problem.tv_weights)
-    needs = MemoryNeeds.of(g, 1, cores, cached=cached, narrow=narrow)
+    needs = MemoryNeeds.of(g, 1, cores, cached=cached, narrow=narrow, instrument=instrument)
     if memory is None:
         unused = machine_memory() - psutil.Process().memory_info().rss
         result = 4 * g.nz * length(g.crop) ** 2

@@ -13,9 +13,9 @@ from nearhit.scans.read.shift_text import read_shifts
 from nearhit.scans.scan import Scan
 from nearhit.scans.screening.screen import screen
 from nearhit.scans.translations import Unsettled, declared_shifts
+from nearhit.stages.chain import MOST_SHIFT
 from nearhit.stages.phase import paganin_length
 
-_MOST_SHIFT = 1 / 4  # of the frame
 _STEADY = 0.02  # the share by which a declared energy or distance may vary
 
 
@@ -84,7 +84,7 @@ def _check_size(scan: Scan, shifts: np.ndarray) -> None:
     for moves, size, what in zip(
         np.abs(shifts.T), (scan.raw_width, scan.unbinned_height), ("columns", "rows"), strict=True
     ):
-        if moves.max() > max(_MOST_SHIFT * size, 0.5):
+        if moves.max() > max(MOST_SHIFT * size, 0.5):
             raise NearhitError(
                 f"projection {scan.numbers[moves.argmax()]} has moved by {moves.max():.4g} of the "
                 f"{size} {what}, according to {scan.source.shifts_file or scan.source.path}. Only "

@@ -13,6 +13,9 @@ from numpy.typing import ArrayLike
 
 from nearhit.stages.roll import Roll
 
+MOST_SHIFT = 1 / 4
+"""Of the frame. Beyond this, too much of a placed view would be made up."""
+
 
 class Stage(Protocol):
     def apply(self, frames: np.ndarray, first: int, /) -> np.ndarray: ...

@@ -24,6 +24,16 @@ class MinusLog:
         return 0
 
 
+class Transmission:
+    """The reverse of `MinusLog`."""
+
+    def apply(self, frames: np.ndarray, first: int = 0) -> np.ndarray:
+        return np.exp(np.negative(frames, out=frames), out=frames)
+
+    def memory(self, rows: int, columns: int) -> int:
+        return 0
+
+
 def binned(frames: np.ndarray, factor: int) -> np.ndarray:
     """The means of squares of `factor` pixels a side. Rows and columns left over are cut."""
     height, width = (size // factor for size in frames.shape[1:])

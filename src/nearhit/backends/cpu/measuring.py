@@ -18,11 +18,12 @@ _FLOOR_ROWS = 16
 
 
 def project_columns(backend: CpuBackend, probe: Probe, volume: Volume) -> np.ndarray:
-    """Collective. The `[plane, view, column]` of the volume's spectra that the probe looks at."""
+    """Collective. The `[plane, view, column]` of the volume's spectra that the probe looks at,
+    as its `with_slopes` gives them."""
     g = backend.geometry
     operator, width = Planes(probe.geometry), piece_width(g.n)
     views, _, count = probe.shape
-    columns = np.zeros((g.planes, views, count), np.complex64)
+    columns = np.zeros((g.planes, views, 2 * count), np.complex64)
 
     def transform(chosen: np.ndarray, bits: int, codes: np.ndarray, *rows: np.ndarray) -> None:
         port = Codes(codes, width, bits, slots_of(chosen, g.planes)).writer()
@@ -30,7 +31,7 @@ def project_columns(backend: CpuBackend, probe: Probe, volume: Volume) -> np.nda
 
     def project(bits: int, plane: int, codes: np.ndarray, _: np.ndarray) -> None:
         port = Codes(codes[None], width, bits).reader()
-        columns[plane] = probe.columns(operator.project(plane, port))
+        columns[plane] = probe.with_slopes(operator.project(plane, port))
 
     backend.use_threads(backend.store.budget.threads.misfit)
     parts = np.split(np.arange(g.planes), [1 + g.planes // _STRONG])

@@ -8,7 +8,12 @@ import msgspec
 import numpy as np
 
 from nearhit.lamino.geometry import Geometry
-from nearhit.lamino.operators.spectra import column_phases, plane_scales, row_frequencies
+from nearhit.lamino.operators.spectra import (
+    column_frequencies,
+    column_phases,
+    plane_scales,
+    row_frequencies,
+)
 
 _VIEWS = 13  # odd: untilted, opposite views are the same view
 _LINES = 32  # rows, and columns, of each view
@@ -42,6 +47,11 @@ class Probe:
         """The lattice's columns of any `[..., column frequency]` lines of spectra."""
         return np.fft.ifft(spectra * self._phases, norm="ortho")[..., self._padded_columns]
 
+    def with_slopes(self, spectra: np.ndarray) -> np.ndarray:
+        """Those `columns`, and after them their slopes along the detector's rows."""
+        slopes = spectra * (1j * column_frequencies(self.geometry))
+        return np.concatenate([self.columns(spectra), self.columns(slopes)], axis=-1)
+
     def sample(self, frame: np.ndarray, spectrum: np.ndarray) -> np.ndarray:
         """One view's pixels as they were measured, and as the solver sees them in `spectrum`."""
         measured = frame[np.ix_(self._rows, self._columns)]
@@ -64,7 +74,15 @@ class Probe:
 
     def residual(self, samples: np.ndarray, columns: np.ndarray) -> np.ndarray:
         """From every view's `sample`, and the `[plane, view, column]` of a volume's spectra."""
-        return (self._down @ columns.swapaxes(0, 1)).real * self._reached - samples[:, 1]
+        values = columns[..., : len(self._columns)].swapaxes(0, 1)
+        return (self._down @ values).real * self._reached - samples[:, 1]
+
+    def slopes(self, columns: np.ndarray) -> np.ndarray:
+        """From `with_slopes`: the volume's shadows' slopes as `[view, pixel, (across, down)]`."""
+        values, across = np.split(columns.swapaxes(0, 1), 2, axis=2)
+        down = self._down * (1j * row_frequencies(self.geometry))
+        both = np.stack([(self._down @ across).real, (down @ values).real], axis=-1)
+        return (both * self._reached[..., None]).reshape(len(self.views), -1, 2)
 
     def misfit(self, samples: np.ndarray, columns: np.ndarray) -> float:
         """The norm of that, over the data's."""

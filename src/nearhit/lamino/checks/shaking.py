@@ -1,0 +1,31 @@
+"""Whether a solved scan's views disagree about where the sample is, as on a stage that moves."""
+
+import math
+
+import numpy as np
+
+_SHOWN = 0.65  # of half a pixel's jitter: the volume takes up the rest, and more of a larger one
+_NOTICED = 0.3  # pixels, so that half a pixel is noticed in a noisy scan too
+
+
+def disagreement(residual: np.ndarray, slopes: np.ndarray) -> float:
+    """The pixels by which a few views lie off the volume's shadows, beyond what noise explains.
+
+    `residual` is `[view, ...]`, and `slopes` the shadows' `[view, pixel, 2]` at the same pixels.
+    """
+    squares = []
+    for misfit, slope in zip(residual.reshape(len(slopes), -1), slopes, strict=True):
+        slope, misfit = slope - slope.mean(axis=0), misfit - misfit.mean()
+        inverse = np.linalg.pinv(slope, rtol=0.05)
+        shift = inverse @ misfit
+        squares.append(np.mean(shift**2 - inverse**2 @ (misfit - slope @ shift) ** 2))
+    return math.sqrt(max(float(np.mean(squares)), 0))
+
+
+def shaking_notices(residual: np.ndarray, slopes: np.ndarray, bin_factor: int) -> list[str]:
+    if (pixels := disagreement(residual, slopes) / _SHOWN) < _NOTICED:
+        return []
+    return [
+        f"the views disagree by some {pixels * bin_factor:.1f} pixels or more about where the "
+        "sample is, which blurs the volume. If the stage jitters, wobbles or drifts, pass --align"
+    ]
