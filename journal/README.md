@@ -90,6 +90,9 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 
 | Entry | Summary | Replaced |
 |---|---|---|
+| [aligning-the-views](aligning-the-views.md) | Views are aligned by projection matching on copies of at most 256 columns and views, never at full resolution |  |
+| [blur-and-starved-rays](blur-and-starved-rays.md) | The detector's blur is a factor in each plane's kernel, and starved rays are refilled from a rough solve, so both keep the convolution and the cache |  |
+| [one-chain-of-stages](one-chain-of-stages.md) | Every reader passes frames through one chain of stages, in which shifts are Fourier phases and Paganin's filter comes before the logarithm |  |
 
 ## Checking the geometry
 
@@ -323,6 +326,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-darks-of-another-exposure](bug-darks-of-another-exposure.md) | Darks of another exposure were subtracted in silence | Its short exposures, by [bug-what-the-files-recorded-was-ignored](bug-what-the-files-recorded-was-ignored.md) |
 | [bug-dead-blocks-taken-for-sample](bug-dead-blocks-taken-for-sample.md) | Dead or masked pixels that no flat showed were solved as sample, and gaps that hid the sample passed |  |
 | [bug-deadline-grew-with-size](bug-deadline-grew-with-size.md) | A large lookup was given more than the promised 5 ms |  |
+| [bug-declared-translations-were-ignored](bug-declared-translations-were-ignored.md) | An NXtomo sample's declared translations were ignored, which left the volume 44 to 59% off without a word |  |
 | [bug-down-on-a-copy-killed-the-original](bug-down-on-a-copy-killed-the-original.md) | `cluster down` on a copy of a cluster's folder killed the original's nodes |  |
 | [bug-dropped-leader-replaces-report](bug-dropped-leader-replaces-report.md) | A dropped leader replaced a finished job's report with parts that don't exist |  |
 | [bug-dropped-nexus-declarations](bug-dropped-nexus-declarations.md) | Declared exposures, flips, image keys and the sense of rotation were dropped |  |

@@ -22,10 +22,10 @@ def disagreement(residual: np.ndarray, slopes: np.ndarray) -> float:
     return math.sqrt(max(float(np.mean(squares)), 0))
 
 
-def shaking_notices(residual: np.ndarray, slopes: np.ndarray, bin_factor: int) -> list[str]:
+def shaking_notice(residual: np.ndarray, slopes: np.ndarray, bin_factor: int) -> str:
     if (pixels := disagreement(residual, slopes) / _SHOWN) < _NOTICED:
-        return []
-    return [
+        return ""
+    return (
         f"the views disagree by some {pixels * bin_factor:.1f} pixels or more about where the "
         "sample is, which blurs the volume. If the stage jitters, wobbles or drifts, pass --align"
-    ]
+    )

@@ -9,6 +9,7 @@ from nearhit.backends.cpu.backend import CpuBackend
 from nearhit.backends.cpu.measuring import project_columns, share_of_zeros
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.lamino.checks.floor import check_floor
+from nearhit.lamino.checks.shaking import shaking_notice
 from nearhit.lamino.checks.unexplained import check_explained, pixel_noise
 from nearhit.lamino.solver.misfit import Probe
 from nearhit.recon.job.findings import Findings
@@ -48,6 +49,9 @@ def _measure(backend: CpuBackend, spec: JobSpec, findings: Findings, number: int
     if zeros is not None:
         noise = max(survey.tv_noise, survey.whole_noise)
         doubt, notice = check_floor(samples[:, 0], probe.residual(samples, columns), noise, zeros)
+    if not (notice or spec.request.aligns):
+        fit = probe.residual(samples, columns), probe.slopes(columns)
+        notice = shaking_notice(*fit, spec.source.bin_factor)
     size = float(np.sqrt(np.square(samples[:, 0], dtype="f8").mean()))
     if spec.frame_noise is None or not size:
         return Measured(misfit, None, doubt, notice)
