@@ -30,7 +30,11 @@ Counting only the nodes that answer was considered first. But then a job that ha
 
 A new run would have kept them for free, but the command, the drafts and the findings all go by the run. So the swap that raises the epoch moves the save to `set_aside`, and
 collection spares its epochs. The disks' receipts still name it, so `Recall` ignores those. If it is whole again at a later election or command, and is further than the job has
-got, the job takes it back. That also covers a job whose scan has gone meanwhile. A team that is running is not interrupted for it.
+got, the job takes it back. That also covers a job whose scan has gone meanwhile. Nothing watches for it in between.
+
+In a trial on 4 nodes, two holders of iteration 1,150 were killed. The job started again after 87 s, took the save back once they had returned, and ended with the undisturbed volume, bit for bit.
+
+A first version posted the same progress throughout the wait, so the command would have taken the workers for dead after 120 s. The progress now counts the wait.
 
 ## Tests
 

@@ -1,13 +1,20 @@
 """A job may start again only after several failures, and only once waiting has cost more."""
 
+import shutil
+from contextlib import suppress
 from types import SimpleNamespace
 
+import psutil
 import pytest
 from msgspec.structs import replace
 
+import nearhit
+from nearhit.cluster.launch import local
 from nearhit.cluster.membership.member import Member
+from nearhit.recon.command import watching
 from nearhit.recon.worker import absent_save
 from nearhit.recon.worker.election import LOST_AFTER, LastResort
+from tests.recon.jobs import TILT
 from tests.recon.simulated_elections import World
 
 WAIT, STOP, START_AGAIN = LastResort
@@ -70,3 +77,30 @@ def test_it_waits_as_long_as_those_that_are_left_would_need(worked, waits, retur
             world.start(holder, 1)
         assert world.run(20, world.works), seed
         assert (world.team.recoveries[-1].set_aside is None) == returns, seed
+
+
+def test_the_command_outlasts_a_wait_that_is_longer_than_its_limit_on_silence(
+    scan, tmp_path, monkeypatch, gate
+):
+    def lose_both_holders(progress):
+        if progress.state == "waiting":
+            monkeypatch.setattr(watching, "SILENCE", 2 * LOST_AFTER / 3)
+            gate.open()
+        if progress.saved_iteration and doomed:
+            agents = [psutil.Process(node.pids.agent) for node in doomed]
+            family = [*agents, *(child for agent in agents for child in agent.children())]
+            for process in family:
+                process.suspend()
+            while doomed:  # first, or the others would read these folders themselves
+                shutil.move(doomed.pop().data_dir, tmp_path)
+            for process in family:
+                with suppress(psutil.NoSuchProcess):
+                    process.kill()
+
+    options = {"lamino_angle": TILT, "slices": 16, "iterations": 20, "save_every": 5}
+    with gate.shut(8), local.private(tmp_path / "cluster", 4) as cluster:
+        doomed = cluster.members()[::2]
+        report = nearhit.reconstruct(
+            scan, out=tmp_path / "v.h5", cluster=cluster.spec, progress=lose_both_holders, **options
+        )
+    assert (report.recoveries[-1].iteration, report.recoveries[-1].set_aside) == (0, 5)

@@ -23,7 +23,8 @@ class StuckJobs:
         self._signs = {job: self._signs.get(job, (None, now)) for job in running}
         for job, (last, since) in list(self._signs.items()):
             progress = JobRecords(self._registry, job).progress.peek()
-            if progress and progress != last and progress.notice != WAITING:
+            only_waits = progress and (progress.notice == WAITING or progress.seconds_waited)
+            if progress and progress != last and not only_waits:
                 self._signs[job] = progress, now
             elif now - since > SILENCE:
                 self._queue.send_back(job)

@@ -39,6 +39,8 @@ class Progress(msgspec.Struct):
     """Rises while the leader lives."""
     seconds_to_stop: float = 0.0
     """How long the leader may need for a last save, if it is told to stop."""
+    seconds_waited: float = 0.0
+    """For a save that is out of reach. It rises, so the command knows that the workers live."""
 
 
 class Settings(msgspec.Struct, frozen=True):

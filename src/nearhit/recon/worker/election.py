@@ -177,6 +177,7 @@ class ReportLoss:
     record: JobRecord
     text: str
     final: bool
+    waited: float = 0.0
 
 
 @dataclass(frozen=True)
@@ -416,13 +417,13 @@ class Election:
         )
         waited, patience = self._now - self._missing_at, max(LOST_AFTER, self._seconds_to_redo())
         if last_resort is LastResort.STOP:
-            return ReportLoss(self._record, text, waited >= LOST_AFTER)
+            return ReportLoss(self._record, text, waited >= LOST_AFTER, waited)
         notice = f"{text}; waiting for one of their nodes to return"
         if last_resort is LastResort.WAIT:
-            return ReportLoss(self._record, notice, False)
+            return ReportLoss(self._record, notice, False, waited)
         if waited < patience:
             notice += f", for up to {patience:.0f} s, and then starting again from the scan"
-            return ReportLoss(self._record, notice, False)
+            return ReportLoss(self._record, notice, False, waited)
         return self._start_again(f"started again from the scan, since for {waited:.0f} s {text}")
 
     def _seconds_to_redo(self) -> float:

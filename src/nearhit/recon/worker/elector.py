@@ -120,11 +120,17 @@ class Elector:
                 self._listener.start(self._listener.offer(leader, offer)).result()
             case election.ReportLoss(record, text, final=True):
                 self.refuse(record.epoch, text)
-            case election.ReportLoss(record, text):
+            case election.ReportLoss(record, text, waited=waited):
                 assert record.saved
                 saved = record.saved.iteration
                 waiting = Progress(
-                    self._job, self._iterations, "waiting", saved, saved, notice=text
+                    self._job,
+                    self._iterations,
+                    "waiting",
+                    saved,
+                    saved,
+                    notice=text,
+                    seconds_waited=waited,
                 )
                 self._job_records.progress.post(waiting)
         return None
