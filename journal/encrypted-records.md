@@ -44,5 +44,5 @@ meaning of `sendmsg` and `recvmsg_into`, so their loops stayed as they were. A r
 Cached results had no digest before, so they alone became slower. They are encrypted all the same: they are the user's data, and the medians stay within the deadline.
 A hit that comes late is a miss, as always.
 
-Connections on one machine keep their digests and need no copy. Agents there don't import the library either, which takes 8 MB. The cache's client imports it at once, or its first
-lookup would pay for that; so do workers, which use that client.
+Connections on one machine keep their digests and need no copy. Nodes there don't import the library either, which takes 8 MB a process, 6 of them shared. The cache's client imports it as it connects, or its first
+lookup would pay for that. Importing it with the client's module put it into every worker, and three tests of the least memory failed.

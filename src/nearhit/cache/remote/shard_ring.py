@@ -4,6 +4,7 @@ import random
 import time
 from collections.abc import Iterable, Iterator, Sequence
 from functools import partial
+from importlib import import_module
 from typing import TypeVar
 
 import numpy as np
@@ -54,6 +55,7 @@ class ShardRing:
     """A client's view of the cluster. One thread updates it; any may read it."""
 
     def __init__(self, members: Sequence[Member], secret: bytes, home: str) -> None:
+        import_module("nearhit.wire.encryption")  # now, and not within the deadline of a lookup
         self.peers: dict[str, Peer] = {}
         self.gateway: Peer | None = None  # through which a large cluster is reached
         self.home = home

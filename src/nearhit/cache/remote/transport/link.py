@@ -6,7 +6,6 @@ import select
 import socket
 import time
 from collections.abc import Callable, Iterable
-from importlib import import_module
 
 from nearhit.cache.remote.transport import protocol
 from nearhit.wire import Address, Buffer, WireError, frames
@@ -19,8 +18,7 @@ Sinks = Callable[[protocol.Reply], list[memoryview]]
 _READ = 1 << 14
 _DISCARD = memoryview(bytearray(1 << 18))
 
-# Either of these would take much of the first lookup's time.
-import_module("nearhit.wire.encryption")
+# Builds the decoder, which would take half of the first lookup's time.
 frames.decode_header(frames.encode_head(protocol.Done(), 0)[frames.PREFIX.size :], protocol.Reply)
 
 
