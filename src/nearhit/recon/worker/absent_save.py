@@ -11,7 +11,7 @@ from nearhit.cluster.membership import control
 from nearhit.cluster.membership.member import Member
 from nearhit.recon.job.records import JobRecords
 from nearhit.recon.queue.admission import Queue
-from nearhit.recon.worker.election import LastResort
+from nearhit.recon.worker.election_steps import LastResort
 from nearhit.recon.worker.listener import PROBE_SECONDS
 from nearhit.wire import Address, NotListening
 from nearhit.wire.connection import Connection

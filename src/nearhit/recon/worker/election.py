@@ -10,8 +10,6 @@ import dataclasses
 import math
 from collections import Counter
 from collections.abc import Callable, Set
-from dataclasses import dataclass
-from enum import Enum
 
 from msgspec.structs import replace
 
@@ -19,6 +17,25 @@ from nearhit.cluster.membership.member import Member
 from nearhit.recon.job.records import Endpoint
 from nearhit.recon.job.run_report import Recovery
 from nearhit.recon.worker.blame import at_fault, explain
+from nearhit.recon.worker.election_steps import (
+    CheckSave,
+    Event,
+    Instruction,
+    Join,
+    LastResort,
+    Leave,
+    MakeOffer,
+    ProbeAll,
+    Probed,
+    ProbeTeam,
+    Propose,
+    ReadRegistry,
+    RegistryRead,
+    ReportLoss,
+    SaveChecked,
+    State,
+    Worker,
+)
 from nearhit.recon.worker.failures import Failures
 from nearhit.recon.worker.regrouping import Offer, gain
 from nearhit.recon.worker.team import Team
@@ -44,166 +61,6 @@ _TOO_FEW = "the nodes that are up have too little memory; waiting for those that
 _LONGEST_NAP = 0.5
 _FIRST = 2
 """Workers up to this place in line look often. An invitation wakes the others."""
-
-
-class State(Enum):
-    """What a probe has found out about a worker."""
-
-    FREE = "it can join an epoch"
-    SERVING = "it is still in an epoch"
-    STARVED = "it doesn't answer yet, but its agent sees it running or waiting for a core"
-    GONE = "it has certainly ended, or has not started"
-    SILENT = "nothing is known"
-
-
-class LastResort(Enum):
-    """What a job does if its last save stays out of reach."""
-
-    WAIT = "it waits for as long as it takes"
-    STOP = "it stops, and keeps its state"
-    START_AGAIN = "it starts again from the scan, once that would have been quicker than waiting"
-
-
-@dataclass(frozen=True)
-class Worker:
-    """The result of probing one node's worker."""
-
-    node: Member
-    state: State
-    endpoint: Endpoint | None = None
-    unreached: Set[str] = frozenset()
-    """The nodes with which it could not connect in its last epoch."""
-    ending: Ending | None = None
-    """If it was in the epoch that is to be replaced."""
-    is_paused: bool = False
-    """Whether it has not started because a signal has stopped it."""
-
-
-# Events
-
-
-@dataclass(frozen=True)
-class RegistryRead:
-    """Answers `ReadRegistry`."""
-
-    record: JobRecord | None
-    beat: tuple[int, int] | None
-    """The leader's epoch and its count of beats."""
-    candidates: list[str]
-    """The nodes that could serve, as last heard."""
-    date: float = 0.0
-    """The wall clock, for what must outlast this worker."""
-
-
-@dataclass(frozen=True)
-class Probed:
-    """Answers `ProbeTeam` and `ProbeAll`."""
-
-    workers: list[Worker]
-    wanted: int | None = None
-    """The size of team that the user has asked for."""
-    beat: tuple[int, int] | None = None
-    """The leader's, read after the probes."""
-
-
-@dataclass(frozen=True)
-class SaveChecked:
-    """Answers `CheckSave` with what is out of reach."""
-
-    missing: list[str]
-    last_resort: LastResort = LastResort.STOP
-
-
-Event = RegistryRead | Probed | SaveChecked | None
-"""None follows an instruction that has no result, or for which the registry didn't answer."""
-
-
-# Instructions
-
-
-@dataclass(frozen=True)
-class ReadRegistry:
-    """Wait `after` seconds or for an invitation, and read the record, the beat and the roster."""
-
-    after: float
-
-
-@dataclass(frozen=True)
-class ProbeTeam:
-    """Probe these workers of the current epoch, and try again any link that this one blames."""
-
-    epoch: int
-    workers: list[tuple[Member, Endpoint]]
-
-
-@dataclass(frozen=True)
-class ProbeAll:
-    """Probe the present worker of every node that could serve."""
-
-    epoch: int
-
-
-@dataclass(frozen=True)
-class CheckSave:
-    """Find out whether these nodes can reach all of the last save."""
-
-    record: JobRecord
-    reachable: list[Member]
-
-
-@dataclass(frozen=True)
-class Propose:
-    """Try to raise the epoch. With `futile`, then stop the job for that reason."""
-
-    record: JobRecord
-    team: Team
-    futile: str = ""
-    starts_again: bool = False
-    """Whether the new epoch sets the record's save aside."""
-
-
-@dataclass(frozen=True)
-class MakeOffer:
-    """Tell the leader of nodes that could join. It ends its epoch at a save, if that pays."""
-
-    leader: Endpoint
-    offer: Offer
-
-
-@dataclass(frozen=True)
-class ReportLoss:
-    """Tell the user that saved tiles are out of reach. If it is `final`, stop the job."""
-
-    record: JobRecord
-    text: str
-    final: bool
-    waited: float = 0.0
-
-
-@dataclass(frozen=True)
-class Join:
-    """The election is over, and this worker is in the team."""
-
-    record: JobRecord
-    team: Team
-
-
-@dataclass(frozen=True)
-class Leave:
-    """The job has ended."""
-
-
-Instruction = (
-    ReadRegistry
-    | ProbeTeam
-    | ProbeAll
-    | CheckSave
-    | Propose
-    | MakeOffer
-    | ReportLoss
-    | Join
-    | Leave
-)
 
 
 class Election:

@@ -18,10 +18,11 @@ from nearhit.recon.job.findings import as_solved
 from nearhit.recon.job.records import JobRecords, Progress
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.queue import capacity
-from nearhit.recon.worker import election
+from nearhit.recon.worker import election_steps as steps
 from nearhit.recon.worker.absent_save import last_resort
 from nearhit.recon.worker.canvass import Canvasser, Seats
-from nearhit.recon.worker.election import Election, Event, Instruction, Join, Leave, State, Worker
+from nearhit.recon.worker.election import Election
+from nearhit.recon.worker.election_steps import Event, Instruction, Join, Leave, State, Worker
 from nearhit.recon.worker.listener import Listener
 from nearhit.recon.worker.team import Team
 from nearhit.state.errors import Fenced
@@ -88,39 +89,37 @@ class Elector:
 
     def _carry_out(self, instruction: Instruction) -> Event:
         match instruction:
-            case election.ReadRegistry(after):
+            case steps.ReadRegistry(after):
                 self._canvasser.invited.wait(after)
                 self._canvasser.invited.clear()
                 record, beat = self._read_record(), self._beat()
                 if record and record.status == "running":
                     self._check_seat()
                 names = [node.name for node in self._candidates()]
-                return election.RegistryRead(record, beat, names, time.time())
-            case election.ProbeTeam(epoch, workers):
+                return steps.RegistryRead(record, beat, names, time.time())
+            case steps.ProbeTeam(epoch, workers):
                 self._retry_links(epoch)
-                return election.Probed(self._canvass(epoch, list(workers), latest=False))
-            case election.ProbeAll(epoch):
+                return steps.Probed(self._canvass(epoch, list(workers), latest=False))
+            case steps.ProbeAll(epoch):
                 seats = self._team.seats()
                 nodes = [(node, seats.get(node.name)) for node in self._candidates()]
                 self._free = found = self._canvass(epoch, nodes, latest=True)
                 orders = self._job_records.orders.peek()
-                return election.Probed(
-                    found, orders.settings.nodes if orders else None, self._beat()
-                )
-            case election.CheckSave(record, reachable):
+                return steps.Probed(found, orders.settings.nodes if orders else None, self._beat())
+            case steps.CheckSave(record, reachable):
                 if not self._catches_up(record):
                     return self._check_save(record, reachable)
-            case election.Propose(record) if not record.saved and self._catches_up(record):
+            case steps.Propose(record) if not record.saved and self._catches_up(record):
                 pass
-            case election.Propose(record, team, futile, starts_again):
+            case steps.Propose(record, team, futile, starts_again):
                 self._propose(record, team, starts_again)
                 if futile:
                     self._fail(record.epoch + 1, futile)
-            case election.MakeOffer(leader, offer):
+            case steps.MakeOffer(leader, offer):
                 self._listener.start(self._listener.offer(leader, offer)).result()
-            case election.ReportLoss(record, text, final=True):
+            case steps.ReportLoss(record, text, final=True):
                 self.refuse(record.epoch, text)
-            case election.ReportLoss(record, text, waited=waited):
+            case steps.ReportLoss(record, text, waited=waited):
                 assert record.saved
                 saved = record.saved.iteration
                 waiting = Progress(
@@ -150,14 +149,14 @@ class Elector:
         nodes = [worker.node for worker in self._free if worker.state is State.FREE]
         return Recall(self._cluster, self._job, nodes).catch_up(record) != record
 
-    def _check_save(self, record: JobRecord, reachable: list[Member]) -> election.SaveChecked:
+    def _check_save(self, record: JobRecord, reachable: list[Member]) -> steps.SaveChecked:
         """A node without a worker may still serve its disk."""
         cluster, job = self._cluster, self._job
         up = [node for node in cluster.members() if node.up]
         missing = available(cluster, job, record, reachable)
         if not (missing := missing and available(cluster, job, record, up)):
-            return election.SaveChecked([])
-        return election.SaveChecked(missing, last_resort(cluster, job, self._team.members))
+            return steps.SaveChecked([])
+        return steps.SaveChecked(missing, last_resort(cluster, job, self._team.members))
 
     def _read_record(self) -> JobRecord | None:
         """With its whole team."""
