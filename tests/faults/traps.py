@@ -186,8 +186,9 @@ def _add_steps(rig, reach, note):
 
             @around(owner, name)
             def _(call, *arguments, step=step):
-                call(*arguments)
+                result = call(*arguments)
                 reach(step)
+                return result
 
     @on_import("nearhit.state.saves.saver")
     def _(module):
