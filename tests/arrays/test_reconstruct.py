@@ -64,3 +64,14 @@ def test_frames_that_no_disk_holds_are_refused_at_once(given):
     huge = {"scan": np.broadcast_to(0.0, (64, 10**7, 10**7)), "flats": None, "darks": None}
     with pytest.raises(nearhit.NearhitError, match=r"no room .* TMPDIR"):
         nearhit.reconstruct(**given | huge, normalised="attenuation")
+
+
+def test_a_launchers_task_is_refused_unless_it_works_alone(given, monkeypatch):
+    monkeypatch.setenv("SLURM_PROCID", "1")
+    monkeypatch.setenv("SLURM_STEP_NUM_TASKS", "2")
+    monkeypatch.delenv("OMPI_MCA_ess", raising=False)
+    with pytest.raises(nearhit.NearhitError, match=r"srun or mpirun .* NEARHIT_RANKS=none"):
+        nearhit.reconstruct(**given, iterations=2)
+    monkeypatch.setenv("NEARHIT_RANKS", "none")
+    nearhit.reconstruct(**given, iterations=2)
+    assert read(given["out"]).any()

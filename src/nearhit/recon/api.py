@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, Any, cast
 import msgspec
 
 from nearhit.cluster import limits
+from nearhit.cluster.launch.roll_call import RANKS_VARIABLE, place_in_launch
 from nearhit.cluster.launch.stop_signal import StopSignal
 from nearhit.cluster.registry.etcd_url import is_url
 from nearhit.cluster.resources import parse_size
@@ -64,6 +65,12 @@ def reconstruct(
                 "angles_file, flat_file_name and dark_file_name"
             )
         report = _from_file(options | {"path": scan}, progress, began)
+    elif place_in_launch():
+        raise NearhitError(
+            "the tasks of srun or mpirun can't share a scan that is an array. Save it, and pass "
+            f"the file's path. Or set {RANKS_VARIABLE}=none, so that each task that calls "
+            "reconstructs its own arrays alone"
+        )
     else:
         from nearhit.scans import from_arrays  # it imports NumPy
 

@@ -38,6 +38,15 @@ _SILENCE = 10.0  # seconds without a beat after which the leader counts as gone
 _log = logging.getLogger(__name__)
 
 
+def place_in_launch() -> Ranks | None:
+    """This process's place among a launcher's tasks, unless it is to work alone."""
+    mode = os.environ.get(RANKS_VARIABLE) or "auto"
+    if mode not in ("auto", "all", "none"):
+        raise NearhitError(f"{RANKS_VARIABLE} must be auto, all or none, not {mode!r}")
+    me = tasks.detect()
+    return None if me is None or mode == "none" or tasks.typed_in_shell() else me
+
+
 @contextmanager
 def group_for(
     command: object, folder: Path, *, together: bool, stop: StopSignal | None = None
@@ -47,14 +56,11 @@ def group_for(
     `command` is plain data, and `folder` is one that those tasks share. With `together` they all
     work. Without it the leader is `ALONE`, and the others have no place once it has finished.
     """
-    me, mode = tasks.detect(), os.environ.get(RANKS_VARIABLE) or "auto"
-    if mode not in ("auto", "all", "none"):
-        raise NearhitError(f"{RANKS_VARIABLE} must be auto, all or none, not {mode!r}")
-    if me is None or mode == "none" or tasks.typed_in_shell():
+    if (me := place_in_launch()) is None:
         yield Group(ALONE)
         return
     launch = tasks.launch_identity()
-    if mode == "all" and me.size != tasks.UNKNOWN:
+    if os.environ.get(RANKS_VARIABLE) == "all" and me.size != tasks.UNKNOWN:
         name = _digest((launch, me.size, None if any(launch) else command))
         yield Group(me if together else None if me.rank else ALONE, name=name)
         return
