@@ -50,12 +50,19 @@ def finite_stack(
 
 
 def count(name: str, value: Any) -> int:
+    value = _scalar(value)
     if isinstance(value, bool) or not isinstance(value, Integral) or int(value) < 1:
         raise BadArgument(f"{name} must be a positive whole number, not {value!r}")
     return int(value)
 
 
 def number(name: str, value: Any) -> float:
+    value = _scalar(value)
     if isinstance(value, bool) or not isinstance(value, Real) or not np.isfinite(float(value)):
         raise BadArgument(f"{name} must be a finite number, not {value!r}")
     return float(value)
+
+
+def _scalar(value: Any) -> Any:
+    """`numpy.load` gives a number as an array without axes."""
+    return value[()] if isinstance(value, np.ndarray) else value

@@ -42,7 +42,7 @@ class Geometry:
         try:
             make_geometry(np.radians(angles), tilt, rows, columns, axis, slices)
         except NearhitError as error:
-            raise BadArgument(str(error)) from None
+            raise BadArgument(str(error).replace("--slices", "`slices`")) from None
         vars(self).update(
             angles=tuple(angles.tolist()),
             lamino_angle=tilt,
