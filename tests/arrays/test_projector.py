@@ -1,6 +1,10 @@
 """The public projector, against exact line integrals and inside other libraries."""
 
 import copy
+import multiprocessing
+import pickle
+import weakref
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -50,7 +54,7 @@ def gaussians(projector, reach=0.75):
 @pytest.mark.parametrize("scan", SCANS)
 def test_forward_gives_line_integrals_on_the_true_detector(scan):
     volume, frames = gaussians(projector := make(*scan))
-    assert distance(projector.forward(volume), frames) < 1e-3
+    assert distance(projector.forward(volume), frames) < 1e-4
 
 
 @pytest.mark.parametrize("scan", [*SCANS, (20, (1, 2), 1, None), (0, (1, 16), 1, None)])
@@ -65,6 +69,14 @@ def test_the_adjoint_passes_the_dot_test(scan, each_width):
 def test_normal_is_the_product_for_a_sample_that_fits(tilt):
     volume, _ = gaussians(projector := make(tilt, (50, 48), 24, 25.4), reach=0.45)
     assert distance(projector.normal(volume), projector.adjoint(projector.forward(volume))) < 1e-3
+
+
+@pytest.mark.parametrize("angles", [ANGLES, np.arange(24) * 15, np.arange(24) * 15 + 4])
+def test_normal_leaves_out_the_same_aliases_at_a_steep_tilt(angles):
+    projector = nearhit.Projector(nearhit.Geometry(angles, 70, (100, 120), 24), size=48)
+    z, y, x = np.ogrid[-12:12, -24:24, -24:24]
+    ripple = np.cos(2.1 * x) * np.exp(-(x**2 + y**2 + 4 * z**2) / 50)
+    assert distance(projector.normal(ripple), projector.adjoint(projector.forward(ripple))) < 1e-3
 
 
 def test_any_layout_of_an_array_gives_the_same_frames_and_is_left_alone():
@@ -107,12 +119,66 @@ def test_pytorch_differentiates_it_twice_over_a_batch():
     assert distance(curvature[1].numpy(), expected) < 1e-5
 
 
+def test_pytorch_maps_it_pushes_tangents_through_it_and_saves_it():
+    torch = pytest.importorskip("torch")
+    volume, _ = gaussians(projector := make(*SCANS[1]))
+    function, frames = pickle.loads(pickle.dumps(projector.torch())), projector.forward(volume)
+    one, two = torch.tensor(volume), torch.tensor(2 * volume)
+    assert distance(torch.func.jvp(function, (two,), (one,))[1].numpy(), frames) < 1e-6
+    gradient = torch.func.grad(lambda x: function(x).square().sum() / 2)
+    gradients = torch.func.vmap(gradient, 2)(torch.stack([two, one], 2))
+    assert distance(gradients[1].numpy(), projector.adjoint(frames)) < 1e-6
+
+
+def products(projector, level):
+    volume = level * gaussians(projector)[0]
+    return projector.adjoint(projector.forward(volume)), projector.normal(volume)
+
+
+def test_threads_share_projectors():
+    projectors = [make(*SCANS[0]), make(*SCANS[3])] * 12
+    expected = list(map(products, copy.deepcopy(projectors), range(24)))
+    with ThreadPoolExecutor(6) as pool:
+        assert np.array_equal(list(pool.map(products, projectors, range(24))), expected)
+
+
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+def test_a_forked_child_projects_after_its_parent():
+    expected = products(projector := make(*SCANS[0]), 1)
+    with multiprocessing.get_context("fork").Pool(1) as child:
+        assert np.array_equal(child.apply_async(products, (projector, 1)).get(120), expected)
+
+
+def test_the_last_projector_gives_back_the_threads_and_memory(monkeypatch):
+    monkeypatch.setattr("nearhit.arrays.workers._in_use", in_use := weakref.WeakValueDictionary())
+    first, second = make(*SCANS[0]), make(*SCANS[1])
+    products(first, 1), products(second, 1)
+    assert len(in_use) == 1
+    del first, second
+    assert not in_use
+
+
+def test_a_masked_vector_is_refused():
+    projector = make(*SCANS[0])
+    for operator in projector, projector.H:
+        with pytest.raises(ValueError, match="masked"):
+            operator.matvec(np.ma.masked_all(operator.shape[1]))
+
+
+def test_a_geometry_takes_what_numpy_loads(tmp_path):
+    fields = {"angles": ANGLES, "lamino_angle": 20.5, "detector": (40, 48), "slices": 8}
+    np.savez(tmp_path / "geometry.npz", **fields)
+    with np.load(tmp_path / "geometry.npz") as loaded:
+        assert nearhit.Geometry(**loaded) == nearhit.Geometry(**fields)
+
+
 @pytest.mark.parametrize("method", ["forward", "adjoint", "normal"])
 @pytest.mark.parametrize(
     ("spoil", "error"),
     [
         (lambda a: a[1:], "must have the shape"),
         (lambda a: a * 1j, "dtype is complex128"),
+        (lambda a: None, "must hold real numbers"),
         (lambda a: "scan.h5", "must hold real numbers"),
         (lambda a: a * 1e40, r"\[\d+, 0, 0\] is inf"),
         (lambda a: np.put(a, 50, np.nan) or a, r"\[0, 1, 2\] is nan"),

@@ -1,10 +1,11 @@
 """The projector: line integrals through a volume, its adjoint, and their product."""
 
 import math
-import os
-from collections.abc import Callable
-from concurrent.futures import Executor, ThreadPoolExecutor
-from functools import cached_property
+from collections.abc import Callable, Iterator
+from concurrent.futures import Executor
+from contextlib import contextmanager
+from functools import cached_property, partial
+from types import EllipsisType
 from typing import Any
 
 import msgspec
@@ -13,6 +14,7 @@ from numpy.typing import ArrayLike
 from scipy.sparse.linalg import LinearOperator
 
 from nearhit.arrays.geometry import Geometry
+from nearhit.arrays.workers import shared_workers
 from nearhit.checking import BadArgument, count, finite_stack
 from nearhit.lamino import geometry as model
 from nearhit.lamino.native.fft import Fft, fast_length
@@ -49,40 +51,42 @@ class Projector(LinearOperator):
         self._model = periodic_model(geometry, size)
         self._planes, self._z = Planes(self._model), ZTransform(self._model)
         self._every_plane = np.arange(self._model.planes)
-        views = len(geometry.angles)
+        angles, views = np.array(self._model.angles), len(geometry.angles)
+        self._aliased = [self._planes.aliased(p, angles) for p in range(self._model.planes)]
         self._batches = split(views, min(views, -(-self.shape[0] // _PIXELS_PER_TASK)))
 
     def forward(self, volume: ArrayLike) -> np.ndarray:
         """The frames of `volume`."""
-        g, frames = self._model, np.empty(self.frames_shape, np.float32)
-        planes, lines = self._planes_and_spectra()
-        kept = spectra.misfit_weights(g).astype(np.float32)  # all but the Nyquist frequency
+        g, frames = self._model, np.zeros(self.frames_shape, np.float32)
+        nyquist = np.flatnonzero(spectra.misfit_weights(g) == 0)  # which `backproject` leaves out
 
         def project(p: int) -> None:
-            np.multiply(self._planes.project(p, planes[p]), kept, out=lines[p])
+            self._planes.project(p, planes[p], lines[p])[:, nyquist] = 0
+            lines[p].put(self._aliased[p], 0)
 
         def finish(views: slice) -> None:
-            frames[views] = spectra.unpad(g, spectra.from_spectra(g, lines[:, views]))
+            spectra.unpad(g, spectra.from_spectra(g, lines[:, views]), frames[views])
 
-        with _all_cores() as pool:
+        with self._working() as (pool, planes, lines):
             self._z.forward(self._rows_of(volume, pool), self._every_plane, planes, pool)
             parallel_map(project, range(g.planes), pool)
             parallel_map(finish, self._batches, pool)
         return frames
 
-    def adjoint(self, frames: ArrayLike | None = None) -> Any:
+    def adjoint(self, frames: ArrayLike | EllipsisType = ...) -> Any:
         """The backprojection of `frames`, unfiltered. Without them, the operator `A.H`."""
-        if frames is None:
+        if frames is ...:
             return super().adjoint()
-        g, (planes, lines) = self._model, self._planes_and_spectra()
+        g = self._model
 
         def begin(views: slice) -> None:
             spectra.to_spectra(g, spectra.pad(g, stack[views]), lines[:, views])
 
         def backproject(p: int) -> None:
+            lines[p].put(self._aliased[p], 0)
             self._planes.backproject(p, lines[p], planes[p])
 
-        with _all_cores() as pool:
+        with self._working() as (pool, planes, lines):
             stack = finite_stack("frames", frames, self.frames_shape, "[angle, row, col]", pool)
             parallel_map(begin, self._batches, pool)
             parallel_map(backproject, range(g.planes), pool)
@@ -93,10 +97,9 @@ class Projector(LinearOperator):
 
         It also counts rays that pass beside the detector. The first call makes the kernels.
         """
-        g, kernels = self._model, self._kernels
-        planes = np.empty((g.planes, g.n, 2, g.n), np.float32)
-        with _all_cores() as pool:
+        with self._working() as (pool, planes, _):
             self._z.forward(self._rows_of(volume, pool), self._every_plane, planes, pool)
+            kernels = self._kernels
             parallel_map(
                 lambda p: self._planes.apply(kernels[p], planes[p]), self._every_plane, pool
             )
@@ -104,34 +107,39 @@ class Projector(LinearOperator):
 
     def torch(self) -> Callable[[Any], Any]:
         """`forward` as a differentiable function of a PyTorch tensor `[..., z, y, x]`."""
-        from nearhit.arrays.autograd import differentiable
+        from nearhit.arrays.autograd import product
 
-        return differentiable(self.forward, self.adjoint)
+        return partial(product, self.forward, self.adjoint)
 
     def __reduce__(self) -> tuple:
         return Projector, (self.geometry, self.volume_shape[1])  # kernels suit one processor
 
     def _matvec(self, x: np.ndarray) -> np.ndarray:
-        return self.forward(np.asarray(x).reshape(self.volume_shape)).ravel()
+        return self.forward(np.asanyarray(x).reshape(self.volume_shape)).ravel()
 
     def _rmatvec(self, y: np.ndarray) -> np.ndarray:
-        return self.adjoint(np.asarray(y).reshape(self.frames_shape)).ravel()
+        return self.adjoint(np.asanyarray(y).reshape(self.frames_shape)).ravel()
 
     @cached_property
     def _kernels(self) -> np.ndarray:
         shape = self._model.planes, *self._planes.kernel_shape
         kernels = np.empty((shape[0] if self._model.tilt else 1, *shape[1:]), np.float32)
-        with _all_cores() as pool:
-            parallel_map(lambda p: self._planes.kernel(p, kernels[p]), range(len(kernels)), pool)
+        pool = shared_workers().pool
+        parallel_map(
+            lambda p: self._planes.kernel(p, kernels[p], aliases=False), range(len(kernels)), pool
+        )
         return np.broadcast_to(kernels, shape)
 
-    def _planes_and_spectra(self) -> tuple[np.ndarray, np.ndarray]:
-        """Each plane shares its memory with its spectrum, which takes its place."""
+    @contextmanager
+    def _working(self) -> Iterator[tuple[Executor, np.ndarray, np.ndarray]]:
+        """Threads, planes and spectra. A plane shares its memory with its spectrum."""
         g = self._model
-        plane, spectrum = (g.n, 2, g.n), (len(g.angles), 2 * g.padded_width)
-        memory = np.empty((g.planes, max(math.prod(plane), math.prod(spectrum))), np.float32)
-        planes, lines = (memory[:, : math.prod(s)].reshape(-1, *s) for s in (plane, spectrum))
-        return planes, lines.view(np.complex64)
+        self._workers = workers = shared_workers()  # they last while a projector refers to them
+        shapes = (g.n, 2, g.n), (len(g.angles), 2 * g.padded_width)
+        with workers.borrow(g.planes * max(map(math.prod, shapes))) as memory:
+            each = memory.reshape(g.planes, -1)
+            planes, lines = (each[:, : math.prod(s)].reshape(-1, *s) for s in shapes)
+            yield workers.pool, planes, lines.view(np.complex64)
 
     def _rows_of(self, volume: ArrayLike, pool: Executor) -> np.ndarray:
         return finite_stack("volume", volume, self.volume_shape, "[z, y, x]", pool).swapaxes(0, 1)
@@ -156,7 +164,3 @@ def periodic_model(geometry: Geometry, size: int) -> model.Geometry:
     seen = min(down, rows / 2 + 1)
     period = Fft.next_length(math.ceil((down + seen) / math.cos(g.tilt))) * math.cos(g.tilt)
     return msgspec.structs.replace(g, padded_height=math.floor(2 * seen), period=period)
-
-
-def _all_cores() -> ThreadPoolExecutor:
-    return ThreadPoolExecutor(len(os.sched_getaffinity(0)), "projector")

@@ -33,10 +33,18 @@ class Gridding:
         self._tables = plane_tables(fft, 16 / taper, origin=n // 2)
 
     def to_lines(
-        self, angles: np.ndarray, offset: float, weights: np.ndarray, plane: np.ndarray
+        self,
+        angles: np.ndarray,
+        offset: float,
+        weights: np.ndarray,
+        plane: np.ndarray,
+        out: np.ndarray | None = None,
     ) -> np.ndarray:
-        """The transform of `plane` as `[angle, sample]`, times each sample's weight."""
-        values = np.empty((len(angles), self._samples), np.complex64)
+        """The transform of `plane` as `[angle, sample]`, times each sample's weight.
+
+        `out` may share the plane's memory, since all of that is read first.
+        """
+        values = np.empty((len(angles), self._samples), np.complex64) if out is None else out
         self._native.to_lines(*self._arguments(plane, angles, offset, 1), values, weights)
         return values
 

@@ -108,20 +108,32 @@ class Planes:
         """The same bound in the units of planes."""
         return self.lipschitz * math.cos(self.geometry.tilt)
 
-    def kernel(self, p: int, out: np.ndarray) -> None:
+    def kernel(self, p: int, out: np.ndarray, aliases: bool = True) -> None:
         """Write what `apply` needs for plane `p` to `out`, a float32 array of `kernel_shape`.
 
         The layout suits this processor's vectors, so a kernel must not move between machines.
+        Without `aliases`, it leaves out the samples that `aliased` names.
         """
         if not self.convolves:
             out[:] = p
             return
         if self.geometry.tilt:
-            self._make_kernel(p, out)
+            self._make_kernel(p, out, aliases)
         else:
             out[:] = self._untilted_kernel
         if self._gains[p] != 1:
             out *= self._gains[p] ** 2
+
+    def aliased(self, p: int, angles: np.ndarray) -> np.ndarray:
+        """Flat indices into plane `p`'s spectrum of the samples whose `kX` or `kY` is beyond pi.
+
+        A smooth volume has nothing there, but its grid repeats a lower frequency.
+        """
+        ku, offset = column_frequencies(self.geometry), self._offsets[p]
+        far = np.flatnonzero(np.hypot(ku, offset) > np.pi)
+        k = np.outer(np.exp(1j * angles), ku[far] + 1j * offset)
+        angle, column = np.nonzero(np.maximum(abs(k.real), abs(k.imag)) > np.pi)
+        return angle * len(ku) + far[column]
 
     def kernel_layout(self) -> np.ndarray:
         """For each `[y, x]` frequency of a plain FFT, the flat index of its gain in a kernel."""
@@ -156,11 +168,11 @@ class Planes:
         weights = weights * self._gains[p]
         self._gridding.from_lines(self._angles, self._offsets[p], spectrum, weights, out[::-1])
 
-    def project(self, p: int, plane: Any) -> np.ndarray:
+    def project(self, p: int, plane: Any, out: np.ndarray | None = None) -> np.ndarray:
         """Plane `p`'s `[angle, column]` spectrum, unweighted. The plane may be a port."""
         plane = plane[::-1] if isinstance(plane, np.ndarray) else (plane, plane)
         weights = self._unweighted * self._gains[p]
-        return self._gridding.to_lines(self._angles, self._offsets[p], weights, plane)
+        return self._gridding.to_lines(self._angles, self._offsets[p], weights, plane, out)
 
     def _weigh_by_column(self, spectrum: np.ndarray) -> np.ndarray:
         from scipy import fft  # slow to import, but several times as fast as NumPy's on many rows
@@ -184,11 +196,14 @@ class Planes:
         self._make_kernel(0, kernel)
         return kernel
 
-    def _make_kernel(self, p: int, out: np.ndarray) -> None:
+    def _make_kernel(self, p: int, out: np.ndarray, aliases: bool = True) -> None:
         n = self.geometry.n
         quadrant, work = scratch("quadrant", (n, 2, n)), plane_work(n, self._fft)
         out[:] = 0
         for angles, phases, columns in self._quadrants:
+            if not aliases:
+                phases = phases.copy()
+                phases.put(self.aliased(p, angles), 0)
             # Sampled so, the plane's pixel [i, j] is T at dY = i and dX = j.
             shifts = np.exp(0.5j * n * self._offsets[p] * (np.cos(angles) - np.sin(angles)))
             self._gridding.from_lines(

@@ -4,6 +4,7 @@ Its phases refer to the point on which the volume's centre falls, and it is scal
 of a shadow that fits in one period. Projections are real, so no negative row frequency is kept.
 """
 
+from collections.abc import Iterator
 from functools import lru_cache
 
 import numpy as np
@@ -11,6 +12,8 @@ import numpy as np
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.operators.realdft import RealDft
 from nearhit.lamino.scratch import scratch
+
+_BATCH = 1 << 15  # complex values that are transformed together, within a core's own cache
 
 
 def row_frequencies(geometry: Geometry) -> np.ndarray:
@@ -99,12 +102,13 @@ def pad(geometry: Geometry, projections: np.ndarray) -> np.ndarray:
     return padded
 
 
-def unpad(geometry: Geometry, padded: np.ndarray) -> np.ndarray:
-    """The real detector's part of padded projections: the adjoint of `pad`."""
+def unpad(geometry: Geometry, padded: np.ndarray, out: np.ndarray | None = None) -> np.ndarray:
+    """The real detector's part of padded projections: the adjoint of `pad`. `out` holds zeros."""
     real, placed = overlap(geometry)
-    projections = np.zeros((len(padded), geometry.height, geometry.width), np.float32)
-    projections[:, *real] = padded[:, *placed]
-    return projections
+    if out is None:
+        out = np.zeros((len(padded), geometry.height, geometry.width), np.float32)
+    out[:, *real] = padded[:, *placed]
+    return out
 
 
 def to_spectra(geometry: Geometry, padded: np.ndarray, out: np.ndarray | None = None) -> np.ndarray:
@@ -112,22 +116,35 @@ def to_spectra(geometry: Geometry, padded: np.ndarray, out: np.ndarray | None = 
     if out is None:
         out = np.empty((geometry.planes, len(padded), geometry.padded_width), np.complex64)
     down, across = _transforms(geometry)
-    parts = scratch("parts", (geometry.planes, 1, 2, geometry.padded_width))
-    lines = scratch("lines", (geometry.planes, geometry.padded_width), np.complex64)
-    for angle, projection in enumerate(np.ascontiguousarray(padded, np.float32)):
-        down.forward(projection[None], np.arange(geometry.planes), parts)
-        lines.real, lines.imag = parts[:, 0, 0], parts[:, 0, 1]
-        np.multiply(np.fft.fft(lines, norm="ortho", out=lines), across, out=out[:, angle])
+    padded = np.ascontiguousarray(padded, np.float32)
+    for views, parts, lines in _batches(geometry, len(padded)):
+        down.forward(padded[views], np.arange(geometry.planes), parts)
+        lines.real, lines.imag = parts[:, :, 0], parts[:, :, 1]
+        np.multiply(np.fft.fft(lines, norm="ortho", out=lines), across, out=out[:, views])
     return out
 
 
 def from_spectra(geometry: Geometry, spectra: np.ndarray) -> np.ndarray:
     """Padded projections from their spectra: the adjoint of `to_spectra`."""
     down, across = _transforms(geometry)
-    lines = np.fft.ifft(spectra * across.conj(), norm="ortho")
     padded = np.empty((spectra.shape[1], geometry.padded_height, geometry.padded_width), np.float32)
-    down.adjoint(np.stack([lines.real, lines.imag], axis=2, dtype=np.float32), padded)
+    for views, parts, lines in _batches(geometry, len(padded)):
+        np.multiply(spectra[:, views], across.conj(), out=lines)
+        np.fft.ifft(lines, norm="ortho", out=lines)
+        parts[:, :, 0], parts[:, :, 1] = lines.real, lines.imag
+        down.adjoint(parts, padded[views])
     return padded
+
+
+def _batches(geometry: Geometry, views: int) -> Iterator[tuple[slice, np.ndarray, np.ndarray]]:
+    """Ranges of views, each with scratch for its spectra: as two real parts, and as complex."""
+    planes, width = geometry.planes, geometry.padded_width
+    step = max(1, _BATCH // (planes * width))
+    for start in range(0, views, step):
+        count = min(step, views - start)
+        parts = scratch("parts", (planes, count, 2, width))
+        lines = scratch("lines", (planes, count, width), np.complex64)
+        yield slice(start, start + count), parts, lines
 
 
 @lru_cache(1)
