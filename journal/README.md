@@ -20,6 +20,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [native-fft](native-fft.md) | Our own FFT and gridding for the planes |  |
 | [offset-scans](offset-scans.md) | Solve the whole field of a scan whose axis is off the middle |  |
 | [phantoms-from-shapes](phantoms-from-shapes.md) | Simulate scans from exact chords, not with the solver's operator |  |
+| [projector](projector.md) | The public projector runs the solver's operators at the shortest periods that keep copies off the detector |  |
 | [rival-solvers](rival-solvers.md) | FISTA, after a race with uncached solvers |  |
 | [samples-wider-than-the-detector](samples-wider-than-the-detector.md) | A slightly wider grid, with a margin from a coarse solve |  |
 | [step-size](step-size.md) | Estimate the operator's norm, and measure it only when in doubt |  |
@@ -445,6 +446,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-the-floors-refusal-lost-the-solve](bug-the-floors-refusal-lost-the-solve.md) | When the floor's check stopped a run after its last iteration, the solve was lost | The take-over, by [doubtful-volumes](doubtful-volumes.md) |
 | [bug-the-matching-flats-were-left-out](bug-the-matching-flats-were-left-out.md) | The flats that matched the scan were left out, and brighter ones kept |  |
 | [bug-the-next-command-got-a-removed-work-folder](bug-the-next-command-got-a-removed-work-folder.md) | A command that waited for a work folder got it just after it had been removed |  |
+| [bug-the-projector-aliased-at-steep-tilts](bug-the-projector-aliased-at-steep-tilts.md) | At steep tilts the projector read frequencies beyond the grid's band |  |
 | [bug-the-rim-was-judged-by-the-wrong-noise-and-peak](bug-the-rim-was-judged-by-the-wrong-noise-and-peak.md) | Air passed for a wide sample behind a scintillator, and a light plate passed for air beside dense grains |  |
 | [bug-the-slurm-example-ended-with-a-machine](bug-the-slurm-example-ended-with-a-machine.md) | With `examples/slurm.sh`, Slurm cancelled the whole job when one machine crashed |  |
 | [bug-the-step-depended-on-the-cache](bug-the-step-depended-on-the-cache.md) | With angles in sectors, only the cached solve shortened its step |  |
