@@ -193,3 +193,12 @@ def test_a_departed_nodes_old_copies_go_with_the_next_save_and_no_sooner(make_ri
     assert set(left.rglob("*.pack")) == packs != set()
     rig.save(savers, 2)
     wait_for(lambda: not any(left.rglob("*.pack")), "the old copies to go")
+
+
+def test_a_nodes_new_disk_is_no_partner_of_its_own_worker(make_rig):
+    rig = make_rig("aaaa")
+    savers = rig.new_epoch()
+    for name, saver in zip(rig.nodes, savers, strict=True):
+        rig.wipe(name), rig.start(name)
+        saver.avoid(["any life"])  # makes it read the roster again
+        assert len(set(rig.secure([saver], 1)[0].holders)) == 2

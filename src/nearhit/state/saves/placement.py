@@ -174,9 +174,9 @@ class Placement:
     def _spread(self, disks: Collection[Disk]) -> _Spread:
         staying = [disk for disk in disks if not disk.draining]
         return _Spread(
-            len({disk.id for disk in disks}),
+            _independent(disks),
             len({disk.host for disk in disks}),
-            len({disk.id for disk in staying}),
+            _independent(staying),
             len({disk.host for disk in staying}),
             len({self._rack(disk) for disk in staying}),
             0 if self._racks else self._quarters(staying),
@@ -191,6 +191,11 @@ class Placement:
     def _rack(self, disk: Disk) -> tuple[str, str]:
         """A host that is in no rack counts as a rack of its own."""
         return (disk.rack, "") if disk.rack in self._racks else ("", disk.host)
+
+
+def _independent(disks: Collection[Disk]) -> int:
+    """A copied folder has its original's id, and a node whose folder is wiped gets a second id."""
+    return min(len({disk.id for disk in disks}), len({disk.node for disk in disks}))
 
 
 def _distance(one: int, other: int, size: int) -> int:

@@ -423,7 +423,7 @@ class Saver:
             members = self._cluster.members(max_age)
             avoided = {member.name for member in members if member.life in self._avoided}
             self._placement = Placement(live_disks(members), self.copies, avoided)
-            self._me = next((d for d in self._placement.disks if d.id == self._me.id), self._me)
+            self._me = next((d for d in self._placement.disks if d.node == self._me.node), self._me)
 
     @contextmanager
     def _waiting(self, what: str) -> Iterator[None]:
