@@ -70,8 +70,13 @@ def run_in_guest(folder, version, *command, timeout=280):
     init.chmod(0o755)
     root = ["root=/dev/root", "rootfstype=hostfs", "rootflags=/", "ro", f"init={init}"]
     console = ["con=null", "con0=null,fd:1", "quiet", f"uml_dir={folder}", "umid=guest"]
+    source, library = ROOT / "tests/cluster/whole_registers.c", folder / "whole_registers.so"
+    subprocess.run(
+        ["cc", "-O2", "-shared", "-fPIC", "-Wl,-z,now", source, "-o", library, "-ldl"], check=True
+    )
     with subprocess.Popen(
         ["linux.uml", "mem=3G", *root, *console],
+        env=os.environ | {"LD_PRELOAD": str(library)},
         stdin=subprocess.DEVNULL,
         stdout=subprocess.PIPE,
         stderr=subprocess.STDOUT,
