@@ -9,6 +9,7 @@ from threadpoolctl import threadpool_limits
 
 from nearhit.lamino.native import builds
 from nearhit.recon.command.exact_choice import ALWAYS_CACHE_VARIABLE
+from tests import tiers
 
 # A shell starts a background job with Ctrl-C ignored, which the tested commands would inherit.
 signal.signal(signal.SIGINT, signal.default_int_handler)
@@ -51,3 +52,8 @@ def one_blas_thread():
 def pytest_xdist_auto_num_workers():
     """Many tests start a cluster, so each test process gets several cores."""
     return max(len(os.sched_getaffinity(0)) // 4, 1)
+
+
+def pytest_itemcollected(item):
+    for marker in tiers.markers_of(item.path):
+        item.add_marker(marker)

@@ -1,0 +1,38 @@
+"""Which files get which marker. `pyproject.toml` says what each marker means."""
+
+from functools import cache
+from pathlib import Path
+
+TESTS = Path(__file__).parent
+PATTERNS = {
+    "quick": """
+        test_indexes test_parallel test_replacing_outputs test_conventions
+        arrays/test_projector cli/test_plan stages/test_chain wire/test_damage
+        cache/test_codes cache/test_index cache/test_key cache/test_lookup cache/test_short_solves
+        cluster/test_membership faults/test_checker lamino/test_geometry lamino/test_operator
+        recon/test_relay recon/test_saving recon/test_examination recon/test_misfit
+        scans/test_angle* scans/test_declared scans/test_nxtomo scans/test_prepare scans/test_tiff
+        scans/test_volume* state/test_ledger state/test_offload*
+    """,
+    "slow": """
+        faults/test_faults faults/test_planted_bugs promises/test_* examples/test_*
+        cluster/test_nfs cluster/test_partitions cluster/test_roll_call
+        lamino/test_examine lamino/test_given_slab lamino/test_second_look
+        recon/test_released_* recon/test_migration recon/test_stop_signal recon/test_memory
+        recon/test_planned_room recon/test_interruptions recon/test_lost_records recon/test_queue
+        recon/test_outside_waits recon/test_wide_densities recon/test_geometry
+    """,
+    "timing": """
+        faults/test_faults faults/test_planted_bugs promises/test_* examples/test_*
+        cache/test_deadline cache/test_far_and_gone cache/test_remote recon/test_unfit_nodes
+    """,
+}
+
+
+def files(pattern):
+    return set(TESTS.glob(f"{pattern}.py"))
+
+
+@cache
+def markers_of(path):
+    return [name for name, text in PATTERNS.items() if any(path in files(p) for p in text.split())]
