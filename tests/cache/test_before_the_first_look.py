@@ -9,7 +9,11 @@ import pytest
 import nearhit
 
 
-@pytest.mark.xfail(strict=True, reason="the lookup can't see time that passed before it began")
+@pytest.mark.xfail(
+    raises=AssertionError,
+    strict=True,
+    reason="the lookup can't see time that passed before it began",
+)
 def test_a_lookup_that_loses_the_interpreter_as_it_is_entered_is_a_miss():
     x = np.ones(64, np.float32)
 

@@ -164,7 +164,11 @@ def test_the_locations_of_an_operator_that_is_no_longer_called_give_way(monkeypa
             assert cache.stats()["hits_local"] - before > 120
 
 
-@pytest.mark.xfail(strict=True, reason="an operator that the caller asks for can't be refused")
+@pytest.mark.xfail(
+    raises=AssertionError,
+    strict=True,
+    reason="an operator that the caller asks for can't be refused",
+)
 def test_any_number_of_operators_keep_within_the_clients_memory():
     with nearhit.connect(None, job="j", geometry={}, tolerance=0.1, memory=MB) as cache:
         for i in range(256):

@@ -196,7 +196,9 @@ def test_flush_is_false_while_this_client_alone_avoids_a_shard(tmp_path, monkeyp
         assert maker.flush(20)
 
 
-@pytest.mark.xfail(strict=True, reason="only a live client moves its keys to new shards")
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="only a live client moves its keys to new shards"
+)
 def test_a_closed_clients_results_outlast_the_joining_of_nodes(tmp_path, monkeypatch):
     monkeypatch.setenv(SOCKETS_ONLY_VARIABLE, "1")
     cluster = local.up(folder := tmp_path / "cluster", 2, cache_memory=64 * MB)

@@ -234,7 +234,11 @@ def test_departed_clients_leave_a_cache_process_descriptors_to_serve_with(tmp_pa
             eventually(lambda: hits(store, [69], 2048) == 1)
 
 
-@pytest.mark.xfail(strict=True, reason="only the paused process knows what the first client holds")
+@pytest.mark.xfail(
+    raises=AssertionError,
+    strict=True,
+    reason="only the paused process knows what the first client holds",
+)
 def test_new_clients_of_a_paused_cache_process_leave_room_for_earlier_ones(pair, monkeypatch):
     cluster, join = pair
     first = join(0)

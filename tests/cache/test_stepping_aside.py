@@ -80,7 +80,11 @@ def test_a_solve_of_known_length_may_wait_for_its_first_hits(overhead):
     assert run(1, overhead, lambda i: float(i >= 8), rounds=80, told=True) < 0.35
 
 
-@pytest.mark.xfail(strict=True, reason="the loss budget pays for too few trials of such dear calls")
+@pytest.mark.xfail(
+    raises=AssertionError,
+    strict=True,
+    reason="the loss budget pays for too few trials of such dear calls",
+)
 @pytest.mark.parametrize(
     ("overhead", "chance", "start", "rounds", "told", "limit"),
     [(0.2, 0.8, 100, 400, False, 0.7), (0.15, 1.0, 8, 80, True, 0.35)],
@@ -187,7 +191,13 @@ def test_dear_probes_of_moving_chunks_cost_a_lockstep_job_little(
         *((*costs, n, 1.03) for costs in [(1.0, 0.6), (1.5, 0.8)] for n in (10, 40)),
         (1.5, 0.6, 10, 1.03),
         (1.5, 0.6, 40, 1.05),
-        pytest.param(1.5, 0.6, 40, 1.03, marks=pytest.mark.xfail(strict=True, reason="1.03003")),
+        pytest.param(
+            1.5,
+            0.6,
+            40,
+            1.03,
+            marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="1.03003"),
+        ),
         (0.2, 0.1, 20, 0.55),
     ],
 )
@@ -379,7 +389,9 @@ def test_a_split_operator_gains_or_steps_aside(monkeypatch, solver, useful):
     assert stats["seconds_saved"] == pytest.approx(80 - clock[0], rel=0.25)
 
 
-@pytest.mark.xfail(strict=True, reason="a trial waits until the loss budget can pay for it")
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="a trial waits until the loss budget can pay for it"
+)
 def test_every_resting_location_is_tried_again_within_32_iterations():
     client, tried, rests = Client(400, told=False), [0] * 16, []
     for i in range(400):

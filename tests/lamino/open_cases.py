@@ -5,7 +5,7 @@ import pytest
 
 def still(reason: str, *values) -> list:
     """These values of one parameter, each expected to fail."""
-    mark = pytest.mark.xfail(strict=True, reason=reason)
+    mark = pytest.mark.xfail(raises=AssertionError, strict=True, reason=reason)
     return [pytest.param(value, marks=mark) for value in values]
 
 

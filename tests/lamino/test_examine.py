@@ -195,7 +195,8 @@ def test_an_axis_that_nothing_shows_is_asked_for():
 def test_shuffled_frames_are_named_through_noise(seed):
     scan = varied_scans.make(seed)
     frames = np.random.default_rng(0).permutation(scan.attenuation())
-    assert verdict(frames, scan.degrees, Given(scan.tilt, scan.axis)).finding.cause == "order"
+    found = verdict(frames, scan.degrees, Given(scan.tilt, scan.axis)).finding
+    assert found and found.cause == "order"
 
 
 def test_an_untilted_lattice_is_not_taken_for_frames_out_of_order():

@@ -155,7 +155,9 @@ def test_a_plate_that_meets_the_axis_above_or_below_the_frame_is_noticed(radius,
     assert found(0) is None
 
 
-@pytest.mark.xfail(strict=True, reason="its depth has only 1.6 times the slab's energy")
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="its depth has only 1.6 times the slab's energy"
+)
 def test_a_plate_beyond_the_frame_is_noticed_in_few_views():
     degrees = np.arange(40) * 9.0
     frames = seen(balls(150, 45, 59, 2800), degrees, 25, 72, 160, 82)

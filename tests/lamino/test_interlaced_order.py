@@ -45,7 +45,7 @@ def test_an_odd_number_of_untilted_turns_with_sorted_angles_stops(turns):
     assert untilted_turns(turns).cause == "order"
 
 
-@pytest.mark.xfail(strict=True, reason="a cut shadow has no centre of mass")
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a cut shadow has no centre of mass")
 def test_three_untilted_turns_of_a_wide_sample_with_sorted_angles_stop():
     scan = varied_scans.make(91030)
     along = np.argsort(scan.degrees % 360)

@@ -65,7 +65,11 @@ def test_air_in_the_slab_is_not_taken_for_a_far_wider_plate(tilt, half_widths):
     np.testing.assert_allclose(inner, 1, atol=0.1)
 
 
-@pytest.mark.xfail(strict=True, reason="nearly level rays hardly show how far a strip reaches")
+@pytest.mark.xfail(
+    raises=AssertionError,
+    strict=True,
+    reason="nearly level rays hardly show how far a strip reaches",
+)
 def test_nor_has_a_thick_strip_under_a_very_slight_tilt():
     np.testing.assert_allclose(densities(2, 32, 0, STRIP), 1, atol=0.05)
 
@@ -79,11 +83,17 @@ def test_a_still_wider_one_is_not_squeezed_into_three_widths(half_width):
     np.testing.assert_allclose(densities(0, 8, 0, (half_width, half_width)), 1, atol=0.2)
 
 
-@pytest.mark.xfail(strict=True, reason="level rays fit a narrower, denser sample as well")
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="level rays fit a narrower, denser sample as well"
+)
 def test_an_untilted_strip_gets_its_density():
     np.testing.assert_allclose(densities(0, 8, 0, STRIP), 1, atol=0.05)
 
 
-@pytest.mark.xfail(strict=True, reason="the floor at zero draws mass into a layer with fringes")
+@pytest.mark.xfail(
+    raises=AssertionError,
+    strict=True,
+    reason="the floor at zero draws mass into a layer with fringes",
+)
 def test_a_plain_layer_beside_strong_phase_fringes_is_not_emptied():
     assert densities(20, 16, 0, ENDLESS, fringes=900).min() > 0.5

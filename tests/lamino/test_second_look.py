@@ -95,7 +95,7 @@ def test_a_round_outline_does_not_excuse_a_wrong_tilt_over_a_half_turn(wrong):
     frames = project(sample, np.radians(TURN / 2), math.radians(20), 64, 96, 51.5)
     frames += rng.normal(0, 0.014, frames.shape)
     found = verdict(frames, TURN / 2, Given(wrong, slab=(16, 0))).finding
-    assert (found.cause, found.value) == ("tilt", pytest.approx(20, abs=1.5))
+    assert found and (found.cause, found.value) == ("tilt", pytest.approx(20, abs=1.5))
     assert verdict(frames, TURN / 2, Given(20, slab=(16, 0))).finding is None
 
 

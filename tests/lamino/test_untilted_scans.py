@@ -40,7 +40,7 @@ def test_no_tilt_stops_a_tilted_scan_whose_views_barely_agree(seed):
     scan = make(seed)
     given = right_geometry(scan)._replace(tilt=0.0, slab=None)
     found = verdict(scan.attenuation(), scan.degrees, given).finding
-    assert (found.cause, found.value) == ("tilt", pytest.approx(scan.tilt, rel=0.25))
+    assert found and (found.cause, found.value) == ("tilt", pytest.approx(scan.tilt, rel=0.25))
 
 
 @pytest.mark.parametrize("seed", [77011, 77098, 77111])

@@ -51,7 +51,7 @@ def test_a_symmetric_sample_goes_on(name, span, tilt):
 def test_an_untilted_span_that_is_a_tenth_off_stops(turned):
     frames, listed = seen(balls(40, -10, 10, 80), turn(turned), 0, 24), 180 * round(turned / 180)
     found = verdict(frames, turn(listed), Given(0, 50.3)).finding
-    assert "times as far as the angles say" in found.message()
+    assert found and "times as far as the angles say" in found.message()
     assert found.value == pytest.approx(turned / listed, abs=0.02)
     assert verdict(frames, turn(turned), Given(0, 50.3)).finding is None
 
@@ -65,7 +65,9 @@ def test_a_gear_with_mirror_images_at_many_angles_goes_on(teeth, views):
     assert stretch(frames, Sampling(np.radians(turn(180, views)), 24, 96)) is None
 
 
-@pytest.mark.xfail(strict=True, reason="each view of a plain shape is its own mirror image")
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="each view of a plain shape is its own mirror image"
+)
 def test_an_untilted_bar_over_a_full_turn_listed_as_a_half_one_stops():
     frames = seen(shapes(Kind.BOX, [0, 0, 0], [30, 10, 6], 0.01), turn(360), 0, 24)
     assert verdict(frames, turn(180), Given(0, 50.3)).finding

@@ -39,7 +39,9 @@ def test_a_band_round_a_sample_off_the_middle_goes_on(tmp_path):
     assert solve(scan, start_row=61, end_row=85, **RIGHT).volumes
 
 
-@pytest.mark.xfail(strict=True, reason="a few rows are also how untilted slices are chosen")
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="a few rows are also how untilted slices are chosen"
+)
 def test_six_tilted_rows_that_are_called_untilted_stop():
     assert verdict(seen(PLATE, height=6), TURN, Given(0, 50.3, is_cropped=True)).finding
 
@@ -71,7 +73,9 @@ def test_only_a_given_slab_is_confirmed_by_beating_the_other_sign(slab, monkeypa
     assert look.confirms(Where(45, 0, 48)) == bool(slab)
 
 
-@pytest.mark.xfail(strict=True, reason="without a slab, its depth is not checked")
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="without a slab, its depth is not checked"
+)
 def test_a_band_whose_whole_depth_is_air_stops():
     frames = seen(balls(130, 22, 28, 4000, 0.01), TURN, 45, 12)
     frames += np.random.default_rng(1).normal(0.4, 0.02, frames.shape)

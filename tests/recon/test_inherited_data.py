@@ -47,7 +47,9 @@ def test_a_wide_sample_whose_margin_is_now_filled_differently_is_solved_again(
         assert run.resumed_from and any("done again" in notice for notice in run.notices)
 
 
-UNSAID = pytest.mark.xfail(strict=True, reason="nothing on the disks says what it solved")
+UNSAID = pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="nothing on the disks says what it solved"
+)
 
 
 @pytest.mark.parametrize("until", ["a save", "the load", pytest.param("never", marks=UNSAID)])

@@ -268,7 +268,11 @@ def test_cancel_deletes_the_local_saves_of_killed_ranks(job):
     assert not list(job.folder.glob("local/**/*.pack"))
 
 
-@pytest.mark.xfail(strict=True, reason="nothing tells such a move from a copy, so they are named")
+@pytest.mark.xfail(
+    raises=AssertionError,
+    strict=True,
+    reason="nothing tells such a move from a copy, so they are named",
+)
 def test_a_move_to_another_file_system_leaves_no_local_saves(job):
     job.hold("stuck")
     job.kill()
@@ -347,7 +351,9 @@ def test_the_saves_on_an_earlier_allocations_machines_are_named(job):
     assert left and left == set(job.folder.glob(f"away/{pattern}/*.pack"))
 
 
-@pytest.mark.xfail(strict=True, reason="nothing runs there once the job has finished")
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="nothing runs there once the job has finished"
+)
 def test_and_deleted(job):
     finish_on_another_machine(job)
     assert not list(job.folder.glob("away/**/*.pack"))

@@ -55,7 +55,9 @@ def test_a_mat_of_fibres_a_pixel_thick_goes_on(tmp_path):
     assert solve(scan_of(tmp_path, mat), **GIVEN | {"slices": 12}, nodes=1).volumes
 
 
-@pytest.mark.xfail(strict=True, reason="the margin's error follows the dense part")
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="the margin's error follows the dense part"
+)
 def test_a_light_untilted_sample_keeps_its_density_beside_a_dense_pin(tmp_path):
     sizes, densities = [[56, 56, 8], [3, 3, 8]], [0.001, 0.7]
     sample = projector.shapes(projector.Kind.CYLINDER, np.zeros((2, 3)), sizes, densities)

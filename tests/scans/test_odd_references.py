@@ -148,6 +148,10 @@ def test_very_short_exposures_are_believed(tmp_path):
     assert_mended(timed_scan(tmp_path / "s.nx", [2] * 6, [2] * 6, on_frames, 0), tolerance=0.01)
 
 
-@pytest.mark.xfail(strict=True, reason="darks of one exposure don't tell an offset from a current")
+@pytest.mark.xfail(
+    raises=AssertionError,
+    strict=True,
+    reason="darks of one exposure don't tell an offset from a current",
+)
 def test_flats_without_darks_of_their_exposure(tmp_path):
     assert_mended(timed_scan(tmp_path / "s.nx", [2.5] * 6, [0.5] * 6, [2.5] * COUNT, 0.03))

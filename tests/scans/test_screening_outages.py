@@ -236,7 +236,11 @@ def test_frames_that_are_stored_twice_with_their_angles_are_not_frozen(tmp_path)
     assert mends_of(write_exchange(tmp_path / "s.h5", made)) == Mends()
 
 
-@pytest.mark.xfail(strict=True, reason="a plate that lines up with the beam is as brief and sharp")
+@pytest.mark.xfail(
+    raises=AssertionError,
+    strict=True,
+    reason="a plate that lines up with the beam is as brief and sharp",
+)
 def test_a_change_of_gain_in_one_view_is_found(tmp_path):
     made = scan_with()
     marks = spoil(made.frames, np.s_[31:32], WHERE["block"], "dim")

@@ -178,7 +178,9 @@ def test_stripes_are_removed_from_a_smooth_rod_and_from_phase(scale):
     assert np.abs((striped - clean).mean(axis=0)).max() < 0.03 * abs(scale)
 
 
-@pytest.mark.xfail(strict=True, reason="it gives the counts of the opaque pin above")
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="it gives the counts of the opaque pin above"
+)
 def test_a_dead_block_on_the_bottom_edge_that_reads_the_dark_is_a_gap(tmp_path):
     beam = np.ones(TRUTH.shape)
     beam[:, 10:, 20:28] = 0

@@ -191,7 +191,11 @@ def test_a_split_stack_with_flats_as_planes(tmp_path, made):
     assert_reads_as(made, tmp_path, angle_step=30.0)
 
 
-HALF_TURNS = pytest.mark.xfail(strict=True, reason="they have the names and counts of a full turn")
+HALF_TURNS = pytest.mark.xfail(
+    raises=pytest.fail.Exception,
+    strict=True,
+    reason="they have the names and counts of a full turn",
+)
 
 
 @pytest.mark.parametrize("step", [30.0, pytest.param(15.0, marks=HALF_TURNS)])
