@@ -37,3 +37,4 @@ That needs no filled margin, which took a second each time: unmeasured pixels ju
 
 The misfit's probe already projects the finished volume in 13 views, so each view's misfit is regressed on that shadow's slopes. Over seven kinds of scan, jitter of 0, 0.25, 0.5 and 1 pixel
 read 0 to 0.04, 0.12 to 0.18, 0.23 to 0.38 and 0.42 to 0.76. The limit is 0.2. An eighth, wide tissue at 100 photons, shows nothing.
+Phase retrieval makes neighbours share their noise, which set it off falsely until chance was estimated from blocks of pixels.

@@ -20,3 +20,4 @@ Errors are on the wide boards of 192 columns, where a steady stage gives 0.237.
 | Found shifts are stored with the settled geometry | Finding them again on resuming | The saves fit no others |
 
 With the filter, only a pixel above four times the open beam can be hot. At 100 mm, 763 sound pixels had been "repaired", and now none are.
+That still took up to 19,600 foci for hot pixels at 150 to 300 mm, so the limit also rises with each frame's own fringes.

@@ -5,20 +5,24 @@ import math
 import numpy as np
 
 _SHOWN = 0.65  # of half a pixel's jitter: the volume takes up the rest, and more of a larger one
+_BLOCK = 6  # sampled pixels a side, whose noise may be shared, as after phase retrieval
 _NOTICED = 0.3  # pixels, so that half a pixel is noticed in a noisy scan too
 
 
 def disagreement(residual: np.ndarray, slopes: np.ndarray) -> float:
     """The pixels by which a few views lie off the volume's shadows, beyond what noise explains.
 
-    `residual` is `[view, ...]`, and `slopes` the shadows' `[view, pixel, 2]` at the same pixels.
+    `residual` is `[view, row, column]`, and `slopes` the shadows' `[view, pixel, 2]` there.
     """
     squares = []
     for misfit, slope in zip(residual.reshape(len(slopes), -1), slopes, strict=True):
         slope, misfit = slope - slope.mean(axis=0), misfit - misfit.mean()
         inverse = np.linalg.pinv(slope, rtol=0.05)
         shift = inverse @ misfit
-        squares.append(np.mean(shift**2 - inverse**2 @ (misfit - slope @ shift) ** 2))
+        chance = (inverse * (misfit - slope @ shift)).reshape(2, *residual.shape[1:])
+        for axis in (1, 2):
+            chance = np.add.reduceat(chance, np.arange(0, chance.shape[axis], _BLOCK), axis)
+        squares.append(np.mean(shift**2 - np.sum(chance**2, axis=(1, 2))))
     return math.sqrt(max(float(np.mean(squares)), 0))
 
 

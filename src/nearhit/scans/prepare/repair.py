@@ -3,7 +3,8 @@
 import numpy as np
 
 _HOT_RATIO = 1.25
-_BRIGHTEST_FRINGE = 4.0  # times the open beam
+_BRIGHTEST_FRINGE = 4.0  # times the open beam, unless the frame shows stronger ones
+_CROSSING = 6  # times the excess light of the brightest fringes
 _HOT_DEVIATIONS = 6
 _DIM = 0.005  # transmission below which a pixel may have dropped out
 _LIT = 0.05  # and above which its neighbours show that it has
@@ -24,7 +25,7 @@ class Repairer:
 
     `dead` marks pixels that never respond. With `gaps`, the rims of gaps are interpolated like
     their insides, which is more exact than the median of the neighbours on one side. With
-    `fringes`, a small grain may focus the beam on one pixel, which is then not hot.
+    `fringes`, the sample may focus the beam on a sound pixel, or turn it all away.
     """
 
     def __init__(
@@ -35,11 +36,11 @@ class Repairer:
         gaps: bool,
         fringes: bool = False,
     ) -> None:
-        self._gaps = gaps
+        self._gaps, self._fringes = gaps, fringes
         self._dead = np.empty(0, np.intp) if dead is None else np.flatnonzero(dead)
         self._transmission = transmission
         self._lowest = np.float32(0 if transmission else -_LARGEST)
-        self._dim = np.float32(_DIM if transmission else -_LARGEST)
+        self._dim = np.float32(_DIM) if transmission and not fringes else self._lowest
         bright = max(_BRIGHTEST_FRINGE if fringes else _HOT_RATIO, 1 + _HOT_DEVIATIONS * noise)
         self._bright = np.float32(bright if transmission else _LARGEST)
 
@@ -77,6 +78,10 @@ class Repairer:
         bright = ~bad & (values > self._bright)
         second = _second_largest(_neighbours(frames, suspects[bright]))
         bad[bright] = values[bright] > _HOT_RATIO * second
+        if self._fringes and bright.any():
+            bad[bright] &= (
+                values[bright] > _brightest_focus(frames)[suspects[bright] // frames[0].size]
+            )
         dim = ~bad & ~bright
         # Looking to each side first spares most pixels of a dense sample the full test.
         at, width = suspects[dim], frames.shape[2]
@@ -86,6 +91,11 @@ class Repairer:
         flat[suspects[bad]] = np.nan
         opaque = (values <= 0) & np.isfinite(values) & self._transmission
         return suspects[bad], opaque[bad]
+
+
+def _brightest_focus(frames: np.ndarray) -> np.ndarray:
+    """For each frame. Where strong fringes cross, they add up."""
+    return np.asarray(1 + _CROSSING * (np.quantile(np.nan_to_num(frames), 0.99, axis=(1, 2)) - 1))
 
 
 def _neighbours(frames: np.ndarray, indices: np.ndarray) -> np.ndarray:
