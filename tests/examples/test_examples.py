@@ -51,6 +51,13 @@ def test_pyproximal_skips_transforms_within_one_percent_drift():
     assert number("drift #%", said) < 1
 
 
+def test_a_laminography_solver_skips_products_and_ends_as_near_the_truth():
+    said = run("laminography_fista.py", 96, launcher=[sys.executable, "-c", WITHOUT_THE_CLOCK])
+    assert number("hits #", said) >= 30
+    assert number("drift #%", said) < 1
+    assert number("#% cached", said) <= 1.01 * number("#% exact", said) < 30
+
+
 def test_lsqr_gets_its_exact_answer_and_a_reason():
     said = run("scipy_lsqr.py", 32)
     assert number("drift #%", said) == 0
