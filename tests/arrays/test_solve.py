@@ -6,12 +6,14 @@ import socket
 import subprocess
 import threading
 import weakref
+from concurrent.futures import ThreadPoolExecutor
 from functools import cache
 
 import h5py
 import numpy as np
 import pytest
 from scipy.ndimage import gaussian_filter
+from threadpoolctl import threadpool_info, threadpool_limits
 
 import nearhit
 from nearhit.engine.iteration import Engine
@@ -105,6 +107,30 @@ def test_a_start_near_the_end_saves_iterations(name):
     start.flags.writeable = False
     cold, warm = (nearhit.solve(frames, g, 5, initial=x, no_cache=True) for x in (None, start))
     assert distance(warm, end) < 0.6 * distance(cold, end)
+
+
+def test_overlapping_solves_give_blas_its_threads_back(monkeypatch):
+    inside, leave = threading.Semaphore(0), {1: threading.Event(), 2: threading.Event()}
+    turns, run = iter(leave.values()), Engine.run
+
+    def wait_then_run(engine):
+        turn = next(turns)
+        inside.release()
+        turn.wait(120)
+        return run(engine)
+
+    monkeypatch.setattr(Engine, "run", wait_then_run)
+    with threadpool_limits(2, "blas"), ThreadPoolExecutor(2) as pool:
+        solves = {}
+        for iterations in leave:
+            solves[iterations] = pool.submit(nearhit.solve, *scan(), iterations)
+            assert inside.acquire(timeout=120)
+        for iterations, turn in leave.items():  # the first to come is the first to go
+            turn.set()
+            solves[iterations].result()
+        assert 2 in {
+            each["num_threads"] for each in threadpool_info() if each["user_api"] == "blas"
+        }
 
 
 def test_a_start_of_zeros_is_the_default():

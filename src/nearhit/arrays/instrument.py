@@ -5,8 +5,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 from numpy.typing import ArrayLike
-from threadpoolctl import threadpool_limits
 
+from nearhit.arrays.blas import one_blas_thread
 from nearhit.arrays.geometry import Geometry
 from nearhit.checking import BadArgument, finite_stack, number
 from nearhit.cluster.resources import machine_cores
@@ -101,7 +101,7 @@ def shifts_left(frames: Frames) -> np.ndarray:
     def shrink(view: int) -> np.ndarray:
         return binned_by(frames[view], plan.factor)
 
-    with threadpool_limits(1, "blas"), ThreadPoolExecutor(machine_cores()) as pool:
+    with one_blas_thread(), ThreadPoolExecutor(machine_cores()) as pool:
         copies = (np.array(parallel_map(shrink, views.tolist(), pool)) for views in plan.batches())
         shifts, doubt = search.find_shifts(plan, scan, copies, pool)
     if doubt:

@@ -7,8 +7,8 @@ from pathlib import Path
 import numpy as np
 import psutil
 from numpy.typing import ArrayLike
-from threadpoolctl import threadpool_limits
 
+from nearhit.arrays.blas import one_blas_thread
 from nearhit.arrays.geometry import Geometry
 from nearhit.arrays.instrument import (
     Frames,
@@ -91,7 +91,7 @@ def solve(
     starved = Distrust(np.ones(geometry.detector, bool), lambda _, frame: distrust(frame))
     start, cores = None if initial is None else _on_grid(problem.geometry, initial), machine_cores()
     with (
-        threadpool_limits(1, "blas"),  # as in a worker: the engine's own threads use the cores
+        one_blas_thread(),
         closing(_new_store(problem, instrument, cores, memory, work_dir)) as store,
         engine_alone(problem, survey, cores, store) as (engine, backend),
     ):
