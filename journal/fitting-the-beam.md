@@ -49,4 +49,4 @@ These two cases are all that is left of telling plates from beams, and they can'
 - The nodes see only the chosen projections. If those differ from the views beside the flats, the run asks, where it used to follow a smooth drift.
 - Trials and `info` don't fit the beam.
 
-`benchmarks/changing_beam.py` gives [the current figures](../docs/performance/files.md#a-changing-beam).
+In the end none of the 72 is spoilt or stopped, and 5 have their density over 5% off, against 8. `benchmarks/changing_beam.py` gives [the current figures](../docs/performance/files.md#a-changing-beam).
