@@ -39,7 +39,7 @@ def test_it_is_examined_again(tmp_path, monkeypatch, gate, listed, found_axis, r
         file["exchange/theta"][...] *= listed / 180
     with gate.shut(50), monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
         at_start(tmp_path, patch, gate.code + LACKS_THE_CHECKS.format(axis=float(found_axis)))
-        solve(save_every=10, progress=interrupt)
+        solve(save_every=10, progress=interrupt, rotation_axis="auto")
     registry = Cluster.open(tmp_path / "v.h5.work").registry
     [(job, record)] = list_jobs(registry).items()
     spec = as_solved(registry, read_spec((ledger := Ledger(registry, job)).spec()), record)
