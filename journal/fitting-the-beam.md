@@ -42,6 +42,7 @@ The fit leaves one constant open, which sets the mean density.
 - A steady plate that leans read up to 5% off. It now keeps the mean offset, unless the flats were taken where it is thinnest, as for a sag.
 
 These two cases are all that is left of telling plates from beams, and they can't change the structure.
+Those leans were imitated by offsets. On 8 plates that truly lean by 0.5°, the error from the truth didn't rise. At 2° it rose by 3.3 to 4.6% in 3 of 8, whose offsets were also those of a sag, a decay or a rise.
 
 ## What the old rules did that this doesn't
 
