@@ -13,7 +13,7 @@ import h5py
 import numpy as np
 import pytest
 from scipy.ndimage import gaussian_filter
-from threadpoolctl import threadpool_info, threadpool_limits
+from threadpoolctl import threadpool_info
 
 import nearhit
 from nearhit.engine.iteration import Engine
@@ -120,7 +120,8 @@ def test_overlapping_solves_give_blas_its_threads_back(monkeypatch):
         return run(engine)
 
     monkeypatch.setattr(Engine, "run", wait_then_run)
-    with threadpool_limits(2, "blas"), ThreadPoolExecutor(2) as pool:
+    before = threadpool_info()
+    with ThreadPoolExecutor(2) as pool:
         solves = {}
         for iterations in leave:
             solves[iterations] = pool.submit(nearhit.solve, *scan(), iterations)
@@ -128,9 +129,7 @@ def test_overlapping_solves_give_blas_its_threads_back(monkeypatch):
         for iterations, turn in leave.items():  # the first to come is the first to go
             turn.set()
             solves[iterations].result()
-        assert 2 in {
-            each["num_threads"] for each in threadpool_info() if each["user_api"] == "blas"
-        }
+    assert [each for each in before if each not in threadpool_info()] == []
 
 
 def test_a_start_of_zeros_is_the_default():

@@ -2,6 +2,7 @@
 
 import threading
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 
 from threadpoolctl import threadpool_limits
@@ -15,7 +16,7 @@ def one_blas_thread() -> Iterator[None]:
     global _users
     with _lock:
         if not _users:
-            _limit.enter_context(threadpool_limits(1, "blas"))
+            _limit.enter_context(_limited())
         _users += 1
     try:
         yield
@@ -24,3 +25,15 @@ def one_blas_thread() -> Iterator[None]:
             _users -= 1
             if not _users:
                 _limit.close()
+
+
+@contextmanager
+def _limited() -> Iterator[None]:
+    """Any thread may end this. threadpoolctl lets only the one that set a limit lift it."""
+    with ThreadPoolExecutor(1, "blas-limit") as keeper:
+        limits = keeper.submit(threadpool_limits, 1, "blas")
+        try:
+            limits.result()
+            yield
+        finally:
+            keeper.submit(limits.result().restore_original_limits).result()
