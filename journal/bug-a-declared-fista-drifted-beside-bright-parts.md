@@ -1,6 +1,7 @@
 ---
 topic: Bugs
 summary: A truly declared FISTA drifted by 2 to 4% beside dense markers, and by 15% on a bright background
+replaced: By [capping-the-results-error](capping-the-results-error.md)
 ---
 
 # A truly declared FISTA drifted by 2 to 4% beside dense markers, and by 15% on a bright background

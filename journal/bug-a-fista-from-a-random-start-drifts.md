@@ -1,6 +1,7 @@
 ---
 topic: Bugs
 summary: A true L1 FISTA from a random start can end several percent off (open)
+replaced: By [capping-the-results-error](capping-the-results-error.md)
 ---
 
 # A true L1 FISTA from a random start can end several percent off (open)

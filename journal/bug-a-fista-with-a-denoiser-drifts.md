@@ -1,6 +1,7 @@
 ---
 topic: Bugs
 summary: A FISTA whose prior is a denoiser or a hard threshold ends up to 8% off without the closing error.
+replaced: By [capping-the-results-error](capping-the-results-error.md)
 ---
 
 # A FISTA whose prior is a denoiser or a hard threshold ends up to 8% off without the closing error.

@@ -4,8 +4,9 @@
 
 Each solve draws its own sample, scan and settings: no bright part, markers, half of the sample or
 a background at 10 to 10,000 times the sample's density, limited arcs, few views, and a lower bound,
-a box or no bound. It runs through `wrap` and through a split operator. Fails if any solve ends over
-1% from its exact answer, or over 2% away from the bright parts with the mean removed.
+a box or no bound. It runs through `wrap` and through a split operator, with and without blends.
+Fails if any solve ends over 1% from its exact answer, or over 2% away from the bright parts
+with the mean removed.
 """
 
 import argparse
@@ -23,7 +24,7 @@ from benchmarks.reuse.trials import on_each_core
 from nearhit.scans.volumes.drift import DRIFT_LIMIT, SAMPLE_DRIFT_LIMIT
 
 KINDS = ("plain", "markers", "plate", "background", "half")
-WAYS = ("wrap", "split")
+WAYS = ("wrap", "split", "blend")
 
 
 class Setting(NamedTuple):
@@ -98,7 +99,9 @@ class Solve:
             if way == "wrap":
                 cached = cache.operator("normal", linear=True, solver="plain-fista", channels=None)
             else:
-                cached = cache.split_operator("normal", None, solver="plain-fista", channels=None)
+                cached = cache.split_operator(
+                    "normal", None, solver="plain-fista", channels=None, blend=way == "blend"
+                )
             error = self._solve(cached.wrap(self._normal), cache.next_iteration) - self._exact
             hits = cache.stats()["hits_local"] / setting.iterations
         whole = np.linalg.norm(error) / np.linalg.norm(self._exact)

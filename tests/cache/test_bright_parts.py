@@ -120,10 +120,13 @@ def test_a_declared_fista_keeps_its_course_beside_bright_parts(setting):
         assert (outcome := solve.through(way)).on_course, (way, outcome)
 
 
-@pytest.mark.xfail(strict=True, reason="the bound holds that part at zero, where it looks like air")
-def test_a_dim_part_that_a_large_bright_one_pushes_against_the_bound_keeps_its_course():
-    setting = Setting("half", 1000, 64, 24, iterations=80, seed=1)
-    assert Solve(setting).through("wrap").on_course
+LAGS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="unblended results lag behind")
+
+
+@pytest.mark.parametrize("way", ["wrap", "blend", pytest.param("split", marks=LAGS)])
+def test_a_dim_part_that_a_large_bright_one_pushes_against_the_bound_keeps_its_course(way):
+    for seed in 1, 2, 3:
+        assert Solve(Setting("half", 1000, 64, 24, iterations=80, seed=seed)).through(way).on_course
 
 
 @pytest.mark.parametrize(
@@ -142,7 +145,7 @@ def test_a_long_solve_that_does_not_announce_its_length_keeps_its_course(monkeyp
 
 def test_without_a_bright_part_it_still_hits():
     outcome = Solve(Setting("plain", 0, 48)).through("wrap")
-    assert outcome.on_course and outcome.hits > 0.3, outcome
+    assert outcome.on_course and outcome.hits > 0.45, outcome
 
 
 def among_markers(size, seed, **options):

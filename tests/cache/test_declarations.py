@@ -1,6 +1,7 @@
 """Near hits need a declared solver, through `wrap`, `lookup` and split operators alike."""
 
 from contextlib import suppress
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -10,6 +11,7 @@ import nearhit
 from benchmarks.reuse.families import Setting, measure
 from benchmarks.reuse.problems import problem
 from benchmarks.reuse.solvers import Run, restarted_fista
+from nearhit.cache.policy.gates import CHECKED
 from nearhit.cache.solve.admission import Admission
 from nearhit.cache.split.operator import SplitOperator
 from nearhit.cache.split.payoff import Payoff
@@ -215,7 +217,6 @@ def test_a_stop_at_a_norm_ball_is_not_blamed_on_a_later_hit():
         within_a_ball("wrap", seed)
 
 
-@pytest.mark.xfail(strict=True, raises=nearhit.NearhitError, reason="it stops as in a restart")
 def test_a_stop_at_a_norm_ball_is_not_blamed_on_an_earlier_inexact_result():
     for seed in 212, 298, 339, 429:
         within_a_ball("split", seed)
@@ -395,8 +396,11 @@ def test_fista_of_short_steps_that_returns_to_its_iterate_ends_on_course_or_in_a
             assert drift(x, solve(normal, data)) < 0.01
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its calls are those of any FISTA")
-def test_fista_with_a_denoiser_ends_on_course_or_in_an_error():
+@pytest.mark.parametrize("steps_aside", [False, True])
+def test_fista_with_a_denoiser_ends_on_course_or_in_an_error(steps_aside, monkeypatch):
+    if steps_aside:
+        step_aside(monkeypatch, 60)
+
     def solve(p, apply):
         x = ahead = np.zeros_like(p.data_term)
         for i in range(300):
@@ -432,10 +436,13 @@ def test_plain_fista_may_evaluate_its_answer_after_the_last_iteration(iterations
 
 
 def test_a_restart_that_ends_a_solve_makes_the_calls_of_a_last_evaluation():
-    """Why the case above can't pass without `iterations`: a twin of it needs the error."""
+    """Why the case above can't pass without `iterations`: a twin of it needs the error.
+
+    The usual gates make a harmed twin too rare for a test to find, so these are wider.
+    """
 
     def cached(p, iterations, evaluates=False, **how):
-        calls, cache = [], connect()
+        calls, cache = [], connect(gates=replace(CHECKED, forgets=True))
         wrapped = as_plain_fista(cache, "wrap", p.normal)
 
         def apply(x):
@@ -458,12 +465,7 @@ def test_a_restart_that_ends_a_solve_makes_the_calls_of_a_last_evaluation():
     assert any(has_a_harmed_twin(problem("blur", seed)) for seed in range(10))
 
 
-HIDDEN = pytest.mark.xfail(strict=True, reason="until the hidden restart, the calls are FISTA's")
-
-
-@pytest.mark.parametrize(
-    ("seed", "told"), [(302, True), (302, False), pytest.param(20, False, marks=HIDDEN)]
-)
+@pytest.mark.parametrize(("seed", "told"), [(302, True), (302, False), (20, False)])
 def test_fista_with_restarts_that_is_declared_plain_ends_on_course_or_in_an_error(seed, told):
     setting = Setting("FISTA with restarts", "ramp-weighted", seed, 0.1, told, told)
     outcome = measure(setting, "plain-fista")

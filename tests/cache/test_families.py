@@ -28,8 +28,8 @@ def test_each_solver_ends_where_it_would_without_the_cache(family, way):
 @pytest.mark.parametrize(
     ("family", "least", "told"),
     [
-        ("FISTA, declared", 0.25, True),
-        ("FISTA, declared", 0.21, False),
+        ("FISTA, declared", 0.26, True),
+        ("FISTA, declared", 0.22, False),
         ("SIRT", 0.3, True),
         ("SIRT", 0.3, False),
     ],
@@ -88,7 +88,6 @@ def test_steps_that_shrink_quickly_before_the_first_hit_are_no_restart():
     [
         ("ADMM, inner gradient steps", "blur", "more than once"),
         ("ADMM, inner gradient steps", "tomography", "more than once"),
-        ("FISTA with restarts, never stopping", "tomography", "restarts"),
     ],
 )
 def test_a_false_declaration_is_noticed(family, kind, reason, caplog):
@@ -104,10 +103,27 @@ def test_a_false_declaration_that_may_not_show_on_blur_does_no_harm(family):
     assert outcome.on_course and not outcome.refused, outcome
 
 
-@pytest.mark.parametrize("way", [("ramp-weighted", 302, 0.1), ("tomography", 5, 0.1, False, False)])
-def test_a_solver_that_stops_as_it_restarts_is_noticed_on_closing(way):
-    setting = Setting("FISTA with restarts", *way)
+def test_a_solver_that_stops_as_it_restarts_is_noticed_on_closing():
+    setting = Setting("FISTA with restarts", "ramp-weighted", 302)
     assert measure(setting, misdeclare="plain-fista").refused
+
+
+@pytest.mark.parametrize(
+    ("family", "told"),
+    [("FISTA with restarts", False), ("FISTA with restarts, never stopping", True)],
+)
+def test_a_restart_is_noticed_or_does_no_harm(family, told, caplog):
+    """Which problems restart after a hit depends on the gates."""
+    problems = [
+        (kind, seed)
+        for kind in ("tomography", "ramp-weighted", "undersampled")
+        for seed in range(2, 8)
+    ]
+    outcomes = [
+        measure(Setting(family, *each, 0.1, told, told), "plain-fista") for each in problems
+    ]
+    assert all(each.refused or each.on_course for each in outcomes)
+    assert "solver restarts" in caplog.text if told else any(each.refused for each in outcomes)
 
 
 @pytest.mark.parametrize("told", [True, False])

@@ -1,7 +1,7 @@
 """A function gets `location=` and `scale=` by its signature. If that can't tell, the call stops."""
 
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial, wraps
+from functools import partial, singledispatch, update_wrapper, wraps
 
 import numpy as np
 import pytest
@@ -34,6 +34,14 @@ def weighted(function):
     return wraps(function)(lambda x, location=0: (1 + location) * function(x))
 
 
+class Weighted:
+    def __init__(self, function):
+        update_wrapper(self, function)
+
+    def __call__(self, x, location=0):
+        return (1 + location) * self.__wrapped__(x)
+
+
 class Projector:
     def forward(self, x):
         return x
@@ -54,7 +62,9 @@ class Projector:
         (lambda x, p, **_: x * p, {}, 3),
         (lambda x, p, out: np.multiply(x, p, out=out), {"out": np.empty(6)}, 3),
         (logged(chunk), {"scale": 2.0}, 8),
-        (logged(lambda x: -x), {}, -1),
+        (np.errstate(all="ignore")(lambda x: -x), {}, -1),
+        (Weighted(lambda x: -x), {}, -4),
+        (partial(weighted(lambda x: -x)), {}, -4),
         (logged(weighted(lambda x: -x)), {}, -4),
     ],
 )
@@ -81,10 +91,14 @@ class WithWeights:
 
 class Undocumented:
     __signature__ = "none that can be read"
-    __call__ = staticmethod(chunk)
+    __call__ = staticmethod(partial(chunk))
 
 
+dispatched = singledispatch(lambda x: x)
+dispatched.register(np.ndarray, chunk)
 AMBIGUOUS = {
+    "dispatched": dispatched,
+    "its decorator reads them": wraps(lambda x: x)(lambda x, **given: chunk(x, **given)),
     "forwards them": lambda x, **given: chunk(x, **given),
     "reads them": lambda x, **given: x * given.get("location", 0) * given.get("scale", 1),
     "ignores them": lambda x, **_: x,
@@ -176,9 +190,7 @@ def test_a_scripted_function_and_a_modules_call_get_the_location():
 def test_a_compiled_function_gets_the_location_that_its_docstring_names(line, factor):
     class Compiled:
         __doc__, __signature__ = line, "none that can be read"
-
-        def __call__(self, x, location=0):
-            return chunk(x, location)
+        __call__ = staticmethod(partial(chunk))
 
     with connect() as cache:
         wrapped = cache.operator("f").wrap(Compiled())

@@ -7,7 +7,7 @@ from scipy.ndimage import gaussian_filter
 import nearhit
 
 
-def drift(seed):
+def drift(seed, way):
     random = np.random.default_rng(seed)
 
     def normal(x):
@@ -26,16 +26,18 @@ def drift(seed):
 
     options = {"tolerance": 0.1, "iterations": 150, "cost_rule": False}
     with nearhit.connect(None, job="j", geometry={}, **options) as cache:
-        cached = solve(
-            cache.operator("n", linear=True, solver="plain-fista", channels=None).wrap(normal)
-        )
-    exact = solve(normal)
+        declared = {"solver": "plain-fista", "channels": None}
+        if way == "wrap":
+            cached = solve(cache.operator("n", linear=True, **declared).wrap(normal))
+        else:
+            apply = cache.split_operator("n", None, **declared).wrap(lambda x, _: normal(x))
+            cached = solve(lambda x: apply(np.float32(x[None]))[0])
+    exact = solve(normal if way == "wrap" else lambda x: normal(np.float32(x)))
     return np.linalg.norm(cached - exact) / np.linalg.norm(exact)
 
 
-# Not strict, since these solves multiply rounding errors too.
-@pytest.mark.xfail(strict=False, reason="errors are capped at a share of the start's norm")
-def test_a_fista_from_a_random_start_keeps_its_course(monkeypatch):
-    for module in ("operator_entries", "reader"):
+@pytest.mark.parametrize("way", ["wrap", "split"])
+def test_a_fista_from_a_random_start_keeps_its_course(way, monkeypatch):
+    for module in ("operator_entries", "reader", "split.results"):
         monkeypatch.setattr(f"nearhit.cache.{module}.DEADLINE", 10.0)
-    assert max(map(drift, range(4))) < 0.01
+    assert max(drift(seed, way) for seed in range(4)) < 0.01

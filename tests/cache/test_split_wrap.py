@@ -138,7 +138,6 @@ def test_a_false_declaration_ends_on_course_or_in_an_error(family, kind, told):
     [
         ("ADMM, inner gradient steps", "undersampled", "more than once"),
         ("ADMM, inner gradient steps", "tomography", "more than once"),
-        ("FISTA with restarts, never stopping", "tomography", "restarts"),
     ],
 )
 def test_a_false_declaration_is_noticed(family, kind, reason, caplog):
@@ -154,12 +153,24 @@ def test_a_false_declaration_that_may_not_show_on_blur_does_no_harm(family):
     assert outcome.on_course and not outcome.refused, outcome
 
 
-@pytest.mark.parametrize(
-    "way", [("ramp-weighted", 302, 0.1), ("ramp-weighted", 3, 0.1, False, False)]
-)
-def test_a_solver_that_stops_as_it_restarts_is_noticed_on_closing(way):
-    setting = Setting("FISTA with restarts", *way)
+def test_a_solver_that_stops_as_it_restarts_is_noticed_on_closing():
+    setting = Setting("FISTA with restarts", "ramp-weighted", 302)
     assert measure(setting, misdeclare="plain-fista", split=True).refused
+
+
+@pytest.mark.parametrize(
+    ("family", "told"),
+    [("FISTA with restarts", False), ("FISTA with restarts, never stopping", True)],
+)
+def test_a_restart_is_noticed_or_does_no_harm(family, told, caplog):
+    """Which problems restart after a hit depends on the gates."""
+    problems = [(kind, seed) for kind in ("tomography", "ramp-weighted") for seed in range(2, 8)]
+    outcomes = [
+        measure(Setting(family, *each, 0.1, told, told), "plain-fista", split=True)
+        for each in problems
+    ]
+    assert all(each.refused or each.on_course for each in outcomes)
+    assert "solver restarts" in caplog.text if told else any(each.refused for each in outcomes)
 
 
 @pytest.mark.parametrize("told", [True, False])

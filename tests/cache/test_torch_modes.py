@@ -19,7 +19,17 @@ def default_dtype(dtype):
         torch.set_default_dtype(torch.float32)
 
 
+@contextmanager
+def coarse_products():
+    torch.set_float32_matmul_precision("medium")
+    try:
+        yield
+    finally:
+        torch.set_float32_matmul_precision("highest")
+
+
 MODES = [
+    coarse_products,
     nullcontext,
     partial(torch.autocast, "cpu", dtype=torch.bfloat16),
     partial(torch.autocast, "cpu", dtype=torch.float16),

@@ -49,7 +49,7 @@ def drift(x, exact):
 @pytest.mark.parametrize("told", [True, False])
 @pytest.mark.parametrize(
     ("solver", "iterations", "least"),
-    [("fixed-step", None, 0.3), ("plain-fista", 120, 0.3), ("plain-fista", None, 0.27)],
+    [("fixed-step", None, 0.3), ("plain-fista", 120, 0.37), ("plain-fista", None, 0.35)],
 )
 def test_a_solve_reuses_results_and_stays_on_course(tolerance, told, solver, iterations, least):
     with connect(tolerance, iterations=iterations) as cache:

@@ -16,9 +16,9 @@ MPIRUN = ["mpirun", "-n", "2", sys.executable, "-m", "mpi4py"]
 # Runs a script with no cost rule and no deadline, so that its hits don't depend on the machine.
 WITHOUT_THE_CLOCK = """
 import functools, os, runpy, sys
-import nearhit, nearhit.cache.operator_entries
+import nearhit, nearhit.cache.operator_entries, nearhit.cache.reader
 nearhit.connect = functools.partial(nearhit.connect, cost_rule=False)
-nearhit.cache.operator_entries.DEADLINE = 60.0
+nearhit.cache.operator_entries.DEADLINE = nearhit.cache.reader.DEADLINE = 60.0
 del sys.argv[0]
 sys.path.insert(0, os.path.dirname(sys.argv[0]))
 runpy.run_path(sys.argv[0], run_name="__main__")

@@ -6,7 +6,7 @@ from importlib.util import find_spec
 
 import pytest
 
-from tests.examples.test_examples import number, run
+from tests.examples.test_examples import WITHOUT_THE_CLOCK, number, run
 
 pytestmark = pytest.mark.skipif(
     not (find_spec("mpi4py") and shutil.which("mpirun")), reason="needs mpi4py and mpirun"
@@ -34,8 +34,8 @@ with nearhit.connect(None, job="j", geometry={}, tolerance=0.1, cost_rule=False)
 
 
 def test_the_example_skips_transforms_within_one_percent_drift():
-    said = run("mpi_split.py", 128, launcher=THREE_RANKS)
-    assert number("# hits", said) > 100
+    said = run("mpi_split.py", 128, launcher=[*THREE_RANKS, "-c", WITHOUT_THE_CLOCK])
+    assert number("# hits", said) > 450
     assert number("drift #%", said) < 1
 
 

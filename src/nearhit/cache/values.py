@@ -16,7 +16,7 @@ _PLAIN = (np.ndarray, np.memmap)
 _NUMBERS = (bool, int, float, complex)
 _SMALL = 4096  # values
 _ONE_ARRAY = Form()
-_USUAL_MODES = True, -1, "None", "torch.float32"
+_USUAL_MODES = True, -1, "None", "torch.float32", False
 
 
 def is_tensor(value: Any) -> bool:
@@ -98,11 +98,24 @@ def torch_modes() -> tuple[object, ...]:
     for a function of NumPy arrays too, which may use PyTorch inside. Empty if none was changed.
     """
     # Another thread may be in the middle of importing it.
-    if (torch := sys.modules.get("torch")) is None or not hasattr(torch, "autograd"):
+    if (torch := sys.modules.get("torch")) is None or not hasattr(torch, "compile"):
         return ()
     level = torch.autograd.forward_ad._current_level
-    modes = torch.is_grad_enabled(), level, str(_autocast(torch)), str(torch.get_default_dtype())
+    modes = (
+        torch.is_grad_enabled(),
+        level,
+        str(_autocast(torch)),
+        str(torch.get_default_dtype()),
+        _rounds_products(torch),
+    )
     return () if modes == _USUAL_MODES else modes
+
+
+def _rounds_products(torch: Any) -> object:
+    """The lower precision that products of float32 matrices may have, or False."""
+    matmul = getattr(torch.backends.mkldnn, "matmul", None)  # in later versions
+    precision = matmul.fp32_precision if matmul else torch.get_float32_matmul_precision()
+    return precision not in ("none", "ieee", "highest") and precision
 
 
 def _autocast(torch: Any) -> object:

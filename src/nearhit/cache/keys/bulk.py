@@ -36,6 +36,11 @@ def mean_square(levels: np.ndarray) -> float:
     return float(levels[_SQUARES] / levels[_SIZE]) if levels.any() else 0.0
 
 
+def empty_share(levels: np.ndarray) -> float:
+    """The share of the values that are zero."""
+    return float(levels[2] / levels[_SIZE]) if levels[_SIZE] else 0.0
+
+
 def bulk_share(levels: np.ndarray, air: float = 0.0) -> float:
     """1 for an ordinary input, and less the more a bright part makes up its norm.
 

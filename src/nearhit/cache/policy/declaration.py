@@ -62,10 +62,18 @@ _SPAN = 10  # calls over which the momentum's fall is measured, to average out t
 _BRAKING = 2.5  # a power of the iteration; at 3, the gradient no longer drives the solver on
 REACTION = _LATER + 2
 """Calls after a stale result in which a search or a restart that it causes can still show."""
+PATIENCE = 3
+"""Further calls for which a restless solver is watched."""
 _CONVERGED = 1e-3  # of the step at a restart: the solve has made up for it
 _WITNESSES, _QUORUM = 9, 3  # the paths last followed; one in so many must show a restart
 _LITTLE_MOMENTUM = 12  # iterations in which that of FISTA is at most 0.8
 _MOTIONS = 3  # that are kept, with the one that led to them
+# Iterations times the change in the step, as a share of the input. Under a convex prior the squares
+# of this have a finite sum, and it is under 0.05 from about iteration 30.
+_UNSETTLED, _RESTLESS = 0.08, 0.03
+_SETTLED_BY, _LONG_UNSETTLED = 30, 40  # the iteration, and calls
+_FULL_SIZE = 0.7  # of the largest input
+_OUTWARD, _STILL = 0.5, 0.01  # the growth of the norm: of a step, and of its fastest
 _SLOWING = 0.6  # of the last step; FISTA slows down before it turns back, and a search does not
 
 
@@ -159,7 +167,16 @@ def _is_a_restart(path: SolverPath, within: int, size: float) -> bool:
     """Whether the fall that `_has_restarted` found was neither FISTA's own nor a dead stop."""
     steps = [step for step, _ in path.recent]
     moves_on = steps[-1] > max(_CONVERGED * max(steps), ROUNDING * size)
-    return path.since_drop < within and moves_on and _is_abrupt(path, within, _SHEER)
+    has_dropped = path.since_drop < within and not _has_met_a_ball(path)
+    return has_dropped and moves_on and _is_abrupt(path, within, _SHEER)
+
+
+def _has_met_a_ball(path: SolverPath) -> bool:
+    """Whether the norm grew at speed and now stands still. After a restart it would grow on."""
+    growths = [b - a for a, b in pairwise(path.sizes)]
+    if len(growths) <= _AFTER or max(growths) < _OUTWARD * max(step for step, _ in path.recent):
+        return False
+    return max(map(abs, growths[-_AFTER:])) < _STILL * max(growths)
 
 
 def _turns_at_speed(path: SolverPath) -> bool:
@@ -220,6 +237,8 @@ class DeclarationCheck:
         """Whether a miss may have travelled with the coarse rounding that FISTA bears."""
         self._iterations = iterations
         self._reused = self._searched = self._called_again = False
+        self._largest = 0.0  # of the inputs' norms
+        self._never_settles = False
         self._retreats: dict[SolverPath, int] = {}  # steps seen of each that is still in doubt
         self._witnesses: deque[SolverPath] = deque(maxlen=_WITNESSES)
 
@@ -250,6 +269,7 @@ class DeclarationCheck:
         path.recent = [*path.recent[-_BEFORE - _LATER :], (step, hit)] if path.seen_steps else []
         speed = math.sqrt(motion.momentum)
         path.speeds = [*path.speeds[-_SPAN:], speed] if path.seen_steps else []
+        path.sizes = [*path.sizes[-_LATER - _AFTER :], size] if path.seen_steps else []
         after_hit = any(hit for _, hit in path.recent[-_BEFORE:])
         reversal = after_hit and _against_momentum(motion)
         path.since_reversal = 0 if reversal else path.since_reversal + 1
@@ -264,6 +284,28 @@ class DeclarationCheck:
                     path.step_at_restart = step
                 return True
         return False
+
+    def follow_settling(self, path: SolverPath, size: float, iteration: int) -> None:
+        """After `follow`. Under a denoiser, momentum can multiply every error without end.
+
+        Stale results make any path turn, so one that is `unsettled` gets none until that ends.
+        """
+        if path.seen_steps < 2 or not (_step(path) or path.unsettled):  # zero's key is a digest
+            return
+        self._largest = max(self._largest, size)
+        # A solve that sheds a start of noise turns as much, but shrinks as it does.
+        is_due = iteration > _SETTLED_BY and size > _FULL_SIZE * self._largest
+        turns = is_due and self._turns_by(path, iteration, _UNSETTLED)
+        path.unsettled = path.unsettled + 1 if turns else max(path.unsettled - 1, 0)
+        inexact = path.has_reused or self.rounded
+        self._never_settles |= inexact and path.unsettled >= _LONG_UNSETTLED
+
+    def is_restless(self, path: SolverPath, iteration: int) -> bool:
+        return not self._never_settles and self._turns_by(path, iteration, _RESTLESS)
+
+    def _turns_by(self, path: SolverPath, iteration: int, share: float) -> bool:
+        turn = math.sqrt(path.motions[-1].turn) if path.motions else 0.0
+        return iteration * turn / math.sqrt(path.locations) > share * self._largest
 
     def _follow_retreat(self, path: SolverPath, begins: bool) -> None:
         """FISTA too takes a step straight back, where values meet a bound. Two more steps tell."""
@@ -298,6 +340,8 @@ class DeclarationCheck:
             return "restarted"
         if self._reused and done is not None and done + 1 < self._iterations:
             return f"stopped after {done} of {self._iterations} iterations"
+        if self._never_settles:
+            return "kept swinging, as under a denoiser or another prior that is not convex"
         may_be_early = done is None or not self._iterations
         if may_be_early and self._shown(_stopped_in_a_restart):
             return "restarted and stopped"

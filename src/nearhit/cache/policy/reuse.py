@@ -11,7 +11,8 @@ itself but an *allowance*, which four measurements cut down:
 - **Stride.** Drift is about as large as the last allowances, so they are capped at a share of the
   input's size. The cap is higher while there are iterations left in which errors fade, and lower
   for a faint input on a bright background or beside a bright part, or while the steps are much
-  longer than the cap. Where momentum keeps errors, the cap falls throughout the solve.
+  longer than the cap. Where momentum keeps errors, the cap falls throughout the solve, and is one
+  on `result_errors`.
 - **Trust.** The riskiest hits are now and then computed anyway. An error well beyond what the
   gates predicted cuts the allowance, and so does a solver that swerves after a hit. It recovers
   only through clean audits.
@@ -31,8 +32,9 @@ from nearhit.cache.keys.bulk import bulk_share, dim_share
 from nearhit.cache.keys.contrast import levels_in, share_for_contrast, share_for_lasting_errors
 from nearhit.cache.keys.key import ROUNDING
 from nearhit.cache.policy.declaration import DeclarationCheck, nears_a_restart
-from nearhit.cache.policy.each import ONE, Each
+from nearhit.cache.policy.each import ONE, Each, Many
 from nearhit.cache.policy.gates import CAUTIOUS, Fit, Gates
+from nearhit.cache.policy.result_errors import ResultErrors, is_shrinking
 from nearhit.cache.policy.solver_path import SolverPath
 
 AUDIT_SHARE = 0.01
@@ -97,6 +99,7 @@ class ReusePolicy:
         self.doubt: str | None = None  # the last reason to think that the declaration is wrong
         self._iterations = iterations or range(0)
         self._norm, self._measures_norm = norm, not norm
+        self._result_errors = None if gates.forgets else ResultErrors()
         self.trust = 1.0
         self._audit_credit = 0.0
         self._audits: deque[tuple[int, object, float]] = deque(maxlen=_AUDITS_KEPT)
@@ -116,6 +119,7 @@ class ReusePolicy:
         searching: bool = False,
         pace: float = 0.0,
         share: Each = 1.0,
+        structure: Each | None = None,
     ) -> Decision:
         """Judge the blends of a call that follows `done` iterations.
 
@@ -126,18 +130,32 @@ class ReusePolicy:
         `searching` along lines gets no approximate result. `pace` is the step of the unknown's
         other parts, where the caller decides for one at a time. Where locations have a common cap,
         each gets its `share` of that.
+        A caller that blends gives each input's share of the cap on `result_errors` as `structure`.
+        For a user's FISTA, that cap then replaces the one on the input's distance.
         """
         iteration = self._iterations.start + done
         path.count_smooth_steps(travel)
         self._check_declaration(path, done, travel, fit, again, searching)
         each, gates = path.each, self._gates_of(path)
-        single, blend, cap, rounding = self._allowances(path, iteration, travel, size, pace, share)
+        free, single, blend, cap, rounding = self._allowances(
+            path, iteration, travel, size, pace, share
+        )
+        if caps_results := structure is not None and not gates.forgets:
+            single = blend = free
         unit = self._norm if gates.lag else path.slope
         gain = each.ratio(path.gain, unit)
         # Where nothing has been measured, no error exceeds the norm, but any may exceed the slope.
         gain = each.where(each.isfinite(gain), gain, 1.0 if gates.lag else 1e6)
         allowance = self.trust * each.where(fit.several, blend, single)
         load = gates.load(each, fit, gain, allowance, cap)
+        if errors := self._result_errors:
+            errors.follow(path, iteration, fit)
+            if is_shrinking(path) or path.unsettled:
+                load = each.full(path.locations, np.inf)
+            elif caps_results:
+                bearable, fading = self._over_time(each, structure, done)
+                capped = errors.load(gates, path, fit, gain, bearable, fading, self._norm)
+                load = each.maximum(load, capped / self.trust)
         passed = ((load <= 1) & (not searching)) | identical
         audited = self._choose_audits(path, passed, load)
         reuse = passed ^ audited
@@ -208,6 +226,10 @@ class ReusePolicy:
             contrast = min(contrast**2, share_for_lasting_errors(sums), dim_share(levels) ** 1.5)
         return min(contrast, bulk_share(levels))
 
+    def is_restless(self, path: SolverPath, done: int) -> bool:
+        """Whether a declared FISTA may be about to show that it never settles."""
+        return bool(self._check and self._check.is_restless(path, self._iterations.start + done))
+
     def lessons(self) -> Lessons:
         check = self._check
         return float(self._norm), bool(check and check.plausible), bool(check and check.insensitive)
@@ -231,6 +253,16 @@ class ReusePolicy:
             "least_straightness": self._least_straight,
         }
 
+    def _over_time(
+        self, each: Many, structure: Each, done: int
+    ) -> tuple[Each, tuple[float, float]]:
+        """The share of the cap on `result_errors`, and its fading now and at the solve's end."""
+        iteration, stop = self._iterations.start + done + 1, self._iterations.stop
+        # A long solve resolves fainter parts than show at first, and at first all is blurred.
+        share = structure * each.maximum(structure, _USUAL_SOLVE / max(stop, _USUAL_SOLVE))
+        now = self.fading(done) * min(iteration / _FULL_CAP_AT, 1.0) ** 2
+        return share, (now, self.fading(max(done, len(self._iterations) - 1)))
+
     def _gates_of(self, path: SolverPath) -> Gates:
         unproven = self._check and not self._check.plausible
         return CAUTIOUS if path.cautious or unproven else self.gates
@@ -242,6 +274,7 @@ class ReusePolicy:
         if self._check:
             size = float(path.each.mean(fit.norm))
             restarted = self._check.follow(path, travel, size, self._norm, searching, again)
+            self._check.follow_settling(path, size, self._iterations.start + done)
             if self._check.insensitive and self.gates.gain < Gates.gain:
                 self.gates = replace(self.gates, gain=Gates.gain)
             path.cautious |= searching
@@ -262,7 +295,7 @@ class ReusePolicy:
     def _allowances(
         self, path: SolverPath, iteration: int, travel: Each, size: Each, pace: float, own: Each
     ) -> list[Each]:
-        """For one entry and for a blend, the cap on the first, and a near miss's rounding."""
+        """Uncapped, for one entry and for a blend; the cap for one, and a near miss's rounding."""
         each, gates = path.each, self._gates_of(path)
         where, fmin, ratio = each.where, each.fmin, each.ratio
         step, progress, turn = (self._pooled(path, row) for row in travel[:3])
@@ -286,7 +319,7 @@ class ReusePolicy:
         counted = (
             max(step, min(_BESIDE * pace, _SLOW * size / fading)) if pace and gates.lag else step
         )
-        capped = (fmin(counted, cap * fmin(1.0, ratio(cap, step))) for cap in caps)
+        capped = counted, *(fmin(counted, cap * fmin(1.0, ratio(cap, step))) for cap in caps)
         # Rounding is noise, not lag, and the next message makes up for it: no path is too bent.
         rounding = _ROUNDING[gates.lag] * (caps[0] if gates.lag else size / fading)
         rounding = where(moving, fmin(rounding, _ROUNDING[gates.lag] * step), rounding)

@@ -3,7 +3,7 @@
 import math
 from collections import deque
 from collections.abc import Iterable
-from typing import Any
+from typing import Annotated, Any
 
 import msgspec
 import numpy as np
@@ -34,7 +34,7 @@ class PathState(msgspec.Struct, array_like=True):
 
     vectors: tuple[bytes, bytes, bytes, bytes]  # of float32; empty where none is known
     counts: tuple[int, int]
-    numbers: tuple[float, float, float, float, float, float, float, float, float]
+    numbers: Annotated[tuple[float, ...], msgspec.Meta(min_length=13, max_length=13)]
     flags: tuple[bool, bool, bool, bool]
     recent: list[tuple[float, bool]]
     speeds: list[float]
@@ -56,6 +56,10 @@ _NUMBERS = (
     "gain",
     "slope",
     "result_size",
+    "run",
+    "first_step",
+    "first_norm",
+    "unsettled",
 )
 _FLAGS = "reused", "has_reused", "cautious", "searching"
 
@@ -82,12 +86,17 @@ class SolverPath:
         self.motions: list[Motion] = []  # the latest
         self.narrowness = 0.0  # the fading share of its steps that a few values alone have made
         self.speeds: list[float] = []  # the latest sizes of the momentum
+        self.sizes: list[float] = []  # the latest norms of the inputs
         self.step_at_restart = 0.0  # of the first that came after a hit
         self.bend = each.full(locations, 1.0)  # the sharpest of late, fading
         self.gain = each.full(locations, np.nan)  # error over residual, from the last misses
         self.slope = each.full(locations, np.nan)  # change of result over that of input, lately
         self.result_size = each.full(locations, 0.0)
         self.reused = each.full(locations, False)  # whether the last results were approximate
+        self.run = each.full(locations, 0.0)  # how many in a row were
+        self.norm = self.first_norm = 0.0  # of the last inputs, and of the first, fading
+        self.first_step = 0.0  # if it was seen to set out from zero
+        self.unsettled = 0.0  # calls in which it turned too much, less those since that did not
         self.has_reused = False  # under the gates for FISTA
         self.searching = False  # whether its solver has been seen to search along a line
         self.cautious = False  # whether its solver has shown that it is not the one declared

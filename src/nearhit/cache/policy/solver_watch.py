@@ -2,9 +2,10 @@
 
 import numpy as np
 
-from nearhit.cache.policy.declaration import REACTION, DeclarationCheck
+from nearhit.cache.policy.declaration import PATIENCE, REACTION, DeclarationCheck
 from nearhit.cache.policy.gates import CAUTIOUS, Gates
 from nearhit.cache.policy.momentum import MomentumWatch
+from nearhit.cache.policy.result_errors import Structure, is_shrinking
 from nearhit.cache.policy.reuse import Decision
 from nearhit.cache.policy.solver_path import LineSearchWatch, moments_of
 
@@ -20,6 +21,8 @@ class SolverWatch:
         self.check = DeclarationCheck(len(iterations or ())) if gates.lag else None
         self.line_search = LineSearchWatch()
         self.swings = MomentumWatch()
+        self.structure = Structure()
+        self.began_at_zero = False
         self.contrast = 1.0
         """The latest input's `share_of_cap`."""
         self._differences = np.zeros(locations)  # since each location last travelled whole
@@ -50,6 +53,7 @@ class SolverWatch:
         due |= self.swings.seen
         if self.check:
             due |= decision.iteration < _BLURRED or self.contrast < _FAINT
+            due |= is_shrinking(decision.path)
         if not decision.pooled:
             due |= (decision.path.bend > CAUTIOUS.bend) | (not decision.path.is_smooth)
         if self.check and decision.pooled:
@@ -70,6 +74,9 @@ class SolverWatch:
     def count_approximate(self) -> None:
         """The latest answer was not exact, and passed the gates for FISTA."""
         self._awaited = REACTION
+
+    def keep_watching(self) -> None:
+        self._awaited = max(self._awaited, PATIENCE)
 
     def next_iteration(self) -> None:
         self._iterations, self._calls = self._iterations + 1, 0

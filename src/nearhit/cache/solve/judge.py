@@ -12,6 +12,7 @@ from nearhit.cache.operator_entries import Declaration
 from nearhit.cache.policy.declaration import (
     FIXED_STEP,
     HAS_MOMENTUM,
+    PATIENCE,
     REACTION,
     RUNS_UP,
     rules_out_swings,
@@ -31,6 +32,7 @@ _ALONE = 3  # rounds; after a swing, the gates stay shut for longer than this
 _CONTRAST_LASTS = 4  # calls
 # Hits start once a step is about as short as the gates' cap, or sooner on a straight path.
 _CAPS, _STRAIGHT = 2.0, 0.05
+_CAPS_OF_RESULTS = 5.0  # the same, where the cap is on the error in the result
 
 
 @dataclass(slots=True)
@@ -96,11 +98,17 @@ class Judge:
         if place.channel is None and self._declared.channels is not None:
             self._share_for_channels(x)  # raises now, not in mid-solve, if they don't fit
             place.channel = 0.0
+        if admission.round == 0:
+            place.began_at_zero = exact
+        elif admission.round == 1 and place.began_at_zero:
+            path.first_step = norm
         place.search.follow(position)
         fading = policy.fading(admission.iteration)
         straight = path.seen_steps >= 2 and turn < _STRAIGHT * step
         if path.change is not None:
-            short = step <= _CAPS * self._declared.gates.stride * norm * fading
+            gates = self._declared.gates
+            caps = _CAPS if gates.forgets else _CAPS_OF_RESULTS
+            short = step <= caps * gates.stride * norm * fading
             miss.promising = offer.identical or (step <= radius and (short or straight))
         plain = len(x.request.arrays) == 1 and not (exact or place.unplaced or admission.moving)
         waits = place.search.seen or (self._declared.solver == FIXED_STEP and place.swings.is_wary)
@@ -111,17 +119,25 @@ class Judge:
         size = 0.0  # its norm, less where most of that is background
         if may_drift or (offer.entries and not (offer.identical or exact)):
             if place.contrast is None or place.streak % _CONTRAST_LASTS == 0:
-                place.contrast = policy.share_of_cap(contrast_of_array(x.keyed, norm * norm))
+                sums = contrast_of_array(x.keyed, norm * norm)
+                place.contrast = policy.share_of_cap(sums)
+                if not policy.gates.forgets:
+                    place.structure.measure(sums)
             if not place.channel or place.streak % channels.lifetime(admission.round) == 0:
                 place.channel = self._share_for_channels(x)
             size = norm * min(place.contrast, place.channel)
         seen = offer.identical, again, waits, admission.pace
-        decision = policy.decide(path, admission.iteration, travel, size, offer.fit, *seen)
+        structure = min(place.structure.share, place.channel or 0.0)
+        decision = policy.decide(
+            path, admission.iteration, travel, size, offer.fit, *seen, structure=structure
+        )
         if decision.reuse and not offer.identical:
             if only_watched or decision.load > admission.bearable_load:
                 decision, path.reused = decision._replace(reuse=False), False
             elif decision.pooled:
                 place.watched_until = admission.round + REACTION
+        if path.has_reused and policy.is_restless(path, admission.iteration):
+            place.watched_until = max(place.watched_until, admission.round + PATIENCE)
         if was_drifting and offer.entries and not decision.reuse:  # it can audit those hits
             decision = decision._replace(audited=True, allowed_error=math.nan)
         if may_drift:

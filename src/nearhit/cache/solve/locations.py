@@ -13,6 +13,7 @@ from nearhit.cache.local.metadata import Metadata
 from nearhit.cache.policy.budget import ProbeSchedule
 from nearhit.cache.policy.gates import Fit
 from nearhit.cache.policy.momentum import MomentumWatch
+from nearhit.cache.policy.result_errors import Structure
 from nearhit.cache.policy.solver_path import LineSearchWatch, SolverPath
 from nearhit.cache.solve.drifting import Drifting
 from nearhit.cache.solve.inputs import Input
@@ -87,6 +88,8 @@ class Location:
     squared_step: float = 0.0  # the last that was seen
     contrast: float | None = None  # a recent input's `share_of_cap`
     channel: float | None = None  # and its `share_for_channels`
+    structure: Structure = field(default_factory=Structure)
+    began_at_zero: bool = False
     symmetric: bool = True  # as far as its results have shown
     bears_lag: bool = False  # whether its last call had the gates for FISTA
 

@@ -104,7 +104,9 @@ class SplitOperator:
             )
             for each, kept in zip(watches, results, strict=True)
         ]
-        self._payoff = Payoff(context, gates.lag, OPENING if solver == FIXED_STEP else 0)
+        self._payoff = Payoff(
+            context, gates.lag, OPENING if solver == FIXED_STEP else 0, bool(shared)
+        )
         self._unsummed: _Measurements | None = None
         self._key_seconds = 0.0
         self._contrast = np.zeros(SUMS)  # of the rows whose keys were made last
@@ -325,6 +327,10 @@ class SplitOperator:
         if swings:
             swings.judge(swing)
         squares = gram[:, 0, 0]
+        if watch and not solve.hits:
+            watch.began_at_zero = not squares.any()
+        elif watch and len(solve.hits) == 1 and watch.began_at_zero:
+            solve.path.first_step = math.sqrt(squares.mean())
         if not 1e-12 < math.sqrt(squares.max()) < 1e17 or not np.isfinite(gram).all():
             return None
         scale = math.sqrt(squares.mean())
@@ -334,6 +340,7 @@ class SplitOperator:
             return self._without_gates(solve, fit, changed)
         solve.contrast = solve.policy.share_of_cap(contrast)
         faintness: Each = 1.0
+        of_locations: Each = 1.0
         if channels.size:
             of_locations = shares_for_channels(channels)
             solve.contrast = min(solve.contrast, float(of_locations.max()))
@@ -353,7 +360,14 @@ class SplitOperator:
         solve.path.count_spread(moments)
         is_wary = self._solver == FIXED_STEP and watch.swings.is_wary
         waits = watch.line_search.seen or watch.swings.seen or is_wary
-        decision = decide(again=watch.again, searching=waits)
+        structure = None
+        if solve.results.blends:
+            if fit.used.any():  # until then it is mostly blur
+                watch.structure.measure(contrast)
+            structure = np.minimum(watch.structure.share, of_locations)
+        decision = decide(again=watch.again, searching=waits, structure=structure)
+        if solve.path.has_reused and solve.policy.is_restless(solve.path, done):
+            watch.keep_watching()
         if watch.swings.seen:
             self._warn(HAS_MOMENTUM)
         elif is_wary and watch.swings.has_run_up:

@@ -8,18 +8,23 @@ from nearhit.cache.policy.counts import Counts
 
 _GRACE = 0.05  # seconds: a loss too small to step aside for
 _WARM_UP = 0.15  # of a declared FISTA's iterations, whose steps are too long for hits
+_FIRST_BLEND = 24  # the iteration by which blends hit, if the solve is long enough to wait for it
 
 
 class Payoff:
     """One loss budget and one probe schedule, for all locations together."""
 
-    def __init__(self, context: Context, declared: bool, opening: int) -> None:
+    def __init__(
+        self, context: Context, declared: bool, opening: int, blends: bool = False
+    ) -> None:
         """The first `opening` rounds are followed without a rest, if the budget allows."""
         self._opening = opening
         rounds = len(context.iterations or ())
         self.recompute = 0.0
         """The seconds that a call takes without the cache, or 0 until that is known."""
-        self.warm_up = _WARM_UP * rounds * declared
+        self.warm_up = declared * max(
+            _WARM_UP * rounds, blends * min(_FIRST_BLEND, 2 * _WARM_UP * rounds)
+        )
         """The rounds in which the cache is used whatever it costs."""
         self._cost_rule = context.cost_rule
         self._budget, self._schedule = LossBudget(rounds or SHORT_SOLVE, _GRACE), ProbeSchedule()

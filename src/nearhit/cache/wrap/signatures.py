@@ -3,14 +3,17 @@
 import inspect
 import re
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from functools import partial
 from inspect import Parameter
-from types import MethodType
+from types import FunctionType, MethodType
 from typing import Any
 
 OWN = frozenset({"scale", "location"})
 """The keywords that a wrapped function takes besides the function's."""
 
+# Their decorators pass every keyword on untouched. Any other may read ours from its `**kwargs`.
+_TRANSPARENT = frozenset({"numpy", "scipy", "torch", "numba"})
 _ANY_NUMBER = Parameter("args", Parameter.VAR_POSITIONAL)
 _ANY_KEYWORD = Parameter("kwargs", Parameter.VAR_KEYWORD)
 
@@ -26,16 +29,28 @@ def parameters_of(function: Callable[..., Any]) -> list[Parameter]:
 
 
 def _of_decorators(function: Any) -> list[Parameter]:
-    """Those of `OWN` that a decorator names, which `functools.wraps` hides."""
-    found: list[str] = []
+    """What its decorators take themselves, which `functools.wraps` hides: ours, and `**kwargs`."""
+    found: list[Parameter] = []
+    for layer in _layers(function):
+        if layer.__globals__.get("__name__", "").partition(".")[0] not in _TRANSPARENT:
+            own = inspect.signature(layer, follow_wrapped=False).parameters.values()
+            found += [_keyword(each.name) for each in own if each.name in OWN]
+            found += [_ANY_KEYWORD for each in own if each.kind == Parameter.VAR_KEYWORD]
+    return found
 
-    def look_at(layer: Any) -> bool:
-        if inspect.isfunction(layer) or inspect.ismethod(layer):
-            found.extend(OWN & inspect.signature(layer, follow_wrapped=False).parameters.keys())
-        return False
 
-    inspect.unwrap(function, stop=look_at)
-    return list(map(_keyword, found))
+def _layers(function: Any) -> Iterator[FunctionType]:
+    """The Python functions that `inspect.signature` looks through, and the one that it reads."""
+    if isinstance(function, FunctionType):
+        yield function
+    elif isinstance(function, MethodType):
+        yield from _layers(function.__func__)
+    elif isinstance(function, partial):
+        yield from _layers(function.func)
+    elif isinstance(call := type(function).__call__, FunctionType):
+        yield from _layers(call)
+    if hasattr(function, "__wrapped__"):
+        yield from _layers(function.__wrapped__)
 
 
 def _of_torch_script(function: Any) -> list[Parameter]:

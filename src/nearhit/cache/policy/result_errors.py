@@ -1,0 +1,108 @@
+"""The cap on the error that a hit may leave in a result, for a user's plain FISTA.
+
+Such a solver may have no regulariser, so its momentum keeps every error. Its drift is then in
+proportion to the errors in the results, however far the inputs were from their entries. So the cap
+applies to the result, and is in proportion to the input's faintest structure.
+
+Hits that alternate with misses are stable. Two in a row make the operator's strongest directions
+ring, unless the solver's step is short, and the ringing spreads from bright parts into dim ones.
+`journal/capping-the-results-error.md` has the measurements.
+"""
+
+import numpy as np
+
+from nearhit.cache.keys.bulk import bulk_share, dim_share, empty_share
+from nearhit.cache.keys.contrast import levels_in, share_for_lasting_errors
+from nearhit.cache.keys.key import ROUNDING
+from nearhit.cache.policy.each import Each
+from nearhit.cache.policy.gates import Fit, Gates
+from nearhit.cache.policy.solver_path import SolverPath
+
+_EMPTY = 0.3  # of the values: if more are zero, a bound may be holding a light part there
+_BESIDE_EMPTY = 0.4  # of the cap, that such an input then gets at the most
+_UNBLENDED = 0.4  # of the cap: one entry always lags the same way, so its errors add up
+_FAINT = 0.4  # a share under this is steepened
+_LEAST_GAIN = 0.05  # one miss can show far less than the next hit has
+_IN_A_ROW = 1.5  # what a second hit adds to its error's weight, where ringing does least harm
+_SHORT_STEP = 0.45  # of the inverse of the operator's norm
+_SHRUNK, _START_FADES = 0.95, 0.05  # of the first norm that was seen; a power of time
+
+
+def is_shrinking(path: SolverPath) -> bool:
+    """Whether its inputs overstate the answer's size, as after a start from noise."""
+    return path.norm < _SHRUNK * path.first_norm
+
+
+def _steepened(share: float) -> float:
+    """Streaks and blur pass for structure, so a small share overstates what is there."""
+    return min(share, share * share / _FAINT)
+
+
+class Structure:
+    """Follows how much of the cap the inputs at one place can bear."""
+
+    __slots__ = ("_count", "_dim_total", "share")
+
+    def __init__(self) -> None:
+        self.share = 0.0
+        self._count, self._dim_total = 0, 0.0
+
+    def measure(self, sums: np.ndarray) -> None:
+        """Take in an input's sums of `contrast`.
+
+        The haze in empty space looks like a dim part, but comes and goes. So a dim part counts only
+        as far as it has been there on average.
+        """
+        levels = levels_in(sums)
+        dim = dim_share(levels)
+        self._count, self._dim_total = self._count + 1, self._dim_total + dim
+        hidden = _BESIDE_EMPTY if empty_share(levels) > _EMPTY else 1.0
+        self.share = min(
+            _steepened(share_for_lasting_errors(sums)),
+            bulk_share(levels) ** 2,
+            _steepened(max(dim, self._dim_total / self._count)) * hidden,
+        )
+
+
+class ResultErrors:
+    """The cap, for one solve through one operator."""
+
+    def __init__(self) -> None:
+        self._step_size = np.inf  # the solver's, as last measured
+
+    def follow(self, path: SolverPath, iteration: int, fit: Fit) -> None:
+        """Take in a call, whose step the path already holds."""
+        each = path.each
+        path.run = each.where(path.reused, path.run + 1, 0.0)
+        path.norm = each.mean(fit.norm * fit.norm) ** 0.5
+        fading = ((iteration + 10) / (iteration + 11)) ** _START_FADES
+        path.first_norm = path.first_norm * fading or path.norm
+        # From zero, the first step is the step size times the data term, which results approach.
+        if path.first_step and (result := each.mean(path.result_size**2) ** 0.5):
+            self._step_size = path.first_step / result
+
+    def load(
+        self,
+        gates: Gates,
+        path: SolverPath,
+        fit: Fit,
+        gain: Each,
+        share: Each,
+        fading: tuple[float, float],
+        norm: float,
+    ) -> Each:
+        """How much of the cap each blend would use.
+
+        `gain` is a share of the operator's `norm`. The inputs bear their `share` of the cap, and
+        `fading` multiplies it now and at the solve's end.
+        """
+        each, (now, at_end) = path.each, fading
+        stride = gates.blend_stride * share
+        cap = gates.gain * stride * path.norm * now * each.where(fit.several, 1.0, _UNBLENDED)
+        harm = 1.0 if self._step_size * norm < _SHORT_STEP else each.maximum(share, 1e-9) ** -3
+        error = (
+            fit.residual * each.maximum(gain, _LEAST_GAIN) * (1 + _IN_A_ROW * harm * path.run**2)
+        )
+        # Where rounding alone could fill the cap, any other result may change the solve's course.
+        shut = stride * at_end < ROUNDING / 2
+        return each.where(shut, np.inf, each.ratio(error, cap))
