@@ -251,7 +251,7 @@ class Election:
         if not old.members:
             chosen = self._choose(free, old.left_out, old.failures)
             if chosen and old.is_drained and self._record.saved and not self._can_solve(chosen):
-                return ReportLoss(self._record, _TOO_FEW, False)
+                return ReportLoss(self._record, _TOO_FEW, False, waited)
             if not chosen or (old.is_drained and not self._can_solve(chosen)):
                 return self._look_again()
         if self._record.saved:

@@ -138,7 +138,7 @@ class MakeOffer:
 
 @dataclass(frozen=True)
 class ReportLoss:
-    """Tell the user that saved tiles are out of reach. If it is `final`, stop the job."""
+    """Tell the user that saved tiles or needed nodes are away. If it is `final`, stop the job."""
 
     record: JobRecord
     text: str

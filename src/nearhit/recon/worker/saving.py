@@ -110,6 +110,8 @@ class Saving:
     @property
     def notice(self) -> str:
         """What the user should know about the saves, if anything."""
+        if self._regrouping and (self._idle.is_set() or self.was_busy_within(0)):
+            return ""  # it cancels other work, which is no cause for alarm
         return self._delay or self._guard.problem or self._saver.shortage
 
     @property
