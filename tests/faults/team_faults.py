@@ -67,16 +67,17 @@ def _drained(rig, *names):
     agents = [rig.processes[name] for name in names]
     for agent in agents:
         agent.terminate()
-    rig.wait(lambda: _leader_knows_of(rig, names), "the leader to hear of it", rule="drained")
+    rig.wait(lambda: _leaders_know_of(rig, names), "the leaders to hear of it", rule="drained")
     rig.release(1)
     rig.wait(lambda: all(agent.poll() == 0 for agent in agents), "their exit", rule="drained")
     if impatient := [name for name in names if "in vain" in rig.log(name).read_text()]:
         raise Broken("drained", f"{impatient} gave up waiting")
 
 
-def _leader_knows_of(rig, names):
-    heard = [event.nodes for event in rig.events("leaving") if event.epoch == rig.epoch()]
-    return {*names} & {*rig.team()} <= {name for nodes in heard for name in nodes}
+def _leaders_know_of(rig, names):
+    heard = {(e.job, e.epoch, name) for e in rig.history.of("leaving") for name in e.nodes}
+    latest = {e.job: e for e in sorted(rig.history.of("epoch"), key=lambda e: e.epoch)}.values()
+    return heard >= {(e.job, e.epoch, name) for e in latest for name in names if name in e.team}
 
 
 def _replace(rig, name):
