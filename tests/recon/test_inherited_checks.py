@@ -28,9 +28,7 @@ settling.examine = lambda *_: Verdict({axis}, 0.0)
 )
 def test_it_is_examined_again(tmp_path, monkeypatch, gate, listed, found_axis, refusal):
     def solve(**more):
-        return nearhit.reconstruct(
-            scan, out=tmp_path / "v.h5", rotation_axis="auto", **OPTIONS, **more
-        )
+        return nearhit.reconstruct(scan, out=tmp_path / "v.h5", **OPTIONS, **more)
 
     def interrupt(progress):
         if progress.saved_iteration:
