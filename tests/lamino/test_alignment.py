@@ -57,6 +57,13 @@ def test_shifts_are_found_to_a_tenth_of_a_pixel(changes):
     assert not doubt and np.std(shifts - simulator.shifts) < 0.1
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="only opposite views check one another")
+def test_the_wobble_of_an_untilted_wide_sample_is_found():
+    wide = {"phantom": "particles", "tilt": 0.0, "slices": 100, "sample_width": 1.5, "jitter": 2.0}
+    simulator = Simulator(Simulation(**BOARD | wide))
+    assert np.std(found(simulator)[0].shifts - simulator.shifts) < 0.2
+
+
 def test_shifts_are_those_on_a_rolled_detector():
     steady, shaky = (Simulator(Simulation(**BOARD, jitter=jitter)) for jitter in (0, 2))
     frames = moved(upright(steady.attenuation(), 64, -math.radians(4)), shaky.shifts)
