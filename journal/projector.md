@@ -19,3 +19,28 @@ The period along the rows sets the number of planes, and that along the columns 
 
 **Planes and spectra share memory.** A plane is wholly on the fine grid before its first sample is written, and the reverse. So each spectrum takes its plane's place.
 At 512²×128 that is 435 MB in place of 792.
+
+## Speed
+
+On four cores a third of a pair's time went between lines and frames, and each call started threads whose scratch was new. Three changes keep the results' bits:
+
+| Change | By itself, roughly, on a busy Xeon |
+|---|---|
+| `to_spectra` and `from_spectra` work in kept scratch, on batches that fit a core's cache | At 128, `to_spectra` went from about 21 to 13 ms a call. At 512, `from_spectra` went from 1.8 times its time to the same |
+| Lines are written where the plane was | Spares a pass of 0.26 ms beside a plane's 12 ms at 512 |
+| A process's projectors share one pool and one working array, which outlast the call | System time went from about 50 to 20 ms a core and call at 512 |
+
+`python -m benchmarks.projector 128 512 1024 --repeats 1`, three runs of each in turn on 32 cores of an AMD EPYC machine, in seconds for a pair:
+
+| Size | Before | After | FINUFFT, all six runs |
+|---|---|---|---|
+| 128 | 0.112 to 0.121 | 0.069 to 0.081 | 0.141 to 0.163 |
+| 512 | 1.60 to 1.87 | 1.53 to 1.66 | 1.15 to 1.30 |
+| 1024 | 5.62 to 5.98 | 5.13 to 5.65 | 4.88 to 5.45 |
+
+**The aim is missed.** The pair is 1.9 times as fast as FINUFFT's at 128, 0.7 times at 512 and 0.9 times at 1024. Only the gain at 128 is clear of the noise.
+On four cores of the Xeon the ratio at 512 was 1.4 to 2, so the pair scales worse than FINUFFT's.
+
+Two guesses were wrong. No large step holds the interpreter's lock. SciPy's FFT gives the same bits as NumPy's in about the same time.
+A third is untested: the grid is twice as fine as the plane, against FINUFFT's 1.25 times, so 32 threads have 2.6 times as much to keep in the shared caches.
+A coarser grid would cost accuracy or taps. Time each step on many cores before building one.
