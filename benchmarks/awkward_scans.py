@@ -16,7 +16,7 @@ from threadpoolctl import threadpool_limits
 from benchmarks import varied_scans
 from benchmarks.geometry_checks import verdict
 from benchmarks.varied_scans import VariedScan
-from nearhit.lamino.checks.examine import Given
+from nearhit.checks.geometry.examine import Given
 from nearhit.lamino.simulation.projector import Kind, shapes
 
 _DOSES = [300, 3000, 20000]

@@ -20,6 +20,7 @@ import numpy as np
 from threadpoolctl import threadpool_limits
 
 from benchmarks import geometry_checks, varied_scans
+from nearhit.checks.screening.screen import screen
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.simulation.projector import Kind, project, sample_rows, shapes
@@ -28,7 +29,6 @@ from nearhit.lamino.solver.beam_fit import KnownBeam
 from nearhit.scans import open_scan
 from nearhit.scans.mends import Mends
 from nearhit.scans.prepare.preparer import Preparer
-from nearhit.scans.screening.screen import screen
 from nearhit.scans.source import ScanSource
 
 HEIGHT, WIDTH, SLICES, VIEWS = 40, 64, 12, 96

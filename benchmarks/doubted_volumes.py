@@ -16,7 +16,7 @@ from scipy import fft, ndimage
 
 import nearhit
 from benchmarks.reuse.samples import PLAIN_SAMPLES, Case, simulator_of
-from nearhit.lamino.checks.unexplained import beyond_noise, check_explained
+from nearhit.checks.geometry.unexplained import beyond_noise, check_explained
 from nearhit.lamino.simulation.phantoms import PHANTOMS
 
 SOUND = {

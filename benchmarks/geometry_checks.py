@@ -25,9 +25,9 @@ from threadpoolctl import threadpool_limits
 import nearhit
 from benchmarks import layered_scans, varied_scans
 from benchmarks.exact import solve_padded
-from nearhit.lamino.checks.examine import Given, Verdict, examine
-from nearhit.lamino.checks.examiner import Examiner
-from nearhit.lamino.checks.sampling import Sampling
+from nearhit.checks.geometry.examine import Given, Verdict, examine
+from nearhit.checks.geometry.examiner import Examiner
+from nearhit.checks.geometry.sampling import Sampling
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.operators import spectra
 from nearhit.lamino.simulation import projector

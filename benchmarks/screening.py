@@ -18,11 +18,11 @@ import hdf5plugin
 import numpy as np
 
 from benchmarks import varied_scans
+from nearhit.checks.screening import screen as screening
+from nearhit.checks.screening.screen import screen
 from nearhit.errors import NearhitError
 from nearhit.scans import open_scan
 from nearhit.scans.mends import Mends
-from nearhit.scans.screening import screen as screening
-from nearhit.scans.screening.screen import screen
 from nearhit.scans.source import ScanSource
 
 _DARK = 100

@@ -8,7 +8,7 @@ from itertools import product
 import numpy as np
 
 from benchmarks import screening
-from nearhit.scans.screening import lost_frames
+from nearhit.checks.screening import lost_frames
 
 
 def a_fifth_of_the_beam_lost(scan):

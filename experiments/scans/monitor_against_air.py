@@ -13,9 +13,9 @@ import h5py
 import numpy as np
 
 from benchmarks import varied_scans
+from nearhit.checks.screening.screen import screen
 from nearhit.errors import NearhitError
 from nearhit.scans import open_scan
-from nearhit.scans.screening.screen import screen
 from nearhit.scans.source import ScanSource
 
 

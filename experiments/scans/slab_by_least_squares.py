@@ -12,9 +12,9 @@ import sys
 import numpy as np
 
 from benchmarks.geometry_checks import make, right_geometry
-from nearhit.lamino.checks.agreement import unit
-from nearhit.lamino.checks.depth import Focus, _Samples
-from nearhit.lamino.checks.spectra import Spectra
+from nearhit.checks.geometry.agreement import unit
+from nearhit.checks.geometry.depth import Focus, _Samples
+from nearhit.checks.geometry.spectra import Spectra
 
 DIRECTIONS, RIDGE = 12, 0.01
 

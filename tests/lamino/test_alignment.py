@@ -8,9 +8,9 @@ import numpy as np
 import pytest
 
 from nearhit import NearhitError
-from nearhit.lamino.alignment.plan import Plan
-from nearhit.lamino.alignment.search import find_shifts
-from nearhit.lamino.checks.sampling import binned_by
+from nearhit.alignment.plan import Plan
+from nearhit.alignment.search import find_shifts
+from nearhit.checks.geometry.sampling import binned_by
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.simulation.phantoms import volume_phantom
 from nearhit.lamino.simulation.projector import Kind, shapes

@@ -6,7 +6,7 @@ import pytest
 from benchmarks import plain_scans, varied_scans
 from benchmarks.awkward_scans import opaque, outcome, plate
 from benchmarks.geometry_checks import verdict
-from nearhit.lamino.checks.examine import Given
+from nearhit.checks.geometry.examine import Given
 from nearhit.lamino.simulation.projector import Kind, shapes
 from tests.lamino.open_cases import asked_for, still
 from tests.lamino.test_examine import balls

@@ -5,7 +5,7 @@ import pytest
 
 from benchmarks import geometry_checks, varied_scans
 from benchmarks.geometry_checks import verdict
-from nearhit.lamino.checks.examine import Given
+from nearhit.checks.geometry.examine import Given
 from nearhit.lamino.simulation import projector
 from nearhit.lamino.simulation.projector import Kind, shapes
 from tests.lamino.open_cases import asked_for, still

@@ -7,8 +7,8 @@ from scipy.ndimage import gaussian_filter
 
 from benchmarks import layered_scans, plain_scans, varied_scans
 from benchmarks.geometry_checks import right_geometry, verdict
-from nearhit.lamino.checks.examine import Given
-from nearhit.lamino.checks.sampling import Sampling
+from nearhit.checks.geometry.examine import Given
+from nearhit.checks.geometry.sampling import Sampling
 from nearhit.lamino.simulation import projector
 from nearhit.lamino.simulation.projector import Kind, shapes
 from nearhit.scans.opening import open_files

@@ -8,7 +8,7 @@ import pytest
 
 from benchmarks import layered_scans, plain_scans, varied_scans
 from benchmarks.geometry_checks import right_geometry, verdict
-from nearhit.lamino.checks.examine import Given
+from nearhit.checks.geometry.examine import Given
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.simulation import projector
 from nearhit.lamino.simulation.projector import Kind, shapes

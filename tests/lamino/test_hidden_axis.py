@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from nearhit.lamino.checks.examine import Given
+from nearhit.checks.geometry.examine import Given
 from nearhit.lamino.simulation.projector import Kind, shapes
 from tests.lamino.test_examine import TURN, balls, seen, verdict
 

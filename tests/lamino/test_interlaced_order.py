@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from benchmarks import varied_scans
-from nearhit.lamino.checks.examine import Given
+from nearhit.checks.geometry.examine import Given
 from nearhit.lamino.simulation.projector import Kind, project, shapes
 from tests.lamino.test_examine import TURN, balls, seen, sheet, verdict
 

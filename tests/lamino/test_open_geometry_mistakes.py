@@ -6,7 +6,7 @@ from scipy.ndimage import gaussian_filter
 
 from benchmarks import plain_scans, varied_scans
 from benchmarks.geometry_checks import make, right_geometry, tilt, verdict
-from nearhit.lamino.checks.examine import Given
+from nearhit.checks.geometry.examine import Given
 from nearhit.lamino.simulation.projector import Kind, project, shapes
 from tests.lamino.test_examine import TURN, balls
 

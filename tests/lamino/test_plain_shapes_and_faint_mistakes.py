@@ -5,9 +5,9 @@ import pytest
 
 from benchmarks import layered_scans, plain_scans, varied_scans
 from benchmarks.geometry_checks import make, right_geometry, verdict
-from nearhit.lamino.checks.examine import Given
-from nearhit.lamino.checks.order import repeats_out_of_step
-from nearhit.lamino.checks.sampling import Sampling
+from nearhit.checks.geometry.examine import Given
+from nearhit.checks.geometry.order import repeats_out_of_step
+from nearhit.checks.geometry.sampling import Sampling
 from nearhit.lamino.simulation import projector
 
 

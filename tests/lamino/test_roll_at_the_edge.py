@@ -5,7 +5,7 @@ import pytest
 
 from benchmarks import varied_scans
 from benchmarks.geometry_checks import verdict
-from nearhit.lamino.checks.examine import Given
+from nearhit.checks.geometry.examine import Given
 from nearhit.lamino.simulation.projector import Kind, shapes
 
 TURN = np.arange(160) * 2.25

@@ -9,9 +9,9 @@ from scipy.ndimage import gaussian_filter
 
 from benchmarks import plain_scans
 from benchmarks.geometry_checks import make, right_geometry, verdict
-from nearhit.lamino.checks.examine import Given
-from nearhit.lamino.checks.refit import Refit
-from nearhit.lamino.checks.second_look import SecondLook, Where
+from nearhit.checks.geometry.examine import Given
+from nearhit.checks.geometry.refit import Refit
+from nearhit.checks.geometry.second_look import SecondLook, Where
 from nearhit.lamino.simulation.projector import Kind, project, shapes
 from tests.lamino.open_cases import still
 from tests.lamino.test_examine import TURN, balls, seen

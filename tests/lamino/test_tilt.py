@@ -4,9 +4,9 @@ import numpy as np
 import pytest
 
 from benchmarks import varied_scans
-from nearhit.lamino.checks.agreement import lowest
-from nearhit.lamino.checks.tilt.curve import tilt_misfits
-from nearhit.lamino.checks.tilt.rim import rim_tilt
+from nearhit.checks.geometry.agreement import lowest
+from nearhit.checks.geometry.tilt.curve import tilt_misfits
+from nearhit.checks.geometry.tilt.rim import rim_tilt
 from nearhit.lamino.simulation import projector
 from nearhit.lamino.simulation.projector import Kind, shapes
 

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from benchmarks.geometry_checks import make, right_geometry, verdict
-from nearhit.lamino.checks.examine import Given
+from nearhit.checks.geometry.examine import Given
 from nearhit.lamino.simulation.projector import Kind, shapes
 from tests.lamino.open_cases import still
 from tests.lamino.test_examine import TURN, seen

@@ -3,9 +3,9 @@
 import numpy as np
 import pytest
 
-from nearhit.lamino.checks.examine import Given
-from nearhit.lamino.checks.sampling import Sampling
-from nearhit.lamino.checks.span import stretch
+from nearhit.checks.geometry.examine import Given
+from nearhit.checks.geometry.sampling import Sampling
+from nearhit.checks.geometry.span import stretch
 from nearhit.lamino.simulation.projector import Kind, shapes
 from tests.lamino.open_cases import still
 from tests.lamino.test_examine import balls, seen, verdict

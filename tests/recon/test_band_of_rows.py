@@ -4,9 +4,9 @@ import numpy as np
 import pytest
 
 from nearhit import NearhitError
-from nearhit.lamino.checks.examine import Given
-from nearhit.lamino.checks.sampling import Sampling
-from nearhit.lamino.checks.second_look import SecondLook, Where
+from nearhit.checks.geometry.examine import Given
+from nearhit.checks.geometry.sampling import Sampling
+from nearhit.checks.geometry.second_look import SecondLook, Where
 from tests.lamino.open_cases import still
 from tests.lamino.test_examine import TURN, balls, seen, verdict
 from tests.recon.test_geometry import solve, write

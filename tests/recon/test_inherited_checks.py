@@ -16,7 +16,7 @@ from tests.recon.test_last_steps import at_start
 
 OPTIONS = {"lamino_angle": TILT, "slices": 16, "iterations": 60, "no_cache": True, "nodes": 2}
 LACKS_THE_CHECKS = """
-from nearhit.lamino.checks.examine import Verdict
+from nearhit.checks.geometry.examine import Verdict
 from nearhit.recon.worker import settling
 settling.examine = lambda *_: Verdict({axis}, 0.0)
 """

@@ -9,10 +9,10 @@ import pytest
 
 import nearhit
 from nearhit import NearhitError
+from nearhit.checks.screening import screen as screening
 from nearhit.recon.command import new_job, same_request
 from nearhit.scans import frames, open_scan
 from nearhit.scans import scan as scans
-from nearhit.scans.screening import screen as screening
 from nearhit.scans.source import ScanSource
 from tests.recon.jobs import TILT, distance, read
 from tests.scans.making import write_tiffs

@@ -14,12 +14,12 @@ import psutil
 import pytest
 
 import nearhit
+from nearhit.checks.geometry.examine import Given, examine
+from nearhit.checks.geometry.examiner import Examiner
+from nearhit.checks.geometry.sampling import Sampling
 from nearhit.cluster.launch import local
 from nearhit.engine.budget import STREAMED_COPIES
 from nearhit.errors import NearhitError
-from nearhit.lamino.checks.examine import Given, examine
-from nearhit.lamino.checks.examiner import Examiner
-from nearhit.lamino.checks.sampling import Sampling
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.simulation import projector
 from nearhit.lamino.solver.survey import wide_grid

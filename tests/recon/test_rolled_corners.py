@@ -9,8 +9,8 @@ import numpy as np
 import pytest
 from scipy.ndimage import affine_transform, gaussian_filter
 
+from nearhit.checks.geometry.roll import corners_to_fill
 from nearhit.errors import NearhitError
-from nearhit.lamino.checks.roll import corners_to_fill
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.simulation import projector
 from nearhit.recon.job.memory import MemoryNeeds

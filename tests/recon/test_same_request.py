@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from nearhit.checks.screening.screen import screen
 from nearhit.cluster.handle import Cluster
 from nearhit.engine.problem import Problem
 from nearhit.lamino import geometry
@@ -23,7 +24,6 @@ from nearhit.scans import open_scan
 from nearhit.scans import scan as scans
 from nearhit.scans.content import content
 from nearhit.scans.mends import LeftOut, Mends
-from nearhit.scans.screening.screen import screen
 from nearhit.scans.source import ScanSource
 from nearhit.state.ledger import Ledger, list_jobs
 from tests.recon.jobs import TILT, simulate

@@ -8,9 +8,9 @@ import h5py
 import numpy as np
 import tifffile
 
+from nearhit.checks.screening.screen import screen
 from nearhit.scans import open_scan
 from nearhit.scans.prepare.preparer import Preparer
-from nearhit.scans.screening.screen import screen
 from nearhit.scans.source import ScanSource
 from nearhit.scans.volumes import staging, writing
 

@@ -5,9 +5,9 @@ from contextlib import suppress
 import numpy as np
 import pytest
 
+from nearhit.checks.screening.screen import screen
 from nearhit.errors import NearhitError
 from nearhit.scans import open_scan
-from nearhit.scans.screening.screen import screen
 from nearhit.scans.source import ScanSource
 from tests.scans.making import Made, write_exchange
 

@@ -7,10 +7,10 @@ import numpy as np
 import pytest
 
 from nearhit import NearhitError
+from nearhit.checks.instrument import as_listed, corrected
 from nearhit.lamino.simulation.scan import Simulation, Simulator
 from nearhit.lamino.simulation.scan_file import write_scan
 from nearhit.scans import open_scan
-from nearhit.scans.instrument import as_listed, corrected
 from nearhit.scans.mends import Mends
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.source import ScanSource

@@ -10,14 +10,14 @@ import numpy as np
 import pytest
 
 from benchmarks import varied_scans
+from nearhit.checks.screening import lost_frames, seams
+from nearhit.checks.screening import screen as screening
+from nearhit.checks.screening.screen import screen
 from nearhit.errors import NearhitError
 from nearhit.scans import open_scan
 from nearhit.scans.frames import Frames
 from nearhit.scans.mends import Mends
 from nearhit.scans.prepare.preparer import Preparer
-from nearhit.scans.screening import lost_frames, seams
-from nearhit.scans.screening import screen as screening
-from nearhit.scans.screening.screen import screen
 from nearhit.scans.source import ScanSource
 from tests.scans.making import Made, write_exchange
 

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 import tifffile
 
+from nearhit.checks.screening.screen import screen
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.solver import margin
@@ -11,7 +12,6 @@ from nearhit.lamino.solver.beam_fit import KnownBeam
 from nearhit.scans import open_scan
 from nearhit.scans.mends import Mends
 from nearhit.scans.prepare.preparer import Preparer
-from nearhit.scans.screening.screen import screen
 from nearhit.scans.source import ScanSource
 from tests.scans.making import Made, write_exchange
 from tests.scans.test_screening import (

@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 
 from benchmarks import bar_scans, plain_scans, varied_scans
+from nearhit.checks.screening import screen as screening
 from nearhit.errors import NearhitError
 from nearhit.scans.mends import Mends
-from nearhit.scans.screening import screen as screening
 from tests.scans.making import write_exchange
 from tests.scans.test_screening import COUNT, TRUTH, WIDTH, mends_of, scan_with, write_keyed
 from tests.scans.test_screening_arcs import TIME, errors, offset, wide_scan

@@ -7,9 +7,9 @@ import pytest
 
 from benchmarks import screening as planted
 from benchmarks import varied_scans
+from nearhit.checks.screening import lost_frames
+from nearhit.checks.screening import screen as screening
 from nearhit.errors import NearhitError
-from nearhit.scans.screening import lost_frames
-from nearhit.scans.screening import screen as screening
 from tests.scans.making import Made, write_exchange
 from tests.scans.test_screening import (
     COUNT,

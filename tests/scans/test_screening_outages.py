@@ -5,12 +5,12 @@ import numpy as np
 import pytest
 
 from benchmarks import bar_scans, varied_scans
+from nearhit.checks.screening import screen as screening
+from nearhit.checks.screening import sweep
 from nearhit.errors import NearhitError
 from nearhit.lamino.simulation import projector
 from nearhit.scans import scan as scans
 from nearhit.scans.mends import Mends
-from nearhit.scans.screening import screen as screening
-from nearhit.scans.screening import sweep
 from tests.scans.making import Made, write_exchange
 from tests.scans.test_screening import COUNT, DARK, HEIGHT, TRUTH, WIDTH, mends_of, scan_with
 from tests.scans.test_screening_arcs import TIME, wide_scan

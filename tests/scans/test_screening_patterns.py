@@ -3,10 +3,10 @@
 import numpy as np
 import pytest
 
+from nearhit.checks.screening.screen import screen
 from nearhit.errors import NearhitError
 from nearhit.scans import open_scan
 from nearhit.scans.mends import Mends
-from nearhit.scans.screening.screen import screen
 from nearhit.scans.source import ScanSource
 from tests.scans.making import write_exchange
 from tests.scans.test_screening import (

@@ -6,13 +6,13 @@ import msgspec
 import numpy as np
 import pytest
 
+from nearhit.checks.screening import screen as screening
+from nearhit.checks.screening.screen import screen
 from nearhit.errors import NearhitError
 from nearhit.scans import open_scan
 from nearhit.scans.mends import Mends
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.prepare.stripes import remove_stripes
-from nearhit.scans.screening import screen as screening
-from nearhit.scans.screening.screen import screen
 from nearhit.scans.source import ScanSource
 from tests.scans.making import write_exchange
 from tests.scans.test_screening import (

@@ -2,10 +2,10 @@
 
 import pytest
 
+from nearhit.checks.screening import screen as screening
+from nearhit.checks.summary import summarise
 from nearhit.scans import open_scan
-from nearhit.scans.screening import screen as screening
 from nearhit.scans.source import ScanSource
-from nearhit.scans.summary import summarise
 from tests.scans.making import write_exchange
 from tests.scans.test_screening import mends_of, scan_with
 

@@ -6,13 +6,13 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 from numpy.typing import ArrayLike
 
+from nearhit.alignment.plan import Plan
 from nearhit.arrays.blas import one_blas_thread
 from nearhit.arrays.geometry import Geometry
 from nearhit.checking import BadArgument, finite_stack, number
+from nearhit.checks.geometry.sampling import binned_by
 from nearhit.cluster.resources import machine_cores
 from nearhit.errors import NearhitError
-from nearhit.lamino.alignment.plan import Plan
-from nearhit.lamino.checks.sampling import binned_by
 from nearhit.lamino.solver.grid import solved_geometry
 from nearhit.lamino.solver.survey import Survey, survey, views_to_survey
 from nearhit.parallel import parallel_map
@@ -91,7 +91,7 @@ def find_shifts(frames: ArrayLike, geometry: Geometry) -> np.ndarray:
 
 def shifts_left(frames: Frames) -> np.ndarray:
     """Those that remain after the frames' chain."""
-    from nearhit.lamino.alignment import search  # SciPy is slow to import
+    from nearhit.alignment import search  # SciPy is slow to import
 
     g = frames.geometry
     angles, slab = np.radians(g.angles), (g.slices, 0)

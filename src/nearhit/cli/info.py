@@ -15,8 +15,8 @@ def info(
     as_json: Annotated[bool, typer.Option("--json", help="Print JSON, with every angle.")] = False,
 ) -> None:
     """Show what a scan holds, as `recon` would read it with the same options."""
+    from nearhit.checks.summary import describe, summarise
     from nearhit.recon.job.synthetic import open_any
-    from nearhit.scans.summary import describe, summarise
 
     with open_any(source) as scan:
         summary = summarise(scan)

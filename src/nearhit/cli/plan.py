@@ -140,9 +140,9 @@ def _views(
     Last comes the source with its mends. A shape means an even turn, and no gaps.
     """
     if source and not shape:
+        from nearhit.checks.instrument import corrected
         from nearhit.recon.job.synthetic import open_any
         from nearhit.recon.start.gaps import wide_share
-        from nearhit.scans.instrument import corrected
         from nearhit.scans.prepare.preparer import Preparer
 
         with open_any(source) as opened:

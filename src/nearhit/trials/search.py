@@ -13,6 +13,7 @@ import msgspec
 import numpy as np
 import psutil
 
+from nearhit.checks.instrument import corrected
 from nearhit.errors import NearhitError, check_recordable
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.operators.fbp import angle_weights
@@ -22,7 +23,6 @@ from nearhit.recon.job.options import given_column
 from nearhit.recon.job.slab_rows import rows_as_binned
 from nearhit.recon.job.synthetic import open_any
 from nearhit.recon.queue.capacity import check_thickness
-from nearhit.scans.instrument import corrected
 from nearhit.scans.prepare.preparer import Preparer, rows_mixed
 from nearhit.scans.prepare.stripes import remove_stripes
 from nearhit.scans.scan import Scan

@@ -4,9 +4,9 @@ from concurrent.futures import Executor
 
 import numpy as np
 
-from nearhit.lamino.checks.agreement import lowest
-from nearhit.lamino.checks.ranking import EFFORT, Ranker, Ranking
-from nearhit.lamino.checks.sampling import Sampling
+from nearhit.checks.geometry.agreement import lowest
+from nearhit.checks.geometry.ranking import EFFORT, Ranker, Ranking
+from nearhit.checks.geometry.sampling import Sampling
 from nearhit.parallel import parallel_map
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.scan import Scan

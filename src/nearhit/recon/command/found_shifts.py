@@ -5,9 +5,9 @@ from pathlib import Path
 import numpy as np
 
 from nearhit import outputs
+from nearhit.checks.instrument import as_listed
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.run_report import RunReport
-from nearhit.scans.instrument import as_listed
 from nearhit.scans.read.shift_text import shifts_text
 from nearhit.scans.scan import Scan
 

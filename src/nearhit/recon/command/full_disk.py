@@ -41,6 +41,7 @@ def _is_full(folder: Path) -> bool:
 def _cancel_own_jobs(cluster: Cluster, source: ScanSource, options: Options) -> None:
     """A command that is refused for its scan, options or outputs deletes nothing."""
     # Imported only now, since they would delay the start of the nodes.
+    from nearhit.checks.instrument import corrected
     from nearhit.engine.error_limits import check_tv_weights
     from nearhit.recon.command.make_job import make_job
     from nearhit.recon.command.report_place import check_report
@@ -48,7 +49,6 @@ def _cancel_own_jobs(cluster: Cluster, source: ScanSource, options: Options) -> 
     from nearhit.recon.job.migration import FAULTS
     from nearhit.recon.job.synthetic import open_any
     from nearhit.recon.queue import capacity, endings
-    from nearhit.scans.instrument import corrected
     from nearhit.scans.volumes.target import check_replaceable
     from nearhit.state.ledger import list_jobs
 

@@ -5,11 +5,11 @@ from importlib.metadata import version
 import msgspec
 import numpy as np
 
+from nearhit.alignment.plan import Plan
 from nearhit.cache.policy.gates import DEFAULT_TOLERANCE
 from nearhit.engine.partition import tile_count
 from nearhit.engine.problem import Problem
 from nearhit.errors import NearhitError
-from nearhit.lamino.alignment.plan import Plan
 from nearhit.lamino.geometry import default_slices, make_geometry
 from nearhit.lamino.solver import survey
 from nearhit.recon.command.same_request import named

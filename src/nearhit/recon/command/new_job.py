@@ -4,6 +4,7 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 
+from nearhit.checks.instrument import corrected
 from nearhit.cluster.membership.member import Member
 from nearhit.errors import NearhitError
 from nearhit.recon.command import (
@@ -17,7 +18,6 @@ from nearhit.recon.job.spec import Identity, JobSpec
 from nearhit.recon.queue.capacity import (
     check_thickness,
 )
-from nearhit.scans.instrument import corrected
 from nearhit.scans.mends import Mends
 from nearhit.scans.scan import Scan
 

@@ -13,13 +13,13 @@ import numpy as np
 from msgspec.structs import asdict
 
 from nearhit.cache.policy.gates import DEFAULT_TOLERANCE
+from nearhit.checks.instrument import given_shifts, phase_filter
 from nearhit.lamino.solver.survey import DEFAULT_WEIGHTING
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.job.spec import Identity, digest
 from nearhit.scans.content import added, content_part
 from nearhit.scans.frames import in_threads
-from nearhit.scans.instrument import given_shifts, phase_filter
 from nearhit.scans.mends import Mends
 from nearhit.scans.scan import Scan
 from nearhit.scans.source import ScanSource

@@ -6,14 +6,14 @@ from typing import NamedTuple
 
 import numpy as np
 
+from nearhit.alignment.plan import Plan
 from nearhit.backends.cpu import state
 from nearhit.cache.local.codes import WHOLE, code_bytes, kept_bytes
 from nearhit.cache.split.owed import owed_bytes
+from nearhit.checks.geometry.sampling import Sampling, is_arc
 from nearhit.engine.budget import BATCH_BYTES, STREAMED_COPIES, WINDOWS_AHEAD, Budget, Threads
 from nearhit.engine.partition import tile_count
 from nearhit.errors import NearhitError
-from nearhit.lamino.alignment.plan import Plan
-from nearhit.lamino.checks.sampling import Sampling, is_arc
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.native.fft import fast_length
 from nearhit.lamino.operators.planes import Planes, piece_width

@@ -9,12 +9,12 @@ from typing import NamedTuple
 
 import msgspec
 
+from nearhit.checks.geometry.roll import can_fill_corners, corners_to_fill
 from nearhit.cluster.handle import Cluster, Member
 from nearhit.cluster.resources import machine_identity, machine_memory
 from nearhit.engine.budget import Budget
 from nearhit.engine.error_limits import starts_narrow
 from nearhit.errors import NearhitError
-from nearhit.lamino.checks.roll import can_fill_corners, corners_to_fill
 from nearhit.lamino.geometry import Geometry
 from nearhit.recon.job.memory import Instrument, MemoryNeeds, size_text
 from nearhit.recon.job.spec import JobSpec

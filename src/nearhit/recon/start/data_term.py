@@ -7,8 +7,8 @@ import numpy as np
 from nearhit.backends.cpu.backend import CpuBackend
 from nearhit.backends.cpu.data_term import DataTerm
 from nearhit.backends.cpu.refill import Distrust
+from nearhit.checks.geometry.roll import corners_to_fill
 from nearhit.engine.iteration import Refill
-from nearhit.lamino.checks.roll import corners_to_fill
 from nearhit.lamino.solver import margin
 from nearhit.lamino.solver.misfit import Probe
 from nearhit.recon.job.findings import Findings

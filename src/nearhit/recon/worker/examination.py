@@ -16,10 +16,10 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from nearhit.alignment.plan import Plan
+from nearhit.checks.geometry.examiner import Examiner, Task
+from nearhit.checks.geometry.sampling import Sampling, binned_by
 from nearhit.cluster.handle import Cluster, Member
-from nearhit.lamino.alignment.plan import Plan
-from nearhit.lamino.checks.examiner import Examiner, Task
-from nearhit.lamino.checks.sampling import Sampling, binned_by
 from nearhit.libc import trim_heaps
 from nearhit.parallel import parallel_map, split
 from nearhit.recon.job.findings import Findings

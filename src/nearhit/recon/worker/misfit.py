@@ -7,10 +7,10 @@ import numpy as np
 
 from nearhit.backends.cpu.backend import CpuBackend
 from nearhit.backends.cpu.measuring import project_columns, share_of_zeros
+from nearhit.checks.geometry.floor import check_floor
+from nearhit.checks.geometry.shaking import shaking_notice
+from nearhit.checks.geometry.unexplained import check_explained, pixel_noise
 from nearhit.cluster.registry.base import RegistryUnavailable
-from nearhit.lamino.checks.floor import check_floor
-from nearhit.lamino.checks.shaking import shaking_notice
-from nearhit.lamino.checks.unexplained import check_explained, pixel_noise
 from nearhit.lamino.solver.misfit import Probe
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.spec import JobSpec

@@ -6,13 +6,13 @@ from concurrent.futures import Executor
 import numpy as np
 from msgspec.structs import replace
 
+from nearhit.alignment.plan import Plan
+from nearhit.checks.geometry.examine import Given, examine
+from nearhit.checks.geometry.examiner import Ask
+from nearhit.checks.geometry.finding import Finding
+from nearhit.checks.geometry.sampling import Sampling, usual_step
 from nearhit.cluster.handle import Cluster, Member
 from nearhit.errors import NearhitError
-from nearhit.lamino.alignment.plan import Plan
-from nearhit.lamino.checks.examine import Given, examine
-from nearhit.lamino.checks.examiner import Ask
-from nearhit.lamino.checks.finding import Finding
-from nearhit.lamino.checks.sampling import Sampling, usual_step
 from nearhit.lamino.geometry import default_slices, is_full_turn, missing_arc
 from nearhit.recon.job.records import JobRecords
 from nearhit.recon.job.spec import JobSpec, Request, Settled
@@ -34,7 +34,7 @@ def align(
     check: Callable[[], None],
 ) -> ShiftTable:
     """The shifts that the copies show, on top of those given. Raises if the job must stop."""
-    from nearhit.lamino.alignment.search import find_shifts  # SciPy is slow to import
+    from nearhit.alignment.search import find_shifts  # SciPy is slow to import
 
     asked, g = spec.request, spec.problem.geometry
     axis, roll = asked.axis is not None, asked.roll is not None

@@ -1,0 +1,109 @@
+"""Every view's shift, by projection matching from coarse to fine.
+
+A few hundred binned views are aligned with one another. The rest are then matched to the volumes
+that those gave. A view has thousands of pixels, so its shift is found to a small part of one.
+"""
+
+import math
+from collections.abc import Callable, Iterator
+from concurrent.futures import Executor
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from nearhit.alignment.matching import RESOLUTION, Model, is_negligible
+from nearhit.alignment.plan import Plan
+from nearhit.checks.geometry.examine import Given, Verdict, examine
+from nearhit.checks.geometry.examiner import Examiner
+from nearhit.checks.geometry.sampling import Sampling, binned_by
+from nearhit.lamino.geometry import Geometry
+from nearhit.lamino.rigid_moves import without_rigid_moves
+from nearhit.parallel import parallel_map
+from nearhit.stages.shifts import moved
+
+_SETTLED, _ROUGHLY_SETTLED = 0.004, 0.012  # pixels of a copy: the finest, and the others
+_MOST_ROUNDS = 24
+_AXIS_COLUMNS = 40  # on a copy so narrow, jitter doesn't hide the axis
+
+
+class Found(NamedTuple):
+    shifts: np.ndarray
+    """`[view, 2]` in the scan's pixels, along columns and rows. All zero for a steady stage."""
+    doubt: str
+    """Any reason not to trust them."""
+
+
+def find_shifts(
+    plan: Plan,
+    scan: Geometry,
+    copies: Iterator[np.ndarray],
+    pool: Executor,
+    *,
+    knows_axis: bool = True,
+    knows_roll: bool = True,
+    check: Callable[[], None] = lambda: None,
+) -> Found:
+    """`copies` gives the frames of each of the plan's `batches`, binned by its `factor`.
+
+    The shifts leave the sample where it is on average. If `scan` has the axis that the user gave,
+    they put the axis there, and otherwise they leave that too where it is on average.
+    """
+    finest, angles = next(copies), plan.angles[plan.views]
+    if not knows_axis:
+        level = next((n for n in plan.levels if plan.shape[1] // n >= _AXIS_COLUMNS), 1)
+        given = Given(math.degrees(scan.tilt), roll=math.degrees(scan.roll))
+        if (axis := _examined(_binned(finest, level, pool), angles, given, pool).axis) is not None:
+            scan = replace(scan, axis=(axis + 0.5) * level * plan.factor - 0.5)
+
+    models: dict[int, Model] = {}
+    shifts = np.zeros((len(plan.angles), 2))  # in pixels of the finest copy
+    change = math.inf
+    for level in plan.levels:
+        frames, start = _binned(finest, level, pool), shifts[plan.views] / level
+        if level == 1 and not knows_roll:
+            verdict = _examined(moved(frames, -start), angles, Given(math.degrees(scan.tilt)), pool)
+            scan = replace(scan, roll=math.radians(verdict.roll))
+            start = _turned(start, -scan.roll)
+        model = Model(plan.geometry(scan, level), pool)
+        limit = _SETTLED if level == 1 else _ROUGHLY_SETTLED
+        # Fine detail alone may repeat, so it can show that views haven't moved but not how far.
+        only_looks = level == 1 < len(plan.levels) and not models
+        if fitted := model.fit(frames, start, limit, 1 if only_looks else _MOST_ROUNDS, check):
+            models[level], shifts[plan.views], change = model, fitted[0] * level, fitted[1]
+    del finest, frames
+    for views, copy in zip(plan.batches()[1:], copies, strict=True):
+        for level, model in models.items():
+            frames = _binned(copy, level, pool)
+            shifts[views] = model.match(frames, plan.angles[views], shifts[views] / level) * level
+
+    shifts = without_rigid_moves(shifts, plan.angles, scan.tilt, keep_axis=knows_axis)
+    doubt = ""
+    if 1 not in models:
+        doubt = "they share no detail"
+    elif is_negligible(shifts / (1 + only_looks)):
+        shifts[:] = 0
+    elif only_looks:
+        doubt = "they have moved, but share only fine detail, which a regular sample repeats"
+    elif change > RESOLUTION:
+        doubt = "their shifts don't settle"
+    return Found(_turned(shifts, scan.roll) * plan.factor, doubt)
+
+
+def _binned(frames: np.ndarray, level: int, pool: Executor) -> np.ndarray:
+    if level == 1:
+        return frames
+    return np.array(parallel_map(lambda frame: binned_by(frame, level), frames, pool), np.float32)
+
+
+def _examined(frames: np.ndarray, angles: np.ndarray, given: Given, pool: Executor) -> Verdict:
+    """Only for its axis and roll. The checks judge the scan once it is aligned."""
+    sampling = Sampling(angles, *frames.shape[1:])
+    copy = np.array([sampling.shrink(frame) for frame in frames[sampling.views]])
+    return examine(sampling, given, Examiner(sampling, copy, pool).do)
+
+
+def _turned(shifts: np.ndarray, roll: float) -> np.ndarray:
+    """From an upright detector to one with this roll."""
+    sin, cos = math.sin(roll), math.cos(roll)
+    return shifts @ np.array([[cos, sin], [-sin, cos]])

@@ -1,0 +1,1 @@
+"""Checks of a scan: screening of its frames, and examination of its geometry."""

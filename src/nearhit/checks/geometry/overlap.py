@@ -1,0 +1,146 @@
+"""An untilted turn's axis and roll, from the columns that opposite views share, however few.
+
+The spectra's window fades out most of what views share about an axis near the detector's edge.
+"""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from nearhit.checks.geometry.agreement import lowest
+from nearhit.checks.geometry.outline import Estimate
+from nearhit.checks.geometry.sampling import is_arc, nearest, usual_step
+
+_MIRRORED = 0.25  # the most misfit of columns that are each other's mirror image
+_RIVAL = 3.0  # how much more every other axis must have
+_ALIKE, _LEAD = 0.5, 1.5  # the same, to begin a fit that then gives its own error
+_MOST_VIEWS = 24
+_BANDS = 16  # of rows, each of which meets a leaning axis at a column of its own
+_MOST_ROLL = math.radians(8)
+_BLUR = 1.0  # pixels; interpolation would smooth sharper noise under some geometries only
+_RIM = 1.5  # pixels, in which the blur reaches past the detector
+_STEPS = 6
+_BIAS = 0.03  # pixels, at the corners of the shared part
+_SURE = 4.0  # standard errors
+
+
+class Lean(NamedTuple):
+    """A roll and its standard error in degrees, and the axis in columns of the views."""
+
+    roll: float
+    error: float
+    axis: float
+
+    def rules_out(self, roll: float) -> bool:
+        return abs(roll - self.roll) > _SURE * self.error
+
+
+def overlap_axis(views: np.ndarray, angles: np.ndarray) -> Estimate | None:
+    """That of an upright axis."""
+    if (facing := _facing(views, angles)) is None:
+        return None
+    misfits = _misfits(_sums(*facing))
+    axis = lowest(np.arange(len(misfits)) / 2, misfits)
+    return Estimate(axis, 0.05) if _stands_out(misfits, _MIRRORED, _RIVAL) else None
+
+
+def overlap_lean(views: np.ndarray, angles: np.ndarray, row: float) -> Lean | None:
+    """With the axis as it crosses this `row`."""
+    if (facing := _facing(views, angles)) is None:
+        return None
+    from scipy import ndimage  # slow to import
+
+    for view in (*facing[0], *facing[1]):
+        view[:] = ndimage.gaussian_filter(view, _BLUR)
+    bands = np.array_split(np.arange(views.shape[1]), min(_BANDS, views.shape[1]))
+    sums = [_sums(*(each[:, band] for each in facing)) for band in bands]
+    heights = np.array([band.mean() for band in bands]) - row
+    doubled = np.arange(sums[0].shape[1])
+
+    def misfits(roll: float) -> np.ndarray:
+        total = np.zeros(sums[0].shape)
+        for band, height in zip(sums, heights, strict=True):
+            at = doubled - 2 * height * math.tan(roll)
+            total += [np.interp(at, doubled, each, 0, 0) for each in band]
+        return _misfits(total)
+
+    steps = math.ceil(_MOST_ROLL * views.shape[1])
+    curves = {roll: misfits(roll) for roll in np.linspace(-1, 1, 2 * steps + 1) * _MOST_ROLL}
+    roll = min(curves, key=lambda each: curves[each].min())
+    if not _stands_out(curves[roll], _ALIKE, _LEAD):
+        return None
+    return _refined(*facing, complex(curves[roll].argmin() / 2, row), roll)
+
+
+def _facing(views: np.ndarray, angles: np.ndarray) -> tuple[np.ndarray, np.ndarray] | None:
+    """What moves in some of the views, and in their opposites."""
+    # Where two views are equally near the opposite angle, take each side in turn.
+    nudge = 1e-7 * (-1) ** np.arange(len(angles))
+    opposite, off = nearest(angles, angles + np.pi + nudge)
+    facing = np.flatnonzero(off <= usual_step(angles))
+    if is_arc(angles) or not len(facing):
+        return None
+    facing, still = facing[:: math.ceil(len(facing) / _MOST_VIEWS)], views.mean(axis=0)
+    return views[facing] - still, views[opposite[facing]] - still
+
+
+def _sums(one: np.ndarray, other: np.ndarray) -> np.ndarray:
+    """The products and the powers of the columns that face each other, by twice the axis."""
+    width = one.shape[2]
+    one, other = one.reshape(-1, width), other.reshape(-1, width)
+    powers = np.add.outer(*(np.einsum("ij,ij->j", each, each) for each in (one, other)))
+    # Columns i and j are mirror images about the axis (i + j) / 2.
+    doubled = np.add.outer(np.arange(width), np.arange(width)).ravel()
+    return np.array([np.bincount(doubled, each.ravel()) for each in (one.T @ other, powers)])
+
+
+def _misfits(sums: np.ndarray) -> np.ndarray:
+    return np.asarray(1 - 2 * sums[0] / (sums[1] + 1e-30))
+
+
+def _stands_out(misfits: np.ndarray, most: float, lead: float) -> bool:
+    best = int(misfits.argmin())
+    dips = np.flatnonzero((misfits[1:-1] < misfits[:-2]) & (misfits[1:-1] <= misfits[2:])) + 1
+    rival = misfits[dips[abs(dips - best) > 4]].min(initial=1)
+    return bool(best in dips and misfits[best] <= min(most, rival / lead))
+
+
+def _refined(one: np.ndarray, other: np.ndarray, pivot: complex, roll: float) -> Lean | None:
+    """By Newton's method. Each pair may also differ by a lift, since a sample may drift."""
+    from scipy import ndimage
+
+    count, height, width = one.shape
+    reach = int(min(pivot.real, width - 1 - pivot.real)) + 1
+    v, u = np.meshgrid(np.arange(height) - pivot.imag, np.arange(-reach, reach + 1), indexing="ij")
+    lifts = np.zeros(count)
+    for _ in range(_STEPS):
+        sides = [pivot + (side * u + 1j * v) * np.exp(1j * roll) for side in (1, -1)]
+        from_edges = [[at.real, width - 1 - at.real, at.imag, height - 1 - at.imag] for at in sides]
+        shared = np.min(from_edges, axis=(0, 1)) >= _RIM
+        curvature, pulls = np.zeros((2, 2)), np.zeros((count, 2))
+        for pair, lift in enumerate(lifts):
+            images = [
+                ndimage.map_coordinates(view, [at.imag + by, at.real], order=1, mode="nearest")
+                for view, at, by in zip((one[pair], other[pair]), sides, (lift, -lift), strict=True)
+            ]
+            first, second = (
+                np.array([across, u * down - v * across, down])[:, shared]
+                for down, across in map(np.gradient, images)
+            )
+            # The two views' noises are unrelated, so they add nothing to this product.
+            products = first @ second.T + second @ first.T
+            pull = (first + second) @ (images[1] - images[0])[shared] / 2
+            if products[2, 2] > 0:
+                lifts[pair] = np.clip(lift + pull[2] / products[2, 2], lift - 0.5, lift + 0.5)
+                share = products[:2, 2] / products[2, 2]
+                curvature += products[:2, :2] - np.outer(share, products[2, :2])
+                pulls[pair] = pull[:2] - share * pull[2]
+        if np.linalg.eigvalsh(curvature).min() <= 0:
+            return None
+        moves = np.linalg.solve(curvature, pulls.T)
+        pivot, roll = pivot + moves[0].sum(), roll + moves[1].sum()
+    # A pair may be there twice, once in each order.
+    error = math.sqrt(2) * np.linalg.norm(moves[1]) + abs(moves[1].sum())
+    error = math.hypot(error, _BIAS / math.hypot(height / 2, reach))
+    return Lean(math.degrees(roll), math.degrees(error), pivot.real)

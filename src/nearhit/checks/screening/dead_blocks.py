@@ -1,0 +1,371 @@
+"""Parts of the detector that measured nothing in the projections, although no flat says so.
+
+A module may fail after the flats, and corrected frames often hold 0 or -1 where they were masked.
+An opaque sample is as dark, but only a pin on the axis or a level plate keeps its place, and some
+light passes at least at its rim.
+"""
+
+from collections.abc import Callable, Iterator
+from functools import cache, partial
+from itertools import pairwise, product
+
+import numpy as np
+
+from nearhit.checks.screening import mirror
+from nearhit.scans.frames import Frames
+from nearhit.scans.mends import Block
+
+Box = tuple[slice, slice]
+
+_FAINT = 0.002  # of the light
+_DARK, _LIT = 0.02, 0.05  # transmissions
+_THICK, _LONG = 3, 5  # pixels; specks are repaired from their neighbours
+_COARSE = np.s_[..., ::_THICK, ::_THICK]
+_FULL = 0.95  # of a rectangle
+_LEAST_OFFSET = 10  # counts in a dark
+_MOST = 0.5  # of the frame
+_ABRUPT = 0.7  # of the light in the next pixel
+_SURE = 5  # standard errors
+_DRIFT = 0.02  # of the counts
+_LEAST_RUN = 3  # frames
+_WIDE_TURN = np.radians(60)
+_MOST_TRIED = 8  # parts of a frame
+_STEP = 0.2  # of the peak attenuation
+
+
+def in_counts(
+    frames: np.ndarray, flat: np.ndarray, darks: np.ndarray, opposite: Callable[[], np.ndarray]
+) -> np.ndarray:
+    """Marks such pixels in a few frames. For transmission, `flat` is 1 and `darks` are 0.
+
+    `opposite` reads two views that face each other.
+    """
+    dark = darks.min(axis=0)
+    unlit = _unlit(frames, flat, dark)
+    if not ((unlit[1:] & unlit[:-1]).any() or (unlit[:, 1:] & unlit[:, :-1]).any()):
+        return np.zeros(flat.shape, bool)
+    from scipy import ndimage  # slow to import, and seldom needed
+
+    usual = np.median(frames, axis=0)
+    fixed = _mostly(frames == usual)
+    impossible = fixed & (usual < np.where(dark > _LEAST_OFFSET, dark / 2, np.minimum(dark, 0)))
+    found = _thick(unlit & impossible & (flat > dark))
+    passed = np.where(_responds(flat, dark), (usual - dark) / (flat - dark), np.nan)
+    lines = _thick(unlit & fixed & ~found)
+    lines &= _in_whole_lines(lines | np.isnan(passed))
+    boxes = [
+        box
+        for whole in (lines.mean(axis=1, keepdims=True) > _FULL, lines.mean(axis=0) > _FULL)
+        for box in ndimage.find_objects(ndimage.label(np.broadcast_to(whole, lines.shape))[0])
+    ]
+    # Noise lifts some dead pixels.
+    parts = ndimage.label(_thick(ndimage.median_filter(unlit, 3) & ~found & ~lines))[0]
+    whole_lines = boxes.copy()
+    for rows, columns in ndimage.find_objects(parts):
+        if unlit[rows, columns].mean() > _FULL and columns != slice(0, flat.shape[1]):
+            boxes.append((rows, columns))
+
+    boxes += _thin_lines(unlit, passed - _without_light(darks, flat))
+
+    @cache
+    def pair() -> np.ndarray:
+        return np.where(unlit | np.isnan(passed), np.nan, (opposite() - dark) / (flat - dark))
+
+    def may_be_sample(box: Box) -> bool:
+        rows, columns = box
+        excess = np.nan_to_num(usual[box] - darks[:, *box].mean(axis=0))
+        stuck = np.mean(usual[box] == np.median(usual[box])) > _FULL
+        if box in whole_lines and not stuck and np.median(excess) > 0:
+            return True  # made without noise
+        if not stuck and len(excess) > 1 and _rim_is_lit(excess, _DRIFT * abs(usual[box].mean())):
+            return True
+        if columns.start == 0 or columns.stop == flat.shape[1]:
+            return False
+        stands = (rows.start == 0 or rows.stop == len(flat)) and box not in whole_lines
+        counted = (flat != 1).any() and np.mean(darks[:, *box] == usual[box]) > _FULL
+        if fixed[box].mean() > _FULL and not (counted or stands):
+            return False  # only a photon counter shows an opaque part without noise
+        on_axis = mirror.is_axis((columns.start + columns.stop - 1) / 2, pair())
+        return stands if on_axis is None else on_axis
+
+    if boxes and _shows_a_sample(np.where(unlit, np.nan, passed)):
+        dimmest = np.sort(frames, axis=0)[len(frames) // 5]
+        beside = np.where(
+            lines | found | np.isnan(passed), np.nan, (dimmest - dark) / (flat - dark)
+        )
+        for box in boxes:
+            found[box] |= _ends_abruptly(box, beside) and not may_be_sample(box)
+    return found & (found.mean() < _MOST)
+
+
+def _without_light(darks: np.ndarray, flat: np.ndarray) -> np.ndarray:
+    """The most transmission that a drift of the darks gives, or an offset if there are none."""
+    return np.maximum(_DRIFT * 10 * darks[0] / flat, _FAINT if darks.any() else _DARK / 2)
+
+
+def _thin_lines(unlit: np.ndarray, light: np.ndarray) -> list[Box]:
+    """Pieces of one or two rows or columns that see no `light`, as a foil or a wire still would."""
+    from scipy import ndimage
+
+    thin, found = unlit & ~ndimage.binary_dilation(_thick(unlit)), []
+    for shape in ((1, _LONG), (_LONG, 1)):
+        runs = ndimage.binary_opening(thin, np.ones(shape, bool))
+        # The line goes on where noise lifts a pixel.
+        joined = runs | ndimage.binary_closing(runs, np.ones(np.minimum(shape, _THICK), bool))
+        for box in ndimage.find_objects(ndimage.label(joined)[0]):
+            if min(unlit[box].shape) < _THICK and np.nanmedian(light[box]) < 0:
+                found.append(box)
+    return found
+
+
+def for_a_while(
+    probes: dict[int, np.ndarray],
+    projections: Frames,
+    angles: np.ndarray,
+    flat: np.ndarray,
+    darks: np.ndarray,
+) -> np.ndarray:
+    """Marks parts of any shape that go out, or come back, from one frame to the next.
+
+    `probes` has a few of the `projections` by number. More are read only if one of them has a dark
+    part. A sample's shadow doesn't come from nowhere and then stay in its place.
+    """
+    dark, found = darks.min(axis=0), np.zeros(flat.shape, bool)
+    beam = np.where(_responds(flat, dark), flat - dark, np.nan)
+    for at, frame in probes.items():
+        for part in _dark_parts(frame[None], flat, dark, beam):
+            if not found[part.box][part.inside].all() and part.is_dead(frame[None]):
+                found[part.box] |= part.inside & any(
+                    part.is_whole(beyond) and all(map(part.is_dead, run))
+                    for run, beyond in _ends_of_run(part.is_out, at, probes, projections, angles)
+                )
+    return found
+
+
+class _Part:
+    """The pixels `inside` a box of the frame, and two rings around them."""
+
+    def __init__(self, box: Box, inside: np.ndarray, dark: np.ndarray, beam: np.ndarray) -> None:
+        from scipy.ndimage import binary_dilation, binary_erosion
+
+        self.box, self.inside, self._dark, self._beam = box, inside, dark[box], beam[box]
+        near, far = (binary_dilation(inside, iterations=reach) for reach in (1, 2))
+        known = np.isfinite(self._beam)
+        self._rim = inside & ~binary_erosion(inside, border_value=1)
+        self._near, self._far = near & ~inside & known, far & ~near & known
+
+    def _passed(self, frame: np.ndarray) -> np.ndarray:
+        return np.nan_to_num((frame[0][self.box] - self._dark) / self._beam)
+
+    def is_out(self, frame: np.ndarray) -> bool:
+        return bool(np.mean(self._passed(frame)[self.inside] < _DARK) > _FULL)
+
+    def is_dead(self, frame: np.ndarray) -> bool:
+        """Whether it is out, and the light around it begins abruptly."""
+        near, far = (self._passed(frame)[ring] for ring in (self._near, self._far))
+        if not (len(near) and len(far) and self.is_out(frame)):
+            return False
+        return bool(np.mean(near > _DARK) > 0.9 and near.mean() > _ABRUPT * far.mean())
+
+    def is_whole(self, frame: np.ndarray) -> bool:
+        passed = self._passed(frame)
+        lit = np.mean(passed[self.inside] < _DARK) < 1 / 2
+        return bool(lit and passed[self._rim].mean() > _ABRUPT * passed[self._near].mean())
+
+
+def _dark_parts(
+    frames: np.ndarray, flat: np.ndarray, dark: np.ndarray, beam: np.ndarray
+) -> Iterator[_Part]:
+    """The largest few."""
+    if not _unlit(frames[_COARSE], flat[_COARSE], dark[_COARSE]).any():
+        return
+    from scipy import ndimage
+
+    unlit = _unlit(frames, flat, dark)
+    labels = ndimage.label(unlit & ndimage.binary_dilation(_thick(unlit)))[0]
+    boxes = ndimage.find_objects(labels)
+    for at in np.argsort(-np.bincount(labels.ravel())[1:], kind="stable")[:_MOST_TRIED]:
+        box = _with_rim(_with_rim(boxes[at]))
+        yield _Part(box, labels[box] == at + 1, dark, beam)
+
+
+def masked_for_a_while(
+    probes: dict[int, np.ndarray], projections: Frames, angles: np.ndarray
+) -> np.ndarray:
+    """The same in attenuation: rectangles of 0 or -1 that cut through the sample for a while."""
+    found = np.zeros(projections.frame_shape, bool)
+
+    def holds(box: Box, value: int, frame: np.ndarray) -> bool:
+        return bool((frame[0][box] == value).all())
+
+    def holds_only(box: Box, value: int, frame: np.ndarray) -> bool:
+        """Unlike air that is stored as 0, whose outline moves."""
+        around = frame[0][_with_rim(box)]
+        return holds(box, value, frame) and np.count_nonzero(around == value) == found[box].size
+
+    for (at, frame), value in product(probes.items(), (0, -1)):
+        held = frame == value
+        if not 0 < held[_COARSE].mean() < _MOST:
+            continue
+        from scipy import ndimage
+
+        size = np.abs(np.nan_to_num(frame) - value)
+        sample = size > _STEP * np.quantile(size, 0.9)
+        for box in ndimage.find_objects(ndimage.label(_thick(held))[0])[:_MOST_TRIED]:
+            if held[box].all() and not found[box].all() and _cuts(box, sample):
+                ends = _ends_of_run(partial(holds, box, value), at, probes, projections, angles)
+                found[box] |= any(
+                    (beyond[0][box] != value).mean() > _FULL
+                    and all(holds_only(box, value, frame) for frame in run)
+                    for run, beyond in ends
+                )
+    return found
+
+
+def _with_rim(box: Box) -> Box:
+    rows, columns = (slice(max(side.start - 1, 0), side.stop + 1) for side in box)
+    return rows, columns
+
+
+def _ends_of_run(
+    is_out: Callable[[np.ndarray], bool],
+    start: int,
+    probes: dict[int, np.ndarray],
+    projections: Frames,
+    angles: np.ndarray,
+) -> Iterator[tuple[list[np.ndarray], np.ndarray]]:
+    """For each end in mid-scan of the run around `start`: some of its frames, and the next.
+
+    They span as wide a turn as that to the next one, within reason. Between two passes of an
+    interlaced scan, any shadow comes from nowhere.
+    """
+
+    def read(at: int) -> np.ndarray:
+        return probes[at][None] if at in probes else projections.read(at, at + 1)
+
+    for way in (-1, 1):
+        stops = sorted(to for to in {*probes, 0, len(projections) - 1} if (to - start) * way > 0)
+        at = start
+        for beyond in stops[::way]:
+            if not is_out(read(beyond)):
+                break
+            at = beyond
+        else:
+            continue
+        while abs(beyond - at) > 1:
+            middle = (at + beyond) // 2
+            at, beyond = (middle, beyond) if is_out(read(middle)) else (at, middle)
+        back = np.arange(at, -1 if way > 0 else len(angles), -way)
+        turned = np.abs(np.angle(np.exp(1j * (angles[[beyond, *back]] - angles[at]))))
+        far = np.flatnonzero(turned[1:] >= min(turned[0], _WIDE_TURN))
+        if len(far) and (last := max(far[0], _LEAST_RUN - 1)) < len(back):
+            yield [read(int(back[step])) for step in (0, last // 2, last)], read(beyond)
+
+
+def _rim_is_lit(excess: np.ndarray, least: float) -> bool:
+    """Whether an outer column of a rectangle is surely brighter than the rest, as a chord's is.
+
+    Their common level says nothing: the darks may be missing, or have drifted.
+    """
+    columns = excess.mean(axis=0) - np.median(excess.mean(axis=0))
+    noise = np.diff(excess, axis=0).std() / np.sqrt(2 * len(excess))
+    return bool(columns[[0, -1]].max() > least + _SURE * max(noise, np.median(np.abs(columns))))
+
+
+def _shows_a_sample(passed: np.ndarray) -> bool:
+    """Whether anything absorbs, away from the NaN pixels. If not, they are the sample."""
+    from scipy import ndimage
+
+    known = ndimage.binary_erosion(np.isfinite(passed), iterations=_THICK, border_value=1)
+    smooth = ndimage.uniform_filter(np.where(np.isfinite(passed), passed, 1), 2 * _THICK - 1)[known]
+    if not smooth.size:
+        return False
+    noise = np.nanmedian(np.abs(np.diff(passed, axis=1))) / (2 * _THICK - 1)
+    least = np.clip(np.nan_to_num(_SURE * noise, nan=_LIT), _FAINT, _LIT)
+    clear = np.quantile(smooth, 0.9)
+    absorbs = smooth < max(clear - least, 1 - _LIT)
+    return bool(absorbs.mean() > 0.01)
+
+
+def _ends_abruptly(box: Box, passed: np.ndarray) -> bool:
+    """Whether the first pixels on each side of a rectangle are lit, and as much as the next."""
+    sides = []
+    for (across, along), values in ((box, passed), (box[::-1], passed.T)):
+        for first, second in ((across.start - 1, across.start - 2), (across.stop, across.stop + 1)):
+            if 0 <= second < len(values):
+                pair = values[[first, second], along]
+                near, far = pair[:, np.isfinite(pair).all(axis=0)]
+                if len(near):
+                    sides.append(np.mean(near > np.maximum(_DARK, _ABRUPT * far)) > 0.75)
+    return bool(sides) and all(sides)
+
+
+def in_attenuation(frames: np.ndarray) -> np.ndarray:
+    """Marks rectangles and lines of 0 or -1 that cut through a noisy sample.
+
+    Air is 0 too in frames that were masked or made without noise, but not between lines of sample
+    that end abruptly in every view.
+    """
+    found = np.zeros(frames.shape[1:], bool)
+    for value in (0, -1):
+        if not (held := _mostly(frames == value)).any():
+            continue
+        from scipy import ndimage  # slow to import, and seldom needed
+
+        size = np.abs(np.nan_to_num(np.median(frames, axis=0)) - value)
+        far = size > _STEP * np.quantile(size, 0.9)
+        changes = frames[0] != frames[-1]
+        # Other zeros mean that air is stored so, and then only the axis's turning rules it out.
+        is_air = (frames == value).mean() > 1.1 * held.mean()
+        columns = np.broadcast_to(held.all(axis=0), held.shape)
+        for marks in (columns,) if is_air else (columns, held & ~columns):
+            parts = ndimage.label(marks)[0]
+            for number, box in enumerate(ndimage.find_objects(parts), 1):
+                if (parts[box] == number).all() and _cuts(box, far & changes):
+                    found[box] = True
+    return found & (found.mean() < _MOST)
+
+
+def _cuts(box: Box, sample: np.ndarray) -> bool:
+    """Whether the sample borders on two opposite sides of a rectangle."""
+    for (across, along), marks in ((box, sample), (box[::-1], sample.T)):
+        if across.start > 0 and across.stop < len(marks):
+            both = marks[across.start - 1, along] & marks[across.stop, along]
+            if np.count_nonzero(both) >= max(_THICK, len(both) / 10):
+                return True
+    return False
+
+
+def _mostly(marks: np.ndarray) -> np.ndarray:
+    """The pixels that are marked in all frames, but for one of five that may be bad."""
+    return marks.sum(axis=0, dtype=np.uint8) >= len(marks) - len(marks) // 5
+
+
+def _unlit(frames: np.ndarray, flat: np.ndarray, dark: np.ndarray) -> np.ndarray:
+    return _mostly(frames < dark + _DARK * (flat - dark)) & _responds(flat, dark)
+
+
+def _responds(flat: np.ndarray, dark: np.ndarray) -> np.ndarray:
+    return flat - dark > _LIT * np.nanmedian((flat - dark)[::_THICK, ::_THICK])
+
+
+def _thick(marks: np.ndarray) -> np.ndarray:
+    from scipy import ndimage
+
+    return ndimage.binary_opening(marks, np.ones((_THICK, _THICK), bool))
+
+
+def _in_whole_lines(marks: np.ndarray) -> np.ndarray:
+    return (marks.mean(axis=1, keepdims=True) > _FULL) | (marks.mean(axis=0) > _FULL)
+
+
+def as_blocks(marks: np.ndarray, first_row: int) -> tuple[Block, ...]:
+    """Rectangles that cover the marked pixels, of frames that begin at this stored row."""
+    if not marks.any():
+        return ()
+    changes = np.flatnonzero((marks[1:] != marks[:-1]).any(axis=1)) + 1
+    blocks = []
+    for top, bottom in pairwise([0, *changes.tolist(), len(marks)]):
+        edges = np.flatnonzero(np.diff(marks[top], prepend=False, append=False)).reshape(-1, 2)
+        blocks += [(first_row + top, first_row + bottom, a, b) for a, b in edges.tolist()]
+    return tuple(blocks)

@@ -1,0 +1,200 @@
+"""Parts of the detector that are wrong in only some projections: dark, bright or frozen.
+
+`LineSums` hint at where to look. A part that is seen to fail there is then followed through all
+the projections.
+"""
+
+from collections.abc import Iterator
+from functools import cached_property, lru_cache, partial
+from typing import NamedTuple
+
+import numpy as np
+
+from nearhit.checks.screening import jumps, repeats
+from nearhit.checks.screening.courses import OFFSETS, Course
+from nearhit.checks.screening.dead_blocks import Box
+from nearhit.checks.screening.line_sums import LineSums
+from nearhit.checks.screening.sweep import sweep
+from nearhit.scans.scan import Scan
+
+_LEAST_VIEWS = 8
+_MOST_MISSES = 32  # hints that come to nothing
+_WIDEST_TURN, _LONG_TURN = np.radians([14, 130])
+_HOLE = 2.8  # times the usual turn, where views were left out
+_MAY_HIDE = 0.07  # of the columns
+_FARTHEST = 2  # detector widths from the axis, for a part of the sample
+
+
+class Outage(NamedTuple):
+    """A rectangle of the frames, and the projections in which it is wrong."""
+
+    box: Box
+    views: np.ndarray
+
+
+def find(scan: Scan, sums: LineSums, died: np.ndarray) -> list[Outage]:
+    """`sums` are those of at least the scan's projections. `died` marks what is known already."""
+    if len(scan.angles) < _LEAST_VIEWS:
+        return []
+    search = _Search(scan, sums, died)
+    return [*search.frozen(), *search.jumping()]
+
+
+def what_to_give_up(
+    outages: list[Outage], shape: tuple[int, ...], count: int, lost: int
+) -> tuple[np.ndarray, np.ndarray]:
+    """Marks pixels and some of `count` views that cover the outages. `lost` more are gone."""
+    pixels, views = np.zeros(shape, bool), np.zeros(count, bool)
+    for box, own in sorted(outages, key=lambda outage: outage.views.sum()):
+        height, width = (side.stop - side.start for side in box)
+        share, cost = height * width / pixels.size, (own & ~views).mean()
+        gone = ((own | views).sum() + lost) / (count + lost)
+        if height > 1 and width > _MAY_HIDE * shape[1]:  # as a gap, it might stop the run
+            keep = gone > 1 / 3 or (gone > 1 / 6 and share < cost / 4)
+        else:
+            keep = gone > 1 / 6 or share < cost
+        if keep and cost:
+            pixels[box] = True
+        else:
+            views |= own
+    return pixels, views
+
+
+class _Search:
+    """Views are counted in the order of their angles, in which the sample changes least."""
+
+    def __init__(self, scan: Scan, sums: LineSums, died: np.ndarray) -> None:
+        self._scan, self._frames, self._sums = scan, scan.projections, sums
+        self._died, self._shape = died, died.shape
+        self._order = np.argsort(scan.angles, kind="stable")
+        self._turns = np.diff(scan.angles[self._order])
+        self._misses = max(4, _MOST_MISSES // (self._frames.stack.decoded_together or (1, 1))[0])
+        self._view = lru_cache(8)(self._read_view)
+
+    def _read_view(self, view: int) -> np.ndarray:
+        at = int(self._order[view])
+        logs = self._sums.logs(self._frames.read(at, at + 1)[0])
+        return logs if self._nearest is None else logs[*self._nearest]
+
+    @cached_property
+    def _nearest(self) -> np.ndarray | None:
+        """The row and column of the live pixel that stands for each, as a gap would hide a side."""
+        if not (gaps := self._died | ~self._sums.usable).any() or gaps.all():
+            return None
+        from scipy.ndimage import distance_transform_edt  # slow to import, and seldom needed
+
+        return np.asarray(distance_transform_edt(gaps, return_distances=False, return_indices=True))
+
+    def _pixels(self, line: Box) -> np.ndarray:
+        """`[row or column, pixel]`."""
+        places = np.mgrid[line] if self._nearest is None else self._nearest[:, *line]
+        return np.asarray(places.reshape(2, -1))
+
+    def _hints(self) -> list[jumps.Hint]:
+        strips = self._sums.strips(self._scan.numbers[self._order])
+        found = [hint for strip in strips for hint in jumps.hints(*strip)]
+        return sorted(found, key=lambda hint: -hint.score)
+
+    def _stands_alone(self, box: Box, sound: int, faulty: int) -> bool:
+        turn = self._turns[min(sound, faulty)]
+        views = self._view(sound), self._view(faulty)
+        jump, reach = jumps.jump_of(box, *views), 4 + int(_FARTHEST * self._shape[1] * turn)
+        return jump is not None and jumps.stands_alone(jump, *views, reach)
+
+    def _suspects(self) -> Iterator[tuple[jumps.Jump, int, int]]:
+        """Each with a view in which it is sound, and the one beside it in which it is not."""
+        taken, misses = self._died.copy(), 0.0
+        for hint in self._hints():
+            known = (taken.T if hint.turned else taken)[hint.line : hint.line + 2, hint.span]
+            if known.any(axis=0).mean() > 1 / 5:
+                continue
+            pair = hint.at, hint.at + 1
+            tried = (
+                (jumps.jump_of(box, self._view(sound), self._view(faulty)), sound, faulty)
+                for box in jumps.boxes_at(hint, self._view(pair[1]) - self._view(pair[0]))
+                for sound, faulty in (pair, pair[::-1])
+            )
+            if found := next(((jump, a, b) for jump, a, b in tried if jump), None):
+                if not taken[found[0].box].all():
+                    taken[found[0].box] = True
+                    yield found
+                elif (misses := misses + 1 / 4) >= self._misses:
+                    return
+            elif (misses := misses + 1) >= self._misses:
+                return
+
+    def jumping(self) -> Iterator[Outage]:
+        if not (suspects := list(self._suspects())):
+            return
+        borders = [jumps.sides(j.box, self._shape, out) for j, *_ in suspects for out in OFFSETS]
+
+        lines = [
+            (number, at, sign, self._pixels(line))
+            for number, sides in enumerate(borders)
+            for at, side in enumerate(sides)
+            for sign, line in ((1, side.inner), (-1, side.outer))
+        ]
+
+        def measure(frames: np.ndarray, band: slice) -> np.ndarray:
+            steps = np.zeros((len(frames), len(borders), 4), "f4")
+            for number, side, sign, pixels in lines:
+                rows, columns = pixels[:, (band.start <= pixels[0]) & (pixels[0] < band.stop)]
+                logs = self._sums.logs(frames[:, rows - band.start, columns], (rows, columns))
+                steps[:, number, side] += sign * logs.sum(axis=1)
+            return steps.reshape(len(frames), -1)
+
+        sums = sweep(self._frames, measure).reshape(-1, len(suspects), len(OFFSETS), 4)
+        usual = np.median(self._turns[self._turns > 0]) if self._turns.any() else 0
+        for number, (jump, sound, first) in enumerate(suspects):
+            course = Course(jump, self._shape, sums[self._order, number])
+            # Over a wide turn, any shadow comes from nowhere.
+            stays = jump.is_extreme and course.faulty.sum() * usual > _LONG_TURN
+            widest = _WIDEST_TURN if jump.is_extreme else min(_WIDEST_TURN, _HOLE * usual)
+            if self._turns[min(sound, first)] > widest and not stays:
+                continue
+            if course.is_outage(sound, first, partial(self._stands_alone, jump.box)):
+                yield Outage(jump.box, course.with_spreading()[np.argsort(self._order)])
+
+    def frozen(self) -> Iterator[Outage]:
+        counts = self._sums.repeats(self._scan.numbers)
+        turned = np.diff(self._scan.angles) != 0  # a frame that is stored twice does no harm
+        if not (counts := counts * turned).any():
+            return
+        usual = np.flatnonzero(turned)[np.argsort(counts[turned], kind="stable")[turned.sum() // 8]]
+        if not repeats.is_noisy(*(pair := self._frames.read(usual, usual + 2))):
+            return
+        boxes: list[Box] = []
+        rises = np.argsort(-np.diff(counts, prepend=0), kind="stable")[: self._misses // 4]
+        for at in rises[counts[rises] > 0].tolist():
+            one, other = self._frames.read(at, at + 2)
+            lit = (self._sums.logs(one) > jumps.DENSE - 1) & (one != self._sums.flat)
+            found = repeats.frozen(one, other, self._sums.usable & ~self._died & lit)
+            boxes += [box for box in found if box not in boxes]
+
+        live = self._sums.usable & ~self._died
+
+        outside = live & (self._sums.logs(pair[0]) > jumps.DENSE)
+        for box in boxes:
+            outside[box] &= not (pair[0][box] == pair[1][box]).all()
+        plain = bool(boxes) and repeats.is_plainly_noisy(pair[0], pair[1], outside)
+
+        def same(frames: np.ndarray, band: slice) -> np.ndarray:
+            counts = np.zeros((len(frames), len(boxes)))
+            for number, box in enumerate(boxes):
+                own, in_band = _within(box, band)
+                part = frames[:, *in_band]
+                counts[1:, number] = ((part[1:] == part[:-1]) & live[own]).sum(axis=(1, 2))
+            return counts
+
+        for box, repeated in zip(
+            boxes, sweep(self._frames, same, 1).T if boxes else (), strict=True
+        ):
+            shares = repeated / live[box].sum()
+            if plain or repeats.is_all_or_nothing(shares[1:][turned]):
+                yield Outage(box, (shares == 1) & np.r_[False, turned])
+
+
+def _within(box: Box, band: slice) -> tuple[Box, Box]:
+    """The part of a box in a band of rows: within the frame, and within the band."""
+    top, bottom = np.clip([box[0].start, box[0].stop], band.start, band.stop).tolist()
+    return (slice(top, bottom), box[1]), (slice(top - band.start, bottom - band.start), box[1])

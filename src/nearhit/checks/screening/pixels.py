@@ -1,0 +1,149 @@
+"""Screening the single pixels of a few frames."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from nearhit.checks.screening import beam, dead_blocks, mirror
+from nearhit.errors import NearhitError
+from nearhit.scans.frames import Frames
+from nearhit.scans.mends import Block
+from nearhit.scans.prepare import pixel_values
+from nearhit.scans.prepare.pixel_values import few_of, spread_over
+from nearhit.scans.scan import Scan
+
+_FEW, _MORE = 5, 15  # projections
+_OPAQUE = 0.05
+
+
+class Pixels(NamedTuple):
+    """The values and the blocks that mark gaps, the pixels that are in none, and notes.
+
+    `saturation` is the error to raise, unless the frames that gave it prove to be bad ones.
+    `frames` are those that were read, by their index in the stack.
+    """
+
+    gap_values: tuple[float, ...]
+    dead: tuple[Block, ...]
+    usable: np.ndarray
+    notes: list[str]
+    saturation: NearhitError | None
+    frames: dict[int, np.ndarray]
+
+
+def look_at_pixels(scan: Scan, checks: bool, small: bool, died: np.ndarray | bool) -> Pixels:
+    """`died` marks pixels that are known to be dead in a part of the scan."""
+    source = scan.source
+    cheap = _cheap(scan.projections, small)
+    frames = few_of(cheap, _FEW)
+    flats = few_of(scan.flats, 3) if scan.flats else None
+    darks = few_of(scan.darks, 2) if scan.darks else np.zeros_like(frames[:1])
+    gaps = {}
+    if source.normalised != "attenuation":
+        gaps = pixel_values.find_gaps(frames, flats)
+    if gaps and scan.flats and flats is not None:
+        exposed = beam.declared_beam(scan.projections, scan.flats, monitor=False)[0].max()
+        gaps = {
+            value: pixels
+            for value, pixels in gaps.items()
+            if not pixel_values.is_ceiling(value, pixels, frames, flats, exposed)
+        }
+    dead = _dead(scan, frames, flats, darks)
+    if flats is not None and 0 in gaps and _is_opaque(gaps[0], dead, flats, darks):
+        del gaps[0]
+    usable = ~np.any([np.zeros(frames.shape[1:], bool), *gaps.values()], axis=0)
+    dead = (dead | died) & usable
+    usable &= ~dead
+    if checks and source.normalised:
+        pixel_values.check_quantity(source.path, frames, source.normalised)
+    saturation = None
+    if checks and flats is not None:
+        try:
+            pixel_values.check_saturation(source.path, frames, flats, darks, usable)
+        except NearhitError as error:
+            saturation = error
+    if gaps and flats is not None:
+        responds = flats.max(axis=0) > darks[0]  # the others are repaired as dead pixels
+        gaps = {value: pixels for value, pixels in gaps.items() if (pixels & responds).any()}
+    notes = [
+        f"filled detector gaps: {np.count_nonzero(pixels)} pixels a frame hold {value:.10g}"
+        for value, pixels in gaps.items()
+    ]
+    if dead.any():
+        views = "some views" if np.any(died) else "any view"
+        notes.append(f"filled detector gaps: {dead.sum()} pixels measured nothing in {views}")
+    blocks = dead_blocks.as_blocks(dead, scan.projections.rows.start)
+    read = dict(zip(cheap.indices[spread_over(len(cheap), _FEW)].tolist(), frames, strict=True))
+    return Pixels(tuple(gaps), blocks, usable, notes, saturation, read)
+
+
+def died_in_mid_scan(scan: Scan, small: bool, known: dict[int, np.ndarray]) -> np.ndarray:
+    """Marks blocks that are dead in a run of the projections. `known` is `Pixels.frames`."""
+    projections, count = scan.projections, len(scan.projections)
+    by_number = {at: known[i] for at, i in enumerate(projections.indices.tolist()) if i in known}
+    more = {count - 1} if len(_cheap(projections, small)) < count else {0, count - 1}
+    for at in more.union(spread_over(count, _MORE) if small else ()) - by_number.keys():
+        by_number[at] = projections.read(at, at + 1)[0]
+    by_number = dict(sorted(by_number.items()))
+    blank = np.zeros((1, *projections.frame_shape), "f4")
+    if scan.source.normalised == "attenuation":
+        return dead_blocks.masked_for_a_while(by_number, projections, scan.angles)
+    flat = few_of(scan.flats, 2).max(axis=0) if scan.flats else blank[0] + 1
+    darks = few_of(scan.darks, 2) if scan.darks else blank
+    return dead_blocks.for_a_while(
+        by_number, projections, scan.angles, flat.astype("f4"), darks.astype("f4")
+    )
+
+
+def opaque_pixels(scan: Scan, at: int) -> np.ndarray:
+    """Marks those of a projection that pass far less than its clear parts, and their rim."""
+    from scipy import ndimage  # slow to import, and seldom needed
+
+    passed = scan.projections.read(at, at + 1)[0].astype("f4")
+    if scan.source.normalised == "attenuation":
+        passed = np.exp(-passed)
+    elif scan.flats:
+        dark = few_of(scan.darks, 1)[0].astype("f4") if scan.darks else 0
+        passed = (passed - dark) / (few_of(scan.flats, 3).max(axis=0) - dark)
+    opaque = passed < _OPAQUE * np.quantile(np.where(np.isfinite(passed), passed, 0), 0.85)
+    # Lone pixels are dead, or saw no photon by chance.
+    return ndimage.binary_dilation(ndimage.binary_opening(opaque, np.ones((1, 2))), iterations=2)
+
+
+def check_saturation(mended: Scan, usable: np.ndarray, small: bool) -> None:
+    """Stop if counts are clipped in the frames that screening kept."""
+    assert mended.flats
+    frames = few_of(_cheap(mended.projections, small), _MORE)
+    darks = few_of(mended.darks, 2) if mended.darks else np.zeros_like(frames[:1])
+    flats = few_of(mended.flats, _FEW)
+    pixel_values.check_saturation(mended.source.path, frames, flats, darks, usable)
+
+
+def _is_opaque(zero: np.ndarray, dead: np.ndarray, flats: np.ndarray, darks: np.ndarray) -> bool:
+    """Whether columns without a count are a rod's shadow on a photon counter."""
+    columns = np.asarray(zero.all(axis=0))
+    thick = (columns[2:] & columns[1:-1] & columns[:-2]).any()
+    counts = np.mean((flats[:, zero].max(axis=0) > 0) & (darks[:, zero].min(axis=0) == 0)) > 0.95
+    return bool(thick and counts and not dead[zero].any())
+
+
+def _cheap(projections: Frames, small: bool) -> Frames:
+    """All of them or, if many are decoded together, a few from the middle."""
+    together = projections.stack.decoded_together
+    if together and together[0] > 1 and not small:
+        return projections.only(np.arange(len(projections) // 2, len(projections))[:3])
+    return projections
+
+
+def _dead(
+    scan: Scan, frames: np.ndarray, flats: np.ndarray | None, darks: np.ndarray
+) -> np.ndarray:
+    if len(frames) < 3:
+        return np.zeros(frames.shape[1:], bool)
+    if scan.source.normalised == "attenuation":
+        return dead_blocks.in_attenuation(frames)
+    flat = np.ones_like(frames[0]) if flats is None else flats.max(axis=0)
+    pair = scan.projections.only(np.array(mirror.opposite_views(scan.angles)))
+    return dead_blocks.in_counts(
+        frames, flat.astype("f4"), darks.astype("f4"), lambda: pair.read(0, 2)
+    )
