@@ -28,7 +28,8 @@ The record keeps the dates of the last five recoveries. The mean interval M runs
 the extra saves fade out with no timer. With saves of C seconds, the gap is at most:
 
 - Young's √(2CM), which balances saves against repeats;
-- M/2 − C, since Young's gap and the save together outlast M once C is over about a quarter of it;
+- M/4 − C, since recoveries then take much of M. It was M/2 − C at first: with one of 16 workers killed every 10 iterations, 80 iterations took 33 losses and
+  282 repeats. With M/4 they took 17 and 97. Those are single runs, under different loads;
 - nothing at all after an epoch that committed no save. Neither formula knows how long a failure takes to notice, and C is a guess until a save has been timed.
 
 One failure gives no rate, and changes nothing. Counting the job's start as a date would have given one, but then the commonest case, a single loss, pays for saves that it doesn't need.

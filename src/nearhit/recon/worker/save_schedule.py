@@ -66,10 +66,10 @@ class Schedule:
         """Whether failures that come every `interval` seconds call for a save.
 
         Young's gap loses least to saves and repeats together. Where failures come nearly as fast as
-        saves, a save must also be committed by half way to the next.
+        saves, recoveries take most of the interval, so a save is committed in each quarter of it.
         """
         cost, pace = max(self.cost, _LEAST_COST), median(self._seconds or [math.inf])
-        longest = min(math.sqrt(2 * cost * interval), interval / 2 - cost)
+        longest = min(math.sqrt(2 * cost * interval), interval / 4 - cost)
         return gap >= longest and left * pace > cost
 
     def is_due(self, iteration: int, iterations: int, gap: float, at_least_one: bool) -> bool:
