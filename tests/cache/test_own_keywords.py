@@ -1,7 +1,7 @@
 """A function gets `location=` and `scale=` by its signature. If that can't tell, the call stops."""
 
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial, singledispatch, update_wrapper, wraps
+from functools import partial, singledispatch, singledispatchmethod, update_wrapper, wraps
 
 import numpy as np
 import pytest
@@ -94,10 +94,17 @@ class Undocumented:
     __call__ = staticmethod(partial(chunk))
 
 
+class Dispatches:
+    @singledispatchmethod
+    def apply(self, x, location=0, scale=1):
+        return chunk(x, location, scale)
+
+
 dispatched = singledispatch(lambda x: x)
 dispatched.register(np.ndarray, chunk)
 AMBIGUOUS = {
     "dispatched": dispatched,
+    "a dispatched method": Dispatches().apply,
     "its decorator reads them": wraps(lambda x: x)(lambda x, **given: chunk(x, **given)),
     "forwards them": lambda x, **given: chunk(x, **given),
     "reads them": lambda x, **given: x * given.get("location", 0) * given.get("scale", 1),

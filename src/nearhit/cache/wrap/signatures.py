@@ -4,7 +4,7 @@ import inspect
 import re
 import sys
 from collections.abc import Callable, Iterator
-from functools import partial
+from functools import partial, singledispatchmethod
 from inspect import Parameter
 from types import FunctionType, MethodType
 from typing import Any
@@ -21,6 +21,9 @@ _ANY_KEYWORD = Parameter("kwargs", Parameter.VAR_KEYWORD)
 def parameters_of(function: Callable[..., Any]) -> list[Parameter]:
     """Its signature. A function that declares none counts as taking `*args, **kwargs`."""
     receiver = _receiver(function)
+    owner = getattr(getattr(function, "register", None), "__self__", None)
+    if isinstance(owner, singledispatchmethod):  # bound, but its signature still has `self`
+        return [_ANY_NUMBER, _ANY_KEYWORD]
     try:
         parameters = list(inspect.signature(receiver).parameters.values())
     except (ValueError, TypeError):  # compiled functions need not have a signature
