@@ -282,7 +282,9 @@ def test_fista_that_guards_its_objective_ends_on_course_or_in_an_error(way, reme
             assert drift(x, solve(normal)) < 0.01
 
 
-COASTS = pytest.mark.xfail(strict=True, reason="it slows down as smoothly as a FISTA that settles")
+COASTS = pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="it slows down as smoothly as a FISTA that settles"
+)
 
 
 @pytest.mark.parametrize("way", ["wrap", "split"])

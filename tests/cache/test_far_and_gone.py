@@ -20,24 +20,11 @@ from nearhit.cache.remote.transport import routes
 from nearhit.cache.store import DEADLINE, EntryStore
 from nearhit.cluster.launch import local
 from nearhit.cluster.options import Programs
+from tests.cache.joining import joining
+from tests.cache.remote_rig import COUNT, MB, fill, hits, paused
 from tests.cache.storage_rig import costing, eventually, floats, get, scope, scrape
-from tests.cache.test_remote import COUNT, MB, fill, hits, paused
 
 ROOT = str(Path(__file__).resolve().parents[2])
-
-
-@contextlib.contextmanager
-def joining(folder, monkeypatch, nodes, **options):
-    monkeypatch.setenv(SOCKETS_ONLY_VARIABLE, "1")
-    with contextlib.ExitStack() as stack:
-        cluster = stack.enter_context(local.private(folder, nodes, cache_memory=64 * MB, **options))
-
-        def join(node, job="job"):
-            store = EntryStore(cluster, job, f"node{node}")
-            stack.callback(store.close)
-            return store
-
-        yield cluster, join
 
 
 @pytest.fixture

@@ -10,9 +10,9 @@ import nearhit
 from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
 from nearhit.cache.solve import handover
 from nearhit.cluster.launch import local
+from tests.cache.remote_rig import paused
+from tests.cache.solvers import drift, fista, normal
 from tests.cache.storage_rig import eventually, scrape
-from tests.cache.test_remote import paused
-from tests.cache.test_wrap import drift, fista, normal
 
 CHUNKS, ITERATIONS = 3, 60
 

@@ -22,9 +22,9 @@ from nearhit.cache.store import EntryStore
 from nearhit.cluster.launch import local
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.wire.connection import Connection
+from tests.cache.joining import joining
+from tests.cache.remote_rig import COUNT, MB, fill, hits, paused
 from tests.cache.storage_rig import costing, eventually, floats, scope, scrape, soon
-from tests.cache.test_far_and_gone import joining
-from tests.cache.test_remote import COUNT, MB, fill, hits, paused
 
 
 @pytest.fixture

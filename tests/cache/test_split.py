@@ -10,6 +10,7 @@ import pytest
 
 import nearhit
 from nearhit.cache.policy.gates import CHECKED, Gates
+from tests.cache.thread_groups import Threads
 
 PLANES, NY, NX = 12, 20, 48
 SPECTRA = 1 / (1 + np.arange(NY * NX) / 4).reshape(NY, 1, NX) / (1 + np.arange(PLANES))[:, None]
@@ -18,18 +19,6 @@ MATRIX = np.linalg.qr(np.random.default_rng(0).standard_normal((PLANES, PLANES))
 # so that the usual gates allow no hits in place. These let the tests reach them.
 GATES = replace(CHECKED, forgets=True)
 LEAST_HITS = {False: 0.25, True: 0.4}  # in place, and blending
-
-
-class Threads:
-    def __init__(self, rank, board, barrier):
-        self.rank, self.size, self._board, self._barrier = rank, len(board), board, barrier
-
-    def allreduce(self, values):
-        self._board[self.rank] = values
-        self._barrier.wait()
-        total = sum(self._board)
-        self._barrier.wait()
-        return total
 
 
 @pytest.fixture(autouse=True)

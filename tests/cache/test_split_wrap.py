@@ -9,7 +9,7 @@ import pytest
 import nearhit
 from benchmarks.reuse.families import SPLIT_FAMILIES, Setting, measure
 from benchmarks.reuse.solvers import FAMILIES
-from tests.cache.test_near_misses import CUTS, NX, NY, OPERATORS, PLANES, Node, distance, fista
+from tests.cache.split_nodes import CUTS, NX, NY, OPERATORS, PLANES, Node, distance, fista
 
 TRUTH = np.random.default_rng(2).random((PLANES, NY, NX // 2, 2), np.float32).view("F")[..., 0]
 STEADY = {"solver": "fixed-step"}

@@ -9,9 +9,7 @@ from scipy.sparse.linalg import lsqr
 
 import nearhit
 from nearhit.cache.adapters import cached_linear_operator
-
-SIZE = 2048
-SPECTRUM = 1 / (1 + np.arange(SIZE) / 4)
+from tests.cache.solvers import SIZE, SPECTRUM, drift, fista, normal
 
 
 @pytest.fixture(autouse=True)
@@ -22,27 +20,6 @@ def patient(monkeypatch):
 def connect(tolerance=0.1, **options):
     options = {"cost_rule": False, "memory": 1 << 26} | options
     return nearhit.connect(None, job="j", geometry={}, tolerance=tolerance, **options)
-
-
-def normal(x, location):
-    return x * np.roll(SPECTRUM, location) / (1 + location)
-
-
-def fista(apply, after=lambda: None, chunks=6, iterations=120, each=map):
-    truth = np.random.default_rng(0).random((chunks, SIZE))
-    truth *= [np.roll(SPECTRUM, p) ** 0.75 for p in range(chunks)]
-    data = np.array([normal(row, p) for p, row in enumerate(truth)])
-    x = v = np.zeros_like(truth)
-    for i in range(iterations):
-        gradient = np.array(list(each(apply, v, range(chunks)))) - data
-        new = np.maximum(v - gradient, 0)
-        x, v = new, new + i / (i + 3) * (new - x)
-        after()
-    return x
-
-
-def drift(x, exact):
-    return np.linalg.norm(x - exact) / np.linalg.norm(exact)
 
 
 @pytest.mark.parametrize("tolerance", [0.1, 100.0])

@@ -11,9 +11,9 @@ from nearhit.cluster.registry import etcd as etcd_module
 from nearhit.cluster.registry import etcd_tls
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.cluster.registry.etcd import EtcdRegistry
+from tests.cluster.certificates import certify
 from tests.cluster.etcd import running_etcd
-from tests.cluster.test_etcd_security import certify
-from tests.recon.test_last_steps import restart
+from tests.recon.killed_commands import restart
 
 
 def administer(registry, *calls):

@@ -13,23 +13,13 @@ from nearhit.cluster.handle import Cluster
 from nearhit.cluster.registry import etcd_url
 from nearhit.cluster.registry.etcd import EtcdRegistry
 from nearhit.errors import NearhitError
+from tests.cluster.certificates import certify
 from tests.cluster.etcd import running_etcd
 from tests.cluster.rig import eventually, up_names
 from tests.recon.jobs import command, read, simulate, start_recon
 
 SECRET = "s" * 32
 PASSWORD = "hunter2@x/y,z"
-
-
-def certify(folder, name, authority=None, field="O"):
-    words = ["req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes"]
-    words += ["-subj", f"/{field}={name}", "-keyout", f"{name}.key", "-out", f"{name}.crt"]
-    if authority:
-        words += ["-CA", f"{authority}.crt", "-CAkey", f"{authority}.key"]
-        words += ["-addext", "subjectAltName=IP:127.0.0.1", "-addext", "basicConstraints=CA:FALSE"]
-    else:
-        words += ["-addext", "keyUsage=keyCertSign"]
-    subprocess.run(["openssl", *words], cwd=folder, check=True, capture_output=True)
 
 
 @pytest.fixture(scope="module")

@@ -19,32 +19,8 @@ from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.cluster.status import live_members
 from nearhit.errors import NearhitError
 from tests.cluster.network import machines
+from tests.cluster.rank_program import PROGRAM
 from tests.cluster.rig import eventually, living, up_names
-
-PROGRAM = """
-import json, os, psutil, signal, sys
-from nearhit.cluster import jobs
-from nearhit.cluster.launch import ranks, tasks
-from nearhit.cluster.status import live_members
-from tests.cluster.rig import STAND_INS, eventually, seen
-
-folder, until = sys.argv[1:]
-options = {"programs": STAND_INS, "interface": os.environ.get("INTERFACE")}
-with ranks.cluster_of_ranks(folder, tasks.detect(), **options) as (cluster, rank):
-    if rank == 0:
-        told = []
-        signal.signal(signal.SIGTERM, lambda *_: told.append(True))
-        jobs.activate(cluster, "job")
-        eventually(lambda: all(seen(cluster, "job", m.name) for m in cluster.members() if m.up))
-        if until == "sigterm":
-            print(flush=True)
-            eventually(lambda: told)
-            jobs.activate(cluster, "save")
-            eventually(lambda: all(seen(cluster, "save", m.name) for m in cluster.members()))
-        own = [c.laddr.ip for c in psutil.net_connections("tcp") if c.status == "LISTEN"]
-        assert not os.environ.get("ALONE") or set(own) == {cluster.members()[0].control[0]}, own
-        print(json.dumps({m.name: m.control[0] for m in live_members(cluster) if m.up}))
-"""
 
 
 def srun(start, size, folder, until, prefix=lambda rank: []):

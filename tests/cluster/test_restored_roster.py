@@ -8,7 +8,7 @@ from nearhit.cluster.membership import roster
 from nearhit.cluster.registry.etcd import EtcdRegistry
 from nearhit.cluster.registry.folder import FolderRegistry
 from tests.cluster.etcd import running_etcd
-from tests.recon.test_last_steps import restart
+from tests.recon.killed_commands import restart
 
 SECRET = b"s" * 32
 

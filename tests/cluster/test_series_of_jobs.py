@@ -9,8 +9,8 @@ import pytest
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local, ranks, roll_call
 from nearhit.errors import NearhitError
+from tests.cluster.rank_program import PROGRAM
 from tests.cluster.rig import eventually
-from tests.cluster.test_ranks import PROGRAM
 
 NOTES_ITS_FIRST_LOOK = """
 import sys

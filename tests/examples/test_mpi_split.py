@@ -6,7 +6,7 @@ from importlib.util import find_spec
 
 import pytest
 
-from tests.examples.test_examples import WITHOUT_THE_CLOCK, number, run
+from tests.examples.running import WITHOUT_THE_CLOCK, number, run
 
 pytestmark = pytest.mark.skipif(
     not (find_spec("mpi4py") and shutil.which("mpirun")), reason="needs mpi4py and mpirun"

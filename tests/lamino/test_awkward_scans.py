@@ -9,7 +9,7 @@ from benchmarks.geometry_checks import verdict
 from nearhit.checks.geometry.examine import Given
 from nearhit.lamino.simulation.projector import Kind, shapes
 from tests.lamino.open_cases import asked_for, still
-from tests.lamino.test_examine import balls
+from tests.lamino.samples import balls
 
 
 def found(scan):

@@ -1,5 +1,4 @@
 from concurrent.futures import ThreadPoolExecutor
-from functools import cache
 
 import numpy as np
 import pytest
@@ -9,25 +8,13 @@ from benchmarks import layered_scans, plain_scans, varied_scans
 from benchmarks.geometry_checks import right_geometry, verdict
 from nearhit.checks.geometry.examine import Given
 from nearhit.checks.geometry.sampling import Sampling
-from nearhit.lamino.simulation import projector
 from nearhit.lamino.simulation.projector import Kind, shapes
 from nearhit.scans.opening import open_files
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.source import ScanSource
 from tests.lamino.open_cases import asked_for, still
 from tests.lamino.samples import balls
-
-TURN = np.arange(120) * 3.0
-
-
-def seen(table, degrees=TURN, tilt=25, height=72, width=96, axis=50.3):
-    lines = projector.project(table, np.radians(degrees), np.radians(tilt), height, width, axis)
-    return lines + np.random.default_rng(0).normal(0, 0.005, lines.shape).astype("f4")
-
-
-@cache
-def sheet():
-    return seen(balls(110, -2, 12, 2500))
+from tests.lamino.views import TURN, seen, sheet
 
 
 @pytest.mark.parametrize("seed", [*range(0, 48, 6), *asked_for(48), *range(54, 100, 6)])

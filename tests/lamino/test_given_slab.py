@@ -13,7 +13,8 @@ from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.simulation import projector
 from nearhit.lamino.simulation.projector import Kind, shapes
 from nearhit.recon.job.memory import MemoryNeeds
-from tests.lamino.test_examine import TURN, balls, seen
+from tests.lamino.samples import balls
+from tests.lamino.views import TURN, seen
 from tests.recon.jobs import distance
 
 

@@ -3,9 +3,11 @@
 import numpy as np
 import pytest
 
+from benchmarks.geometry_checks import verdict
 from nearhit.checks.geometry.examine import Given
 from nearhit.lamino.simulation.projector import Kind, shapes
-from tests.lamino.test_examine import TURN, balls, seen, verdict
+from tests.lamino.samples import balls
+from tests.lamino.views import TURN, seen
 
 
 @pytest.mark.parametrize("axis", [1.4, 3.2, 88.7])

@@ -4,9 +4,11 @@ import numpy as np
 import pytest
 
 from benchmarks import varied_scans
+from benchmarks.geometry_checks import verdict
 from nearhit.checks.geometry.examine import Given
 from nearhit.lamino.simulation.projector import Kind, project, shapes
-from tests.lamino.test_examine import TURN, balls, seen, sheet, verdict
+from tests.lamino.samples import balls
+from tests.lamino.views import TURN, seen, sheet
 
 
 @pytest.mark.parametrize("turns", [2, 3])

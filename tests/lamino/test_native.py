@@ -12,7 +12,7 @@ from nearhit.lamino.operators import spectra
 from nearhit.lamino.operators.planes import Planes, from_pieces, piece_width, to_pieces
 from nearhit.lamino.operators.ztransform import ZTransform
 from nearhit.lamino.scratch import scratch
-from tests.lamino.test_tv import narrow_state
+from tests.lamino.tv_reference import narrow_state
 
 pytestmark = pytest.mark.usefixtures("each_width")
 

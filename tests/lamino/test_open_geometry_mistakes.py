@@ -8,7 +8,8 @@ from benchmarks import plain_scans, varied_scans
 from benchmarks.geometry_checks import make, right_geometry, tilt, verdict
 from nearhit.checks.geometry.examine import Given
 from nearhit.lamino.simulation.projector import Kind, project, shapes
-from tests.lamino.test_examine import TURN, balls
+from tests.lamino.samples import balls
+from tests.lamino.views import TURN
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 

@@ -14,7 +14,8 @@ from nearhit.checks.geometry.refit import Refit
 from nearhit.checks.geometry.second_look import SecondLook, Where
 from nearhit.lamino.simulation.projector import Kind, project, shapes
 from tests.lamino.open_cases import still
-from tests.lamino.test_examine import TURN, balls, seen
+from tests.lamino.samples import balls
+from tests.lamino.views import TURN, seen
 
 
 @pytest.mark.parametrize(("tilt", "half"), [(25, 90), (-25, 30), (0, 30)])

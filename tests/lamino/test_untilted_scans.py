@@ -7,7 +7,7 @@ from benchmarks.geometry_checks import make, right_geometry, verdict
 from nearhit.checks.geometry.examine import Given
 from nearhit.lamino.simulation.projector import Kind, shapes
 from tests.lamino.open_cases import still
-from tests.lamino.test_examine import TURN, seen
+from tests.lamino.views import TURN, seen
 
 
 def repeated(times):

@@ -3,12 +3,14 @@
 import numpy as np
 import pytest
 
+from benchmarks.geometry_checks import verdict
 from nearhit.checks.geometry.examine import Given
 from nearhit.checks.geometry.sampling import Sampling
 from nearhit.checks.geometry.span import stretch
 from nearhit.lamino.simulation.projector import Kind, shapes
 from tests.lamino.open_cases import still
-from tests.lamino.test_examine import balls, seen, verdict
+from tests.lamino.samples import balls
+from tests.lamino.views import seen
 
 
 def turn(span, views=180):

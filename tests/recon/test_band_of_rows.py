@@ -3,13 +3,15 @@
 import numpy as np
 import pytest
 
+from benchmarks.geometry_checks import verdict
 from nearhit import NearhitError
 from nearhit.checks.geometry.examine import Given
 from nearhit.checks.geometry.sampling import Sampling
 from nearhit.checks.geometry.second_look import SecondLook, Where
 from tests.lamino.open_cases import still
-from tests.lamino.test_examine import TURN, balls, seen, verdict
-from tests.recon.test_geometry import solve, write
+from tests.lamino.samples import balls
+from tests.lamino.views import TURN, seen
+from tests.recon.known_geometries import solve, write
 
 PLATE = balls(130, -6, 6, 2500)
 RIGHT = {"rotation_axis": 48, "slices": 12, "iterations": 3, "nodes": 1, "overwrite": True}

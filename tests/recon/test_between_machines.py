@@ -13,8 +13,8 @@ from nearhit.lamino.simulation.scan import Simulation, Simulator
 from nearhit.lamino.simulation.scan_file import write_scan
 from nearhit.state.offload.first_touch import touching
 from nearhit.state.offload.pager import in_memory
+from tests.recon.interrupted import finish, first_save
 from tests.recon.jobs import distance, read, simulate, start_recon, wait_for
-from tests.recon.test_interruptions import finish, first_save
 
 
 @pytest.mark.parametrize(

@@ -22,11 +22,10 @@ from nearhit.state.errors import DiskFailed
 from nearhit.state.ledger import Ledger
 from nearhit.team.mesh import Mesh, MeshBroken
 from tests.recon.jobs import TILT
-from tests.recon.test_file_waits import stalling  # noqa: F401
 
 
 @pytest.mark.parametrize("name", ["chip.h5", ".v.h5"])
-def test_reconstruct_gives_up_on_a_disk_and_the_program_goes_on(scan, tmp_path, stalling, name):  # noqa: F811
+def test_reconstruct_gives_up_on_a_disk_and_the_program_goes_on(scan, tmp_path, stalling, name):
     stall = stalling(name, "pipe:", 2)
     program = f"""
 import os, nearhit

@@ -159,7 +159,9 @@ def test_idle_time_is_what_nobody_used_of_a_nodes_cores(own, idle, unused, monke
     assert counter.seconds() == (unused, 40)
 
 
-@pytest.mark.xfail(strict=True, reason="by then the step has overwritten the volume")
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="by then the step has overwritten the volume"
+)
 def test_damage_between_the_check_and_the_step_needs_no_rollback(tmp_path, monkeypatch):
     simulate(tmp_path / "scan.h5", size=32, slices=8)
     hooks.use(monkeypatch, tmp_path, "shared", damage=(3,), unseen=True)

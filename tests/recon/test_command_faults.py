@@ -19,9 +19,9 @@ from nearhit.cluster.membership import control
 from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.scans import open_scan
 from nearhit.scans.source import ScanSource
+from tests.recon.interrupted import first_save
 from tests.recon.jobs import TILT, command, distance, read, simulate, start_recon, wait_for
-from tests.recon.test_files import parts_of
-from tests.recon.test_interruptions import first_save
+from tests.recon.relayed import parts_of
 from tests.scans.making import write_tiffs
 
 

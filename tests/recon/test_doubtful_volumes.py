@@ -23,7 +23,7 @@ from nearhit.state.ledger import list_jobs
 from tests.cluster.etcd import running_etcd
 from tests.recon.fringes import DENSITY, plate, spots
 from tests.recon.jobs import TILT, command, distance, read, start_recon, wait_for
-from tests.recon.test_last_steps import HELD_AT_THE_END, at_start, nodes_on, restart
+from tests.recon.killed_commands import HELD_AT_THE_END, at_start, nodes_on, restart
 
 EMPTIED = "floor at zero emptied"
 WORDS = "--normalised", "attenuation", "--rotation-axis", 32, "--no-cache"

@@ -4,7 +4,7 @@ import pytest
 
 import nearhit
 from tests.recon.jobs import TILT, distance, read
-from tests.recon.test_last_steps import at_start
+from tests.recon.killed_commands import at_start
 
 OWN_DISK = """
 import os, pathlib

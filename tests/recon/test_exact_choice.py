@@ -50,7 +50,9 @@ def test_other_jobs_keep_the_cache(dose, memory, tmp_path):
     assert run.cache and run.lookups and not says_so(run)
 
 
-@pytest.mark.xfail(strict=True, reason="that hits stay away shows only during the solve")
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="that hits stay away shows only during the solve"
+)
 def test_a_job_that_gets_almost_no_hits_stops_paying_for_lookups(tmp_path):
     simulate(tmp_path / "scan.h5", size=256, slices=8, angles=32)
     run = solve(tmp_path, tv_weight=0, iterations=30)

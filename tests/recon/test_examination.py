@@ -10,7 +10,7 @@ from nearhit.cluster.launch import local
 from nearhit.cluster.options import Programs
 from nearhit.recon.worker import main, settling
 from tests.recon.jobs import read
-from tests.recon.test_geometry import balls, solve, write
+from tests.recon.known_geometries import balls, solve, write
 
 
 @pytest.fixture(autouse=True)

@@ -12,7 +12,8 @@ from nearhit import NearhitError
 from nearhit.cluster.launch import local
 from nearhit.scans.volumes.writing import open_volume
 from tests.recon.jobs import TILT, distance, simulate
-from tests.scans.making import Made, bead_scan, write_exchange, write_tiffs
+from tests.recon.relayed import parts_of
+from tests.scans.making import bead_scan, write_exchange, write_tiffs
 
 BEAD_MASS = 4 * math.pi
 
@@ -30,12 +31,6 @@ def solve(tmp_path_factory):
                 return volume.read(), volume, report
 
         yield run
-
-
-def parts_of(scan):
-    with h5py.File(scan) as file:
-        names = ("data", "data_white", "data_dark", "theta")
-        return Made(*(file[f"exchange/{name}"][()] for name in names), None)
 
 
 def centroid(volume):

@@ -5,8 +5,8 @@ import numpy as np
 import pytest
 
 from nearhit import NearhitError
-from tests.recon.test_gaps import OPTIONS, SAMPLE, scan_with
-from tests.recon.test_geometry import TURN, error, solve, write
+from tests.recon.gapped_scans import OPTIONS, SAMPLE, scan_with
+from tests.recon.known_geometries import TURN, error, solve, write
 
 
 def test_a_block_that_other_views_make_up_for_is_filled(tmp_path):

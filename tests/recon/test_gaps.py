@@ -5,17 +5,8 @@ import numpy as np
 import pytest
 
 from nearhit import NearhitError
-from tests.recon.test_geometry import TURN, balls, error, solve, write
-
-SAMPLE = balls(24, count=16)
-OPTIONS = {"rotation_axis": 32, "slices": 20}
-
-
-def scan_with(path, gap, tilt=25, degrees=TURN):
-    write(path, SAMPLE, tilt, 44 if tilt else 20, 64, 32, degrees=degrees)
-    with h5py.File(path, "a") as file:
-        file["exchange/data"][gap] = np.nan
-    return path
+from tests.recon.gapped_scans import OPTIONS, SAMPLE, scan_with
+from tests.recon.known_geometries import TURN, balls, error, solve, write
 
 
 def test_gaps_that_other_views_make_up_for_are_filled(tmp_path):

@@ -12,7 +12,7 @@ from nearhit.recon.job.findings import as_solved
 from nearhit.recon.job.migration import read_spec
 from nearhit.state.ledger import Ledger, list_jobs
 from tests.recon.jobs import TILT, simulate
-from tests.recon.test_last_steps import at_start
+from tests.recon.killed_commands import at_start
 
 OPTIONS = {"lamino_angle": TILT, "slices": 16, "iterations": 60, "no_cache": True, "nodes": 2}
 LACKS_THE_CHECKS = """

@@ -14,7 +14,7 @@ import pytest
 import nearhit
 from tests.recon.archives import unpacked
 from tests.recon.jobs import distance, read
-from tests.recon.test_last_steps import at_start
+from tests.recon.killed_commands import at_start
 
 ARCHIVE = Path(__file__).with_name("read-differently-by-0.2.0.tar.xz")
 FOLDER = Path("/tmp/nearhit-reread")

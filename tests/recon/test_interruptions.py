@@ -20,6 +20,7 @@ from nearhit.recon.job.records import JobRecords
 from nearhit.recon.worker.team import Team
 from nearhit.scans.volumes.writing import open_volume
 from nearhit.state.ledger import list_jobs
+from tests.recon.interrupted import finish, first_save, record_in
 from tests.recon.jobs import TILT, command, distance, read, start_recon, wait_for
 
 LONG = ("--no-cache", "--iterations", 400, "--save-every", 20)
@@ -38,21 +39,6 @@ def standing(tmp_path, gate):
     local.up(tmp_path / "cluster", 3)
     yield tmp_path / "cluster"
     local.down(tmp_path / "cluster")
-
-
-def record_in(folder):
-    if not (folder / "registry").exists():
-        return None
-    return next(iter(list_jobs(Cluster.open(folder).registry).values()), None)
-
-
-def first_save(folder):
-    return wait_for(lambda: (record := record_in(folder)) and record.saved, "a save").iteration
-
-
-def finish(process):
-    output, _ = process.communicate(timeout=200)
-    assert process.returncode == 0, output
 
 
 @pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])

@@ -4,8 +4,6 @@ import json
 import os
 import shutil
 import signal
-import subprocess
-from contextlib import ExitStack, contextmanager
 
 import numpy as np
 import pytest
@@ -17,8 +15,9 @@ from nearhit.recon.job.parts import Parts
 from nearhit.recon.job.records import JobRecords
 from nearhit.state.ledger import Ledger, list_jobs
 from tests.cluster.etcd import running_etcd
-from tests.recon.jobs import TILT, command, read, start_recon, wait_for
-from tests.recon.test_interruptions import first_save
+from tests.recon.interrupted import first_save
+from tests.recon.jobs import TILT, read, start_recon, wait_for
+from tests.recon.killed_commands import BLIND, HELD_AT_THE_END, at_start, finish, nodes_on, restart
 
 # Every process runs this first. The first to get to the event stops, and a worker its agent too.
 HANG = """
@@ -36,38 +35,6 @@ def hook(event, arguments):
 
 sys.addaudithook(hook)
 """
-# Workers see neither the scan nor the volume.
-BLIND = """
-from nearhit.recon.job import relay
-relay.Files._sees = lambda *_: False
-"""
-# The job makes the file `held` after its last iteration, and waits for the file `released`.
-HELD_AT_THE_END = """
-import pathlib, time
-from nearhit.cluster.registry import etcd
-from nearhit.recon.worker.finishing import Finishing
-etcd.EtcdRegistry.__init__.__defaults__ = (2.0,)
-
-def held(*arguments, run=Finishing.run, folder=pathlib.Path({folder!r})):
-    (folder / "held").touch()
-    while not (folder / "released").exists():
-        time.sleep(0.01)
-    return run(*arguments)
-
-Finishing.run = held
-"""
-
-
-def at_start(tmp_path, monkeypatch, code):
-    (site := tmp_path / "site").mkdir()
-    (site / "sitecustomize.py").write_text(code)
-    monkeypatch.setenv("PYTHONPATH", str(site), prepend=os.pathsep)
-
-
-def finish(process):
-    said = process.communicate(timeout=200)[0]
-    assert process.returncode == 0, said
-    return said
 
 
 def test_the_parts_of_an_ended_epoch_go_from_every_node(scan, tmp_path, monkeypatch):
@@ -132,25 +99,6 @@ def test_a_command_that_came_and_went_leaves_the_first_one_serving(
             first.send_signal(signal.SIGCONT)
         finish(first)
     assert read(tmp_path / "v.h5").any()
-
-
-@contextmanager
-def nodes_on(url, tmp_path):
-    with ExitStack() as stack:
-        for name in "ab":
-            words = "--name", name, "--data-dir", tmp_path / name, "--cores", 1
-            node = stack.enter_context(subprocess.Popen(command("node", "--cluster", url, *words)))
-            stack.callback(node.kill)
-        cluster = Cluster.open(url)
-        wait_for(lambda: len(cluster.members()) == 2, "the nodes")
-        yield cluster
-
-
-def restart(etcd, before=lambda: None):
-    (old := etcd.processes[0]).kill()
-    old.wait()
-    before()
-    etcd.processes[0] = subprocess.Popen(old.args, stderr=subprocess.DEVNULL)
 
 
 def test_a_job_finishes_while_etcd_is_down(scan, tmp_path, monkeypatch, gate):

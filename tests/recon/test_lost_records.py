@@ -20,9 +20,9 @@ from nearhit.recon import driver
 from nearhit.recon.job.records import JobRecords
 from nearhit.recon.queue import endings
 from nearhit.state.ledger import list_jobs
-from tests.recon.jobs import TILT, command, distance, read, wait_for
-
-OPTIONS = {"lamino_angle": TILT, "slices": 16, "iterations": 600, "no_cache": True, "nodes": 2}
+from tests.recon import stopped_jobs
+from tests.recon.jobs import command, distance, read, wait_for
+from tests.recon.stopped_jobs import OPTIONS, stop_after
 
 
 @pytest.fixture(scope="module")
@@ -31,25 +31,7 @@ def wanted(scan, tmp_path_factory):
     return read(out)
 
 
-@pytest.fixture
-def solve(scan, tmp_path, gate):
-    def solve(**more):
-        return nearhit.reconstruct(scan, **OPTIONS | {"out": tmp_path / "v.h5"} | more)
-
-    solve.gate = gate
-    return solve
-
-
-def stop_after(solve, iteration, **more):
-    """Returns the iteration that was shown as saved."""
-
-    def interrupt(progress):
-        if (progress.saved_iteration or 0) >= iteration:
-            raise KeyboardInterrupt(progress.saved_iteration)
-
-    with solve.gate.shut(iteration + 200), pytest.raises(KeyboardInterrupt) as stopped:
-        solve(progress=interrupt, save_every=10, **more)
-    return stopped.value.args[0]
+solve = stopped_jobs.solve
 
 
 @pytest.mark.parametrize("backup", ["none", "of this run", "of an earlier run"])

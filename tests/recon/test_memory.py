@@ -6,18 +6,14 @@ import os
 import subprocess
 import sys
 import tracemalloc
-from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import ExitStack, suppress
 
 import numpy as np
-import psutil
 import pytest
 
 import nearhit
 from nearhit.checks.geometry.examine import Given, examine
 from nearhit.checks.geometry.examiner import Examiner
 from nearhit.checks.geometry.sampling import Sampling
-from nearhit.cluster.launch import local
 from nearhit.engine.budget import STREAMED_COPIES
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import make_geometry
@@ -27,7 +23,8 @@ from nearhit.recon.job.memory import MemoryNeeds, size_text
 from nearhit.recon.queue import capacity
 from nearhit.state.disks.protocol import Space
 from tests.recon.jobs import TILT, command, distance, read, simulate
-from tests.recon.test_geometry import balls
+from tests.recon.known_geometries import balls
+from tests.recon.memory_rig import peak_of_a_node
 
 NODES, SLICES = 3, 40
 
@@ -139,25 +136,6 @@ def test_all_of_a_nodes_processes_stay_within_its_memory(large, limit, tmp_path)
     scan, needs = large
     limit = getattr(needs, limit)
     assert 0.5 * limit < peak_of_a_node(scan, limit, tmp_path, slices=128, axis=256) <= limit
-
-
-def peak_of_a_node(scan, limit, tmp_path, slices, axis, **more):
-    """In a job on two nodes of one core each."""
-    job = {"lamino_angle": TILT, "slices": slices, "rotation_axis": axis, "no_checks": True}
-    job |= {"iterations": 4, "save_every": 2, "out": tmp_path / "volume.h5"} | more
-    cores = os.sched_getaffinity(0)
-    with ExitStack() as stack, ThreadPoolExecutor(1) as pool:
-        os.sched_setaffinity(0, np.roll(sorted(cores), os.getpid())[:2].tolist())
-        stack.callback(os.sched_setaffinity, 0, cores)
-        cluster = stack.enter_context(local.private(tmp_path / "cluster", 2, limit))
-        run = pool.submit(nearhit.reconstruct, scan, cluster=cluster.spec, **job)
-        agents, others = [psutil.Process(node.pids.agent) for node in cluster.members()], 0
-        while not wait([run], 0.2).done:
-            for agent in agents:
-                with suppress(psutil.Error):
-                    sizes = [each.memory_info().rss for each in (agent, *agent.children(True))]
-                    others = max(others, sum(sizes) - max(sizes))
-    return run.result().peak_memory + others
 
 
 def test_a_backprojection_needs_no_room_for_a_solve(tmp_path):

@@ -8,7 +8,7 @@ import pytest
 import nearhit
 from nearhit import NearhitError
 from tests.recon.jobs import TILT, distance, read, simulate, start_recon
-from tests.recon.test_files import parts_of
+from tests.recon.relayed import parts_of
 from tests.scans.making import write_exchange
 
 OPTIONS = {"lamino_angle": TILT, "rotation_axis": 32, "slices": 16, "iterations": 30}

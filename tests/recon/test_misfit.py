@@ -6,7 +6,7 @@ import pytest
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.simulation import projector
 from nearhit.lamino.solver.misfit import Probe
-from tests.recon.test_geometry import balls, solve, write
+from tests.recon.known_geometries import balls, solve, write
 
 
 @pytest.mark.parametrize("rows", [(28, 36), (3, 4)])

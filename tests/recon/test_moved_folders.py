@@ -9,11 +9,11 @@ import pytest
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local
 from nearhit.state.ledger import list_jobs
-from tests.recon import test_lost_records
+from tests.recon import stopped_jobs
 from tests.recon.jobs import command, wait_for
-from tests.recon.test_lost_records import stop_after
+from tests.recon.stopped_jobs import stop_after
 
-solve = test_lost_records.solve
+solve = stopped_jobs.solve
 
 
 def cancel_in(folder):

@@ -10,7 +10,7 @@ from nearhit.lamino.simulation import projector
 from nearhit.lamino.solver.survey import Survey, choose_grid, tv_threshold
 from nearhit.recon.job.memory import MemoryNeeds
 from tests.recon.jobs import distance, read
-from tests.recon.test_geometry import TURN, balls, error, solve, write
+from tests.recon.known_geometries import TURN, balls, error, solve, write
 
 
 @pytest.mark.parametrize(("offset", "slow"), [(0.04, False), (-0.07, False), (0.1, True)])
@@ -53,7 +53,9 @@ def test_a_rough_solve_through_the_cache_keeps_the_drift_low(in_a_plate, tmp_pat
     assert not in_a_plate or (cached.hits_local and not cached.discarded)
 
 
-@pytest.mark.xfail(strict=True, reason="their blur looks like a light matrix around markers")
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="their blur looks like a light matrix around markers"
+)
 def test_sparse_particles_in_air_get_hits(tmp_path):
     scan = write(tmp_path / "scan.h5", balls())
     assert solve(scan, rotation_axis=48, slices=20, no_cache=False).hit_rate > 0.2

@@ -9,7 +9,7 @@ import nearhit
 from nearhit.lamino.simulation import projector
 from nearhit.lamino.solver.survey import evenly_in_time, views_to_survey
 from tests.recon.jobs import distance, read
-from tests.recon.test_geometry import balls, solve, write
+from tests.recon.known_geometries import balls, solve, write
 
 EVEN = np.arange(192) * 360 / 192
 

@@ -34,8 +34,7 @@ from nearhit.team.mesh import Mesh
 from nearhit.wire.server import Server
 from tests.cluster.etcd import running_etcd
 from tests.recon.jobs import TILT, read, start_recon, wait_for
-from tests.recon.test_file_waits import stalling  # noqa: F401
-from tests.recon.test_last_steps import BLIND, at_start, finish, nodes_on, restart
+from tests.recon.killed_commands import BLIND, at_start, finish, nodes_on, restart
 from tests.state.rig import Rig
 
 QUICK = """
@@ -244,7 +243,7 @@ def test_a_kept_report_whose_parts_have_been_moved_away_does_not_count(
         assert last.volumes and all(os.path.exists(p.partition(":")[2]) for p in last.volumes)
 
 
-def test_reconstruct_gives_up_on_a_stalled_scan(scan, tmp_path, stalling):  # noqa: F811
+def test_reconstruct_gives_up_on_a_stalled_scan(scan, tmp_path, stalling):
     stalling(scan.name, "pipe:", 1)
     call = (
         f"nearhit.reconstruct({str(scan)!r}, lamino_angle={TILT}, slices=16, out='v.h5', nodes=1)"

@@ -4,7 +4,7 @@ import json
 
 from nearhit.cluster.launch import local
 from tests.recon.jobs import read, start_recon
-from tests.recon.test_last_steps import at_start, finish
+from tests.recon.killed_commands import at_start, finish
 
 CODE = """
 import os, signal

@@ -19,8 +19,8 @@ from nearhit.state.ledger import list_jobs
 from tests.cache.storage_rig import eventually, scrape
 from tests.recon import hooks
 from tests.recon.jobs import TILT, command, distance, read, simulate
-from tests.recon.test_geometry import balls, write
-from tests.recon.test_memory import peak_of_a_node
+from tests.recon.known_geometries import balls, write
+from tests.recon.memory_rig import peak_of_a_node
 
 MB = 1 << 20
 

@@ -15,7 +15,7 @@ from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.simulation import projector
 from nearhit.recon.job.memory import MemoryNeeds
 from tests.recon.jobs import command, distance, read
-from tests.recon.test_geometry import TURN, solve
+from tests.recon.known_geometries import TURN, solve
 
 
 def rolled_scan(path, sample, tilt, height, width, roll):

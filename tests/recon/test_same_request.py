@@ -27,7 +27,7 @@ from nearhit.scans.mends import LeftOut, Mends
 from nearhit.scans.source import ScanSource
 from nearhit.state.ledger import Ledger, list_jobs
 from tests.recon.jobs import TILT, simulate
-from tests.scans.test_screening import scan_with, write_keyed
+from tests.scans.screened import scan_with, write_keyed
 
 TURN = 48
 RAW = {"normalised": "transmission", "data_path": "/more/level", "angles_path": "/exchange/theta"}

@@ -3,18 +3,7 @@ from itertools import pairwise
 import pytest
 
 from nearhit.recon.worker.save_schedule import Schedule
-
-
-def saves(cost, pace, iterations=80, resumed=0, set_up=15, machines=16):
-    """The iterations at which saves of the state start, if each takes `cost` seconds."""
-    schedule, started = Schedule(0, machines, True, resumed * pace - set_up), [resumed]
-    schedule.cost = cost
-    for iteration in range(resumed + 1, iterations):
-        schedule.note_iteration(iteration * pace)
-        gap, first = (iteration - started[-1]) * pace, started == [0]
-        if (gap >= cost or first) and schedule.is_due(iteration, iterations, gap, first):
-            started.append(iteration)
-    return started[1:]
+from tests.recon.save_rig import saves
 
 
 @pytest.mark.parametrize(("cost", "gap"), [(2.0, 40), (500.0, 600)])

@@ -17,7 +17,7 @@ from nearhit.recon.queue import capacity
 from nearhit.state.ledger import Ledger, list_jobs
 from tests.cluster.rig import up_names
 from tests.recon.jobs import command, distance, read, start_recon, wait_for
-from tests.recon.test_last_steps import at_start, finish
+from tests.recon.killed_commands import at_start, finish
 
 # The leader stands still after its tenth iteration, until the test has killed a node.
 HOLD = """

@@ -8,7 +8,7 @@ from nearhit.lamino.simulation import projector
 from nearhit.scans.volumes.writing import open_volume
 from tests.recon.fringes import plate, spots
 from tests.recon.jobs import read
-from tests.recon.test_geometry import solve, write
+from tests.recon.known_geometries import solve, write
 
 GIVEN = {"tilt": 20, "rotation_axis": 32, "slices": 16}
 

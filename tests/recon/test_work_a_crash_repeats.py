@@ -13,7 +13,7 @@ from nearhit.recon.worker.failures import Failures
 from nearhit.recon.worker.saving import Saving
 from nearhit.recon.worker.team import Team
 from nearhit.state.errors import SaveDelayed
-from tests.recon.test_saving import saves
+from tests.recon.save_rig import saves
 
 ITERATIONS = 100
 SET_UP = 10

@@ -5,7 +5,7 @@ import pytest
 
 from nearhit.errors import NearhitError
 from tests.scans.making import Made
-from tests.scans.test_screening import COUNT, DEGREES, GAIN, TRUTH, mends_of, write_keyed
+from tests.scans.screened import COUNT, DEGREES, GAIN, TRUTH, mends_of, write_keyed
 
 
 def timed(path, times, current, read_noise):

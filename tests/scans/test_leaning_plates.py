@@ -4,10 +4,10 @@ import numpy as np
 import pytest
 
 from nearhit.scans.mends import Mends
+from tests.scans.arcs import TIME, errors, offset, wide_scan
 from tests.scans.making import write_exchange
-from tests.scans.test_screening import COUNT, IGNORED, mends_of, scan_with, write_keyed
-from tests.scans.test_screening_arcs import TIME, errors, offset, wide_scan
-from tests.scans.test_screening_passers import mends_for, rod
+from tests.scans.passers import mends_for, rod
+from tests.scans.screened import COUNT, IGNORED, mends_of, scan_with, write_keyed
 
 
 def plate(degrees, tilt, lean, azimuth):

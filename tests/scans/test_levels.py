@@ -8,7 +8,7 @@ import tifffile
 from nearhit.errors import NearhitError
 from nearhit.scans.mends import Mends
 from tests.scans.making import assert_reads_as, read, write_exchange
-from tests.scans.test_screening import COUNT, DARK, assert_mended, mends_of, scan_with, write_keyed
+from tests.scans.screened import COUNT, DARK, assert_mended, mends_of, scan_with, write_keyed
 
 DETECTOR, FLATS = "measurement/instrument/detector/", "process/acquisition/flat_fields/"
 TIME, FLAT_TIME = DETECTOR + "exposure_time", FLATS + "flat_exposure_time"

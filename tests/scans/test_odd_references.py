@@ -4,8 +4,9 @@ import numpy as np
 import pytest
 
 from nearhit.errors import NearhitError
+from tests.scans.arcs import wide_scan
 from tests.scans.making import write_exchange
-from tests.scans.test_screening import (
+from tests.scans.screened import (
     COUNT,
     DARK,
     GAIN,
@@ -15,7 +16,6 @@ from tests.scans.test_screening import (
     scan_with,
     write_keyed,
 )
-from tests.scans.test_screening_arcs import wide_scan
 
 
 @pytest.mark.parametrize("write", [write_exchange, write_keyed])

@@ -12,7 +12,7 @@ from nearhit.scans import open_scan
 from nearhit.scans.source import ScanSource
 from tests.recon.jobs import command
 from tests.scans.making import write_exchange
-from tests.scans.test_screening import scan_with
+from tests.scans.screened import scan_with
 
 MB = 1 << 20
 READER = """

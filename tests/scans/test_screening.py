@@ -17,72 +17,25 @@ from nearhit.errors import NearhitError
 from nearhit.scans import open_scan
 from nearhit.scans.frames import Frames
 from nearhit.scans.mends import Mends
-from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.source import ScanSource
 from tests.scans.making import Made, write_exchange
-
-COUNT, HEIGHT, WIDTH, OPEN, DARK = 90, 24, 48, 20_000, 100
-DEGREES = np.arange(COUNT) * 360 / COUNT
-_ROWS, _COLUMNS = np.ogrid[:HEIGHT, :WIDTH]
-_ACROSS = 24 + 9 * np.cos(np.radians(DEGREES))[:, None, None]
-TRUTH = 0.8 * np.exp(-((_COLUMNS - _ACROSS) ** 2 + (_ROWS - 11) ** 2) / 60)
-GAIN = np.random.default_rng(0).uniform(0.9, 1.1, (HEIGHT, WIDTH))
-
-
-def scan_with(beam=1.0, flats=(1.0,) * 6, darks=(0.0,) * 6, dtype="u2"):
-    """Each argument is the share of the full beam that reached those frames."""
-    rng = np.random.default_rng(1)
-
-    def counts(light, passed=1.0):
-        light = np.asarray(light, float)
-        light = light.reshape(-1, 1, 1) if light.ndim < 2 else light
-        return rng.poisson(OPEN * GAIN * light * passed + DARK).astype(dtype)
-
-    return Made(counts(beam, np.exp(-TRUTH)), counts(flats), counts(darks), DEGREES, TRUTH)
-
-
-def write_keyed(path, made, flats_before=None, **extra):
-    """NXtomo. Each of `extra` is a dataset's path in the entry, with `__` for `/`."""
-    cut = len(made.flats) if flats_before is None else flats_before
-    parts = [(made.darks, 2), (made.flats[:cut], 1), (made.frames, 0), (made.flats[cut:], 1)]
-    keys = np.concatenate([np.full(len(frames), key) for frames, key in parts])
-    angles = np.zeros(len(keys))
-    angles[keys == 0] = made.degrees
-    with h5py.File(path, "w") as file:
-        file["entry/instrument/detector/data"] = np.concatenate([frames for frames, _ in parts])
-        file["entry/instrument/detector/image_key"] = keys
-        file["entry/sample/rotation_angle"] = angles
-        for name, values in extra.items():
-            file["entry/" + name.replace("__", "/")] = values
-    return path
-
-
-def mends_of(path, checks=True, **options):
-    with open_scan(ScanSource(str(path), **options)) as scan:
-        return screen(scan, checks).source.mends or Mends()
-
-
-def assert_mended(path, left_out=(), tolerance=0.003):
-    """As a node would: from the source that was sent, and in batches."""
-    with open_scan(ScanSource(str(path))) as scan:
-        sent = msgspec.json.encode(screen(scan).source)
-    source = msgspec.json.decode(sent, type=ScanSource)
-    assert [(frame.kind, frame.index) for frame in source.mends.left_out] == list(left_out)
-    assert source.mends.describe()
-    kept = np.setdiff1d(np.arange(COUNT), source.mends.dropped("projection"))
-    with open_scan(source) as scan:
-        preparer = Preparer(scan.source, scan.references())
-        parts = [
-            preparer.prepare(scan.read_raw(at, at + 7), at)[0] for at in range(0, len(kept), 7)
-        ]
-        np.testing.assert_allclose(np.rad2deg(scan.angles), DEGREES[kept])
-    error = np.concatenate(parts) - TRUTH[kept]
-    assert np.abs(error.mean(axis=(1, 2))).max() < tolerance
-    assert error.std() < 0.012
-
-
-def each(kind, indices):
-    return [(kind, index) for index in indices]
+from tests.scans.screened import (
+    _COLUMNS,
+    COUNT,
+    DARK,
+    DEGREES,
+    GAIN,
+    HEIGHT,
+    IGNORED,
+    OPEN,
+    TRUTH,
+    WIDTH,
+    assert_mended,
+    each,
+    mends_of,
+    scan_with,
+    write_keyed,
+)
 
 
 def test_a_clean_scan_is_left_as_it_is(tmp_path):
@@ -222,7 +175,6 @@ def test_a_monitor_is_followed_only_if_the_frames_agree(tmp_path):
 
 TIME = np.linspace(0, 1, COUNT)
 DIP = 1 - 0.1 * np.sin(np.pi * TIME)
-IGNORED = "ignored the beam monitor, which the projections contradict"
 
 
 def write_monitored(path, beam, reading, flats_before=6):

@@ -4,17 +4,12 @@ import numpy as np
 import pytest
 import tifffile
 
-from nearhit.checks.screening.screen import screen
 from nearhit.errors import NearhitError
-from nearhit.lamino.geometry import make_geometry
-from nearhit.lamino.solver import margin
-from nearhit.lamino.solver.beam_fit import KnownBeam
 from nearhit.scans import open_scan
-from nearhit.scans.mends import Mends
-from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.source import ScanSource
-from tests.scans.making import Made, write_exchange
-from tests.scans.test_screening import (
+from tests.scans.arcs import BEAMS, TIME, errors, offset, wide_scan
+from tests.scans.making import write_exchange
+from tests.scans.screened import (
     COUNT,
     DARK,
     GAIN,
@@ -28,46 +23,6 @@ from tests.scans.test_screening import (
     scan_with,
     write_keyed,
 )
-
-TILT = -30
-TIME = np.linspace(0, 1, COUNT)
-BEAMS = {
-    "steady": np.ones(COUNT),
-    "straight": 1 - 0.2 * TIME,
-    "fast at first": 0.7 + 0.3 * np.exp(-4 * TIME),
-    "refilled": 1 - 0.12 * (2.6 * TIME % 1),
-    "a step": np.where(TIME < 0.6, 1, 0.9),
-    "rising": 1 + 0.12 * TIME,
-}
-
-
-def wide_scan(arc, beam=1.0, flats=(1.0,) * 6, base=0.2):
-    """A sheet with spots, seen under the `TILT`. `base` may change from view to view."""
-    rng, degrees = np.random.default_rng(2), TIME * arc
-    spots = rng.uniform(-40, 40, (300, 2)) @ [1, 1j] * np.exp(1j * np.radians(degrees))[:, None]
-    across = np.exp(-((np.arange(WIDTH) - WIDTH / 2 - spots.real[..., None]) ** 2) / 6)
-    down = np.exp(-((np.arange(HEIGHT) - HEIGHT / 2 - spots.imag[..., None] / 2) ** 2) / 6)
-    truth = 0.05 * down.swapaxes(1, 2) @ across + np.reshape(base, (-1, 1, 1))
-    made = scan_with(np.reshape(beam, (-1, 1, 1)) * np.exp(TRUTH - truth), flats)
-    return Made(made.frames, made.flats, made.darks, degrees, truth), truth
-
-
-def errors(path, truth, **options):
-    """Each chosen view's mean error in attenuation, after screening and the nodes' fit."""
-    with open_scan(ScanSource(str(path), **options)) as opened:
-        scan = screen(opened, tilt=TILT)
-        mends, raw = scan.source.mends or Mends(), scan.read_raw(0, len(scan.angles))
-        assert not mends.left_out
-        found = Preparer(scan.source, scan.references()).prepare(raw, 0)[0]
-    g = make_geometry(scan.angles, TILT, HEIGHT, WIDTH, slices=4, grid=64)
-    beam = KnownBeam(mends.level_views, scan.source.beam == "changing")
-    if beam.views and (means := margin.solve_coarse(g, found, beam=beam).steady):
-        means.restore(found, g.angles)
-    return (found - truth[scan.numbers]).mean(axis=(1, 2))
-
-
-def offset(path, truth, **options):
-    return np.sqrt(np.mean(errors(path, truth, **options) ** 2))
 
 
 @pytest.mark.parametrize("arc", [120, 160, -250, 360])

@@ -9,21 +9,10 @@ from benchmarks import bar_scans, plain_scans, varied_scans
 from nearhit.checks.screening import screen as screening
 from nearhit.errors import NearhitError
 from nearhit.scans.mends import Mends
+from tests.scans.arcs import TIME, errors, offset, wide_scan
+from tests.scans.beams import COURSES, IN_AIR, plate
 from tests.scans.making import write_exchange
-from tests.scans.test_screening import COUNT, TRUTH, WIDTH, mends_of, scan_with, write_keyed
-from tests.scans.test_screening_arcs import TIME, errors, offset, wide_scan
-
-IN_AIR = np.exp(TRUTH * (np.arange(WIDTH) < 8))
-COURSES = {
-    "sag": 1 - 0.03 * np.sin(np.pi * TIME),
-    "waves": 1 + 0.02 * np.sin(4 * np.pi * TIME),
-    "flicker": np.random.default_rng(0).normal(1, 0.015, COUNT),
-    "top-ups": 1.02 - 0.05 * (3.4 * TIME % 1),
-}
-
-
-def plate(arc, start, slant, thickness=0.3):
-    return thickness / np.sqrt(1 - slant * np.sin(np.radians(start + TIME * arc)) ** 2)
+from tests.scans.screened import COUNT, mends_of, scan_with, write_keyed
 
 
 def write_lit(path, scan, beam):

@@ -8,11 +8,11 @@ import pytest
 
 from nearhit.errors import NearhitError
 from nearhit.scans.mends import Mends
+from tests.scans.arcs import BEAMS, offset, wide_scan
+from tests.scans.beams import plate
 from tests.scans.making import write_exchange
-from tests.scans.test_screening import COUNT, OPEN, TRUTH, mends_of, scan_with, write_keyed
-from tests.scans.test_screening_arcs import BEAMS, offset, wide_scan
-from tests.scans.test_screening_beam_evidence import plate
-from tests.scans.test_screening_patterns import REFERENCES
+from tests.scans.patterns import REFERENCES
+from tests.scans.screened import COUNT, OPEN, TRUTH, mends_of, scan_with, write_keyed
 
 
 def wrong_exposure(path):

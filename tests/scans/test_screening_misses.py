@@ -10,8 +10,10 @@ from benchmarks import varied_scans
 from nearhit.checks.screening import lost_frames
 from nearhit.checks.screening import screen as screening
 from nearhit.errors import NearhitError
+from tests.scans.arcs import TIME, wide_scan
+from tests.scans.beams import COURSES, IN_AIR, plate
 from tests.scans.making import Made, write_exchange
-from tests.scans.test_screening import (
+from tests.scans.screened import (
     COUNT,
     HEIGHT,
     IGNORED,
@@ -21,8 +23,6 @@ from tests.scans.test_screening import (
     scan_with,
     write_keyed,
 )
-from tests.scans.test_screening_arcs import TIME, wide_scan
-from tests.scans.test_screening_beam_evidence import COURSES, IN_AIR, plate
 
 COMPRESSED = {"chunks": (1, HEIGHT, WIDTH), **hdf5plugin.Bitshuffle()}
 JITTER = np.random.default_rng(4).normal(1, 0.02, COUNT)

@@ -11,11 +11,11 @@ from nearhit.errors import NearhitError
 from nearhit.lamino.simulation import projector
 from nearhit.scans import scan as scans
 from nearhit.scans.mends import Mends
+from tests.scans.arcs import TIME, wide_scan
 from tests.scans.making import Made, write_exchange
-from tests.scans.test_screening import COUNT, DARK, HEIGHT, TRUTH, WIDTH, mends_of, scan_with
-from tests.scans.test_screening_arcs import TIME, wide_scan
-from tests.scans.test_screening_patterns import REFERENCES
-from tests.scans.test_screening_pixels import ACROSS, corrected
+from tests.scans.patterns import REFERENCES
+from tests.scans.pixels import ACROSS, corrected
+from tests.scans.screened import COUNT, DARK, HEIGHT, TRUTH, WIDTH, mends_of, scan_with
 
 WHERE = {"rows": np.s_[10:12, :], "column": np.s_[:, 30:31], "block": np.s_[8:16, 10:18]}
 WHEN = {"late": np.s_[45:], "early": np.s_[1:20], "blinks": np.s_[1::4], "brief": np.s_[31:35]}

@@ -3,25 +3,10 @@
 import numpy as np
 import pytest
 
-from benchmarks import varied_scans
 from nearhit.scans.mends import Mends
-from tests.scans.test_screening import mends_of
+from tests.scans.passers import COLUMNS, mends_for, rod
 
-COLUMNS = np.arange(96) - 48
 TIME = np.linspace(0, 1, 120)
-
-
-def rod(degrees, radius, reach, peak, turn=0.0):
-    """`[view, row, column]` for an upright one, `reach` columns from the axis."""
-    middle = reach * np.cos(np.radians(degrees + turn))[:, None, None]
-    chords = np.sqrt(np.maximum(1 - ((COLUMNS - middle) / radius) ** 2, 0))
-    return peak * chords * np.ones((16, 1))
-
-
-def mends_for(path, lines, degrees, dose=20_000):
-    counts = varied_scans.detect(lines, degrees, [], dose, np.random.default_rng(0))
-    varied_scans.VariedScan(*counts, degrees, 0, 48, 0, (0, 0), None, ()).write(path)
-    return mends_of(path)
 
 
 @pytest.mark.parametrize("radius, reach, arc", [(80, 45, 180), (130, 160, 360), (110, 75, 180)])

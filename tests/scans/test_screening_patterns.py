@@ -8,8 +8,10 @@ from nearhit.errors import NearhitError
 from nearhit.scans import open_scan
 from nearhit.scans.mends import Mends
 from nearhit.scans.source import ScanSource
+from tests.scans.arcs import BEAMS, TIME, offset, wide_scan
 from tests.scans.making import write_exchange
-from tests.scans.test_screening import (
+from tests.scans.patterns import REFERENCES
+from tests.scans.screened import (
     COUNT,
     DARK,
     GAIN,
@@ -22,10 +24,8 @@ from tests.scans.test_screening import (
     mends_of,
     scan_with,
 )
-from tests.scans.test_screening_arcs import BEAMS, TIME, offset, wide_scan
 
 PROFILE = np.exp(-0.15 * np.linspace(-1, 1, WIDTH) ** 2) * np.ones((6, HEIGHT, 1))
-REFERENCES = ("data_white", "data_dark")
 
 
 @pytest.mark.parametrize("light", [0.03, 0.1, 0.4])

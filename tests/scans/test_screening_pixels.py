@@ -14,8 +14,11 @@ from nearhit.scans.mends import Mends
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.prepare.stripes import remove_stripes
 from nearhit.scans.source import ScanSource
+from tests.scans.arcs import TIME, wide_scan
 from tests.scans.making import write_exchange
-from tests.scans.test_screening import (
+from tests.scans.patterns import REFERENCES
+from tests.scans.pixels import ACROSS, corrected
+from tests.scans.screened import (
     COUNT,
     DARK,
     GAIN,
@@ -27,16 +30,8 @@ from tests.scans.test_screening import (
     mends_of,
     scan_with,
 )
-from tests.scans.test_screening_arcs import TIME, wide_scan
-from tests.scans.test_screening_patterns import REFERENCES
 
-ACROSS = np.arange(WIDTH) - WIDTH / 2
 BLOCKS = {"block": np.s_[:, 8:14, 30:40], "corner": np.s_[:, :6, :7], "lines": np.s_[:, :, 30:34]}
-
-
-def corrected(made, holds):
-    passed = ((made.frames.astype("f4") - DARK) / (OPEN * GAIN)).astype("f4")
-    return passed if holds == "transmission" else -np.log(passed)
 
 
 @pytest.mark.parametrize("rim", ["round", "sharp"])

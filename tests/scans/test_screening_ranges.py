@@ -5,10 +5,10 @@ import pytest
 
 from nearhit.errors import NearhitError
 from nearhit.scans.mends import Mends
+from tests.scans.arcs import TIME, errors, wide_scan
+from tests.scans.beams import IN_AIR
 from tests.scans.making import write_exchange
-from tests.scans.test_screening import COUNT, TRUTH, mends_of, scan_with, write_keyed
-from tests.scans.test_screening_arcs import TIME, errors, wide_scan
-from tests.scans.test_screening_beam_evidence import IN_AIR
+from tests.scans.screened import COUNT, TRUTH, mends_of, scan_with, write_keyed
 
 CUTS = {
     "start": (np.s_[:20], 20, 90),

@@ -5,7 +5,7 @@ import pytest
 
 from nearhit.errors import NearhitError
 from tests.scans.making import Made, write_exchange
-from tests.scans.test_screening import COUNT, DEGREES, TRUTH, mends_of, write_keyed
+from tests.scans.screened import COUNT, DEGREES, TRUTH, mends_of, write_keyed
 
 LINES = np.tile(TRUTH, (4, 2)) + 1
 FRAME = LINES.shape[1:]

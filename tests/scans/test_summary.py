@@ -7,7 +7,7 @@ from nearhit.checks.summary import summarise
 from nearhit.scans import open_scan
 from nearhit.scans.source import ScanSource
 from tests.scans.making import write_exchange
-from tests.scans.test_screening import mends_of, scan_with
+from tests.scans.screened import mends_of, scan_with
 
 
 @pytest.mark.parametrize("storage", [{}, {"chunks": (1, 24, 48), "compression": "gzip"}])

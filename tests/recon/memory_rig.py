@@ -1,0 +1,31 @@
+"""Measuring a node's peak memory."""
+
+import os
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import ExitStack, suppress
+
+import numpy as np
+import psutil
+
+import nearhit
+from nearhit.cluster.launch import local
+from tests.recon.jobs import TILT
+
+
+def peak_of_a_node(scan, limit, tmp_path, slices, axis, **more):
+    """In a job on two nodes of one core each."""
+    job = {"lamino_angle": TILT, "slices": slices, "rotation_axis": axis, "no_checks": True}
+    job |= {"iterations": 4, "save_every": 2, "out": tmp_path / "volume.h5"} | more
+    cores = os.sched_getaffinity(0)
+    with ExitStack() as stack, ThreadPoolExecutor(1) as pool:
+        os.sched_setaffinity(0, np.roll(sorted(cores), os.getpid())[:2].tolist())
+        stack.callback(os.sched_setaffinity, 0, cores)
+        cluster = stack.enter_context(local.private(tmp_path / "cluster", 2, limit))
+        run = pool.submit(nearhit.reconstruct, scan, cluster=cluster.spec, **job)
+        agents, others = [psutil.Process(node.pids.agent) for node in cluster.members()], 0
+        while not wait([run], 0.2).done:
+            for agent in agents:
+                with suppress(psutil.Error):
+                    sizes = [each.memory_info().rss for each in (agent, *agent.children(True))]
+                    others = max(others, sum(sizes) - max(sizes))
+    return run.result().peak_memory + others

@@ -1,0 +1,3 @@
+"""Flats and darks for scans with fixed patterns."""
+
+REFERENCES = ("data_white", "data_dark")
