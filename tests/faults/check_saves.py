@@ -174,7 +174,7 @@ def _resumes(history, record, staged, figures):
     for event in history.of("load", "iteration"):
         if event.job == record.job and any(v.epoch == event.epoch for v in record.versions):
             by_epoch[event.epoch][event.kind].append(event)
-    planned = {e.epoch for e in history.of("recovery") if e.job == record.job and e.planned}
+    planned = {e.epoch: e.planned for e in history.of("recovery") if e.job == record.job}
     for epoch, events in by_epoch.items():
         start = max((v.epoch for v in record.new_starts if v.epoch <= epoch), default=0)
         save = next((s for s in reversed(record.saves) if start <= s.epoch < epoch), None)
@@ -184,7 +184,8 @@ def _resumes(history, record, staged, figures):
         if done != list(range(saved + 1, saved + 1 + len(done))):
             yield Violation("no rollback", f"epoch {epoch} ran {done[:3]}... after save {saved}")
         kept = max((s.iteration for s in record.saves if s.epoch <= epoch), default=0)
-        if epoch + 1 in planned and max(done, default=0) > kept:
+        following = min((later for later in planned if later > epoch), default=None)  # with a team
+        if planned.get(following) and max(done, default=0) > kept:
             what = f"epoch {epoch} was ended by plan after iteration {done[-1]}"
             yield Violation("no needless rollback", f"{what}, and {kept} was saved")
         for load in events["load"]:

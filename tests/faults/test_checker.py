@@ -1,4 +1,4 @@
-"""What the checker makes of late hits, clocks and disks, on hand-made histories."""
+"""What the checker makes of late hits, clocks, disks and saves, on hand-made histories."""
 
 import json
 import time
@@ -7,7 +7,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from tests.faults import check_cache, clocks
+from tests.faults import check_cache, check_saves, clocks
 from tests.faults.disks import Disks
 from tests.faults.history import Reader, Writer
 from tests.faults.load import Looks
@@ -126,3 +126,33 @@ def test_disks_are_told_apart_by_identity_and_not_by_name(tmp_path, identities, 
             *({"kind": "fsync", "path": path, "began": 1, "t": 2} for path in syncs),
         )
     assert len(Disks(Reader(tmp_path).refresh()).holders("a.pack", 3)) == count
+
+
+def version(number, epoch, saved, t):
+    event = {"kind": "read", "run": "job.1", "node": "n", "status": "running", "discarded": False}
+    return event | dict(version=number, sum=number, epoch=epoch, saved=saved, t=t, began=t)
+
+
+def rollbacks(folder, *events):
+    write(folder, version(1, 1, [2, 1, "manifest"], 1), *events)
+    found = check_saves.check(Reader(folder).refresh(), Counter())
+    return [violation.rule for violation in found if "rollback" in violation.rule]
+
+
+@pytest.mark.parametrize(
+    ("destroyed", "waited", "broken"),
+    [("manifest", 31, False), ("manifest", 29, True), ("another", 1000, True)],
+)
+def test_only_a_destroyed_save_may_be_given_up_and_not_at_once(tmp_path, destroyed, waited, broken):
+    loss = {"kind": "save destroyed", "manifest": destroyed, "began": 10, "t": 10}
+    assert rollbacks(tmp_path, loss, version(2, 2, None, 10 + waited)) == ["no rollback"] * broken
+
+
+@pytest.mark.parametrize("empty_epochs", [0, 1])
+@pytest.mark.parametrize("unsaved", [0, 1])
+def test_a_drain_must_save_its_last_iteration(tmp_path, unsaved, empty_epochs):
+    """A drain of all nodes is followed by an epoch that nobody joins."""
+    step = {"kind": "iteration", "job": "job", "epoch": 1}
+    done = [step | {"iteration": n, "t": n} for n in range(1, 3 + unsaved)]
+    drain = {"kind": "recovery", "job": "job", "epoch": 2 + empty_epochs, "planned": True}
+    assert rollbacks(tmp_path, *done, drain) == ["no needless rollback"] * unsaved
