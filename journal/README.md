@@ -442,12 +442,14 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-streaks-hid-crowded-markers](bug-streaks-hid-crowded-markers.md) | In a short solve, or without the floor at zero, crowded markers never counted as a dense part |  |
 | [bug-tests-had-been-weakened](bug-tests-had-been-weakened.md) | Some tests had been weakened until the product passed them |  |
 | [bug-tests-that-raced-a-clock](bug-tests-that-raced-a-clock.md) | Some tests passed only if they won a race |  |
+| [bug-the-checker-missed-a-drain-of-all-nodes](bug-the-checker-missed-a-drain-of-all-nodes.md) | The fault tests never checked that a drain of all nodes saves its last iteration |  |
 | [bug-the-command-crashed-after-its-summary](bug-the-command-crashed-after-its-summary.md) | The command crashed or hung after its summary, in three runs of one fault campaign |  |
 | [bug-the-examination-overran-the-least-memory](bug-the-examination-overran-the-least-memory.md) | The examination of a small scan took up to 23 MiB more than the least `--memory` |  |
 | [bug-the-floor-empties-a-layer-beside-fringes](bug-the-floor-empties-a-layer-beside-fringes.md) | With the true slices, the floor at zero empties a plain layer beside strong phase fringes |  |
 | [bug-the-floors-refusal-lost-the-solve](bug-the-floors-refusal-lost-the-solve.md) | When the floor's check stopped a run after its last iteration, the solve was lost | The take-over, by [doubtful-volumes](doubtful-volumes.md) |
 | [bug-the-matching-flats-were-left-out](bug-the-matching-flats-were-left-out.md) | The flats that matched the scan were left out, and brighter ones kept |  |
 | [bug-the-next-command-got-a-removed-work-folder](bug-the-next-command-got-a-removed-work-folder.md) | A command that waited for a work folder got it just after it had been removed |  |
+| [bug-the-plan-left-out-the-cipher](bug-the-plan-left-out-the-cipher.md) | Between machines a node could exceed `--memory` by the cipher's library |  |
 | [bug-the-projector-aliased-at-steep-tilts](bug-the-projector-aliased-at-steep-tilts.md) | At steep tilts the projector read frequencies beyond the grid's band |  |
 | [bug-the-rim-was-judged-by-the-wrong-noise-and-peak](bug-the-rim-was-judged-by-the-wrong-noise-and-peak.md) | Air passed for a wide sample behind a scintillator, and a light plate passed for air beside dense grains |  |
 | [bug-the-slurm-example-ended-with-a-machine](bug-the-slurm-example-ended-with-a-machine.md) | With `examples/slurm.sh`, Slurm cancelled the whole job when one machine crashed |  |

@@ -135,7 +135,19 @@ def large(tmp_path_factory):
 def test_all_of_a_nodes_processes_stay_within_its_memory(large, limit, tmp_path):
     scan, needs = large
     limit = getattr(needs, limit)
-    assert 0.5 * limit < peak_of_a_node(scan, limit, tmp_path, slices=128, axis=256) <= limit
+    peak = peak_of_a_node(scan, limit, tmp_path, slices=128, axis=256, encrypts=False)
+    assert 0.5 * limit < peak <= limit
+
+
+def test_nodes_that_encrypt_count_the_cipher(tmp_path):
+    simulator = simulate(scan := tmp_path / "scan.h5", size=160, slices=SLICES, angles=256)
+    geometry = make_geometry(simulator.angles, TILT, simulator.height, 160, slices=SLICES)
+    needs = MemoryNeeds.of(geometry, 2, 1)
+    job = {"slices": SLICES, "axis": 80, "no_checks": False}
+    with pytest.raises(NearhitError, match="needs at least"):
+        peak_of_a_node(scan, needs.least_memory, tmp_path, **job)
+    limit = needs.with_encryption().least_memory
+    assert peak_of_a_node(scan, limit, tmp_path, **job) <= limit
 
 
 def test_a_backprojection_needs_no_room_for_a_solve(tmp_path):

@@ -71,6 +71,7 @@ def plan(
     from nearhit.scans.prepare.preparer import chain_for
 
     check_roll(roll := rotation_axis_roll or 0.0)
+    may_span_machines = nodes is not None
     if nodes is None:
         nodes = default_nodes(copies)
         cores = cores or max(share_cores(machine_cores(), nodes))
@@ -92,9 +93,10 @@ def plan(
             raise NearhitError(f"a tilt of {lamino_angle:g}° needs more than {_MOST} planes")
         job = tv_weights, not no_cache, stripes
         filled, factor = gaps + corner_share(geometry, any_roll), source.bin_factor if source else 1
-        return geometry, MemoryNeeds.of(
+        needs = MemoryNeeds.of(
             geometry, nodes, cores, *job, None, filled, factor, decoding, instrument
         )
+        return geometry, needs.with_encryption() if may_span_machines else needs
 
     geometry, needs = plan_for(width / 2 if axis is None else axis)
     # `recon` may find the axis at the edge, and solve twice the width. A roll takes a small solve.

@@ -2,6 +2,7 @@
 
 import msgspec
 
+from nearhit.cluster.options import LOOPBACK
 from nearhit.wire import Address
 
 
@@ -36,3 +37,8 @@ class Member(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     life: str = ""  # new whenever the node starts or returns; a verdict names the life it ends
     cluster: str = ""  # the folder or URL that it serves, as its own machine names that
     protocol: int = 1  # the `handshake.VERSION` of its release
+
+    @property
+    def encrypts(self) -> bool:
+        """Whether calls to it can come from another address, and so be encrypted."""
+        return self.agent[0] not in ("", LOOPBACK, "::1", "localhost")

@@ -24,6 +24,8 @@ from nearhit.team.socket_exchange import LEAST_LANES
 
 _PROCESSES = 150 << 20
 """The agent, the cache process, and a worker with its small buffers but no arrays."""
+ENCRYPTION = 27 << 20
+"""The cipher's library and buffers in those three, if the node can be called from elsewhere."""
 _STRIPE_LIBRARIES = 250 << 20
 _MARGIN_LIBRARIES = 40 << 20
 _GAP_SOLVE = 130 << 20
@@ -239,6 +241,15 @@ class MemoryNeeds:
             )
             if narrow
             else None,
+        )
+
+    def with_encryption(self) -> "MemoryNeeds":
+        """The same job on nodes that talk to other machines."""
+        return replace(
+            self,
+            fixed=self.fixed + ENCRYPTION,
+            examining=self.examining + ENCRYPTION,
+            wide=self.wide and self.wide.with_encryption(),
         )
 
     @property

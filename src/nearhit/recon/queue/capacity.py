@@ -76,8 +76,12 @@ def solving_nodes(cluster: Cluster) -> list[Member]:
     return [node for node in cluster.members() if node.up and not node.cache_only]
 
 
-def needs_of(spec: JobSpec, team: list[Member]) -> MemoryNeeds:
-    return _needs(spec, len(team), max(node.cores for node in team))
+def needs_of(spec: JobSpec, team: list[Member], any_roll: bool = False) -> MemoryNeeds:
+    return _on(team, _needs(spec, len(team), max(node.cores for node in team), any_roll))
+
+
+def _on(nodes: list[Member], needs: MemoryNeeds) -> MemoryNeeds:
+    return needs.with_encryption() if any(node.encrypts for node in nodes) else needs
 
 
 def fits(spec: JobSpec, team: list[Member]) -> bool:
@@ -95,7 +99,8 @@ def team_for(spec: JobSpec, nodes: list[Member], most: int) -> list[Member]:
     for size in range(len(first), 0, -1):
         for cores in sorted({node.cores for node in nodes}, reverse=True):
             if len(able := [node for node in nodes if node.cores <= cores]) >= size:
-                team = _with_room(able, _needs(spec, size, cores).least_memory)[:size]
+                least = _on(able, _needs(spec, size, cores)).least_memory
+                team = _with_room(able, least)[:size]
                 if len(team) == size and fits(spec, team):
                     return team
     return first
@@ -242,7 +247,7 @@ def check_nodes(
         budget_within(needs, limit, tightest)
     except NearhitError as refusal:
         is_open = spec.request.roll is None and not spec.settled
-        least = _needs(spec, len(team), needs.cores, any_roll=is_open).least_memory
+        least = needs_of(spec, team, any_roll=is_open).least_memory
         more = f" If the nodes find a roll, it may need {size_text(least)}."
         raise NearhitError(f"{refusal}{more * (least > needs.least_memory)}") from None
     if not resumes:  # or else its own files take up the space

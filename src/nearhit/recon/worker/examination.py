@@ -23,7 +23,7 @@ from nearhit.cluster.handle import Cluster, Member
 from nearhit.libc import trim_heaps
 from nearhit.parallel import parallel_map, split
 from nearhit.recon.job.findings import Findings
-from nearhit.recon.job.memory import examining_threads
+from nearhit.recon.job.memory import ENCRYPTION, examining_threads
 from nearhit.recon.job.relay import Files
 from nearhit.recon.job.spec import JobSpec, Settled
 from nearhit.recon.worker import settling
@@ -54,7 +54,7 @@ class Examination:
         self._threads = examining_threads(
             spec.problem.geometry,
             node.cores,
-            node.memory,
+            node.memory and node.memory - ENCRYPTION * node.encrypts,
             spec.source.bin_factor,
             spec.decoding,
             spec.request.aligns,
