@@ -51,13 +51,17 @@ def nxtomo_with_flats_amid(folder, made, numbers):
     return path
 
 
+def write_tagged(folder, word, frames, numbers):
+    for at, (frame, number) in enumerate(zip(frames, numbers.tolist(), strict=True)):
+        tag = 65001, "I", 1, number
+        name = folder / f"{word}_{at}.tif"
+        tifffile.imwrite(name, frame, software="EPICS areaDetector", extratags=[tag])
+
+
 def tagged_tiffs(folder, made, numbers):
     folder = write_tiffs(folder / "scan", made.flats, "flat_{}.tif")
     write_tiffs(folder, made.darks, "dark_{}.tif")
-    for at, (frame, number) in enumerate(zip(made.frames, numbers.tolist(), strict=True)):
-        tag = 65001, "I", 1, number
-        name = folder / f"proj_{at}.tif"
-        tifffile.imwrite(name, frame, software="EPICS areaDetector", extratags=[tag])
+    write_tagged(folder, "proj", made.frames, numbers)
     np.savetxt(folder / "angles.txt", made.degrees)
     return folder
 
@@ -102,3 +106,37 @@ def test_numbers_without_a_gap_stop_nothing(tmp_path, write, numbers):
 def test_nor_does_a_step_scan_with_a_camera_that_runs_freely(tmp_path):
     numbers = np.cumsum([0, 3, 1, 4, 2, 5, 3, 2, 6, 4, 3, 2])
     assert_goes_on(even := make(), tomoscan(tmp_path, even, numbers))
+
+
+def tomoscan_with_flats_amid(folder, made, numbers):
+    path = write_exchange(folder / "s.h5", made)
+    places = np.repeat([b"/exchange/data", b"/exchange/data_white", b"/exchange/data"], [8, 4, 4])
+    with h5py.File(path, "a") as file:
+        amid = numbers[7] + np.arange(1, 5)
+        file["defaults/NDArrayUniqueId"] = np.r_[numbers[:8], amid, 4 + numbers[8:]]
+        file["defaults/HDF5FrameLocation"] = places
+    return path
+
+
+def tiffs_with_flats_amid(folder, made, numbers):
+    folder = tagged_tiffs(folder, made, np.r_[numbers[:8], 4 + numbers[8:]])
+    write_tagged(folder, "flat", made.flats, numbers[7] + np.arange(1, 5))
+    return folder
+
+
+@pytest.mark.parametrize("unsaved", [0, 3])
+@pytest.mark.parametrize(
+    "write", [tomoscan_with_flats_amid, nxtomo_with_flats_amid, tiffs_with_flats_amid]
+)
+def test_a_pause_for_flats_drops_nothing_and_hides_no_drop(tmp_path, made, write, unsaved):
+    while_moving = np.repeat([0, unsaved], [8, 4])
+    screened(write(tmp_path, make(), np.arange(12) + while_moving), angle_step=30.0)
+    with pytest.raises(NearhitError, match="2 dropped after projection 4, but"):
+        screened(write(tmp_path, made, KEPT + while_moving), angle_step=STEP)
+
+
+def test_flats_that_were_counted_apart_hide_no_drop(tmp_path, made):
+    folder = tagged_tiffs(tmp_path, made, KEPT)
+    write_tagged(folder, "flat", made.flats, np.arange(3, 7))
+    with pytest.raises(NearhitError, match=DROPPED):
+        screened(folder, angle_step=STEP)

@@ -62,3 +62,14 @@ def test_other_things_with_that_word_are_no_darks(tmp_path, scan, made):
         file["settings/dark_count"], file["thumbnails/dark"] = 0, np.zeros((3, 3))
         file.move("exchange", "dark_rock")
     assert_takes_zero(scan, data_path="dark_rock/data")
+
+
+def test_a_frame_of_zeros_does_not_stand_for_the_darks_beside_it(tmp_path, scan, made):
+    with h5py.File(scan, "a") as file:
+        file["exchange/data_dark"] = 0 * made.darks[:1]
+    screened(scan)
+    darks = write_exchange(tmp_path / "dark_fields_rock.h5", made)
+    with pytest.raises(NearhitError, match=f"{darks.name} is named or marked like them"):
+        screened(scan)
+    assert_reads_as(made, scan, dark_file_name=darks)
+    assert_takes_zero(scan, dark_path="none")

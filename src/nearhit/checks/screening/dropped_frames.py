@@ -6,6 +6,7 @@ In a fly scan the stage turns on meanwhile, so even angles would be wrong for ev
 import numpy as np
 
 from nearhit.errors import NearhitError
+from nearhit.scans.read.layout import FrameNumbers
 from nearhit.scans.scan import Scan
 
 
@@ -35,10 +36,12 @@ def check(scan: Scan) -> None:
     )
 
 
-def _lost_after(numbers: np.ndarray, indices: np.ndarray) -> np.ndarray:
+def _lost_after(numbers: FrameNumbers, indices: np.ndarray) -> np.ndarray:
     """How many frames are missing between each of the stack's frames at `indices` and the next."""
-    steps = np.diff(numbers[indices[0] : indices[-1] + 1])
+    steps = np.diff(numbers.values[indices[0] : indices[-1] + 1])
     # A camera may sum several exposures into each frame, and its counter may start again.
     stride = steps.min(where=steps > 0, initial=np.inf)
     lost = np.where(steps > 0, np.rint(steps / stride) - 1, 0).astype(int)
-    return np.add.reduceat(lost, indices[:-1] - indices[0])
+    # The stage waits for flats and darks, whatever else the camera takes meanwhile.
+    paused = np.diff(np.searchsorted(numbers.pauses, indices)) > 0
+    return np.where(paused, 0, np.add.reduceat(lost, indices[:-1] - indices[0]))

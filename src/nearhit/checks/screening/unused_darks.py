@@ -19,15 +19,20 @@ _FILLERS = {"field", "frame", "image", "img", "pre", "post", "before", "after"}
 
 def check(layout: Layout, source: ScanSource) -> None:
     """Stop if the scan has no darks, but something that is named or marked like them."""
-    if layout.darks or not layout.flats or source.normalised or source.dark_path == NO_DARKS:
+    if not layout.flats or source.normalised or source.dark_path or source.dark_file_name:
+        return
+    # Writers leave one frame of zeros where no darks were taken with the scan.
+    if layout.darks and (len(layout.darks) > 1 or layout.darks.read(0, 1).any()):
         return
     named = [Path(name) for name in (source.path, source.flat_file_name) if name]
-    used = [Path(name) for name in (*layout.projections.stack.paths, *layout.flats.stack.paths)]
+    stacks = [each.stack for each in (layout.projections, layout.flats, layout.darks) if each]
+    used = [Path(name) for stack in stacks for name in stack.paths]
     for path in named:
         if path.is_dir():
             found = tiff.unused_darks(path, used)
         else:
-            if path.suffix.lower() not in tiff.SUFFIXES:
+            holds_the_zeros = layout.darks and path == named[0]
+            if path.suffix.lower() not in tiff.SUFFIXES and not holds_the_zeros:
                 _check_datasets(path, layout.projections.stack.shape[1:], source)
             found = _beside(path, used)
         if found:

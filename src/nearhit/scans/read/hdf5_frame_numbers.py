@@ -6,31 +6,39 @@ import h5py
 import numpy as np
 
 from nearhit.scans.read import hdf5, hdf5_values
+from nearhit.scans.read.layout import FrameNumbers
 
 _NUMBERS = ("NDArrayUniqueId", "sequence_number")  # areaDetector's name, and NeXus's
 _DESTINATIONS = ("HDF5FrameLocation", "SaveDest")
 
 
-def frame_numbers(file: h5py.File, data_path: str, count: int) -> np.ndarray | None:
-    """The camera's number for each of the `count` frames in a dataset, if they are recorded."""
+def frame_numbers(
+    file: h5py.File, data_path: str, count: int, references: list[int]
+) -> FrameNumbers | None:
+    """The camera's number for each of the `count` frames in a dataset, if they are recorded.
+
+    `references` lists the flats and darks among those frames.
+    """
     data = file[data_path]
     for home, path in dict.fromkeys([(file, data_path), (data.file, data.name)]):
         roots = "/defaults/", f"/{path.split('/')[1]}/"
         for place in hdf5.paths(home):
             if posixpath.basename(place) in _NUMBERS and place.startswith(roots):
                 numbers = _sent_to(path, home, place)
-                if numbers is not None and len(numbers) == count:
-                    return numbers
+                if numbers is not None and len(numbers.values) == count:
+                    return FrameNumbers(numbers.values, sorted([*numbers.pauses, *references]))
     return None
 
 
-def _sent_to(data_path: str, file: h5py.File, place: str) -> np.ndarray | None:
+def _sent_to(data_path: str, file: h5py.File, place: str) -> FrameNumbers | None:
     """The numbers at `place`, less those of frames that went to other datasets, such as flats."""
-    numbers = hdf5_values.optional_numbers(file, place)
+    if (numbers := hdf5_values.optional_numbers(file, place)) is None:
+        return None
     beside = [posixpath.join(posixpath.dirname(place), name) for name in _DESTINATIONS]
     for _, destinations in hdf5.datasets(file, beside):
-        if numbers is not None and destinations.size == len(numbers):
+        if destinations.size == len(numbers):
             texts = (hdf5.text(each).partition("\0")[0] for each in np.ravel(destinations[()]))
             if any(own := [text.strip("/") == data_path.strip("/") for text in texts]):
-                return numbers[own]
-    return numbers
+                pauses = np.flatnonzero(np.diff(np.flatnonzero(own)) > 1)
+                return FrameNumbers(numbers[own], pauses.tolist())
+    return FrameNumbers(numbers)

@@ -65,10 +65,15 @@ def read_layout(file: h5py.File, source: ScanSource) -> Layout:
         pixel_size=None if source.pixel_size else _pixel_size(file, data_path, detectors),
         flips=(False, False) if source.flip else hdf5_flips.flips(file, detectors),
         invalid=() if keys is None else np.flatnonzero(keys == _IMAGE_KEYS["invalid"]).tolist(),
-        frame_numbers=frame_numbers(file, data_path, stack.shape[0]),
+        frame_numbers=frame_numbers(file, data_path, stack.shape[0], _references_among(keys)),
         instrument=read_instrument(file, data_path, detectors, projections),
         notes=tuple(notes),
     )
+
+
+def _references_among(keys: np.ndarray | None) -> list[int]:
+    marks = _IMAGE_KEYS["flat"], _IMAGE_KEYS["dark"]
+    return [] if keys is None else np.flatnonzero(np.isin(keys, marks)).tolist()
 
 
 def _rooted(path: str | None) -> str | None:

@@ -57,6 +57,15 @@ class Instrument:
 
 
 @dataclass(frozen=True)
+class FrameNumbers:
+    """The camera's own number for each frame of the projections' stack."""
+
+    values: np.ndarray
+    pauses: Sequence[int] = ()
+    """The frames after which the scan paused for flats or darks, in order."""
+
+
+@dataclass(frozen=True)
 class Layout:
     """The parts of a scan. `pixel_size` is in micrometres."""
 
@@ -72,8 +81,7 @@ class Layout:
     """The frames of the projections' stack that are marked as spoilt."""
     missing_file: str | None = None
     """The first hole in a numbered series of files."""
-    frame_numbers: np.ndarray | None = None
-    """The camera's own number for each frame of the projections' stack."""
+    frame_numbers: FrameNumbers | None = None
     instrument: Instrument = Instrument()
     notes: tuple[str, ...] = ()
     """For the user: what the files declared that changed how they are read."""

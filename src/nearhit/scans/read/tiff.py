@@ -258,6 +258,10 @@ def read_layout(
     notes = [ZERO_DARKS] * no_darks
     if first + numbered != named:
         notes.append("ordered the files by the number in their names that counts them")
+    references = roles["flat"] + roles["dark"]
+    numbers = (
+        frame_numbers(first + numbered, references) if len(projections) == len(named) else None
+    )
     return Layout(
         "TIFF",
         projections,
@@ -265,7 +269,7 @@ def read_layout(
         None if source.dark_path == NO_DARKS else _frames(wanted["dark"], source),
         flips=projections.stack.flips,
         missing_file=first_missing(numbered, roles["flat"] + roles["dark"], source.angle_step),
-        frame_numbers=frame_numbers(first + numbered) if len(projections) == len(named) else None,
+        frame_numbers=numbers,
         notes=tuple(notes),
     )
 

@@ -17,6 +17,7 @@ import tifffile
 from nearhit import waits
 from nearhit.errors import NearhitError
 from nearhit.scans.frames import Stack, check_shape, read_at
+from nearhit.scans.read.layout import FrameNumbers
 
 # Each file is read by itself: with these, tifffile would open all that its metadata names.
 _ALONE = {"is_ome": False, "is_mmstack": False, "is_ndtiff": False}
@@ -114,7 +115,7 @@ def inspect(file: Path, in_series: bool = False) -> Held:
         return _held(tiff, file, in_series)
 
 
-def frame_numbers(files: list[Path]) -> np.ndarray | None:
+def frame_numbers(files: list[Path], references: list[Path]) -> FrameNumbers | None:
     """The camera's numbers for files of one frame each. Unless some are skipped, two are read."""
 
     def number(file: Path) -> float:
@@ -127,8 +128,12 @@ def frame_numbers(files: list[Path]) -> np.ndarray | None:
     first, last = number(files[0]), number(files[-1])
     if math.isnan(first) and math.isnan(last):
         return None
-    is_whole = last - first == len(files) - 1
-    return np.arange(first, last + 1.0) if is_whole else np.array([*map(number, files)], float)
+    if last - first == len(files) - 1:
+        return FrameNumbers(np.arange(first, last + 1.0))
+    own, others = np.array([*map(number, files)], float), np.sort([*map(number, references)])
+    if np.isin(others, own).any():  # the flats and darks were counted apart
+        return FrameNumbers(own)
+    return FrameNumbers(own, np.flatnonzero(np.diff(np.searchsorted(others, own)) > 0).tolist())
 
 
 @contextmanager
