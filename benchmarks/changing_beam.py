@@ -32,7 +32,7 @@ from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.source import ScanSource
 
 HEIGHT, WIDTH, SLICES, VIEWS = 40, 64, 12, 96
-SAMPLES = "even", "patchy", "stepped", "strip"
+SAMPLES = "even", "patchy", "stepped", "strip", "board"
 _TIME = np.linspace(0, 1, VIEWS)
 BEAMS = {
     "steady": 0 * _TIME,
@@ -79,6 +79,10 @@ class Plate(NamedTuple):
             box = [1000 + rng.uniform(-30, 50), 0, -0.5], [1000, 1000, 6], density / 2
         elif self.sample == "strip":  # which flares up as it lines up with the beam
             box = [rng.uniform(-20, 20), 0, 1], [rng.uniform(3, 15), 1000, 3], 4 * density
+        elif self.sample == "board":  # two layers of dense traces, finer than the fit's cells
+            halves = np.c_[rng.uniform(12, 64, 70), rng.uniform(0.6, 2, 70)]
+            places = np.c_[rng.uniform(-80, 80, (70, 2)), rng.choice([-4.5, 3.5], 70)]
+            box = places, np.c_[rng.permuted(halves, axis=1), np.ones(70)], 6 * density
         else:
             return grains
         return np.r_[grains, shapes(Kind.BOX, *box)]

@@ -7,11 +7,12 @@ import pytest
 
 import nearhit
 from benchmarks import varied_scans
-from benchmarks.changing_beam import SLICES, Plate
+from benchmarks.changing_beam import SLICES, VIEWS, Plate
 from nearhit.lamino.simulation.projector import project
 from tests.recon.jobs import distance, read
 
 FITTED = "fitted each projection's brightness"
+TIME = np.linspace(0, 1, VIEWS)
 
 
 def solve(folder, scan, **options):
@@ -72,3 +73,15 @@ def test_an_untilted_scan_is_fitted_only_if_the_user_says_that_the_beam_changed(
     left_in, notices = solve(tmp_path, decayed)
     assert FITTED not in notices and "--beam changing" in notices
     assert harm(solve(tmp_path, decayed, beam="changing")[0], wanted) < harm(left_in, wanted) / 2
+
+
+@pytest.mark.parametrize(
+    "lost", [0.15 * TIME, 0.1 * np.exp(-(((TIME - 0.4) / 0.18) ** 2))], ids=["decay", "sag"]
+)
+def test_a_boards_fine_traces_hide_no_change_of_the_beam(tmp_path, lost):
+    scan, _ = Plate(0, "board", False, "steady").scan()
+    wanted, notices = solve(tmp_path, scan)
+    assert FITTED not in notices
+    scan = lit(scan, np.exp(-lost))
+    fitted, left_in = (solve(tmp_path, scan, beam=beam)[0] for beam in (None, "steady"))
+    assert harm(fitted, wanted) < harm(left_in, wanted) / 2

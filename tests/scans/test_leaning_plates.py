@@ -31,12 +31,26 @@ def test_a_decay_and_a_lean_are_taken_out_together(tmp_path, arc, azimuth):
     np.testing.assert_allclose(sheet, lean[0], atol=0.005)
 
 
-@pytest.mark.parametrize("azimuth", [50, 130, 180, 310])
-def test_a_lean_alone_keeps_the_plates_density(tmp_path, azimuth):
-    lean = 1 / (1 + 0.05 * np.cos(np.radians(360 * TIME - azimuth)))
-    made, truth = wide_scan(360, base=lean)
-    sheet = errors(write_exchange(tmp_path / "s.h5", made), truth) + lean
+def assert_keeps_its_density(folder, arc, azimuth):
+    lean = 1 / (1 + 0.05 * np.cos(np.radians(arc * TIME - azimuth)))
+    made, truth = wide_scan(arc, base=lean)
+    sheet = errors(write_exchange(folder / "s.h5", made), truth) + lean
     np.testing.assert_allclose(sheet, 1, atol=0.005)
+
+
+@pytest.mark.parametrize("azimuth", [0, 20, 50, 130, 180, 310])
+def test_a_lean_alone_keeps_the_plates_density(tmp_path, azimuth):
+    assert_keeps_its_density(tmp_path, 360, azimuth)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it darkens like a beam that decays")
+def test_so_does_a_lean_on_half_a_turn(tmp_path):
+    assert_keeps_its_density(tmp_path, 180, 0)
+
+
+def test_a_slight_sag_that_is_a_cosine_keeps_the_density_if_the_user_names_the_beam(tmp_path):
+    made, truth = wide_scan(360, 1 - 0.05 * np.sin(np.pi * TIME) ** 2, base=0.5)
+    assert offset(write_exchange(tmp_path / "s.h5", made), truth, beam="changing") < 0.01
 
 
 PASSED = np.arange(COUNT) / COUNT

@@ -22,10 +22,13 @@ _LAYER_FREEDOM = 0.1
 """How readily a layer changes by itself. Layers that slope against each other mimic an offset."""
 _EVIDENCE = 0.33, 0.4
 """Steady scans give up to the first, and are left alone. From the second, the fit counts fully."""
+_SMOOTH_EVIDENCE = 2.0, 2.5
+"""The same for the offsets' smooth course, against the broad part of the misfit."""
 _NOT_CLOSING = 0.015, 0.035
 """Shares of the offsets' variance that don't repeat: a sample's most, and a beam's least."""
 _SAGGING = 0.85, 0.95
 """Of the way from the mean offset to the least: from here on, the flats had the strongest beam."""
+_MOST_LEAN = math.radians(3)  # of a plate that was meant to be level
 
 
 class KnownBeam(NamedTuple):
@@ -76,9 +79,11 @@ def fit_means(
     misfit, by_layers = _solve(projector, angles, across @ views @ down.T)
     offsets = misfit.mean(axis=(1, 2))
     evidence = math.inf if beam.changes else _evidence(offsets, angles, misfit, by_layers)
-    if not (share := float(np.interp(evidence, _EVIDENCE, (0, 1)))) > 0:
+    smooth = np.interp(_smooth_evidence(offsets, angles, misfit), _SMOOTH_EVIDENCE, (0, 1))
+    if not (share := float(max(np.interp(evidence, _EVIDENCE, (0, 1)), smooth))) > 0:
         return None
-    offsets -= _zero_of(offsets, angles, slice(-len(beam.views), None))
+    slope = math.tan(_MOST_LEAN) / abs(math.tan(tilt)) if tilt and not beam.changes else 0
+    offsets -= _zero_of(offsets, angles, slice(-len(beam.views), None), slope * views.mean())
     return ViewMeans(angles, views.mean(axis=(1, 2)) - offsets, share, offsets)
 
 
@@ -124,18 +129,37 @@ def _evidence(
     return math.hypot(*(part.std() / max(cause.std(), _ROUNDING) for part, cause in parts))
 
 
+def _smooth_evidence(offsets: np.ndarray, angles: np.ndarray, misfit: np.ndarray) -> float:
+    """The size of the offsets' slow change beside a cosine, against the misfit's broadest waves.
+
+    Fine, strong detail such as a board's traces leaves a large misfit, but it averages out of a
+    view's offset as it does out of those waves.
+    """
+    rest, rough = (_beside_harmonics(offsets, angles, [*range(count)]) for count in (2, 4))
+    across, down = map(_broad_waves, misfit.shape[1:])
+    waves = (across @ misfit @ down.T).reshape(len(misfit), -1)[:, 1:]
+    return float((rest - rough).std() / max(waves.std(), _ROUNDING)) if waves.size else 0.0
+
+
+def _broad_waves(count: int) -> np.ndarray:
+    """Weights for the mean of so many pixels, and for two cosines that pass as much noise."""
+    waves = np.cos(np.pi * np.outer(np.arange(min(3, count)), np.arange(count) + 0.5) / count)
+    return np.asarray(waves / np.linalg.norm(waves, axis=1, keepdims=True) / math.sqrt(count))
+
+
 def _beside_harmonics(values: np.ndarray, angles: np.ndarray, orders: list[int]) -> np.ndarray:
     turns = np.outer(angles, orders)
     waves = np.hstack([np.cos(turns), np.sin(turns)])
     return np.asarray(values - waves @ np.linalg.lstsq(waves, values, rcond=1e-6)[0])
 
 
-def _zero_of(offsets: np.ndarray, angles: np.ndarray, known: slice) -> float:
+def _zero_of(offsets: np.ndarray, angles: np.ndarray, known: slice, by_a_lean: float) -> float:
     """The offset that counts as none. It decides only the volume's mean density.
 
     That is the one beside the flats. But offsets that close on themselves as the stage turns, and
     are not least there, are the sample's: a leaning plate is as thick as their mean says, and
-    a window is no part of the slab.
+    a window is no part of the slab. A cosine that is no larger than `by_a_lean` is the sample's
+    wherever it is least, since plates often lean and a beam seldom keeps time with the stage.
     """
     change = offsets - offsets.mean()
     if not change.min() < 0:
@@ -149,4 +173,5 @@ def _zero_of(offsets: np.ndarray, angles: np.ndarray, known: slice) -> float:
     at_flats, lean, window = change[known].mean(), closes([0, 1], 1), closes([0, 2, 4], 2)
     by_sample = (1 - max(lean, window)) * at_flats + window * is_full_turn(angles) * change.min()
     sags = np.interp(at_flats / change.min(), _SAGGING, (0, 1))
+    sags *= 1 - lean * np.interp(by_a_lean / -change.min(), (0.8, 1), (0, 1))
     return float(offsets.mean() + sags * at_flats + (1 - sags) * by_sample)
