@@ -32,7 +32,7 @@ from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.source import ScanSource
 
 HEIGHT, WIDTH, SLICES, VIEWS = 40, 64, 12, 96
-SAMPLES = "even", "patchy", "stepped", "strip", "board"
+SAMPLES = "even", "patchy", "stepped", "strip"
 _TIME = np.linspace(0, 1, VIEWS)
 BEAMS = {
     "steady": 0 * _TIME,
@@ -53,7 +53,7 @@ class Plate(NamedTuple):
 
     def scan(self) -> tuple[varied_scans.VariedScan, np.ndarray]:
         """With no air in view, and what the beam and the lean add to each of its views."""
-        kinds = SAMPLES.index(self.sample), self.leans, list(BEAMS).index(self.beam)
+        kinds = [*SAMPLES, "board"].index(self.sample), self.leans, list(BEAMS).index(self.beam)
         rng = np.random.default_rng([self.seed, *kinds])
         tilt, arc = rng.uniform(*self.tilts), rng.choice([360, 360, 180])
         degrees, depth = np.arange(VIEWS) * arc / VIEWS, rng.uniform(0.3, 1)

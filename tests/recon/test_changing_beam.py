@@ -85,3 +85,10 @@ def test_a_boards_fine_traces_hide_no_change_of_the_beam(tmp_path, lost):
     scan = lit(scan, np.exp(-lost))
     fitted, left_in = (solve(tmp_path, scan, beam=beam)[0] for beam in (None, "steady"))
     assert harm(fitted, wanted) < harm(left_in, wanted) / 2
+
+
+def test_stripes_are_removed_from_views_whose_beam_is_taken_out(tmp_path, steady):
+    pytest.importorskip("algotom")
+    scans = steady[0], lit(steady[0], 1 - 0.25 * (TIME * 1.6 % 1))
+    wanted, volume = (solve(tmp_path, scan, remove_stripe_method="vo-all")[0] for scan in scans)
+    assert harm(volume, wanted) < 0.03

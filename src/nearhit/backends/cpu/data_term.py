@@ -87,7 +87,7 @@ class DataTerm:
             span = shifted(batch, mine.start)
             frames = parts[0].swapaxes(0, 1) if cleaned else views.read(batch)
             frames = views.upright(frames, span)
-            if self.fitted_beam:
+            if self.fitted_beam and not cleaned:
                 self.fitted_beam.restore(frames, g.angles[span])
             padded = margin.fill(g, coarse, frames, span) if coarse else spectra.pad(g, frames)
             with route.filling(batch, parts[-1]) as out:
@@ -134,7 +134,10 @@ class DataTerm:
         held = stacks.new("projections", g.height, angles, cuts, (g.width,), np.float32)
 
         def store(batch: slice, out: np.ndarray) -> None:
-            out[...] = views.read(batch).swapaxes(0, 1)
+            frames, span = views.read(batch), shifted(batch, self._backend.local.angles.start)
+            if self.fitted_beam:  # first, since filters that sort the views are misled by it
+                self.fitted_beam.restore(frames, g.angles[span], views.upright(frames.copy(), span))
+            out[...] = frames.swapaxes(0, 1)
 
         for cut, band in zip(cuts, held.bands(read=False, write=True), strict=True):
             self._each_batch(views, store, cut, [band])

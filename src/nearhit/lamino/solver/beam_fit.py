@@ -55,11 +55,17 @@ class ViewMeans(NamedTuple):
             f"{beam.min():.1%} to {beam.max():.1%} of the flats'; --beam steady leaves it as it is"
         )
 
-    def restore(self, frames: np.ndarray, angles: ArrayLike) -> None:
-        """Add one number to each of the frames, in place. Thread-safe."""
+    def restore(
+        self, frames: np.ndarray, angles: ArrayLike, upright: np.ndarray | None = None
+    ) -> None:
+        """Add one number to each of the frames, in place. Thread-safe.
+
+        Frames that are still shifted or rolled need their `upright` copies.
+        """
+        seen = frames if upright is None else upright
         wanted = np.interp(np.asarray(angles), self.angles, self.means, period=2 * math.pi)
-        for frame, mean in zip(frames, wanted, strict=True):
-            frame += np.float32(self.share * (mean - frame.mean(axis=1).mean(dtype=np.float64)))
+        for frame, view, mean in zip(frames, seen, wanted, strict=True):
+            frame += np.float32(self.share * (mean - view.mean(axis=1).mean(dtype=np.float64)))
 
 
 def fit_means(
