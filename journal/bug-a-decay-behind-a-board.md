@@ -1,6 +1,6 @@
 ---
 topic: Bugs
-summary: A slow change of beam is weighed against the broad part of the misfit, a small cosine is a lean wherever it starts, and the beam goes before stripes
+summary: A slow change of beam is weighed against the broad part of the misfit, and the beam goes before stripes
 ---
 
 # Three faults of the fitted beam
@@ -19,8 +19,8 @@ The offsets were right, but they were weighed against the misfit of single pixel
 
 The last now counts beside the first, from 2 to 2.5. Those limits were chosen on these scans. Over half a turn a decay is nearly a cosine, and mostly stays in.
 
-**A leaning plate lost density.** A cosine that was least at the flats counted as a sag. So steady plates whose full turn began within about 25° of their thinnest view read too light:
-by 3% at a lean of 1°, and 10% at 2°. No data tells the two apart, but plates often lean, and a beam seldom keeps time with the stage. A cosine that a lean of up to 3° explains now keeps its mean.
-The price is the density under a sag of just that shape, unless the user passes `--beam changing`. Its structure is right either way.
+**A leaning plate loses density.** A cosine that was least at the flats counted as a sag. So steady plates whose full turn began within about 25° of their thinnest view read too light:
+by 3% at a lean of 1°, and 10% at 2°. The offsets don't tell the two apart. Keeping the mean of any cosine that a lean of 3° explains mended those plates,
+but left the volume under a sag of 10% and of that shape off by 24% of its contrast. That only swaps one wrong density for another, so it was taken back, and the bug stays open.
 
 **Stripes were removed first.** `vo-all` sorts each column's views, so refills of 20% left the structure 12% off. The beam is now taken out before the filter.

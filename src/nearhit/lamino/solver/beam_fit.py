@@ -28,7 +28,6 @@ _NOT_CLOSING = 0.015, 0.035
 """Shares of the offsets' variance that don't repeat: a sample's most, and a beam's least."""
 _SAGGING = 0.85, 0.95
 """Of the way from the mean offset to the least: from here on, the flats had the strongest beam."""
-_MOST_LEAN = math.radians(3)  # of a plate that was meant to be level
 
 
 class KnownBeam(NamedTuple):
@@ -88,8 +87,7 @@ def fit_means(
     smooth = np.interp(_smooth_evidence(offsets, angles, misfit), _SMOOTH_EVIDENCE, (0, 1))
     if not (share := float(max(np.interp(evidence, _EVIDENCE, (0, 1)), smooth))) > 0:
         return None
-    slope = math.tan(_MOST_LEAN) / abs(math.tan(tilt)) if tilt and not beam.changes else 0
-    offsets -= _zero_of(offsets, angles, slice(-len(beam.views), None), slope * views.mean())
+    offsets -= _zero_of(offsets, angles, slice(-len(beam.views), None))
     return ViewMeans(angles, views.mean(axis=(1, 2)) - offsets, share, offsets)
 
 
@@ -159,13 +157,12 @@ def _beside_harmonics(values: np.ndarray, angles: np.ndarray, orders: list[int])
     return np.asarray(values - waves @ np.linalg.lstsq(waves, values, rcond=1e-6)[0])
 
 
-def _zero_of(offsets: np.ndarray, angles: np.ndarray, known: slice, by_a_lean: float) -> float:
+def _zero_of(offsets: np.ndarray, angles: np.ndarray, known: slice) -> float:
     """The offset that counts as none. It decides only the volume's mean density.
 
     That is the one beside the flats. But offsets that close on themselves as the stage turns, and
     are not least there, are the sample's: a leaning plate is as thick as their mean says, and
-    a window is no part of the slab. A cosine that is no larger than `by_a_lean` is the sample's
-    wherever it is least, since plates often lean and a beam seldom keeps time with the stage.
+    a window is no part of the slab.
     """
     change = offsets - offsets.mean()
     if not change.min() < 0:
@@ -179,5 +176,4 @@ def _zero_of(offsets: np.ndarray, angles: np.ndarray, known: slice, by_a_lean: f
     at_flats, lean, window = change[known].mean(), closes([0, 1], 1), closes([0, 2, 4], 2)
     by_sample = (1 - max(lean, window)) * at_flats + window * is_full_turn(angles) * change.min()
     sags = np.interp(at_flats / change.min(), _SAGGING, (0, 1))
-    sags *= 1 - lean * np.interp(by_a_lean / -change.min(), (0.8, 1), (0, 1))
     return float(offsets.mean() + sags * at_flats + (1 - sags) * by_sample)
