@@ -198,6 +198,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-crash-while-writing-repeated-too-much](bug-a-crash-while-writing-repeated-too-much.md) | A crash while the volume was written repeated the last iterations, and the fault test had been changed to hide that |  |
 | [bug-a-damaged-entry-rolled-recon-back](bug-a-damaged-entry-rolled-recon-back.md) | A damaged entry sent `recon` back to its last save, although the brief says that it is a miss |  |
 | [bug-a-damaged-third-copy-was-never-mended](bug-a-damaged-third-copy-was-never-mended.md) | A damaged third copy of a save was never mended, yet counted as a copy |  |
+| [bug-a-decay-behind-a-board](bug-a-decay-behind-a-board.md) | A slow change of beam is weighed against the broad part of the misfit, and the beam goes before stripes |  |
 | [bug-a-declared-fista-drifted-beside-bright-parts](bug-a-declared-fista-drifted-beside-bright-parts.md) | A truly declared FISTA drifted by 2 to 4% beside dense markers, and by 15% on a bright background | By [capping-the-results-error](capping-the-results-error.md) |
 | [bug-a-dense-bead-set-the-error-budget](bug-a-dense-bead-set-the-error-budget.md) | One dense bead let the cache change faint features' contrast by up to 130% |  |
 | [bug-a-dense-part-spoils-a-wide-untilted-samples-density](bug-a-dense-part-spoils-a-wide-untilted-samples-density.md) | Around a dense pin or core, a light, wide, untilted sample gets a wrong density |  |
@@ -247,6 +248,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-node-that-may-not-write-failed-the-job](bug-a-node-that-may-not-write-failed-the-job.md) | A node that saw the output but could not write there failed the job after its last iteration |  |
 | [bug-a-noisy-band-round-its-sample-was-stopped](bug-a-noisy-band-round-its-sample-was-stopped.md) | A rightly centred band of rows on a noisy plate was stopped |  |
 | [bug-a-page-showed-another-runs-volume](bug-a-page-showed-another-runs-volume.md) | `report` showed another run's slices as this run's |  |
+| [bug-a-pause-for-flats](bug-a-pause-for-flats.md) | A gap in the camera's numbers that holds flats or darks drops no projection, and one frame of zeros is no dark |  |
 | [bug-a-paused-command-held-up-its-successor](bug-a-paused-command-held-up-its-successor.md) | A suspended command held its job up for four minutes, though the same command had been run again |  |
 | [bug-a-pin-that-crosses-the-view-was-left-out](bug-a-pin-that-crosses-the-view-was-left-out.md) | Views in which a dense pin crossed the detector were left out as blocked |  |
 | [bug-a-plate-beyond-the-frame-passed-the-checks](bug-a-plate-beyond-the-frame-passed-the-checks.md) | A plate that met the axis above or below the frame passed the checks, and air was solved as a plate |  |

@@ -23,4 +23,4 @@ The last now counts beside the first, from 2 to 2.5. Those limits were chosen on
 by 3% at a lean of 1°, and 10% at 2°. The offsets don't tell the two apart. Keeping the mean of any cosine that a lean of 3° explains mended those plates,
 but left the volume under a sag of 10% and of that shape off by 24% of its contrast. That only swaps one wrong density for another, so it was taken back, and the bug stays open.
 
-**Stripes were removed first.** `vo-all` sorts each column's views, so refills of 20% left the structure 12% off. The beam is now taken out before the filter.
+**Stripes were removed first.** `vo-all` sorts each column's views, so refills of 20% left the structure 12% off. The beam is now taken out before the filter, which leaves 4.5%.

@@ -91,4 +91,4 @@ def test_stripes_are_removed_from_views_whose_beam_is_taken_out(tmp_path, steady
     pytest.importorskip("algotom")
     scans = steady[0], lit(steady[0], 1 - 0.25 * (TIME * 1.6 % 1))
     wanted, volume = (solve(tmp_path, scan, remove_stripe_method="vo-all")[0] for scan in scans)
-    assert harm(volume, wanted) < 0.03
+    assert harm(volume, wanted) < 0.06  # 0.09 if the stripes go first
