@@ -18,6 +18,7 @@ The offsets were right, but they were weighed against the misfit of single pixel
 | **The second and third harmonics** | **the same** | 181 steady scans give at most 1.9, unless already fitted. Every full turn's decay and 22 sags pass 2.5 |
 
 The last now counts beside the first, from 2 to 2.5. Those limits were chosen on these scans. Over half a turn a decay is nearly a cosine, and mostly stays in.
+With `--slices all`, 34 of 40 steady plates are now fitted, against 23. In five that were solved, the error from the truth did not rise.
 
 **A leaning plate loses density.** A cosine that was least at the flats counted as a sag. So steady plates whose full turn began within about 25° of their thinnest view read too light:
 by 3% at a lean of 1°, and 10% at 2°. The offsets don't tell the two apart. Keeping the mean of any cosine that a lean of 3° explains mended those plates,
