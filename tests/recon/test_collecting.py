@@ -79,6 +79,20 @@ def test_a_work_folders_sweep_goes_on_from_its_save(lose_the_command, wanted, tm
     assert sorted(os.listdir(tmp_path)) == [taken.name, "v_tv1.0.h5", "v_tv2.0.h5"]
 
 
+def test_the_work_folder_is_found_by_the_jobs_id(lose_the_command, wanted, tmp_path, monkeypatch):
+    options = {"work_dir": (work := tmp_path / "first.h5.work"), "nodes": 2, "save_every": 10}
+    job = lose_the_command(lambda progress: progress.saved_iteration, **options)
+    Cluster.open(tmp_path / "other.h5.work", create=True)
+    copy = shutil.copytree(work, tmp_path / "elsewhere/copy")
+    monkeypatch.chdir(tmp_path)
+    status, said = collect(job, "--out", "elsewhere/v.h5")
+    assert status == 1 and f"{copy} and {work}" in said
+    shutil.rmtree(copy)
+    status, said = collect(job, "--out", "elsewhere/v.h5")
+    assert status == 0, said
+    assert distance(read(tmp_path / "elsewhere/v.h5"), wanted) < 1e-5
+
+
 def test_a_job_that_has_a_command_or_needs_its_scan_is_left_alone(lose_the_command, tmp_path):
     def is_refused(progress):
         if progress.iteration:
@@ -89,5 +103,5 @@ def test_a_job_that_has_a_command_or_needs_its_scan_is_left_alone(lose_the_comma
     job = lose_the_command(is_refused, work_dir=work, nodes=1)
     assert "needs its scan" in collect(work, job, "--out", out)[1]
     assert "no job 0123" in collect(work, "0123", "--out", out)[1]
-    assert "--cluster" in collect(job, "--out", out)[1]
+    assert "--cluster" in collect("0123", "--out", out)[1]
     assert list_jobs(Cluster.open(work).registry)[job].needs_state

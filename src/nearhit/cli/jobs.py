@@ -73,7 +73,11 @@ def collect(
     out: Annotated[str, typer.Option(metavar="VOLUME.h5", help="The volume to write.")],
     cluster: Annotated[
         str | None,
-        typer.Option(metavar="DIR|URL", help="In place of the argument.", show_default="OUT.work"),
+        typer.Option(
+            metavar="DIR|URL",
+            help="In place of the argument.",
+            show_default="the folder with that job, here or beside --out",
+        ),
     ] = None,
     overwrite: Annotated[
         bool, typer.Option("--overwrite", help="Replace an existing volume.")
@@ -86,11 +90,9 @@ def collect(
     *places, job = [cluster, *words] if cluster else words
     if len(places) > 1:
         raise typer.BadParameter("name one cluster and one job")
-    if not (places or Path(f"{out}.work").expanduser().exists()):
-        raise NearhitError(f"name the cluster or the work folder of job {job}: --cluster DIR|URL")
+    place = places[0] if places else collecting.find_place(job, out)
     noticed: set[str] = set()
     with progress_bar(noticed=noticed) as watcher:
-        place = places[0] if places else f"{out}.work"
         report = collecting.collect(place, job, out, overwrite, watcher)
     print(summary(report, noticed))
     report.raise_doubts()

@@ -1,10 +1,12 @@
 """`nearhit jobs collect`: finishing a job without its scan, in place of a command that is lost."""
 
 import time
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
+from pathlib import Path
 
 from msgspec.structs import replace
 
+from nearhit.cluster import cluster_folder
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local
 from nearhit.cluster.launch.stop_signal import StopSignal
@@ -30,10 +32,28 @@ from nearhit.recon.queue.capacity import (
 )
 from nearhit.scans.mends import Mends
 from nearhit.scans.volumes import staging
+from nearhit.state.ledger import list_jobs
 from nearhit.state.records import JobRecord
 from nearhit.state.saves.recall import Recall
 
 _PAST_READING = ("solving", "writing", "finishing")
+
+
+def find_place(job: str, out: str) -> str:
+    """The cluster or work folder that holds the job, among the folders here and beside `out`."""
+    holders = set()
+    for parent in Path.cwd(), Path(out).expanduser().parent:
+        for marker in parent.glob(f"*/{cluster_folder.MARKER}"):
+            with suppress(NearhitError, OSError):  # such as another user's
+                cluster = Cluster.open(marker.parent, as_it_is=True)
+                if job in list_jobs(cluster.registry):
+                    holders.add(cluster.spec)
+    if len(holders) != 1:
+        where = " and ".join(sorted(holders)) or "no folder here or beside --out"
+        raise NearhitError(
+            f"job {job} is in {where}; name its cluster or work folder with --cluster DIR|URL"
+        )
+    return holders.pop()
 
 
 def collect(place: str, job: str, out: str, overwrite: bool, watcher: Watcher) -> RunReport:
