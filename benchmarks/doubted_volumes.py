@@ -36,6 +36,7 @@ SOUND = {
     "tv_weight": [1, 1, 1, 0, 0.5, 3, 30],
     "weighting": [None, None, 0, 1],
     "spread": [0],
+    "flat_dose": [1, 1, 1, 0.5, 30],  # of a projection's; a flat may be a mean of many frames
 }
 FRINGED = SOUND | {
     "photons": [1000, 8000, 30000],
@@ -46,6 +47,7 @@ FRINGED = SOUND | {
     "tv_weight": [1],
     "weighting": [None],
     "spread": [0.3, 1, 2],  # wavelength times distance, in square pixels
+    "flat_dose": [1],
 }
 DELTA_OVER_BETA = 450
 
@@ -62,17 +64,21 @@ def solve(case: dict) -> dict:
     shape = {name: case[name] for name in ("phantom", "size", "tilt", "arc", "width", "seed")}
     simulator, rng = simulator_of(Case(**shape)), np.random.default_rng(case["seed"])
 
-    def counted(transmission: np.ndarray) -> np.ndarray:
+    def counted(transmission: np.ndarray, dose: float = 1) -> np.ndarray:
         beam = case["rim"] ** np.linspace(-1, 1, len(transmission))[:, None] ** 2
-        counts = rng.poisson(case["photons"] * beam * transmission).astype("f4")
+        counts = rng.poisson(dose * case["photons"] * beam * transmission).astype("f4") / dose
         return ndimage.gaussian_filter(counts, case["blur"])
 
-    frames = []
+    clean, frames = [], []
     for view in range(len(simulator.degrees)):
         lines = case["density"] * simulator.line_integrals(view)
         lines = ndimage.shift(lines, rng.normal(0, case["jitter"], 2), order=1, mode="nearest")
-        frames.append(counted(propagated(lines, case["spread"])))
-    flats = [counted(np.ones_like(frames[0])) for _ in range(case["flats"])]
+        clean.append(propagated(lines, case["spread"]))
+        frames.append(counted(clean[-1]))
+    flats = [counted(np.ones_like(frames[0]), case["flat_dose"]) for _ in range(case["flats"])]
+    seen = np.log(np.clip(frames, 0.5, None) / np.mean(flats, axis=0).clip(0.5))
+    noise = seen - np.log(ndimage.gaussian_filter(clean, case["blur"], axes=(1, 2)))
+    case = case | {"true_noise": float(np.linalg.norm(noise) / np.linalg.norm(seen))}
     with tempfile.TemporaryDirectory() as folder:
         with h5py.File(scan := Path(folder, "scan.h5"), "w") as file:
             scale = np.mean(flats, axis=0).clip(0.5) if case["normalised"] else 1
@@ -110,10 +116,11 @@ def main() -> None:
             solved = [each for each in found if "stopped" not in each]
             judged = [e for e in solved if check_explained(1, 0, e["iterations"], e["tv_weight"])]
             highest = max((beyond_noise(e["misfit"], e["noise"]) for e in judged), default=0)
+            due = sum(bool(check_explained(e["misfit"], e["true_noise"], 80, 1)) for e in judged)
             print(
                 f"{name}: {len(solved)} solved, {sum(e['misfit'] > 0.8 for e in solved)} with a "
-                f"misfit over 0.8, {sum(e['doubted'] for e in solved)} doubted; the highest misfit "
-                f"beyond the noise is {highest:.2f}",
+                f"misfit over 0.8, {sum(e['doubted'] for e in solved)} doubted, and {due} if the "
+                f"true noise were known; the highest misfit beyond the noise is {highest:.2f}",
                 flush=True,
             )
             everything += found

@@ -35,4 +35,22 @@ a strong TV erases a faint sample. So only solves of 20 iterations or more, at a
 Flats may be means of many frames. So with fewer than three, neighbouring views stand in, and the noise between pixels counts up to five times the flats'.
 Scans without flats are therefore seldom doubted. Nor are weak fringes, whose misfit is 0.3 to 0.8.
 
+## Why only 9 of 31 fringed scans were doubted
+
+With the true noise, the same rule doubts 13 of those 31, and 19 with no margin at all: the rest are mostly noise. The margin of 2 was there because
+the estimate lacked the mean flat's own noise. And a sound scan was doubted if its flats were means of 30 frames behind a blur of 1.5 pixels.
+
+Noise is white or blurred, while the sample's movement between views grows with frequency. So the running minimum of the spectrum of their difference
+bounds the noise. The fine pattern that all views share adds the flat's. On those 31 scans and 130 faint, sound ones:
+
+| The noise from | Fringed scans doubted at a margin of 2, 1.4, 1.2 | Sound ones at 1.2, 1.1 |
+|---|---|---|
+| That bound alone | 3, 8, 11 | 0, 4 |
+| At most the noise between pixels, or 5 times the flats' (blind to a blur) | 10, 13, 15 | 0, 6 |
+| At most the noise between pixels, times the blur that the flats show | 7, 10, 13 | 0, 4 |
+| **The same, and at most 7 times the flats'** | 9, 11, 14 | 0, 4 |
+
+The margin is now √2. The bound is loose for a wide sample whose detail moves by pixels between views, so without flats such a scan still passes.
+It is too low for frames that were sharpened, which matters only if they have no flats and are nearly all noise.
+
 [The manual](../docs/performance/files.md#doubtful-volumes) has the figures on fresh seeds.

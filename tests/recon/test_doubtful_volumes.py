@@ -157,7 +157,7 @@ def test_the_doubt_reaches_the_command_while_etcd_is_down(emptied, tmp_path, mon
     assert [path.name for path in tmp_path.glob("v.*")] == ["v.doubtful.h5"]
 
 
-def faint_chip(folder, photons, fringes=0.0, blur=0.0, flats=10):
+def faint_chip(folder, photons, fringes=0.0, blur=0.0, flats=10, flat_dose=1):
     """A solver of a scan of it. Near the sample, fringes follow the curvature of the phase."""
     simulator, rng = (
         Simulator(Simulation(size=64, tilt=TILT, sample_width=3)),
@@ -166,22 +166,28 @@ def faint_chip(folder, photons, fringes=0.0, blur=0.0, flats=10):
     shadows = (0.01 * simulator.line_integrals(view) for view in range(64))
     frames = [np.exp(fringes * ndimage.laplace(shadow) - shadow) for shadow in shadows]
     with h5py.File(scan := folder / "scan.h5", "w") as file:
-        for name, passed in ("data", frames), ("data_white", np.ones_like(frames[:flats])):
-            counts = rng.poisson(photons * np.array(passed)).astype("f4")
+        stacks = ("data", frames, 1), ("data_white", np.ones_like(frames[:flats]), flat_dose)
+        for name, passed, dose in stacks:
+            counts = rng.poisson(dose * photons * np.array(passed)).astype("f4") / dose
             file[f"exchange/{name}"] = ndimage.gaussian_filter(counts, (0, blur, blur))
         file["exchange/theta"] = simulator.degrees
     usual = {"lamino_angle": TILT, "slices": 16, "rotation_axis": 32, "out": folder / "v.h5"}
     return lambda **more: nearhit.reconstruct(scan, nodes=1, **usual | more)
 
 
-def test_a_volume_that_explains_little_of_its_scan_is_doubtful(tmp_path):
-    solve = faint_chip(tmp_path, 30_000, fringes=100)
+@pytest.mark.parametrize("flats", [10, 1])
+def test_a_volume_that_explains_little_of_its_scan_is_doubtful(tmp_path, flats):
+    solve = faint_chip(tmp_path, 30_000, fringes=100, flats=flats)
     report = doubted(solve, "explains little of the scan.*paganin").report
     assert report.misfit > 0.8 > 2 * report.noise_misfit
     assert solve(no_checks=True).volumes == [str(tmp_path / "v.h5")]
 
 
-@pytest.mark.parametrize(("blur", "flats"), [(0, 10), (1.5, 10), (1.5, 1)])
-def test_a_sound_scan_whose_misfit_is_all_noise_is_not(tmp_path, blur, flats):
-    report = faint_chip(tmp_path, 25, blur=blur, flats=flats)(allow_negative=blur > 0)
+@pytest.mark.parametrize(
+    ("blur", "flats", "dose"), [(0, 10, 1), (1.5, 10, 1), (1.5, 1, 1), (1.5, 4, 30), (0, 1, 0.3)]
+)
+def test_a_sound_scan_whose_misfit_is_all_noise_is_not(tmp_path, blur, flats, dose):
+    report = faint_chip(tmp_path, 25, blur=blur, flats=flats, flat_dose=dose)(
+        allow_negative=blur > 0
+    )
     assert report.misfit > 0.8 and report.volumes == [str(tmp_path / "v.h5")]

@@ -7,8 +7,7 @@ The misfit alone doesn't say: that of a faint, sound scan is near 1 too, and is 
 import math
 
 _NEAR_ONE = 0.8
-_NOISE_MARGIN = 2.0  # the noise may be this much more than was measured, as with a single flat
-_QUIETEST_FLATS = 5.0  # with that margin, means of 100 frames
+_NOISE_MARGIN = math.sqrt(2)  # what is left unexplained must be as strong as the noise
 _LEAST_ITERATIONS, _TV_WEIGHTS = 20, (0.5, 3.0)
 """Other solves may fit a sound scan as badly. With less TV, the floor turns noise into mass."""
 
@@ -25,14 +24,6 @@ def check_explained(misfit: float, noise: float, iterations: int, tv_weight: flo
         "paganin; if their values are negative, --allow-negative. Otherwise check the flats and "
         "the angles"
     )
-
-
-def pixel_noise(between_frames: float, between_pixels: float) -> float:
-    """From two frames that should be alike, and from the neighbouring pixels of projections.
-
-    The second is higher if each flat is a mean of many. Far higher, it is the sample's fringes.
-    """
-    return max(between_frames, min(between_pixels, _QUIETEST_FLATS * between_frames))
 
 
 def beyond_noise(misfit: float, noise: float) -> float:

@@ -143,7 +143,7 @@ def make_job(
         problem=expected.problem,
         volumes=expected.solved_volumes,
         out_on_nodes=options.out_on_nodes,
-        frame_noise=None if direct else frame_noise(scan, preparer, float(views[0].mean())),
+        frame_noise=None if direct else frame_noise(scan, preparer, views, found.noise),
         gaps=wide_share(scan, preparer),
         cropped=scan.unbinned_height < frame_rows,
         off_middle=frame_rows // 2 - source.start_row not in range(scan.unbinned_height),

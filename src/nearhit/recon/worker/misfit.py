@@ -9,7 +9,7 @@ from nearhit.backends.cpu.backend import CpuBackend
 from nearhit.backends.cpu.measuring import project_columns, share_of_zeros
 from nearhit.checks.geometry.floor import check_floor
 from nearhit.checks.geometry.shaking import shaking_notice
-from nearhit.checks.geometry.unexplained import check_explained, pixel_noise
+from nearhit.checks.geometry.unexplained import check_explained
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.lamino.solver.misfit import Probe
 from nearhit.recon.job.findings import Findings
@@ -55,7 +55,7 @@ def _measure(backend: CpuBackend, spec: JobSpec, findings: Findings, number: int
     size = float(np.sqrt(np.square(samples[:, 0], dtype="f8").mean()))
     if spec.frame_noise is None or not size:
         return Measured(misfit, None, doubt, notice)
-    noise_misfit, problem = pixel_noise(spec.frame_noise, survey.noise) / size, spec.problem
+    noise_misfit, problem = spec.frame_noise / size, spec.problem
     if spec.request.checks:
         solve = problem.iterations, problem.tv_weights[number]
         doubt = doubt or check_explained(misfit, noise_misfit, *solve)
