@@ -421,6 +421,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-report-follows-a-change-of-folder](bug-report-follows-a-change-of-folder.md) | A relative `report` followed the calling program's change of folder |  |
 | [bug-restored-registry-loses-saves](bug-restored-registry-loses-saves.md) | After a registry was restored, a job that had saved since could not resume |  |
 | [bug-rests-outlast-32-iterations](bug-rests-outlast-32-iterations.md) | A location where reuse has not paid can rest for far longer than 32 iterations. |  |
+| [bug-rims-of-starved-shadows](bug-rims-of-starved-shadows.md) | Under --ray-weights, pixels without light at the rim of a shadow stay dark, and are not repaired from lit neighbours |  |
 | [bug-rot-showed-only-at-a-recovery](bug-rot-showed-only-at-a-recovery.md) | Damage at rest showed only at a recovery, so one rotten copy and one crash lost a save |  |
 | [bug-rows-that-go-dark-are-solved-as-sample](bug-rows-that-go-dark-are-solved-as-sample.md) | Rows, columns or blocks that were dark, bright or frozen in only some frames were solved as part of the sample |  |
 | [bug-saturated-air-taken-for-gaps](bug-saturated-air-taken-for-gaps.md) | Saturated air was taken for a detector gap, and one overexposed frame or pixel misled screening |  |

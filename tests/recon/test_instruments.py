@@ -9,6 +9,12 @@ import nearhit
 from nearhit.cli.html.page import render
 from nearhit.lamino.simulation.scan import Simulation, Simulator
 from nearhit.lamino.simulation.scan_file import write_scan
+from nearhit.recon.command.new_job import Laps, NewJob
+from nearhit.recon.job.options import Options
+from nearhit.recon.job.scan_stamp import ScanStamp
+from nearhit.scans import open_scan
+from nearhit.scans.prepare.preparer import Preparer
+from nearhit.scans.source import ScanSource
 from tests.recon.jobs import distance, read
 
 BOARD = {"phantom": "board", "size": 96, "slices": 20, "angles": 120, "sample_width": 0.8}
@@ -104,6 +110,23 @@ def test_ray_weights_clear_the_streaks_below_solder(tmp_path):
         for weights in ("none", "counts")
     )
     assert weighed < 0.75 * plain
+
+
+RIM_IS_LIT = pytest.mark.xfail(raises=AssertionError, reason="it is filled from its lit neighbours")
+
+
+@pytest.mark.parametrize("weights", ["counts", pytest.param("none", marks=RIM_IS_LIT)])
+def test_the_rim_of_a_shadow_without_photons_stays_dark(tmp_path, weights):
+    scan = simulate(tmp_path / "scan.h5", size=32)[0]
+    with h5py.File(scan, "a") as file:
+        file["exchange/data"][0, 6:12, 10:16] = file["exchange/data"][0, :, 22] = 0
+        file["exchange/data"][0, 11, 12] = file["exchange/data_dark"][:, 11, 12].max() + 1
+    options = Options(lamino_angle=20, out="v.h5", no_checks=True, ray_weights=weights)
+    with open_scan(ScanSource(str(scan))) as opened:
+        source = NewJob(opened, ScanStamp(opened), options, Laps(0)).spec_for([]).source
+        view = Preparer(source, opened.references()).view(opened, 0)
+    assert np.abs(view[:, 22] - view[:, 21]).mean() < 0.1  # a line that dropped out is filled
+    assert (view[6:12, 10:16] == view.max()).all()
 
 
 @pytest.mark.parametrize(

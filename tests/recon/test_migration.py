@@ -21,6 +21,7 @@ from nearhit.recon.job.migration import read_spec
 from nearhit.recon.job.options import Options
 from nearhit.scans import open_scan
 from nearhit.scans import scan as scans
+from nearhit.scans.mends import Mends
 from nearhit.scans.source import ScanSource
 from nearhit.scans.volumes.reading import open_volume
 from nearhit.state.ledger import Ledger, list_jobs
@@ -91,9 +92,20 @@ def test_a_job_gives_the_volume_that_its_own_release_would(saved, monkeypatch, c
     run = solve(case)
     assert (run.resumed_from, run.discarded) == ([20], 0)
     assert any("nearhit 0.3.0 began" in notice for notice in run.notices)
+    assert any("screening refuses it" in notice for notice in run.notices) == (case != "large")
     assert any("followed the flicker" in notice for notice in run.notices) == (case == "plate")
     check_volume(case, run.volumes[0])
     assert [path.name for path in FOLDER.glob(f"*{case}-out*")] == [f"{case}-out.h5"]
+
+
+def test_a_job_that_ignores_declared_translations_says_so(saved, monkeypatch):
+    def with_translations(scan, **_):
+        return scan.mended(Mends(shifts=((1.0, 0.0),) * len(scan.angles)))
+
+    monkeypatch.setattr(new_job, "corrected", with_translations)
+    run = solve("arc")
+    assert "ignores the translations" in " ".join(run.notices)
+    check_volume("arc", run.volumes[0])
 
 
 def test_it_is_migrated_once_and_then_outlasts_its_registry(saved, gate):

@@ -25,6 +25,7 @@ def corrected(
     fingerprint: bool = True,
     aligns: bool = False,
     tilt: float | None = None,
+    metal: bool = False,
 ) -> Scan:
     """The scan after `screen`, with its shifts and its phase filter among its mends.
 
@@ -50,7 +51,7 @@ def corrected(
     if shifts is not None and shifts.any():
         _check_size(scan, shifts)
         mends = replace(mends, shifts=tuple(map(tuple, shifts.round(4).tolist())))
-    changed = replace(mends, phase_length=length, notes=(*mends.notes, *notes))
+    changed = replace(mends, phase_length=length, metal=metal, notes=(*mends.notes, *notes))
     return scan if changed == (scan.source.mends or Mends()) else scan.mended(changed)
 
 

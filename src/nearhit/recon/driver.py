@@ -69,6 +69,7 @@ def drive(
             run.check_outputs(source.files)
             notices = conflicts.check_conflicts(cluster, asked, spec, job, options.restart)
             notices += [*spec.notices, *exact_choice.notices(spec, options)]
+            notices += new.objections_to(spec)
             run.check_room(nodes)
             relay = Relay(job, spec, ServedScan(scan, stamp))
             stalls.follow(watch := stack.enter_context(run.serving(relay, watcher)))

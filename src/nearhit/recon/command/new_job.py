@@ -77,6 +77,17 @@ class NewJob:
         self._spec = self._spec or self._make()
         return exact_choice.exact_unless_reuse_pays(self._spec, self._options, nodes)
 
+    def objections_to(self, stored: JobSpec) -> list[str]:
+        """What this screening, if it has run, holds against a stored job that goes on anyway."""
+        found = self._screened.source.mends or Mends()
+        if self._refusal:
+            why = f"a new job would stop: {self._refusal}"
+        elif found.shifts and not (stored.source.mends or Mends()).shifts:
+            why = "it ignores the translations that the scan declares, which --restart would undo"
+        else:
+            return []
+        return [f"this job's volume may be wrong, since {why}"]
+
     def scan_with(self, mends: Mends) -> Scan:
         """The screened one if it will do, since that has its mean flat and dark already."""
         is_alike = (self._screened.source.mends or Mends()) == mends
@@ -89,6 +100,7 @@ class NewJob:
                 checks=not self._options.no_checks,
                 aligns=self._options.align,
                 tilt=self._options.lamino_angle,
+                metal=self._options.ray_weights == "counts",
             )
             self._laps.end("screen")
             _, spec = make_job(scan.source, scan, self._options, self.identity)

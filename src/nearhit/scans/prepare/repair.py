@@ -8,6 +8,7 @@ _CROSSING = 6  # times the excess light of the brightest fringes
 _HOT_DEVIATIONS = 6
 _DIM = 0.005  # transmission below which a pixel may have dropped out
 _LIT = 0.05  # and above which its neighbours show that it has
+_SHADOW = 3  # dim neighbours that show a shadow; a line that dropped out has two
 _LARGEST = 1e30  # leaves room for the sums of binning
 _ROW_STEPS = np.array([-1, -1, -1, 0, 0, 1, 1, 1])
 _COLUMN_STEPS = np.array([-1, 0, 1, -1, 1, -1, 0, 1])
@@ -25,7 +26,8 @@ class Repairer:
 
     `dead` marks pixels that never respond. With `gaps`, the rims of gaps are interpolated like
     their insides, which is more exact than the median of the neighbours on one side. With
-    `fringes`, the sample may focus the beam on a sound pixel, or turn it all away.
+    `fringes`, the sample may focus the beam on a sound pixel, or turn it all away. With `metal`,
+    a patch without light is its shadow, and stays dark up to its rim.
     """
 
     def __init__(
@@ -35,8 +37,9 @@ class Repairer:
         transmission: bool,
         gaps: bool,
         fringes: bool = False,
+        metal: bool = False,
     ) -> None:
-        self._gaps, self._fringes = gaps, fringes
+        self._gaps, self._fringes, self._metal = gaps, fringes, metal
         self._dead = np.empty(0, np.intp) if dead is None else np.flatnonzero(dead)
         self._transmission = transmission
         self._lowest = np.float32(0 if transmission else -_LARGEST)
@@ -52,7 +55,7 @@ class Repairer:
         if clean and not len(self._dead):
             return 0
         pixels[:, self._dead] = np.nan
-        flat = frames.reshape(-1)
+        flat, measured = frames.reshape(-1), frames.copy() if self._metal else None
         if clean:
             bad = (self._dead + pixels.shape[1] * np.arange(len(frames))[:, None]).ravel()
             opaque = np.zeros(len(bad), bool)
@@ -61,6 +64,11 @@ class Repairer:
         around = _neighbours(frames, bad)
         if self._gaps:
             around[(np.isnan(around).sum(axis=1) > 3) & ~opaque] = np.nan
+        if measured is not None:
+            shaded = (_neighbours(measured, bad) <= _DIM).sum(axis=1) >= _SHADOW
+            shaded &= measured.flat[bad] <= _DIM
+            opaque |= shaded
+            around[shaded[:, None] & (around > _DIM)] = np.nan
         flat[bad] = _median(around)
         unfilled = np.isnan(flat[bad])
         if unfilled.any():
