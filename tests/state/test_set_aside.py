@@ -46,3 +46,12 @@ def test_a_save_that_was_committed_meanwhile_is_not_set_aside(rig):
     rig.save(savers, 2)
     assert not rig.ledger.raise_epoch(seen, b"team", starts_again=True)
     assert rig.resume()[1].iteration == 2
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="going back clears the team's record")
+def test_going_back_keeps_the_team_record_that_lists_the_recoveries(started_again):
+    rig = started_again
+    assert rig.ledger.read().team
+    for name in AWAY:
+        rig.start(name)
+    assert caught_up(rig).team
