@@ -1,7 +1,6 @@
 ---
 topic: Bugs
 summary: Faint features' contrast came close to its limit, and passed it in small scans
-replaced: Its fix, by [one-rule](one-rule.md)
 ---
 
 # Faint features' contrast came close to its limit, and passed it in small scans

@@ -7,8 +7,8 @@ import pytest
 from hypothesis import settings
 from threadpoolctl import threadpool_limits
 
-from nearhit.engine.payoff import ALWAYS_CACHE_VARIABLE
 from nearhit.lamino.native import builds
+from nearhit.recon.command.exact_choice import ALWAYS_CACHE_VARIABLE
 from tests import tiers
 
 # A shell starts a background job with Ctrl-C ignored, which the tested commands would inherit.

@@ -72,7 +72,7 @@ HARD_CASES = [
     Case("particles", angles=6),
     Case("tissue", angles=4, tilt=0),
     Case("chip", angles=2, tilt=30),
-    # Noise or small dense parts hide how faint these are.
+    # Noise or small dense parts hide how faint these are. They straddle the end of rounding.
     Case("chip", width=3, contrast=0.05, plate=1.25, dose=1e5),
     Case("chip", width=3, contrast=0.13, plate=1.25),
     Case("particles", width=3, contrast=0.1, plate=1.25, dose=1e5),

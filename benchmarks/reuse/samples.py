@@ -37,7 +37,6 @@ class Case:
     arc: float = 360.0
     slices: int = 0
     voxels: bool = False  # whether it is projected from voxels, and not by tracing rays
-    blur: float = 0.0  # of a scintillator, in pixels
     iterations: int = 80
     nonnegative: bool = True
     seed: int = 0
@@ -147,7 +146,6 @@ def simulator_of(case: Case) -> Simulator:
         arc=case.arc,
         slices=case.slices,
         seed=case.seed,
-        detector_blur=case.blur,
     )
     if case.phantom == "head":
         return Simulator(simulation, _head(case.size))

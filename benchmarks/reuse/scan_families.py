@@ -56,7 +56,6 @@ FAMILIES: dict[str, dict[str, Any]] = {
     "high-dose": _ANY | {"dose": _between(1e6, 1e7)},
     "faint-plate": _TEXTURED
     | {"contrast": _between(0.03, 0.15), "plate": 1.25, "width": 3, "dose": _between(1e3, 1e6)},
-    "scintillator": _ANY | {"blur": _between(0.7, 1.5)},
     "untilted": _ANY | {"tilt": 0},
     "markers": _MARKED | {"bright": _between(10, 100)},
     "dense-markers": _MARKED

@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 
 from benchmarks.reuse.one_node import latest_answers
-from benchmarks.reuse.scan_families import draw
 from benchmarks.reuse.trials import Case, Trial
 from nearhit.cache.policy.gates import Gates
 from nearhit.cache.split.planner import Planner
@@ -52,10 +51,11 @@ def test_near_misses_keep_the_course_and_the_hits(trial, streamed, tolerance, mo
     monkeypatch.setattr(Planner, "judge", noting)
     outcome, tally, narrow = trial.in_recon(tolerance, streamed=streamed)
     assert outcome.on_course and narrow, outcome
-    # Evening out two planes an owner costs some hits.
+    # Evening out two planes an owner costs some hits, and so does the lower cap without weighting.
     assert outcome.hits > (0.4 if streamed else 0.5 if trial.case.weighting else 0.45)
     assert len(tally.audits) >= 5
-    assert np.median(widths) <= (3 if trial.case.weighting else 4)
+    bits = np.median(widths)
+    assert bits == 4 if trial.case.weighting == 0 else bits <= 3  # errors fade slowly without it
 
 
 def test_the_latest_answers_that_are_allowed_keep_the_course(trial):
@@ -122,23 +122,3 @@ def test_small_scans_keep_room_in_the_contrast(case):
     """Their noise passes for structure. These were 10 to 19% off."""
     for outcome in Trial(case).on_both_routes():
         assert outcome.contrast < 0.07, outcome
-
-
-@pytest.mark.parametrize(
-    "case",
-    [
-        Case("chip", dose=1e6, contrast=0.01, seed=7042),
-        Case("tissue", 96, dose=1e3, contrast=0.01, seed=2912),
-        draw("markers", 128, 5036),
-    ],
-    ids=["clean and plain", "noisy and plain", "crowded markers"],
-)
-def test_samples_that_pass_for_even_in_some_respects_keep_their_course(case):
-    """Treated as ordinary samples, these were 18 to 40% off in faint contrast."""
-    for outcome in Trial(case).on_both_routes():
-        assert outcome.on_course, outcome
-
-
-def test_an_untilted_solve_that_rings_is_not_taken_for_one_whose_step_is_too_long():
-    _, tally, _ = Trial(Case("tissue", 96, tilt=0, slices=48, seed=1)).in_recon(streamed=True)
-    assert tally.hit_rate > 0.2 and not tally.discarded

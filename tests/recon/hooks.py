@@ -66,14 +66,12 @@ def _evict_to_a_bad_spot(name, evict, mapping, start, stop):
         os.posix_fadvise(mapping._file, 0, 0, os.POSIX_FADV_DONTNEED)
 
 
-def install(
-    folder, way, damage=(), again=False, unseen=False, slow=False, on_disk="", fail=(), widen=None
-):
+def install(folder, way, damage=(), again=False, unseen=False, slow=False, on_disk="", fail=()):
     """The leader's entries are damaged after each of the steps in `damage`, once the last save is
     committed, and only once unless `again`. The check before a step misses damage that is `unseen`,
     as if that came just after it. If `slow`, its answers come as late as they may. With `on_disk`,
     the damage is done to the offloaded array of that name. The epoch ends before each step in
-    `fail`, likewise once unless `again`. The state widens after `widen` steps."""
+    `fail`, likewise once unless `again`."""
     saving = []
     if unseen:
         Entries.are_sound = lambda self: True
@@ -89,8 +87,6 @@ def install(
     @around(Engine, "_step")
     def _(step, self, done, *arguments, **options):
         backend, struck = self.backend, Path(folder, f"struck-{done}")
-        if widen and done + 1 >= widen:
-            self.bears_narrow = False
         if self.team.rank == 0:
             with open(Path(folder, "steps"), "a") as file:
                 facts = {"narrow": self.narrow, "convolves": backend.planes.operator.convolves}

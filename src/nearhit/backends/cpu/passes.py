@@ -13,6 +13,7 @@ from nearhit.backends.cpu.halos import Halos, halo_bits
 from nearhit.backends.cpu.misses import Misses, NearMisses
 from nearhit.backends.cpu.node_planes import NodePlanes
 from nearhit.backends.cpu.node_rows import NodeRows
+from nearhit.cache.keys.contrast import SUMS, contrast_of_rows, sums_of_norm
 from nearhit.cache.keys.key import Sketch
 from nearhit.cache.local.codes import WHOLE, Codes, narrow_values
 from nearhit.cache.split.planner import Plan
@@ -103,14 +104,15 @@ class Cached:
     `room` is the memory for streamed planes. It is also its own step's `fista.Follower`.
     """
 
-    def __init__(self, stepper: Stepper, room: int, seed: int) -> None:
+    def __init__(self, stepper: Stepper, rounded: bool, room: int, seed: int) -> None:
         self._stepper, self._local, self._planes = stepper, stepper.local, stepper.planes
         self.state, self._room, self._sketch = stepper.fista.state, room, Sketch(seed)
-        self.entries = Entries(self._local, self._planes, self.state.narrow)
+        self.entries = Entries(self._local, self._planes, self.state.narrow, rounded)
         self.key_size = 2 * self._sketch.size
         self.owners = self._planes.owners if self._planes.is_streaming else None
         self.sends_early = self._planes.is_streaming and (room > 0 or self._local.store.is_on_disk)
         self._keys: np.ndarray | None = None  # of the rows of `ahead`, for each z
+        self._contrast = np.zeros(SUMS)
         self._coming: NearMisses | None = None  # planned early for the coming step
         self._used: list[NearMisses] = []  # by the step between `convolve` and `measure`
         self._overdue: list[NearMisses] = []
@@ -182,7 +184,8 @@ class Cached:
         self._overdue, self._used = [misses for misses in self._used if len(misses.late)], []
         slices = self._read_keys() if self._keys is None else self._keys
         keys = self._local.z.of_row(slices)
-        return Measures(keys.reshape(len(keys), -1), answers)
+        contrast = self._contrast + sums_of_norm(np.square(slices, dtype=float).sum())
+        return Measures(keys.reshape(len(keys), -1), contrast, answers)
 
     def drain(self) -> None:
         for misses in (*self._overdue, self._coming):
@@ -198,14 +201,17 @@ class Cached:
             self._coming.begin_stack(order, self._room // 2)
             stacks.release()
         self._keys = np.zeros((self.state.shape[1], self._sketch.size), np.float32)
+        self._contrast = np.zeros(SUMS)
 
     def reader(self, start: int) -> object:
         assert self._keys is not None
         return self._sketch.reader(self._local.rows.start + start, self._keys)
 
     def finished(self, band: int) -> None:
+        rows = self._local.cuts[band]
         if self._coming and self._coming.has_begun:
-            self._coming.make(self._local.cuts[band], self.state.lines)
+            self._coming.make(rows, self.state.lines)
+        self._add_contrast(rows)
 
     def _misses(self, plan: Plan) -> NearMisses:
         return NearMisses(self._local, self._planes, plan, self.entries)
@@ -227,4 +233,13 @@ class Cached:
         for rows in local.stream(local.cuts, self._stepper.inputs):
             for part in in_rounds(of_row, range(rows.start, rows.stop), local.pool):
                 keys += part
+            self._add_contrast(rows)
         return keys
+
+    def _add_contrast(self, rows: slice) -> None:
+        def lines(index: tuple[np.ndarray, np.ndarray]) -> np.ndarray:
+            return self.state.ahead((rows.start + index[0], index[1]))
+
+        shape = length(rows), *self.state.shape[1:]
+        with np.errstate(all="ignore"):
+            self._contrast += contrast_of_rows(lines, shape, self._local.rows.start + rows.start)

@@ -7,7 +7,7 @@ def port(
     shape: tuple[int, int, int],
     codes: tuple[Any, ...],
     kept: tuple[Any, ...],
-    answer: tuple[np.ndarray | None, float],
+    figures: np.ndarray | None,
     also: object,
     /,
 ) -> object: ...

@@ -21,7 +21,7 @@ PHASES = {
     "tv": "Smoothing by total variation",
     "halo": "Waiting for the neighbouring nodes' edge rows",
     "agree": "Waiting for the slowest node after each iteration",
-    "widen": "Giving a saved state more bits",
+    "widen": "Giving the state more bits, for a faint sample",
     "step size": "Measuring a safe step",
     "stage": "Copying the state for a save, which goes on in the background",
     "misfit": "Measuring how well the volume explains the scan",

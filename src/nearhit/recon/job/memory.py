@@ -56,8 +56,6 @@ _BAND_BUFFERS = 3
 """Bands of an array of planes: one being read, one in use and one being written."""
 _PLANES_PAGED = 2.5
 """Of a thread's kernel and what it owes: in use, being read, and in part being written."""
-_WIDE_SLACK = 8 << 20
-"""A large cached solve that is wide from its start was measured just over the other figures."""
 _USUAL_MISSES, _USUAL_BITS = 0.5, 3
 _PHASE_SHARE = 0.4
 """Of an offloaded job's room, for bands and planes in turn. The rest holds state."""
@@ -195,7 +193,6 @@ class MemoryNeeds:
             + bool(g.wide or gaps or instrument.moves) * _MARGIN_LIBRARIES
         )
         libraries += binning.references
-        libraries += (cached and not narrow) * min(_WIDE_SLACK, rows * g.nz * g.n // 2)
         spectra = g.planes * angles * 8 * g.padded_width
         refilled = 1.0 if instrument.weighs_rays or (gaps and instrument.moves) else gaps
         in_gaps = bool(refilled) * spectra + int(_WITH_SHARES * refilled * angles * frame)
