@@ -41,10 +41,11 @@ def _steepened(share: float) -> float:
 class Structure:
     """Follows how much of the cap the inputs at one place can bear."""
 
-    __slots__ = ("_count", "_dim_total", "share")
+    __slots__ = ("_count", "_dim_total", "dim", "share")
 
     def __init__(self) -> None:
         self.share = 0.0
+        self.dim = 1.0  # the inputs' mean `dim_share`
         self._count, self._dim_total = 0, 0.0
 
     def measure(self, sums: np.ndarray) -> None:
@@ -56,11 +57,12 @@ class Structure:
         levels = levels_in(sums)
         dim = dim_share(levels)
         self._count, self._dim_total = self._count + 1, self._dim_total + dim
+        self.dim = self._dim_total / self._count
         hidden = _BESIDE_EMPTY if empty_share(levels) > _EMPTY else 1.0
         self.share = min(
             _steepened(share_for_lasting_errors(sums)),
             bulk_share(levels) ** 2,
-            _steepened(max(dim, self._dim_total / self._count)) * hidden,
+            _steepened(max(dim, self.dim)) * hidden,
         )
 
 

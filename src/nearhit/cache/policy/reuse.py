@@ -54,6 +54,8 @@ _BEFORE_A_RESTART = 0.1  # of the allowance: about what a solver of unknown kind
 _BESIDE, _SLOW = 0.3, 1e-3
 _FULL_CAP_AT = 20  # the iteration, where errors don't fade
 _USUAL_SOLVE = 150  # iterations; in a longer solve those errors grow for longer
+# A mean `dim_share` under this shows a part that errors can spoil: per iteration, and at the most.
+_DIM_PER_ITERATION, _DIM_AT_MOST = 0.002, 0.55
 _SHORT_SOLVE = 60  # a shorter one ends with long steps, before it has made up for its last errors
 _UNTOLD = 3  # times as long as it has run, that a solve of unknown length is taken to last at most
 _DOUBTFUL = 0.1  # of full trust
@@ -120,6 +122,7 @@ class ReusePolicy:
         pace: float = 0.0,
         share: Each = 1.0,
         structure: Each | None = None,
+        dim: float = 1.0,
     ) -> Decision:
         """Judge the blends of a call that follows `done` iterations.
 
@@ -131,7 +134,9 @@ class ReusePolicy:
         other parts, where the caller decides for one at a time. Where locations have a common cap,
         each gets its `share` of that.
         A caller that blends gives each input's share of the cap on `result_errors` as `structure`.
-        For a user's FISTA, that cap then replaces the one on the input's distance.
+        For a user's FISTA, that cap then replaces the one on the input's distance. Both apply if
+        `dim`, the inputs' mean `dim_share`, shows a dim part in a long solve
+        (`journal/bug-a-light-half-drifted-under-an-l1-prior.md`).
         """
         iteration = self._iterations.start + done
         path.count_smooth_steps(travel)
@@ -140,7 +145,8 @@ class ReusePolicy:
         free, single, blend, cap, rounding = self._allowances(
             path, iteration, travel, size, pace, share
         )
-        if caps_results := structure is not None and not gates.forgets:
+        caps_results = structure is not None and not gates.forgets
+        if caps_results and not self._may_spoil(dim):
             single = blend = free
         unit = self._norm if gates.lag else path.slope
         gain = each.ratio(path.gain, unit)
@@ -262,6 +268,11 @@ class ReusePolicy:
         share = structure * each.maximum(structure, _USUAL_SOLVE / max(stop, _USUAL_SOLVE))
         now = self.fading(done) * min(iteration / _FULL_CAP_AT, 1.0) ** 2
         return share, (now, self.fading(max(done, len(self._iterations) - 1)))
+
+    def _may_spoil(self, dim: float) -> bool:
+        """Whether the solve is long enough for a prior to amplify errors over so dim a part."""
+        stop = self._iterations.stop
+        return stop >= _USUAL_SOLVE and dim < min(_DIM_PER_ITERATION * stop, _DIM_AT_MOST)
 
     def _gates_of(self, path: SolverPath) -> Gates:
         unproven = self._check and not self._check.plausible

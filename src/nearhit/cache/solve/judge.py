@@ -127,9 +127,9 @@ class Judge:
                 place.channel = self._share_for_channels(x)
             size = norm * min(place.contrast, place.channel)
         seen = offer.identical, again, waits, admission.pace
-        structure = min(place.structure.share, place.channel or 0.0)
+        structure, dim = min(place.structure.share, place.channel or 0.0), place.structure.dim
         decision = policy.decide(
-            path, admission.iteration, travel, size, offer.fit, *seen, structure=structure
+            path, admission.iteration, travel, size, offer.fit, *seen, structure=structure, dim=dim
         )
         if decision.reuse and not offer.identical:
             if only_watched or decision.load > admission.bearable_load:

@@ -365,7 +365,9 @@ class SplitOperator:
             if fit.used.any():  # until then it is mostly blur
                 watch.structure.measure(contrast)
             structure = np.minimum(watch.structure.share, of_locations)
-        decision = decide(again=watch.again, searching=waits, structure=structure)
+        decision = decide(
+            again=watch.again, searching=waits, structure=structure, dim=watch.structure.dim
+        )
         if solve.path.has_reused and solve.policy.is_restless(solve.path, done):
             watch.keep_watching()
         if watch.swings.seen:
