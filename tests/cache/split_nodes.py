@@ -7,6 +7,7 @@ from tests.cache.thread_groups import Threads
 PLANES, NY, NX = 9, 20, 126
 CUTS = (0, 7, 7, 8, NY)
 RNG = np.random.default_rng(0)
+MATRIX = np.linalg.qr(RNG.standard_normal((PLANES, PLANES)))[0].astype("f4")
 MIXING = np.linalg.qr(RNG.standard_normal((NY, NY)))[0]
 # Each location's operator mixes all rows, so its result needs every node's piece.
 OPERATORS = [

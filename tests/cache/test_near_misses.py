@@ -10,6 +10,7 @@ import nearhit
 from nearhit.cache.split.near_misses import Stages
 from tests.cache.split_nodes import (
     CUTS,
+    MATRIX,
     NX,
     NY,
     OPERATORS,
@@ -20,7 +21,6 @@ from tests.cache.split_nodes import (
     fista,
 )
 
-MATRIX = np.linalg.qr(RNG.standard_normal((PLANES, PLANES)))[0].astype("f4")
 TRUTH = RNG.random((NY, PLANES, NX), np.float32)
 
 
