@@ -238,7 +238,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-late-answer-could-follow-a-fresh-start](bug-a-late-answer-could-follow-a-fresh-start.md) | A late answer could have been added to a total that had just started afresh |  |
 | [bug-a-launch-made-third-copies](bug-a-launch-made-third-copies.md) | A launch's first ranks copied the saves of those that had yet to join |  |
 | [bug-a-leaning-plate-taken-for-the-beam](bug-a-leaning-plate-taken-for-the-beam.md) | A wide plate that was not level was "corrected" as a changing beam | By [fitting-the-beam](fitting-the-beam.md) |
-| [bug-a-light-half-drifted-under-an-l1-prior](bug-a-light-half-drifted-under-an-l1-prior.md) | A long L1 FISTA drifted by up to 5% over a light half beside a dense one (open without `iterations=`) |  |
+| [bug-a-light-half-drifted-under-an-l1-prior](bug-a-light-half-drifted-under-an-l1-prior.md) | A long L1 FISTA drifted by up to 5% over a light half beside a dense one (partly open) |  |
 | [bug-a-light-half-drifts-under-a-soft-threshold](bug-a-light-half-drifts-under-a-soft-threshold.md) | Open. Under a soft threshold, a light half beside a far denser one can drift by over 1% |  |
 | [bug-a-light-plate-taken-for-air](bug-a-light-plate-taken-for-air.md) | A light plate was taken for air and erased, if the beam was ever stronger than in the flats |  |
 | [bug-a-login-never-rejoined-a-restored-etcd](bug-a-login-never-rejoined-a-restored-etcd.md) | With a login, no node rejoined an etcd that was restored from a backup |  |

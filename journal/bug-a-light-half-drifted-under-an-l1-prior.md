@@ -1,6 +1,6 @@
 ---
 topic: Bugs
-summary: A long L1 FISTA drifted by up to 5% over a light half beside a dense one (open without `iterations=`)
+summary: A long L1 FISTA drifted by up to 5% over a light half beside a dense one (partly open)
 ---
 # A light half drifted under an L1 prior
 
@@ -26,7 +26,7 @@ So such a solve must get no near hit, and that has to be known by iteration 17. 
 
 ## The rule
 
-In a solve of 150 iterations or more, both caps apply while that mean is under 0.002 times the iterations, or 0.55 at the most.
+In a solve of over 120 iterations, both caps apply while that mean is under 0.002 times the iterations, or 0.55 at the most.
 
 The first version applied at every length, under 0.3 (rising to 0.55 in long solves). It left none of 302 convex solves off course, with these hits:
 
@@ -45,7 +45,7 @@ A flat limit of 0.3 would leave the foam 9%, but halves with a mean of 0.35 had 
 
 ## Still open
 
-A solve without `iterations=` hits before it proves long, and 9 of the 12 end over 1%. Under 150 iterations there is little room: the worst was 0.9% at 100, and 1.6% at 150 without the rule.
+A solve without `iterations=` hits before it proves long, and 9 of the 12 end over 1%. Solves of about 120 iterations can too: under a threshold ten times as strong, the worst of six was 0.9% at 100 and 1.3% at 120. At 140 the rule takes it from 1.6 to 0.3%.
 Mending those needs a way to tell a light part from haze.
 
 **Test.** `tests/cache/test_light_half.py`.

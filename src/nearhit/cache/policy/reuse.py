@@ -56,6 +56,7 @@ _FULL_CAP_AT = 20  # the iteration, where errors don't fade
 _USUAL_SOLVE = 150  # iterations; in a longer solve those errors grow for longer
 # A mean `dim_share` under this shows a part that errors can spoil: per iteration, and at the most.
 _DIM_PER_ITERATION, _DIM_AT_MOST = 0.002, 0.55
+_LONG_SOLVE = 120  # iterations; up to here, heeding that would cost ordinary solves too many hits
 _SHORT_SOLVE = 60  # a shorter one ends with long steps, before it has made up for its last errors
 _UNTOLD = 3  # times as long as it has run, that a solve of unknown length is taken to last at most
 _DOUBTFUL = 0.1  # of full trust
@@ -272,7 +273,7 @@ class ReusePolicy:
     def _may_spoil(self, dim: float) -> bool:
         """Whether the solve is long enough for a prior to amplify errors over so dim a part."""
         stop = self._iterations.stop
-        return stop >= _USUAL_SOLVE and dim < min(_DIM_PER_ITERATION * stop, _DIM_AT_MOST)
+        return stop > _LONG_SOLVE and dim < min(_DIM_PER_ITERATION * stop, _DIM_AT_MOST)
 
     def _gates_of(self, path: SolverPath) -> Gates:
         unproven = self._check and not self._check.plausible
