@@ -5,6 +5,9 @@ summary: One rule gives most scans over half their planes as hits, but spoils fa
 
 # One rule for hits and rounding
 
+**The product does not have this rule.** Commits 6a1945d and ae2fcce hold it, with its tests and pages, and 91bf329 [took it back](#why-it-was-taken-back).
+Reverting that commit restores it. "Now" below means ae2fcce.
+
 ## The problem
 
 The fixes for markers judged each iteration's volume by its histogram. They took a plain matrix for a faint sample and sparse grains for markers,
@@ -89,3 +92,23 @@ That is more constants than one rule should need. They are at least all applied 
 - Beside markers of 1,000 times or more, about a third of the bytes travel, and contrasts change by under 3%. Bits for each plane, and not for each plan, might save some.
 - A nearly plain body has a wide state, and a wholly plain one few hits.
 - `Gates()` and `share_of_cap` still have the settings that `recon` used, for split operators that aren't watched.
+
+## Why it was taken back
+
+A model that had not written the rule aimed 284 scans from its own projector at the rule's assumptions, mostly at 96 pixels. Drift stayed under 0.27%, and under 0.64% over the sample.
+But contrast changed by over 10% in 66 scans, and in 9 of the 76 whose features the exact solve all shows. These were confirmed at 256 pixels, through the command, with default settings:
+
+| Sample | Change of contrast | At 3bf9bc0 |
+|---|---|---|
+| A slab with one textured and one plain layer, untilted | 6.6, 8.3, 17, 20 and 33% | 0.0% |
+| The same at 20° | 45%, partly a streak | 0.0% |
+| A closed shell, with contents of 1/300 of its density | 6.1 and 22% | 0.0% |
+| Slab and shell, on three nodes over sockets | 30 and 45% | Not run |
+
+All had 7 million photons or more, and features of at most 0.33% of the slab's or shell's density. None of 72 marker scans failed.
+The likely cause is that texture and the faintest shade are figures for the whole shadow. A plain or light part behind a solid, textured one shows in neither.
+
+**Rounding on every scan is not safe by itself either.** With no hits, the untilted slab still changed by 10.7% and the shell by 54%. With hits and the finest rounding, the tilted slab changed by 22%.
+
+So the projections alone can't set the limit, just as the noise alone can't. Untried: the smaller of the two. The noise term failed at 10⁴ to 10⁵ photons, and this one only at high doses.
+`experiments/iteration/hidden_parts.py` makes both kinds of scan, which the drift benchmark should gain first. The rule was never timed.
