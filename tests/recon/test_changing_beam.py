@@ -87,6 +87,26 @@ def test_a_boards_fine_traces_hide_no_change_of_the_beam(tmp_path, lost):
     assert harm(fitted, wanted) < harm(left_in, wanted) / 2
 
 
+@pytest.mark.parametrize(
+    "seed, arc, lost, limit",
+    [
+        (0, 360, 0.15, 0.005),
+        (7, 180, 0.15, 0.01),
+        pytest.param(
+            *(7, 180, 0.03, 0.01),
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the traces could feign so slight a decay"
+            ),
+        ),
+    ],
+)
+def test_a_board_under_a_decay_gives_the_steady_volume(tmp_path, seed, arc, lost, limit):
+    scan, _ = Plate(seed, "board", False, "steady").scan()
+    assert scan.degrees[1] * VIEWS == arc
+    wanted, volume = (solve(tmp_path, each)[0] for each in (scan, lit(scan, np.exp(-lost * TIME))))
+    assert distance(volume, wanted) < limit
+
+
 def test_stripes_are_removed_from_views_whose_beam_is_taken_out(tmp_path, steady):
     pytest.importorskip("algotom")
     scans = steady[0], lit(steady[0], 1 - 0.25 * (TIME * 1.6 % 1))

@@ -28,7 +28,8 @@ def test_a_decay_and_a_lean_are_taken_out_together(tmp_path, arc, azimuth):
     lean = 1 / (1 + 0.1 * np.cos(np.radians(arc * TIME - azimuth)))
     made, truth = wide_scan(arc, np.exp(-0.1 * TIME), base=lean)
     sheet = errors(write_exchange(tmp_path / "s.h5", made), truth) + lean
-    np.testing.assert_allclose(sheet, lean[0], atol=0.005)
+    # On the half turn the two make one cosine, whose middle is the plate's and half the decay.
+    np.testing.assert_allclose(sheet, lean[0] if arc == 360 else 1.05, atol=0.005)
 
 
 def assert_keeps_its_density(folder, arc, azimuth):
@@ -43,8 +44,14 @@ def test_a_lean_alone_keeps_the_plates_density(tmp_path, azimuth):
     assert_keeps_its_density(tmp_path, 360, azimuth)
 
 
+@pytest.mark.parametrize("azimuth", [0, 50, 130, 180])
+@pytest.mark.parametrize("arc", [180, 270])
+def test_so_does_a_lean_on_an_arc(tmp_path, arc, azimuth):
+    assert_keeps_its_density(tmp_path, arc, azimuth)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it darkens like a sag or a decay")
-@pytest.mark.parametrize("arc", [360, 180])
+@pytest.mark.parametrize("arc", [360, 70])
 def test_so_does_a_lean_that_starts_where_the_plate_looks_thinnest(tmp_path, arc):
     assert_keeps_its_density(tmp_path, arc, 0)
 

@@ -24,6 +24,14 @@ _EVIDENCE = 0.33, 0.4
 """Steady scans give up to the first, and are left alone. From the second, the fit counts fully."""
 _SMOOTH_EVIDENCE = 2.0, 2.5
 """The same for the offsets' smooth course, against the broad part of the misfit."""
+_DRIFT_EVIDENCE = 3.0, 3.5
+"""The same for a straight drift, against the slope that the sample could feign."""
+_BEYOND_DRIFT = 1.0, 1.25
+"""The same for what that drift leaves of the offsets."""
+_LIGHTEST = 0.03  # of a view's pixels: between its parts, a plate absorbs alike from all sides
+_COSINE_OVER_REST = 1.5  # how much more the lightest parts wander by a cosine than otherwise
+_LEANING = 1.5, 2.0
+"""On an arc, a lean counts if it fits so many times better than a smooth beam: partly, fully."""
 _NOT_CLOSING = 0.015, 0.035
 """Shares of the offsets' variance that don't repeat: a sample's most, and a beam's least."""
 _SAGGING = 0.85, 0.95
@@ -37,6 +45,23 @@ class KnownBeam(NamedTuple):
     changes: bool = False
 
 
+class _Errors(NamedTuple):
+    """About how far off offsets are: in their cosine of the angle, and in the rest."""
+
+    cosine: float
+    rest: float
+
+
+class Drift(NamedTuple):
+    """An attenuation that grows evenly as the stage turns: by `rate` a radian, from `start`."""
+
+    rate: float
+    start: float
+
+    def at(self, angles: ArrayLike) -> np.ndarray:
+        return np.asarray(self.rate * (np.asarray(angles) - self.start))
+
+
 class ViewMeans(NamedTuple):
     """The mean attenuation under a steady beam at some angles, and how far to go towards it."""
 
@@ -45,10 +70,12 @@ class ViewMeans(NamedTuple):
     share: float
     offsets: np.ndarray
     """What the views at those angles have beyond their `means`."""
+    drift: Drift
+    """What is taken out for the rest of the way."""
 
     @property
     def notice(self) -> str:
-        beam = np.exp(-self.share * self.offsets)
+        beam = np.exp(-self.share * self.offsets - (1 - self.share) * self.drift.at(self.angles))
         return (
             "fitted each projection's brightness, which a changing beam or a leaning plate made "
             f"{beam.min():.1%} to {beam.max():.1%} of the flats'; --beam steady leaves it as it is"
@@ -63,8 +90,10 @@ class ViewMeans(NamedTuple):
         """
         seen = frames if upright is None else upright
         wanted = np.interp(np.asarray(angles), self.angles, self.means, period=2 * math.pi)
-        for frame, view, mean in zip(frames, seen, wanted, strict=True):
-            frame += np.float32(self.share * (mean - view.mean(axis=1).mean(dtype=np.float64)))
+        drifts = self.drift.at(angles)
+        for frame, view, mean, drift in zip(frames, seen, wanted, drifts, strict=True):
+            offset = view.mean(axis=1).mean(dtype=np.float64) - mean
+            frame -= np.float32(self.share * offset + (1 - self.share) * drift)
 
 
 def fit_means(
@@ -83,12 +112,54 @@ def fit_means(
     projector = Projector(lateral, depth, cols, rows, tilt, far)
     misfit, by_layers = _solve(projector, angles, across @ views @ down.T)
     offsets = misfit.mean(axis=(1, 2))
-    evidence = math.inf if beam.changes else _evidence(offsets, angles, misfit, by_layers)
-    smooth = np.interp(_smooth_evidence(offsets, angles, misfit), _SMOOTH_EVIDENCE, (0, 1))
-    if not (share := float(max(np.interp(evidence, _EVIDENCE, (0, 1)), smooth))) > 0:
+    share = 1.0 if beam.changes else _share(offsets, angles, misfit, by_layers)
+    offsets, errors = _with_lightest_parts(offsets, angles, _feigned(misfit, by_layers), views)
+    rate, is_drift = _straight_drift(offsets, angles, errors)
+    known = slice(-len(beam.views), None)
+    drift = Drift(is_drift * rate, float(angles[known].mean()))
+    if not beam.changes:
+        # A drift is found more precisely than each view's own offset, so those must be needed.
+        left = np.std(_cosine_and_rest(offsets - rate * angles, angles), axis=1) / errors
+        share += is_drift * (float(np.interp(left.max(), _BEYOND_DRIFT, (0, 1))) - share)
+    if not (share > 0 or is_drift > 0):
         return None
-    offsets -= _zero_of(offsets, angles, slice(-len(beam.views), None))
-    return ViewMeans(angles, views.mean(axis=(1, 2)) - offsets, share, offsets)
+    offsets -= _zero_of(offsets, angles, known)
+    return ViewMeans(angles, views.mean(axis=(1, 2)) - offsets, share, offsets, drift)
+
+
+def _with_lightest_parts(
+    offsets: np.ndarray, angles: np.ndarray, errors: _Errors, views: np.ndarray
+) -> tuple[np.ndarray, _Errors]:
+    """Better offsets, and their errors.
+
+    The overlap of views leaves the offsets' cosine open. The views' lightest parts show it too,
+    as well as they follow the rest. Each of the two cosines counts by its precision.
+    """
+    apart, rest = _cosine_and_rest(np.quantile(views, _LIGHTEST, axis=(1, 2)) - offsets, angles)
+    error = max(_COSINE_OVER_REST * float(rest.std()), _ROUNDING)
+    weight = 1 / (1 + (error / errors.cosine) ** 2)
+    return offsets + weight * apart, errors._replace(cosine=errors.cosine * math.sqrt(1 - weight))
+
+
+def _straight_drift(
+    offsets: np.ndarray, angles: np.ndarray, errors: _Errors
+) -> tuple[float, float]:
+    """The offsets' rise for each radian, and from 0 to 1 whether it exceeds their errors."""
+    cosine, rest = _cosine_and_rest(angles, angles)
+    weights = cosine / errors.cosine**2 + rest / errors.rest**2
+    if not (precision := float(np.mean(weights * (cosine + rest)))) > 0:
+        return 0.0, 0.0
+    rate = float(np.mean(weights * offsets)) / precision
+    return rate, float(np.interp(abs(rate) * math.sqrt(precision), _DRIFT_EVIDENCE, (0, 1)))
+
+
+def _share(
+    offsets: np.ndarray, angles: np.ndarray, misfit: np.ndarray, by_layers: np.ndarray
+) -> float:
+    """From 0 to 1: whether the offsets are more than a steady scan's."""
+    whole = np.interp(_evidence(offsets, angles, misfit, by_layers), _EVIDENCE, (0, 1))
+    smooth = np.interp(_smooth_evidence(offsets, angles, misfit), _SMOOTH_EVIDENCE, (0, 1))
+    return float(max(whole, smooth))
 
 
 def _without_offsets(views: np.ndarray) -> np.ndarray:
@@ -140,9 +211,26 @@ def _smooth_evidence(offsets: np.ndarray, angles: np.ndarray, misfit: np.ndarray
     view's offset as it does out of those waves.
     """
     rest, rough = (_beside_harmonics(offsets, angles, [*range(count)]) for count in (2, 4))
-    across, down = map(_broad_waves, misfit.shape[1:])
-    waves = (across @ misfit @ down.T).reshape(len(misfit), -1)[:, 1:]
-    return float((rest - rough).std() / max(waves.std(), _ROUNDING)) if waves.size else 0.0
+    return float((rest - rough).std() / _broad_size(misfit))
+
+
+def _cosine_and_rest(values: np.ndarray, angles: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    """The part of the values' change that is a cosine of the angle, and the other part."""
+    rest = _beside_harmonics(values, angles, [0, 1])
+    return values - values.mean() - rest, rest
+
+
+def _feigned(misfit: np.ndarray, by_layers: np.ndarray) -> _Errors:
+    """The errors of offsets that come from the overlap of views alone."""
+    rest = _broad_size(misfit)
+    return _Errors(math.hypot(rest, _broad_size(by_layers)), rest)
+
+
+def _broad_size(views: np.ndarray) -> float:
+    """The size of the views' broadest waves, beside their means."""
+    across, down = map(_broad_waves, views.shape[1:])
+    waves = (across @ views @ down.T).reshape(len(views), -1)[:, 1:]
+    return max(float(waves.std()) if waves.size else 0.0, _ROUNDING)
 
 
 def _broad_waves(count: int) -> np.ndarray:
@@ -157,12 +245,17 @@ def _beside_harmonics(values: np.ndarray, angles: np.ndarray, orders: list[int])
     return np.asarray(values - waves @ np.linalg.lstsq(waves, values, rcond=1e-6)[0])
 
 
+def _beside_powers(values: np.ndarray, angles: np.ndarray, degree: int) -> np.ndarray:
+    powers = np.vander(angles - angles.mean(), degree + 1)
+    return np.asarray(values - powers @ np.linalg.lstsq(powers, values, rcond=1e-6)[0])
+
+
 def _zero_of(offsets: np.ndarray, angles: np.ndarray, known: slice) -> float:
     """The offset that counts as none. It decides only the volume's mean density.
 
     That is the one beside the flats. But offsets that close on themselves as the stage turns, and
     are not least there, are the sample's: a leaning plate is as thick as their mean says, and
-    a window is no part of the slab.
+    a window is no part of the slab. On an arc, a lean is told by fitting better than a smooth beam.
     """
     change = offsets - offsets.mean()
     if not change.min() < 0:
@@ -176,4 +269,18 @@ def _zero_of(offsets: np.ndarray, angles: np.ndarray, known: slice) -> float:
     at_flats, lean, window = change[known].mean(), closes([0, 1], 1), closes([0, 2, 4], 2)
     by_sample = (1 - max(lean, window)) * at_flats + window * is_full_turn(angles) * change.min()
     sags = np.interp(at_flats / change.min(), _SAGGING, (0, 1))
-    return float(offsets.mean() + sags * at_flats + (1 - sags) * by_sample)
+    zero = sags * at_flats + (1 - sags) * by_sample
+    if not is_full_turn(angles):
+        middle, leans = _lean_on_an_arc(change, angles)
+        zero += leans * (middle - zero)
+    return float(offsets.mean() + zero)
+
+
+def _lean_on_an_arc(offsets: np.ndarray, angles: np.ndarray) -> tuple[float, float]:
+    """The mean of the offsets' cosine over a full turn, and from 0 to 1 whether they are one."""
+    waves = np.c_[np.ones(len(angles)), np.cos(angles), np.sin(angles)]
+    amounts = np.linalg.lstsq(waves, offsets, rcond=1e-6)[0]
+    left = max((offsets - waves @ amounts).std(), _ROUNDING)
+    fits = np.interp(left**2 / offsets.var(), _NOT_CLOSING, (1, 0))
+    better = np.interp(_beside_powers(offsets, angles, 2).std() / left, _LEANING, (0, 1))
+    return float(amounts[0].clip(offsets.min(), offsets.max())), float(fits * better)
