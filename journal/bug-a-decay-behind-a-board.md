@@ -1,7 +1,7 @@
 ---
 topic: Bugs
 summary: A slow change of beam is weighed against the broad part of the misfit, and the beam goes before stripes
-replaced: The decay on half turns and the lean on arcs, by bug-a-false-cosine-in-the-fitted-beam.md
+replaced: The decay on half turns and the lean on arcs, by [bug-a-false-cosine-in-the-fitted-beam](bug-a-false-cosine-in-the-fitted-beam.md)
 ---
 
 # Three faults of the fitted beam

@@ -28,8 +28,9 @@ def test_a_decay_and_a_lean_are_taken_out_together(tmp_path, arc, azimuth):
     lean = 1 / (1 + 0.1 * np.cos(np.radians(arc * TIME - azimuth)))
     made, truth = wide_scan(arc, np.exp(-0.1 * TIME), base=lean)
     sheet = errors(write_exchange(tmp_path / "s.h5", made), truth) + lean
-    # On the half turn the two make one cosine, whose middle is the plate's and half the decay.
-    np.testing.assert_allclose(sheet, lean[0] if arc == 360 else 1.05, atol=0.005)
+    # On the half turn the two make one cosine, which keeps its mean: the plate and half the decay.
+    wanted = lean[0] if arc == 360 else np.mean(lean + 0.1 * TIME)
+    np.testing.assert_allclose(sheet, wanted, atol=0.005)
 
 
 def assert_keeps_its_density(folder, arc, azimuth):
