@@ -199,7 +199,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-crash-while-writing-repeated-too-much](bug-a-crash-while-writing-repeated-too-much.md) | A crash while the volume was written repeated the last iterations, and the fault test had been changed to hide that |  |
 | [bug-a-damaged-entry-rolled-recon-back](bug-a-damaged-entry-rolled-recon-back.md) | A damaged entry sent `recon` back to its last save, although the brief says that it is a miss |  |
 | [bug-a-damaged-third-copy-was-never-mended](bug-a-damaged-third-copy-was-never-mended.md) | A damaged third copy of a save was never mended, yet counted as a copy |  |
-| [bug-a-decay-behind-a-board](bug-a-decay-behind-a-board.md) | A slow change of beam is weighed against the broad part of the misfit, and the beam goes before stripes |  |
+| [bug-a-decay-behind-a-board](bug-a-decay-behind-a-board.md) | A slow change of beam is weighed against the broad part of the misfit, and the beam goes before stripes | The decay on half turns and the lean on arcs, by [bug-a-false-cosine-in-the-fitted-beam](bug-a-false-cosine-in-the-fitted-beam.md) |
 | [bug-a-declared-fista-drifted-beside-bright-parts](bug-a-declared-fista-drifted-beside-bright-parts.md) | A truly declared FISTA drifted by 2 to 4% beside dense markers, and by 15% on a bright background | By [capping-the-results-error](capping-the-results-error.md) |
 | [bug-a-dense-bead-set-the-error-budget](bug-a-dense-bead-set-the-error-budget.md) | One dense bead let the cache change faint features' contrast by up to 130% |  |
 | [bug-a-dense-part-spoils-a-wide-untilted-samples-density](bug-a-dense-part-spoils-a-wide-untilted-samples-density.md) | Around a dense pin or core, a light, wide, untilted sample gets a wrong density |  |
@@ -213,6 +213,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-faint-channel-on-a-long-axis-drifted](bug-a-faint-channel-on-a-long-axis-drifted.md) | A true FISTA spoiled a faint channel along an axis of 17 or more | The detection, by [channels-are-declared](channels-are-declared.md) |
 | [bug-a-faint-imaginary-part-drifted](bug-a-faint-imaginary-part-drifted.md) | A true FISTA spoiled the faint imaginary part of a complex unknown | The detection, by [channels-are-declared](channels-are-declared.md) |
 | [bug-a-faked-time-set-the-clock-back](bug-a-faked-time-set-the-clock-back.md) | Six tests of silent peers failed together, now and then |  |
+| [bug-a-false-cosine-in-the-fitted-beam](bug-a-false-cosine-in-the-fitted-beam.md) | The views' lightest parts settle the cosine that their overlap leaves open, and a straight drift is taken out as a line |  |
 | [bug-a-false-monitor-is-believed](bug-a-false-monitor-is-believed.md) | A beam monitor's false flicker was put into the projections, and so was a false step in noisy air |  |
 | [bug-a-fista-from-a-random-start-drifts](bug-a-fista-from-a-random-start-drifts.md) | A true L1 FISTA from a random start can end several percent off (open) | By [capping-the-results-error](capping-the-results-error.md) |
 | [bug-a-fista-that-halves-its-step-coasts-to-a-halt](bug-a-fista-that-halves-its-step-coasts-to-a-halt.md) | A FISTA that halves its step but keeps its momentum, falsely declared plain, ends up to 34% off without the closing error. |  |

@@ -95,7 +95,7 @@ def test_a_boards_fine_traces_hide_no_change_of_the_beam(tmp_path, lost):
         pytest.param(
             *(7, 180, 0.03, 0.01),
             marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the traces could feign so slight a decay"
+                strict=True, raises=AssertionError, reason="the traces could feign it"
             ),
         ),
     ],
@@ -105,6 +105,14 @@ def test_a_board_under_a_decay_gives_the_steady_volume(tmp_path, seed, arc, lost
     assert scan.degrees[1] * VIEWS == arc
     wanted, volume = (solve(tmp_path, each)[0] for each in (scan, lit(scan, np.exp(-lost * TIME))))
     assert distance(volume, wanted) < limit
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="traces hide that it is no decay")
+def test_a_board_that_leans_keeps_its_density_on_a_half_turn(tmp_path):
+    scan, _ = Plate(7, "board", False, "steady").scan()
+    leaning = lit(scan, np.exp(0.07 * np.cos(np.radians(scan.degrees))))
+    wanted, volume = (solve(tmp_path, each)[0] for each in (scan, leaning))
+    assert volume.mean() == pytest.approx(wanted.mean(), rel=0.02)
 
 
 def test_stripes_are_removed_from_views_whose_beam_is_taken_out(tmp_path, steady):
