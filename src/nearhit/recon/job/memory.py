@@ -38,7 +38,7 @@ _WITH_SHARES = 1.25
 """A pixel that is filled again has a byte beside its float."""
 _HALO_BYTES = 64
 """For each voxel of a row: TV's fronts, the halos, and the copies that these differ from."""
-_BEFORE_THE_SOLVE = 125 << 20
+_BEFORE_THE_SOLVE = 130 << 20
 """The same three processes while the scan is examined, before there is an exchange or a solver."""
 _EXAMINING, _EXAMINING_AN_ARC = 5.5, 7
 """The leader's peak while it examines the small copy of the scan, in such copies."""
