@@ -73,7 +73,10 @@ def test_the_cache_stays_on_while_state_is_offloaded(
 ):
     monkeypatch.setenv("NEARHIT_SOCKETS_ONLY", sockets)
     needs = needs_of(simulate(tmp_path / "scan.h5", size=160, slices=SLICES), solves=2)
-    limit = needs.least_memory + int(share * needs.state)
+    with monkeypatch.context() as patch:  # the share counts from the solve's least, not the checks'
+        patch.setattr("nearhit.recon.job.memory._BEFORE_THE_SOLVE", 0)
+        solving = needs.least_memory + int(share * needs.state)
+    limit = max(solving, needs.least_memory)
     assert needs.budget(limit, "").window
     job = {"iterations": 40, "tv_weight": [1, 0]}
     exact = solve(tmp_path, "exact.h5", no_cache=True, **job)
