@@ -165,6 +165,17 @@ def test_what_an_owner_rounds_away_comes_with_its_later_answers(bits):
         owed.answer(triple, given, reply, *kept, fresh=False)
 
 
+def test_an_answer_takes_back_the_lead_of_the_one_before():
+    given, reply = (Codes(new_codes(70, WHOLE).array[:1], 70, WHOLE) for _ in "ab")
+    kept = np.zeros((ROWS, owed.owed_bytes(70)), np.uint8), np.zeros(owed.notes_shape(ROWS))
+    wanted, result = np.zeros((2, 1, ROWS, 70))
+    for seed, lead in enumerate([0.3, 0.2, 0, 0.4, 0]):
+        pass_rows(x := random(70, seed)[:1], given.writer(), write=False)
+        owed.answer(owed.on_array(len, random(70)[0]), given, reply, *kept, not seed, lead)
+        wanted, result = wanted + x, result + opened(reply)
+        assert abs(result - wanted - lead * x).max() < 1e-4 * abs(x).max()
+
+
 def test_arrays_that_do_not_match_are_refused():
     x, codes, end = random(PIECE), new_codes(PIECE, 4), End(PIECE, 16)
     update = end.table.update()
@@ -176,7 +187,7 @@ def test_arrays_that_do_not_match_are_refused():
         lambda: codes._replace(slots=codes.slots.astype(np.int64)).reader(),
         lambda: codes._replace(array=codes.array.repeat(2, 2)[..., ::2]).reader(),
         lambda: codes.reader(codes._replace(array=codes.array[:, 1:]).reader()),
-        lambda: codes.answerer(np.zeros(ROWS)),
+        lambda: update.answerer(end.kept, codes, np.zeros(ROWS), 0),
         lambda: update.sender(end.kept[1:], codes),
         lambda: update.sender(end.kept[:, 1:], codes),
         lambda: update.adder(end.kept[..., 1:]),

@@ -38,7 +38,7 @@ class PlainBackend:
         self.passes = Exact(self.trial, step)
         return self.passes
 
-    def cached(self, solve, step, rounded):
+    def cached(self, solve, step):
         self.passes = InPlace(self.trial, step)
         return self.passes
 

@@ -113,8 +113,8 @@ class Backend(Protocol):
     def exact(self, solve: int, step: Step) -> ExactPasses:
         """The passes over the state with this number."""
 
-    def cached(self, solve: int, step: Step, rounded: bool) -> CachedPasses:
-        """The same, with new entries. Unless `rounded`, no plan will round its planes."""
+    def cached(self, solve: int, step: Step) -> CachedPasses:
+        """The same, with new entries."""
 
     def release(self) -> None:
         """Free what the passes have shared, now that they are given up."""

@@ -39,7 +39,7 @@ class CachedSolve:
         g, weight = problem.geometry, problem.tv_weights[number]
         assert problem.tolerance is not None
         damped = weight >= error_limits.DAMPING_TV_WEIGHT
-        self.passes = backend.cached(number, step, rounded=damped)
+        self.passes = backend.cached(number, step)
         self.planner = Planner(
             g.planes,
             problem.iterations,

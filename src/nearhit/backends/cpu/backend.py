@@ -111,9 +111,9 @@ class CpuBackend:
     def exact(self, solve: int, step: Step) -> Exact:
         return Exact(self._stepper(solve, step))
 
-    def cached(self, solve: int, step: Step, rounded: bool) -> Cached:
+    def cached(self, solve: int, step: Step) -> Cached:
         room = self.store.budget.streams // len(self.states)
-        return Cached(self._stepper(solve, step), rounded, room, self._seed)
+        return Cached(self._stepper(solve, step), room, self._seed)
 
     def release(self) -> None:
         self.planes.stacks.release()

@@ -21,12 +21,12 @@ from nearhit.spans import length, shifted
 
 
 class Entries:
-    """Making them is collective. Unless answers are `rounded`, an owner never owes anything.
+    """Making them is collective.
 
     They are made in the order in which they deserve memory.
     """
 
-    def __init__(self, local: NodeRows, planes: NodePlanes, narrow: bool, rounded: bool) -> None:
+    def __init__(self, local: NodeRows, planes: NodePlanes, narrow: bool) -> None:
         g, pager, bits = local.geometry, local.store.pager, 16 if narrow else WHOLE
         rows, owners = length(local.rows), planes.owners
         self.narrow, self.width = narrow, piece_width(g.n)
@@ -39,7 +39,7 @@ class Entries:
         shape = g.planes, rows, self.held.row_bytes
         self.held_rows = pager.banded("held", shape, np.uint8, local.cuts)
         each = g.n, owed.owed_bytes(self.width)
-        self.owed = planes.exchange.table("owed", owners, each, np.uint8) if rounded else {}
+        self.owed = planes.exchange.table("owed", owners, each, np.uint8)
         self.met_damage = False
         """Whether this node has, in any entry, since the last fresh start."""
         self.held_rows.on_damage = note = self._noting()

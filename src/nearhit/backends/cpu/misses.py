@@ -167,7 +167,8 @@ class NearMisses(Misses):
         return self.planes[~self._added.all(0)]
 
     def begin_stack(self, order: list[int] | None, room: int) -> None:
-        self._use_bits(Bits(self._bits.answers, self._bits.answers))  # answers take their place
+        bits = max(self._bits)  # the answers take the inputs' place
+        self._use_bits(Bits(bits, bits))
         super().begin_stack(order, room)
 
     def results(self, band: int, block: np.ndarray, earlier: Any) -> Port:
@@ -196,8 +197,7 @@ class NearMisses(Misses):
             self._entries.met_damage = True
 
     def _paged(self, plane: int) -> list[np.ndarray]:
-        owing = self._entries.owed
-        return super()._paged(plane) + ([owing[plane]] if owing else [])
+        return [*super()._paged(plane), self._entries.owed[plane]]
 
     def _operate(self, plane: int, source: np.ndarray, target: np.ndarray) -> None:
         operator, entries = self._node.operator, self._entries
@@ -215,10 +215,11 @@ class NearMisses(Misses):
             operate = owed.on_array(apply, scratch("pieces", (len(source), entries.width)))
         difference = Codes(source[None], entries.width, self._bits.inputs)
         reply = Codes(target[None], entries.width, self._bits.answers)
+        lead = float(self.plan.leads[plane])
         with self._locks[plane % len(self._locks)]:
-            kept = entries.owed.get(plane), entries.notes[plane]
+            kept = entries.owed[plane], entries.notes[plane]
             try:
-                squares = owed.answer(operate, difference, reply, *kept, self.plan.fresh)
+                squares = owed.answer(operate, difference, reply, *kept, self.plan.fresh, lead)
                 self.squares[:, plane] = squares
             except Damaged:  # the answer lacks only what an earlier one's rounding lost
                 entries.met_damage = True

@@ -104,10 +104,10 @@ class Cached:
     `room` is the memory for streamed planes. It is also its own step's `fista.Follower`.
     """
 
-    def __init__(self, stepper: Stepper, rounded: bool, room: int, seed: int) -> None:
+    def __init__(self, stepper: Stepper, room: int, seed: int) -> None:
         self._stepper, self._local, self._planes = stepper, stepper.local, stepper.planes
         self.state, self._room, self._sketch = stepper.fista.state, room, Sketch(seed)
-        self.entries = Entries(self._local, self._planes, self.state.narrow, rounded)
+        self.entries = Entries(self._local, self._planes, self.state.narrow)
         self.key_size = 2 * self._sketch.size
         self.owners = self._planes.owners if self._planes.is_streaming else None
         self.sends_early = self._planes.is_streaming and (room > 0 or self._local.store.is_on_disk)

@@ -69,14 +69,12 @@ class Codes(NamedTuple):
         """Rounds the values that it is given."""
         return self._port(_SEND, _NO_TABLE, None, None)
 
-    def answerer(self, figures: np.ndarray) -> Port:
-        """The same for one place. It adds the values' squares to `figures[0]`, and a signed
-        sample of one value in `PIECE` to `figures[1 + row]`."""
-        return self._port(_ANSWER, _NO_TABLE, figures, None)
-
-    def _port(self, action: int, table: tuple, figures: np.ndarray | None, also: Port) -> Port:
+    def _port(
+        self, action: int, table: tuple, figures: np.ndarray | None, also: Port, lead: float = 0.0
+    ) -> Port:
         shape = len(self.slots), self.array.shape[1], math.ceil(self.width / PIECE)
-        return _codes.port(action, shape, (self.bits, self.array, self.slots), table, figures, also)
+        codes = self.bits, self.array, self.slots
+        return _codes.port(action, shape, codes, table, (figures, lead), also)
 
 
 class Table:
@@ -119,11 +117,15 @@ class Update:
     def adder(self, kept: np.ndarray, origin: tuple[int, int] = (0, 0)) -> Port:
         """`kept += values`, and `values = kept`."""
         shape = len(kept), kept.shape[1], math.ceil(self._table.width / PIECE)
-        return _codes.port(_ADD, shape, _NO_CODES, self._arguments(kept, origin), None, None)
+        return _codes.port(_ADD, shape, _NO_CODES, self._arguments(kept, origin), (None, 0.0), None)
 
-    def answerer(self, kept: np.ndarray, codes: Codes, figures: np.ndarray) -> Port:
-        """As `codes.answerer`, but `codes = round(values + kept)` and `kept` is what that lost."""
-        return codes._port(_ANSWER, self._arguments(kept, (0, 0)), figures, None)
+    def answerer(self, kept: np.ndarray, codes: Codes, figures: np.ndarray, lead: float) -> Port:
+        """For one place: `codes = round(kept + (1 + lead) values)`, and `kept += values - codes`.
+
+        It adds the values' squares to `figures[0]`, and a signed sample of one value in `PIECE` to
+        `figures[1 + row]`.
+        """
+        return codes._port(_ANSWER, self._arguments(kept, (0, 0)), figures, None, lead)
 
     def check(self, what: str) -> None:
         if self.damaged.any():

@@ -26,6 +26,7 @@ typedef struct Coder {
     Port port;
     int action, bits, kept_bits;
     uint32_t version;
+    float lead;               /* the share of its values that ANSWER pays in advance */
     Where origin;             /* of this port's arrays in the whole table */
     const struct Coder *also; /* more codes, for OPEN to add */
     PyObject *held;
@@ -77,9 +78,9 @@ INLINE void move_any_levels(uint16_t *levels, char *packed, int bits, const int 
 }
 
 /* Codes are the top 16 bits of a unit, then levels that count units from the lowest. `values`
- * become what `decode` will give, bit for bit. Returns the unit. */
-INLINE float encode(float *restrict values, char *codes, int bits) {
-    if (bits == WHOLE) return memcpy(codes, values, 4 * PIECE), 0;
+ * become what `decode` will give, bit for bit. */
+INLINE void encode(float *restrict values, char *codes, int bits) {
+    if (bits == WHOLE) return (void)memcpy(codes, values, 4 * PIECE);
     _Alignas(64) uint16_t levels[PIECE];
     const float middle = (1 << (bits - 1)) - 0.5f;
     Word unit = {.value = largest(values) * (1.001f / (middle + 0.5f))};
@@ -92,7 +93,6 @@ INLINE float encode(float *restrict values, char *codes, int bits) {
     }
     memcpy(codes, &(uint16_t){unit.bits >> 16}, 2);
     move_any_levels(levels, codes + 2, bits, 1);
-    return unit.value;
 }
 
 INLINE void decode(float *restrict values, char *codes, int bits) {
@@ -133,14 +133,12 @@ INLINE void load_kept(const Coder *c, Where at, float *restrict values, const in
     EACH_VALUE values[i] = bits == WHOLE ? ((const float *)kept)[i] : narrow->counts[i] * narrow->unit;
 }
 
-/* No value may exceed `top`. */
-INLINE void store_kept(const Coder *c, Where at, const float *restrict values, float top,
-                       const int bits) {
+INLINE void store_kept(const Coder *c, Where at, const float *restrict values, const int bits) {
     char *kept = kept_at(c, at);
     if (bits == WHOLE) memcpy(kept, values, 4 * PIECE);
     if (bits == 16) {
         Narrow *narrow = (Narrow *)kept;
-        const float unit = top * (1 / 32767.0f), inverse = unit > 1e-35f ? 1 / unit : 0;
+        const float unit = largest(values) * (1 / 32767.0f), inverse = unit > 1e-35f ? 1 / unit : 0;
         EACH_VALUE narrow->counts[i] = (Word){.value = values[i] * inverse + NEAREST}.bits;
         narrow->unit = unit;
     }
@@ -148,7 +146,7 @@ INLINE void store_kept(const Coder *c, Where at, const float *restrict values, f
 }
 
 INLINE void update(const Coder *c, Where at, float *restrict values, const int kept_bits) {
-    _Alignas(64) float old[PIECE], top;
+    _Alignas(64) float old[PIECE];
     load_kept(c, at, old, kept_bits);
     if (c->action == ANSWER) {
         double *figures = c->views[FIGURES].buf;
@@ -156,8 +154,8 @@ INLINE void update(const Coder *c, Where at, float *restrict values, const int k
 #pragma omp simd reduction(+ : squares)
         EACH_VALUE squares += values[i] * values[i];
         figures[0] += squares, figures[1 + at.row] += mix(at.piece) & 1 ? sample : -sample;
-        EACH_VALUE old[i] = values[i] += old[i];
-        top = 0.52f * encode(values, codes_at(c, at), c->bits);
+        EACH_VALUE old[i] += values[i], values[i] = old[i] + c->lead * values[i];
+        encode(values, codes_at(c, at), c->bits);
         EACH_VALUE values[i] = old[i] - values[i];
     } else {
         if (c->action == SEND) {
@@ -166,9 +164,8 @@ INLINE void update(const Coder *c, Where at, float *restrict values, const int k
         }
         __asm__("" ::: "memory"); /* or a fused product could differ from the receiver's sum */
         EACH_VALUE values[i] += old[i];
-        top = kept_bits == 16 ? largest(values) : 0;
     }
-    store_kept(c, at, values, top, kept_bits);
+    store_kept(c, at, values, kept_bits);
 }
 
 FOR_EACH_CPU static int pass_update(const Port *port, Where at, float *values) {
@@ -233,9 +230,9 @@ static PyObject *port(PyObject *self, PyObject *args) {
     Coder *c = PyMem_Calloc(1, sizeof(Coder));
     PyObject *capsule = c ? PyCapsule_New(c, PORT_NAME, release) : PyErr_NoMemory(), *a[ARRAYS], *also;
     int made = capsule && PyArg_ParseTuple(
-        args, "i(nnn)(iOO)(iOOIO(Li))OO", &c->action, &c->port.places, &c->port.rows, &c->port.pieces,
+        args, "i(nnn)(iOO)(iOOIO(Li))(Of)O", &c->action, &c->port.places, &c->port.rows, &c->port.pieces,
         &c->bits, a + CODES, a + SLOTS, &c->kept_bits, a + KEPT, a + VERSIONS, &c->version,
-        a + DAMAGED, &c->origin.place, &c->origin.row, a + FIGURES, &also);
+        a + DAMAGED, &c->origin.place, &c->origin.row, a + FIGURES, &c->lead, &also);
     for (int i = 0; made && i < ARRAYS; i++)
         made = a[i] == Py_None ||
                !PyObject_GetBuffer(a[i], c->views + i, i == CODES || i == KEPT ? PyBUF_STRIDED : PyBUF_CONTIG);

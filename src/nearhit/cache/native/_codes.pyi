@@ -7,7 +7,7 @@ def port(
     shape: tuple[int, int, int],
     codes: tuple[Any, ...],
     kept: tuple[Any, ...],
-    figures: np.ndarray | None,
+    answer: tuple[np.ndarray | None, float],
     also: object,
     /,
 ) -> object: ...

@@ -3,11 +3,11 @@
 The operator is linear, and both ends remember what has been sent:
 
 1. Each node sends `d = round(x - held)` for its rows, and adds `d` to `held`.
-2. The owner computes `r = N d + owed`, answers `a = round(r)`, and keeps `owed = r - a`.
+2. The owner computes `r = N d + owed`, answers `a = round(r + lead N d)`, and keeps `owed = r - a`.
 3. Each node adds `a` to its rows of the result.
 
 So the result is always `N held - owed`. Rounding errors don't add up, since each end carries its
-own into the next message.
+own into the next message. A lead is taken back in the same way.
 """
 
 from collections.abc import Callable
@@ -36,22 +36,20 @@ def answer(
     operate: Operate,
     difference: Codes,
     reply: Codes,
-    owed: np.ndarray | None,
+    owed: np.ndarray,
     notes: np.ndarray,
     fresh: bool,
+    lead: float = 0.0,
 ) -> tuple[float, float]:
     """Answer one location. Returns the squared norms of the answer and, roughly, of its result.
 
-    `owed[rows, owed_bytes]` and `notes` start as zeros. Without `owed`, the reply must be whole.
-    `fresh` says that the nodes start again from zero. Raises `Damaged`.
+    `owed[rows, owed_bytes]` and `notes` start as zeros. `fresh` says that the nodes start again
+    from zero. `lead` is the share of the answer to add in advance. Raises `Damaged`.
     """
     notes[1 : None if fresh else 2] = 0
-    if owed is None:
-        operate(difference.reader(), reply.answerer(notes[1:]))
-    else:
-        update = Table(1, reply.width, _BITS, notes.view(np.uint32)[:1]).update(fresh=fresh)
-        operate(difference.reader(), update.answerer(owed[None], reply, notes[1:]))
-        update.check("what an owner had still to answer")
+    update = Table(1, reply.width, _BITS, notes.view(np.uint32)[:1]).update(fresh=fresh)
+    operate(difference.reader(), update.answerer(owed[None], reply, notes[1:], lead))
+    update.check("what an owner had still to answer")
     return float(notes[1]), PIECE * float(notes[2:] @ notes[2:])
 
 

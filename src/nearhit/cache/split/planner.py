@@ -44,6 +44,8 @@ class Plan(NamedTuple):
 
     missed: np.ndarray
     bits: rounding.Bits
+    leads: np.ndarray
+    """For every location, the share of its answer that its owner is to add in advance."""
     fresh: bool = False
     """All are missed, and their entries start again from zero."""
 
@@ -163,14 +165,16 @@ class Planner:
             coming = np.sqrt(np.where(missed, step, abs(apart + 2 * both + step)))
             fit = _fit(norm, coming, _MARGIN * radius)
             self._decision, self.early = self._decide(iteration + 1, travel, fit)
-        plans = [(plan.missed.tolist(), *plan[1:]) for plan in (more, self.early) if plan]
+        plans = [
+            (plan.missed.tolist(), plan.bits, plan.fresh) for plan in (more, self.early) if plan
+        ]
         self._digest = xxhash.xxh32_intdigest(repr(plans).encode() + may_be_late.tobytes())
         return Verdict(more if len(more.missed) else None, may_be_late)
 
     def start_afresh(self) -> Plan:
         """In place of the plans for the inputs that were judged last, if an entry is damaged."""
         every = np.ones(self._count, bool)
-        plan = Plan(np.flatnonzero(every), rounding.both_ways(WHOLE), fresh=True)
+        plan = Plan(np.flatnonzero(every), rounding.both_ways(WHOLE), np.zeros(self._count), True)
         self.hits.pop()
         self._count_in(every, plan)
         self._lesson = None
@@ -223,7 +227,7 @@ class Planner:
             bits = max(bits, _FIRST_BITS * (decision.iteration < _BLURRED))
         if self.owners is not None and len(places) < self._count:
             places = places[np.argsort(-decision.load[places], kind="stable")]
-        return Plan(places, rounding.both_ways(bits))
+        return Plan(places, rounding.both_ways(bits), np.zeros(self._count))
 
     def _count_in(self, missed: np.ndarray, plan: Plan) -> None:
         assert self._keys is not None
