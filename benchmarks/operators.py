@@ -16,7 +16,7 @@ import numpy as np
 from threadpoolctl import threadpool_limits
 
 from nearhit.backends.cpu import tv
-from nearhit.backends.cpu.state import State
+from nearhit.backends.host.state import State
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.operators import spectra
 from nearhit.lamino.operators.planes import Planes

@@ -22,7 +22,7 @@ from threadpoolctl import threadpool_limits
 from benchmarks.exact import solve_padded
 from benchmarks.truth import Case, Truth
 from nearhit.backends.cpu import tv
-from nearhit.backends.cpu.state import State, in_memory
+from nearhit.backends.host.state import State, in_memory
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.operators import spectra
 from nearhit.lamino.operators.lipschitz import lipschitz

@@ -5,7 +5,7 @@ from concurrent.futures import CancelledError, ThreadPoolExecutor
 
 import pytest
 
-from nearhit.backends.cpu.binding import own_cores
+from nearhit.backends.host.binding import own_cores
 from nearhit.parallel import PhasedPool, in_runs, parallel_map
 
 

@@ -10,8 +10,8 @@ import numpy as np
 import xxhash
 
 from nearhit.backends.cpu.backend import CpuBackend
-from nearhit.backends.cpu.hardware import Hardware
 from nearhit.backends.cpu.misses import NearMisses
+from nearhit.backends.host.hardware import Hardware
 from nearhit.engine import reuse
 from nearhit.engine.budget import Budget
 from nearhit.engine.error_limits import starts_narrow

@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 
 from benchmarks.reuse.one_node import budget_of, on_mesh
-from nearhit.backends.cpu.hardware import Hardware
+from nearhit.backends.host.hardware import Hardware
 from nearhit.engine.tally import Tally
 from nearhit.team.mesh import MeshBroken
 from tests.recon.hooks import spent

@@ -9,7 +9,7 @@ import pytest
 
 from nearhit.backends.cpu.fista import AFTER, BEFORE, Fista, Gradient
 from nearhit.backends.cpu.halos import Halos
-from nearhit.backends.cpu.state import State, in_memory
+from nearhit.backends.host.state import State, in_memory
 from nearhit.cache.keys.key import Sketch
 from nearhit.cache.local.codes import WHOLE, Damaged, Table, code_bytes, narrow_values
 from nearhit.lamino.geometry import make_geometry

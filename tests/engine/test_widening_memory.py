@@ -8,7 +8,7 @@ import pytest
 
 from benchmarks.reuse.one_node import budget_of, on_mesh
 from benchmarks.reuse.trials import Case, Trial
-from nearhit.backends.cpu.hardware import Hardware
+from nearhit.backends.host.hardware import Hardware
 from nearhit.state.offload.first_touch import touching
 from nearhit.state.saves.staging import Snapshots
 from nearhit.team.mesh import Mesh

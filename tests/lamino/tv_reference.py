@@ -3,7 +3,7 @@
 import numpy as np
 
 from nearhit.backends.cpu import tv
-from nearhit.backends.cpu.state import State, in_memory
+from nearhit.backends.host.state import State, in_memory
 from nearhit.cache.local.codes import Table, narrow_values, pass_rows
 
 

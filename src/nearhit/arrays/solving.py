@@ -19,9 +19,9 @@ from nearhit.arrays.instrument import (
 )
 from nearhit.arrays.problem import make_problem
 from nearhit.backends.cpu.alone import engine_alone
-from nearhit.backends.cpu.backend import CpuBackend
-from nearhit.backends.cpu.data_term import DataTerm
-from nearhit.backends.cpu.refill import Distrust
+from nearhit.backends.host.backend import HostBackend
+from nearhit.backends.host.data_term import DataTerm
+from nearhit.backends.host.refill import Distrust
 from nearhit.checking import BadArgument, count, finite_stack
 from nearhit.cluster.resources import machine_cores, machine_memory, parse_size
 from nearhit.engine.error_limits import starts_narrow
@@ -118,7 +118,7 @@ def _on_grid(g: model.Geometry, initial: ArrayLike) -> np.ndarray:
     return np.pad(rows, (rim, (0, 0), rim), "edge") if any(rim) else rows
 
 
-def _result(backend: CpuBackend) -> np.ndarray:
+def _result(backend: HostBackend) -> np.ndarray:
     local, crop, solved = backend.local, backend.geometry.crop, backend.volumes[0]
     volume = np.empty(_volume_shape(backend.geometry), np.float32)
 

@@ -95,6 +95,8 @@ class Backend(Protocol):
     """One node's rows of the data term and of each solve's state."""
 
     timer: PhaseTimer
+    steps_on_host: bool
+    """If not, it steps only wide states. A narrow one can just be loaded and widened."""
 
     @property
     def lipschitz(self) -> float:

@@ -5,7 +5,7 @@ from contextlib import closing, contextmanager
 from pathlib import Path
 
 from nearhit.backends.cpu.backend import CpuBackend
-from nearhit.backends.cpu.hardware import Hardware
+from nearhit.backends.host.hardware import Hardware
 from nearhit.engine.budget import Budget
 from nearhit.engine.error_limits import starts_narrow
 from nearhit.engine.iteration import Engine

@@ -11,8 +11,8 @@ from functools import partial
 
 import numpy as np
 
-from nearhit.backends.cpu.node_planes import NodePlanes
-from nearhit.backends.cpu.node_rows import NodeRows
+from nearhit.backends.host.node_planes import NodePlanes
+from nearhit.backends.host.node_rows import NodeRows
 from nearhit.cache.local.codes import WHOLE, Table
 from nearhit.cache.split import owed
 from nearhit.lamino.operators.planes import piece_width

@@ -20,8 +20,8 @@ from typing import Any, NamedTuple, Protocol, TypeVar
 
 import numpy as np
 
-from nearhit.backends.cpu.state import State
 from nearhit.backends.cpu.tv import Front, Prox
+from nearhit.backends.host.state import State
 from nearhit.engine.backend import Sums
 from nearhit.lamino.operators.ztransform import ZTransform
 from nearhit.lamino.scratch import scratch

@@ -10,7 +10,7 @@ from concurrent.futures import Executor, Future
 import numpy as np
 
 from nearhit.backends.cpu.fista import AFTER, BEFORE, Fista
-from nearhit.backends.cpu.state import State, in_memory
+from nearhit.backends.host.state import State, in_memory
 from nearhit.cache.local.codes import WHOLE, Codes, Table, code_bytes, pass_rows
 from nearhit.lamino.scratch import scratch
 from nearhit.team.mesh import Mesh

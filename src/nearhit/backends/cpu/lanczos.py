@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 
 import numpy as np
 
-from nearhit.backends.cpu.node_rows import NodeRows
+from nearhit.backends.host.node_rows import NodeRows
 from nearhit.team.stacks import Stack
 
 _LANCZOS_STEPS = 40

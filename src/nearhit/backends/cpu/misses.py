@@ -19,8 +19,8 @@ from typing import Any
 import numpy as np
 
 from nearhit.backends.cpu.entries import Entries
-from nearhit.backends.cpu.node_planes import NodePlanes
-from nearhit.backends.cpu.node_rows import NodeRows
+from nearhit.backends.host.node_planes import NodePlanes
+from nearhit.backends.host.node_rows import NodeRows
 from nearhit.cache.local.codes import Codes, Damaged, Port, code_bytes, slots_of
 from nearhit.cache.policy.rounding import Bits
 from nearhit.cache.split import owed

@@ -11,8 +11,8 @@ from nearhit.backends.cpu.entries import Entries
 from nearhit.backends.cpu.fista import Fista, Follower, Gradient
 from nearhit.backends.cpu.halos import Halos, halo_bits
 from nearhit.backends.cpu.misses import Misses, NearMisses
-from nearhit.backends.cpu.node_planes import NodePlanes
-from nearhit.backends.cpu.node_rows import NodeRows
+from nearhit.backends.host.node_planes import NodePlanes
+from nearhit.backends.host.node_rows import NodeRows
 from nearhit.cache.keys.contrast import SUMS, contrast_of_rows, sums_of_norm
 from nearhit.cache.keys.key import Sketch
 from nearhit.cache.local.codes import WHOLE, Codes, narrow_values

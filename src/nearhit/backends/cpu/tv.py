@@ -22,7 +22,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from nearhit.backends.cpu.state import State
+from nearhit.backends.host.state import State
 from nearhit.lamino.native import builds
 from nearhit.lamino.scratch import scratch
 from nearhit.parallel import parallel_map, split, threads_of

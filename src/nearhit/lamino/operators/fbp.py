@@ -84,7 +84,7 @@ class Fbp:
         self._geometry = g = geometry
         down, across = ((1 + _WIENER) * gain / (gain**2 + _WIENER) for gain in blur_gains(g))
         plain = replace(g, weighting=0.0, offset_scan=False)
-        self.backproject = Planes(plain, (down, across)).backproject
+        self.operator = Planes(plain, (down, across))
         angles = np.array(g.angles)
         weights = angle_weights(angles, 2 * np.pi if g.tilt or g.offset_scan else np.pi)
         self._is_paired = np.full(len(angles), g.offset_scan)

@@ -10,7 +10,7 @@ from nearhit.lamino.native import builds
 from nearhit.lamino.native.fft import Fft
 from nearhit.lamino.scratch import scratch
 
-_SHARPNESS = 2.3 * builds.TAPS
+SHARPNESS = 2.3 * builds.TAPS
 
 
 class Gridding:
@@ -28,9 +28,7 @@ class Gridding:
         self._taps = (_window(tap - (builds.TAPS // 2 - 1) - beyond) * (tap < builds.TAPS)).astype(
             "f"
         )
-        cells = np.arange(-8 * builds.TAPS, 8 * builds.TAPS + 1) / 16
-        taper = np.cos(np.outer(np.arange(n) - n // 2, cells) * np.pi / fft.length) @ _window(cells)
-        self._tables = plane_tables(fft, 16 / taper, origin=n // 2)
+        self._tables = plane_tables(fft, untaper(n, 2 * fft.length), origin=n // 2)
 
     def to_lines(
         self,
@@ -75,6 +73,13 @@ class Gridding:
         return self._tables, plane, work, grid, self._taps, lines.view(np.float64), order
 
 
+def untaper(n: int, size: int) -> np.ndarray:
+    """The factors along each axis that undo the window's taper, for a grid of this `size`."""
+    cells = np.arange(-8 * builds.TAPS, 8 * builds.TAPS + 1) / 16
+    waves = np.cos(np.outer(np.arange(n) - n // 2, cells) * np.pi / (size / 2))
+    return 16 / (waves @ _window(cells))
+
+
 def plane_tables(fft: Fft, scales: np.ndarray, origin: int) -> tuple:
     """The native 2-D transform to twice `fft`'s length, with `scales` applied along each axis."""
     odd = scales * np.exp(-1j * np.pi * (np.arange(len(scales)) - origin) / fft.length)
@@ -90,4 +95,4 @@ def plane_work(n: int, fft: Fft) -> np.ndarray:
 
 def _window(cells: np.ndarray) -> np.ndarray:
     inside = 1 - (2 * cells / builds.TAPS) ** 2
-    return np.where(inside > 0, np.exp(_SHARPNESS * (np.sqrt(np.abs(inside)) - 1)), 0)
+    return np.where(inside > 0, np.exp(SHARPNESS * (np.sqrt(np.abs(inside)) - 1)), 0)

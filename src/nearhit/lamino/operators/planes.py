@@ -64,18 +64,18 @@ class Planes:
         n, width = geometry.n, geometry.padded_width
         self._fft = fft = Fft.cheapest(n, dimensions=2)
         self._gridding = Gridding(n, width, fft)
-        self._angles = np.array(geometry.angles)
-        self._offsets = row_frequencies(geometry) * math.sin(geometry.tilt)
-        self._gains, across = (each.astype(np.float32) for each in gains or blur_gains(geometry))
-        self._unweighted = np.float32(1 / math.sqrt(width)) * across
-        self._weights = (misfit_weights(geometry) / math.sqrt(width)).astype(np.float32) * across
-        self._kernel_weights = self._weights * across
+        self.angles = np.array(geometry.angles)
+        self.offsets = row_frequencies(geometry) * math.sin(geometry.tilt)
+        self.gains, across = (each.astype(np.float32) for each in gains or blur_gains(geometry))
+        self.unweighted = np.float32(1 / math.sqrt(width)) * across
+        self.weights = (misfit_weights(geometry) / math.sqrt(width)).astype(np.float32) * across
+        self.kernel_weights = self.weights * across
         # Untilted, opposite angles sample the same line, so half a turn is as good as a whole one.
-        turn = self._angles if geometry.tilt else np.r_[self._angles, self._angles + np.pi]
-        self._paired = _same_angles(turn, turn + np.pi, _SYMMETRY_PIXELS / n)
-        self._mirrored = _same_angles(turn, -turn, _SYMMETRY_PIXELS / n)
+        turn = self.angles if geometry.tilt else np.r_[self.angles, self.angles + np.pi]
+        self.paired = _same_angles(turn, turn + np.pi, _SYMMETRY_PIXELS / n)
+        self.mirrored = _same_angles(turn, -turn, _SYMMETRY_PIXELS / n)
         # Sorted round the circle, any half of paired angles in a row has one of each pair.
-        self._kernel_angles = np.sort(turn % (2 * np.pi))[: len(turn) // (1 + self._paired)]
+        self.kernel_angles = np.sort(turn % (2 * np.pi))[: len(turn) // (1 + self.paired)]
         self._convolution = plane_tables(fft, np.ones(n), origin=0)
         # Each quadrant has half of the axes. The factor 2 adds the opposite quadrant.
         shares = np.r_[0.5, np.ones(n - 1)] * math.sqrt(2) / (2 * fft.length)
@@ -86,13 +86,13 @@ class Planes:
         self._opposite = np.empty(size, np.int32)  # the position of each position's negative
         self._opposite[positions] = positions[-np.arange(size)]
         columns = np.arange(size, dtype=np.int32)
-        if self._mirrored:
+        if self.mirrored:
             first = np.minimum(columns, self._opposite)
             columns = (np.cumsum(first == columns, dtype=np.int32) - 1)[first]
         self._columns = columns, columns[self._opposite]  # where a gain is, and that of -kX
-        blocks = fft.length // lanes + 1 if self._paired else size // lanes
+        blocks = fft.length // lanes + 1 if self.paired else size // lanes
         self.kernel_shape = (blocks, int(columns.max()) + 1, lanes)
-        joined = not geometry.tilt and _same_angles(self._angles, self._angles + np.pi, _JOIN / n)
+        joined = not geometry.tilt and _same_angles(self.angles, self.angles + np.pi, _JOIN / n)
         self._is_large = n >= _LEAST_ROUGH
         self.convolves = joined or not geometry.offset_scan
         if not self.convolves:
@@ -121,15 +121,15 @@ class Planes:
             self._make_kernel(p, out, aliases)
         else:
             out[:] = self._untilted_kernel
-        if self._gains[p] != 1:
-            out *= self._gains[p] ** 2
+        if self.gains[p] != 1:
+            out *= self.gains[p] ** 2
 
     def aliased(self, p: int, angles: np.ndarray) -> np.ndarray:
         """Flat indices into plane `p`'s spectrum of the samples whose `kX` or `kY` is beyond pi.
 
         A smooth volume has nothing there, but its grid repeats a lower frequency.
         """
-        ku, offset = column_frequencies(self.geometry), self._offsets[p]
+        ku, offset = column_frequencies(self.geometry), self.offsets[p]
         far = np.flatnonzero(np.hypot(ku, offset) > np.pi)
         k = np.outer(np.exp(1j * angles), ku[far] + 1j * offset)
         angle, column = np.nonzero(np.maximum(abs(k.real), abs(k.imag)) > np.pi)
@@ -162,27 +162,33 @@ class Planes:
 
     def backproject(self, p: int, spectrum: np.ndarray, out: np.ndarray) -> None:
         """Weight plane `p`'s `[angle, column]` spectrum and apply the adjoint of `project`."""
-        weights = self._weights
+        weights = self.weights
         if self.geometry.offset_scan:
-            spectrum, weights = self._weigh_by_column(spectrum), self._unweighted
-        weights = weights * self._gains[p]
-        self._gridding.from_lines(self._angles, self._offsets[p], spectrum, weights, out[::-1])
+            spectrum, weights = self._weigh_by_column(spectrum), self.unweighted
+        weights = weights * self.gains[p]
+        self._gridding.from_lines(self.angles, self.offsets[p], spectrum, weights, out[::-1])
 
     def project(self, p: int, plane: Any, out: np.ndarray | None = None) -> np.ndarray:
         """Plane `p`'s `[angle, column]` spectrum, unweighted. The plane may be a port."""
         plane = plane[::-1] if isinstance(plane, np.ndarray) else (plane, plane)
-        weights = self._unweighted * self._gains[p]
-        return self._gridding.to_lines(self._angles, self._offsets[p], weights, plane, out)
+        weights = self.unweighted * self.gains[p]
+        return self._gridding.to_lines(self.angles, self.offsets[p], weights, plane, out)
+
+    @cached_property
+    def column_factors(self) -> list[np.ndarray]:
+        """An offset scan's weights, as factors on a line's spectrum and on its pixels in turn."""
+        g = self.geometry
+        phases, shares = column_phases(g), column_shares(g).astype(np.float32)
+        before = shares if self.convolves else np.sqrt(shares)
+        after = np.ones_like(shares) if self.convolves else before
+        return [phases.conj(), before, misfit_weights(g).astype(np.float32), after, phases]
 
     def _weigh_by_column(self, spectrum: np.ndarray) -> np.ndarray:
         from scipy import fft  # slow to import, but several times as fast as NumPy's on many rows
 
-        g = self.geometry
-        phases, shares = column_phases(g), column_shares(g).astype(np.float32)
-        before = shares if self.convolves else np.sqrt(shares)
-        after = 1 if self.convolves else before
-        lines = spectrum * phases.conj()
-        for by_column, factors in (before, misfit_weights(g).astype(np.float32)), (after, phases):
+        first, *others = self.column_factors
+        lines = spectrum * first
+        for by_column, factors in zip(others[::2], others[1::2], strict=True):
             lines = fft.ifft(lines, overwrite_x=True)
             lines *= by_column
             lines = fft.fft(lines, overwrite_x=True)
@@ -205,20 +211,20 @@ class Planes:
                 phases = phases.copy()
                 phases.put(self.aliased(p, angles), 0)
             # Sampled so, the plane's pixel [i, j] is T at dY = i and dX = j.
-            shifts = np.exp(0.5j * n * self._offsets[p] * (np.cos(angles) - np.sin(angles)))
+            shifts = np.exp(0.5j * n * self.offsets[p] * (np.cos(angles) - np.sin(angles)))
             self._gridding.from_lines(
-                angles, self._offsets[p], phases, self._kernel_weights, quadrant, shifts
+                angles, self.offsets[p], phases, self.kernel_weights, quadrant, shifts
             )
-            if self._paired:
+            if self.paired:
                 quadrant[:, 1] = 0
             self._native.add_to_kernel(self._quadrant, quadrant, work, out, columns, columns)
-        if self._mirrored:  # the other columns have had a share from each of kX and -kX
+        if self.mirrored:  # the other columns have had a share from each of kX and -kX
             out[:, self._columns[0][self._opposite == np.arange(len(self._opposite))]] *= 2
 
     @cached_property
     def _quadrants(self) -> list[tuple[np.ndarray, np.ndarray, np.ndarray]]:
         """For each quadrant: angles, the samples that bring it into view, and kernel columns."""
-        scale = len(self._angles) / len(self._kernel_angles) / math.sqrt(self.geometry.padded_width)
+        scale = len(self.angles) / len(self.kernel_angles) / math.sqrt(self.geometry.padded_width)
 
         def phases(angles: np.ndarray) -> np.ndarray:
             reach = self.geometry.n / 2 * (np.cos(angles) + np.sin(angles))
@@ -228,10 +234,9 @@ class Planes:
             return waves[..., 0] * scale
 
         # Reversing the rotation mirrors T in X.
-        both = zip((self._kernel_angles, -self._kernel_angles), self._columns, strict=True)
+        both = zip((self.kernel_angles, -self.kernel_angles), self._columns, strict=True)
         return [
-            (angles, phases(angles), columns)
-            for angles, columns in list(both)[: 2 - self._mirrored]
+            (angles, phases(angles), columns) for angles, columns in list(both)[: 2 - self.mirrored]
         ]
 
 

@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from nearhit.alignment.plan import Plan
-from nearhit.backends.cpu import state
+from nearhit.backends.host import state
 from nearhit.cache.local.codes import WHOLE, code_bytes, kept_bytes
 from nearhit.cache.split.owed import owed_bytes
 from nearhit.checks.geometry.sampling import Sampling, is_arc

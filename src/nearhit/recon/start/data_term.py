@@ -4,9 +4,9 @@ from collections.abc import Iterable
 
 import numpy as np
 
-from nearhit.backends.cpu.backend import CpuBackend
-from nearhit.backends.cpu.data_term import DataTerm
-from nearhit.backends.cpu.refill import Distrust
+from nearhit.backends.host.backend import HostBackend
+from nearhit.backends.host.data_term import DataTerm
+from nearhit.backends.host.refill import Distrust
 from nearhit.checks.geometry.roll import corners_to_fill
 from nearhit.engine.iteration import Refill
 from nearhit.lamino.solver import margin
@@ -26,7 +26,7 @@ class _Projections:
     """This node's prepared projections, numbered from its first."""
 
     def __init__(
-        self, backend: CpuBackend, spec: JobSpec, frames: FrameSource, preparer: Preparer
+        self, backend: HostBackend, spec: JobSpec, frames: FrameSource, preparer: Preparer
     ) -> None:
         self._backend, self._frames, self._preparer = backend, frames, preparer
         self.angles = backend.local.angles
@@ -120,7 +120,7 @@ class _Projections:
 
 
 def compute_data_term(
-    backend: CpuBackend, spec: JobSpec, files: Files, findings: Findings
+    backend: HostBackend, spec: JobSpec, files: Files, findings: Findings
 ) -> tuple[int, list[Refill]]:
     """Collective. Fills the backend's rows.
 

@@ -2,17 +2,17 @@
 
 from contextlib import AbstractContextManager
 
-from nearhit.backends.cpu.backend import CpuBackend
 from nearhit.backends.cpu.passes import Cached
+from nearhit.backends.host.backend import HostBackend
 from nearhit.engine.iteration import Engine
 from nearhit.state.offload.first_touch import touching
 from nearhit.state.saves.saver import Saver
 
 
-def touch_state(backend: CpuBackend, engine: Engine) -> AbstractContextManager[None]:
+def touch_state(backend: HostBackend, engine: Engine) -> AbstractContextManager[None]:
     """Collective. For the time of the set-up, in the order of first use."""
     arrays = []
-    if backend.store.budget.roomy:
+    if backend.steps_on_host and backend.store.budget.roomy:
         engine.make_solves()
         arrays = [backend.data_term, *backend.arrays().values()]
         for solve in engine.solves:
@@ -20,7 +20,7 @@ def touch_state(backend: CpuBackend, engine: Engine) -> AbstractContextManager[N
     return touching(arrays, max(backend.cores // 2, 1))
 
 
-def touch_snapshot(backend: CpuBackend, saver: Saver) -> AbstractContextManager[None]:
+def touch_snapshot(backend: HostBackend, saver: Saver) -> AbstractContextManager[None]:
     """For the first iterations, once the spectra are gone."""
     size = sum(array.nbytes for array in backend.arrays().values())
     return touching([saver.reserve_snapshots()[:size]] if backend.store.budget.roomy else [], 1)

@@ -6,7 +6,7 @@ its repairs, and its fill of gaps and of a wide sample's margin.
 
 import numpy as np
 
-from nearhit.backends.cpu.backend import CpuBackend
+from nearhit.backends.host.backend import HostBackend
 
 _CLOSE = 1e-3
 """In relative L2. The volumes of data terms that are this close agree to well within 1%."""
@@ -14,12 +14,12 @@ _CLOSE_IF_WIDE = 0.1
 """A wide sample's margin is an estimate in any release. Within this, a job keeps its own."""
 
 
-def room_for(backend: CpuBackend, data_term: np.ndarray) -> np.ndarray:
+def room_for(backend: HostBackend, data_term: np.ndarray) -> np.ndarray:
     """For the saved one. It lies on the disk, since no budget counts it."""
     return backend.store.pager.array("inherited", data_term.shape, data_term.dtype, 0)
 
 
-def take_if_close(backend: CpuBackend, saved: np.ndarray, today: np.ndarray) -> bool:
+def take_if_close(backend: HostBackend, saved: np.ndarray, today: np.ndarray) -> bool:
     """Collective. Overwrite `today` with `saved`, unless that would give another volume."""
     sums, rows = np.zeros(2), range(len(today))
     for y in backend.local.stream(rows, lambda y: [saved[y], today[y]]):

@@ -15,8 +15,9 @@ import numpy as np
 import xxhash
 
 from nearhit.backends.cpu.backend import CpuBackend
-from nearhit.backends.cpu.hardware import Hardware
-from nearhit.backends.cpu.state import NARROW
+from nearhit.backends.host.backend import HostBackend
+from nearhit.backends.host.hardware import Hardware
+from nearhit.backends.host.state import NARROW
 from nearhit.cache.local.codes import Damaged
 from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
 from nearhit.cluster.handle import Cluster
@@ -171,7 +172,7 @@ class Epoch:
             else:
                 self._suspend()
 
-    def _new_backend(self, store: BandStore) -> CpuBackend:
+    def _new_backend(self, store: BandStore) -> HostBackend:
         """Collective."""
         members, spec = self._team.members, self._spec
         hardware = Hardware(
@@ -252,9 +253,10 @@ class Epoch:
     def _load(self, tiles: Callable[[Order], Mapping[str, np.ndarray]]) -> None:
         backend, self._progress.state = self._backend, "loading"
         load = partial(self._saving.load, self._record, tiles, backend.cores)
-        steps: list[Callable[[], Any]] = [backend.planes.make_kernels, load]
+        steps: list[Callable[[], Any]] = [backend.make_kernels, load]
         with backend.timer.timed("load"):
             _, manifest = parallel_map(call, steps, 2 if backend.store.budget.roomy else None)
+        backend.note_load()
         # They stay in memory, so that the end needs no registry.
         if self._leads and not self._findings.samples.get() and manifest.findings.get(_SAMPLES):
             self._findings.samples.keep(manifest.findings[_SAMPLES])

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 import msgspec
 from msgspec.structs import replace
 
-from nearhit.backends.cpu.backend import CpuBackend
+from nearhit.backends.host.backend import HostBackend
 from nearhit.clock import awake
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.registry.base import RegistryUnavailable
@@ -47,7 +47,7 @@ class Finishing:
     record: JobRecord
     team: Team
     mesh: Mesh
-    backend: CpuBackend
+    backend: HostBackend
     findings: Findings
     saving: Saving
     files: Files

@@ -5,8 +5,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from nearhit.backends.cpu.backend import CpuBackend
-from nearhit.backends.cpu.measuring import project_columns, share_of_zeros
+from nearhit.backends.host.backend import HostBackend
+from nearhit.backends.host.measuring import project_columns, share_of_zeros
 from nearhit.checks.geometry.floor import check_floor
 from nearhit.checks.geometry.shaking import shaking_notice
 from nearhit.checks.geometry.unexplained import check_explained
@@ -25,7 +25,7 @@ class Measured(NamedTuple):
     notice: str = ""
 
 
-def measure_volumes(backend: CpuBackend, spec: JobSpec, findings: Findings) -> list[Measured]:
+def measure_volumes(backend: HostBackend, spec: JobSpec, findings: Findings) -> list[Measured]:
     """Collective. One for each volume, but only the leader's hold anything."""
     return [
         _measure(backend, spec, findings, number)
@@ -35,7 +35,7 @@ def measure_volumes(backend: CpuBackend, spec: JobSpec, findings: Findings) -> l
     ]
 
 
-def _measure(backend: CpuBackend, spec: JobSpec, findings: Findings, number: int) -> Measured:
+def _measure(backend: HostBackend, spec: JobSpec, findings: Findings, number: int) -> Measured:
     """A job whose registry was lost may have no pixels to compare with, and gets no figures."""
     probe, volume, samples = Probe(backend.geometry), backend.volumes[number], None
     with backend.timer.timed("misfit"):

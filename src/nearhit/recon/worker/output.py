@@ -11,8 +11,8 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from nearhit.backends.cpu.backend import CpuBackend
-from nearhit.backends.cpu.state import Volume
+from nearhit.backends.host.backend import HostBackend
+from nearhit.backends.host.state import Volume
 from nearhit.cluster.membership.member import Member
 from nearhit.errors import NearhitError
 from nearhit.parallel import parallel_map
@@ -41,7 +41,7 @@ _Stored = tuple[np.ndarray, np.ndarray | None]
 
 
 def write_and_measure(
-    backend: CpuBackend,
+    backend: HostBackend,
     mesh: Mesh,
     node: Member,
     spec: JobSpec,
@@ -88,7 +88,7 @@ def write_and_measure(
 class _Rows:
     """This node's rows of one solved volume, cropped to what is written."""
 
-    def __init__(self, backend: CpuBackend, spec: JobSpec, solved: Volume) -> None:
+    def __init__(self, backend: HostBackend, spec: JobSpec, solved: Volume) -> None:
         self._backend, self._solved, self._slices = backend, solved, spec.written_slices
         held, crop = backend.local.rows, backend.geometry.crop
         first = max(held.start, crop.start)

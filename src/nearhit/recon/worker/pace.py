@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 import numpy as np
 
-from nearhit.backends.cpu.backend import CpuBackend
+from nearhit.backends.host.backend import HostBackend
 from nearhit.recon.worker.saving import Saving
 from nearhit.recon.worker.stragglers import Stragglers
 from nearhit.recon.worker.team import Team
@@ -28,7 +28,7 @@ class Pace:
     def __init__(
         self,
         mesh: Mesh,
-        backend: CpuBackend,
+        backend: HostBackend,
         team: Team,
         saving: Saving,
         is_shared: Callable[[], bool],

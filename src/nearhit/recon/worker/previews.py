@@ -7,7 +7,9 @@ import logging
 import math
 import threading
 
-from nearhit.backends.cpu.backend import CpuBackend
+import numpy as np
+
+from nearhit.backends.host.backend import HostBackend
 from nearhit.cluster.registry.base import Registry
 from nearhit.recon.job.preview import Piece, PreviewRecords
 from nearhit.recon.job.records import Progress
@@ -25,11 +27,11 @@ class Previews:
     def __init__(self, registry: Registry, progress: Progress, mesh: Mesh) -> None:
         self._records, self._progress = PreviewRecords(registry, progress.id), progress
         self._mesh, self._passed_on = mesh, 0
-        self._shown: CpuBackend | None = None
+        self._shown: HostBackend | None = None
         self._lock = threading.Lock()
         mesh.on(_ASKED, lambda _, tag: self._begin(tag[1]))
 
-    def show(self, backend: CpuBackend) -> None:
+    def show(self, backend: HostBackend) -> None:
         self._shown = backend
 
     def hide(self) -> None:
@@ -56,22 +58,20 @@ class Previews:
         except Exception as error:  # whatever goes wrong, the solve is not to be disturbed
             log.warning("no preview: %r", error)
 
-    def _cut(self, request: int, backend: CpuBackend) -> Piece:
+    def _cut(self, request: int, backend: HostBackend) -> Piece:
         g, mine, progress = backend.geometry, backend.local.rows, self._progress
         iteration, size = progress.iteration, g.crop.stop - g.crop.start
         step = math.ceil(size / _MOST_PIXELS)
         chosen = range(g.crop.start, g.crop.stop, step)
-        middle, zs = chosen[len(chosen) // 2], slice(None, None, math.ceil(g.nz / _MOST_PIXELS))
-        xs = slice(chosen.start, chosen.stop, step)
+        middle, xs = chosen[len(chosen) // 2], slice(chosen.start, chosen.stop, step)
+        heights = np.append(np.arange(0, g.nz, math.ceil(g.nz / _MOST_PIXELS)), g.nz // 2)
         across_z, across_y, across_x = [], b"", []
         for y in chosen:
             if mine.start <= y < mine.stop:
-                volume, row = backend.volumes[0], y - mine.start
-                with backend.store.pager.using([volume.values[row]]):
-                    lines = volume.floats((row, zs))
-                    across_z.append(volume.floats((row, g.nz // 2))[xs].tobytes())
-                    across_x.append(lines[:, middle].tobytes())
-                    across_y = lines[:, xs].tobytes() if y == middle else across_y
+                lines = backend.peek(y - mine.start, heights)
+                across_z.append(lines[-1, xs].tobytes())
+                across_x.append(lines[:-1, middle].tobytes())
+                across_y = lines[:-1, xs].tobytes() if y == middle else across_y
         return Piece(
             request, progress.epoch, progress.nodes, iteration, (g.nz, size), step,
             b"".join(across_z), across_y, b"".join(across_x),

@@ -6,10 +6,9 @@ from typing import Any
 
 import numpy as np
 
-from nearhit.backends.cpu.fista import Item
 from nearhit.engine.partition import Partition
 from nearhit.engine.phases import PhaseTimer
-from nearhit.engine.store import BandStore
+from nearhit.engine.store import BandStore, Item
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.operators.ztransform import ZTransform
 from nearhit.parallel import PhasedPool, parallel_map, split, threads_of

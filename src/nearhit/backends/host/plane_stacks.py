@@ -7,7 +7,7 @@ from functools import partial
 import numpy as np
 from numpy.typing import DTypeLike
 
-from nearhit.backends.cpu.node_rows import NodeRows
+from nearhit.backends.host.node_rows import NodeRows
 from nearhit.parallel import PhasedPool
 from nearhit.spans import length
 from nearhit.team.exchange import Exchange, Spread, Work, in_groups

@@ -11,8 +11,8 @@ from contextlib import AbstractContextManager, contextmanager, nullcontext
 
 import numpy as np
 
-from nearhit.backends.cpu.backend import CpuBackend
-from nearhit.backends.cpu.plane_stacks import AtOwners
+from nearhit.backends.host.backend import HostBackend
+from nearhit.backends.host.plane_stacks import AtOwners
 from nearhit.spans import length
 from nearhit.team.exchange import Work
 from nearhit.team.socket_exchange import SocketExchange
@@ -23,7 +23,7 @@ from nearhit.team.trip import Layout
 class StackedSpectra:
     """They are all made first, in memory or on disk."""
 
-    def __init__(self, backend: CpuBackend, work: Work, cuts: list[slice]) -> None:
+    def __init__(self, backend: HostBackend, work: Work, cuts: list[slice]) -> None:
         self._backend, self._work, g = backend, work, backend.geometry
         angles, tail = backend.local.partition.angles, (g.padded_width,)
         self.spectra = backend.planes.stacks.new(
@@ -48,7 +48,7 @@ class StreamedSpectra:
     The links then set the pace, so `with_kernels` the cores use their spare time to make those.
     """
 
-    def __init__(self, backend: CpuBackend, work: Work, with_kernels: bool) -> None:
+    def __init__(self, backend: HostBackend, work: Work, with_kernels: bool) -> None:
         backend, g = backend, backend.geometry
         self._planes, self._exchange = planes, exchange = (
             backend.planes.stacks.planes(),

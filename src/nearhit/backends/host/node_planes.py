@@ -2,9 +2,9 @@
 
 import numpy as np
 
-from nearhit.backends.cpu.hardware import Hardware
-from nearhit.backends.cpu.node_rows import NodeRows
-from nearhit.backends.cpu.plane_stacks import PlaneStacks
+from nearhit.backends.host.hardware import Hardware
+from nearhit.backends.host.node_rows import NodeRows
+from nearhit.backends.host.plane_stacks import PlaneStacks
 from nearhit.lamino.operators.planes import Planes
 from nearhit.parallel import PhasedPool
 from nearhit.team.choice import open_exchange

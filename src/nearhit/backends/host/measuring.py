@@ -4,8 +4,8 @@ from functools import partial
 
 import numpy as np
 
-from nearhit.backends.cpu.backend import CpuBackend
-from nearhit.backends.cpu.state import Volume
+from nearhit.backends.host.backend import HostBackend
+from nearhit.backends.host.state import Volume
 from nearhit.cache.local.codes import WHOLE, Codes, code_bytes, slots_of
 from nearhit.lamino.operators.planes import Planes, piece_width
 from nearhit.lamino.solver.misfit import Probe
@@ -17,7 +17,7 @@ _LEAST_ROUNDED = 128
 _FLOOR_ROWS = 16
 
 
-def project_columns(backend: CpuBackend, probe: Probe, volume: Volume) -> np.ndarray:
+def project_columns(backend: HostBackend, probe: Probe, volume: Volume) -> np.ndarray:
     """Collective. The `[plane, view, column]` of the volume's spectra that the probe looks at,
     as its `with_slopes` gives them."""
     g = backend.geometry
@@ -45,7 +45,7 @@ def project_columns(backend: CpuBackend, probe: Probe, volume: Volume) -> np.nda
     return backend.team.allreduce(columns.view(np.float32)).view(np.complex64)
 
 
-def share_of_zeros(backend: CpuBackend, volume: Volume) -> np.ndarray:
+def share_of_zeros(backend: HostBackend, volume: Volume) -> np.ndarray:
     """Collective. Each slice's share of zeros, in a few rows of the middle half of the field."""
     g = backend.geometry
     middle = slice(g.n // 2 - g.width // 4, g.n // 2 + g.width // 4 + 1)

@@ -13,9 +13,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from nearhit.backends.cpu.backend import CpuBackend
-from nearhit.backends.cpu.plane_stacks import AtOwners
-from nearhit.backends.cpu.state import Volume
+from nearhit.backends.host.backend import HostBackend
+from nearhit.backends.host.plane_stacks import AtOwners
+from nearhit.backends.host.state import Volume
 from nearhit.engine.iteration import Refill
 from nearhit.lamino.operators import spectra
 from nearhit.parallel import parallel_map
@@ -36,7 +36,7 @@ class Distrust(NamedTuple):
 
 
 def refills_for(
-    backend: CpuBackend, detector: Stack | AtOwners, distrusted: Distrust | None
+    backend: HostBackend, detector: Stack | AtOwners, distrusted: Distrust | None
 ) -> list[Refill]:
     """Collective. `detector` holds the filled projections' spectra, and may be overwritten."""
     refills: list[Refill] = []
@@ -48,7 +48,7 @@ def refills_for(
     return refills
 
 
-def _planes_of_volume(backend: CpuBackend) -> Stack:
+def _planes_of_volume(backend: HostBackend) -> Stack:
     """Those of the first solve."""
     local, every = backend.local, np.arange(backend.geometry.planes)
 
@@ -64,8 +64,8 @@ def _planes_of_volume(backend: CpuBackend) -> Stack:
 class _Margin:
     """The part of the data term that comes from the columns beside the detector."""
 
-    def __init__(self, backend: CpuBackend, detector: Stack | AtOwners) -> None:
-        self._backend = backend
+    def __init__(self, backend: HostBackend, detector: Stack | AtOwners) -> None:
+        self._backend, self._gridder = backend, backend.gridder(backend.planes.operator)
         shape = (length(backend.local.rows), backend.geometry.nz, backend.geometry.n)
         self._coarse = backend.store.cold_array("fill", shape, np.float32)
         backend.planes.stacks.each_plane(
@@ -78,7 +78,7 @@ class _Margin:
         backend, planes = self._backend, _planes_of_volume(self._backend)
 
         def through_margin(plane: int, content: np.ndarray, _: np.ndarray) -> None:
-            self._backproject(plane, backend.planes.operator.project(plane, content), content)
+            self._backproject(plane, self._gridder.project(plane, content), content)
 
         def swap(rows: np.ndarray, coarse: np.ndarray, data_term: np.ndarray) -> None:
             data_term -= coarse
@@ -90,16 +90,15 @@ class _Margin:
 
     def _backproject(self, plane: int, spectrum: np.ndarray, out: np.ndarray) -> None:
         backend = self._backend
-        backend.planes.operator.backproject(
-            plane, spectra.beside_detector(backend.geometry, spectrum), out
-        )
+        self._gridder.backproject(plane, spectra.beside_detector(backend.geometry, spectrum), out)
 
 
 class _OnDetector:
     """What the distrusted pixels were filled with, in this node's projections."""
 
-    def __init__(self, backend: CpuBackend, detector: Stack, distrusted: Distrust) -> None:
+    def __init__(self, backend: HostBackend, detector: Stack, distrusted: Distrust) -> None:
         self._backend, self._detector, g = backend, detector, backend.geometry
+        self._gridder = backend.gridder(backend.planes.operator)
         self._mask = spectra.pad(g, distrusted.anywhere[None])[0] > 0
         shape = length(backend.local.angles), int(self._mask.sum())
         self._filled = backend.store.cold_array("gaps", shape, np.float32)
@@ -120,7 +119,7 @@ class _OnDetector:
         backend, planes = self._backend, _planes_of_volume(self._backend)
 
         def project(plane: int, content: np.ndarray, out: np.ndarray) -> None:
-            out[...] = backend.planes.operator.project(plane, content)
+            out[...] = self._gridder.project(plane, content)
 
         def keep_the_change(angle: int, view: np.ndarray) -> None:
             change = np.zeros((1, *self._mask.shape), np.float32)
@@ -134,9 +133,7 @@ class _OnDetector:
 
         backend.planes.stacks.each_plane(planes, project, self._detector)
         self._each_view(keep_the_change, write=True)
-        backend.planes.stacks.each_plane(
-            self._detector, backend.planes.operator.backproject, planes
-        )
+        backend.planes.stacks.each_plane(self._detector, self._gridder.backproject, planes)
         backend.local.each_tile(add, planes, [backend.data_term], write=False)
 
     def _each_view(self, task: Callable[[int, np.ndarray], object], write: bool) -> None:

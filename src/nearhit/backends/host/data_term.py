@@ -8,9 +8,9 @@ from typing import Protocol
 
 import numpy as np
 
-from nearhit.backends.cpu.backend import CpuBackend
-from nearhit.backends.cpu.refill import Distrust, refills_for
-from nearhit.backends.cpu.spectra_routes import StackedSpectra, StreamedSpectra
+from nearhit.backends.host.backend import HostBackend
+from nearhit.backends.host.refill import Distrust, refills_for
+from nearhit.backends.host.spectra_routes import StackedSpectra, StreamedSpectra
 from nearhit.engine.budget import BATCH_BYTES
 from nearhit.engine.iteration import Refill
 from nearhit.lamino.operators import spectra
@@ -47,7 +47,7 @@ class DataTerm:
     """
 
     def __init__(
-        self, backend: CpuBackend, direct: bool = False, distrusted: Distrust | None = None
+        self, backend: HostBackend, direct: bool = False, distrusted: Distrust | None = None
     ) -> None:
         self._backend, self._distrusted, self._fbp = backend, distrusted, None
         self.fitted_beam: ViewMeans | None = None
@@ -115,13 +115,14 @@ class DataTerm:
         return []
 
     def _choose_route(self, cuts: list[slice]) -> StackedSpectra | StreamedSpectra:
-        backend, work = self._backend, (self._fbp or self._backend.planes.operator).backproject
+        backend, fbp = self._backend, self._fbp
+        work = backend.gridder(fbp.operator if fbp else backend.planes.operator).backproject
         if (
             backend.planes.is_streaming
             and not backend.store.is_on_disk
             and self._distrusted is None
         ):
-            with_kernels = not self._fbp and backend.store.budget.roomy
+            with_kernels = not fbp and backend.steps_on_host and backend.store.budget.roomy
             return StreamedSpectra(backend, work, with_kernels)
         return StackedSpectra(backend, work, cuts)
 

@@ -1,0 +1,180 @@
+"""What every backend offers to the set-up, the saves, the previews and the output."""
+
+import os
+from functools import partial
+from typing import Protocol
+
+import numpy as np
+
+from nearhit.backends.host.binding import own_cores
+from nearhit.backends.host.hardware import Hardware
+from nearhit.backends.host.node_planes import NodePlanes
+from nearhit.backends.host.node_rows import NodeRows
+from nearhit.backends.host.state import State, Volume
+from nearhit.engine.backend import Backend
+from nearhit.engine.partition import Partition, even_shares, tile_count
+from nearhit.engine.phases import PhaseTimer
+from nearhit.engine.store import BandStore
+from nearhit.lamino.geometry import Geometry
+from nearhit.lamino.operators.planes import Planes
+from nearhit.parallel import PhasedPool, bind_thread, parallel_map
+from nearhit.spans import length
+from nearhit.team.base import Team
+
+
+class Gridder(Protocol):
+    """Those methods of `Planes`, on arrays of the host. For any thread."""
+
+    def project(self, p: int, plane: np.ndarray, /) -> np.ndarray: ...
+
+    def backproject(self, p: int, spectrum: np.ndarray, out: np.ndarray, /) -> None: ...
+
+
+class HostBackend(Backend):
+    """The host's side of a `Backend`, to which each kind adds its passes.
+
+    It keeps its arrays in `store`. Making it is collective, and it must be closed.
+    The team shares the volume out in so many `tiles`. `seed` is that of the cache's keys.
+    """
+
+    data_term: np.ndarray
+    """This node's `[y, z, x]` rows."""
+    states: list[State]
+
+    def __init__(
+        self,
+        geometry: Geometry,
+        team: Team,
+        store: BandStore,
+        hardware: Hardware,
+        tiles: int | None = None,
+        seed: int = 0,
+    ) -> None:
+        self.geometry, self.team, self.store, self._seed = geometry, team, store, seed
+        self.cores, self.timer = hardware.cores[team.rank], PhaseTimer()
+        self._is_limited, budget = hardware.is_limited, store.budget
+        together = hardware.one_host and not (budget.wide or budget).window
+        self._allowed, voxels = os.sched_getaffinity(0), geometry.n**2 * geometry.nz
+        self._own = own_cores(hardware.cores, team.rank, self._allowed, voxels) if together else []
+        pool = PhasedPool(1, "solver", self._own)
+        shares = even_shares(tiles or tile_count(geometry), team.size)
+        partition = Partition.of(geometry, shares, team.rank)
+        self.local = NodeRows(geometry, partition, team, store, pool, self.timer)
+        may_share = together and not (hardware.is_limited or hardware.sockets_only)
+        self.planes = NodePlanes(self.local, pool, hardware, may_share)
+        self._shape = length(self.local.rows), geometry.nz, geometry.n
+        self._follow_budget()
+        self.use_threads(budget.threads.setup)
+        bind_thread(self._own or self._allowed)
+
+    def close(self) -> None:
+        bind_thread(self._allowed)
+        for pool in self.planes.pool, self.local.pool:
+            pool.shutdown(cancel_futures=True)
+        self.planes.exchange.close()
+
+    @property
+    def lipschitz(self) -> float:
+        return self.planes.operator.lipschitz
+
+    @property
+    def volumes(self) -> list[Volume]:
+        """The results. A filtered backprojection has no solve, and is held as the data term."""
+        return [state.volume for state in self.states] or [Volume(self.data_term)]
+
+    def arrays(self) -> dict[str, np.ndarray]:
+        """The states by name, as a save reads them and a load writes them."""
+        return {name: array for state in self.states for name, array in state.arrays.items()}
+
+    def note_load(self) -> None:
+        """The caller has overwritten `arrays` or the data term."""
+
+    def peek(self, row: int, heights: np.ndarray) -> np.ndarray:
+        """Some lines of the first volume's row, for any thread. A step may be changing them."""
+        volume = self.volumes[0]
+        with self.store.pager.using([volume.values[row]]):
+            return volume.floats((row, heights))
+
+    def gridder(self, operator: Planes) -> Gridder:
+        """What does that operator's work in the set-up."""
+        return operator
+
+    def make_kernels(self) -> None:
+        """Collective. Unless they have been made."""
+        self.planes.make_kernels()
+
+    def use_threads(self, threads: int) -> None:
+        """For other work on whole planes than an iteration's, alike on every node."""
+        self._is_prepared = False
+        self.planes.use_threads(threads)
+
+    def allocate(self, solves: int, narrow: bool) -> None:
+        if not narrow:
+            self._take_wide_budget()
+        self.data_term = self._new_data_term()
+        self.states = [self._new_state(number, narrow) for number in range(solves)]
+
+    def prepare(self, cached: bool) -> None:
+        """The set-up's planes and scratch make way for the entries."""
+        if not self._is_prepared:
+            self.make_kernels()
+            if cached:
+                self.release()
+            if self._is_limited or self.store.budget.arrays is not None:
+                self.planes.pool.renew()
+            self.use_threads(self.store.budget.threads.planes)
+            self._is_prepared = True
+
+    def release(self) -> None:
+        self.planes.stacks.release()
+
+    def widen(self) -> None:
+        room = self.store.budget.data
+        self._take_wide_budget()
+        if self.store.budget.data < min(room, self.data_term.nbytes):
+            held, self.data_term = self.data_term, self._new_data_term()
+            self.local.each_tile(np.copyto, None, [self.data_term, held])
+            del held
+        self.states = [self._widened(state, number) for number, state in enumerate(self.states)]
+
+    def reset(self, start: np.ndarray | None) -> None:
+        def clear(*parts: np.ndarray) -> None:
+            for part in parts:
+                part[...] = 0
+
+        self.local.each_tile(clear, None, list(self.arrays().values()))
+        if start is not None:
+            for state in self.states:
+                for volume in state.floats:
+                    self.local.each_tile(np.copyto, None, [volume, start])
+
+    def _new_data_term(self) -> np.ndarray:
+        return self.store.array("data", self._shape, np.float32)
+
+    def _new_state(self, number: int, narrow: bool) -> State:
+        return State(self._shape, narrow, self.store.array, str(number))
+
+    def _widened(self, narrow: State, number: int) -> State:
+        local, wide = self.local, self._new_state(number, False)
+        for rows in local.stream(local.cuts, lambda rows: narrow.views(rows) + wide.views(rows)):
+            parallel_map(partial(wide.widen, narrow), range(rows.start, rows.stop), local.pool)
+        return wide
+
+    def _take_wide_budget(self) -> None:
+        """If the store has one to go over to. Nothing may be using the bands."""
+        if (narrow := self.store.budget).wide:
+            self.store.widen()
+            if self.store.budget.kernels < narrow.kernels:  # they are made again, for the disk
+                self.planes.drop_kernels()
+            if self.local.pool is not self.planes.pool:
+                self.local.pool.shutdown()
+            self._is_prepared = False
+            self._follow_budget()
+
+    def _follow_budget(self) -> None:
+        """Where rows and planes may have as many threads, they share them, and planes go first."""
+        threads, pool = self.store.budget.threads, self.planes.pool
+        if len(set(threads)) > 1:
+            pool = PhasedPool(min(self.cores, threads.rows), "rows", self._own)
+        self.local.follow_budget(pool)
+        self.planes.follow_budget()
