@@ -1,0 +1,105 @@
+"""Time the phases of one iteration in memory, on one node with every core.
+
+    python -m benchmarks.iteration 1024 --missed 0.33 --bits 4 --bits 8 --exact
+
+The misses are given, not planned, so the figures don't depend on a scan or on the rule for hits.
+Each is the median of some iterations, in milliseconds.
+"""
+
+import os
+import time
+from collections.abc import Callable
+from contextlib import closing
+from pathlib import Path
+from typing import Annotated
+
+import numpy as np
+import typer
+from threadpoolctl import threadpool_limits
+
+from nearhit.backends.cpu.backend import CpuBackend
+from nearhit.backends.host.hardware import Hardware
+from nearhit.cache.policy.rounding import Bits
+from nearhit.cache.split.planner import Plan
+from nearhit.engine.backend import Step
+from nearhit.engine.budget import Budget
+from nearhit.engine.store import BandStore
+from nearhit.lamino.geometry import Geometry, make_geometry
+from nearhit.team.alone import Alone
+
+
+def prepared(geometry: Geometry, narrow: bool) -> tuple[CpuBackend, Step]:
+    cores = len(os.sched_getaffinity(0))
+    store = BandStore(Budget.unlimited(cores, narrow), Path())
+    backend = CpuBackend(geometry, Alone(), store, Hardware([cores]))
+    backend.allocate(1, narrow)
+    row = np.random.default_rng(0).standard_normal((geometry.nz, geometry.n), np.float32)
+    backend.local.each_tile(lambda rows: np.copyto(rows, row), None, [backend.data_term])
+    backend.prepare(cached=narrow)
+    print(f"kernels {1e3 * backend.timer.seconds['kernels']:.0f}")
+    return backend, Step(0.1 / backend.lipschitz, 1e-3 / backend.lipschitz, True)
+
+
+def report(name: str, backend: CpuBackend, iterate: Callable[[int], None], repeats: int) -> None:
+    phases = []
+    for done in range(1, 1 + repeats):
+        backend.timer.seconds.clear()
+        began = time.perf_counter()
+        iterate(done)
+        phases.append({"all": time.perf_counter() - began, **backend.timer.seconds})
+    medians = [f"{key} {1e3 * np.median([each[key] for each in phases]):.0f}" for key in phases[0]]
+    print(f"{name}: {', '.join(medians)}", flush=True)
+
+
+def time_exact(geometry: Geometry, repeats: int) -> None:
+    backend, step = prepared(geometry, narrow=False)
+    passes = backend.exact(0, step)
+
+    def iterate(done: int) -> None:
+        passes.convolve()
+        passes.step(done, 1.0)
+
+    with closing(backend):
+        iterate(0)
+        report("exact", backend, iterate, repeats)
+
+
+def time_cached(geometry: Geometry, missed: float, widths: list[int], repeats: int) -> None:
+    backend, step = prepared(geometry, narrow=True)
+    passes, random = backend.cached(0, step), np.random.default_rng(0)
+
+    def iterate(done: int, bits: int) -> None:
+        planes = random.permutation(geometry.planes)
+        planes = np.sort(planes[: round(missed * len(planes))] if done else planes)
+        passes.convolve(Plan(planes, Bits(bits, bits), np.zeros(geometry.planes), not done))
+        with backend.timer.timed("cache"):
+            assert passes.are_sound()
+        passes.step(done, 1.0, None)
+        with backend.timer.timed("cache"):
+            assert np.isfinite(passes.measure().keys).all()
+
+    with closing(backend):
+        iterate(0, max(widths))
+        for bits in widths:
+            report(f"{bits} bits", backend, lambda done, bits=bits: iterate(done, bits), repeats)
+
+
+def main(
+    size: int,
+    slices: Annotated[int, typer.Option(help="By default a quarter of the size.")] = 0,
+    missed: Annotated[float, typer.Option(help="The share of the planes.")] = 1 / 3,
+    bits: Annotated[list[int] | None, typer.Option(help="Of a miss's values.")] = None,
+    exact: Annotated[bool, typer.Option(help="Also time an exact iteration.")] = False,
+    repeats: int = 5,
+) -> None:
+    threadpool_limits(1)
+    angles = np.arange(size) * 2 * np.pi / size
+    geometry = make_geometry(angles, 20, size, size, slices=slices or size // 4, weighting=0.5)
+    print(f"{size}²x{geometry.nz}, {geometry.planes} planes")
+    time_cached(geometry, missed, bits or [8], repeats)
+    if exact:
+        time_exact(geometry, repeats)
+
+
+if __name__ == "__main__":
+    typer.run(main)
