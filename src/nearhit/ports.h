@@ -26,8 +26,9 @@ typedef struct {
 typedef struct Port {
     /* Takes, gives or changes one piece. Returns 0, and leaves `values`, if it has none to give. */
     int (*pass)(const struct Port *, Where, float *values);
-    /* Lists the memory that `pass` will touch, in up to MOST_CHUNKS chunks of 128 bytes. */
-    int (*touches)(const struct Port *, Where, const float **chunks);
+    /* Lists the memory that `pass` will touch for so many pieces in a row, in chunks of 128 bytes:
+     * up to MOST_CHUNKS a piece, and none only if the port lacks the place. */
+    int (*touches)(const struct Port *, Where, int pieces, const float **chunks);
     Py_ssize_t places, rows, pieces;
 } Port;
 

@@ -18,7 +18,7 @@ from nearhit.cache.policy.rounding import WIDTHS
 from nearhit.cache.split import owed
 
 PLACES, ROWS = 3, 4
-both_widths = pytest.mark.parametrize("kept_bits", [16, WHOLE])
+each_table = pytest.mark.parametrize("kept_bits", [8, 16, WHOLE])
 
 
 def random(width, seed=1, scale=1.0):
@@ -55,14 +55,14 @@ class End:
         return values
 
 
-@both_widths
+@each_table
 @pytest.mark.parametrize("bits", WIDTHS)
 @pytest.mark.parametrize("width", [1, 70, PIECE, 2 * PIECE + 1])
 @pytest.mark.parametrize("scale", [0, 1e-20, 1, 1e20])
 def test_both_ends_hold_the_same_bits_and_close_in_on_the_input(bits, width, scale, kept_bits):
     x, codes = random(width, scale=scale), new_codes(width, bits, [2, 0])
     sender, receiver = End(width, kept_bits), End(width, kept_bits)
-    floor = 2e-7 if kept_bits == WHOLE else 2**-15 / 2**bits + 2e-7
+    floor = 2e-7 if kept_bits == WHOLE else 2 ** (1 - kept_bits) / 2**bits + 2e-7
     for turn in (1, 2):
         held, received = sender.send(x, codes), receiver.receive(codes)
         assert not sender.update.damaged.any() and not receiver.update.damaged.any()
@@ -80,7 +80,7 @@ def test_each_piece_is_rounded_to_its_own_size(bits):
     assert (errors <= 1.02 / 2**bits * sizes).all()
 
 
-@both_widths
+@each_table
 @pytest.mark.parametrize("bits", WIDTHS)
 @pytest.mark.parametrize("value", [np.nan, -np.nan, np.inf, -np.inf])
 def test_a_value_that_is_not_finite_is_neither_hidden_nor_spread(value, bits, kept_bits):
@@ -94,6 +94,18 @@ def test_a_value_that_is_not_finite_is_neither_hidden_nor_spread(value, bits, ke
             assert np.isfinite(values).all()
 
 
+@each_table
+def test_a_packed_table_holds_the_bytes_of_a_whole_one(kept_bits):
+    chosen, whole, packed = [2, 0], End(200, kept_bits), End(200, kept_bits)
+    kept = packed.kept[chosen]
+    for seed in 1, 2:
+        values, codes = random(200, seed), new_codes(200, 4, chosen)
+        expected, update = whole.send(values, codes), packed.table.update(chosen)
+        pass_rows(values, update.sender(kept, codes, packed=True), write=True)
+        update.check("the packed table")
+        assert np.array_equal(values, expected) and np.array_equal(kept, whole.kept[chosen])
+
+
 def test_a_reader_adds_another_of_any_width():
     some, others = new_codes(70, 3, [0, 1]), new_codes(70, 12, [1])
     for seed, codes in enumerate((some, others)):
@@ -102,7 +114,7 @@ def test_a_reader_adds_another_of_any_width():
     np.testing.assert_allclose(values, opened(some) + opened(others), atol=1e-6)
 
 
-@both_widths
+@each_table
 def test_every_flipped_bit_of_a_piece_is_caught(kept_bits):
     end, codes, x = End(PIECE, kept_bits), new_codes(PIECE, 4), random(PIECE)
     for bit in range(8 * kept_bytes(PIECE, kept_bits)):
@@ -112,7 +124,7 @@ def test_every_flipped_bit_of_a_piece_is_caught(kept_bits):
         assert end.update.damaged.tolist() == [False, True, False], bit
 
 
-@both_widths
+@each_table
 @pytest.mark.parametrize("how", ["stale", "zeroed", "place", "row", "piece"])
 @pytest.mark.parametrize("action", ["send", "receive"])
 @pytest.mark.parametrize("scale", [0, 1])
@@ -132,7 +144,7 @@ def test_a_stale_zeroed_or_misplaced_piece_is_caught(how, action, scale, kept_bi
     end.update.check("a fresh entry")
 
 
-@both_widths
+@each_table
 def test_a_table_may_be_updated_in_parts_but_not_twice(kept_bits):
     whole, parts, codes = End(70, kept_bits), End(70, kept_bits), new_codes(70, 4)
     for seed in range(2):

@@ -2,7 +2,7 @@
 
 Arrays are `[places, rows, ...]`, and each row is cut into pieces of 128 values. A piece of *codes*
 is one unit and 128 integers of a few bits, or plain floats at `WHOLE` bits. A piece of a *table* is
-kept in 16 or 32 bits with a checksum, which is verified whenever the piece is built on.
+kept in 8, 16 or 32 bits with a checksum, which is verified whenever the piece is built on.
 
 The work is done by *ports* (`ports.h`). A native transform can use one as its input or output, so
 that whole values never reach memory. `pass_rows` uses one on an ordinary array.
@@ -19,7 +19,7 @@ from nearhit.cache.policy.rounding import WHOLE
 PIECE = 128
 _OPEN, _SEND, _ANSWER, _ADD = range(4)
 _NO_CODES = 0, None, None
-_NO_TABLE = 0, None, None, 0, None, (0, 0)
+_NO_TABLE = 0, None, None, 0, None, (0, 0), False
 _NARROW = np.dtype([("counts", np.int16, PIECE), ("unit", np.float32), ("checksum", np.uint32)])
 _FIRST = np.zeros(1, np.int32)
 
@@ -37,7 +37,7 @@ def code_bytes(width: int, bits: int) -> int:
 
 def kept_bytes(width: int, bits: int) -> int:
     """Of one row of a table."""
-    return math.ceil(width / PIECE) * (4 * PIECE + 4 if bits == WHOLE else _NARROW.itemsize)
+    return math.ceil(width / PIECE) * (PIECE // 8 * bits + (4 if bits == WHOLE else 8))
 
 
 def slots_of(chosen: np.ndarray, places: int) -> np.ndarray:
@@ -110,9 +110,15 @@ class Update:
         self.damaged = np.zeros(len(old), bool)
         """The places at which a port has met damage so far. It has read those pieces as zeros."""
 
-    def sender(self, kept: np.ndarray, codes: Codes, origin: tuple[int, int] = (0, 0)) -> Port:
-        """`codes = round(values - kept)`, `kept += codes`, and `values = kept`."""
-        return codes._port(_SEND, self._arguments(kept, origin), None, None)
+    def sender(
+        self, kept: np.ndarray, codes: Codes, origin: tuple[int, int] = (0, 0), packed: bool = False
+    ) -> Port:
+        """`codes = round(values - kept)`, `kept += codes`, and `values = kept`.
+
+        If `packed`, `kept` holds only the codes' places, in their slots.
+        """
+        table = self._arguments(kept, origin, len(codes.slots) if packed else None)
+        return codes._port(_SEND, table, None, None)
 
     def adder(self, kept: np.ndarray, origin: tuple[int, int] = (0, 0)) -> Port:
         """`kept += values`, and `values = kept`."""
@@ -131,9 +137,12 @@ class Update:
         if self.damaged.any():
             raise Damaged(f"{what} did not match its checksum")
 
-    def _arguments(self, kept: np.ndarray, origin: tuple[int, int]) -> tuple:
-        places = slice(origin[0], origin[0] + len(kept))
-        return self._table.bits, kept, self._old[places], self._new, self.damaged[places], origin
+    def _arguments(
+        self, kept: np.ndarray, origin: tuple[int, int], packed_from: int | None = None
+    ) -> tuple:
+        places = slice(origin[0], origin[0] + (packed_from or len(kept)))
+        versions = self._old[places], self._new
+        return self._table.bits, kept, *versions, self.damaged[places], origin, bool(packed_from)
 
 
 def flat_rows(array: np.ndarray) -> np.ndarray:

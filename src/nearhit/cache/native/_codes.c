@@ -1,4 +1,7 @@
 /* The ports that round differences and keep entries. `local/codes.py` describes them. */
+#if !defined(__clang__) && __GNUC__ >= 12 /* or a piece is copied by `rep movs`, which starts slowly */
+#pragma GCC optimize("no-tree-loop-distribute-patterns")
+#endif
 #include "../../ports.h"
 #include "native.h"
 
@@ -14,39 +17,47 @@ typedef union {
     float value;
 } Word;
 typedef int32_t Bits __attribute__((may_alias));
+typedef float Float __attribute__((may_alias, aligned(1)));
+typedef float Four __attribute__((vector_size(16), may_alias));
 typedef uint16_t Run __attribute__((vector_size(2 * RUN), aligned(1), may_alias));
 
-/* A piece of an entry: 16-bit multiples of a unit, or floats. A checksum follows either. */
+/* Where the pieces of an array [places, rows, bytes] lie. */
 typedef struct {
-    int16_t counts[PIECE];
-    float unit;
-} Narrow;
+    char *first;
+    Py_ssize_t place, row, piece; /* strides */
+} Pieces;
 
 typedef struct Coder {
     Port port;
     int action, bits, kept_bits;
+    int packed; /* whether the table's bytes are in the order of the codes' slots */
     uint32_t version;
     float lead;               /* the share of its values that ANSWER pays in advance */
+    float middle, fineness;   /* the level of zero, and a unit for a largest value of 1 */
     Where origin;             /* of this port's arrays in the whole table */
     const struct Coder *also; /* more codes, for OPEN to add */
+    Pieces codes, kept;
     PyObject *held;
     Py_buffer views[ARRAYS];
 } Coder;
 
 INLINE size_t code_bytes(int bits) { return bits == WHOLE ? 4 * PIECE : 2 + PIECE / 8 * bits; }
-INLINE size_t kept_bytes(int bits) { return (bits == WHOLE ? 4 * PIECE : sizeof(Narrow)) + 4; }
 
-INLINE char *address(const Py_buffer *view, Py_ssize_t place, Where at, size_t bytes) {
-    return (char *)view->buf + place * view->strides[0] + at.row * view->strides[1] + at.piece * bytes;
+/* A piece of an entry is integers and their unit, or floats. A checksum follows either. */
+INLINE size_t kept_bytes(int bits) { return PIECE / 8 * bits + (bits == WHOLE ? 4 : 8); }
+
+INLINE Pieces pieces_of(const Py_buffer *view, size_t bytes) {
+    return view->obj ? (Pieces){view->buf, view->strides[0], view->strides[1], bytes} : (Pieces){0};
 }
 
-INLINE char *codes_at(const Coder *c, Where at) {
-    Py_ssize_t slot = c->views[CODES].obj ? ((int32_t *)c->views[SLOTS].buf)[at.place] : -1;
-    return slot < 0 ? NULL : address(c->views + CODES, slot, at, code_bytes(c->bits));
+INLINE char *address(const Pieces *p, Py_ssize_t place, Where at) {
+    return p->first + place * p->place + at.row * p->row + at.piece * p->piece;
 }
+
+INLINE Py_ssize_t slot_of(const Coder *c, Where at) { return ((int32_t *)c->views[SLOTS].buf)[at.place]; }
 
 INLINE char *kept_at(const Coder *c, Where at) {
-    return c->kept_bits ? address(c->views + KEPT, at.place, at, kept_bytes(c->kept_bits)) : NULL;
+    return address(&c->kept, c->packed ? slot_of(c, at) : at.place, at);
 }
 
 /* Magnitudes are ordered as their bits are, with NaN last. */
@@ -78,124 +89,162 @@ INLINE void move_any_levels(uint16_t *levels, char *packed, int bits, const int 
 }
 
 /* Codes are the top 16 bits of a unit, then levels that count units from the lowest. `values`
- * become what `decode` will give, bit for bit. */
-INLINE void encode(float *restrict values, char *codes, int bits) {
-    if (bits == WHOLE) return (void)memcpy(codes, values, 4 * PIECE);
+ * become what `decode` will give, bit for bit: a level times a unit fits a float's 24 bits, so it
+ * doesn't matter which products a compiler fuses. */
+INLINE void encode(const Coder *c, float *restrict values, char *codes) {
+    if (c->bits == WHOLE) {
+        EACH_VALUE ((Float *)codes)[i] = values[i];
+        return;
+    }
     _Alignas(64) uint16_t levels[PIECE];
-    const float middle = (1 << (bits - 1)) - 0.5f;
-    Word unit = {.value = largest(values) * (1.001f / (middle + 0.5f))};
+    Word unit = {.value = largest(values) * c->fineness};
     unit.bits = unit.bits < TINY ? 0 : (Py_MIN(unit.bits, 0x7FC00000u) + 0xFFFF) & 0x7FFF0000;
-    const float inverse = unit.bits ? 1 / unit.value : 0;
+    const float inverse = unit.bits ? 1 / unit.value : 0, middle = c->middle;
     EACH_VALUE {
         float level = (values[i] * inverse + middle) + NEAREST;
         levels[i] = (Word){.value = level}.bits;
-        values[i] = ((level - NEAREST) - middle) * unit.value;
+        values[i] = (level - NEAREST) * unit.value - middle * unit.value;
     }
+    move_any_levels(levels, codes + 2, c->bits, 1);
     memcpy(codes, &(uint16_t){unit.bits >> 16}, 2);
-    move_any_levels(levels, codes + 2, bits, 1);
 }
 
-INLINE void decode(float *restrict values, char *codes, int bits) {
-    if (bits == WHOLE) return (void)memcpy(values, codes, 4 * PIECE);
+INLINE void decode(const Coder *c, float *restrict values, char *codes) {
+    if (c->bits == WHOLE) {
+        EACH_VALUE values[i] = ((Float *)codes)[i];
+        return;
+    }
     _Alignas(64) uint16_t levels[PIECE], top;
     memcpy(&top, codes, 2);
-    const float middle = (1 << (bits - 1)) - 0.5f, unit = (Word){(uint32_t)top << 16}.value;
-    move_any_levels(levels, codes + 2, bits, 0);
-    EACH_VALUE values[i] = (levels[i] - middle) * unit;
+    const float middle = c->middle, unit = (Word){(uint32_t)top << 16}.value;
+    move_any_levels(levels, codes + 2, c->bits, 0);
+    EACH_VALUE values[i] = levels[i] * unit - middle * unit;
 }
 
 /* Each word is mixed one-to-one, so no change to a single word escapes. The place and the version
  * count too, which catches a piece that is misplaced, out of date or was never written. */
-INLINE uint32_t checksum(const Coder *c, Where at, uint32_t version, const char *kept, const int bits) {
+INLINE uint32_t checksum(uint32_t place, uint32_t version, const char *kept, const int bits) {
     const Bits *words = (const Bits *)kept;
-    uint32_t sum = (c->origin.place + at.place) * 0x2545F491u + (c->origin.row + at.row) * 0x1B873593u +
-                   at.piece * 0xCC9E2D51u + version * 0x27D4EB2Fu + (bits == 16 ? words[PIECE / 2] : 0);
-#pragma omp simd reduction(+ : sum)
-    for (uint32_t i = 0; i < PIECE * bits / 32; i++)
+    uint32_t sum = 0;
+    for (uint32_t i = 0; i < PIECE / 32u * bits; i++)
         sum += (words[i] ^ (uint32_t)words[i] >> 15) * (0x9E3779B1u + i * 0x85EBCA6Au);
-    return sum;
+    return sum + place + version * 0x27D4EB2Fu + (bits == WHOLE ? 0 : words[PIECE * bits / 32]);
 }
 
-INLINE int is_sound(const Coder *c, Where at, uint32_t version, const int bits) {
-    const char *kept = kept_at(c, at);
-    if (checksum(c, at, version, kept, bits) == *(uint32_t *)(kept + kept_bytes(bits) - 4)) return 1;
+INLINE uint32_t mixed_place(const Coder *c, Where at) {
+    return (c->origin.place + at.place) * 0x2545F491u + (c->origin.row + at.row) * 0x1B873593u +
+           at.piece * 0xCC9E2D51u;
+}
+
+/* Whether there is a piece to build on. One that is damaged is noted. */
+INLINE int is_sound(const Coder *c, Where at, const char *kept, const int bits) {
+    uint32_t version = ((uint32_t *)c->views[VERSIONS].buf)[at.place];
+    if (!version) return 0;
+    uint32_t sum = checksum(mixed_place(c, at), version, kept, bits);
+    if (__builtin_expect(sum == *(uint32_t *)(kept + kept_bytes(bits) - 4), 1)) return 1;
     ((char *)c->views[DAMAGED].buf)[at.place] = 1;
     return 0;
 }
 
-/* A damaged piece is noted, and reads as zeros. */
-INLINE void load_kept(const Coder *c, Where at, float *restrict values, const int bits) {
-    const char *kept = kept_at(c, at);
-    uint32_t version = bits ? ((uint32_t *)c->views[VERSIONS].buf)[at.place] : 0;
-    if (!version) return (void)memset(values, 0, 4 * PIECE);
-    if (!is_sound(c, at, version, bits)) return (void)memset(values, 0, 4 * PIECE);
-    const Narrow *narrow = (const Narrow *)kept;
-    EACH_VALUE values[i] = bits == WHOLE ? ((const float *)kept)[i] : narrow->counts[i] * narrow->unit;
-}
-
-INLINE void store_kept(const Coder *c, Where at, const float *restrict values, const int bits) {
-    char *kept = kept_at(c, at);
-    if (bits == WHOLE) memcpy(kept, values, 4 * PIECE);
-    if (bits == 16) {
-        Narrow *narrow = (Narrow *)kept;
-        const float unit = largest(values) * (1 / 32767.0f), inverse = unit > 1e-35f ? 1 / unit : 0;
-        EACH_VALUE narrow->counts[i] = (Word){.value = values[i] * inverse + NEAREST}.bits;
-        narrow->unit = unit;
+INLINE void load_kept(const char *kept, float *restrict values, const int bits) {
+    const float unit = bits == WHOLE ? 1 : *(const Float *)(kept + PIECE / 8 * bits);
+    EACH_VALUE {
+        if (bits == WHOLE) values[i] = ((const Float *)kept)[i];
+        else values[i] = (bits == 16 ? ((const int16_t *)kept)[i] : ((const int8_t *)kept)[i]) * unit;
     }
-    if (bits) *(uint32_t *)(kept + kept_bytes(bits) - 4) = checksum(c, at, c->version, kept, bits);
 }
 
-INLINE void update(const Coder *c, Where at, float *restrict values, const int kept_bits) {
-    _Alignas(64) float old[PIECE];
-    load_kept(c, at, old, kept_bits);
-    if (c->action == ANSWER) {
+INLINE void store_kept(char *kept, const float *restrict values, const int bits) {
+    const float unit = bits == WHOLE ? 1 : largest(values) * (1 / (bits == 16 ? 32767.0f : 127.0f));
+    const float inverse = unit > 1e-35f ? 1 / unit : 0;
+    EACH_VALUE {
+        uint32_t count = (Word){.value = values[i] * inverse + NEAREST}.bits;
+        if (bits == WHOLE) ((Float *)kept)[i] = values[i];
+        else if (bits == 16) ((int16_t *)kept)[i] = count;
+        else ((int8_t *)kept)[i] = count;
+    }
+    if (bits != WHOLE) *(Float *)(kept + PIECE / 8 * bits) = unit;
+}
+
+/* Summed by halves, which leaves a compiler no long chain of single additions. */
+INLINE float sum_of_squares(const float *values) {
+    _Alignas(64) float sums[16];
+    for (int j = 0; j < 16; j++) sums[j] = values[j] * values[j];
+    UNROLLED for (int i = 16; i < PIECE; i += 16)
+#pragma omp simd
+        for (int j = 0; j < 16; j++) sums[j] += values[i + j] * values[i + j];
+    const Four *parts = (const Four *)sums, four = (parts[0] + parts[2]) + (parts[1] + parts[3]);
+    return (four[0] + four[2]) + (four[1] + four[3]);
+}
+
+/* A piece that is damaged, or that no table holds, reads as zeros. */
+INLINE int update(const Coder *c, Where at, float *restrict given, const int action, const int bits) {
+    _Alignas(64) static const char zeros[4 * PIECE];
+    _Alignas(64) float old[PIECE], values[PIECE];
+    const Py_ssize_t slot = action == ADD ? 0 : slot_of(c, at);
+    if (slot < 0) return 0;
+    char *codes = address(&c->codes, slot, at), *kept = kept_at(c, at);
+    const uint32_t place = mixed_place(c, at), version = c->version;
+    load_kept(bits && is_sound(c, at, kept, bits) ? kept : zeros, old, bits ? bits : WHOLE);
+    if (action == ANSWER) {
         double *figures = c->views[FIGURES].buf;
-        float squares = 0, sample = values[(at.row * 37 + at.piece * 59) % PIECE];
-#pragma omp simd reduction(+ : squares)
-        EACH_VALUE squares += values[i] * values[i];
-        figures[0] += squares, figures[1 + at.row] += mix(at.piece) & 1 ? sample : -sample;
-        EACH_VALUE old[i] += values[i], values[i] = old[i] + c->lead * values[i];
-        encode(values, codes_at(c, at), c->bits);
+        const float sample = given[(at.row * 37u + at.piece * 59u) % PIECE], lead = c->lead;
+        figures[0] += sum_of_squares(given), figures[1 + at.row] += mix(at.piece) & 1 ? sample : -sample;
+        EACH_VALUE old[i] += given[i], values[i] = old[i] + lead * given[i];
+        encode(c, values, codes);
         EACH_VALUE values[i] = old[i] - values[i];
-    } else {
-        if (c->action == SEND) {
-            EACH_VALUE values[i] -= old[i];
-            encode(values, codes_at(c, at), c->bits);
-        }
-        __asm__("" ::: "memory"); /* or a fused product could differ from the receiver's sum */
-        EACH_VALUE values[i] += old[i];
+    } else if (action == SEND) {
+        EACH_VALUE values[i] = given[i] - old[i];
+        encode(c, values, codes);
     }
-    store_kept(c, at, values, kept_bits);
-}
-
-FOR_EACH_CPU static int pass_update(const Port *port, Where at, float *values) {
-    const Coder *c = (const Coder *)port;
-    if (c->action != ADD && !codes_at(c, at)) return 0;
-    if (c->kept_bits == 16) update(c, at, values, 16);
-    else if (c->kept_bits == WHOLE) update(c, at, values, WHOLE);
-    else update(c, at, values, 0);
+    if (action != ANSWER) {
+        __asm__("" : "+m"(old)); /* or only one end might fuse its product with this sum */
+        EACH_VALUE given[i] = values[i] = (action == ADD ? given : values)[i] + old[i];
+    }
+    if (!bits) return 1;
+    store_kept(kept, values, bits);
+    *(uint32_t *)(kept + kept_bytes(bits) - 4) = checksum(place, version, kept, bits);
     return 1;
 }
+
+INLINE int update_any(const Port *port, Where at, float *values, const int action) {
+    const Coder *c = (const Coder *)port;
+    if (c->kept_bits == 16) return update(c, at, values, action, 16);
+    if (c->kept_bits == WHOLE) return update(c, at, values, action, WHOLE);
+    return c->kept_bits ? update(c, at, values, action, 8) : update(c, at, values, action, 0);
+}
+
+FOR_EACH_CPU static int pass_send(const Port *p, Where at, float *v) { return update_any(p, at, v, SEND); }
+FOR_EACH_CPU static int pass_answer(const Port *p, Where at, float *v) { return update_any(p, at, v, ANSWER); }
+FOR_EACH_CPU static int pass_add(const Port *p, Where at, float *v) { return update_any(p, at, v, ADD); }
 
 FOR_EACH_CPU static int pass_open(const Port *port, Where at, float *values) {
     _Alignas(64) float more[PIECE];
     int found = 0;
     for (const Coder *c = (const Coder *)port; c; c = c->also) {
-        char *codes = codes_at(c, at);
-        if (!codes) continue;
-        decode(found ? more : values, codes, c->bits);
+        if (slot_of(c, at) < 0) continue;
+        decode(c, found ? more : values, address(&c->codes, slot_of(c, at), at));
         if (found++) EACH_VALUE values[i] += more[i];
     }
     return found;
 }
 
-static int touches(const Port *port, Where at, const float **chunks) {
-    const Coder *c = (const Coder *)port;
-    char *codes = codes_at(c, at), *kept = codes || c->action == ADD ? kept_at(c, at) : NULL;
+INLINE int list_chunks(const char *from, size_t bytes, const float **chunks) {
     int count = 0;
-    for (size_t i = 0; codes && i < code_bytes(c->bits); i += 128) chunks[count++] = (float *)(codes + i);
-    for (size_t i = 0; kept && i < kept_bytes(c->kept_bits); i += 128) chunks[count++] = (float *)(kept + i);
+    for (uintptr_t at = (uintptr_t)from & -64; at < (uintptr_t)from + bytes; at += 128) {
+        chunks[count++] = (const float *)at;
+        __asm__(""); /* a vectorised loop would be slower, for so few */
+    }
     return count;
+}
+
+static int touches(const Port *port, Where at, int pieces, const float **chunks) {
+    const Coder *c = (const Coder *)port;
+    if (c->action == ADD) return list_chunks(kept_at(c, at), pieces * c->kept.piece, chunks);
+    while (c && slot_of(c, at) < 0) c = c->also;
+    if (!c) return 0;
+    int count = list_chunks(address(&c->codes, slot_of(c, at), at), pieces * c->codes.piece, chunks);
+    return count + list_chunks(kept_at(c, at), pieces * c->kept.piece, chunks + count);
 }
 
 static void release(PyObject *capsule) {
@@ -220,9 +269,10 @@ static int is_usable(const Coder *c) {
         for (Py_ssize_t i = 0; usable && i < p->places; i++) usable = ((int32_t *)v[SLOTS].buf)[i] < v[CODES].shape[0];
     }
     if (c->kept_bits)
-        usable &= (c->kept_bits == 16 || c->kept_bits == WHOLE) && v[DAMAGED].len == p->places &&
-                  holds(v + KEPT, p, kept_bytes(c->kept_bits)) && v[KEPT].shape[0] == p->places &&
-                  v[VERSIONS].len == 4 * p->places;
+        usable = usable && (c->kept_bits == 8 || c->kept_bits == 16 || c->kept_bits == WHOLE) &&
+                 holds(v + KEPT, p, kept_bytes(c->kept_bits)) && !(c->packed && c->action == ADD) &&
+                 v[KEPT].shape[0] == (c->packed ? v[CODES].shape[0] : p->places) &&
+                 v[DAMAGED].len == p->places && v[VERSIONS].len == 4 * p->places;
     return usable && !(c->also && memcmp(&c->also->port, p, sizeof(Port)));
 }
 
@@ -230,18 +280,25 @@ static PyObject *port(PyObject *self, PyObject *args) {
     Coder *c = PyMem_Calloc(1, sizeof(Coder));
     PyObject *capsule = c ? PyCapsule_New(c, PORT_NAME, release) : PyErr_NoMemory(), *a[ARRAYS], *also;
     int made = capsule && PyArg_ParseTuple(
-        args, "i(nnn)(iOO)(iOOIO(Li))(Of)O", &c->action, &c->port.places, &c->port.rows, &c->port.pieces,
+        args, "i(nnn)(iOO)(iOOIO(Li)p)(Of)O", &c->action, &c->port.places, &c->port.rows, &c->port.pieces,
         &c->bits, a + CODES, a + SLOTS, &c->kept_bits, a + KEPT, a + VERSIONS, &c->version,
-        a + DAMAGED, &c->origin.place, &c->origin.row, a + FIGURES, &c->lead, &also);
+        a + DAMAGED, &c->origin.place, &c->origin.row, &c->packed, a + FIGURES, &c->lead, &also);
     for (int i = 0; made && i < ARRAYS; i++)
         made = a[i] == Py_None ||
                !PyObject_GetBuffer(a[i], c->views + i, i == CODES || i == KEPT ? PyBUF_STRIDED : PyBUF_CONTIG);
     if (made) {
-        c->port.pass = c->action == OPEN ? pass_open : pass_update, c->port.touches = touches;
         c->also = (const Coder *)port_of(c->held = Py_NewRef(also));
-        if (is_usable(c)) return capsule;
-        PyErr_SetString(PyExc_ValueError, "the port's arrays do not match");
+        c->port.pass = c->action == OPEN ? pass_open : c->action == SEND ? pass_send
+                       : c->action == ANSWER ? pass_answer : pass_add;
+        c->port.touches = touches;
     }
+    if (made && is_usable(c)) {
+        c->codes = pieces_of(c->views + CODES, code_bytes(c->bits));
+        c->kept = pieces_of(c->views + KEPT, kept_bytes(c->kept_bits));
+        c->middle = ldexpf(1, c->bits - 1) - 0.5f, c->fineness = 1.001f / (c->middle + 0.5f);
+        return capsule;
+    }
+    if (made) PyErr_SetString(PyExc_ValueError, "the port's arrays do not match");
     Py_XDECREF(capsule);
     return NULL;
 }
@@ -262,12 +319,13 @@ static PyObject *pass_rows(PyObject *self, PyObject *args) {
     if (!usable) return PyErr_Format(PyExc_ValueError, "the values do not match the ports");
     Py_BEGIN_ALLOW_THREADS
     _Alignas(64) float piece[PIECE];
+    const Pieces rows = pieces_of(&view, 4 * PIECE);
     for (Where at = {0}; at.place < view.shape[0]; at.place++)
         for (at.row = 0; at.row < view.shape[1]; at.row++)
             for (at.piece = 0; at.piece < ports[0]->pieces; at.piece++) {
                 const Coder *c = (const Coder *)ports[0];
-                if (c->action != ADD && !codes_at(c, at)) break;
-                char *values = address(&view, at.place, at, 4 * PIECE);
+                if (c->action != ADD && slot_of(c, at) < 0) break;
+                char *values = address(&rows, at.place, at);
                 size_t bytes = 4 * Py_MIN(PIECE, view.shape[2] - at.piece * PIECE);
                 if (c->action != OPEN) memcpy(piece, values, bytes), memset((char *)piece + bytes, 0, 4 * PIECE - bytes);
                 for (int i = 0; i < 2 && ports[i]; i++) ports[i]->pass(ports[i], at, piece);
@@ -278,12 +336,13 @@ static PyObject *pass_rows(PyObject *self, PyObject *args) {
 }
 
 FOR_EACH_CPU static void verify_pieces(const Coder *c) {
-    for (Where at = {0}; at.place < c->port.places; at.place++) {
-        uint32_t version = ((uint32_t *)c->views[VERSIONS].buf)[at.place];
-        for (at.row = 0; version && at.row < c->port.rows; at.row++)
-            for (at.piece = 0; at.piece < c->port.pieces; at.piece++)
-                c->kept_bits == 16 ? is_sound(c, at, version, 16) : is_sound(c, at, version, WHOLE);
-    }
+    for (Where at = {0}; at.place < c->port.places; at.place++)
+        for (at.row = 0; at.row < c->port.rows; at.row++)
+            for (at.piece = 0; at.piece < c->port.pieces; at.piece++) {
+                const char *kept = kept_at(c, at);
+                if (c->kept_bits == 16) is_sound(c, at, kept, 16);
+                else c->kept_bits == 8 ? is_sound(c, at, kept, 8) : is_sound(c, at, kept, WHOLE);
+            }
 }
 
 /* Notes which places of a port's table are damaged, and changes nothing in it. */

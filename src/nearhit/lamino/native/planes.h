@@ -106,7 +106,7 @@ INLINE void pass_row(const Plane *p, idx y, idx first, idx last, const Mode mode
     const float *chunks[MOST_CHUNKS];
     Where here = {0, p->n - 1 - y, first / STRIP_GROUP};
     Where ahead = {0, MAX(here.row - ROWS_AHEAD, 0), here.piece};
-    for (int i = port->touches(port, ahead, chunks); i--;) prefetch(chunks[i], 32);
+    for (int i = port->touches(port, ahead, 1, chunks); i--;) prefetch(chunks[i], 32);
     vec piece[2][STRIP_GROUP];
     if (mode == FORWARD) port->pass(port, here, (float *)piece);
     for (idx s = first, i = 0; i < STRIP_GROUP; s++, i++)

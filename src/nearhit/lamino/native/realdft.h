@@ -78,7 +78,7 @@ INLINE int pass_group(const Dft *z, idx plane, idx y, idx first, float *pieces) 
 }
 
 INLINE void expect_piece(Upcoming *u, const Port *port, Where at) {
-    if (at.piece < port->pieces) u->count += port->touches(port, at, u->chunks + u->count);
+    if (at.piece < port->pieces) u->count += port->touches(port, at, 1, u->chunks + u->count);
 }
 
 INLINE void expect_group(Upcoming *u, const Dft *z, idx plane, idx y, idx first) {
