@@ -10,12 +10,20 @@ geometry makes the estimate doubtful, the norm is measured after the first step,
 Elsewhere a sign changes no step that proves stable, and so none that the exact solve would keep.
 """
 
+import numpy as np
+
 from nearhit.engine.backend import Sums
 
 _TURNING_BACK = 0.3  # of the last step; a pattern that grows goes back by more than all of it
 _ROUNDING = 1e-4  # of the volume; the direction of a shorter step means nothing
 _LONGEST = 1.2  # times one over the norm; FISTA is stable up to 4/3
 _STABLE = 1.3
+_GOLDEN = 0.6180339887498949
+
+
+def sampled_heights(rows: slice, nz: int) -> np.ndarray:
+    """Steps are compared on one line of each row, at these heights, which are spread evenly."""
+    return (np.arange(rows.start, rows.stop) * _GOLDEN % 1 * nz).astype(int)
 
 
 def turned_back(sums: Sums) -> bool:

@@ -19,10 +19,13 @@ from nearhit.team.shared_sums import SharedSums
 
 
 class SharedExchange:
-    """The `Exchange` for workers on one machine."""
+    """The `Exchange` for workers on one machine.
 
-    def __init__(self, mesh: Mesh, pool: Executor) -> None:
-        self._mesh, self._pool = mesh, pool
+    It runs each layer on any worker that is free, unless it must be `by_owner`.
+    """
+
+    def __init__(self, mesh: Mesh, pool: Executor, by_owner: bool = False) -> None:
+        self._mesh, self._pool, self._by_owner = mesh, pool, by_owner
 
     def start(self) -> bool:
         """Collective. False if containers or users keep the workers apart."""
@@ -58,8 +61,15 @@ class SharedExchange:
     def run(self, owners: np.ndarray, source: Spread, work: Work, target: Spread) -> None:
         sources, targets = source.whole, target.whole
         assert sources is not None and targets is not None
+
+        def task(layer: int) -> None:
+            work(layer, sources[layer], targets[layer])
+
         self._mesh.barrier()
-        self.each(owners, lambda layer: work(layer, sources[layer], targets[layer]))
+        if not self._by_owner:
+            return self.each(owners, task)
+        parallel_map(task, np.flatnonzero(owners == self._mesh.rank).tolist(), self._pool)
+        self._mesh.barrier()
 
     def close(self) -> None:
         self._mesh.shortcut = None

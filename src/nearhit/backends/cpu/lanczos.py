@@ -1,15 +1,14 @@
-"""Measuring the normal operator's norm, for `engine/step_size.py`."""
+"""The CPU's passes for `host/lanczos.py`."""
 
 import math
 from collections.abc import Callable, Sequence
+from functools import partial
 
 import numpy as np
 
+from nearhit.backends.host.lanczos import largest_eigenvalue
 from nearhit.backends.host.node_rows import NodeRows
 from nearhit.team.stacks import Stack
-
-_LANCZOS_STEPS = 40
-_SETTLED = 1e-3  # the rise of the measured norm over three Lanczos steps
 
 
 def measure_norm(
@@ -22,49 +21,38 @@ def measure_norm(
 
     `normal(rows)` gives the exact planes of a volume. The two `spare` volumes are overwritten.
     """
-    latest, other = spare
 
-    def total(task: Callable[..., float], *volumes: np.ndarray) -> float:
-        return _total(local, local.each_tile(task, None, list(volumes)))
+    def total(task: Callable[..., float], planes: Stack | None, *more: np.ndarray) -> float:
+        return math.fsum(local.each_tile(task, planes, [*more, *spare]))
 
     def start(data: np.ndarray, now: np.ndarray, before: np.ndarray) -> float:
         now[...], before[...] = data, 0
         return _dot(data, data)
 
-    def normalise(now: np.ndarray, before: np.ndarray) -> float:
+    def normalise(length: float, now: np.ndarray, before: np.ndarray) -> float:
         now *= np.float32(1 / length)
         before *= np.float32(length)
         return 0.0
 
-    def extend(planes: np.ndarray, now: np.ndarray, before: np.ndarray) -> float:
-        # Leaves N(now) - before in `before`.
+    def subtract(planes: np.ndarray, now: np.ndarray, before: np.ndarray) -> float:
         amplified = np.empty_like(now)
         local.z.adjoint(planes, amplified)
         np.subtract(amplified, before, out=before)
         return _dot(before, now)
 
-    def orthogonalise(now: np.ndarray, following: np.ndarray) -> float:
-        now[...], following[...] = following - np.float32(diagonal[-1]) * now, now.copy()
+    def extend(length: float) -> float:
+        total(partial(normalise, length), None)
+        return total(subtract, normal(spare[0]))
+
+    def orthogonalise(share: float, now: np.ndarray, before: np.ndarray) -> float:
+        now[...], before[...] = before - np.float32(share) * now, now.copy()
         return _dot(now, now)
 
-    diagonal: list[float] = []
-    beside: list[float] = []
-    norms = [0.0] * 3
-    length = math.sqrt(total(start, data_term, latest, other))
-    while length > 1e-6 * norms[-1] and len(diagonal) < _LANCZOS_STEPS:
-        total(normalise, latest, other)
-        diagonal.append(_total(local, local.each_tile(extend, normal(latest), [latest, other])))
-        norms.append(float(np.linalg.eigvalsh(np.diag(diagonal) + np.diag(beside, -1))[-1]))
-        if len(diagonal) > 10 and norms[-1] < (1 + _SETTLED) * norms[-4]:
-            break
-        length = math.sqrt(total(orthogonalise, latest, other))
-        beside.append(length)
-    return norms[-1]
+    squares = total(start, None, data_term)
+    return largest_eigenvalue(
+        local.team, squares, extend, lambda share: total(partial(orthogonalise, share), None)
+    )
 
 
 def _dot(a: np.ndarray, b: np.ndarray) -> float:
     return float(np.einsum("yzx,yzx->", a, b, dtype=np.float64))
-
-
-def _total(local: NodeRows, parts: list[float]) -> float:
-    return float(local.team.allreduce(np.array([math.fsum(parts)]))[0])

@@ -61,7 +61,7 @@ class HostBackend(Backend):
         partition = Partition.of(geometry, shares, team.rank)
         self.local = NodeRows(geometry, partition, team, store, pool, self.timer)
         may_share = together and not (hardware.is_limited or hardware.sockets_only)
-        self.planes = NodePlanes(self.local, pool, hardware, may_share)
+        self.planes = NodePlanes(self.local, pool, hardware, may_share, not self.steps_on_host)
         self._shape = length(self.local.rows), geometry.nz, geometry.n
         self._follow_budget()
         self.use_threads(budget.threads.setup)
@@ -91,7 +91,7 @@ class HostBackend(Backend):
 
     def peek(self, row: int, heights: np.ndarray) -> np.ndarray:
         """Some lines of the first volume's row, for any thread. A step may be changing them."""
-        volume = self.volumes[0]
+        volume = self.states[0].volume
         with self.store.pager.using([volume.values[row]]):
             return volume.floats((row, heights))
 

@@ -18,10 +18,11 @@ class NodePlanes:
     """
 
     def __init__(
-        self, local: NodeRows, pool: PhasedPool, hardware: Hardware, may_share: bool
+        self, local: NodeRows, pool: PhasedPool, hardware: Hardware, may_share: bool, by_owner: bool
     ) -> None:
+        """With `by_owner`, even workers that share memory work only on their own planes."""
         self._local, self._cores, self.pool = local, hardware.cores, pool
-        self.exchange = open_exchange(local.team, pool, local.store.array, may_share)
+        self.exchange = open_exchange(local.team, pool, local.store.array, may_share, by_owner)
         self.is_streaming = isinstance(self.exchange, SocketExchange) and local.team.size > 1
         """Whether planes cross links, so that they are best sent as soon as they are made."""
         self.stacks = PlaneStacks(self.exchange, local, pool)
@@ -35,6 +36,11 @@ class NodePlanes:
         self.pool.resize(min(threads, self._cores[self._local.team.rank]))
         if isinstance(self.exchange, SocketExchange):
             self.exchange.threads = min(threads, *self._cores)
+
+    def await_turn(self, follows_another: bool) -> None:
+        """Other nodes may still be reading the last solve's planes, in memory that all share."""
+        if follows_another and not self.is_streaming:
+            self._local.team.barrier()
 
     def follow_budget(self) -> None:
         """Whenever the store has a new one."""

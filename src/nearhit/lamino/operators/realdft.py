@@ -18,6 +18,18 @@ _LEAST_VOXELS = 1 << 17  # in a task, so that handing it to a thread is a small 
 _ALL = slice(None)
 
 
+def chirp(distance: np.ndarray, period: float) -> np.ndarray:
+    """Since p k = (p² + k² - (p - k)²) / 2, a DFT is a convolution between two of these."""
+    return np.exp(-1j * np.pi / period * distance**2)
+
+
+def chirp_gains(samples: int, last: int, period: float, length: int) -> np.ndarray:
+    """That convolution's spectrum, which leaves frequency `p` at place `last + p`."""
+    lags, response = np.arange(1 - samples, 2 * last + 1), np.zeros(length, complex)
+    response[lags] = chirp(lags - last, period).conj()
+    return np.fft.fft(response, norm="forward")
+
+
 class RealDft:
     """`out[p] = scales[p] * sum over k of rows[k] * exp(-2 pi i p (k - origin) / period)`
 
@@ -32,21 +44,14 @@ class RealDft:
         last, length = len(scales) - 1, round(period)
         signed = np.arange(-last, last + 1)
         after = scales[abs(signed)] / 2 * np.exp(2j * np.pi * signed * origin / period)
-
-        def chirp(distance: np.ndarray) -> np.ndarray:
-            return np.exp(-1j * np.pi / period * distance**2)
-
         if math.isclose(period, length) and samples <= length == Fft.next_length(length):
             fft, before, gains = Fft(length), np.ones(samples), np.empty(0, np.complex64)
             positions = fft.order[signed]
-        else:  # p k = (p² + k² - (p - k)²) / 2
-            fft, before = Fft.cheapest(samples + 2 * last), chirp(np.arange(samples))
-            after *= chirp(signed)
-            lags = np.arange(1 - samples, len(signed))
-            response = np.zeros(fft.length, complex)
-            response[lags] = chirp(lags - last).conj()
+        else:
+            fft, before = Fft.cheapest(samples + 2 * last), chirp(np.arange(samples), period)
+            after *= chirp(signed, period)
             gains = np.empty(fft.length, np.complex64)
-            gains[fft.order] = np.fft.fft(response, norm="forward")
+            gains[fft.order] = chirp_gains(samples, last, period, fft.length)
             positions = np.arange(len(signed), dtype=np.int32)
         unused = np.flatnonzero(np.bincount(positions, minlength=fft.length) == 0).astype(np.int32)
         tables = fft.radices, fft.roots, before.astype("F"), after.astype("F"), positions, unused
