@@ -2,10 +2,15 @@ import os
 import signal
 from contextlib import suppress
 from pathlib import Path
+from unittest import mock
 
 import pytest
 from hypothesis import settings
 from threadpoolctl import threadpool_limits
+
+# Otherwise BLAS spins on every core in each test process. A limit held here would block `solve`'s.
+with mock.patch.dict(os.environ, OPENBLAS_NUM_THREADS="2"):
+    import scipy.linalg  # noqa: F401
 
 from nearhit.lamino.native import builds
 from nearhit.recon.command.exact_choice import ALWAYS_CACHE_VARIABLE
