@@ -7,7 +7,6 @@ import pytest
 
 from nearhit.cache.local.codes import WHOLE, Codes, Table, code_bytes, pass_rows, slots_of
 from nearhit.lamino.geometry import make_geometry
-from nearhit.lamino.native import builds
 from nearhit.lamino.operators import spectra
 from nearhit.lamino.operators.planes import Planes, from_pieces, piece_width, to_pieces
 from nearhit.lamino.operators.ztransform import ZTransform
@@ -164,7 +163,18 @@ def test_a_rough_convolution_follows_the_exact_one(n):
     operator.apply(kernel, exact)
     operator.apply(kernel, rough, rough=True)
     assert_close(rough, exact, 1e-4)
-    assert np.array_equal(rough, exact) == (builds.operators().lanes() < 8)  # no room for a unit
+    assert not np.array_equal(rough, exact)
+
+
+@pytest.mark.parametrize("angles", [np.arange(7.0), np.arange(60) * np.pi / 30])
+def test_a_narrow_kernel_follows_the_whole_one(angles):
+    operator = Planes(make_geometry(angles, 20, 20, 70, slices=6))
+    operator.kernel(1, kernel := np.empty(operator.kernel_shape, np.float32))
+    operator.narrow(kernel, narrow := np.empty(operator.narrow_kernel_shape, np.int16))
+    exact = np.random.default_rng(0).standard_normal((70, 2, 70), np.float32)
+    operator.apply(narrow, found := exact.copy())
+    operator.apply(kernel, exact)
+    assert_close(found, exact, 1e-4)
 
 
 @pytest.mark.parametrize("scale", [1e-20, 1, 1e20])

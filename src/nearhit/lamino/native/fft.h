@@ -1,4 +1,4 @@
-/* FFTs of LANES columns at once, in place, with real and imaginary parts in separate vectors.
+/* FFTs of LANES columns at once, with real and imaginary parts in separate vectors.
  *
  * The forward transform leaves frequencies in digit-reversed order and the inverse expects them so.
  * A convolution never needs them sorted, and nothing here shuffles lanes except `transpose`.
@@ -12,26 +12,34 @@ typedef struct {
 typedef struct {
     idx length;
     int levels;
-    const int32_t *radices; /* outermost first; the last is 8 */
-    const float *roots;     /* exp(-2 pi i k / length) */
+    const int32_t *radices; /* outermost first; the last is 8 or 16 */
+    const float *twiddles;  /* as `fft.py` lays them out */
 } Fft;
 
 /* Memory that the next step will need, in chunks of 128 bytes. Asking for a few with each butterfly
  * hides the wait for it behind this transform's arithmetic. */
 typedef struct {
     const float **chunks;
-    idx count, next, rate;
+    idx count;
+    const float **next, **end;
+    idx rate;
 } Upcoming;
 
 INLINE void expect(Upcoming *u, const float *from, idx floats) {
     for (idx i = 0; i < floats; i += 32) u->chunks[u->count++] = from + i;
 }
 
-/* Spreads the requests over transforms of so many passes times values. */
-INLINE void pace(Upcoming *u, idx values) { u->next = 0, u->rate = 1 + 8 * u->count / values; }
+/* Spreads the requests over so many butterflies. */
+INLINE void pace(Upcoming *u, idx butterflies) {
+    u->next = u->chunks, u->end = u->chunks + u->count, u->rate = 1 + u->count / butterflies;
+}
 
 INLINE void request_some(Upcoming *u) {
-    for (idx i = 0; i < u->rate && u->next < u->count; i++) prefetch(u->chunks[u->next++], 32);
+    if (u->next == u->end) return;
+    const float **next = u->next, **stop = MIN(next + u->rate, u->end);
+    do prefetch(*next++, 32);
+    while (next != stop);
+    u->next = stop;
 }
 
 INLINE cvec add(cvec a, cvec b) { return (cvec){a.re + b.re, a.im + b.im}; }
@@ -77,8 +85,7 @@ INLINE void dft_odd(cvec *x, const int radix) {
     }
 }
 
-/* An inverse DFT is the forward one between two swaps of real and imaginary parts. */
-INLINE void dft(cvec *x, const int radix) {
+INLINE void small_dft(cvec *x, const int radix) {
     cvec first = x[0];
     if (radix == 8) dft8(x);
     else if (radix == 4) dft4(x, x + 1, x + 2, x + 3);
@@ -86,34 +93,79 @@ INLINE void dft(cvec *x, const int radix) {
     else dft_odd(x, radix);
 }
 
-INLINE void butterflies(cvec *data, idx span, const float *roots, idx stride, Upcoming *upcoming,
-                        const int radix, const int inverse) {
-    for (idx j = 0; j < span; j++) {
-        cvec x[8];
-        if (radix > 4 || j % 2) request_some(upcoming);
-        UNROLLED for (int k = 0; k < radix; k++) {
-            x[k] = inverse ? swapped(data[j + k * span]) : data[j + k * span];
-            if (inverse && k) x[k] = times(x[k], roots + 2 * j * k * stride);
-        }
+/* a exp(-2 pi i k / length), for a constant k. */
+INLINE cvec turned(cvec a, const int k, const int length) {
+    if (!k) return a;
+    if (4 * k == length) return (cvec){a.im, -a.re};
+    if (8 * k == length) return scaled(sub_i(a, a), (float)M_SQRT1_2);
+    if (8 * k == 3 * length) return scaled(add_i(a, a), -(float)M_SQRT1_2);
+    return times(a, (float[]){cos(2 * M_PI * k / length), -sin(2 * M_PI * k / length)});
+}
+
+/* A DFT of length p q. Unless p = q they have no common factor, and then it needs no twiddles. */
+INLINE void double_dft(cvec *x, const int p, const int q) {
+    cvec middle[5][5], y[5];
+    UNROLLED for (int j = 0; j < q; j++) {
+        UNROLLED for (int i = 0; i < p; i++) y[i] = x[(q * i + (p == q ? j : p * j)) % (p * q)];
+        small_dft(y, p);
+        UNROLLED for (int i = 0; i < p; i++) middle[i][j] = p == q ? turned(y[i], i * j, p * q) : y[i];
+    }
+    UNROLLED for (int i = 0; i < p; i++) small_dft(middle[i], q);
+    UNROLLED for (int k = 0; k < p * q; k++) x[k] = middle[k % p][p == q ? k / p : k % q];
+}
+
+/* An inverse DFT is the forward one between two swaps of real and imaginary parts. */
+INLINE void dft(cvec *x, const int radix) {
+    if (radix == 6 || radix == 10) double_dft(x, 2, radix / 2);
+    else if (radix == 9 || radix == 12) double_dft(x, radix / 3, 3);
+    else if (radix == 16) double_dft(x, 4, 4);
+    else small_dft(x, radix);
+}
+
+/* The kinds of a pass. HALF has no samples after `half_length`. ODD is for the odd frequencies of a
+ * transform that is padded to twice the length, and its inverse adds to the samples. */
+typedef enum { PLAIN, HALF, ODD } Kind;
+
+static idx half_length(const Fft *fft) { return fft->length / fft->radices[0] * ((fft->radices[0] + 1) / 2); }
+
+typedef struct {
+    cvec *samples, *parts; /* the two sides of the pass, which may be the same memory */
+    idx span;              /* the length of each part */
+    const float *twiddles;
+    Upcoming *upcoming;
+} Pass;
+
+/* Keeps a compiler from giving every address of a butterfly a register of its own. */
+#define STEP(pointer, by) ({ pointer += by; __asm__("" : "+r"(pointer)); })
+
+INLINE void butterflies(const Pass p, const int radix, const int inverse, const Kind kind) {
+    const int present = kind == HALF ? (radix + 1) / 2 : radix;
+    const float *w = p.twiddles;
+    for (idx j = 0; j < p.span; j++, w += 2 * radix) {
+        cvec x[16], *from = (inverse ? p.parts : p.samples) + j, *to = (inverse ? p.samples : p.parts) + j;
+        request_some(p.upcoming);
+        UNROLLED for (int k = 0; k < radix; k++, STEP(from, p.span))
+            if (inverse) x[k] = k || kind == ODD ? times(swapped(*from), w + 2 * k) : swapped(*from);
+            else if (k >= present) x[k] = (cvec){{0}, {0}};
+            else x[k] = kind == ODD ? turned(*from, k, 2 * radix) : *from;
         dft(x, radix);
-        UNROLLED for (int k = 0; k < radix; k++) {
-            if (!inverse && k) x[k] = times(x[k], roots + 2 * j * k * stride);
-            data[j + k * span] = inverse ? swapped(x[k]) : x[k];
-        }
+        UNROLLED for (int k = 0; k < radix; k++, STEP(to, p.span))
+            if (!inverse) *to = k || kind == ODD ? times(x[k], w + 2 * k) : x[k];
+            else if (kind == ODD) *to = add(*to, swapped(turned(x[k], k, 2 * radix)));
+            else if (k < present) *to = swapped(x[k]);
     }
 }
 
-static void pass(cvec *data, idx span, const float *roots, idx stride, Upcoming *upcoming,
-                 int radix, int inverse) {
-    Upcoming u = *upcoming;
-#define RADIX(r)                                                       \
-    case r:                                                            \
-        if (inverse) butterflies(data, span, roots, stride, &u, r, 1); \
-        else butterflies(data, span, roots, stride, &u, r, 0);         \
-        break;
-    switch (radix) { RADIX(2) RADIX(3) RADIX(4) RADIX(5) RADIX(7) RADIX(8) }
-    upcoming->next = u.next;
-}
+#define EACH_RADIX(f) f(2) f(3) f(4) f(5) f(6) f(7) f(8) f(9) f(10) f(12) f(16)
+#define DEFINE_PASS(r)                                                                  \
+    NOT_INLINED void pass##r(const Pass *p, int inverse, Kind kind) {                   \
+        if (kind == PLAIN) inverse ? butterflies(*p, r, 1, PLAIN) : butterflies(*p, r, 0, PLAIN); \
+        else if (kind == ODD) inverse ? butterflies(*p, r, 1, ODD) : butterflies(*p, r, 0, ODD);  \
+        else inverse ? butterflies(*p, r, 1, HALF) : butterflies(*p, r, 0, HALF);       \
+    }
+EACH_RADIX(DEFINE_PASS)
+#define NAME_PASS(r) [r] = pass##r,
+static void (*const passes[17])(const Pass *, int inverse, Kind) = {EACH_RADIX(NAME_PASS)};
 
 /* What to do with a panel. The last two are a forward transform, a product and an inverse. */
 typedef enum { FORWARD, INVERSE, FILTER_LANES, FILTER_COMPLEX } Mode;
@@ -125,59 +177,85 @@ typedef struct {
     const int32_t *columns; /* ...column, and the column of each position */
 } Task;
 
-INLINE void innermost(cvec *data, idx start, idx stop, const Task *task, const Mode mode) {
-    Upcoming u = *task->upcoming;
-    for (idx j = start; j < stop; j += 8) {
-        cvec x[8];
-        request_some(&u);
-        UNROLLED for (int k = 0; k < 8; k++) x[k] = data[j + k];
-        if (mode != INVERSE) dft8(x);
-        UNROLLED for (int k = 0; k < 8; k++) {
-            if (mode == FILTER_COMPLEX) x[k] = times(x[k], task->gains + 2 * (j + k));
+INLINE void innermost(cvec *data, idx start, idx stop, const Task task, const Mode mode, const int radix) {
+    for (idx j = start; j < stop; j += radix) {
+        cvec x[16];
+        request_some(task.upcoming);
+        UNROLLED for (int k = 0; k < radix; k++) x[k] = data[j + k];
+        if (mode != INVERSE) dft(x, radix);
+        UNROLLED for (int k = 0; k < radix; k++) {
+            if (mode == FILTER_COMPLEX) x[k] = times(x[k], task.gains + 2 * (j + k));
             if (mode == FILTER_LANES) {
-                vec gain = load(task->gains + (idx)task->columns[j + k] * LANES);
+                vec gain = load(task.gains + (idx)task.columns[j + k] * LANES);
                 x[k] = (cvec){x[k].re * gain, x[k].im * gain};
             }
             if (mode != FORWARD) x[k] = swapped(x[k]);
         }
-        if (mode != FORWARD) dft8(x);
-        UNROLLED for (int k = 0; k < 8; k++) data[j + k] = mode == FORWARD ? x[k] : swapped(x[k]);
+        if (mode != FORWARD) dft(x, radix);
+        UNROLLED for (int k = 0; k < radix; k++) data[j + k] = mode == FORWARD ? x[k] : swapped(x[k]);
     }
-    task->upcoming->next = u.next;
 }
 
-/* Depth first, so that all but the outermost passes stay in the nearest cache. */
-static void descend_levels(const Fft *fft, const Task *task, cvec *data, idx start, idx length,
-                           idx stride, int level) {
-    int radix = fft->radices[level];
-    idx span = length / radix, stop = start + length;
-    if (task->mode != INVERSE)
-        pass(data + start, span, fft->roots, stride, task->upcoming, radix, 0);
-    if (level + 2 < fft->levels)
-        for (idx part = start; part < stop; part += span)
-            descend_levels(fft, task, data, part, span, stride * radix, level + 1);
-    else if (task->mode == FORWARD) innermost(data, start, stop, task, FORWARD);
-    else if (task->mode == INVERSE) innermost(data, start, stop, task, INVERSE);
-    else if (task->mode == FILTER_LANES) innermost(data, start, stop, task, FILTER_LANES);
-    else innermost(data, start, stop, task, FILTER_COMPLEX);
-    if (task->mode != FORWARD)
-        pass(data + start, span, fft->roots, stride, task->upcoming, radix, 1);
+NOT_INLINED void last_pass(cvec *data, idx start, idx stop, const Task *task, int radix) {
+#define MODE(m) \
+    case m: return radix == 8 ? innermost(data, start, stop, *task, m, 8) : innermost(data, start, stop, *task, m, 16);
+    switch (task->mode) { MODE(FORWARD) MODE(INVERSE) MODE(FILTER_LANES) MODE(FILTER_COMPLEX) }
 }
 
-/* Transforms `data[start : start + length]`. The inverse is not normalised. */
-static void transform(const Fft *fft, Task task, cvec *data, idx start) {
-    descend_levels(fft, &task, data, start, fft->length, 1, 0);
+/* Transforms the parts that a pass has made of `data[start : start + length]`, given the radices and
+ * twiddles after its own. Depth first, so that all but the outermost passes stay in the nearest cache. */
+static void transform_parts(const Fft *fft, const Task *task, cvec *data, idx start, idx length,
+                            const float *twiddles, int level) {
+    const int radix = fft->radices[level];
+    if (level + 1 == fft->levels) return last_pass(data, start, start + length, task, radix);
+    const uint32_t each = (uint32_t)length / fft->radices[level - 1], span = each / radix;
+    for (idx part = start; part < start + length; part += each) {
+        Pass pass = {data + part, data + part, span, twiddles, task->upcoming};
+        if (task->mode != INVERSE) passes[radix](&pass, 0, PLAIN);
+        transform_parts(fft, task, data, part, each, twiddles + 2 * each, level + 1);
+        if (task->mode != FORWARD) passes[radix](&pass, 1, PLAIN);
+    }
 }
 
-static Fft take_fft(Arrays *a, PyObject *radices, PyObject *roots) {
-    Py_buffer *factors = TAKE(a, radices, READ, "i", 1, ANY);
+static void first_pass(const Fft *fft, const Task *task, cvec *samples, cvec *parts, int inverse, Kind kind) {
+    const float *twiddles = fft->twiddles + (kind == ODD ? 0 : 2 * fft->length);
+    Pass pass = {samples, parts, (uint32_t)fft->length / fft->radices[0], twiddles, task->upcoming};
+    if (task->mode != (inverse ? FORWARD : INVERSE)) passes[fft->radices[0]](&pass, inverse, kind);
+}
+
+/* Transforms between `samples` and `panel`, which may be the same. The inverse is not normalised. */
+static void transform(const Fft *fft, Task task, cvec *samples, cvec *panel, Kind kind) {
+    first_pass(fft, &task, samples, panel, 0, kind);
+    transform_parts(fft, &task, panel, 0, fft->length, fft->twiddles + 4 * fft->length, 1);
+    first_pass(fft, &task, samples, panel, 1, kind);
+}
+
+/* The same, padded with zeros to twice the length: the even frequencies, and then the odd. */
+static void transform_padded(const Fft *fft, Task task, cvec *samples, cvec *panel) {
+    first_pass(fft, &task, samples, panel + fft->length, 0, ODD);
+    transform_parts(fft, &task, panel, fft->length, fft->length, fft->twiddles + 4 * fft->length, 1);
+    transform(fft, task, samples, panel, PLAIN);
+    first_pass(fft, &task, samples, panel + fft->length, 1, ODD);
+}
+
+/* Of one transform. */
+static idx count_butterflies(const Fft *fft, Mode mode) {
+    idx count = 0;
+    for (int level = 0; level < fft->levels; level++)
+        count += (uint32_t)fft->length / fft->radices[level] * (mode > INVERSE && level + 1 < fft->levels ? 2 : 1);
+    return count;
+}
+
+static Fft take_fft(Arrays *a, PyObject *radices, PyObject *twiddles) {
+    Py_buffer *factors = take_indices(a, radices, ANY, 17);
     Fft fft = {1, factors->shape[0], factors->buf, NULL};
-    require(a, fft.levels >= 2 && fft.levels < 20 && fft.radices[fft.levels - 1] == 8, "radices");
-    for (int level = 0; level < fft.levels && !a->failed; level++) {
-        int radix = fft.radices[level];
-        require(a, radix >= 2 && radix <= 8 && radix != 6, "radices");
-        fft.length *= radix;
+    require(a, fft.levels >= 2 && fft.levels < 12 && fft.radices[fft.levels - 1] % 8 == 0, "radices");
+    idx count = 0;
+    for (int level = fft.levels - 1; level >= 0 && !a->failed; level--) {
+        require(a, passes[fft.radices[level]] != NULL, "radices");
+        fft.length *= fft.radices[level];
+        count += level + 1 < fft.levels ? fft.length : 0;
     }
-    fft.roots = TAKE(a, roots, READ, "Zf", 1, fft.length)->buf;
+    fft.twiddles = TAKE(a, twiddles, READ, "Zf", 1, fft.length + count)->buf;
     return fft;
 }

@@ -1,11 +1,15 @@
 """Plans for the native FFT: its length, its passes and the order in which it leaves frequencies."""
 
 import math
+import os
+from functools import cache
 
 import numpy as np
 
 _PRIMES = (2, 3, 5, 7)
-_PASS_COST = {2: 0.7, 3: 0.75, 4: 0.8, 5: 0.9, 7: 1.1, 8: 1.0}  # relative time for each element
+_PASS_COST = {2: 14, 3: 15, 4: 15, 5: 17, 6: 17, 7: 20, 8: 18, 9: 21, 10: 21, 12: 22, 16: 27}
+_LAST_PASS_COST = {8: 11, 16: 16}
+"""Relative times for each element. The innermost pass has no twiddles."""
 
 
 class Fft:
@@ -13,8 +17,11 @@ class Fft:
 
     def __init__(self, length: int) -> None:
         self.length = length
-        self.radices = np.array(_radices(length), np.int32)
-        self.roots = np.exp(-2j * np.pi * np.arange(length) / length).astype(np.complex64)
+        self.radices = np.array(_plan(length)[1], np.int32)
+        parts = length // np.cumprod([1, *self.radices[:-2]])
+        tables = [_twiddles(length, self.radices[0], 0.5), *map(_twiddles, parts, self.radices)]
+        self.twiddles = np.concatenate(tables)
+        """Of the first pass for odd frequencies, and then of each pass but the last."""
         # Frequency f is left at position order[f], which has f's digits in reverse.
         self.order = np.arange(length, dtype=np.int32).reshape(self.radices).T.ravel()
 
@@ -31,19 +38,28 @@ class Fft:
             lengths.append(cls.next_length(lengths[-1] + 1))
 
         def cost(length: int) -> float:
-            return length**dimensions * (1 + sum(_PASS_COST[radix] for radix in _radices(length)))
+            return length**dimensions * (_PASS_COST[8] + _plan(length)[0])
 
         return cls(min(lengths, key=cost))
 
 
-def _radices(length: int) -> list[int]:
-    """Outermost first. The innermost pass, which holds the product in a convolution, is 8."""
-    radices, rest = [8], length // 8
-    for radix in (8, 4, 2, 7, 5, 3):
-        while rest % radix == 0 and (radix, rest & -rest) != (8, 16):  # 4 x 4 beats 8 x 2
-            radices.insert(0, radix)
-            rest //= radix
-    return radices
+def _twiddles(length: int, radix: int, shift: float = 0.0) -> np.ndarray:
+    turns = np.outer(np.arange(length // radix), np.arange(radix) + shift).ravel() / length
+    return np.exp(-2j * np.pi * turns).astype(np.complex64)
+
+
+@cache
+def _plan(length: int, is_inner: bool = False) -> tuple[float, tuple[int, ...]]:
+    """The cost and the radices of the cheapest passes, outermost first. There are two at least."""
+    if str(length) in os.environ.get("RAD", ""): return 0, eval(os.environ["RAD"])[length]
+    if is_inner and length in _LAST_PASS_COST:
+        return _LAST_PASS_COST[length], (length,)
+    best: tuple[float, tuple[int, ...]] = math.inf, ()
+    for radix, cost in _PASS_COST.items():
+        if length % (8 * radix) == 0:
+            rest, inner = _plan(length // radix, True)
+            best = (cost + rest, (radix, *inner)) if cost + rest <= best[0] else best
+    return best
 
 
 def fast_length(least: int, primes: tuple[int, ...] = (2, 3, 5)) -> int:

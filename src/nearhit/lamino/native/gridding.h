@@ -103,21 +103,31 @@ static void wrap_margin(const Grid *g, Mode mode) {
         }
 }
 
-/* Moves a block from the panel to the grid (FORWARD), or back. */
-INLINE void move_grid_block(const Plane *p, const Grid *g, idx block, const Mode mode) {
-    float *first = g->cells + block * g->pitch;
-    idx stride = g->size / LANES * g->pitch;
-    for (idx x = 0; x < g->size; x += LANES / 2) {
+/* Moves a block from the panel to the grid (FORWARD), or back. The plane's origin is in the middle of
+ * the panel's samples, which gives the frequencies (fx, fy) a factor of i to the power fx + fy. */
+INLINE void move_grid_block(const Plane p, const Grid g, idx block, const Mode mode) {
+    float *first = g.cells + block * g.pitch;
+    idx stride = p.blocks * g.pitch;
+    cvec turn;
+    for (int i = 0; i < LANES; i++) {
+        int power = (mode == FORWARD ? 1 : 3) * (block + i * p.blocks) % 4;
+        turn.re[i] = (power == 0) - (power == 2), turn.im[i] = (power == 1) - (power == 3);
+    }
+    for (idx x = 0; x < g.size; x += LANES / 2) {
         vec tile[LANES];
-        UNROLLED for (int i = 0; i < LANES; i++) {
-            prefetch(first + i * stride + 2 * x + 64, 1);
-            if (mode == FORWARD) tile[i] = ((vec *)(p->panel + p->order[x + i / 2]))[i % 2];
-            else tile[i] = load(first + i * stride + 2 * x);
+        UNROLLED for (int i = 0; i < LANES; i++) prefetch(first + i * stride + 2 * x + 64, 1);
+        UNROLLED for (int i = 0; i < LANES && mode == INVERSE; i++) tile[i] = load(first + i * stride + 2 * x);
+        if (mode == INVERSE) transpose(tile);
+        UNROLLED for (int i = 0; i < LANES; i += 2) {
+            cvec *place = p.panel + p.order[x + i / 2], v = mode == FORWARD ? *place : (cvec){tile[i], tile[i + 1]};
+            v = (cvec){v.re * turn.re - v.im * turn.im, v.re * turn.im + v.im * turn.re};
+            turn = mode == FORWARD ? (cvec){-turn.im, turn.re} : (cvec){turn.im, -turn.re};
+            if (mode == FORWARD) tile[i] = v.re, tile[i + 1] = v.im;
+            else *place = v;
         }
-        transpose(tile);
-        UNROLLED for (int i = 0; i < LANES; i++) if (mode == FORWARD)
-            store(first + i * stride + 2 * x, tile[i]);
-        else((vec *)(p->panel + p->order[x + i / 2]))[i % 2] = tile[i]; }
+        if (mode == FORWARD) transpose(tile);
+        UNROLLED for (int i = 0; i < LANES && mode == FORWARD; i++) store(first + i * stride + 2 * x, tile[i]);
+    }
 }
 
 INLINE PyObject *with_grid(PyObject *args, const Mode mode) {
@@ -142,12 +152,14 @@ INLINE PyObject *with_grid(PyObject *args, const Mode mode) {
     if (a.failed) return finish(&a);
 
     PyThreadState *thread = PyEval_SaveThread();
+    arrange_blocks(&p, p.blocks);
     if (mode == FORWARD) {
-        along_y(&p, FORWARD);
-        for (idx block = 0; block < g.size / LANES; block++) {
+        forward_along_y(&p, p.blocks);
+        for (idx block = 0; block < p.blocks; block++) {
             load_block(&p, block);
+            expect_block(&p, block + 1);
             transform_panel(&p, (Task){FORWARD}, p.panel);
-            move_grid_block(&p, &g, block, FORWARD);
+            move_grid_block(p, g, block, FORWARD);
         }
         wrap_margin(&g, FORWARD);
     } else {
@@ -156,12 +168,13 @@ INLINE PyObject *with_grid(PyObject *args, const Mode mode) {
     visit_lines(g, line, turn, samples, weight, mode);
     if (mode == INVERSE) {
         wrap_margin(&g, INVERSE);
-        for (idx block = 0; block < g.size / LANES; block++) {
-            move_grid_block(&p, &g, block, INVERSE);
+        for (idx block = 0; block < p.blocks; block++) {
+            move_grid_block(p, g, block, INVERSE);
+            expect_block(&p, block);
             transform_panel(&p, (Task){INVERSE}, p.panel);
             store_block(&p, block);
         }
-        along_y(&p, INVERSE);
+        inverse_along_y(&p);
     }
     PyEval_RestoreThread(thread);
     return finish(&a);

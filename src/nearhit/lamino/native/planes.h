@@ -1,13 +1,9 @@
 /* The 2-D transform between an n x n plane and a twice finer grid of frequencies, and its users:
  * convolution, the making of its kernel, and gridding.
  *
- * Padded with zeros to 2m, a transform is two of length m: the even and the odd frequencies. The
- * work array holds one panel of 2m frequencies in y for each strip of LANES columns. The x
- * transform takes a block of LANES such frequencies at a time, transposed into one more panel.
- *
- * A large work array doesn't stay in the caches. Its strips are then transformed in a few *near*
- * panels that do, so that it is written once and read once by each of the two transforms.
- * A rounded work array always goes through near panels.
+ * The y transform takes a *strip* of LANES columns at a time, and the x transform a *block* of LANES
+ * frequencies in y. Both work in one panel, which stays in the cache. Between them lies the work
+ * array, with a *tile* for each strip and block. Each of a tile's vectors is one column.
  *
  * A plane may be a pair of ports. A piece is then the real and the imaginary parts of 64 columns.
  */
@@ -17,91 +13,122 @@ enum { LARGE = 384 }; /* the least width of planes that are streamed past the ca
 typedef struct {
     Fft fft;
     const int32_t *order; /* the position of each frequency in a panel */
-    const float *factors; /* of each sample: real for even frequencies, complex for odd */
-    idx n, m, origin, strips, pitch;
+    const float *scales;  /* of the samples along each axis, or NULL */
+    idx n, m, start;      /* the n samples lie from `start` on, among m */
+    idx strips, blocks, pitch;
     Py_buffer *plane;
     const Port *ports[2]; /* for FORWARD and for INVERSE, in place of the plane */
-    cvec *work, *panel, *near; /* `near` is NULL for a small plane */
+    vec *work;
+    cvec *panel, *samples; /* the latter of a group of strips */
+    int32_t *positions;    /* in the panel, of each lane of each block */
     Upcoming *upcoming;
     int rounded; /* the work array */
 } Plane;
 
-INLINE idx position(const Plane *p, idx sample) {
-    return sample < p->origin ? sample - p->origin + p->m : sample - p->origin;
+INLINE idx tile_vectors(const int rounded) { return rounded ? LANES + 1 : 2 * LANES; }
+
+INLINE vec *tile_at(const Plane *p, idx strip, idx block) {
+    return p->work + strip * p->pitch + block * tile_vectors(p->rounded);
 }
 
-INLINE void put_sample(const Plane *p, cvec *panel, idx sample, cvec value) {
-    panel += position(p, sample);
-    panel[0] = scaled(value, p->factors[3 * sample]);
-    panel[p->m] = times(value, p->factors + 3 * sample + 1);
+INLINE cvec *strip_samples(const Plane *p, size_t strip) {
+    return p->samples + strip % STRIP_GROUP * (p->m + PANEL_GAP);
 }
 
-INLINE cvec get_sample(const Plane *p, const cvec *panel, idx sample) {
-    panel += position(p, sample);
-    return add(scaled(panel[0], p->factors[3 * sample]),
-               times_conjugate(panel[p->m], p->factors + 3 * sample + 1));
+/* Lane i of block b has the y frequency b + i blocks. But from block `mirrored` on, the lanes have
+ * the negatives of those of block `blocks - b`. */
+static void arrange_blocks(const Plane *p, idx mirrored) {
+    for (idx b = 0; b < p->blocks; b++)
+        for (idx i = 0; i < LANES; i++)
+            p->positions[b * LANES + i] = p->order[b + (b < mirrored ? i : LANES - 1 - i) * p->blocks];
 }
 
-static void transform_panel(const Plane *p, Task task, cvec *panel) {
+static void transform_panel(const Plane *p, Task task, cvec *samples) {
     task.upcoming = p->upcoming;
-    for (idx half = 0; half < 2 * p->m; half += p->m) {
-        if (task.mode != INVERSE)
-            memset(panel + half + p->n - p->origin, 0, (p->m - p->n) * sizeof(cvec));
-        transform(&p->fft, task, panel, half);
+    pace(p->upcoming, 2 * count_butterflies(&p->fft, task.mode));
+    if (task.mode != INVERSE) {
+        memset(samples, 0, p->start * sizeof(cvec));
+        memset(samples + p->start + p->n, 0, (p->m - p->start - p->n) * sizeof(cvec));
     }
-}
-
-INLINE cvec *strip_panel(const Plane *p, idx strip) {
-    return p->near ? p->near + strip % STRIP_GROUP * p->pitch : p->work + strip * p->pitch;
-}
-
-/* The address of one position of a strip in the work array. */
-INLINE float *far_place(const Plane *p, idx strip, idx position) {
-    return (float *)p->work + (strip * p->pitch + position) * (p->rounded ? LANES : 2 * LANES);
-}
-
-static void transform_strip(const Plane *p, idx strip, Mode mode) {
-    cvec *panel = strip_panel(p, strip), *far = p->work + strip * p->pitch;
-    /* Meanwhile fetch the panel that is filled or transformed next. */
-    idx next = MIN(strip + (mode == FORWARD ? STRIP_GROUP : 1), p->strips);
+    transform_padded(&p->fft, task, samples, p->panel);
     p->upcoming->count = 0;
-    if (!p->near || mode == INVERSE)
-        expect(p->upcoming, far_place(p, next, 0), (p->rounded ? 2 : 4) * p->m * LANES);
-    pace(p->upcoming, 2 * p->m * p->fft.levels);
-    if (p->rounded) {
-        float *codes = far_place(p, strip, 0);
-        for (idx j = 0, size = mode == INVERSE ? 2 * p->m : 0; j < size; j++)
-            panel[j] = unpacked(load(codes + j * LANES));
-        transform_panel(p, (Task){mode}, panel);
-        for (idx j = 0, size = mode == FORWARD ? 2 * p->m : 0; j < size; j++)
-            stream(codes + j * LANES, packed(panel[j]));
-        return;
-    }
-    for (idx j = 0; p->near && mode == INVERSE && j < 2 * p->m; j++) panel[j] = far[j];
-    transform_panel(p, (Task){mode}, panel);
-    for (idx j = 0; p->near && mode == FORWARD && j < 4 * p->m; j++)
-        stream((float *)far + j * LANES, ((vec *)panel)[j]);
 }
 
-/* Moves one row of a group of strips between the plane and their panels. */
-INLINE void move_row(const Plane *p, idx y, idx first, idx last, const Mode mode, int streaming) {
-    float *re = at(p->plane, y, 0), *im = at(p->plane, y, 1);
-    for (int part = 0; part < 2 && (mode == FORWARD || !streaming); part++)
-        prefetch((float *)at(p->plane, MIN(y + ROWS_AHEAD, p->n - 1), part) + first * LANES,
-                 STRIP_GROUP * LANES);
-    for (idx s = first, x = s * LANES; s < last; s++, x += LANES)
-        if (mode == FORWARD) {
-            cvec value = {load_clipped(re, x, p->n), load_clipped(im, x, p->n)};
-            put_sample(p, strip_panel(p, s), y, value);
-        } else {
-            cvec value = get_sample(p, strip_panel(p, s), y);
-            if (streaming) stream(re + x, value.re), stream(im + x, value.im);
-            else store_clipped(re, x, p->n, value.re), store_clipped(im, x, p->n, value.im);
+/* From the panel to the first `blocks` tiles of a strip. */
+INLINE void store_strip(const Plane p, idx strip, idx blocks, const int rounded, const int streaming) {
+    vec *tile = tile_at(&p, strip, 0);
+    for (const int32_t *at = p.positions; blocks--; at += LANES, tile += tile_vectors(rounded)) {
+        cvec values[LANES];
+        UNROLLED for (int part = 0; part < 2; part++) {
+            vec rows[LANES];
+            UNROLLED for (int i = 0; i < LANES; i++) rows[i] = part ? p.panel[at[i]].im : p.panel[at[i]].re;
+            transpose(rows);
+            UNROLLED for (int i = 0; i < LANES; i++)
+                if (rounded) *(part ? &values[i].im : &values[i].re) = rows[i];
+                else put(tile + part * LANES + i, rows[i], streaming);
+        }
+        if (rounded) pack_tile(values, tile, streaming);
+    }
+}
+
+INLINE void load_strip(const Plane p, idx strip, const int rounded) {
+    const vec *tile = tile_at(&p, strip, 0);
+    for (const int32_t *at = p.positions; at < p.positions + 2 * p.m; at += LANES, tile += tile_vectors(rounded))
+        UNROLLED for (int part = 0; part < 2 - rounded; part++) {
+            vec rows[LANES];
+            UNROLLED for (int i = 0; i < LANES; i++) rows[i] = tile[rounded + part * LANES + i];
+            transpose(rows);
+            UNROLLED for (int i = 0; i < LANES; i++)
+                if (rounded) p.panel[at[i]] = scaled(unpacked(rows[i]), ((const float *)tile)[i]);
+                else *(part ? &p.panel[at[i]].im : &p.panel[at[i]].re) = rows[i];
         }
 }
 
+NOT_INLINED void strip_forward(const Plane *p, idx strip, idx blocks) {
+    transform_panel(p, (Task){FORWARD}, strip_samples(p, strip));
+    if (p->rounded) store_strip(*p, strip, blocks, 1, 1);
+    else if (p->n >= LARGE) store_strip(*p, strip, blocks, 0, 1);
+    else store_strip(*p, strip, blocks, 0, 0);
+}
+
+NOT_INLINED void strip_inverse(const Plane *p, idx strip) {
+    p->rounded ? load_strip(*p, strip, 1) : load_strip(*p, strip, 0);
+    if (strip + 1 < p->strips) expect(p->upcoming, (float *)tile_at(p, strip + 1, 0), p->pitch * LANES);
+    transform_panel(p, (Task){INVERSE}, strip_samples(p, strip));
+}
+
+/* Moves one row of a group of strips between a piece and their samples. */
+INLINE void move_piece(const Plane *p, idx y, idx first, vec piece[2][STRIP_GROUP], const Mode mode) {
+    UNROLLED for (int i = 0; i < STRIP_GROUP; i++) {
+        cvec *sample = strip_samples(p, i) + p->start + y;
+        cvec value = mode == FORWARD ? (cvec){piece[0][i], piece[1][i]} : *sample;
+        if (p->scales) {
+            vec scale = p->scales[y] * load(p->scales + (first + i) * LANES);
+            value = (cvec){value.re * scale, value.im * scale};
+        }
+        if (mode == FORWARD) *sample = value;
+        else piece[0][i] = value.re, piece[1][i] = value.im;
+    }
+}
+
+/* The same between the plane and the samples. */
+INLINE void move_row(const Plane *p, idx y, idx first, const Mode mode, int streaming) {
+    vec piece[2][STRIP_GROUP];
+    const idx left = p->n - first * LANES;
+    if (mode == INVERSE) move_piece(p, y, first, piece, INVERSE);
+    UNROLLED for (int part = 0; part < 2; part++) {
+        float *line = (float *)at(p->plane, y, part) + first * LANES;
+        if (mode == FORWARD || !streaming) prefetch((float *)((char *)line + ROWS_AHEAD * p->plane->strides[0]), 64);
+        UNROLLED for (int i = 0; i < STRIP_GROUP; i++)
+            if (mode == FORWARD) piece[part][i] = load_clipped(line, i * LANES, left);
+            else if (streaming && i * LANES < left) stream(line + i * LANES, piece[part][i]);
+            else store_clipped(line, i * LANES, left, piece[part][i]);
+    }
+    if (mode == FORWARD) move_piece(p, y, first, piece, FORWARD);
+}
+
 /* The same through a port, whose rows run the other way, as those of `Planes` do. */
-INLINE void pass_row(const Plane *p, idx y, idx first, idx last, const Mode mode) {
+INLINE void pass_row(const Plane *p, idx y, idx first, const Mode mode) {
     const Port *port = p->ports[mode];
     const float *chunks[MOST_CHUNKS];
     Where here = {0, p->n - 1 - y, first / STRIP_GROUP};
@@ -109,156 +136,148 @@ INLINE void pass_row(const Plane *p, idx y, idx first, idx last, const Mode mode
     for (int i = port->touches(port, ahead, 1, chunks); i--;) prefetch(chunks[i], 32);
     vec piece[2][STRIP_GROUP];
     if (mode == FORWARD) port->pass(port, here, (float *)piece);
-    for (idx s = first, i = 0; i < STRIP_GROUP; s++, i++)
-        if (mode == INVERSE) {
-            cvec value = s < last ? get_sample(p, strip_panel(p, s), y) : (cvec){{0}, {0}};
-            piece[0][i] = value.re, piece[1][i] = value.im;
-        } else if (s < last) put_sample(p, strip_panel(p, s), y, (cvec){piece[0][i], piece[1][i]});
+    move_piece(p, y, first, piece, mode);
     if (mode == INVERSE) port->pass(port, here, (float *)piece);
 }
 
-static void along_y(const Plane *plane, const Mode mode) {
+/* Between the plane and the work array. FORWARD makes only the first `blocks`. */
+INLINE void along_y(const Plane *plane, const Mode mode, idx blocks) {
     const Plane copy = *plane, *p = &copy; /* which the stores below cannot alias */
-    const int streaming = p->plane && p->near && is_aligned(p->plane, 16);
+    const int streaming = p->plane && p->n >= LARGE && is_aligned(p->plane, 16);
     for (idx first = 0; first < p->strips; first += STRIP_GROUP) {
-        idx last = MIN(first + STRIP_GROUP, p->strips);
-        for (idx s = first; s < last && mode == INVERSE; s++) transform_strip(p, s, INVERSE);
+        for (idx s = first; s < first + STRIP_GROUP && mode == INVERSE; s++)
+            if (s < p->strips) strip_inverse(plane, s);
+            else memset(strip_samples(p, s), 0, p->m * sizeof(cvec));
         for (idx y = 0; y < p->n; y++)
-            if (p->plane) move_row(p, y, first, last, mode, streaming);
-            else pass_row(p, y, first, last, mode);
-        for (idx s = first; s < last && mode == FORWARD; s++) transform_strip(p, s, FORWARD);
+            if (p->plane) move_row(p, y, first, mode, streaming);
+            else pass_row(p, y, first, mode);
+        for (idx s = first; s < MIN(first + STRIP_GROUP, p->strips) && mode == FORWARD; s++)
+            strip_forward(plane, s, blocks);
     }
     finish_streams();
 }
 
-/* The y frequency in one lane of a block. Block -b holds the negatives of block b's. */
-INLINE idx frequency(const Plane *p, idx block, int lane) {
-    idx size = 2 * p->m, positive = (block < 0 ? -block : block) + lane * (size / LANES);
-    return block < 0 ? size - positive : positive;
+NOT_INLINED void forward_along_y(const Plane *p, idx blocks) { along_y(p, FORWARD, blocks); }
+NOT_INLINED void inverse_along_y(const Plane *p) { along_y(p, INVERSE, p->blocks); }
+
+/* From a block's tiles to the samples in the panel. */
+NOT_INLINED void load_block(const Plane *plane, idx block) {
+    const Plane p = *plane;
+    const vec *tile = tile_at(&p, 0, block);
+    for (cvec *to = p.panel + p.start, *end = to + p.n; to < end; to += LANES, tile += p.pitch) {
+        const vec unit = tile[0];
+        if (p.rounded) UNROLLED for (int i = 0; i < LANES; i++) {
+            cvec counts = unpacked(tile[1 + i]);
+            to[i] = (cvec){counts.re * unit, counts.im * unit};
+        }
+        else UNROLLED for (int i = 0; i < LANES; i++) to[i] = (cvec){tile[i], tile[LANES + i]};
+    }
 }
 
-/* Moves a block between the work array and the panel: in for FORWARD, out for INVERSE. */
-INLINE void move_block(const Plane *plane, idx block, const Mode mode, const int rounded) {
-    const Plane copy = *plane, *p = &copy;
-    idx rows[LANES];
-    for (int lane = 0; lane < LANES; lane++) rows[lane] = p->order[frequency(p, block, lane)];
-    for (idx s = 0; s < p->strips; s++) {
-        cvec *strip = p->work + s * p->pitch;
-        vec *codes = (vec *)p->work + s * p->pitch;
-        idx count = MIN(LANES, p->n - s * LANES);
-        vec re[LANES], im[LANES];
-        if (mode == FORWARD) {
-            UNROLLED for (int i = 0; i < LANES; i++)
-                re[i] = rounded ? unpacked(codes[rows[i]]).re : strip[rows[i]].re;
-            transpose(re);
-            UNROLLED for (int i = 0; i < LANES; i++)
-                im[i] = rounded ? unpacked(codes[rows[i]]).im : strip[rows[i]].im;
-            transpose(im);
-            for (int i = 0; i < count; i++)
-                put_sample(p, p->panel, s * LANES + i, (cvec){re[i], im[i]});
-        } else {
-            for (int i = 0; i < LANES; i++) {
-                cvec value = i < count ? get_sample(p, p->panel, s * LANES + i) : (cvec){{0}, {0}};
-                re[i] = value.re, im[i] = value.im;
-            }
-            transpose(re);
-            UNROLLED for (int i = 0; i < LANES && !rounded; i++) strip[rows[i]].re = re[i];
-            transpose(im);
-            UNROLLED for (int i = 0; i < LANES; i++)
-                if (rounded) codes[rows[i]] = packed((cvec){re[i], im[i]});
-                else strip[rows[i]].im = im[i];
-        }
+NOT_INLINED void store_block(const Plane *plane, idx block) {
+    const Plane p = *plane;
+    vec *tile = tile_at(&p, 0, block);
+    memset(p.panel + p.start + p.n, 0, (p.strips * LANES - p.n) * sizeof(cvec));
+    for (cvec *from = p.panel + p.start, *end = from + p.n; from < end; from += LANES, tile += p.pitch) {
+        if (p.rounded) pack_tile(from, tile, 0);
+        else UNROLLED for (int i = 0; i < LANES; i++) tile[i] = from[i].re, tile[LANES + i] = from[i].im;
     }
 }
 
 static void expect_block(const Plane *p, idx block) {
-    idx rows[LANES], count = 0;
-    for (int lane = 0; lane < LANES; lane++) {
-        rows[count] = p->order[frequency(p, block, lane)];
-        count += !p->rounded || rows[count] % 2 == 0; /* a chunk holds two rounded neighbours */
-    }
-    for (idx s = 0; s < p->strips; s++)
-        for (idx i = 0; i < count; i++) p->upcoming->chunks[s * count + i] = far_place(p, s, rows[i]);
-    p->upcoming->count = p->strips * count;
+    Upcoming u = *p->upcoming;
+    for (idx s = 0; s < p->strips && block < p->blocks; s++)
+        expect(&u, (float *)tile_at(p, s, block), tile_vectors(p->rounded) * LANES);
+    p->upcoming->count = u.count;
 }
 
-static void load_block(const Plane *p, idx block) {
-    p->rounded ? move_block(p, block, FORWARD, 1) : move_block(p, block, FORWARD, 0);
-}
-
-static void store_block(const Plane *p, idx block) {
-    p->rounded ? move_block(p, block, INVERSE, 1) : move_block(p, block, INVERSE, 0);
-}
-
-/* Reads (radices, roots, order, factors, origin), the plane and the work array. */
+/* Reads (radices, twiddles, order, scales or None, n, start), the plane and the work array. */
 static Plane take_plane(Arrays *a, PyObject *tables, PyObject *plane, PyObject *work, int rough) {
-    PyObject *radices, *roots, *order, *factors;
-    Plane p = {0};
-    if (!PyArg_ParseTuple(tables, "OOOOn", &radices, &roots, &order, &factors, &p.origin)) {
-        a->failed = 1;
-        return p;
-    }
-    p.fft = take_fft(a, radices, roots);
-    p.m = p.fft.length, p.pitch = 2 * p.m + PANEL_GAP;
+    PyObject *radices, *twiddles, *order, *scales;
+    Plane p = {.rounded = rough};
+    a->failed = !PyArg_ParseTuple(tables, "OOOOnn", &radices, &twiddles, &order, &scales, &p.n, &p.start);
+    if (a->failed) return p;
+    p.fft = take_fft(a, radices, twiddles);
+    p.m = p.fft.length, p.strips = (p.n + LANES - 1) / LANES, p.blocks = 2 * p.m / LANES;
+    /* An odd number of cache lines, so that a block's tiles fall in different sets. */
+    p.pitch = (p.blocks * tile_vectors(rough) * LANES / 16 | 1) * 16 / LANES;
     p.order = take_indices(a, order, 2 * p.m, 2 * p.m)->buf;
-    Py_buffer *view = TAKE(a, factors, READ, "f", 2, ANY, 3);
-    p.factors = view->buf, p.n = view->shape[0], p.strips = (p.n + LANES - 1) / LANES;
-    require(a, p.n <= p.m && 0 <= p.origin && p.origin <= p.n, "tables");
-    p.rounded = rough && LANES >= 8;
+    if (scales != Py_None) p.scales = TAKE(a, scales, READ, "f", 1, (p.n + 63) / 64 * 64)->buf;
+    require(a, p.n > 0 && p.start >= 0 && p.start + p.n <= p.m, "tables");
     for (int i = 0; i < 2 && PyTuple_Check(plane) && PyTuple_Size(plane) == 2; i++)
         p.ports[i] = take_port(a, PyTuple_GetItem(plane, i), 1, p.n, (2 * p.n + PIECE - 1) / PIECE);
     if (!p.ports[0] || !p.ports[1]) p.plane = TAKE(a, plane, WRITE, "f", 1, p.n, 2, p.n);
-    p.work = take_work(a, work, (p.strips + 1 + STRIP_GROUP) * p.pitch * 2 * LANES + 32 * p.pitch);
+    /* After the samples: a kernel's widened block, the positions and the upcoming chunks. */
+    const idx near = 2 * p.m + STRIP_GROUP * (p.m + PANEL_GAP) + p.m;
+    p.work = take_work(a, work, (p.strips * p.pitch + 2 * near) * LANES + 8 * p.m + 128);
     if (a->failed) return p;
-    p.panel = p.work + p.strips * p.pitch;
-    p.near = p.n >= LARGE || p.rounded ? p.panel + p.pitch : NULL;
-    p.upcoming = (Upcoming *)(p.panel + (1 + STRIP_GROUP) * p.pitch);
+    p.panel = (cvec *)(p.work + p.strips * p.pitch), p.samples = p.panel + 2 * p.m;
+    p.positions = (int32_t *)(p.panel + near), p.upcoming = (Upcoming *)(p.positions + 2 * p.m);
     *p.upcoming = (Upcoming){(const float **)(p.upcoming + 1)};
     return p;
+}
+
+/* A narrow kernel holds the gains' signed square roots. A block's last column begins with their unit. */
+static const float *widen_gains(const Plane *p, const int16_t *roots, idx columns) {
+    vec *gains = (vec *)p->positions - 2 * p->m;
+    float unit;
+    memcpy(&unit, roots + columns * LANES, sizeof unit);
+    for (idx j = 0; j < columns; j++) {
+        vec root = widened(((const shorts *)roots)[j]);
+        gains[j] = root * (vec)((ivec)root & INT32_MAX) * unit;
+    }
+    return (float *)gains;
+}
+
+static void filter_block(const Plane *p, idx block, const float *gains, const int32_t *columns) {
+    load_block(p, block);
+    transform_panel(p, (Task){FILTER_LANES, NULL, gains, columns}, p->panel);
+    store_block(p, block);
 }
 
 /* A kernel is [block, column, lane]. An even one holds only the first half of the blocks. */
 static PyObject *with_kernel(PyObject *args, int making) {
     PyObject *tables, *plane, *work, *kernel, *columns, *opposite;
-    int rough = 0;
-    if (!PyArg_ParseTuple(args, "O!OOOOO|p", &PyTuple_Type, &tables, &plane, &work, &kernel, &columns,
-                          &opposite, &rough))
+    int rough = 0, narrow = 0;
+    if (!PyArg_ParseTuple(args, making ? "O!OOOOO" : "O!OOOOOpp", &PyTuple_Type, &tables, &plane, &work,
+                          &kernel, &columns, &opposite, &rough, &narrow))
         return NULL;
     Arrays a = {0};
     Plane p = take_plane(&a, tables, plane, work, rough);
-    Py_buffer *gains = TAKE(&a, kernel, making ? WRITE : READ, "f", 2, ANY, ANY, LANES);
-    const int32_t *column = take_indices(&a, columns, 2 * p.m, gains->shape[1])->buf;
-    const int32_t *negated = take_indices(&a, opposite, 2 * p.m, gains->shape[1])->buf;
-    require(&a, gains->shape[1] <= 2 * p.m, "kernel");
-    idx blocks = 2 * p.m / LANES, stored = gains->shape[0];
-    require(&a, stored == blocks || stored == blocks / 2 + 1, "kernel");
+    Py_buffer *gains = TAKE(&a, kernel, making ? WRITE : READ, narrow ? "h" : "f", 2, ANY, ANY, LANES);
+    const idx stored = gains->shape[0], width = gains->shape[1] - narrow;
+    const int32_t *column = take_indices(&a, columns, 2 * p.m, width)->buf;
+    const int32_t *negated = take_indices(&a, opposite, 2 * p.m, width)->buf;
+    require(&a, width <= 2 * p.m && (stored == p.blocks || stored == p.blocks / 2 + 1), "kernel");
     if (a.failed) return finish(&a);
 
     PyThreadState *thread = PyEval_SaveThread();
-    along_y(&p, FORWARD);
-    for (idx b = 0; b < stored; b++) {
+    arrange_blocks(&p, stored);
+    forward_along_y(&p, making ? stored : p.blocks);
+    for (idx b = 0; b < stored && making; b++) {
+        load_block(&p, b);
+        expect_block(&p, b + 1);
+        expect(p.upcoming, at(gains, b, 0), width * LANES);
+        transform_panel(&p, (Task){FORWARD}, p.panel);
         float *block = at(gains, b, 0);
-        if (making) {
-            load_block(&p, b);
-            transform_panel(&p, (Task){FORWARD}, p.panel);
-            for (idx j = 0; j < 2 * p.m; j++) {
-                float *gain = block + (idx)column[j] * LANES;
-                store(gain, load(gain) + p.panel[j].re);
-            }
-            continue;
-        }
-        for (int mirrored = b && blocks - b >= stored, sign = 1; sign >= -mirrored; sign -= 2) {
-            load_block(&p, sign * b);
-            expect_block(&p, sign > 0 && mirrored ? -b : MIN(b + 1, stored - 1));
-            if (sign < 0 || !mirrored)
-                expect(p.upcoming, at(gains, MIN(b + 1, stored - 1), 0), gains->shape[1] * LANES);
-            pace(p.upcoming, 2 * p.m * (2 * p.fft.levels - 1));
-            transform_panel(&p, (Task){FILTER_LANES, NULL, block, sign > 0 ? column : negated},
-                            p.panel);
-            store_block(&p, sign * b);
+        for (idx j = 0; j < 2 * p.m; j++) {
+            float *gain = block + (idx)column[j] * LANES;
+            store(gain, load(gain) + p.panel[j].re);
         }
     }
-    if (!making) along_y(&p, INVERSE);
+    for (idx b = 0; b < stored && !making; b++) {
+        const float *block = narrow ? widen_gains(&p, at(gains, b, 0), width) : at(gains, b, 0);
+        if (b && p.blocks - b >= stored) {
+            expect_block(&p, b);
+            filter_block(&p, p.blocks - b, block, negated);
+        }
+        if (b + 1 < stored) {
+            expect_block(&p, p.blocks - b - 1 >= stored ? p.blocks - b - 1 : b + 1);
+            expect(p.upcoming, at(gains, b + 1, 0), width * LANES >> narrow);
+        }
+        filter_block(&p, b, block, column);
+    }
+    if (!making) inverse_along_y(&p);
     PyEval_RestoreThread(thread);
     return finish(&a);
 }

@@ -25,15 +25,15 @@ typedef struct {
     idx y0, y1, x0, x1; /* the rows and columns to transform */
 } Dft;
 
-/* Reads ((radices, roots, before, after, positions, unused, gains), work, rows, planes, box). */
+/* Reads ((radices, twiddles, before, after, positions, unused, gains), work, rows, planes, box). */
 static Dft take_dft(Arrays *a, PyObject *description, Mode mode) {
-    PyObject *radices, *roots, *before, *after, *positions, *unused, *gains, *work, *rows, *planes;
+    PyObject *radices, *twiddles, *before, *after, *positions, *unused, *gains, *work, *rows, *planes;
     Dft z = {0};
-    a->failed = !PyArg_ParseTuple(description, "(OOOOOOO)OOO(nnnn)", &radices, &roots, &before,
+    a->failed = !PyArg_ParseTuple(description, "(OOOOOOO)OOO(nnnn)", &radices, &twiddles, &before,
                                   &after, &positions, &unused, &gains, &work, &rows, &planes, &z.y0,
                                   &z.y1, &z.x0, &z.x1);
     if (a->failed) return z;
-    z.fft = take_fft(a, radices, roots);
+    z.fft = take_fft(a, radices, twiddles);
     z.rows = take_lines(a, rows, mode == FORWARD ? READ : WRITE);
     z.nz = z.rows.nz, z.n = z.rows.n, z.pitch = z.fft.length + PANEL_GAP;
     Py_buffer *factors = TAKE(a, after, READ, "Zf", 1, ANY);
@@ -94,13 +94,13 @@ INLINE int advance(const Dft *z, idx *y, idx *first) {
 }
 
 static void transform_panels(const Dft *z, idx first, Mode mode, Upcoming *upcoming) {
-    pace(upcoming, PAIR_GROUP * z->fft.length * (z->gains ? 2 * z->fft.levels - 1 : z->fft.levels));
+    pace(upcoming, PAIR_GROUP * count_butterflies(&z->fft, z->gains ? FILTER_COMPLEX : mode));
     EACH_PANEL (*z, first) {
         if (mode == FORWARD) memset(panel + z->nz, 0, (z->fft.length - z->nz) * sizeof(cvec));
         else
             for (idx i = 0; i < z->unused->shape[0]; i++)
                 panel[((int32_t *)z->unused->buf)[i]] = (cvec){{0}, {0}};
-        transform(&z->fft, (Task){z->gains ? FILTER_COMPLEX : mode, upcoming, z->gains}, panel, 0);
+        transform(&z->fft, (Task){z->gains ? FILTER_COMPLEX : mode, upcoming, z->gains}, panel, panel, PLAIN);
     }
 }
 

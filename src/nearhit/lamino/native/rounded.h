@@ -1,6 +1,5 @@
-/* Complex values in half the bytes. A word holds a real part in its high half and an imaginary part
- * in its low half, as integers that count one unit for the whole vector. The lowest bit of each word
- * is a bit of that unit, so a vector needs nothing beside it, and at least 8 lanes.
+/* Tiles of complex values in half the bytes. A word holds a real part in its high half and an
+ * imaginary part in its low half, as integers. Each lane has a unit, in one more vector.
  * A rough convolution keeps its work array so.
  */
 typedef uint32_t words __attribute__((vector_size(4 * LANES), may_alias, aligned(4)));
@@ -10,24 +9,7 @@ typedef union {
 } Unit;
 
 #define NEAREST 12582912.0f /* adding it to a float leaves the nearest integer in the low bits */
-enum { UNIT_SHIFT = 31 - LANES, LEAST_UNIT = 0x0C000000, INFINITE_UNIT = 0x7F800000 };
-
-INLINE words lane_numbers(void) {
-#define NUMBERS(i, o) 2 * i, 2 * i + 1
-    return (words){EACH_PAIR(NUMBERS, 0)};
-}
-
-INLINE uint32_t lowest_bits(words w) {
-#if defined(__x86_64__) && LANES == 16
-    return _mm512_test_epi32_mask((__m512i)w, _mm512_set1_epi32(1));
-#elif defined(__x86_64__) && LANES == 8
-    return _mm256_movemask_ps((__m256)(w << 31));
-#else
-    uint32_t bits = 0;
-    for (int lane = 0; lane < LANES; lane++) bits |= (w[lane] & 1) << lane;
-    return bits;
-#endif
-}
+enum { LEAST_TOP = 0x13800000 }; /* as bits; units stay normal floats */
 
 /* Magnitudes are ordered as their bits are, with NaN last. */
 INLINE ivec larger(ivec a, ivec b) {
@@ -40,23 +22,22 @@ INLINE ivec larger(ivec a, ivec b) {
 #endif
 }
 
-/* A vector with a value that is not finite comes back with no finite value. */
-INLINE vec packed(cvec a) {
-#define PARTNER(i, distance) (2 * i) ^ (distance % LANES), (2 * i + 1) ^ (distance % LANES)
-#define SPREAD(distance) top = larger(top, SHUFFLE(top, top, EACH_PAIR(PARTNER, distance)))
-    ivec top = larger((ivec)a.re & INT32_MAX, (ivec)a.im & INT32_MAX);
-    SPREAD(1), SPREAD(2), SPREAD(4), SPREAD(8);
-    top = larger((ivec)((vec)top * (1 / 32760.0f)), (ivec){0} + LEAST_UNIT);
-    top = -larger(-top, (ivec){0} - INFINITE_UNIT);
-    words bits = ((words)top + ((1 << UNIT_SHIFT) - 1)) >> UNIT_SHIFT;
-    vec inverse = 1 / (vec)(bits << UNIT_SHIFT);
-    words re = (words)(a.re * inverse + NEAREST), im = (words)(a.im * (inverse * 0.5f) + NEAREST);
-    return (vec)(re << 16 | (im << 1 & 0xFFFF) | (bits >> lane_numbers() & 1));
+/* A lane with a value that is not finite comes back with no finite value. */
+INLINE void pack_tile(const cvec *values, vec *tile, const int streaming) {
+    ivec tops[2] = {(ivec){0} + LEAST_TOP, {0}};
+    UNROLLED for (int i = 0; i < LANES; i++) {
+        tops[0] = larger(tops[0], (ivec)values[i].re & INT32_MAX);
+        tops[1] = larger(tops[1], (ivec)values[i].im & INT32_MAX);
+    }
+    const vec top = (vec)larger(tops[0], tops[1]), inverse = 32767 / top;
+    put(tile, top * (1 / (32767.0f * 65536)), streaming);
+    UNROLLED for (int i = 0; i < LANES; i++) {
+        words re = (words)(values[i].re * inverse + NEAREST), im = (words)(values[i].im * inverse + NEAREST);
+        put(tile + 1 + i, (vec)(re << 16 | (im & 0xFFFF)), streaming);
+    }
 }
 
+/* In units of the tile's first vector. */
 INLINE cvec unpacked(vec both) {
-    words w = (words)both;
-    float unit = (Unit){lowest_bits(w) << UNIT_SHIFT}.value;
-    ivec zero = (ivec)((vec){0} + NEAREST), re = (ivec)w >> 16, im = (ivec)((w & ~1u) << 16) >> 16;
-    return (cvec){((vec)(zero + re) - NEAREST) * unit, ((vec)(zero + im) - NEAREST) * unit};
+    return (cvec){as_floats((ivec)both & -65536), as_floats((ivec)((words)both << 16))};
 }

@@ -46,18 +46,30 @@ INLINE void prefetch(const float *from, idx floats) {
 #else
 #define SHUFFLE(a, b, ...) __builtin_shuffle(a, b, (ivec){__VA_ARGS__})
 #endif
-#define INTERLEAVED(i, offset) i + offset, LANES + i + offset
-
-INLINE void transpose(vec rows[LANES]) {
-    UNROLLED for (int round = 1; round < LANES; round *= 2) {
-        vec mixed[LANES];
-        UNROLLED for (int i = 0; i < LANES / 2; i++) {
-            vec a = rows[i], b = rows[i + LANES / 2];
-            mixed[2 * i] = SHUFFLE(a, b, EACH_PAIR(INTERLEAVED, 0));
-            mixed[2 * i + 1] = SHUFFLE(a, b, EACH_PAIR(INTERLEAVED, LANES / 2));
-        }
-        UNROLLED for (int i = 0; i < LANES; i++) rows[i] = mixed[i];
+#define INTERLEAVED(i, offset) i / 2 * 4 + i % 2 + offset, LANES + i / 2 * 4 + i % 2 + offset
+#define KEPT_LANE(lane, run) ((lane) & run ? LANES + (lane) - run : (lane))
+#define EVEN_RUNS(i, run) KEPT_LANE(2 * i, run), KEPT_LANE(2 * i + 1, run)
+#define ODD_RUNS(i, run) KEPT_LANE(2 * i, run) + run, KEPT_LANE(2 * i + 1, run) + run
+#define SWAP_RUNS(rows, run)                                         \
+    UNROLLED for (int i = 0; i < LANES; i++) if (!(i & run)) {       \
+        vec a = rows[i], b = rows[i | run];                          \
+        rows[i] = SHUFFLE(a, b, EACH_PAIR(EVEN_RUNS, run));          \
+        rows[i | run] = SHUFFLE(a, b, EACH_PAIR(ODD_RUNS, run));     \
     }
+
+/* First each square of four, and then the squares: every shuffle is one instruction. */
+INLINE void transpose(vec rows[LANES]) {
+    UNROLLED for (int i = 0; i < 2 * LANES; i += 4) {
+        vec *r = rows + i / 8 * 4, a = r[0], b = r[1], c = r[2], d = r[3];
+        r[0] = SHUFFLE(a, c, EACH_PAIR(INTERLEAVED, 0)), r[1] = SHUFFLE(a, c, EACH_PAIR(INTERLEAVED, 2));
+        r[2] = SHUFFLE(b, d, EACH_PAIR(INTERLEAVED, 0)), r[3] = SHUFFLE(b, d, EACH_PAIR(INTERLEAVED, 2));
+    }
+#if LANES > 4
+    SWAP_RUNS(rows, 4)
+#endif
+#if LANES > 8
+    SWAP_RUNS(rows, 8)
+#endif
 }
 
 /* Operations that compilers don't find x86's single instructions for. `at_least` keeps a NaN. */
@@ -132,6 +144,11 @@ INLINE void finish_streams(void) { _mm_sfence(); }
 INLINE void stream(float *to, vec value) { store(to, value); }
 INLINE void finish_streams(void) {}
 #endif
+
+INLINE void put(vec *to, vec value, const int streaming) {
+    if (streaming) stream((float *)to, value);
+    else *to = value;
+}
 
 /* Whether every line of an array consists of whole, aligned runs of `floats` values. */
 static int is_aligned(const Py_buffer *array, idx floats) {

@@ -28,7 +28,7 @@ class Gridding:
         self._taps = (_window(tap - (builds.TAPS // 2 - 1) - beyond) * (tap < builds.TAPS)).astype(
             "f"
         )
-        self._tables = plane_tables(fft, untaper(n, 2 * fft.length), origin=n // 2)
+        self._tables = plane_tables(fft, n, untaper(n, 2 * fft.length), fft.length // 2 - n // 2)
 
     def to_lines(
         self,
@@ -80,12 +80,14 @@ def untaper(n: int, size: int) -> np.ndarray:
     return 16 / (waves @ _window(cells))
 
 
-def plane_tables(fft: Fft, scales: np.ndarray, origin: int) -> tuple:
-    """The native 2-D transform to twice `fft`'s length, with `scales` applied along each axis."""
-    odd = scales * np.exp(-1j * np.pi * (np.arange(len(scales)) - origin) / fft.length)
-    factors = np.stack([scales, odd.real, odd.imag], axis=1).astype(np.float32)
+def plane_tables(fft: Fft, n: int, scales: np.ndarray | None = None, start: int = 0) -> tuple:
+    """The native 2-D transform to twice `fft`'s length.
+
+    Along each axis, the `n` samples are multiplied by `scales` and placed from `start` on.
+    """
     order = np.stack([fft.order, fft.order + fft.length], axis=1).ravel()
-    return fft.radices, fft.roots, order, factors, origin
+    factors = None if scales is None else np.pad(scales, (0, -n % 64)).astype(np.float32)
+    return fft.radices, fft.twiddles, order, factors, n, start
 
 
 def plane_work(n: int, fft: Fft) -> np.ndarray:

@@ -76,10 +76,10 @@ class Planes:
         self.mirrored = _same_angles(turn, -turn, _SYMMETRY_PIXELS / n)
         # Sorted round the circle, any half of paired angles in a row has one of each pair.
         self.kernel_angles = np.sort(turn % (2 * np.pi))[: len(turn) // (1 + self.paired)]
-        self._convolution = plane_tables(fft, np.ones(n), origin=0)
+        self._convolution = plane_tables(fft, n)
         # Each quadrant has half of the axes. The factor 2 adds the opposite quadrant.
         shares = np.r_[0.5, np.ones(n - 1)] * math.sqrt(2) / (2 * fft.length)
-        self._quadrant = plane_tables(fft, shares, origin=0)
+        self._quadrant = plane_tables(fft, n, shares)
 
         size, lanes = 2 * fft.length, self._native.lanes()
         positions = self._convolution[2]
@@ -97,6 +97,7 @@ class Planes:
         self.convolves = joined or not geometry.offset_scan
         if not self.convolves:
             self.kernel_shape = (1, 1, lanes)
+        self.narrow_kernel_shape = (self.kernel_shape[0], self.kernel_shape[1] + 1, lanes)
 
     @cached_property
     def lipschitz(self) -> float:
@@ -123,6 +124,20 @@ class Planes:
             out[:] = self._untilted_kernel
         if self.gains[p] != 1:
             out *= self.gains[p] ** 2
+
+    def narrow(self, kernel: np.ndarray, out: np.ndarray) -> None:
+        """Round a kernel to `out`, int16 of `narrow_kernel_shape`, which `apply` takes too.
+
+        It holds the gains' signed square roots, so that small gains keep more of their digits.
+        """
+        if not self.convolves:
+            out[:] = kernel.flat[0]
+            return
+        for gains, block in zip(kernel, out, strict=True):
+            roots = np.sqrt(np.abs(gains))
+            step = roots.max() / np.float32(32767)
+            block[:-1] = np.copysign(np.rint(roots / (step or 1)), gains)
+            block[-1].view(np.float32)[:] = step * step
 
     def aliased(self, p: int, angles: np.ndarray) -> np.ndarray:
         """Flat indices into plane `p`'s spectrum of the samples whose `kX` or `kY` is beyond pi.
@@ -158,7 +173,8 @@ class Planes:
         """`apply` on a plane upside down, or from one port to another. Only if it `convolves`."""
         release("grid", "quadrant")  # set-up is over, and they are five times a plane's size
         work, rough = plane_work(self.geometry.n, self._fft), rough and self._is_large
-        self._native.convolve(self._convolution, plane, work, kernel, *self._columns, rough)
+        narrow = kernel.dtype == np.int16
+        self._native.convolve(self._convolution, plane, work, kernel, *self._columns, rough, narrow)
 
     def backproject(self, p: int, spectrum: np.ndarray, out: np.ndarray) -> None:
         """Weight plane `p`'s `[angle, column]` spectrum and apply the adjoint of `project`."""

@@ -54,7 +54,7 @@ class RealDft:
             gains[fft.order] = chirp_gains(samples, last, period, fft.length)
             positions = np.arange(len(signed), dtype=np.int32)
         unused = np.flatnonzero(np.bincount(positions, minlength=fft.length) == 0).astype(np.int32)
-        tables = fft.radices, fft.roots, before.astype("F"), after.astype("F"), positions, unused
+        tables = fft.radices, fft.twiddles, before.astype("F"), after.astype("F"), positions, unused
         self._forward, self._adjoint = (*tables, gains), (*tables, gains.conj())
         self._work = (builds.DFT_WORK * (fft.length + builds.PANEL_GAP),)
 
