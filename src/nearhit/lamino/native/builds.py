@@ -6,7 +6,7 @@ from types import ModuleType
 
 # The layouts of the native code's working memory, which checks every size that it is given.
 PANEL_GAP = 3
-DFT_WORK = 200
+DFT_WORK = 228
 GRID_MARGIN = 24
 TAPS = 6
 TAP_STEPS = 128

@@ -1,4 +1,4 @@
-/* The solver's state, as lines of n values at one (y, z). `solver/state.py` describes both forms. */
+/* The solver's state, as lines of n values at one (y, z). `host/state.py` describes both forms. */
 enum { Y, Z, X };        /* the dual's components */
 enum { NARROW_RUN = 64 }; /* narrow lines are padded to a multiple of this */
 
@@ -20,6 +20,21 @@ INLINE Line line_at(const Lines *lines, idx y, idx z) {
     return (Line){at(lines->ahead, y, z), lines->x ? at(lines->x, y, z) : NULL,
                   lines->dual ? at(lines->dual, y, z) : NULL,
                   lines->narrow ? at(lines->units, y, z) : NULL};
+}
+
+/* The bytes from a line to the next in z. */
+typedef struct {
+    idx ahead, x, units;
+} LineStep;
+
+INLINE LineStep line_step(const Lines *l) {
+    return (LineStep){l->ahead->strides[1], l->narrow ? l->x->strides[1] : 0, l->narrow ? l->units->strides[1] : 0};
+}
+
+/* Only what `ahead` is made of. */
+INLINE Line next_line(Line line, LineStep step) {
+    return (Line){(char *)line.ahead + step.ahead, (char *)line.x + step.x, NULL,
+                  (float *)((char *)line.units + step.units)};
 }
 
 INLINE vec narrow_x(Line line, idx i) {

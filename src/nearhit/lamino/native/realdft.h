@@ -6,31 +6,36 @@
  * The planes may be a port, whose pieces are the real and the imaginary parts of 64 columns. The rows
  * that are transformed may be narrow (see `lines.h`).
  */
-enum { PAIR = 2 * LANES, GROUP = 128, PAIR_GROUP = GROUP / PAIR, SOON = 12 };
+enum { PAIR = 2 * LANES, GROUP = 128, PAIR_GROUP = GROUP / PAIR };
 enum { FAR = 32 << 20 }; /* bytes: planes that span this much are streamed past the caches */
 
 typedef struct {
     Fft fft;
     const float *gains; /* of the convolution, if there is one */
-    const float *before,
-        *after;               /* the factor of each slice, and of each frequency from the lowest */
+    const float *before;      /* with those, the factor of each slice */
+    const float *after;       /* the factor of each frequency, from the lowest */
     const int32_t *positions; /* of those frequencies in a panel */
-    Py_buffer *unused;        /* the other positions */
     Lines rows;
     Py_buffer *planes;
     const Port *port; /* in place of the planes */
     cvec *work;
     const float **chunks;
+    const int32_t *used, *unused; /* the planes to work on, and the positions that they leave empty */
+    idx used_count, unused_count;
+    int streaming; /* the planes */
     idx nz, n, count, pitch;
     idx y0, y1, x0, x1; /* the rows and columns to transform */
 } Dft;
 
-/* Reads ((radices, twiddles, before, after, positions, unused, gains), work, rows, planes, box). */
+/* Room for `used` and `unused`. */
+INLINE int32_t *lists(const Dft *z) { return (int32_t *)(z->work + PAIR_GROUP * z->pitch); }
+
+/* Reads ((radices, twiddles, before, after, positions, gains), work, rows, planes, box). */
 static Dft take_dft(Arrays *a, PyObject *description, Mode mode) {
-    PyObject *radices, *twiddles, *before, *after, *positions, *unused, *gains, *work, *rows, *planes;
+    PyObject *radices, *twiddles, *before, *after, *positions, *gains, *work, *rows, *planes;
     Dft z = {0};
-    a->failed = !PyArg_ParseTuple(description, "(OOOOOOO)OOO(nnnn)", &radices, &twiddles, &before,
-                                  &after, &positions, &unused, &gains, &work, &rows, &planes, &z.y0,
+    a->failed = !PyArg_ParseTuple(description, "(OOOOOO)OOO(nnnn)", &radices, &twiddles, &before,
+                                  &after, &positions, &gains, &work, &rows, &planes, &z.y0,
                                   &z.y1, &z.x0, &z.x1);
     if (a->failed) return z;
     z.fft = take_fft(a, radices, twiddles);
@@ -43,21 +48,20 @@ static Dft take_dft(Arrays *a, PyObject *description, Mode mode) {
         z.planes = TAKE(a, planes, mode == FORWARD ? WRITE : READ, "f", 2, z.count, z.rows.count, 2, z.n);
     z.before = TAKE(a, before, READ, "Zf", 1, z.nz)->buf;
     z.positions = take_indices(a, positions, factors->shape[0], z.fft.length)->buf;
-    z.unused = take_indices(a, unused, ANY, z.fft.length);
     Py_buffer *filter = TAKE(a, gains, READ, "Zf", 1, ANY);
     z.gains = filter->len ? filter->buf : NULL;
     require(a, z.nz <= z.fft.length && z.count <= z.fft.length && factors->shape[0] % 2, "tables");
     require(a, !z.gains || filter->shape[0] == z.fft.length, "tables");
     require(a, z.y0 >= 0 && z.y1 <= z.rows.count && z.x0 >= 0 && z.x0 % GROUP == 0 && z.x1 <= z.n, "box");
-    z.work = take_work(a, work, (GROUP + 6 * MOST_CHUNKS) * z.pitch);
-    z.chunks = (const float **)(z.work + PAIR_GROUP * z.pitch);
+    z.work = take_work(a, work, (GROUP + 4 + 8 * MOST_CHUNKS) * z.pitch);
+    z.chunks = (const float **)(lists(&z) + 4 * z.pitch);
     return z;
 }
 
-/* Runs over the pairs of vectors from column `first` on: `x` is the column, `panel` its panel. */
-#define EACH_PANEL(z, first)                          \
-    for (cvec *panel = (z).work; panel; panel = NULL) \
-        for (idx x = first; x < MIN(first + GROUP, (z).n); x += PAIR, panel += (z).pitch)
+/* Runs over the pairs of vectors in a group: `x` is the column within it, `panel` its panel. */
+#define EACH_PANEL(z, width)                                  \
+    UNROLLED for (idx x = 0; x < GROUP; x += PAIR) if (x < width) \
+        for (cvec *panel = (z).work + x / PAIR * (z).pitch, *once = panel; once == panel; once++)
 
 INLINE cvec load_pair(const float *line, idx x, idx n) {
     return (cvec){load_clipped(line, x, n), load_clipped(line, x + LANES, n)};
@@ -77,14 +81,11 @@ INLINE int pass_group(const Dft *z, idx plane, idx y, idx first, float *pieces) 
     return next.piece == z->port->pieces || z->port->pass(z->port, next, pieces + PIECE);
 }
 
-INLINE void expect_piece(Upcoming *u, const Port *port, Where at) {
-    if (at.piece < port->pieces) u->count += port->touches(port, at, 1, u->chunks + u->count);
-}
-
 INLINE void expect_group(Upcoming *u, const Dft *z, idx plane, idx y, idx first) {
-    for (int part = 0; part < 2; part++)
-        if (z->port) expect_piece(u, z->port, (Where){plane, y, first / 64 + part});
-        else expect(u, (float *)at(z->planes, plane, y) + part * z->n + first, GROUP);
+    Where here = {plane, y, first / 64};
+    if (z->port) u->count += z->port->touches(z->port, here, MIN(z->port->pieces - here.piece, 2), u->chunks + u->count);
+    for (int part = 0; part < 2 && !z->port; part++)
+        expect(u, (float *)at(z->planes, plane, y) + part * z->n + first, GROUP);
 }
 
 /* Moves on to the next group of columns. False after the last. */
@@ -93,58 +94,70 @@ INLINE int advance(const Dft *z, idx *y, idx *first) {
     return *y < z->y1;
 }
 
-static void transform_panels(const Dft *z, idx first, Mode mode, Upcoming *upcoming) {
-    pace(upcoming, PAIR_GROUP * count_butterflies(&z->fft, z->gains ? FILTER_COMPLEX : mode));
-    EACH_PANEL (*z, first) {
-        if (mode == FORWARD) memset(panel + z->nz, 0, (z->fft.length - z->nz) * sizeof(cvec));
-        else
-            for (idx i = 0; i < z->unused->shape[0]; i++)
-                panel[((int32_t *)z->unused->buf)[i]] = (cvec){{0}, {0}};
-        transform(&z->fft, (Task){z->gains ? FILTER_COMPLEX : mode, upcoming, z->gains}, panel, panel, PLAIN);
+NOT_INLINED void transform_panels(const Dft *z, idx width, Mode mode, Upcoming upcoming) {
+    const Task task = {z->gains ? FILTER_COMPLEX : mode, &upcoming, z->gains};
+    const Kind kind = z->gains || z->nz > half_length(&z->fft) ? PLAIN : HALF;
+    const idx zeros = (kind == HALF ? half_length(&z->fft) : z->fft.length) - z->nz;
+    pace(&upcoming, PAIR_GROUP * count_butterflies(&z->fft, task.mode));
+    for (cvec *panel = z->work; width > 0; width -= PAIR, panel += z->pitch) {
+        if (mode == FORWARD) memset(panel + z->nz, 0, zeros * sizeof(cvec));
+        for (const int32_t *at = z->unused, *end = at + z->unused_count; at < end; at++)
+            panel[*at].re = panel[*at].im = (vec){0};
+        transform(&z->fft, task, panel, panel, kind);
     }
 }
 
-static void forward_group(const Dft z, idx y, idx first, const int32_t *wanted, idx count,
-                          int streaming) {
-    for (idx k = 0; k < z.nz; k++) {
-        Line line = line_at(&z.rows, y, k), soon = line_at(&z.rows, y, MIN(k + SOON, z.nz - 1));
-        if (z.rows.narrow) {
-            prefetch((float *)((int16_t *)soon.x + first), GROUP / 2), prefetch(soon.units, 1);
-            prefetch((float *)((int8_t *)soon.ahead + first), GROUP / 4);
-        }
-        EACH_PANEL (z, first) {
-            cvec pair = z.rows.narrow ? (cvec){narrow_ahead(line, x), narrow_ahead(line, x + LANES)}
-                                      : load_pair(line.ahead, x, z.n);
-            panel[k] = times(pair, z.before + 2 * k);
-        }
+INLINE void load_slices(const Dft z, idx y, idx first, const idx width, const int narrow) {
+    Line line = line_at(&z.rows, y, 0);
+    const LineStep step = line_step(&z.rows);
+    for (idx k = 0; k < z.nz; k++, line = next_line(line, step)) {
+        float units[2] = {narrow ? line.units[0] : 0, narrow ? line.units[1] : 0};
+        const Line kept = {line.ahead, line.x, NULL, units};
+        EACH_PANEL (z, width)
+            panel[k] = narrow ? (cvec){narrow_ahead(kept, first + x), narrow_ahead(kept, first + x + LANES)}
+                              : load_pair((float *)line.ahead + first, x, width);
+        if (z.gains) EACH_PANEL (z, width) panel[k] = times(panel[k], z.before + 2 * k);
     }
+}
+
+INLINE void expect_slices(Upcoming *u, const Dft *z, idx y, idx first) {
+    Line line = line_at(&z->rows, y, 0);
+    const LineStep step = line_step(&z->rows);
+    for (idx k = 0; k < z->nz; k++, line = next_line(line, step))
+        if (z->rows.narrow) {
+            expect(u, (float *)((int16_t *)line.x + first), GROUP / 2);
+            expect(u, (float *)((int8_t *)line.ahead + first), GROUP / 4);
+            if (first == z->x0) expect(u, line.units - 16, 1);
+        } else expect(u, (float *)line.ahead + first, GROUP);
+}
+
+INLINE void forward_group(const Dft *dft, idx y, idx first, const idx width) {
+    const Dft z = *dft; /* which the stores below cannot alias */
+    z.rows.narrow ? load_slices(z, y, first, width, 1) : load_slices(z, y, first, width, 0);
     Upcoming upcoming = {z.chunks};
-    for (idx i = 0; i < MIN(count, z.count) && !streaming; i++)
-        expect_group(&upcoming, &z, wanted[i], y, first);
+    for (idx i = 0; i < MIN(z.used_count, z.count) && !z.streaming; i++)
+        expect_group(&upcoming, &z, z.used[i], y, first);
     idx next_y = y, next = first;
-    for (idx k = 0, lines = advance(&z, &next_y, &next) * z.nz; k < lines; k++) {
-        Line line = line_at(&z.rows, next_y, k);
-        if (z.rows.narrow) expect(&upcoming, (float *)((int16_t *)line.x + next), GROUP / 2);
-        if (z.rows.narrow) expect(&upcoming, (float *)((int8_t *)line.ahead + next), GROUP / 4);
-        else expect(&upcoming, (float *)line.ahead + next, GROUP);
-    }
-    transform_panels(&z, first, FORWARD, &upcoming);
-    _Alignas(64) float pieces[2 * PIECE] = {0};
-    for (idx i = 0; i < count; i++) {
-        idx up = z.count - 1 + wanted[i], down = z.count - 1 - wanted[i];
-        if (z.port && first + GROUP > z.n) memset(pieces, 0, sizeof(pieces));
-        EACH_PANEL (z, first) {
-            cvec a = times(panel[z.positions[up]], z.after + 2 * up);
-            cvec b = times(panel[z.positions[down]], z.after + 2 * down);
+    if (advance(&z, &next_y, &next)) expect_slices(&upcoming, &z, next_y, next);
+    transform_panels(dft, width, FORWARD, upcoming);
+    _Alignas(64) float pieces[2 * PIECE];
+    for (idx i = 0; i < z.used_count; i++) {
+        const idx plane = z.used[i], up = z.count - 1 + plane, down = z.count - 1 - plane;
+        const idx high = z.positions[up], low = z.positions[down];
+        const float after[] = {z.after[2 * up], z.after[2 * up + 1], z.after[2 * down], z.after[2 * down + 1]};
+        float *lines = z.port ? NULL : (float *)at(z.planes, plane, y) + first;
+        if (z.port && width < GROUP) memset(pieces, 0, sizeof(pieces));
+        EACH_PANEL (z, width) {
+            cvec a = times(panel[high], after), b = times(panel[low], after + 2);
             cvec parts[2] = {add(a, b), {a.im - b.im, b.re - a.re}};
             UNROLLED for (int part = 0; part < 2; part++) {
-                float *line = z.port ? NULL : (float *)at(z.planes, wanted[i], y) + part * z.n;
+                float *line = z.port ? NULL : lines + part * z.n;
                 if (z.port) store_pair(in_pieces(pieces, x) + part * 64, 0, PAIR, parts[part]);
-                else if (!streaming) store_pair(line, x, z.n, parts[part]);
+                else if (!z.streaming) store_pair(line, x, width, parts[part]);
                 else stream(line + x, parts[part].re), stream(line + x + LANES, parts[part].im);
             }
         }
-        if (z.port) pass_group(&z, wanted[i], y, first, pieces);
+        if (z.port) pass_group(&z, plane, y, first, pieces);
     }
 }
 
@@ -156,47 +169,65 @@ typedef struct {
     float step;
 } Descent;
 
-static void adjoint_group(const Dft z, idx y, idx first, const Descent d) {
-    _Alignas(64) float pieces[2 * PIECE];
-    for (idx p = 0; p < z.count; p++) {
-        idx up = z.count - 1 + p, down = z.count - 1 - p;
-        if (z.port && !pass_group(&z, p, y, first, pieces)) {
-            EACH_PANEL (z, first) panel[z.positions[down]] = panel[z.positions[up]] = (cvec){{0}, {0}};
-            continue;
+/* Lists the planes that there are, which of a port may be only a few. */
+static void find_used(Dft *z) {
+    int32_t *used = lists(z), *unused = used + z->pitch, *is_taken = unused + z->pitch;
+    memset(is_taken, 0, z->fft.length * sizeof(int32_t));
+    for (idx p = 0; p < z->count; p++)
+        if (!z->port || z->port->touches(z->port, (Where){p}, 1, z->chunks)) {
+            used[z->used_count++] = p;
+            is_taken[z->positions[z->count - 1 + p]] = is_taken[z->positions[z->count - 1 - p]] = 1;
         }
-        EACH_PANEL (z, first) {
-            const float *re = z.port ? in_pieces(pieces, x) : (float *)at(z.planes, p, y) + x;
-            idx left = z.port ? PAIR : z.n - x;
-            cvec a = load_pair(re, 0, left), b = load_pair(re + (z.port ? 64 : z.n), 0, left);
-            cvec low = times_conjugate(sub_i(a, b), z.after + 2 * down);
-            cvec high = times_conjugate(add_i(a, b), z.after + 2 * up);
-            panel[z.positions[down]] = low;
-            panel[z.positions[up]] = z.positions[up] == z.positions[down] ? add(low, high) : high;
+    for (idx j = 0; j < z->fft.length; j++)
+        if (!is_taken[j]) unused[z->unused_count++] = j;
+    z->used = used, z->unused = unused;
+}
+
+INLINE void load_planes(const Dft z, idx y, idx first, const idx width) {
+    _Alignas(64) float pieces[2 * PIECE];
+    for (idx i = 0; i < z.used_count; i++) {
+        const idx plane = z.used[i], up = z.count - 1 + plane, down = z.count - 1 - plane;
+        const idx high = z.positions[up], low = z.positions[down];
+        const float after[] = {z.after[2 * up], z.after[2 * up + 1], z.after[2 * down], z.after[2 * down + 1]};
+        const float *lines = z.port ? NULL : (float *)at(z.planes, plane, y) + first;
+        if (z.port) pass_group(&z, plane, y, first, pieces);
+        EACH_PANEL (z, width) {
+            const float *re = z.port ? in_pieces(pieces, x) : lines + x;
+            cvec a = load_pair(re, 0, width - x), b = load_pair(re + (z.port ? 64 : z.n), 0, width - x);
+            cvec lower = times_conjugate(sub_i(a, b), after + 2), upper = times_conjugate(add_i(a, b), after);
+            panel[low] = lower;
+            panel[high] = __builtin_expect(high == low, 0) ? add(lower, upper) : upper;
         }
     }
+}
+
+INLINE void adjoint_group(const Dft *dft, idx y, idx first, const idx width, const Descent d) {
+    const Dft z = *dft;
+    load_planes(z, y, first, width);
     Upcoming upcoming = {z.chunks};
+    if (!z.rows.narrow) expect_slices(&upcoming, &z, y, first);
     for (idx k = 0; k < z.nz; k++) {
-        if (!z.rows.narrow) expect(&upcoming, (float *)line_at(&z.rows, y, k).ahead + first, GROUP);
         if (d.data_term) expect(&upcoming, (float *)at(d.data_term, y, k) + first, GROUP);
-        if (d.sum) expect_piece(&upcoming, d.sum, (Where){y, k, first / PIECE});
+        if (d.sum) upcoming.count += d.sum->touches(d.sum, (Where){y, k, first / PIECE}, 1, z.chunks + upcoming.count);
     }
     idx next_y = y, next = first;
-    for (idx p = 0, planes = advance(&z, &next_y, &next) * z.count; p < planes; p++)
-        expect_group(&upcoming, &z, p, next_y, next);
-    transform_panels(&z, first, INVERSE, &upcoming);
-    for (idx k = 0; k < z.nz; k++) {
-        float *line = line_at(&z.rows, y, k).ahead;
-        if (first + GROUP > z.n) memset(pieces, 0, 4 * PIECE);
-        EACH_PANEL (z, first) {
-            cvec value = times_conjugate(panel[k], z.before + 2 * k);
-            if (d.data_term) value = sub(value, load_pair(at(d.data_term, y, k), x, z.n));
-            store_pair(pieces, x - first, GROUP, value);
-        }
-        if (d.sum) d.sum->pass(d.sum, (Where){y, k, first / PIECE}, pieces);
+    for (idx i = 0, planes = advance(&z, &next_y, &next) * z.used_count; i < planes; i++)
+        expect_group(&upcoming, &z, z.used[i], next_y, next);
+    transform_panels(dft, width, INVERSE, upcoming);
+    _Alignas(64) float piece[PIECE];
+    char *line = (char *)((float *)at(z.rows.ahead, y, 0) + first);
+    for (idx k = 0; k < z.nz; k++, line += z.rows.ahead->strides[1]) {
+        const float *data = d.data_term ? (float *)at(d.data_term, y, k) + first : NULL;
+        if (width < GROUP) memset(piece, 0, sizeof piece);
+        if (z.gains) EACH_PANEL (z, width) panel[k] = times_conjugate(panel[k], z.before + 2 * k);
+        if (data) EACH_PANEL (z, width) panel[k] = sub(panel[k], load_pair(data, x, width));
+        EACH_PANEL (z, width) store_pair(piece, x, GROUP, panel[k]);
+        if (d.sum) d.sum->pass(d.sum, (Where){y, k, first / PIECE}, piece);
         if (z.rows.narrow) continue;
-        EACH_PANEL (z, first) {
-            cvec value = load_pair(pieces, x - first, GROUP);
-            store_pair(line, x, z.n, d.step ? sub(load_pair(line, x, z.n), scaled(value, d.step)) : value);
+        EACH_PANEL (z, width) {
+            cvec value = load_pair(piece, x, GROUP);
+            if (d.step) value = sub(load_pair((float *)line, x, width), scaled(value, d.step));
+            store_pair((float *)line, x, width, value);
         }
     }
 }
@@ -208,12 +239,13 @@ static PyObject *py_dft_forward(PyObject *self, PyObject *args) {
     Dft z = take_dft(&a, description, FORWARD);
     Py_buffer *list = take_indices(&a, wanted, ANY, z.count);
     if (a.failed || !list->len) return finish(&a);
-    int streaming =
-        z.planes && z.count * z.planes->strides[0] >= FAR && is_aligned(z.planes, MAX(PAIR, 16));
+    z.used = list->buf, z.used_count = list->shape[0];
+    z.streaming = z.planes && z.count * z.planes->strides[0] >= FAR && is_aligned(z.planes, MAX(PAIR, 16));
     PyThreadState *thread = PyEval_SaveThread();
     for (idx y = z.y0; y < z.y1; y++)
         for (idx first = z.x0; first < z.x1; first += GROUP)
-            forward_group(z, y, first, list->buf, list->shape[0], streaming);
+            if (first + GROUP <= z.n) forward_group(&z, y, first, GROUP);
+            else forward_group(&z, y, first, z.n - first);
     finish_streams();
     PyEval_RestoreThread(thread);
     return finish(&a);
@@ -230,8 +262,11 @@ static PyObject *py_dft_adjoint(PyObject *self, PyObject *args) {
     d.sum = take_port(&a, sum, z.rows.count, z.nz, (z.n + PIECE - 1) / PIECE);
     if (a.failed) return finish(&a);
     PyThreadState *thread = PyEval_SaveThread();
+    find_used(&z);
     for (idx y = z.y0; y < z.y1; y++)
-        for (idx first = z.x0; first < z.x1; first += GROUP) adjoint_group(z, y, first, d);
+        for (idx first = z.x0; first < z.x1; first += GROUP)
+            if (first + GROUP <= z.n) adjoint_group(&z, y, first, GROUP, d);
+            else adjoint_group(&z, y, first, z.n - first, d);
     PyEval_RestoreThread(thread);
     return finish(&a);
 }

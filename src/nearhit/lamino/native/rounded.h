@@ -8,7 +8,6 @@ typedef union {
     float value;
 } Unit;
 
-#define NEAREST 12582912.0f /* adding it to a float leaves the nearest integer in the low bits */
 enum { LEAST_TOP = 0x13800000 }; /* as bits; units stay normal floats */
 
 /* Magnitudes are ordered as their bits are, with NaN last. */

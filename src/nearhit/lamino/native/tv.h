@@ -62,12 +62,22 @@ INLINE Slope slope_at(const State *s, idx y, idx z) {
     return (Slope){at(s->gradient, y, z), at(s->gradient_units, y, z), s->gradient->strides[2]};
 }
 
+/* The gradient step on one piece of a line. The counts are indexed as the whole line is. */
+typedef struct {
+    const int16_t *counts;
+    float unit;
+} Fall;
+
+INLINE Fall fall_at(const State *s, Slope g, size_t first, const int narrow) {
+    if (!narrow) return (Fall){0};
+    idx offset = first / PIECE * g.stride;
+    return (Fall){(const int16_t *)(g.counts + offset) - first, s->step * *(const float *)(g.units + offset)};
+}
+
 /* The volume after the gradient step, and the volume before it. */
-INLINE vec load_v(const State *s, Line line, Slope g, idx i, const idx count, const int narrow) {
+INLINE vec load_v(Line line, Fall fall, idx i, const idx count, const int narrow) {
     if (!narrow) return load_clipped((float *)line.ahead + i, 0, count);
-    idx piece = (size_t)i / PIECE * g.stride;
-    vec counts = widened(*(const shorts *)(g.counts + piece + (size_t)i % PIECE * 2));
-    return narrow_ahead(line, i) - counts * (s->step * *(const float *)(g.units + piece));
+    return narrow_ahead(line, i) - widened(*(const shorts *)(fall.counts + i)) * fall.unit;
 }
 
 INLINE vec load_x(Line line, idx i, const idx count, const int narrow) {
@@ -75,8 +85,12 @@ INLINE vec load_x(Line line, idx i, const idx count, const int narrow) {
 }
 
 /* A narrow dual has its three components in ten bits each of one word. */
+INLINE ivec dual_counts(const void *dual, int c, idx i) {
+    return (ivec)(*(const words *)((int32_t *)dual + i) << (22 - 10 * c)) >> 22;
+}
+
 INLINE vec load_dual(const void *dual, int c, idx n, idx i, const idx count, const int narrow) {
-    if (narrow) return as_floats((ivec)(*(const words *)((int32_t *)dual + i) << (22 - 10 * c)) >> 22);
+    if (narrow) return as_floats(dual_counts(dual, c, i));
     const int16_t *from = (const int16_t *)dual + c * n + i;
     if (count == LANES) return widened(*(const shorts *)from); /* GCC 8 splits a memcpy */
     shorts values = {0};
@@ -106,28 +120,46 @@ INLINE vec shifted(vec *before, vec now) {
     return result;
 }
 
-/* Runs a body on each vector of a line, at `i`, of `count` values: a constant, but for the last. */
-#define EACH_VECTOR(n, ...)                                     \
-    idx i = 0;                                                  \
-    for (const idx count = LANES; i + LANES <= n; i += LANES) { \
-        __VA_ARGS__                                             \
-    }                                                           \
-    for (const idx count = n - i; i < n; i += LANES) {          \
-        __VA_ARGS__                                             \
+/* Runs over a line's pieces, from `first` to `end`. */
+#define EACH_PIECE(n) for (idx first = 0, end; end = MIN(first + PIECE, n), first < n; first = end)
+
+/* Runs a body on each vector of that range, at `i`, of `count` values: a constant, but for the last. */
+#define EACH_VECTOR(...)                                          \
+    idx i = first;                                                \
+    for (const idx count = LANES; i + LANES <= end; i += LANES) { \
+        __VA_ARGS__                                               \
+    }                                                             \
+    if (__builtin_expect(i < end, 0)) {                           \
+        const idx count = end - i;                                \
+        __VA_ARGS__                                               \
     }
+
+#define DUAL(line, c) load_dual(line, c, n, i, count, narrow)
+
+INLINE vec old_divergence(const void *dual, const void *y_before, const void *z_before, vec *px_before,
+                          idx n, idx i, const idx count, const int narrow) {
+    if (narrow) { /* in integers, so that only the sum is converted */
+        ivec px = dual_counts(dual, X, i), sum = px - (ivec)shifted(px_before, (vec)px);
+        sum += dual_counts(dual, Y, i) - dual_counts(y_before, Y, i);
+        return as_floats(sum + (dual_counts(dual, Z, i) - dual_counts(z_before, Z, i)));
+    }
+    vec px = DUAL(dual, X), sum = px - shifted(px_before, px);
+    sum += DUAL(dual, Y) - DUAL(y_before, Y);
+    return sum + (DUAL(dual, Z) - DUAL(z_before, Z));
+}
 
 INLINE void trial_line(const State s, Line old, Slope g, const void *y_before, const void *z_before,
                        float *u, const int narrow) {
     const idx n = s.lines.n;
     vec px_before = {0};
-    EACH_VECTOR(n,
-#define DUAL(line, c) load_dual(line, c, n, i, count, narrow)
-        vec px = DUAL(old.dual, X), divergence = px - shifted(&px_before, px);
-        divergence += DUAL(old.dual, Y) - DUAL(y_before, Y);
-        divergence += DUAL(old.dual, Z) - DUAL(z_before, Z);
-        vec value = at_least(load_v(&s, old, g, i, count, narrow) + s.weight * divergence, s.floor);
-        store(u + i, value - s.momentum * load_x(old, i, count, narrow));
-    )
+    EACH_PIECE (n) {
+        const Fall fall = fall_at(&s, g, first, narrow);
+        EACH_VECTOR(
+            vec divergence = old_divergence(old.dual, y_before, z_before, &px_before, n, i, count, narrow);
+            vec value = at_least(load_v(old, fall, i, count, narrow) + s.weight * divergence, s.floor);
+            store(u + i, value - s.momentum * load_x(old, i, count, narrow));
+        )
+    }
     u[n] = u[n - 1];
 }
 
@@ -162,11 +194,13 @@ INLINE float top_of(ivec bits) {
 INLINE void store_narrow(Line line, float *fresh, idx n, float momentum, ivec tops[2]) {
     float units[2] = {top_of(tops[0]) / 32767, top_of(tops[1]) / 127}, inverse[2];
     for (int i = 0; i < 2; i++) inverse[i] = units[i] > 1e-35f ? 1 / units[i] : 0;
-    line.units[0] = units[0], line.units[1] = units[1] *= momentum, line.units = units;
+    line.units[0] = units[0], line.units[1] = units[1] *= momentum;
+    const float *steps = fresh + line_floats(n);
     for (idx i = 0; i < n; i += LANES) {
-        *(shorts *)((int16_t *)line.x + i) = rounded(load(fresh + i) * inverse[0]);
-        *(bytes *)((int8_t *)line.ahead + i) = rounded_bytes(load(fresh + line_floats(n) + i) * inverse[1]);
-        store(fresh + i, narrow_ahead(line, i));
+        ivec x = nearest(load(fresh + i) * inverse[0]), step = nearest(load(steps + i) * inverse[1]);
+        *(shorts *)((int16_t *)line.x + i) = as_shorts(x);
+        *(bytes *)((int8_t *)line.ahead + i) = as_bytes(step);
+        store(fresh + i, as_floats(x) * units[0] + as_floats(step) * units[1]);
     }
 }
 
@@ -196,29 +230,39 @@ INLINE vec step_dual(const State *s, Line line, const Front *f, vec *px_before, 
 INLINE void update_line(const State s, Line line, const Front f, double sums[2], const int narrow) {
     const idx n = s.lines.n;
     vec px_before = {0}, change = {0}, size = {0};
-    { EACH_VECTOR(n, store(f.fresh + i, step_dual(&s, line, &f, &px_before, i, count, narrow));) }
+    {
+        const idx first = 0, end = n;
+        EACH_VECTOR(store(f.fresh + i, step_dual(&s, line, &f, &px_before, i, count, narrow));)
+    }
     if (!f.stores_x) return;
     float units[2] = {narrow ? line.units[0] : 0, narrow ? line.units[1] : 0};
     const Line old = {line.ahead, line.x, line.dual, units};
     ivec tops[2] = {{0}, {0}};
-    EACH_VECTOR(n,
-        prefetch((float *)f.upcoming.ahead + (narrow ? i / 4 : i), 1);
-        prefetch((float *)f.upcoming.x + (narrow ? i / 2 : i), 1);
-        if (narrow) prefetch((float *)f.upcoming_slope.counts + i / 2 + i / 64, 1);
-        vec divergence = load(f.fresh + i);
-        vec value = at_least(load_v(&s, old, f.slope, i, count, narrow) + s.weight * divergence, s.floor);
-        for (idx lane = count; lane < LANES; lane++) value[lane] = 0;
-        vec step = value - load_x(old, i, count, narrow);
-        change += step * step, size += value * value;
+    float *steps = f.fresh + line_floats(n);
+    EACH_PIECE (n) {
+        const Fall fall = fall_at(&s, f.slope, first, narrow);
         if (narrow) {
-            store(f.fresh + i, value), store(f.fresh + line_floats(n) + i, step);
-            tops[0] = larger(tops[0], (ivec)value & INT32_MAX);
-            tops[1] = larger(tops[1], (ivec)step & INT32_MAX);
-        } else {
-            store_clipped((float *)line.x + i, 0, count, value);
-            store_clipped((float *)line.ahead + i, 0, count, value + s.momentum * step);
+            prefetch((float *)((int8_t *)f.upcoming.ahead + first), PIECE / 4);
+            prefetch((float *)((int16_t *)f.upcoming.x + first), PIECE / 2);
+            prefetch((float *)(f.upcoming_slope.counts + (size_t)first / PIECE * f.slope.stride), PIECE / 2 + 1);
         }
-    )
+        EACH_VECTOR(
+            if (!narrow) prefetch((float *)f.upcoming.ahead + i, 1), prefetch((float *)f.upcoming.x + i, 1);
+            vec divergence = load(f.fresh + i);
+            vec value = at_least(load_v(old, fall, i, count, narrow) + s.weight * divergence, s.floor);
+            for (idx lane = count; lane < LANES; lane++) value[lane] = 0;
+            vec step = value - load_x(old, i, count, narrow);
+            change += step * step, size += value * value;
+            if (narrow) {
+                store(f.fresh + i, value), store(steps + i, step);
+                tops[0] = larger(tops[0], (ivec)value & INT32_MAX);
+                tops[1] = larger(tops[1], (ivec)step & INT32_MAX);
+            } else {
+                store_clipped((float *)line.x + i, 0, count, value);
+                store_clipped((float *)line.ahead + i, 0, count, value + s.momentum * step);
+            }
+        )
+    }
     if (narrow) prefetch(f.upcoming.units, 1), store_narrow(line, f.fresh, n, s.momentum, tops);
     sums[0] += total(change), sums[1] += total(size);
 }

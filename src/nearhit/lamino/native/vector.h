@@ -4,6 +4,7 @@
 
 #define NOT_INLINED static __attribute__((noinline))
 #define UNROLLED _Pragma("GCC unroll 16")
+#define NEAREST 12582912.0f /* adding it to a float leaves the nearest integer in the low bits */
 
 typedef float vec __attribute__((vector_size(4 * LANES)));
 typedef int32_t ivec __attribute__((vector_size(4 * LANES), may_alias));
@@ -14,19 +15,25 @@ typedef int8_t bytes __attribute__((vector_size(LANES), may_alias, aligned(1)));
 INLINE vec load(const float *from) { return *(const unaligned *)from; }
 INLINE void store(float *to, vec value) { *(unaligned *)to = value; }
 
-/* The part of `line[start : start + LANES]` that lies before `n`, with zeros after it. */
-INLINE vec load_clipped(const float *line, idx start, idx n) {
-    if (__builtin_expect(start + LANES <= n, 1)) return load(line + start);
+NOT_INLINED vec load_part(const float *from, idx count) {
     float part[LANES] = {0};
-    for (idx i = start; i < n; i++) part[i - start] = line[i];
+    for (idx i = 0; i < count; i++) part[i] = from[i];
     return load(part);
 }
 
+NOT_INLINED void store_part(float *to, idx count, vec value) {
+    for (idx i = 0; i < count; i++) to[i] = value[i];
+}
+
+/* The part of `line[start : start + LANES]` that lies before `n`, with zeros after it. */
+INLINE vec load_clipped(const float *line, idx start, idx n) {
+    if (__builtin_expect(start + LANES <= n, 1)) return load(line + start);
+    return start < n ? load_part(line + start, n - start) : (vec){0};
+}
+
 INLINE void store_clipped(float *line, idx start, idx n, vec value) {
-    if (__builtin_expect(start + LANES <= n, 1)) return store(line + start, value);
-    float part[LANES];
-    store(part, value);
-    for (idx i = start; i < n; i++) line[i] = part[i - start];
+    if (__builtin_expect(start + LANES <= n, 1)) store(line + start, value);
+    else if (start < n) store_part(line + start, n - start, value);
 }
 
 /* Asks for `floats` values ahead of their use, where the processor cannot guess the stride. */
@@ -77,25 +84,26 @@ INLINE void transpose(vec rows[LANES]) {
 #include <immintrin.h>
 #if LANES == 16
 INLINE vec widened(shorts s) { return _mm512_cvtepi32_ps(_mm512_cvtepi16_epi32((__m256i)s)); }
-INLINE shorts rounded(vec v) { return (shorts)_mm512_cvtsepi32_epi16(_mm512_cvtps_epi32(v)); }
+INLINE ivec nearest(vec v) { return (ivec)_mm512_cvtps_epi32(v); }
+INLINE shorts as_shorts(ivec whole) { return (shorts)_mm512_cvtsepi32_epi16((__m512i)whole); }
 INLINE vec widened_bytes(bytes b) { return _mm512_cvtepi32_ps(_mm512_cvtepi8_epi32((__m128i)b)); }
-INLINE bytes rounded_bytes(vec v) { return (bytes)_mm512_cvtsepi32_epi8(_mm512_cvtps_epi32(v)); }
+INLINE bytes as_bytes(ivec whole) { return (bytes)_mm512_cvtsepi32_epi8((__m512i)whole); }
 INLINE vec as_floats(ivec whole) { return _mm512_cvtepi32_ps((__m512i)whole); }
 INLINE vec at_least(vec v, float floor) { return _mm512_max_ps(_mm512_set1_ps(floor), v); }
 INLINE vec at_most(vec v, float top) { return _mm512_min_ps(_mm512_set1_ps(top), v); }
 INLINE vec rough_inverse_root(vec v) { return _mm512_rsqrt14_ps(v); }
 #else
 INLINE vec widened(shorts s) { return _mm256_cvtepi32_ps(_mm256_cvtepi16_epi32((__m128i)s)); }
-INLINE shorts rounded(vec v) {
-    __m256i whole = _mm256_cvtps_epi32(v);
-    return (shorts)_mm_packs_epi32(_mm256_castsi256_si128(whole),
-                                   _mm256_extracti128_si256(whole, 1));
+INLINE ivec nearest(vec v) { return (ivec)_mm256_cvtps_epi32(v); }
+INLINE shorts as_shorts(ivec whole) {
+    return (shorts)_mm_packs_epi32(_mm256_castsi256_si128((__m256i)whole),
+                                   _mm256_extracti128_si256((__m256i)whole, 1));
 }
 INLINE vec widened_bytes(bytes b) {
     return _mm256_cvtepi32_ps(_mm256_cvtepi8_epi32(_mm_cvtsi64_si128((int64_t)b)));
 }
-INLINE bytes rounded_bytes(vec v) {
-    return (bytes)_mm_cvtsi128_si64(_mm_packs_epi16((__m128i)rounded(v), _mm_setzero_si128()));
+INLINE bytes as_bytes(ivec whole) {
+    return (bytes)_mm_cvtsi128_si64(_mm_packs_epi16((__m128i)as_shorts(whole), _mm_setzero_si128()));
 }
 INLINE vec as_floats(ivec whole) { return _mm256_cvtepi32_ps((__m256i)whole); }
 INLINE vec at_least(vec v, float floor) { return _mm256_max_ps(_mm256_set1_ps(floor), v); }
@@ -108,16 +116,10 @@ INLINE vec over_root(float top, vec v) {
 }
 #else
 INLINE vec widened(shorts s) { return (vec){s[0], s[1], s[2], s[3]}; }
-INLINE shorts rounded(vec v) {
-    v += 32768.5f;
-    ivec whole = (ivec){v[0], v[1], v[2], v[3]} - 32768;
-    return (shorts){whole[0], whole[1], whole[2], whole[3]};
-}
+INLINE ivec nearest(vec v) { return (ivec)(v + NEAREST) - (ivec)((vec){0} + NEAREST); }
+INLINE shorts as_shorts(ivec whole) { return (shorts){whole[0], whole[1], whole[2], whole[3]}; }
 INLINE vec widened_bytes(bytes b) { return (vec){b[0], b[1], b[2], b[3]}; }
-INLINE bytes rounded_bytes(vec v) {
-    shorts s = rounded(v);
-    return (bytes){s[0], s[1], s[2], s[3]};
-}
+INLINE bytes as_bytes(ivec whole) { return (bytes){whole[0], whole[1], whole[2], whole[3]}; }
 INLINE vec as_floats(ivec whole) { return (vec){whole[0], whole[1], whole[2], whole[3]}; }
 INLINE vec at_least(vec v, float floor) {
     ivec below = v < floor;
@@ -130,6 +132,8 @@ INLINE vec over_root(float top, vec v) {
 INLINE vec at_most(vec v, float top) { return -at_least(-v, -top); }
 INLINE vec rough_inverse_root(vec v) { return over_root(1, v); }
 #endif
+
+INLINE shorts rounded(vec v) { return as_shorts(nearest(v)); }
 
 /* Stores past the caches, which spares reading what is overwritten. `to` must be aligned. Other
  * threads see the values only after `finish_streams`. */

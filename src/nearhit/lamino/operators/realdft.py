@@ -53,8 +53,7 @@ class RealDft:
             gains = np.empty(fft.length, np.complex64)
             gains[fft.order] = chirp_gains(samples, last, period, fft.length)
             positions = np.arange(len(signed), dtype=np.int32)
-        unused = np.flatnonzero(np.bincount(positions, minlength=fft.length) == 0).astype(np.int32)
-        tables = fft.radices, fft.twiddles, before.astype("F"), after.astype("F"), positions, unused
+        tables = fft.radices, fft.twiddles, before.astype("F"), after.astype("F"), positions
         self._forward, self._adjoint = (*tables, gains), (*tables, gains.conj())
         self._work = (builds.DFT_WORK * (fft.length + builds.PANEL_GAP),)
 
