@@ -23,7 +23,6 @@ setup(
                 "-g0",
                 "-fno-math-errno",
                 "-fno-trapping-math",
-                "-fno-signed-zeros",
                 "-fopenmp-simd",
                 "-ffp-contract=fast",
                 *(X86_FLAGS.get(source.stem, []) if platform.machine() == "x86_64" else []),

@@ -142,7 +142,7 @@ INLINE void butterflies(const Pass p, const int radix, const int inverse, const 
     const int present = kind == HALF ? (radix + 1) / 2 : radix;
     const float *w = p.twiddles;
     for (idx j = 0; j < p.span; j++, w += 2 * radix) {
-        cvec x[16], *from = (inverse ? p.parts : p.samples) + j, *to = (inverse ? p.samples : p.parts) + j;
+        cvec x[12], *from = (inverse ? p.parts : p.samples) + j, *to = (inverse ? p.samples : p.parts) + j;
         request_some(p.upcoming);
         UNROLLED for (int k = 0; k < radix; k++, STEP(from, p.span))
             if (inverse) x[k] = k || kind == ODD ? times(swapped(*from), w + 2 * k) : swapped(*from);
@@ -156,7 +156,7 @@ INLINE void butterflies(const Pass p, const int radix, const int inverse, const 
     }
 }
 
-#define EACH_RADIX(f) f(2) f(3) f(4) f(5) f(6) f(7) f(8) f(9) f(10) f(12) f(16)
+#define EACH_RADIX(f) f(2) f(3) f(4) f(5) f(6) f(7) f(8) f(9) f(10) f(12)
 #define DEFINE_PASS(r)                                                                  \
     NOT_INLINED void pass##r(const Pass *p, int inverse, Kind kind) {                   \
         if (kind == PLAIN) inverse ? butterflies(*p, r, 1, PLAIN) : butterflies(*p, r, 0, PLAIN); \
@@ -252,7 +252,7 @@ static Fft take_fft(Arrays *a, PyObject *radices, PyObject *twiddles) {
     require(a, fft.levels >= 2 && fft.levels < 12 && fft.radices[fft.levels - 1] % 8 == 0, "radices");
     idx count = 0;
     for (int level = fft.levels - 1; level >= 0 && !a->failed; level--) {
-        require(a, passes[fft.radices[level]] != NULL, "radices");
+        require(a, level + 1 == fft.levels ? fft.radices[level] : passes[fft.radices[level]] != NULL, "radices");
         fft.length *= fft.radices[level];
         count += level + 1 < fft.levels ? fft.length : 0;
     }

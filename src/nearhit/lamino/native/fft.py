@@ -1,13 +1,12 @@
 """Plans for the native FFT: its length, its passes and the order in which it leaves frequencies."""
 
 import math
-import os
 from functools import cache
 
 import numpy as np
 
 _PRIMES = (2, 3, 5, 7)
-_PASS_COST = {2: 14, 3: 15, 4: 15, 5: 17, 6: 17, 7: 20, 8: 18, 9: 21, 10: 21, 12: 22, 16: 27}
+_PASS_COST = {2: 14, 3: 15, 4: 15, 5: 17, 6: 17, 7: 20, 8: 18, 9: 20, 10: 22, 12: 24}
 _LAST_PASS_COST = {8: 11, 16: 16}
 """Relative times for each element. The innermost pass has no twiddles."""
 
@@ -51,7 +50,6 @@ def _twiddles(length: int, radix: int, shift: float = 0.0) -> np.ndarray:
 @cache
 def _plan(length: int, is_inner: bool = False) -> tuple[float, tuple[int, ...]]:
     """The cost and the radices of the cheapest passes, outermost first. There are two at least."""
-    if str(length) in os.environ.get("RAD", ""): return 0, eval(os.environ["RAD"])[length]
     if is_inner and length in _LAST_PASS_COST:
         return _LAST_PASS_COST[length], (length,)
     best: tuple[float, tuple[int, ...]] = math.inf, ()
