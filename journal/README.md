@@ -135,6 +135,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [not-waiting-for-the-network](not-waiting-for-the-network.md) | Measured round trips decide who waits, and requests follow a grid |  |
 | [partitioning-one-large-scope](partitioning-one-large-scope.md) | A fixed grid spreads keys over the shards |  |
 | [sharing-a-node-among-jobs](sharing-a-node-among-jobs.md) | Equal quotas, from a referee that may die |  |
+| [sharing-in-a-large-cluster](sharing-in-a-large-cluster.md) | Clients reach nodes directly over a bounded pool, and each job's index lies on a tenth of the nodes |  |
 | [when-a-fetch-pays](when-a-fetch-pays.md) | Ask another node only if that beats recomputing | Its rules, by [not-waiting-for-the-network](not-waiting-for-the-network.md). Prefetching was retired |
 
 ## Saving

@@ -8,6 +8,7 @@ On a cluster that is up, with one client on each of N machines:
 
 Ways to use the cache, for --ways: `wrap` is `op.wrap`; `lookup` is `op.lookup`, and `op.put` after
 a miss; `none` computes everything. `wrap-in-place` and `lookup-in-place` copy no result.
+With `private-` before a way, each client has a cache of its own, of the same memory.
 `lookup=MODULE:CONNECT` uses another design's `connect`.
 """
 
@@ -47,6 +48,8 @@ def replay(team: lockstep.Team, options: argparse.Namespace, way: str, name: str
     connect = lockstep.load(design or "nearhit:connect")
     if options.announce:
         connect = partial(connect, iterations=options.iterations)
+    if how.startswith("private-"):
+        connect = partial(connect, memory=options.cache_memory * options.nodes // options.clients)
     job, counts, waits, sticky = f"{name}-{load.job}", Counter[str](), [], []
     extras: dict[bool, list[float]] = {True: [], False: []}  # of hits, and of other calls
     cache, operator, busy, cpu = None, None, [], []
@@ -54,16 +57,15 @@ def replay(team: lockstep.Team, options: argparse.Namespace, way: str, name: str
         began = time.perf_counter()
         if how != "none":
             cluster = team.cluster.spec if design else team.cluster
-            cache = connect(
-                cluster, job=job, geometry={}, tolerance=workload.TOLERANCE, node=team.node
-            )
+            cluster, node = (None, None) if how.startswith("private-") else (cluster, team.node)
+            cache = connect(cluster, job=job, geometry={}, tolerance=workload.TOLERANCE, node=node)
             operator = stack.enter_context(cache).operator(
                 "double",
                 linear=True,
                 solver="plain-fista" if "wrap" in how else "unchecked",
                 channels=None,
             )
-        call = way_to_call(how, operator, load)
+        call = way_to_call(how.removeprefix("private-"), operator, load)
         ends = time.perf_counter() - began
         team.meet()
         marks = [time.perf_counter()]

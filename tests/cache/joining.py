@@ -14,8 +14,8 @@ def joining(folder, monkeypatch, nodes, **options):
     with contextlib.ExitStack() as stack:
         cluster = stack.enter_context(local.private(folder, nodes, cache_memory=64 * MB, **options))
 
-        def join(node, job="job"):
-            store = EntryStore(cluster, job, f"node{node}")
+        def join(node, job="job", memory=None):
+            store = EntryStore(cluster, job, f"node{node}", memory)
             stack.callback(store.close)
             return store
 

@@ -6,8 +6,6 @@ import signal
 import subprocess
 import sys
 import time
-from collections import defaultdict
-from itertools import pairwise
 from pathlib import Path
 
 import numpy as np
@@ -16,7 +14,6 @@ import pytest
 from benchmarks.cache import slow_nodes
 from nearhit.cache.remote import cluster_side, publisher
 from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
-from nearhit.cache.remote.transport import routes
 from nearhit.cache.store import DEADLINE, EntryStore
 from nearhit.cluster.launch import local
 from nearhit.cluster.options import Programs
@@ -72,35 +69,6 @@ def test_publishing_stays_within_its_budget_unless_flushed(slow, monkeypatch):
     assert sum(scrape(member)["keys"] for member in cluster.members()) == 0
     assert maker.flush(20)
     assert hits(join(1), range(0, 100, 10)) == 10
-
-
-@pytest.mark.parametrize("nodes", [17, 64, 716, 1000, 5000])
-def test_routes_are_short_and_a_node_has_few_neighbours(nodes):
-    names, random = [f"n{i}" for i in range(nodes)], np.random.default_rng(0)
-    grid = routes.Grid(names, {name: (name, 0) for name in names})
-    neighbours = defaultdict(set)
-    for start, end in [(names[0], name) for name in names] + random.choice(
-        names, (9999, 2)
-    ).tolist():
-        path = [start, *(host for host, _ in grid.route(start, end))]
-        assert path[-1] == end and len(path) <= grid.axes + 1
-        for here, there in pairwise(path):
-            neighbours[here].add(there)
-    assert max(map(len, neighbours.values())) <= 3.75 * np.log2(nodes)
-
-
-def test_a_large_cluster_is_reached_through_one_node_and_round_silent_ones(tmp_path, monkeypatch):
-    monkeypatch.setattr(routes, "WIDTH", 2)
-    with joining(tmp_path, monkeypatch, 8) as (cluster, join):
-        fill(join(7), range(80))
-        user = join(0)
-        assert hits(user, range(40)) == 40
-        used = [name for name, peer in user._remote.placement.peers.items() if peer.connections]
-        assert used == ["node0"]
-        figures = [scrape(member) for member in cluster.members()]
-        assert all(each["keys"] and each["neighbours"] <= 3 for each in figures)
-        with paused(cluster.members()[1].pids.cache), paused(cluster.members()[0].pids.cache):
-            eventually(lambda: hits(user, range(40, 80), seconds=0.1) == 40, 60)
 
 
 CRASHING = """
@@ -183,9 +151,6 @@ def test_flush_is_false_while_this_client_alone_avoids_a_shard(tmp_path, monkeyp
         assert maker.flush(20)
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="only a live client moves its keys to new shards"
-)
 def test_a_closed_clients_results_outlast_the_joining_of_nodes(tmp_path, monkeypatch):
     monkeypatch.setenv(SOCKETS_ONLY_VARIABLE, "1")
     cluster = local.up(folder := tmp_path / "cluster", 2, cache_memory=64 * MB)
@@ -195,6 +160,6 @@ def test_a_closed_clients_results_outlast_the_joining_of_nodes(tmp_path, monkeyp
         local.up(folder, 4, cache_memory=64 * MB)
         with contextlib.closing(EntryStore(cluster, "job", "node1")) as user:
             eventually(lambda: len(user._remote.placement.ring.peers) == 4)
-            assert hits(user, range(60)) == 60
+            eventually(lambda: hits(user, range(60)) == 60)
     finally:
         local.down(folder)

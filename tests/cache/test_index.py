@@ -14,6 +14,7 @@ from nearhit.cache.local.index import Index
 from nearhit.cache.remote.shard_ring import Ring
 from nearhit.cache.remote.transport.addresses import Addresses
 from nearhit.cache.remote.transport.peers import Peer
+from nearhit.cache.remote.transport.pool import LinkPool
 from nearhit.cache.server.quotas import fair_level
 from nearhit.cache.server.scheduler import FairScheduler
 from nearhit.cache.server.shard import Shard
@@ -101,7 +102,7 @@ def test_probes_reach_the_cell_of_a_key_at_the_accepted_distance(spread, change)
 
 
 def test_only_the_buckets_of_a_lost_shard_move():
-    peers = [Peer(f"node{i}", ("127.0.0.1", 1), Addresses(), b"") for i in range(20)]
+    peers = [Peer(f"node{i}", ("127.0.0.1", 1), Addresses(), b"", LinkPool()) for i in range(20)]
     buckets = np.random.default_rng(0).integers(0, 2**63, 20_000).tolist()
     before, after = Ring(peers).owners(buckets), Ring(peers[1:]).owners(buckets)
     assert all(was is now or was is peers[0] for was, now in zip(before, after, strict=True))

@@ -169,6 +169,11 @@ class EntryStore:
     def owns(self, entry: Entry) -> bool:
         return entry.holder is self._own_entries.arena.holder
 
+    def own_copy(self, entry: Entry) -> Entry:
+        """This client's copy of another's entry, if reading it has left one. Or else that entry."""
+        (same,) = self._own_entries.index.find([[entry.bucket]], entry.key_bytes, [0.0], 1)
+        return same[0] if same and same[0].sums == entry.sums else entry
+
     def reachable(self, entries: list[Entry], deadline: float, usage: StoreUsage) -> list[Entry]:
         """Those of other clients' entries that can be read in time, and faster than computed."""
         remote = self._remote
@@ -306,7 +311,7 @@ class EntryStore:
         self.iteration += 1
         self._iterations_began = self._iterations_began[-1], self._own_entries.policy.clock
         if self._remote is not None:
-            self._remote.publisher.hurry()
+            self._remote.next_iteration()
 
     def flush(self, timeout: float = 2.0) -> bool:
         """Wait until other nodes can find what was put. False if they can't by `timeout`."""
@@ -321,8 +326,9 @@ class EntryStore:
             "bytes": own_entries.used,
             "capacity": own_entries.capacity,
             "mirrored": remote.search.mirrored if remote else 0,
-            "prefetched": remote.deferred.hits if remote else 0,
+            "prefetched": remote.prefetched if remote else 0,
             "requests": sum(peer.requests for peer in peers),
+            "links": len(remote.placement.pool) if remote else 0,
             "connections": sum(peer.connections for peer in peers),
         }
 

@@ -156,6 +156,16 @@ class Index:
             found.append(nearest(searched, flat[row * size : (row + 1) * size], radius, limit))
         return found
 
+    @property
+    def cursor(self) -> int:
+        """The number of entries that have ever arrived."""
+        return self._next_order
+
+    def arrived(self, start: int, stop: int) -> list[Entry]:
+        """The entries that arrived between two values of `cursor`, and are still here."""
+        runs = (self._arrivals.get(n, _NO_PART) for n in range(start // _RUN, stop // _RUN + 1))
+        return [entry for run in runs for order, entry in run.items() if start <= order < stop]
+
     def items(self, bucket: int | None, most: int) -> list[Entry]:
         """Up to `most` entries of one bucket, or the oldest of all."""
         if bucket is None:

@@ -51,10 +51,10 @@ def can_afford(budget: LossBudget) -> bool:
 
 
 @contextmanager
-def charged(budget: LossBudget, weight: float) -> Iterator[None]:
-    """Charge this thread's CPU time, times `weight` for the work that it causes elsewhere."""
+def charged(budget: LossBudget) -> Iterator[None]:
+    """Charge this thread's CPU time, and as much again for the work that it causes elsewhere."""
     began = time.thread_time()
     try:
         yield
     finally:
-        budget.record(spent=weight * (time.thread_time() - began))
+        budget.record(spent=2 * (time.thread_time() - began))

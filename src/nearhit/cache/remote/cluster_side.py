@@ -1,6 +1,6 @@
 """A client's dealings with the rest of the cluster, none of which it needs in order to go on.
 
-A lookup is answered from what is here: inherited entries, mirrors, and deferred lookups' finds.
+A lookup first uses what is here: inherited entries, mirrors, news and deferred lookups' finds.
 It waits for another node only if the measured round trip is short enough for that to pay.
 """
 
@@ -13,7 +13,7 @@ from collections.abc import Callable, Sequence
 import msgspec
 
 from nearhit.cache.local.entry import DEADLINE, Entry, StoreUsage
-from nearhit.cache.local.index import MAX_LIMIT
+from nearhit.cache.local.index import MAX_LIMIT, within
 from nearhit.cache.local.own_entries import OwnEntries
 from nearhit.cache.policy.budget import LossBudget
 from nearhit.cache.remote.background import can_afford, charged, in_background, until_beat
@@ -21,24 +21,28 @@ from nearhit.cache.remote.deferred import Deferred
 from nearhit.cache.remote.fetch import Fetcher
 from nearhit.cache.remote.membership import Membership
 from nearhit.cache.remote.mirrors import Mirrors
+from nearhit.cache.remote.news import News
 from nearhit.cache.remote.notes import Notes
 from nearhit.cache.remote.publisher import Publisher
 from nearhit.cache.remote.search import Lookups, Search, Wait
 from nearhit.cache.remote.shard_ring import ShardRing
+from nearhit.cache.remote.strays import Strays
 from nearhit.cache.remote.tenancy import Tenancy
 from nearhit.cache.remote.transport import protocol
 from nearhit.cache.remote.transport.peers import Call, Peer, exchange
 
 _TICK = 0.25
 _SPARE_CANDIDATES = 3  # some may be this client's own, out of reach, or copies of one another
-_MOST_ASIDE = 64 << 20  # for mirrors, and again for what deferred lookups fetch
+_MOST_ASIDE = 64 << 20  # each for mirrors, for news, and for what deferred lookups fetch
 _MEASURED = 2  # round trips in one tick
 _MEASURING_SHARE = 0.0025  # of the compute time of the lookups that came here
 _SHARED_GAIN = 0.25  # of what other clients' entries have saved, that may go on publishing
-_UNTIMED = 1.0  # seconds
+_UNTIMED = 1.0  # seconds that a result counts for in the budgets, if nobody has timed it
 _IDLE_TICK = 1.0  # also between the reports of a client that has stored nothing new
 _FIRST_QUOTA = 1.0  # seconds for which a new client waits for its share of the node's memory
 _RETRY = 0.02
+_EXPECTING = 8  # iterations for which a scope's next result is awaited
+_FETCH_WORK, _FETCH_RATE = 0.001, 5e8  # a fetch's CPU seconds at both ends, and bytes a CPU second
 # Shares of the time that a lookup has left:
 _SEARCH_TIME = 0.6  # after which a search is given up, so that the miss too is prompt
 _LONGEST_TRIP = 0.5  # of a round trip that is waited for, and also of the recompute time
@@ -59,9 +63,15 @@ class Remote:
         self._own_entries = own_entries
         self._holder = own_entries.arena.holder
         self._members = membership.members
-        self.placement = ShardRing(self._members, membership.cluster.secret, self._holder.node)
+        self.placement = ShardRing(self._members, membership.cluster.secret, self._holder.node, job)
         self.tenancy = Tenancy(job, self.placement, own_entries, counters)
-        self.publisher = Publisher(job, self.placement, own_entries, self._forget)
+        self._news = News(self._holder.arena, self._aside, self._fetch_if_expected)
+        self._expected: dict[bytes, int] = {}  # scopes, with the iteration that last wanted one
+        self.prefetched = 0  # lookups whose candidates had come ahead of them
+        self.publisher = Publisher(job, self.placement, own_entries, self._news, self._forget)
+        self._charged = 0  # bytes of news, that count in the client's memory
+        self._strays = Strays(job, self.placement)
+        self._has_missed = False  # since the last tick
         self.fetcher = Fetcher(job, self.placement)
         self._mirrors = Mirrors(job, self.placement, self._aside)
         self.search = Search(job, self.placement, self._mirrors)
@@ -70,8 +80,6 @@ class Remote:
         )
         self._notes = Notes(job, self.placement, self.search, self._holder, own_entries.ids)
         self._measuring = LossBudget(share=_MEASURING_SHARE)
-        self._missed: list[bytes] = []  # the scopes of the last lookups that came here
-        self._missed_at = self._miss_to_put = 0.0
         self._active = True  # since the last tick
         self._closed = threading.Event()
         self._stirred = threading.Event()  # ends an idle wait
@@ -91,15 +99,16 @@ class Remote:
         started, searches = time.monotonic(), usage.searches
         left, worth = deadline - started, usage.recompute if frugal else 0.0
         asked_for = min(limit + _SPARE_CANDIDATES, MAX_LIMIT)
-        found: list[list[Entry] | None] = [*self.deferred.take(lookups, asked_for)]
+        found: list[list[Entry] | None] = [*self._arrived(lookups, asked_for, frugal)]
         if inherited := self.tenancy.inherited:
             kept = inherited.find(*lookups.query, asked_for)
             found = [first or second for first, second in zip(found, kept, strict=True)]
         searches.record(len(found) * worth)
-        self._measuring.record(self._worth(usage.recompute))
+        self._measuring.record(usage.recompute or _UNTIMED)
         rows = [row for row, entries in enumerate(found) if not entries]
         if rows and (not worth or searches.balance > 0):
             wait = _wait_for(worth, left)
+            self._has_missed = True
             until = started + _SEARCH_TIME * left
             proposed = self.search.propose(lookups.select(rows), asked_for, until, wait)
             for row, entries in zip(rows, proposed, strict=True):
@@ -112,7 +121,11 @@ class Remote:
                 # The usual answer to a burst: one small result, which came with its key.
                 kind = entry.metadata, entry.size
                 theirs = entry.scope == scope and entry.holder.arena != own
-                if theirs and (kind in accepted or usage.accepts(entry)):
+                if (
+                    theirs
+                    and entry.size <= protocol.INLINE
+                    and (kind in accepted or usage.accepts(entry))
+                ):
                     accepted.add(kind)
                     continue
             usable = [
@@ -123,26 +136,30 @@ class Remote:
             near = [entry for entry in usable if self._affordable(entry, deadline, worth)]
             if entries is not None:
                 found[row] = self._nearby_first(near)[:limit]
+            if frugal and usable and (not near or usable[0].payload is not None):
+                self._expected[scope] = self._news.iteration
             if entries is None or (usable and not near):
                 deferred.append(row)
         if deferred and not frugal:  # a frugal caller is about to store a result of its own
             self.deferred.add(lookups.select(deferred))
-        self._missed, self._missed_at, self._active = lookups.scopes, started, True
+        self._active = True
         return found
 
     def add(self, entries: Sequence[Entry]) -> None:
         """Make new entries known, to this node and to the index."""
-        if entries[0].scope in self._missed:
-            now = time.monotonic()
-            self._miss_to_put, self._missed_at = now - self._missed_at, now
         for entry in entries:
-            self.publisher.budget.record(self._worth(entry.cost))
+            self.publisher.budget.record(entry.cost or _UNTIMED)
             self._has_large |= entry.size > protocol.INLINE
         self._active = True
         self.tenancy.add(entries)
         self.publisher.add(entries)
         if not self._stirred.is_set():
             self._stirred.set()
+
+    def next_iteration(self) -> None:
+        self._news.iteration = now = self._news.iteration + 1
+        self._expected = {s: at for s, at in self._expected.copy().items() if now - at < _EXPECTING}
+        self.publisher.hurry()
 
     def claim(self, size: int) -> None:
         """Ask the node for `size` more bytes."""
@@ -152,7 +169,7 @@ class Remote:
 
     def note_hits(self, count: int, recompute: float) -> None:
         """Other clients' entries were used, so sharing is worth more work."""
-        self.publisher.budget.record(saved=_SHARED_GAIN * count * self._worth(recompute))
+        self.publisher.budget.record(saved=_SHARED_GAIN * count * (recompute or _UNTIMED))
 
     def reachable(self, entries: list[Entry], deadline: float, worth: float) -> list[Entry]:
         """The latest of the entries, as many as can all be fetched in time."""
@@ -203,15 +220,26 @@ class Remote:
             self.placement.close()
             self.tenancy.seat.leave()
 
-    def _worth(self, recompute: float) -> float:
-        """The seconds that a result counts for in the budgets.
+    def _arrived(self, lookups: Lookups, limit: int, in_solve: bool) -> list[list[Entry]]:
+        """The candidates that have come ahead of these lookups."""
+        found = self.deferred.take(lookups, limit)
+        if in_solve:
+            self.publisher.start()
+            for row, news in enumerate(self._news.find(lookups, limit)):
+                if news:
+                    both = {entry.id: entry for entry in news + found[row]}.values()
+                    found[row] = within(both, lookups.keys[row], lookups.radii[row], limit)
+        self.prefetched += len(found) - found.count([])
+        return found
 
-        A caller of `put` does not say. Where sharing is cheap it gets all that it asks for. Where
-        it has to be relayed, a result is worth the time from a miss to the put that followed.
-        """
-        return recompute or (self.placement.gateway and self._miss_to_put) or _UNTIMED
+    def _fetch_if_expected(self, entry: Entry) -> None:
+        """A lookup that could not fetch its result in time has the scope's next one sent ahead."""
+        pays = entry.cost > _FETCH_WORK + entry.size / _FETCH_RATE
+        if pays and entry.payload is None and self._expected.pop(entry.scope, None) is not None:
+            self.deferred.fetch_ahead(entry)
 
     def _forget(self, entry: Entry) -> None:
+        self._news.forget(entry)
         self.deferred.forget(entry)
         self.tenancy.forget(entry)
 
@@ -244,6 +272,8 @@ class Remote:
     def _resize(self) -> None:
         aside = self._aside() * (self._mirrors.used + self.deferred.used)
         self._own_entries.resize(self.tenancy.quota - aside)
+        charged, self._charged = self._charged, self._news.size
+        self._own_entries.charge(self._charged - charged)
 
     def _settle(self) -> None:
         """Take a node, if there is one. All entries share the holder, so it is renamed in place."""
@@ -271,6 +301,9 @@ class Remote:
             self._resize()
             self.fetcher.forget_departed()
             self._measure_again()
+            if self._has_missed:
+                self._has_missed = False
+                self._strays.move_some()
             troubled = self.placement.tend()
             age = self._membership.cluster.poll_interval / (1 + 3 * troubled)
             self._membership.refresh(age - _TICK / 2, _TICK / 2)
@@ -289,14 +322,14 @@ class Remote:
         if can_afford(self._measuring):
             peers = self.placement.peers.values()
             doubted = [peer for peer in peers if peer.round_trip.doubted]
-            with charged(self._measuring, self.placement.weight):
+            with charged(self._measuring):
                 _time_round_trips(random.sample(doubted, min(len(doubted), _MEASURED)))
 
 
 def _wait_for(worth: float, left: float) -> Wait:
     """For a lookup that has `left` seconds, and whose hit would save `worth`, if that is known."""
     longest = _LONGEST_TRIP * min(worth, left) if worth else _LONGEST_BLIND_TRIP * left
-    return Wait(longest, guess=not 0 < worth < DEADLINE)  # connecting can cost that much
+    return Wait(longest, may_connect=not 0 < worth < DEADLINE)  # that can cost as much
 
 
 def _time_round_trips(peers: list[Peer]) -> None:

@@ -1,7 +1,8 @@
 """Repeats in the background the lookups that could not wait, in case their keys are asked again.
 
 Nobody waits for it, so it also works over a network that is too slow for the deadline. What it
-finds is only a proposal: the later lookup checks it like any other.
+finds is only a proposal: the later lookup checks it like any other. It also fetches the results
+that a solve is expected to want.
 """
 
 import threading
@@ -39,11 +40,11 @@ class Deferred:
         room: Callable[[], int],
         wanted: Callable[[Entry], bool],
     ) -> None:
-        self.hits = 0
         self.used = False  # whether it has held payloads
         self._own, self._search, self._fetcher = own, search, fetcher
         self._room, self._wanted = room, wanted
         self._waiting: deque[Lookups] = deque(maxlen=_MOST)
+        self._expected: deque[Entry] = deque(maxlen=_MOST)
         self._found, self._size = Index(), 0
         self._lock = threading.Lock()  # of changes to what was found
         self._running = threading.Lock()
@@ -51,15 +52,15 @@ class Deferred:
 
     def take(self, lookups: Lookups, limit: int) -> list[list[Entry]]:
         """What has been found for these lookups."""
-        found = self._found.find(*lookups.query, limit)
-        self.hits += len(found) - found.count([])
-        return found
+        return self._found.find(*lookups.query, limit)
 
     def add(self, lookups: Lookups) -> None:
         self._waiting.append(replace(lookups, keys=lookups.keys.copy()))
-        if self._running.acquire(blocking=False) and not in_background(self._run):
-            self._waiting.clear()
-            self._running.release()
+        self._start()
+
+    def fetch_ahead(self, entry: Entry) -> None:
+        self._expected.append(entry)
+        self._start()
 
     def forget(self, entry: Entry, wait: bool = False) -> None:
         """A lookup doesn't wait: the entry is then forgotten at its next failure."""
@@ -71,11 +72,20 @@ class Deferred:
     def close(self) -> None:
         self._closed = True
 
+    def _start(self) -> None:
+        if self._running.acquire(blocking=False) and not in_background(self._run):
+            self._waiting.clear()
+            self._running.release()
+
     def _run(self) -> None:
         try:
             while not self._closed:
+                while self._expected:
+                    if self._wanted(entry := self._expected.popleft()) and self._fits(entry):
+                        self._fetch(entry)
                 time.sleep(_SETTLING)
-                if not (waiting := [self._waiting.pop() for _ in range(len(self._waiting))]):
+                waiting = [self._waiting.pop() for _ in range(len(self._waiting))]
+                if not (waiting or self._expected):
                     return
                 for lookups in _joined(waiting):
                     held = self._own.find(*lookups.query, 1), self._found.find(*lookups.query, 1)
@@ -89,7 +99,10 @@ class Deferred:
         proposed = self._search.propose(lookups, 4, time.monotonic() + _PATIENCE)
         best = (next(filter(self._wanted, entries), None) for entries in proposed if entries)
         distinct = {entry.id: entry for entry in best if entry is not None}
-        return [entry for entry in distinct.values() if 0 <= entry.size <= self._room()]
+        return [entry for entry in distinct.values() if self._fits(entry)]
+
+    def _fits(self, entry: Entry) -> bool:
+        return 0 <= entry.size <= self._room()
 
     def _fetch(self, entry: Entry) -> None:
         while self._found and self._size + entry.size + entry.overhead > self._room():

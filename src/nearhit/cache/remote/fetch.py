@@ -70,7 +70,7 @@ class Fetcher:
     def is_within(self, entry: Entry, seconds: float) -> bool:
         """Whether fetching it is expected to take less time than that."""
         peer = self._placement.peers.get(entry.node)
-        near = peer is not None and peer.round_trip.within(seconds)
+        near = peer is not None and peer.answers_within(seconds)
         return near and self.times.within(entry.node, entry.size, seconds)
 
     def forget_departed(self) -> None:

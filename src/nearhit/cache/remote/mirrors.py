@@ -18,10 +18,11 @@ from nearhit.cache.remote.transport import link as links
 from nearhit.cache.remote.transport import protocol
 from nearhit.cache.remote.transport.link import Link
 from nearhit.cache.remote.transport.peers import Peer
+from nearhit.cache.remote.transport.pool import MOST_IDLE
 
 _HOT = 16  # lookups of one scope that went to the index within a second
 _MOST = 64
-_MOST_DISTANT = 4  # in a large cluster, where each is a link to a node that would have none
+_MOST_FEEDS = 16  # links, in a cluster whose nodes can fill the pool of links by themselves
 _UNUSED = 60.0
 _COOL_DOWN = 10.0
 _CHANGES_A_LOOKUP = 8  # beyond which keeping a copy costs more than asking
@@ -163,11 +164,11 @@ class Mirrors:
         self._closed = True
 
     def _start(self, scope: bytes, bucket: int | None) -> None:
-        large = self._placement.gateway is not None
-        too_wide = large and bucket is None  # and spread thinly enough as it is
         needed = len(self._placement.ring.peers) if bucket is None else 1
-        full = len(self.scopes) >= (_MOST_DISTANT if large else _MOST) or needed > _spare_links()
-        if not (full or too_wide or self._closed):
+        full = len(self.scopes) >= _MOST or needed > _spare_links()
+        if len(self._placement.peers) > MOST_IDLE:
+            full |= needed + sum(_links[id(each)] for each in self.scopes.values()) > _MOST_FEEDS
+        if not (full or self._closed):
             mirror = _Mirror(bucket)
             _links[id(mirror)], self.scopes[scope] = needed, mirror
             if not self._running:

@@ -9,12 +9,12 @@ from collections.abc import Iterator
 import numpy as np
 import xxhash
 
-from nearhit.cache.local import cells
+from nearhit.cache.local import cells, stripes
 from nearhit.cache.local.entry import Entry, Holder
 from nearhit.cache.remote.search import Lookups, Search, Wait
 from nearhit.cache.remote.shard_ring import ShardRing
 from nearhit.cache.remote.transport import protocol
-from nearhit.cache.remote.transport.peers import Call, post
+from nearhit.cache.remote.transport.peers import Call
 
 _KEYS = np.zeros((1, 1), np.float32)
 
@@ -37,8 +37,8 @@ class Notes:
         note = Entry(next(self._ids), own, lookups.keys.tobytes(), text, 0, self._holder, bucket)
         note.seal = note.description_sum()
         removed = [] if replaced is None else [(b"", replaced)]
-        post(Call(shard, protocol.Publish(self._job, [note], removed)))
-        return note.id
+        is_sent = shard.post(Call(shard, protocol.Publish(self._job, [note], removed)))
+        return note.id if is_sent else replaced
 
     def latest(self, scope: bytes, deadline: float, wait: Wait) -> Entry | None:
         """The scope's newest note, if it arrives whole and in time."""
@@ -48,5 +48,5 @@ class Notes:
 
 
 def _lookups(scope: bytes) -> Lookups:
-    scopes = [xxhash.xxh3_128_digest(b"note" + scope)]
+    scopes = [stripes.beside(scope, xxhash.xxh3_128_digest(b"note" + scope))]
     return Lookups(scopes, _KEYS, cells.probes(scopes, _KEYS, [0.0], None), [0.0], False)

@@ -1,6 +1,7 @@
 """Tells the index, in the background and in batches, what a client holds.
 
 While its budget lasts, it sends the newest entries. `flush` sends everything, whatever it costs.
+The same requests bring back other clients' newest keys.
 """
 
 import threading
@@ -15,6 +16,7 @@ from nearhit.cache.local.entry import Entry, spans
 from nearhit.cache.local.own_entries import OwnEntries
 from nearhit.cache.policy.budget import LossBudget
 from nearhit.cache.remote.background import can_afford, charged, in_background, until_beat
+from nearhit.cache.remote.news import News
 from nearhit.cache.remote.shard_ring import Ring, ShardRing
 from nearhit.cache.remote.transport import protocol
 from nearhit.cache.remote.transport.peers import Call, Peer, exchange
@@ -26,6 +28,8 @@ _SHORTEST_WAIT, _LONGEST_WAIT = 0.01, 0.25
 _SHARE = 0.0075  # of the time that its entries took to compute
 _WAITING_WORTH = 1.0  # seconds of computing that a second with no new entry counts for
 _DUTY = 0.01  # the share of a core that publishing aims to stay under
+_PAYING_DUTY = 0.04  # the same, while other clients' entries are hitting
+_FADING = 0.9  # of the difference, in each round without such a hit
 
 
 class Publisher:
@@ -36,12 +40,15 @@ class Publisher:
         job: str,
         placement: ShardRing,
         own_entries: OwnEntries,
+        news: News,
         removed: Callable[[Entry], None],
     ) -> None:
         """`removed` is told of each entry of another client's that has turned out to be gone."""
         self.published = False
         self.budget = LossBudget(share=_SHARE)
         self._tell_removed = removed
+        self._news = news
+        self._duty, self._saved = _DUTY, 0.0
         self._flushing = 0
         self._job = job
         self._placement = placement
@@ -60,13 +67,13 @@ class Publisher:
     def add(self, entries: Sequence[Entry]) -> None:
         self._added.extend(entries)
         self._last_put = time.monotonic()
-        self._start()
+        self.start()
 
     def remove(self, entry: Entry) -> None:
         self._removed.append(entry)
         if entry.holder is not self._own_entries.arena.holder:
             self._tell_removed(entry)
-        self._start()
+        self.start()
 
     def hurry(self) -> None:
         if self._added and can_afford(self.budget):
@@ -74,7 +81,7 @@ class Publisher:
 
     def flush(self, timeout: float) -> bool:
         if self._added:
-            self._start()  # again, if no thread could be started before
+            self.start()  # again, if no thread could be started before
         with self._progress:
             if not self.published:
                 return not self._added
@@ -89,7 +96,7 @@ class Publisher:
         self._closed = True
         self._wake.set()
 
-    def _start(self) -> None:
+    def start(self) -> None:
         if not self.published:
             with self._progress:
                 if not self.published:
@@ -106,12 +113,16 @@ class Publisher:
             with self._progress:
                 self._rounds += 1
             began = time.thread_time()
-            idle = not (self._added or self._removed) or not self._may_send()
+            idle = (
+                not (self._added or self._removed or self._news.is_wanted) or not self._may_send()
+            )
             if self._round():
                 with self._progress:
                     self._clean_round = self._rounds
                     self._progress.notify_all()
-            pause = 2 * pause if idle else (time.thread_time() - began) / _DUTY
+            has_hit, self._saved = self.budget.saved > self._saved, self.budget.saved
+            self._duty = _PAYING_DUTY if has_hit else _DUTY + _FADING * (self._duty - _DUTY)
+            pause = 2 * pause if idle else (time.thread_time() - began) / self._duty
             pause = min(max(pause, _SHORTEST_WAIT), _LONGEST_WAIT)
 
     def _may_send(self) -> bool:
@@ -127,13 +138,15 @@ class Publisher:
         failed: list[Entry] = []
         additions, removals = len(self._added), len(self._removed)
         take = self._added.popleft if self._flushing else self._added.pop
-        while (additions > 0 or removals > 0) and self._may_send():
+        asks = self._news.is_wanted
+        while (additions > 0 or removals > 0 or asks) and self._may_send():
             added = [take() for _ in range(min(additions, _BATCH))]
             removed = [self._removed.popleft() for _ in range(min(removals, _BATCH))]
             additions, removals = additions - len(added), removals - len(removed)
             added = sorted((entry for entry in added if entry.stored), key=lambda entry: entry.id)
-            with nullcontext() if self._flushing else charged(self.budget, self._placement.weight):
-                failed += self._send(ring, added, removed) if ring.peers else added
+            with nullcontext() if self._flushing else charged(self.budget):
+                news, asks = self._news.requests(ring) if asks else {}, False
+                failed += self._send(ring, added, removed, news) if ring.peers else added
             time.sleep(0)  # lets a lookup have the interpreter
         self._added.extendleft(failed)
         if len(self._added) > 2 * len(self._own_entries.index) + _BATCH:
@@ -167,6 +180,8 @@ class Publisher:
         """Returns the shards that did not answer."""
         exchange(calls, (now := time.monotonic()) + _PATIENCE, patient=True)
         for call in calls:
+            if isinstance(call.reply, protocol.Newest):
+                self._news.take(call.peer, call.reply)
             # One that has lapsed stays so, until its keys have been sent again.
             if call.reply is not None and now - self._heard_at.get(call.peer, now) <= LINGER:
                 self._heard_at[call.peer] = now
@@ -183,7 +198,9 @@ class Publisher:
             self._added.extend([entry for entry, was, now in moves if was is not now])
             time.sleep(0)
 
-    def _send(self, ring: Ring, added: list[Entry], removed: list[Entry]) -> list[Entry]:
+    def _send(
+        self, ring: Ring, added: list[Entry], removed: list[Entry], news: dict[Peer, protocol.Since]
+    ) -> list[Entry]:
         owners = ring.owners([entry.bucket for entry in added + removed])
         batches: dict[Peer, protocol.Publish] = defaultdict(
             lambda: protocol.Publish(self._job, [], [])
@@ -192,6 +209,8 @@ class Publisher:
             batches[owner].added.append(self._sealed(entry))
         for entry, owner in zip(removed, owners[len(added) :], strict=True):
             batches[owner].removed.append((entry.table, entry.id))
+        for owner, since in news.items():
+            batches[owner].since = since
         unheard = self._exchange([Call(peer, batch) for peer, batch in batches.items()])
         return [entry for entry, owner in zip(added, owners, strict=False) if owner in unheard]
 

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from nearhit.cache.local.entry import DEADLINE, Entry
+from nearhit.cache.local.entry import Entry
 from nearhit.cache.local.index import MAX_LIMIT, within
 from nearhit.cache.remote.mirrors import Mirrors
 from nearhit.cache.remote.shard_ring import Ring, ShardRing
@@ -38,15 +38,13 @@ class Lookups:
 
 
 class Wait(NamedTuple):
-    """The longest round trip that a lookup waits for, and whether it tries unmeasured shards."""
+    """The longest round trip that a lookup waits for, and whether it may wait for a new link."""
 
     seconds: float
-    guess: bool
+    may_connect: bool
 
     def bears(self, peer: Peer) -> bool:
-        """Several hops take most of a deadline, so relays are not tried on a guess within one."""
-        guess = self.guess and (peer.way is None or self.seconds > DEADLINE)
-        return peer.round_trip.within(self.seconds, guess)
+        return peer.answers_within(self.seconds, self.may_connect)
 
 
 class Search:

@@ -26,7 +26,6 @@ _COUNTERS = {
 }
 _GAUGES = {
     "connections": "Open connections",
-    "neighbours": "Cache processes to which this one has a link for relaying",
     "subscriptions": "Scopes being mirrored to clients",
     "index_bytes": "Memory of this shard",
     "limit_bytes": "The node's cache memory",

@@ -18,7 +18,6 @@ from nearhit.cache.local.entry import Entry
 from nearhit.cache.remote.background import give_way_on_one_core
 from nearhit.cache.remote.transport import protocol
 from nearhit.cache.server.quotas import Tenants
-from nearhit.cache.server.relay import Frame, Relay
 from nearhit.cache.server.scheduler import FairScheduler
 from nearhit.cache.server.shard import Shard, Topic
 from nearhit.cluster import limits
@@ -28,6 +27,7 @@ from nearhit.wire.stream import FrameProtocol
 
 _KEYS_A_STEP = 16
 _ENTRIES_A_STEP = 64
+_STEPS_A_HAND_OVER = 64
 _MOST_KEY_BYTES = 16 << 20
 _BACKLOG = 8 << 20  # unsent bytes at which a subscriber is dropped
 _SWEEP = 1.0
@@ -48,7 +48,6 @@ class CacheService:
         self.scheduler = FairScheduler()
         self.shard = Shard(memory // 2, self._note_removal)
         self.tenants = Tenants()
-        self.relay = Relay(secret, self._answer_frame)
         self.subscribers: dict[Topic, set[ClientSession]] = {}
         self.subscriptions = 0
         self._changes: dict[Topic, protocol.Changes] = defaultdict(lambda: protocol.Changes([], []))
@@ -73,8 +72,7 @@ class CacheService:
         self.tenants.sweep(self.arena_budget)
         self._push_changes()
 
-    def answer(self, request: protocol.Routable, payload: memoryview, reply: _Reply) -> None:
-        self.totals["requests"] += 1
+    def answer(self, request: protocol.Request, payload: memoryview, reply: _Reply) -> None:
         match request:
             case protocol.Query(job, patience, _, probes, radii):
                 if not probes or len(radii) != len(probes) or len(payload) % (4 * len(probes)):
@@ -85,6 +83,8 @@ class CacheService:
                 self.scheduler.submit(job, self._fetch(request, time.monotonic() + patience, reply))
             case protocol.Publish(job):
                 self.scheduler.submit((job, "background"), self._publish(request, reply))
+            case protocol.HandOver(job):
+                self.scheduler.submit((job, "background"), self._hand_over(request, reply))
             case protocol.Ping():
                 reply(protocol.Done())
 
@@ -122,19 +122,11 @@ class CacheService:
             **{f"client_{name}": count for name, count in self.tenants.counters.items()},
             "keys_evicted": self.shard.evicted,
             "subscriptions": self.subscriptions,
-            "neighbours": len(self.relay.neighbours),
             "index_bytes": self.shard.used,
             "limit_bytes": self.memory,
         }
         by_job = {"keys": self.shard.keys_by_job(), "arena_bytes": self.tenants.bytes_by_job()}
         return Snapshot(totals, by_job).text()
-
-    def _answer_frame(self, frame: memoryview, answered: Callable[[Frame], None]) -> None:
-        def reply(header: protocol.Reply, *views: memoryview) -> None:
-            answered([memoryview(frames.encode_head(header, sum(map(len, views)))), *views])
-
-        request, payload = protocol.unpack(frame, protocol.Routable)
-        self.answer(request, payload, reply)
 
     def _shed_if_past(self, deadline: float, reply: _Reply) -> bool:
         if late := time.monotonic() > deadline:
@@ -179,8 +171,27 @@ class CacheService:
     def _publish(self, request: protocol.Publish, reply: _Reply) -> Iterator[None]:
         self.publish(request)
         self.keep_sweeping()
-        reply(protocol.Done(self.life))
+        if request.since is None:
+            reply(protocol.Done(self.life))
+        else:
+            entries, cursor = self.shard.newest(request.job, request.since)
+            try:
+                reply(protocol.Newest(self.life, entries, cursor))
+            except ValueError:  # too large for a frame
+                reply(protocol.Newest(self.life, [], cursor))
         yield from ()
+
+    def _hand_over(self, request: protocol.HandOver, reply: _Reply) -> Iterator[None]:
+        strays = protocol.Changes([], [])
+        for _ in range(_STEPS_A_HAND_OVER):
+            more = self.shard.pop_strays(request.job, request.arcs)
+            strays.added += more or []
+            strays.complete = more is None
+            if strays.complete or len(strays.added) > protocol.MOST_KEYS // 2:
+                break
+            yield
+        self._push_changes()
+        reply(strays)
 
     def _sweep(self) -> Iterator[None]:
         self._sweeping = False
@@ -188,8 +199,7 @@ class CacheService:
         while self.shard.expire(_ENTRIES_A_STEP):
             yield
         self._push_changes()
-        self.relay.tend()
-        if self.tenants or self.shard.used or self.relay.neighbours:
+        if self.tenants or self.shard.used:
             self.keep_sweeping()
 
     def _note_removal(self, job: str, entry: Entry) -> None:
@@ -239,12 +249,9 @@ class ClientSession(FrameProtocol):
         if self._busy:
             raise WireError("a request came before the last one was answered")
         service = self._service
-        self._busy = not isinstance(header, protocol.Relay)  # a neighbour sends many at once
-        self._totals["requests"] += not isinstance(header, protocol.Routable)
+        self._busy = True
+        self._totals["requests"] += 1
         match header:
-            case protocol.Relay():
-                service.relay.pass_on(header, payload, self.send)
-                service.keep_sweeping()
             case protocol.Subscribe(job):
                 service.scheduler.submit((job, "background"), self._subscribe(header))
             case protocol.Report():

@@ -1,18 +1,25 @@
 """One shard of the index: the keys of some buckets of every job, within a memory limit."""
 
 import time
-from collections.abc import Callable, Iterable
+from bisect import bisect_left
+from collections.abc import Callable, Iterable, Iterator
 
 from nearhit.cache.local.entry import Entry
 from nearhit.cache.local.index import Index
-from nearhit.cache.remote.transport.protocol import LINGER, RENEWAL
+from nearhit.cache.local.stripes import position_of
+from nearhit.cache.remote.transport.protocol import LINGER, RENEWAL, Since
 
 Topic = tuple[str, bytes]
 """A job and one of its scopes."""
 
 _IDLE_JOB = LINGER + RENEWAL
 _TABLE = 2048  # bytes that a partitioned scope's own table takes
+_STEP = 128  # keys that a search for strays looks at in one go
 _EMPTY = Index()
+
+
+def _is_stray(entry: Entry, arcs: list[int]) -> bool:
+    return bisect_left(arcs, position_of(entry.bucket)) % 2 == 0
 
 
 class _Job:
@@ -22,6 +29,14 @@ class _Job:
         self.tables: dict[bytes, Index] = {}
         self.used = 0
         self.active_at = time.monotonic()
+        self.arcs: list[int] | None = None  # of the ring, as a client last gave them
+        self.unchecked: Iterator[list[Entry]] = iter(())  # against those
+
+    def in_steps(self) -> Iterator[list[Entry]]:
+        for table in list(self.tables.values()):
+            for oldest in table.items(None, 1):
+                for start in range(oldest.order, table.cursor, _STEP):
+                    yield table.arrived(start, start + _STEP)
 
 
 class Shard:
@@ -45,11 +60,36 @@ class Shard:
         for entry in entries:
             if (table := state.tables.get(entry.table)) is None:
                 table = state.tables[entry.table] = Index()
+            if state.arcs is not None and _is_stray(entry, state.arcs):
+                state.arcs = None
             if table.add(entry):
                 size = entry.overhead + _TABLE * (bool(entry.table) and len(table) == 1)
                 state.used += size
                 self.used += size
         self.resize(self.limit)
+
+    def newest(self, job: str, since: Since) -> tuple[list[Entry], int]:
+        """Of the copies that many clients have stored of one result, only the last is given."""
+        table = self.table(job, b"")
+        entries = table.arrived(max(since.cursor, table.cursor - 2 * since.most), table.cursor)
+        distinct = {e.sums: e for e in entries if e.sums and e.holder.arena != since.arena}
+        return list(distinct.values())[-since.most :], table.cursor
+
+    def pop_strays(self, job: str, arcs: list[int]) -> list[Entry] | None:
+        """Remove those of the next few keys that lie outside the arcs. None if all have been seen.
+
+        Clients that give the same arcs share one pass over the keys.
+        """
+        if (state := self._jobs.get(job)) is None:
+            return None
+        if state.arcs != arcs:
+            state.arcs, state.unchecked = arcs, state.in_steps()
+        if (entries := next(state.unchecked, None)) is None:
+            return None
+        strays = [entry for entry in entries if _is_stray(entry, arcs)]
+        for entry in strays:
+            self.remove(job, entry.table, entry.id)
+        return strays
 
     def resize(self, limit: int) -> None:
         self.limit = limit

@@ -297,7 +297,8 @@ class Driver:
         else:
             if admission.told:
                 handover.take(place, x, iteration, now, deadline)
-            searching = self._context.store.in_cluster and not handover.active
+            store = self._context.store
+            searching = store.in_cluster and not handover.active
             offer = offers.find(place, x, deadline, "paying" if searching else "local")
             with self._lock:
                 miss = self._judge.decide(place, x, offer)
@@ -306,6 +307,9 @@ class Driver:
                     self.warn("less is reused, since %s", doubt)
             reuse = miss.decision and miss.decision.reuse
             stored = offers.read(x, offer, deadline, copy) if reuse else None
+            if stored is not None and searching and not store.owns(offer.entries[0]):
+                offer = offer._replace(entries=list(map(store.own_copy, offer.entries)))
+                self.keeper.borrow(place, offer.entries[0])
             with self._lock:
                 answer = self._remember(
                     place, x.scope, x.encoded, None if stored is None else offer
@@ -314,8 +318,6 @@ class Driver:
                 if miss.is_audit:
                     miss.offer = offers.for_audit(x, offer, deadline)
                 return miss
-            if searching and not self._context.store.owns(offer.entries[0]):
-                self.keeper.borrow(place, offer.entries[0])
             handover.leave(place, x)
         used = offer.used
         return Hit(stored, offer.described[0].form, deadline, place, used, answer)

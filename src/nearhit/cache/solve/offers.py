@@ -42,7 +42,7 @@ class Offers:
     def __init__(self, entries: OperatorEntries) -> None:
         self._entries, self._store, declared = entries, entries.context.store, entries.declared
         self._per_location = declared.per_location
-        self._blends = declared.gated
+        self._blends, self._checked = declared.gated, declared.checked
         several = declared.linear and declared.checked
         self.depth = max(declared.gates.depth, CAUTIOUS.depth) if several else 1
         """The most entries in an offer."""
@@ -117,12 +117,15 @@ class Offers:
         if handed:
             own += store.reachable(handed, deadline, usage)
         entries = within(own, key, radius, self.depth) if own else []
-        asking = not place.streak or (reach != "local" and usage.searches.balance > 0)
-        if not self._per_location or (asking and not entries):
+        key_bytes = key.tobytes()
+        if not self._per_location or not (entries or (place.streak and reach == "local")):
             entries = store.find(x.scope, key, radius, self.depth, deadline, usage, reach)
+        elif self._checked and reach != "local" and all(e.key_bytes != key_bytes for e in entries):
+            # Another client may have had this very input, and no gate refuses that result.
+            entries = store.find(x.scope, key, 0.0, 1, deadline, usage, reach) or entries
         if not entries:
             return Offer([], [], _NO_FIT._replace(norm=_length(key)), False)
-        described, key_bytes = [read_metadata(entry.metadata) for entry in entries], key.tobytes()
+        described = [read_metadata(entry.metadata) for entry in entries]
         for entry, metadata in zip(entries, described, strict=True):
             if exact or (entry.key_bytes == key_bytes and _is_input_of(x, metadata)):
                 return Offer([entry], [metadata], EXACT_FIT._replace(norm=_length(key)), True)

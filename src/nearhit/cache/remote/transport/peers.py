@@ -3,22 +3,20 @@
 A process that lets a request run past its deadline gets no other until it has answered that one,
 so a paused or vanished process costs each client one deadline in all. One that answers, but late
 again and again, is left alone for longer each time.
-
-In a large cluster a client has links to one process only, its gateway, which relays the rest.
 """
 
 import threading
 import time
-from collections import defaultdict, deque
-from collections.abc import Callable, Sequence
-from contextlib import suppress
+from collections.abc import Sequence
 from dataclasses import dataclass
+from functools import partial
 
 from nearhit.cache.remote.transport import link as links
 from nearhit.cache.remote.transport import protocol
 from nearhit.cache.remote.transport.addresses import Addresses
 from nearhit.cache.remote.transport.link import Link, Sinks
-from nearhit.wire import Address, Buffer, WireError, frames
+from nearhit.cache.remote.transport.pool import LinkPool
+from nearhit.wire import Address, Buffer
 
 _FORGIVEN = 3  # late answers in a row before a pause
 _FIRST_PAUSE, _LONGEST_PAUSE = 0.02, 4.0
@@ -28,8 +26,8 @@ _SPIN = 0.0004
 _SPARE_LINKS = 4
 _WORTH_DRAINING = 1 << 20
 _RISE = 0.1
-_CONNECTING = 3  # round trips that a first request takes
-_RELAYS_SHARE = 0.8  # of the time left, so that the gateway answers with what it has
+_CONNECTING = 4  # round trips that a link's first request takes
+_FIRST_WAIT = 2  # times the usual, that a lookup waits for such a request
 
 
 class RoundTrip:
@@ -49,49 +47,66 @@ class RoundTrip:
         elif not patient:
             self.seconds += _RISE * (seconds - self.seconds)
 
-    def within(self, seconds: float, guess: bool = True) -> bool:
-        """Without `guess`, one that has yet to be measured is too long."""
-        expected = self.seconds or (_CONNECTING * self.like.seconds if self.like else 0.0)
-        short = expected <= seconds and (guess or self.seconds > 0)
+    def within(self, seconds: float) -> bool:
+        short = (self.seconds or (self.like.seconds if self.like else 0.0)) <= seconds
         self.doubted |= not short
         return short
 
     def failed_to_connect(self, seconds: float) -> None:
-        """Others like it are then not tried until something has been measured."""
-        if self.like is not None:
-            self.like.seconds = self.like.seconds or seconds
+        """After a few of these, no lookup connects to others like it until one is measured."""
+        if self.like is not None and seconds > self.like.seconds:
+            self.like.record(seconds, patient=False)
 
 
 class Peer:
     """One life of a node's cache process. Thread-safe; connects when first used."""
 
-    def __init__(self, name: str, address: Address, addresses: Addresses, secret: bytes) -> None:
+    def __init__(
+        self, name: str, address: Address, addresses: Addresses, secret: bytes, pool: LinkPool
+    ) -> None:
         self.name = name
         self.silent_since: float | None = None
         self.used_at = 0.0
         self.requests = self.connections = 0
         self.address = address
         self.round_trip = RoundTrip()
-        self.way: Way | None = None  # None if it is reached directly
-        self.has_restarted = False  # so a process that knows nothing answers in its place
-        self._life = 0
+        self._lives: set[int] = set()  # that have answered
         self._addresses = addresses
         self._secret = secret
         self._lock = threading.Lock()
         self._idle: list[Link] = []
-        self._posted: deque[Link] = deque()  # whose answers nobody waits for
+        self._posted: set[Link] = set()  # whose answers nobody waits for
+        self._pool = pool
         self._overdue: Link | None = None
         self._retry_at = self._paused_until = 0.0
         self._late_in_a_row = 0
         self._closed = False
 
+    @property
+    def has_restarted(self) -> bool:
+        """Whether a process that knows nothing answers in its place."""
+        return len(self._lives) > 1
+
     def ready(self, patient: bool = False) -> bool:
         """Whether a request is worth sending. A patient one can bear a slow answer."""
-        if (way := self.way) is not None:
-            return way.gateway.ready(patient) and time.monotonic() >= way.blocked_until
         if self.silent_since is not None:
             self.tend()
         return self.silent_since is None and (patient or time.monotonic() >= self._paused_until)
+
+    def answers_within(self, seconds: float, may_connect: bool = True) -> bool:
+        """Whether a small request is expected to take no longer.
+
+        If only a link is lacking, one is opened without waiting, for the next time.
+        """
+        if not self.round_trip.within(seconds):
+            return False
+        self._pool.advance()
+        first = seconds * _FIRST_WAIT / _CONNECTING
+        if self._idle or (may_connect and self.round_trip.within(first)):
+            return True
+        if not self._posted:
+            self.post(Call(self, protocol.Ping()))
+        return False
 
     def connect(self, deadline: float) -> Link:
         host, port = self.address
@@ -102,25 +117,24 @@ class Peer:
     def borrow(self, deadline: float) -> Link:
         self.used_at = time.monotonic()
         self.requests += 1
-        if self._posted:
-            self._collect()
-        try:
-            return self._idle.pop()
-        except IndexError:
-            return self.connect(deadline)
+        self._pool.advance()
+        return self._pool.take(self._idle) or self.connect(deadline)
 
-    def post(self, request: protocol.Request, payload: Buffer) -> None:
-        """Send a request if that takes no waiting, and discard its answer when that comes."""
-        self._collect()
-        if len(self._posted) < _SPARE_LINKS and self.ready():
-            link = None
-            try:
-                link = self.borrow(0)
-                link.send(request, payload)
-                self._posted.append(link)
-            except OSError:
-                if link is not None:
-                    link.close()
+    def post(self, call: "Call") -> bool:
+        """Send a call if that takes no waiting. Its reply is set if that comes, some time later."""
+        self._pool.advance()
+        if len(self._posted) >= _SPARE_LINKS or not (self._pool.can_post and self.ready()):
+            return False
+        link = None
+        try:
+            link = self.borrow(0)
+            link.send(call.request, call.payload)
+        except OSError:
+            _broke(call, link)
+            return False
+        self._posted.add(link)
+        self._pool.follow(link, partial(self._end_post, call, link))
+        return True
 
     def answered(self, link: Link, patient: bool) -> None:
         if not patient:
@@ -128,9 +142,8 @@ class Peer:
         self._keep(link)
 
     def note_life(self, life: int) -> None:
-        with self._lock:
-            self._life = self._life or life
-            self.has_restarted |= life not in (0, self._life)
+        if life:
+            self._lives.add(life)
 
     def failed(self, link: Link | None) -> None:
         """A request ran out of time on `link`, or broke it."""
@@ -174,9 +187,8 @@ class Peer:
 
     def hang_up(self) -> None:
         """Close the links that are idle."""
-        with suppress(IndexError):
-            while True:
-                (self._idle or self._posted).pop().close()
+        while link := self._pool.take(self._idle):
+            link.close()
 
     def close(self) -> None:
         with self._lock:
@@ -184,37 +196,28 @@ class Peer:
             self._retry_at = float("inf")
             self._drop_links()
 
-    def _collect(self) -> None:
-        """Take back the posted links that have been answered."""
-        with suppress(IndexError):  # another thread is at it too
-            for _ in range(len(self._posted)):
-                link = self._posted.popleft()
-                try:
-                    (self._posted.append if link.advance() is None else self._keep)(link)
-                except OSError:
-                    link.close()
+    def _end_post(self, call: "Call", link: Link, reply: protocol.Reply | None) -> None:
+        self._posted.discard(link)
+        call.reply = reply
+        if isinstance(reply, protocol.Done):
+            self.note_life(reply.life)
+        if reply is None:
+            link.close()
+            self.silent_since = self.silent_since or time.monotonic()
+        else:
+            self._keep(link)
 
     def _keep(self, link: Link) -> None:
-        self._idle.append(link)
-        if self._closed or len(self._idle) > _SPARE_LINKS:
-            with suppress(IndexError):
-                self._idle.pop().close()
+        self._pool.keep(link, self._idle)
+        is_spare = self._closed or len(self._idle) > _SPARE_LINKS
+        if is_spare and (spare := self._pool.take(self._idle)):
+            spare.close()
 
     def _drop_links(self) -> None:
         self.hang_up()
         if self._overdue is not None:
             self._overdue.close()
             self._overdue = None
-
-
-@dataclass(slots=True)
-class Way:
-    """How a peer is reached through a gateway. `route` gives the hops for each attempt."""
-
-    gateway: Peer
-    route: Callable[[int], list[Address]]
-    failures: int = 0
-    blocked_until: float = 0.0
 
 
 @dataclass(slots=True)
@@ -234,17 +237,7 @@ class Call:
 
 def exchange(calls: Sequence[Call], deadline: float, *, patient: bool = False) -> None:
     """Make all calls at once, and return when they have been answered or at the deadline."""
-    direct: list[Call] = []
-    relayed: dict[Peer, list[tuple[Call, Way]]] = defaultdict(list)
-    for call in calls:
-        if (way := call.peer.way) is None or not isinstance(call.request, protocol.Routable):
-            direct.append(call)
-        elif call.peer.ready(patient):
-            relayed[way.gateway].append((call, way))
-    bundles = [_Bundle(gateway, some, deadline) for gateway, some in relayed.items()]
-    _exchange(direct + [bundle.call for bundle in bundles], deadline, patient)
-    for bundle in bundles:
-        bundle.hand_out(patient)
+    _exchange(calls, deadline, patient)
     for call in calls:
         if isinstance(call.reply, protocol.Done | protocol.Quota):
             call.peer.note_life(call.reply.life)
@@ -252,58 +245,8 @@ def exchange(calls: Sequence[Call], deadline: float, *, patient: bool = False) -
             trip = call.peer.round_trip
             if call.reply is not None:
                 trip.record(call.seconds, patient)
-            elif 2 * call.seconds > trip.seconds:  # a relay's prompt refusal is no short trip
+            elif 2 * call.seconds > trip.seconds:
                 trip.record(2 * call.seconds, patient)
-
-
-def post(call: Call) -> None:
-    """Send a call, and go on without its answer. It may be lost."""
-    if (way := call.peer.way) is not None:
-        call = _Bundle(way.gateway, [(call, way)], time.monotonic() + _RETRY / 12).call
-    call.peer.post(call.request, call.payload)
-
-
-class _Bundle:
-    """Calls that travel to a gateway as one."""
-
-    def __init__(self, gateway: Peer, calls: list[tuple[Call, Way]], deadline: float) -> None:
-        self._calls = calls
-        self._replies = memoryview(bytearray())
-        requests = []
-        for call, _ in calls:
-            views = frames.byte_views([call.payload])
-            head = frames.encode_head(call.request, sum(map(len, views)))
-            requests.append(b"".join([head, *views]))
-        routes = [way.route(way.failures) for _, way in calls]
-        patience = _RELAYS_SHARE * max(deadline - time.monotonic(), 0)
-        request = protocol.Relay(patience, routes, list(map(len, requests)))
-        self.call = Call(gateway, request, b"".join(requests), self._sinks)
-
-    def hand_out(self, patient: bool) -> None:
-        reply, rest = self.call.reply, self._replies
-        whole = isinstance(reply, protocol.Relayed) and self.call.received == len(rest)
-        sizes = reply.sizes if whole and isinstance(reply, protocol.Relayed) else []
-        for call, _ in self._calls:
-            call.seconds = self.call.seconds
-        for (call, way), size in zip(self._calls, sizes, strict=False):
-            frame, rest = rest[:size], rest[size:]
-            try:
-                header, payload = protocol.unpack(frame, protocol.Reply)
-            except WireError:
-                if patient:  # some node on the way is silent, so the next attempt goes round it
-                    way.failures += 1
-                    way.blocked_until = time.monotonic() + _RETRY / 12
-                continue
-            sinks = call.sinks(header) if call.sinks else []
-            if sum(map(len, sinks)) == len(payload):
-                call.reply, call.received = header, len(payload)
-                for sink in sinks:
-                    sink[:], payload = payload[: len(sink)], payload[len(sink) :]
-
-    def _sinks(self, reply: protocol.Reply) -> list[memoryview]:
-        if isinstance(reply, protocol.Relayed):
-            self._replies = memoryview(bytearray(sum(reply.sizes)))
-        return [self._replies]
 
 
 def _exchange(calls: Sequence[Call], deadline: float, patient: bool) -> None:

@@ -1,12 +1,11 @@
 """The messages between clients and cache processes. A client has one request on a link."""
 
-from typing import Annotated, Any
+from typing import Annotated
 
 import msgspec
 
 from nearhit.cache.local.entry import EXTENT, Entry, Holder
 from nearhit.cache.local.index import MAX_LIMIT
-from nearhit.wire import Address, WireError, frames
 
 MOST_KEYS = 256
 """The most keys in one query, entries in one change, or payloads in one fetch."""
@@ -35,14 +34,6 @@ def end_of(entry: Entry) -> int:
     return max(map(sum, EXTENT.iter_unpack(entry.extents)), default=0)
 
 
-def unpack(frame: memoryview, kind: Any) -> tuple[Any, memoryview]:
-    """The header and the payload of a whole frame that was relayed."""
-    if len(frame) < frames.PREFIX.size:
-        raise WireError("a relayed frame is cut short")
-    middle = frames.PREFIX.size + frames.decode_prefix(frame)[0]
-    return frames.decode_header(frame[frames.PREFIX.size : middle], kind), frame[middle:]
-
-
 class Message(msgspec.Struct, array_like=True, tag=True):
     """A request or a reply, tagged with its class's name."""
 
@@ -62,6 +53,14 @@ class Query(Message):
     limit: Annotated[int, msgspec.Meta(ge=1, le=MAX_LIMIT)]
 
 
+class Since(msgspec.Struct, array_like=True):
+    """Asks for the `most` newest entries from `cursor` on, other than those of `arena`."""
+
+    cursor: _Size
+    most: Annotated[int, msgspec.Meta(ge=1, le=MOST_KEYS)]
+    arena: int
+
+
 class Publish(Message):
     """Adds entries to a shard, and removes others."""
 
@@ -69,6 +68,15 @@ class Publish(Message):
     added: Annotated[list[Entry], _Batch]
     removed: Annotated[list[tuple[bytes, int]], _Batch]
     """Each is a partitioned scope, or nothing, and an entry's id."""
+    since: Since | None = None
+
+
+class HandOver(Message):
+    """Takes from a shard some of the job's entries that lie outside its arcs of the ring."""
+
+    job: str
+    arcs: list[int]
+    """Ascending positions. Each arc begins just after one, and ends at the next."""
 
 
 class Subscribe(Message):
@@ -127,20 +135,18 @@ class Claim(Message):
     whole: _Size
 
 
-class Relay(Message):
-    """Its payload is whole requests, each for the last node of its route, or else for this one."""
-
-    patience: Annotated[float, msgspec.Meta(ge=0, le=3600)]
-    routes: list[list[Address]]
-    sizes: list[_Size]
-    number: int = 0
-
-
 class Done(Message):
     """The request was carried out."""
 
     life: int = 0
     """In answer to `Publish`, a number of this cache process's own."""
+
+
+class Newest(Done):
+    """Answers a `Publish` that has a `Since`. Oldest first; the next begins at `cursor`."""
+
+    entries: list[Entry] = msgspec.field(default_factory=list)
+    cursor: _Size = 0
 
 
 class Shed(Message):
@@ -159,7 +165,7 @@ class Changes(Message):
     added: list[Entry]
     removed: list[int]
     complete: bool = False
-    """Set on the last part of what the scope held at first."""
+    """Set on the last part of what the scope held at first, or of the answers to `HandOver`."""
 
 
 class Payloads(Message):
@@ -182,13 +188,5 @@ class Quota(Message):
     """As in `Done`."""
 
 
-class Relayed(Message):
-    """Its payload is the whole replies to a `Relay`. One that did not come in time has size 0."""
-
-    number: int
-    sizes: list[_Size]
-
-
-Routable = Ping | Query | Publish | Fetch
-Request = Routable | Subscribe | Report | Listing | Inherit | Claim | Relay
-Reply = Done | Shed | Found | Changes | Payloads | Quota | Relayed
+Request = Ping | Query | Publish | HandOver | Fetch | Subscribe | Report | Listing | Inherit | Claim
+Reply = Done | Newest | Shed | Found | Changes | Payloads | Quota
