@@ -176,6 +176,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [nfs-visibility](nfs-visibility.md) | How to see another machine's new files on NFS |  |
 | [one-small-transport](one-small-transport.md) | Timeouts in the kernel, and a handshake of one round trip |  |
 | [other-pythons-and-compilers](other-pythons-and-compilers.md) | Build with older GCC, clang and conda-forge's Python |  |
+| [two-level-exchange](two-level-exchange.md) | A large team exchanges its planes through relays, in about √N groups |  |
 | [which-tasks-work-together](which-tasks-work-together.md) | A roll call finds the tasks that run one command |  |
 
 ## The code and its tests

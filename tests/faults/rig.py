@@ -53,6 +53,7 @@ class Rig(ExitStack):
         self._environment = recorder.environment(folder / "history") | {
             recorder.RIG: str(folder),
             "NEARHIT_SECRET": os.urandom(16).hex(),
+            "NEARHIT_EXCHANGE_GROUPS": "2" if scenario.relays else "",
             "NEARHIT_SOCKETS_ONLY": "1" if scenario.sockets else "",
             "OPENBLAS_NUM_THREADS": "1",
         }

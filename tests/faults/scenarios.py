@@ -40,6 +40,8 @@ class Scenario:
     sockets: bool = False
     groups: bool = False
     """Planes are stacked, and pass through the socket exchange in several groups."""
+    relays: bool = False
+    """Over sockets, planes are exchanged in two levels, as on a large team."""
     memory: str | None = None
     offload: str | None = None
     """With `memory`, what goes to disk though it would fit: `volumes`, or `planes` as well."""
@@ -164,10 +166,22 @@ RACKS = [
     (("lose_every_holder", "return"), {"nodes": 5}),
     (("lose_every_holder", "for good"), {"nodes": 4}),
 ]
-RUNS = 445
+
+RELAYS_FROM = 445
+RELAYS = [
+    *((fault, {}) for fault in _FOR_ANY_JOB),
+    *((fault, {}) for fault in _both(("drain",), ("drop_straggler",))),
+    (("kill_in_exchange",), {"cached": False, "groups": True}),
+    (("kill_in_exchange",), {"cached": True}),
+    (("kill", "node", "member"), {"memory": "1G", "offload": "planes"}),
+    (("silent_link",), {"venue": "machines"}),
+]
+RUNS = RELAYS_FROM + 2 * len(RELAYS)
 
 
 def scenario(seed):
+    if seed >= RELAYS_FROM:
+        return _relays(seed)
     if seed >= RACKS_FROM:
         return _racks(seed)
     if seed >= CHANGES_FROM:
@@ -184,6 +198,20 @@ def scenario(seed):
 def _save_every(chance, default=False):
     chance.random()  # unused, but without this draw every seed would stand for another scenario
     return None if default else chance.randint(1, 4)
+
+
+def _relays(seed):
+    chance, (first, kind) = random.Random(seed), RELAYS[(seed - RELAYS_FROM) % len(RELAYS)]
+    return Scenario(
+        (first, chance.choice(_both(("kill", "worker"), ("pause", "node")))),
+        seed,
+        nodes=chance.randint(4, 6),
+        sockets=True,
+        relays=True,
+        save_every=chance.randint(1, 4),
+        clients=0,
+        **{"cached": chance.random() < 0.5} | kind,
+    )
 
 
 def _racks(seed):

@@ -77,6 +77,9 @@ SHORT = {
     "crash with planes streaming": Scenario(
         (("kill_in_exchange",),), sockets=True, cached=True, clients=0
     ),
+    "crash with planes at relays": Scenario(
+        (("kill_in_exchange",),), nodes=5, sockets=True, relays=True, cached=True, clients=0
+    ),
     "stuck worker": Scenario((("stick_in_epoch",),), clients=0),
     "quiet failures": Scenario(
         (("lose_error", "thread", "member"), ("lose_scratch_disk", "leader")), clients=0

@@ -2,7 +2,8 @@
 
 import numpy as np
 
-from nearhit.team.trip import ANSWER, Trip
+from nearhit.team.routes import Arrivals
+from nearhit.team.trip import Trip
 
 
 class HeldTrip(Trip):
@@ -10,17 +11,16 @@ class HeldTrip(Trip):
 
     slow = 1
 
-    def __init__(self, mesh, *arguments):
-        super().__init__(mesh, *arguments)
-        layers = self._layers.get(self.slow, []) if mesh.rank != self.slow else []
+    def __init__(self, mesh, pool, lateness, owners, *arguments):
+        super().__init__(mesh, pool, lateness, owners, *arguments)
+        layers = np.flatnonzero(owners == self.slow).tolist() if mesh.rank != self.slow else []
         self.held = dict.fromkeys(layers)  # each layer's message, once it has come
 
-    def take(self, peer, kind, number, message):
+    def _keep(self, arrivals):
         with self._changed:
-            if kind == ANSWER and number in self.held:
-                self.held[number] = message
-                return
-        super().take(peer, kind, number, message)
+            self.held |= {layer: piece for layer, piece in arrivals.answers if layer in self.held}
+            free = [(layer, piece) for layer, piece in arrivals.answers if layer not in self.held]
+        super()._keep(Arrivals(arrivals.rows, free))
 
     def wait(self, enough=np.all):
         here = np.ones_like(self.arrived)
@@ -39,4 +39,4 @@ class HeldTrip(Trip):
         with self._changed:
             message = self.held.pop(layer)
         if message is not None:
-            self.take(self.slow, ANSWER, layer, message)
+            self._keep(Arrivals(answers=[(layer, message)]))

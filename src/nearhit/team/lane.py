@@ -10,14 +10,14 @@ import numpy as np
 
 from nearhit.team.links import Inbox, Landing, Outbox, Poller, Tag
 from nearhit.wire.frames import byte_views
-from nearhit.wire.seal import Seal
+from nearhit.wire.handshake import Handshake
 
 Handler = Callable[[int, Tag, np.ndarray], None]
 _NOTHING = np.empty(0, np.uint8)
 
 
 class Lane:
-    """Its first message for a peer calls `dial(peer)`, which must in time connect its outbox.
+    """Its first message for a peer calls `dial(peer)`, which must in time lead to `connect`.
 
     `lost(peer, error)` hears of a connection that has ended, and `failed` of any other error.
     """
@@ -31,6 +31,9 @@ class Lane:
     ) -> None:
         self.outboxes: dict[int, Outbox] = {}
         self.inboxes: dict[int, Inbox] = {}
+        self.is_two_way = False
+        """Whether a peer that has called is answered on its own connection. Alike on all nodes."""
+        self._dialled: set[int] = set()
         self._dial, self._lost, self._poller = dial, lost, Poller(name, failed)
         self._lock, self._delivering = threading.Lock(), threading.RLock()
         self._error: Callable[[], Exception] | None = None
@@ -39,12 +42,22 @@ class Lane:
         self._expected: dict[tuple[int, Tag], Sequence[np.ndarray]] = {}
         self._handlers: dict[str, Handler] = {}
 
-    def accept(self, peer: int, sock: socket.socket, seal: Seal) -> None:
-        land, lost = partial(self._land, peer), partial(self._lost, peer)
-        self.inboxes[peer] = Inbox(sock, seal, self._poller, land, lost)
+    def connect(self, peer: int, sock: socket.socket, seals: Handshake) -> None:
+        """Take over a connection that this node has made."""
+        self.outboxes[peer].connect(sock, seals.sending)
+        if self.is_two_way:
+            self._listen(peer, sock, seals)
+
+    def accept(self, peer: int, sock: socket.socket, seals: Handshake) -> None:
+        """Take over a connection that the peer has made."""
+        if self.is_two_way:
+            outbox = self.open_outbox(peer, dial=False)
+            if peer not in self._dialled:
+                outbox.connect(sock, seals.sending)
+        self._listen(peer, sock, seals)
 
     def post(self, peer: int, tag: Tag, *payload: np.ndarray) -> Future[None]:
-        return (self.outboxes.get(peer) or self._new_outbox(peer)).post(tag, payload)
+        return (self.outboxes.get(peer) or self.open_outbox(peer)).post(tag, payload)
 
     def expect(self, peer: int, tag: Tag, into: Sequence[np.ndarray]) -> None:
         with self._lock:
@@ -93,16 +106,22 @@ class Lane:
             outbox.close(error)
         self._poller.close()
 
-    def _new_outbox(self, peer: int) -> Outbox:
+    def open_outbox(self, peer: int, dial: bool = True) -> Outbox:
+        """Unless there is one. Without `dial`, its messages wait for the peer to call."""
         with self._lock:
             if peer not in self.outboxes:
                 outbox = Outbox(self._poller, partial(self._lost, peer))
                 if self._error:
                     outbox.close(self._error)
                 self.outboxes[peer] = outbox
-                if not self._error:
+                if dial and not self._error:
+                    self._dialled.add(peer)
                     self._dial(peer)
             return self.outboxes[peer]
+
+    def _listen(self, peer: int, sock: socket.socket, seals: Handshake) -> None:
+        land, lost = partial(self._land, peer), partial(self._lost, peer)
+        self.inboxes[peer] = Inbox(sock, seals.receiving, self._poller, land, lost)
 
     def _land(self, peer: int, tag: Tag, size: int) -> Landing:
         if size and (into := self._expected.pop((peer, tag), None)):

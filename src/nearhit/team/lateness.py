@@ -13,9 +13,13 @@ import numpy as np
 
 
 class Round:
-    """One trip's rows, or its answers: `awaited` says how many are to come from each rank."""
+    """One trip's rows, or its answers: `awaited` says how many are to come from each rank.
 
-    def __init__(self, awaited: Mapping[int, int]) -> None:
+    A relay waits on behalf of several `nodes`.
+    """
+
+    def __init__(self, awaited: Mapping[int, int], nodes: int = 1) -> None:
+        self.nodes = nodes
         self.awaited = {rank: count for rank, count in awaited.items() if count}
         self._senders = len(self.awaited)
 
@@ -25,7 +29,7 @@ class Round:
 
 
 class Lateness:
-    """Thread-safe. No node's seconds grow faster than the `clock`."""
+    """Thread-safe. No node's seconds grow faster than the `clock`, for each node that waits."""
 
     def __init__(self, nodes: int, clock: Callable[[], float] = time.monotonic) -> None:
         self._clock, self._counted_until = clock, clock()
@@ -40,8 +44,8 @@ class Lateness:
             if round.awaited:
                 self._open.add(round)
 
-    def note(self, round: Round, rank: int, count: int) -> None:
-        """So many have come from `rank`, perhaps before the round was opened."""
+    def note(self, round: Round, rank: int, count: int) -> bool:
+        """So many have come from `rank`, perhaps before the round was opened. Was that all?"""
         with self._lock:
             round.awaited[rank] -= count
             if not round.awaited[rank]:
@@ -49,6 +53,7 @@ class Lateness:
                 del round.awaited[rank]
                 if not round.awaited:
                     self._open.discard(round)
+            return not round.awaited
 
     def take(self) -> np.ndarray:
         """Each rank's seconds since the last call."""
@@ -60,6 +65,7 @@ class Lateness:
     def _count(self) -> None:
         now = self._clock()
         if not any(round.awaits_most for round in self._open):
-            late = set[int]().union(*(round.awaited for round in self._open))
-            self._seconds[list(late)] += now - self._counted_until
+            rounds = sorted(self._open, key=lambda round: round.nodes)
+            late = {rank: round.nodes for round in rounds for rank in round.awaited}
+            self._seconds[list(late)] += (now - self._counted_until) * np.array([*late.values()])
         self._counted_until = now

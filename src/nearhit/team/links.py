@@ -1,4 +1,4 @@
-"""One-way connections that never block, and the thread that serves many of them.
+"""The two ends of connections that never block, and the thread that serves many of them.
 
 A message is a head of fixed size and then its bytes. So on one machine the read that ends a message
 can also fetch the next head, and no byte passes through a buffer on its way to its array. A message
@@ -14,6 +14,7 @@ from collections import deque
 from collections.abc import Callable
 from concurrent.futures import Future
 from contextlib import suppress
+from dataclasses import dataclass
 
 import numpy as np
 
@@ -37,28 +38,55 @@ _SENT: Future[None] = Future()
 _SENT.set_result(None)
 
 
+@dataclass
+class _Watched:
+    sock: socket.socket
+    reader: Callable[[], None] | None = None
+    writer: Callable[[int], None] | None = None
+    writer_events: int = 0
+
+    @property
+    def events(self) -> int:
+        return self.writer_events | (select.EPOLLIN if self.reader else 0)
+
+
 class Poller:
-    """A thread that calls a socket's handler whenever the socket is ready, until `close`.
+    """A thread that calls a socket's handlers whenever the socket is ready, until `close`.
 
     An exception of a handler goes to `failed`. The thread closes the sockets as it ends.
     """
 
     def __init__(self, name: str, failed: Callable[[Exception], None]) -> None:
         self._failed, self._epoll, self._bell = failed, select.epoll(), os.eventfd(0)
-        self._watched: dict[int, tuple[socket.socket, Callable[[int], None]]] = {}
+        self._watched: dict[int, _Watched] = {}
         self._lock, self._closed = threading.Lock(), False
         self._epoll.register(self._bell, select.EPOLLIN)
         threading.Thread(target=self._run, name=name, daemon=True).start()
 
-    def watch(self, sock: socket.socket, events: int, handler: Callable[[int], None]) -> None:
+    def watch(
+        self,
+        sock: socket.socket,
+        reader: Callable[[], None] | None = None,
+        writer: Callable[[int], None] | None = None,
+    ) -> None:
+        """A socket may get one of each. The `writer` is given the events."""
         with self._lock:
             if self._closed:
                 return sock.close()
-            self._watched[sock.fileno()] = sock, handler
-            self._epoll.register(sock, events)
+            is_new = sock.fileno() not in self._watched
+            watched = self._watched.setdefault(sock.fileno(), _Watched(sock))
+            watched.reader = reader or watched.reader
+            if writer:
+                watched.writer, watched.writer_events = writer, _WRITABLE
+            (self._epoll.register if is_new else self._epoll.modify)(sock, watched.events)
 
     def change(self, sock: socket.socket, events: int) -> None:
-        self._epoll.modify(sock, events)
+        """Set the events that its writer waits for."""
+        with self._lock:
+            if not self._closed:
+                watched = self._watched[sock.fileno()]
+                watched.writer_events = events
+                self._epoll.modify(sock, watched.events)
 
     def close(self) -> None:
         """Peers hear of it at once, even if the thread is held up in a handler."""
@@ -66,9 +94,9 @@ class Poller:
             if not self._closed:
                 self._closed = True
                 os.eventfd_write(self._bell, 1)
-                for sock, _ in self._watched.values():
+                for watched in self._watched.values():
                     with suppress(OSError):
-                        sock.shutdown(socket.SHUT_RDWR)
+                        watched.sock.shutdown(socket.SHUT_RDWR)
 
     def _run(self) -> None:
         while not self._closed:
@@ -76,12 +104,16 @@ class Poller:
                 if self._closed:
                     break
                 try:
-                    self._watched[descriptor][1](events)
+                    watched = self._watched[descriptor]
+                    if watched.reader and events != select.EPOLLOUT:
+                        watched.reader()
+                    if watched.writer and events != select.EPOLLIN:
+                        watched.writer(events & ~select.EPOLLIN)
                 except Exception as error:
                     self._failed(error)
         with self._lock:
             while self._watched:
-                self._watched.popitem()[1][0].close()
+                self._watched.popitem()[1].sock.close()
             self._epoll.close()
             os.close(self._bell)
 
@@ -114,7 +146,7 @@ class Outbox:
                 views[0] = memoryview(head + seal.mark(head, seal.digest(views[1:])))
             self._head_size = self._head_left = _HEAD.size + seal.mark_size
             self._socket, self._seal, self._unanswered_since = sock, seal, None
-            self._poller.watch(sock, _WRITABLE, self._on_ready)
+            self._poller.watch(sock, writer=self._on_ready)
 
     def post(self, tag: Tag, payload: tuple[np.ndarray, ...]) -> Future[None]:
         """Most messages go at once, and then cost no future of their own."""
@@ -235,14 +267,14 @@ class Inbox:
         self._views = [self._head]
         """The rest of the message that is arriving, and then the next head."""
         self._arriving: tuple[PayloadCheck, Landing] | None = None
-        poller.watch(sock, select.EPOLLIN, self._on_ready)
+        poller.watch(sock, reader=self._on_ready)
 
     def has_unread(self) -> bool:
         with suppress(OSError):
             return bool(self._socket.recv(1, socket.MSG_PEEK))
         return False
 
-    def _on_ready(self, _: int) -> None:
+    def _on_ready(self) -> None:
         try:
             self._read()
         except Damaged as error:

@@ -22,6 +22,7 @@ import numpy as np
 
 from nearhit.team import tree
 from nearhit.team.ending import Ending, Evidence
+from nearhit.team.groups import Groups, group_count
 from nearhit.team.lane import Handler, Lane
 from nearhit.team.links import Tag
 from nearhit.team.silence import Silence
@@ -46,7 +47,8 @@ def _encode(value: Any) -> np.ndarray:
 class Mesh:
     """One worker's connections to the others of its epoch, which are named in order of rank.
 
-    Its `silence` finds lost peers, with the help of `is_starved` and `is_serving`.
+    Its `silence` finds lost peers, with the help of `is_starved` and `is_serving`. Every worker
+    must have the same number of `groups`.
     """
 
     def __init__(
@@ -55,10 +57,12 @@ class Mesh:
         names: Sequence[str],
         is_starved: Callable[[int, float], bool] = lambda *_: False,
         is_serving: Callable[[int], bool] = lambda _: False,
+        groups: int | None = None,
     ) -> None:
         self.rank, self.size, self.names = rank, len(names), names
         self.peers = [peer for peer in range(self.size) if peer != rank]
         self.children = tree.children(rank, self.size)
+        self.groups = Groups(rank, self.size, groups or group_count(self.size))
         self.ended = threading.Event()
         self.ending: Ending | None = None
         self.unreached: set[str] = set()
@@ -75,6 +79,7 @@ class Mesh:
             for number, name in enumerate(("bulk", "control"))
         ]
         self.bulk, self.control = self.lanes
+        self.bulk.is_two_way = len(self.groups.all) > 1
         self.silence = Silence(self, is_starved, is_serving)
 
     def open(self, dial: Callable[[int, int], object]) -> None:

@@ -1,6 +1,5 @@
 """The exchange over sockets, in which each plane keeps its owner. It is made of `Trip`s."""
 
-import math
 import threading
 from collections import deque
 from collections.abc import Callable, Sequence
@@ -16,7 +15,9 @@ from nearhit.state.offload.pager import in_memory
 from nearhit.team.exchange import Allocate, Spread, Work, in_groups
 from nearhit.team.lateness import Lateness
 from nearhit.team.mesh import Mesh, Tag
-from nearhit.team.trip import ANSWER, ROWS, Layout, Trip
+from nearhit.team.relayed_route import ANSWER_TO_RELAY, ROWS_TO_RELAY
+from nearhit.team.routes import ANSWER, ROWS
+from nearhit.team.trip import Layout, Trip
 
 LEAST_LANES, _MOST_LANES = 2, 4
 """The trips that `run` has under way at a time, so that transfers overlap work."""
@@ -35,8 +36,11 @@ class SocketExchange:
         self._trips: dict[int, Trip] = {}
         self._early: dict[int, list[tuple[int, str, int, np.ndarray]]] = {}
         self._lock = threading.Lock()
-        mesh.on_message(ROWS, self._take)
-        mesh.on_message(ANSWER, self._take)
+        for kind in ROWS, ANSWER, ROWS_TO_RELAY, ANSWER_TO_RELAY:
+            mesh.on_message(kind, self._take)
+        if mesh.bulk.is_two_way:
+            for peer in mesh.groups.partners:
+                mesh.bulk.open_outbox(peer, dial=peer > mesh.rank)
 
     def spread(
         self, layers: int, spans: Sequence[slice], tail: tuple[int, ...], dtype: DTypeLike
@@ -83,7 +87,7 @@ class SocketExchange:
     def run(self, owners: np.ndarray, source: Spread, work: Work, target: Spread) -> None:
         """A node sends a group only once an earlier one is answered, so owners hold only a few."""
         layouts = [Layout(s.spans, s.local.shape[2:], s.local.dtype) for s in (source, target)]
-        size = max(math.prod(each.shape) * np.dtype(each.dtype).itemsize for each in layouts)
+        size = max(each.nbytes for each in layouts)
         wanted = min(_MESSAGE_BYTES * self._mesh.size, _GROUP_BYTES)
         each = max(wanted // size // self.threads, 1) * self.threads
         lanes = min(LEAST_LANES + self.spare // (2 * each * size), _MOST_LANES)

@@ -8,30 +8,21 @@ import threading
 from collections.abc import Callable, Sequence
 from concurrent.futures import Executor, Future
 from functools import partial
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
-from numpy.typing import DTypeLike
 
+from nearhit.spans import length, shifted
 from nearhit.team.exchange import Work
-from nearhit.team.lateness import Lateness, Round
+from nearhit.team.lateness import Lateness
 from nearhit.team.mesh import Mesh
+from nearhit.team.relayed_route import RelayedRoute
+from nearhit.team.routes import Arrivals, Block, DirectRoute, Itinerary, Layout, Route
 
-ROWS, ANSWER = "rows", "answer"
+__all__ = ["Layout", "Trip"]
+
 _LOOK = 0.05
 _answering = threading.local()
-
-
-class Layout(NamedTuple):
-    """The shape of a layer, and the range of its rows that each node holds."""
-
-    spans: Sequence[slice]
-    tail: tuple[int, ...]
-    dtype: DTypeLike
-
-    @property
-    def shape(self) -> tuple[int, ...]:
-        return self.spans[-1].stop, *self.tail
 
 
 class Trip:
@@ -57,55 +48,38 @@ class Trip:
         self.arrived = np.zeros(len(owners), bool)
         self._mesh, self._pool, self._paced = mesh, pool, paced
         self._source, self._target, self._answers = source, target, answers
-        self._layers: dict[int, list[int]] = {}
+        plan = Itinerary(self.call, {}, source, target or source)
         for layer, owner in enumerate(owners.tolist()):
-            self._layers.setdefault(owner, []).append(layer)
-        self.own = self._layers.get(mesh.rank, [])
+            plan.layers.setdefault(owner, []).append(layer)
+        self.own = plan.layers.get(mesh.rank, [])
         self.sources = np.empty((len(self.own), *source.shape), source.dtype)
         """Of this node's `own` layers."""
         # Each is let go once it has begun. It may refer to this trip, which would never be freed.
         self._tasks = [partial(work, layer) for layer in self.own]
-        # Each node starts with its own neighbour, so that they don't all send to one node first.
-        self._order = sorted(mesh.peers, key=lambda peer: (peer - mesh.rank) % mesh.size)
         self._awaited_rows, self._unworked = source.shape[0], len(self.own)
-        self._lateness, self._owners = lateness, owners
-        self._rows_due = Round({rank: s.stop - s.start for rank, s in enumerate(source.spans)})
-        self._answers_due = Round({rank: len(own) for rank, own in self._layers.items()})
-        lateness.open(self._rows_due if self.own else self._answers_due)
+        relayed = mesh.groups.should_relay(max(source.nbytes, plan.answered.nbytes) // mesh.size)
+        self._route: Route = (RelayedRoute if relayed else DirectRoute)(mesh, lateness, plan)
         self._changed = threading.Condition()
         self._error: BaseException | None = None
 
     @property
     def is_over(self) -> bool:
+        """A node that has every answer has also passed on all that it relays."""
         return not self._unworked and bool(self.arrived.all())
 
     def send(self, blocks: Sequence[tuple[slice, Any]]) -> list[Future[None]]:
         """Send some of this node's rows: each block has `block[layer]` for one range of them."""
         first = self._source.spans[self._mesh.rank].start
-        ranges = [first + end for rows, _ in blocks for end in (rows.start, rows.stop)]
-        header, tag = np.array(ranges, np.int64), (ROWS, self.call, len(blocks))
-        sent = [
-            self._mesh.post(peer, tag, header, *(block[i] for _, block in blocks for i in layers))
-            for peer in self._order
-            if (layers := self._layers.get(peer))
-        ]
-        for rows, block in blocks:
-            for whole, layer in zip(self.sources, self.own, strict=True):
-                whole[first + rows.start : first + rows.stop] = block[layer]
-            self._count_rows(self._mesh.rank, rows.stop - rows.start)
+        placed = [(shifted(rows, first), block) for rows, block in blocks if length(rows)]
+        if not placed:
+            return []
+        sent, arrivals = self._route.send_rows(placed)
+        self._keep(arrivals)
         return sent
 
     def take(self, peer: int, kind: str, number: int, message: np.ndarray) -> None:
         """Takes in a peer's message. It doesn't block."""
-        if kind == ANSWER:
-            self._take_answer(number, message)
-            return
-        ranges, message = message[: 16 * number].view(np.int64), message[16 * number :]
-        for start, stop in ranges.reshape(-1, 2).tolist():
-            rows = self.sources[:, start:stop]
-            rows[...] = message[: rows.nbytes].view(rows.dtype).reshape(rows.shape)
-            message = message[rows.nbytes :]
-            self._count_rows(peer, stop - start)
+        self._keep(self._route.take(peer, kind, number, message))
 
     def wait(self, enough: Callable[[np.ndarray], Any] = np.all) -> None:
         """Until `enough` have `arrived`."""
@@ -122,15 +96,28 @@ class Trip:
         if self._error:
             raise self._error
 
-    def _count_rows(self, rank: int, count: int) -> None:
-        if not (count and self.own):
-            return
-        self._lateness.note(self._rows_due, rank, count)
+    def _keep(self, arrivals: Arrivals) -> None:
+        if arrivals.rows:
+            self._keep_rows(arrivals.rows)
+        if arrivals.answers:
+            for layer, piece in arrivals.answers:
+                _fill(self._answers[layer], piece)
+            with self._changed:
+                for layer, _ in arrivals.answers:
+                    self.arrived[layer] = True
+                self._changed.notify_all()
+
+    def _keep_rows(self, blocks: Sequence[Block]) -> None:
+        for rows, block in blocks:
+            if isinstance(block, np.ndarray):
+                _fill(self.sources[:, rows], block)
+            else:
+                for whole, piece in zip(self.sources, block, strict=True):
+                    whole[rows] = piece
         with self._changed:
-            self._awaited_rows -= count
+            self._awaited_rows -= sum(length(rows) for rows, _ in blocks)
             if self._awaited_rows:
                 return
-        self._lateness.open(self._answers_due)  # the other owners now have their rows too
         tasks, self._tasks = self._tasks, []
         for task, whole, layer in zip(tasks, self.sources, self.own, strict=True):
             self._pool.submit(self._answer, task, layer, whole)
@@ -143,8 +130,7 @@ class Trip:
             task(source, result)
             for sending in vars(_answering).pop("sent", ()):
                 sending.result()
-            tag = ANSWER, self.call, layer
-            sent = [mesh.post(peer, tag, result[layout.spans[peer]]) for peer in self._order]
+            sent, arrivals = self._route.send_answer(layer, result)
             _answering.sent = sent if self._paced else ()
         except BaseException as error:
             self._error = error
@@ -152,12 +138,10 @@ class Trip:
             return
         with self._changed:
             self._unworked -= 1
-        self._take_answer(layer, result[layout.spans[mesh.rank]])
-
-    def _take_answer(self, layer: int, message: np.ndarray) -> None:
-        piece = self._answers[layer]
-        piece[...] = message.view(piece.dtype).reshape(piece.shape)
-        self._lateness.note(self._answers_due, int(self._owners[layer]), 1)
-        with self._changed:
-            self.arrived[layer] = True
+            self._keep(arrivals)
             self._changed.notify_all()
+
+
+def _fill(target: np.ndarray, content: np.ndarray) -> None:
+    """The `content` may be plain bytes."""
+    target[...] = content.view(target.dtype).reshape(target.shape)

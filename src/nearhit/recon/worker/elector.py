@@ -30,6 +30,7 @@ from nearhit.state.ledger import Ledger
 from nearhit.state.records import JobRecord
 from nearhit.state.saves.recall import Recall
 from nearhit.state.saves.saver import available
+from nearhit.team.groups import group_count
 
 log = logging.getLogger(__name__)
 
@@ -181,6 +182,7 @@ class Elector:
     def _propose(self, record: JobRecord, team: Team, starts_again: bool) -> None:
         log.info("proposing epoch %d with %d nodes", record.epoch + 1, len(team.endpoints))
         registry, replaced = self._cluster.registry, self._team.key
+        team = replace(team, groups=group_count(len(team.members)))
         if len(team.members) > MOST_IN_RECORD:
             team = replace(team, key=f"seats/{self._job}/teams/{os.urandom(8).hex()}")
             registry.post(team.key, msgspec.msgpack.encode(team))

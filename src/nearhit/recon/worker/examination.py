@@ -30,6 +30,7 @@ from nearhit.recon.worker import settling
 from nearhit.scans.mends import ShiftTable
 from nearhit.scans.prepare.preparer import chain_for
 from nearhit.stages.chain import Chain
+from nearhit.team.collecting import collect_at
 from nearhit.team.mesh import Mesh, Tag
 
 _COPY, _TASKS, _RESULTS = "small copy", "examine", "examined"
@@ -183,17 +184,7 @@ class Examination:
     def _collect(self, views: np.ndarray, mine: np.ndarray, ranks: range) -> np.ndarray:
         """Collective. Every node's share of these views at `ranks`, and no view elsewhere."""
         mesh, tag = self._mesh, (_COPY, next(self._copies), 0)
-        for rank in ranks:
-            if rank != mesh.rank and len(mine):
-                mesh.post(rank, tag, mine.reshape(-1))
-        if mesh.rank not in ranks:
-            return mine[:0]
-        copy = np.empty((len(views), *mine.shape[1:]), np.float32)
-        for rank, share in enumerate(self._shares(views)):
-            if share.start < share.stop:
-                part = mine if rank == mesh.rank else mesh.receive(rank, tag).view(np.float32)
-                copy[share] = part.reshape(-1, *mine.shape[1:])
-        return copy
+        return collect_at(mesh, tag, mine, self._shares(views), ranks)
 
     def _deal(self, examiner: Examiner, tasks: list[Task]) -> list[list[float]]:
         """The leader's side of one round."""

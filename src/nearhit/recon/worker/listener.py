@@ -140,7 +140,7 @@ class Listener:
                         stack.enter_context(line.sock)
                         await calls.send(line, join)
                         stack.pop_all()
-                    return outbox.connect(line.sock, line.seals.sending)
+                    return mesh.lanes[lane].connect(peer, line.sock, line.seals)
                 except NotListening as error:
                     mesh.unreached.add(name)
                     return mesh.end(f"cannot reach node {name}: {error}", name, Evidence.CLOSED)
@@ -201,7 +201,7 @@ class Listener:
                 if self._mesh and self._epoch == request.epoch:
                     own = socket.socket(fileno=sock.detach())
                     own.setblocking(False)
-                    self._mesh.lanes[request.lane].accept(request.rank, own, line.seals.receiving)
+                    self._mesh.lanes[request.lane].accept(request.rank, own, line.seals)
 
     async def _introduction(self, sock: socket.socket) -> tuple[calls.Line, str, _Request]:
         """A caller may be starved, so it gets long. Silent ones must not lock others out."""

@@ -116,7 +116,7 @@ def _mesh_of(cluster: Cluster, job: str, epoch: int, team: Team, listener: Liste
         return bool(answer and answer.serving and answer.epoch == epoch)
 
     rank = team.endpoints.index(listener.endpoint)
-    return Mesh(rank, [member.name for member in team.members], is_starved, is_serving)
+    return Mesh(rank, [node.name for node in team.members], is_starved, is_serving, team.groups)
 
 
 def _step_out(node: Member, mesh: Mesh, listener: Listener, job_records: JobRecords) -> None:

@@ -22,6 +22,8 @@ class Team(msgspec.Struct):
     """Where in the registry a large team is stored. The record, which every worker reads again and
     again, then lists no members and no endpoints."""
     failures: Failures = Failures()
+    groups: int = 1
+    """In how many the team exchanges its planes. The proposer decides, so that all agree."""
 
     @classmethod
     def of(cls, record: JobRecord) -> "Team":

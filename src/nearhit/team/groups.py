@@ -1,0 +1,55 @@
+"""The groups in which a large team exchanges its planes. See journal/two-level-exchange.md.
+
+A group is a range of ranks, so it holds a range of rows. In each group one node is the *relay* for
+an owner: it collects the group's rows for that owner, and hands out the owner's answers. With about
+√N groups, a node talks to about 2√N others.
+"""
+
+import math
+import os
+
+from nearhit.errors import NearhitError
+from nearhit.parallel import split
+
+GROUPS_VARIABLE = "NEARHIT_EXCHANGE_GROUPS"
+_MOST_UNGROUPED = 64
+_MOST_DIRECT = 256
+"""A larger team relays everything, so that no node needs a connection to every other."""
+_LEAST_DIRECT_BYTES = 16 << 10
+"""A smaller message costs more than sending its bytes a second time does."""
+
+
+def group_count(nodes: int) -> int:
+    """For a team of this size, unless the environment asks for another number."""
+    if asked := os.environ.get(GROUPS_VARIABLE):
+        if not (asked.isdecimal() and int(asked)):
+            raise NearhitError(f"{GROUPS_VARIABLE} must be a whole number from 1, not {asked!r}")
+        return min(int(asked), nodes)
+    return 1 if nodes <= _MOST_UNGROUPED else math.isqrt(nodes)
+
+
+class Groups:
+    """One node's view of a team of `size` in `count` groups."""
+
+    def __init__(self, rank: int, size: int, count: int) -> None:
+        self.all = [range(part.start, part.stop) for part in split(size, count)]
+        self._size = size
+        self._numbers = [number for number, group in enumerate(self.all) for _ in group]
+        self.own = self.all[self._numbers[rank]]
+        self.relay_for = [self._relay(owner, self.own) for owner in range(size)]
+        """Each owner's relay in this node's group."""
+        self.relays = [self._relay(rank, group) for group in self.all]
+        """This node's relay in each group. In its own it is itself."""
+        served = (owner for owner, relay in enumerate(self.relay_for) if relay == rank)
+        self.partners = sorted({*self.own, *self.relays, *served} - {rank})
+
+    def should_relay(self, piece_bytes: int) -> bool:
+        """Whether layers of which each node holds so many bytes go through the relays."""
+        may_go_direct = _MOST_UNGROUPED < self._size <= _MOST_DIRECT
+        return len(self.all) > 1 and not (may_go_direct and piece_bytes >= _LEAST_DIRECT_BYTES)
+
+    def _relay(self, owner: int, group: range) -> int:
+        """The node in the same place. A shorter group shares out the place that it lacks."""
+        number = self._numbers[owner]
+        place = owner - self.all[number].start
+        return group[place if place < len(group) else number % len(group)]

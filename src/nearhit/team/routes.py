@@ -1,0 +1,140 @@
+"""How a trip's rows reach their owners, and the answers come back: the direct way.
+
+A message of rows starts with the range of each of its blocks. Then come the blocks, each with one
+layer after another.
+"""
+
+from collections.abc import Iterator, Sequence
+from concurrent.futures import Future
+from typing import Any, NamedTuple, Protocol
+
+import numpy as np
+from numpy.typing import DTypeLike
+
+from nearhit.spans import length
+from nearhit.team.lateness import Lateness, Round
+from nearhit.team.mesh import Mesh
+
+ROWS, ANSWER = "rows", "answer"
+
+Block = tuple[slice, Any]
+"""A range of a layer's rows, counted from the team's first, and `block[layer]` for those."""
+
+
+class Layout(NamedTuple):
+    """The shape of a layer, and the range of its rows that each node holds."""
+
+    spans: Sequence[slice]
+    tail: tuple[int, ...]
+    dtype: DTypeLike
+
+    @property
+    def shape(self) -> tuple[int, ...]:
+        return self.spans[-1].stop, *self.tail
+
+    @property
+    def nbytes(self) -> int:
+        return int(np.prod(self.shape)) * np.dtype(self.dtype).itemsize
+
+
+class Itinerary(NamedTuple):
+    """What every node knows of a trip."""
+
+    call: int
+    layers: dict[int, list[int]]
+    """Of each owner, in the order in which it works on them."""
+    sent: Layout
+    answered: Layout
+
+
+class Arrivals(NamedTuple):
+    """What has reached its end on this node."""
+
+    rows: Sequence[Block] = ()
+    """Of this node's own layers, which are numbered from its first."""
+    answers: Sequence[tuple[int, np.ndarray]] = ()
+    """Layers, each with this node's piece of its result."""
+
+
+class Route(Protocol):
+    """One node's messages in one trip. Any thread may call it, and it never blocks."""
+
+    def send_rows(self, blocks: Sequence[Block]) -> tuple[list[Future[None]], Arrivals]:
+        """The blocks are free once the futures are done and the arrivals have been copied."""
+
+    def send_answer(self, layer: int, result: np.ndarray) -> tuple[list[Future[None]], Arrivals]:
+        """The `result` of one of this node's layers must stay as it is."""
+
+    def take(self, peer: int, kind: str, number: int, message: np.ndarray) -> Arrivals:
+        """Take in a peer's message."""
+
+
+class Waits:
+    """Tells `Lateness` of the rows and then of the answers that come straight from their makers."""
+
+    def __init__(self, lateness: Lateness, rows: Round, answers: Round) -> None:
+        self._lateness, self._rows, self._answers = lateness, rows, answers
+        lateness.open(rows if rows.awaited else answers)
+
+    def note_rows(self, rank: int, blocks: Sequence[Block]) -> None:
+        if self._lateness.note(self._rows, rank, sum(length(rows) for rows, _ in blocks)):
+            self._lateness.open(self._answers)  # the owners now have their rows too
+
+    def note_answer(self, owner: int) -> None:
+        self._lateness.note(self._answers, owner, 1)
+
+
+class DirectRoute:
+    """Every node sends to every owner, and every owner answers every node."""
+
+    def __init__(self, mesh: Mesh, lateness: Lateness, trip: Itinerary) -> None:
+        self._mesh, self._trip, self._own = mesh, trip, trip.layers.get(mesh.rank, [])
+        self._order = in_turn(mesh, mesh.peers)
+        rows = Round(dict(enumerate(map(length, trip.sent.spans))) if self._own else {})
+        answers = Round({owner: len(layers) for owner, layers in trip.layers.items()})
+        self._waits = Waits(lateness, rows, answers)
+
+    def send_rows(self, blocks: Sequence[Block]) -> tuple[list[Future[None]], Arrivals]:
+        head, tag = ranges_of(blocks), (ROWS, self._trip.call, len(blocks))
+        sent = [
+            self._mesh.post(peer, tag, head, *(block[i] for _, block in blocks for i in layers))
+            for peer in self._order
+            if (layers := self._trip.layers.get(peer))
+        ]
+        if not self._own:
+            return sent, Arrivals()
+        self._waits.note_rows(self._mesh.rank, blocks)
+        return sent, Arrivals([(rows, [block[i] for i in self._own]) for rows, block in blocks])
+
+    def send_answer(self, layer: int, result: np.ndarray) -> tuple[list[Future[None]], Arrivals]:
+        mesh, spans, tag = self._mesh, self._trip.answered.spans, (ANSWER, self._trip.call, layer)
+        sent = [mesh.post(peer, tag, result[spans[peer]]) for peer in self._order]
+        return sent, self.take(mesh.rank, ANSWER, layer, result[spans[mesh.rank]])
+
+    def take(self, peer: int, kind: str, number: int, message: np.ndarray) -> Arrivals:
+        if kind == ANSWER:
+            self._waits.note_answer(peer)
+            return Arrivals(answers=[(number, message)])
+        blocks = list(blocks_in(message, number, len(self._own)))
+        self._waits.note_rows(peer, blocks)
+        return Arrivals(blocks)
+
+
+def in_turn(mesh: Mesh, ranks: Sequence[int]) -> list[int]:
+    """Each node starts with the rank after its own, so that they don't all send to one first."""
+    return sorted(ranks, key=lambda rank: (rank - mesh.rank - 1) % mesh.size)
+
+
+def ranges_of(blocks: Sequence[Block]) -> np.ndarray:
+    """The start of a message of these blocks."""
+    return np.array([end for rows, _ in blocks for end in (rows.start, rows.stop)], np.int64)
+
+
+def blocks_in(message: np.ndarray, count: int, layers: int) -> Iterator[Block]:
+    """The `count` blocks of a message, as `[layer, byte]`."""
+    ranges, rest = message[: 16 * count].view(np.int64).reshape(-1, 2), message[16 * count :]
+    row_bytes = len(rest) // sum(stop - start for start, stop in ranges.tolist())
+    for start, stop in ranges.tolist():
+        size = (stop - start) * row_bytes
+        yield slice(start, stop), rest[:size].reshape(layers, -1)
+        rest = rest[size:]

@@ -1,0 +1,122 @@
+"""The exchange in two levels."""
+
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+from nearhit.errors import NearhitError
+from nearhit.parallel import split
+from nearhit.spans import batches, length
+from nearhit.team.groups import GROUPS_VARIABLE, Groups, group_count
+from nearhit.team.lateness import Lateness, Round
+from nearhit.team.mesh import MeshBroken
+from nearhit.team.socket_exchange import SocketExchange
+from nearhit.team.trip import Layout
+from tests.team.ranks import on_each_rank
+
+
+def exchanging(size, task):
+    def node(mesh):
+        with ThreadPoolExecutor(2) as pool:
+            return task(mesh, SocketExchange(mesh, pool, None))
+
+    return on_each_rank(size, node)
+
+
+@pytest.mark.parametrize("size", [65, 257, 1000])
+def test_partners_are_few_and_mutual_and_relays_share_the_work(size):
+    views = [Groups(rank, size, group_count(size)) for rank in range(size)]
+    for rank, view in enumerate(views):
+        assert len(view.partners) <= 2 * size**0.5 + 2
+        assert all(rank in views[peer].partners for peer in view.partners)
+        assert all(views[relay].relay_for[rank] == relay for relay in view.relays)
+        assert max(Counter(view.relay_for).values()) <= size**0.5 + 2
+
+
+def test_only_large_teams_or_small_messages_are_relayed():
+    def relays(size, piece):
+        return Groups(0, size, group_count(size)).should_relay(piece)
+
+    assert not relays(64, 100) and not relays(256, 1 << 20)
+    assert relays(256, 100) and relays(1000, 1 << 20)
+
+
+@pytest.mark.parametrize("asked", ["0", "two", "-1"])
+def test_a_bad_number_of_groups_is_refused(asked, monkeypatch):
+    monkeypatch.setenv(GROUPS_VARIABLE, asked)
+    with pytest.raises(NearhitError, match=GROUPS_VARIABLE):
+        group_count(4)
+
+
+@pytest.mark.parametrize(
+    ("size", "groups", "layers", "rows", "width"),
+    [(7, 3, 23, 40, 5), (7, 2, 2, 3, 5), (5, 5, 6, 11, 3), (4, 2, 9, 24, 20_000), (3, 1, 7, 2, 4)],
+)
+def test_rows_sent_in_batches_come_back_transformed(size, groups, layers, rows, width, monkeypatch):
+    """Some nodes, and some whole groups, have no rows to send or own no layer."""
+    monkeypatch.setenv(GROUPS_VARIABLE, str(groups))
+    rng = np.random.default_rng(size)
+    whole, owners = rng.random((layers, rows, width)), rng.integers(size, size=layers)
+    source = Layout(split(rows, size), (width,), np.float64)
+    target = Layout(split(width, size), (rows,), np.float32)
+
+    def work(layer, given, result):
+        result[...] = given.T + layer
+
+    def task(mesh, exchange):
+        mine = np.ascontiguousarray(whole[:, source.spans[mesh.rank]])
+        answers = np.zeros((layers, length(target.spans[mesh.rank]), rows), np.float32)
+        trip = exchange.start(owners, source, work, target, list(answers), paced=True)
+        for batch in batches(mine.shape[1], 2):
+            trip.send([(batch, mine[:, batch])])
+        exchange.finish(trip)
+        mesh.barrier()
+        return answers
+
+    expected = (whole.swapaxes(1, 2) + np.arange(layers)[:, None, None]).astype(np.float32)
+    assert np.array_equal(np.concatenate(exchanging(size, task), 1), expected)
+
+
+def flip(layer, source, _):
+    source[...] = source[::-1].copy()
+
+
+def test_a_node_has_one_connection_for_each_partner(monkeypatch):
+    monkeypatch.setenv(GROUPS_VARIABLE, "4")
+
+    def task(mesh, exchange):
+        spread = exchange.spread(40, split(16, 16), (3,), np.int32)
+        spread.local[...] = mesh.rank
+        exchange.run(np.arange(40) % 16, spread, flip, spread)
+        assert (spread.local == 15 - mesh.rank).all()
+        boxes = [*mesh.bulk.inboxes.values(), *mesh.bulk.outboxes.values()]
+        mesh.barrier()
+        return len({box._socket for box in boxes})
+
+    assert exchanging(16, task) == [6] * 16
+
+
+def test_a_lost_relay_ends_every_wait(monkeypatch):
+    monkeypatch.setenv(GROUPS_VARIABLE, "2")
+
+    def task(mesh, exchange):
+        spread = exchange.spread(1, split(6, 6), (3,), np.int32)
+        with pytest.raises(MeshBroken):
+            mesh.barrier()
+            if mesh.rank == 3:
+                mesh.end("lost")
+            exchange.run(np.zeros(1, int), spread, flip, spread)
+
+    exchanging(6, task)
+
+
+def test_a_relay_counts_lateness_for_all_the_nodes_that_it_serves():
+    now = [0.0]
+    lateness, rows = Lateness(9, lambda: now[0]), Round({0: 1, 1: 1, 2: 1}, nodes=3)
+    lateness.open(rows)
+    assert not lateness.note(rows, 0, 1) and not lateness.note(rows, 1, 1)
+    now[0] = 2.0
+    assert lateness.note(rows, 2, 1)
+    assert lateness.take().tolist() == [0, 0, 6, 0, 0, 0, 0, 0, 0]
