@@ -7,7 +7,8 @@ from types import ModuleType
 # The layouts of the native code's working memory, which checks every size that it is given.
 PANEL_GAP = 3
 DFT_WORK = 228
-GRID_MARGIN = 24
+GRID_ROWS, GRID_MARGIN = 42, 24
+LINE_WORK = 32
 TAPS = 6
 TAP_STEPS = 128
 

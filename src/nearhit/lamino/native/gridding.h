@@ -1,121 +1,121 @@
 /* Between a plane and its Fourier transform along straight lines, by way of the finer grid.
  *
- * The grid is complex, in natural order, with a margin of repeated rows and columns so that no
- * sample's TAPS x TAPS patch wraps around.
+ * The grid is complex and in natural order. Only a band of its rows is held at a time, which stays in
+ * the cache between the samples and the x transform. A margin of repeated columns keeps each sample's
+ * TAPS x TAPS patch from wrapping around.
  */
-enum { TAPS = 6, TAP_STEPS = 128, TAP_PITCH = 32, MARGIN = 24, RING = 32 };
+enum { TAPS = 6, TAP_STEPS = 128, TAP_PITCH = 32, MARGIN = 24, BAND = 32, OVERLAP = TAPS - 1 };
 enum { PATCH_VECTORS = (2 * TAPS + 2 * LANES - 3) / LANES }; /* aligned, to cover a patch's row */
+enum { TAP_VECTORS = (2 * TAPS + LANES - 1) / LANES };       /* not aligned */
+enum { RUNS_PER_LINE = 2 };
+enum { FRACTION = 40 }; /* bits: places are in fixed point */
+#define CELL ((int64_t)1 << FRACTION)
+
+/* Samples of one line, in the order of their rows. Places are those of a patch's first cell. */
+typedef struct {
+    int64_t x, y, dx, dy;
+    float *values;
+    int32_t sample, step, left;
+    float re, im; /* the line's factor */
+} Run;
 
 typedef struct {
-    float *cells;
-    idx size, pitch;
+    float *cells; /* of the band's first row, with room for OVERLAP rows on both sides of the band */
+    idx size, pitch, top;
     const float *taps; /* for each offset from a cell: 16 zeros, then each tap twice, then zeros */
+    const float *weights;
+    idx length; /* of a line */
+    Run *runs;
+    idx count;
 } Grid;
 
-/* Where the samples of one stretch of a line fall: the first cell of the patch, the row of the tap
- * table and the part of a row beyond it, in x and in y. */
-typedef struct {
-    int32_t cell[2][RING], row[2][RING];
-    float beyond[2][RING];
-} Stretch;
-
-/* A line is (x, y) of its sample 0, (x, y) of the step between samples, and a complex factor. */
-INLINE void locate(const Grid *g, const double *line, int first, Stretch *out) {
-    int32_t size = g->size;
-    for (int axis = 0; axis < 2; axis++)
-        for (int i = 0; i < RING; i++) {
-            double place = line[axis] + (first + i) * line[2 + axis] + (2 * size - (TAPS / 2 - 1));
-            int32_t fine = place * TAP_STEPS, cell = (uint32_t)fine / TAP_STEPS - size;
-            cell -= cell >= size ? size : 0;
-            out->cell[axis][i] = cell - (cell >= size ? size : 0);
-            out->row[axis][i] = (fine & (TAP_STEPS - 1)) * TAP_PITCH + 16;
-            out->beyond[axis][i] = place * TAP_STEPS - fine;
-        }
+/* A line is (x, y) of its sample 0, (x, y) of the step between samples, and a complex factor. It has
+ * a run for each time that it passes through the rows from `first_row` on, as the grid repeats. */
+static void add_runs(Grid *g, const double *line, float *values, idx first_row) {
+    const int step = line[3] < 0 ? -1 : 1, first = step > 0 ? -(g->length / 2) : (g->length - 1) / 2;
+    const int64_t dx = llrint(line[2] * CELL), dy = llrint(line[3] * CELL), whole = g->size * CELL;
+    const int64_t x = llrint((line[0] - (TAPS / 2 - 1)) * CELL) + first * dx, rise = step * dy;
+    int64_t y = llrint((line[1] - (TAPS / 2 - 1)) * CELL) + first * dy;
+    for (int turn = 0; turn < RUNS_PER_LINE; turn++, y += whole) {
+#define BELOW(row) ((row) * CELL <= y ? 0 : !rise ? g->length : MIN(((row) * CELL - y - 1) / rise + 1, g->length))
+        const idx start = BELOW(first_row), stop = BELOW(g->size);
+        if (start < stop)
+            g->runs[g->count++] = (Run){x + start * step * dx, y + start * rise, step * dx, rise, values,
+                                        first + start * step, step, stop - start, line[4], line[5]};
+    }
 }
 
 INLINE vec taps_between(const float *row, float beyond) {
     return load(row) + beyond * (load(row + TAP_PITCH) - load(row));
 }
 
-/* Reads one sample from the grid (FORWARD) or adds it, times `re + i im` or its conjugate. */
-INLINE void visit(const Grid *g, const Stretch *s, int i, float *value, float re, float im,
-                  const Mode mode) {
+/* The taps for a place, from `shift` floats before the first. */
+INLINE vec taps_at(const Grid *g, uint64_t place, idx shift) {
+    const float *row = g->taps + place % CELL / (CELL / TAP_STEPS) * TAP_PITCH + 16;
+    return taps_between(row - shift, (int64_t)(place % (CELL / TAP_STEPS)) * ((float)TAP_STEPS / CELL));
+}
+
 #define BOTH(i, first) first, first + 1
-    idx shift = 2 * s->cell[0][i] & (LANES - 1);
-    float *patch = g->cells + s->cell[1][i] * g->pitch + 2 * s->cell[0][i] - shift;
-    vec along[PATCH_VECTORS], down[PATCH_VECTORS], sums[PATCH_VECTORS] = {0};
-    vec sample = {value[0] * re - value[1] * im, value[0] * im + value[1] * re};
-    UNROLLED for (int v = 0; v < PATCH_VECTORS; v++) {
-        along[v] = taps_between(g->taps + s->row[0][i] + v * LANES - shift, s->beyond[0][i]);
-        down[v] = taps_between(g->taps + s->row[1][i] + v * LANES, s->beyond[1][i]);
-        if (mode == INVERSE) along[v] *= SHUFFLE(sample, sample, EACH_PAIR(BOTH, 0));
-    }
-    UNROLLED for (int row = 0; row < TAPS; row++) UNROLLED for (int v = 0; v < PATCH_VECTORS; v++) {
-        vec *cells = (vec *)(patch + row * g->pitch) + v;
-        float weight = down[2 * row / LANES][2 * row % LANES];
-        if (mode == INVERSE) *cells += along[v] * weight;
-        else sums[v] += *cells * weight;
-    }
-    if (mode == INVERSE) return;
-    vec sum = {0};
-    float sum_re = 0, sum_im = 0;
-    UNROLLED for (int v = 0; v < PATCH_VECTORS; v++) sum += sums[v] * along[v];
-    UNROLLED for (int k = 0; k < LANES; k += 2) sum_re += sum[k], sum_im += sum[k + 1];
-    value[0] = sum_re * re + sum_im * im, value[1] = sum_im * re - sum_re * im;
+#define PARTNER(i, distance) (2 * i) ^ (distance % LANES), (2 * i + 1) ^ (distance % LANES)
+#define TAP(taps, row) taps[2 * row / LANES][2 * row % LANES]
+
+/* Adds a sample to its patch. Whole vectors are aligned, or the next sample would wait for these stores. */
+INLINE void spread(const Grid *g, float *patch, int64_t x, const vec *down, float re, float im) {
+    const idx shift = (uintptr_t)patch / sizeof(float) % LANES;
+    const vec pair = {re, im}, sample = SHUFFLE(pair, pair, EACH_PAIR(BOTH, 0));
+    vec along[PATCH_VECTORS];
+    UNROLLED for (int v = 0; v < PATCH_VECTORS; v++) along[v] = taps_at(g, x, shift - v * LANES) * sample;
+    patch -= shift;
+    UNROLLED for (int row = 0; row < TAPS; row++, STEP(patch, g->pitch))
+        UNROLLED for (int v = 0; v < PATCH_VECTORS; v++) ((vec *)patch)[v] += along[v] * TAP(down, row);
 }
 
-/* Goes round one ring of the grid after another, since neighbouring lines share its cells. */
-INLINE void visit_lines(const Grid grid, const double *lines, const int32_t *turn,
-                        const Py_buffer *values, const float *weights, const Mode mode) {
+/* A sample, in the first two lanes. */
+INLINE vec interpolated(const Grid *g, const float *patch, int64_t x, const vec *down) {
+    vec sums[TAP_VECTORS] = {0}, sum = {0};
+    UNROLLED for (int row = 0; row < TAPS; row++, STEP(patch, g->pitch))
+        UNROLLED for (int v = 0; v < TAP_VECTORS; v++) sums[v] += load(patch + v * LANES) * TAP(down, row);
+    UNROLLED for (int v = 0; v < TAP_VECTORS; v++) sum += sums[v] * taps_at(g, x, -v * LANES);
+    if (LANES > 8) sum += SHUFFLE(sum, sum, EACH_PAIR(PARTNER, 8));
+    if (LANES > 4) sum += SHUFFLE(sum, sum, EACH_PAIR(PARTNER, 4));
+    return sum + SHUFFLE(sum, sum, EACH_PAIR(PARTNER, 2));
+}
+
+/* Reads (FORWARD) or adds the remaining samples whose patches begin before row `stop`. */
+INLINE void visit_runs(const Grid grid, idx stop, const Mode mode) {
     const Grid *g = &grid;
-    idx count = values->shape[0], length = values->shape[1], positive = (length + 1) / 2;
-    for (idx start = 0, stop; start < length && count; start = stop) {
-        stop = MIN(start + RING, start < positive ? positive : length);
-        int first = start < positive ? start : start - length;
-        Stretch stretches[2];
-        locate(g, lines + 6 * turn[0], first, stretches);
-        for (idx k = 0; k < count; k++) {
-            Stretch *now = stretches + k % 2, *next = stretches + (k + 1) % 2;
-            const double *line = lines + 6 * turn[k];
-            float *value = at(values, turn[k], start), re = line[4], im = line[5];
-            locate(g, lines + 6 * turn[MIN(k + 1, count - 1)], first, next);
-            prefetch(at(values, turn[MIN(k + 2, count - 1)], start), 2 * RING + 16);
-            for (int i = 0; i < stop - start; i++) {
-                const float *ahead = g->cells + next->cell[1][i] * g->pitch + 2 * next->cell[0][i];
-                UNROLLED for (int row = 0; row < TAPS; row++)
-                    __builtin_prefetch(ahead + row * g->pitch + i % 2 * 16);
-                visit(g, now, i, value + 2 * i, re * weights[start + i], im * weights[start + i],
-                      mode);
-            }
-        }
+    for (Run *run = g->runs; run < g->runs + g->count; run++) {
+        Run r = *run;
+        if (!r.left || r.y >= stop * CELL) continue;
+        do {
+            const idx index = r.sample + (r.sample < 0 ? g->length : 0), column = r.x >> FRACTION;
+            float *patch = g->cells + ((r.y >> FRACTION) - g->top) * g->pitch + 2 * (column + (column < 0 ? g->size : 0));
+            float *value = r.values + 2 * index, re = r.re * g->weights[index], im = r.im * g->weights[index];
+            vec down[TAP_VECTORS];
+            UNROLLED for (int v = 0; v < TAP_VECTORS; v++) down[v] = taps_at(g, r.y, -v * LANES);
+            prefetch(value + 2 * BAND * r.step, 1);
+            if (mode == FORWARD) {
+                vec sum = interpolated(g, patch, r.x, down);
+                value[0] = sum[0] * re + sum[1] * im, value[1] = sum[1] * re - sum[0] * im;
+            } else spread(g, patch, r.x, down, value[0] * re - value[1] * im, value[0] * im + value[1] * re);
+            r.x += r.dx, r.y += r.dy, r.sample += r.step;
+        } while (--r.left && r.y < stop * CELL);
+        *run = r;
     }
 }
 
-/* Copies the first rows and columns into the margin (FORWARD), or adds the margin to them. */
-static void wrap_margin(const Grid *g, Mode mode) {
-    for (idx y = 0; y < g->size + MARGIN; y++)
-        for (idx x = y < g->size ? 2 * g->size : 0; x < g->pitch; x++) {
-            float *outer = g->cells + y * g->pitch + x;
-            float *inner = g->cells + (y < g->size ? y : y - g->size) * g->pitch +
-                           (x < 2 * g->size ? x : x - 2 * g->size);
-            if (mode == FORWARD) *outer = *inner;
-            else *inner += *outer;
-        }
-}
-
-/* Moves a block from the panel to the grid (FORWARD), or back. The plane's origin is in the middle of
+/* Moves LANES rows from the panel to the band (FORWARD), or back. The plane's origin is in the middle of
  * the panel's samples, which gives the frequencies (fx, fy) a factor of i to the power fx + fy. */
-INLINE void move_grid_block(const Plane p, const Grid g, idx block, const Mode mode) {
-    float *first = g.cells + block * g.pitch;
-    idx stride = p.blocks * g.pitch;
-    cvec turn;
+INLINE void move_grid_block(const Plane p, const Grid g, idx row, const Mode mode) {
+    float *first = g.cells + row * g.pitch;
+    const idx stride = g.pitch;
+    cvec turn = {0};
     for (int i = 0; i < LANES; i++) {
-        int power = (mode == FORWARD ? 1 : 3) * (block + i * p.blocks) % 4;
+        int power = (mode == FORWARD ? 1 : 3) * i % 4;
         turn.re[i] = (power == 0) - (power == 2), turn.im[i] = (power == 1) - (power == 3);
     }
     for (idx x = 0; x < g.size; x += LANES / 2) {
         vec tile[LANES];
-        UNROLLED for (int i = 0; i < LANES; i++) prefetch(first + i * stride + 2 * x + 64, 1);
         UNROLLED for (int i = 0; i < LANES && mode == INVERSE; i++) tile[i] = load(first + i * stride + 2 * x);
         if (mode == INVERSE) transpose(tile);
         UNROLLED for (int i = 0; i < LANES; i += 2) {
@@ -130,52 +130,71 @@ INLINE void move_grid_block(const Plane p, const Grid g, idx block, const Mode m
     }
 }
 
+static void read_lines(const Plane *p, Grid g) {
+    forward_along_y(p, p->blocks);
+    for (g.top = 0; g.top < g.size + OVERLAP; g.top += BAND) {
+        const idx rows = MIN(BAND, g.size + OVERLAP - g.top);
+        for (idx row = 0; row < rows; row += LANES) {
+            const idx block = (g.top + row) / LANES % p->blocks;
+            load_block(p, block);
+            expect_block(p, block + 1);
+            transform_panel(p, (Task){FORWARD}, p->panel);
+            move_grid_block(*p, g, row, FORWARD);
+        }
+        for (float *line = g.cells; line < g.cells + rows * g.pitch; line += g.pitch)
+            memcpy(line + 2 * g.size, line, 2 * MARGIN * sizeof(float));
+        visit_runs(g, g.top + rows - OVERLAP, FORWARD);
+        memcpy(g.cells - OVERLAP * g.pitch, g.cells + (BAND - OVERLAP) * g.pitch, OVERLAP * g.pitch * sizeof(float));
+    }
+}
+
+static void add_lines(const Plane *p, Grid g) {
+    const size_t row_bytes = g.pitch * sizeof(float);
+    memset(g.cells - OVERLAP * g.pitch, 0, 2 * OVERLAP * row_bytes);
+    for (g.top = 0; g.top < g.size; g.top += BAND) {
+        const idx rows = MIN(BAND, g.size - g.top);
+        memset(g.cells + OVERLAP * g.pitch, 0, BAND * row_bytes);
+        visit_runs(g, g.top + rows, INVERSE);
+        for (float *line = g.cells; line < g.cells + rows * g.pitch; line += g.pitch)
+            for (int x = 0; x < 2 * MARGIN; x++) line[x] += line[2 * g.size + x];
+        for (idx row = 0; row < rows; row += LANES) {
+            move_grid_block(*p, g, row, INVERSE);
+            transform_panel(p, (Task){INVERSE}, p->panel);
+            store_block(p, (g.top + row) / LANES, p->n >= LARGE);
+        }
+        memcpy(g.cells, g.cells + BAND * g.pitch, OVERLAP * row_bytes);
+    }
+    inverse_along_y(p);
+}
+
 INLINE PyObject *with_grid(PyObject *args, const Mode mode) {
-    PyObject *tables, *plane, *work, *grid, *taps, *lines, *order, *values, *weights;
-    if (!PyArg_ParseTuple(args, "O!OOOOOOOO", &PyTuple_Type, &tables, &plane, &work, &grid, &taps,
-                          &lines, &order, &values, &weights))
+    PyObject *tables, *plane, *work, *band, *runs, *taps, *lines, *order, *values, *weights;
+    if (!PyArg_ParseTuple(args, "O!OOOOOOOOO", &PyTuple_Type, &tables, &plane, &work, &band, &runs,
+                          &taps, &lines, &order, &values, &weights))
         return NULL;
     Arrays a = {0};
     Plane p = take_plane(&a, tables, plane, work, 0);
     Grid g = {.size = 2 * p.m, .pitch = 2 * (2 * p.m + MARGIN)};
-    g.cells = TAKE(&a, grid, WRITE, "Zf", 2, g.size + MARGIN, g.size + MARGIN)->buf;
-    require(&a, (uintptr_t)g.cells % sizeof(vec) == 0 && g.size < 1 << 20, "grid");
+    g.cells = TAKE(&a, band, WRITE, "Zf", 2, BAND + 2 * OVERLAP, g.size + MARGIN)->buf;
+    require(&a, (uintptr_t)g.cells % sizeof(vec) == 0 && g.size < 1 << 20, "band");
     g.taps = TAKE(&a, taps, READ, "f", 2, TAP_STEPS + 3, TAP_PITCH)->buf;
     Py_buffer *samples = TAKE(&a, values, mode == FORWARD ? WRITE : READ, "Zf", 1, ANY, ANY);
     idx count = samples->shape[0], length = samples->shape[1];
     const double *line = TAKE(&a, lines, READ, "d", 2, count, 6)->buf;
     const int32_t *turn = take_indices(&a, order, count, count)->buf;
-    const float *weight = TAKE(&a, weights, READ, "f", 1, length)->buf;
+    g.length = length, g.weights = TAKE(&a, weights, READ, "f", 1, length)->buf;
+    g.runs = take_work(&a, runs, RUNS_PER_LINE * count * sizeof(Run) / sizeof(float));
     for (idx i = 0; i < 6 * count && !a.failed; i++)
         if (i % 6 < 2)
             require(&a, fabs(line[i]) + length / 2 * fabs(line[i + 2]) < g.size - TAPS, "lines");
     if (a.failed) return finish(&a);
 
     PyThreadState *thread = PyEval_SaveThread();
-    arrange_blocks(&p, p.blocks);
-    if (mode == FORWARD) {
-        forward_along_y(&p, p.blocks);
-        for (idx block = 0; block < p.blocks; block++) {
-            load_block(&p, block);
-            expect_block(&p, block + 1);
-            transform_panel(&p, (Task){FORWARD}, p.panel);
-            move_grid_block(p, g, block, FORWARD);
-        }
-        wrap_margin(&g, FORWARD);
-    } else {
-        memset(g.cells, 0, (g.size + MARGIN) * g.pitch * sizeof(float));
-    }
-    visit_lines(g, line, turn, samples, weight, mode);
-    if (mode == INVERSE) {
-        wrap_margin(&g, INVERSE);
-        for (idx block = 0; block < p.blocks; block++) {
-            move_grid_block(p, g, block, INVERSE);
-            expect_block(&p, block);
-            transform_panel(&p, (Task){INVERSE}, p.panel);
-            store_block(&p, block);
-        }
-        inverse_along_y(&p);
-    }
+    g.cells += OVERLAP * g.pitch;
+    memcpy(p.positions, p.order, g.size * sizeof(int32_t)); /* a block is neighbouring rows */
+    for (idx k = 0; k < count; k++)
+        add_runs(&g, line + 6 * turn[k], at(samples, turn[k], 0), mode == FORWARD ? 0 : -OVERLAP);
+    mode == FORWARD ? read_lines(&p, g) : add_lines(&p, g);
     PyEval_RestoreThread(thread);
     return finish(&a);
 }

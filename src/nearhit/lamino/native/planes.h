@@ -174,13 +174,13 @@ NOT_INLINED void load_block(const Plane *plane, idx block) {
     }
 }
 
-NOT_INLINED void store_block(const Plane *plane, idx block) {
+NOT_INLINED void store_block(const Plane *plane, idx block, int streaming) {
     const Plane p = *plane;
     vec *tile = tile_at(&p, 0, block);
     memset(p.panel + p.start + p.n, 0, (p.strips * LANES - p.n) * sizeof(cvec));
     for (cvec *from = p.panel + p.start, *end = from + p.n; from < end; from += LANES, tile += p.pitch) {
         if (p.rounded) pack_tile(from, tile, 0);
-        else UNROLLED for (int i = 0; i < LANES; i++) tile[i] = from[i].re, tile[LANES + i] = from[i].im;
+        else UNROLLED for (int i = 0; i < LANES; i++) put(tile + i, from[i].re, streaming), put(tile + LANES + i, from[i].im, streaming);
     }
 }
 
@@ -232,7 +232,7 @@ static const float *widen_gains(const Plane *p, const int16_t *roots, idx column
 static void filter_block(const Plane *p, idx block, const float *gains, const int32_t *columns) {
     load_block(p, block);
     transform_panel(p, (Task){FILTER_LANES, NULL, gains, columns}, p->panel);
-    store_block(p, block);
+    store_block(p, block, 0);
 }
 
 /* A kernel is [block, column, lane]. An even one holds only the first half of the blocks. */

@@ -68,9 +68,10 @@ class Gridding:
         lines[:, 1] = along / self._samples
         lines[:, 2] = factors
         order = np.argsort(np.mod(angles, 2 * np.pi)).astype(np.int32)  # neighbours share cells
-        grid = scratch("grid", (size + builds.GRID_MARGIN,) * 2, np.complex64)
+        band = scratch("grid", (builds.GRID_ROWS, size + builds.GRID_MARGIN), np.complex64)
+        runs = scratch("runs", (builds.LINE_WORK * len(angles),))
         work = plane_work(self._n, self._fft)
-        return self._tables, plane, work, grid, self._taps, lines.view(np.float64), order
+        return self._tables, plane, work, band, runs, self._taps, lines.view(np.float64), order
 
 
 def untaper(n: int, size: int) -> np.ndarray:

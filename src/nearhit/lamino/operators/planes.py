@@ -171,7 +171,7 @@ class Planes:
 
     def convolve(self, kernel: np.ndarray, plane: object, rough: bool) -> None:
         """`apply` on a plane upside down, or from one port to another. Only if it `convolves`."""
-        release("grid", "quadrant")  # set-up is over, and they are five times a plane's size
+        release("grid", "quadrant")  # set-up is over
         work, rough = plane_work(self.geometry.n, self._fft), rough and self._is_large
         narrow = kernel.dtype == np.int16
         self._native.convolve(self._convolution, plane, work, kernel, *self._columns, rough, narrow)
@@ -221,7 +221,7 @@ class Planes:
     def _make_kernel(self, p: int, out: np.ndarray, aliases: bool = True) -> None:
         n = self.geometry.n
         quadrant, work = scratch("quadrant", (n, 2, n)), plane_work(n, self._fft)
-        out[:] = 0
+        out.view(np.uint8)[...] = 0
         for angles, phases, columns in self._quadrants:
             if not aliases:
                 phases = phases.copy()
@@ -232,7 +232,7 @@ class Planes:
                 angles, self.offsets[p], phases, self.kernel_weights, quadrant, shifts
             )
             if self.paired:
-                quadrant[:, 1] = 0
+                quadrant[:, 1].view(np.uint8)[...] = 0  # as bytes, it is a memset
             self._native.add_to_kernel(self._quadrant, quadrant, work, out, columns, columns)
         if self.mirrored:  # the other columns have had a share from each of kX and -kX
             out[:, self._columns[0][self._opposite == np.arange(len(self._opposite))]] *= 2
