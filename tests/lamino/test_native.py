@@ -7,7 +7,9 @@ import pytest
 
 from nearhit.cache.local.codes import WHOLE, Codes, Table, code_bytes, pass_rows, slots_of
 from nearhit.lamino.geometry import make_geometry
+from nearhit.lamino.native.fft import Fft
 from nearhit.lamino.operators import spectra
+from nearhit.lamino.operators.linedft import LineDft
 from nearhit.lamino.operators.planes import Planes, from_pieces, piece_width, to_pieces
 from nearhit.lamino.operators.ztransform import ZTransform
 from nearhit.lamino.scratch import scratch
@@ -20,7 +22,7 @@ def assert_close(found, expected, tolerance):
     assert np.linalg.norm(found - expected) <= tolerance * np.linalg.norm(expected)
 
 
-@pytest.mark.parametrize("n", [2, 16, 22, 38, 46, 56, 64, 74, 112, 130])
+@pytest.mark.parametrize("n", [2, 16, 22, 38, 46, 56, 64, 72, 74, 96, 112, 130])
 @pytest.mark.parametrize(
     "angles",
     [
@@ -127,6 +129,20 @@ def test_z_transform(tilt, nz, n):
     expected = rows - 0.3 * (adjoint - data_term)
     z.descend(planes, data_term, rows, 0.3)
     assert_close(rows, expected, 2e-6)
+
+
+def test_lines_of_any_length_are_transformed_as_by_numpy():
+    lengths = {1, 2, 33, 625, 2560, *map(Fft.next_length, range(1200))}
+    assert {*np.concatenate([Fft(n).radices for n in lengths if n % 8 == 0])} >= {9, 10, 12, 16}
+    for n in lengths:
+        rng = np.random.default_rng(n)
+        lines, factors = rng.standard_normal((6, 3, 2, n), np.float32), np.exp(1j * rng.random(n))
+        dft, whole = LineDft(factors), np.zeros((6, 4, n + 1), np.complex64)
+        dft.forward(lines, found := whole[:, :3, :n])
+        assert_close(found, factors * np.fft.fft(lines[:, :, 0] + 1j * lines[:, :, 1]), 1e-6)
+        assert not whole[:, 3].any() and not whole[..., n].any()
+        dft.adjoint(found, back := np.empty_like(lines))
+        assert_close(back, n * lines, 1e-6)
 
 
 def rounded_case(n, slices=6):

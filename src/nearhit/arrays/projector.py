@@ -17,7 +17,7 @@ from nearhit.arrays.geometry import Geometry
 from nearhit.arrays.workers import shared_workers
 from nearhit.checking import BadArgument, count, finite_stack
 from nearhit.lamino import geometry as model
-from nearhit.lamino.native.fft import Fft, fast_length
+from nearhit.lamino.native.fft import Fft
 from nearhit.lamino.operators import spectra
 from nearhit.lamino.operators.planes import Planes
 from nearhit.lamino.operators.ztransform import ZTransform
@@ -158,7 +158,7 @@ def periodic_model(geometry: Geometry, size: int) -> model.Geometry:
     across = size / math.sqrt(2) + _GUARD  # from the shadow's centre to its edge
     down = size / math.sqrt(2) * abs(math.sin(g.tilt)) + g.nz / 2 * math.cos(g.tilt) + _GUARD
     width = math.ceil(across + min(across, max(g.axis, columns - g.axis) + 1))
-    g = msgspec.structs.replace(g, n=size, padded_width=fast_length(width))
+    g = msgspec.structs.replace(g, n=size, padded_width=Fft.next_length(width))
     if not g.tilt:
         return g
     seen = min(down, rows / 2 + 1)

@@ -10,6 +10,7 @@ from functools import lru_cache
 import numpy as np
 
 from nearhit.lamino.geometry import Geometry
+from nearhit.lamino.operators.linedft import LineDft
 from nearhit.lamino.operators.realdft import RealDft
 from nearhit.lamino.scratch import scratch
 
@@ -117,38 +118,35 @@ def to_spectra(geometry: Geometry, padded: np.ndarray, out: np.ndarray | None = 
         out = np.empty((geometry.planes, len(padded), geometry.padded_width), np.complex64)
     down, across = _transforms(geometry)
     padded = np.ascontiguousarray(padded, np.float32)
-    for views, parts, lines in _batches(geometry, len(padded)):
+    for views, parts in _batches(geometry, len(padded)):
         down.forward(padded[views], np.arange(geometry.planes), parts)
-        lines.real, lines.imag = parts[:, :, 0], parts[:, :, 1]
-        np.multiply(np.fft.fft(lines, norm="ortho", out=lines), across, out=out[:, views])
+        across.forward(parts, out[:, views])
     return out
 
 
 def from_spectra(geometry: Geometry, spectra: np.ndarray) -> np.ndarray:
     """Padded projections from their spectra: the adjoint of `to_spectra`."""
     down, across = _transforms(geometry)
+    if spectra.dtype != np.complex64 or spectra.strides[2] != spectra.itemsize:
+        spectra = np.ascontiguousarray(spectra, np.complex64)
     padded = np.empty((spectra.shape[1], geometry.padded_height, geometry.padded_width), np.float32)
-    for views, parts, lines in _batches(geometry, len(padded)):
-        np.multiply(spectra[:, views], across.conj(), out=lines)
-        np.fft.ifft(lines, norm="ortho", out=lines)
-        parts[:, :, 0], parts[:, :, 1] = lines.real, lines.imag
+    for views, parts in _batches(geometry, len(padded)):
+        across.adjoint(spectra[:, views], parts)
         down.adjoint(parts, padded[views])
     return padded
 
 
-def _batches(geometry: Geometry, views: int) -> Iterator[tuple[slice, np.ndarray, np.ndarray]]:
-    """Ranges of views, each with scratch for its spectra: as two real parts, and as complex."""
+def _batches(geometry: Geometry, views: int) -> Iterator[tuple[slice, np.ndarray]]:
+    """Ranges of views, each with scratch for what lies between the two transforms."""
     planes, width = geometry.planes, geometry.padded_width
     step = max(1, _BATCH // (planes * width))
     for start in range(0, views, step):
         count = min(step, views - start)
-        parts = scratch("parts", (planes, count, 2, width))
-        lines = scratch("lines", (planes, count, width), np.complex64)
-        yield slice(start, start + count), parts, lines
+        yield slice(start, start + count), scratch("parts", (planes, count, 2, width))
 
 
 @lru_cache(1)
-def _transforms(geometry: Geometry) -> tuple[RealDft, np.ndarray]:
+def _transforms(geometry: Geometry) -> tuple[RealDft, LineDft]:
     row = geometry.centre_row + geometry.row_offset
     down = RealDft(geometry.padded_height, row, geometry.period, plane_scales(geometry))
-    return down, column_phases(geometry)
+    return down, LineDft(column_phases(geometry) / np.sqrt(geometry.padded_width))
