@@ -1,6 +1,7 @@
 ---
 topic: Bugs
 summary: The views' lightest parts settle the cosine that their overlap leaves open, and a straight drift is taken out as a line
+replaced: How a lean is told from a beam, by [asking where both fit](bug-a-lean-read-as-a-changing-beam.md)
 ---
 
 # A false cosine in the fitted beam

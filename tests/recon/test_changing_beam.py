@@ -12,6 +12,7 @@ from nearhit.lamino.simulation.projector import project
 from tests.recon.jobs import distance, read
 
 FITTED = "fitted each projection's brightness"
+ASKS = "--beam steady .* --beam changing"
 TIME = np.linspace(0, 1, VIEWS)
 
 
@@ -37,9 +38,18 @@ def steady(tmp_path_factory):
     return scan, solve(tmp_path_factory.mktemp("steady"), scan)[0]
 
 
-def test_a_sag_is_taken_out_on_any_number_of_nodes_unless_the_beam_is_steady(tmp_path, steady):
+def test_a_sag_that_a_lean_would_give_too_is_asked_about(tmp_path, steady):
     scan, wanted = steady
     scan = lit(scan, 1 - 0.1 * np.sin(np.radians(scan.degrees) / 2) ** 2)
+    with pytest.raises(nearhit.NearhitError, match=ASKS):
+        solve(tmp_path, scan, nodes=2)
+    assert harm(solve(tmp_path, scan, beam="changing")[0], wanted) < 0.03
+    assert FITTED not in solve(tmp_path, scan, no_checks=True)[1]
+
+
+def test_a_sag_is_taken_out_on_any_number_of_nodes_unless_the_beam_is_steady(tmp_path, steady):
+    scan, wanted = steady
+    scan = lit(scan, 1 - 0.1 * np.sin(np.radians(scan.degrees) / 2) ** 4)
     volume, notices = solve(tmp_path, scan)
     assert harm(volume, wanted) < 0.03
     assert FITTED in notices
@@ -92,12 +102,7 @@ def test_a_boards_fine_traces_hide_no_change_of_the_beam(tmp_path, lost):
     [
         (0, 360, 0.15, 0.005),
         (7, 180, 0.15, 0.01),
-        pytest.param(
-            *(7, 180, 0.03, 0.01),
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the traces could feign it"
-            ),
-        ),
+        (7, 180, 0.03, 0.01),
     ],
 )
 def test_a_board_under_a_decay_gives_the_steady_volume(tmp_path, seed, arc, lost, limit):
@@ -107,11 +112,12 @@ def test_a_board_under_a_decay_gives_the_steady_volume(tmp_path, seed, arc, lost
     assert distance(volume, wanted) < limit
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="traces hide that it is no decay")
-def test_a_board_that_leans_keeps_its_density_on_a_half_turn(tmp_path):
+def test_a_board_whose_lean_may_be_a_beam_is_asked_about_and_keeps_its_density(tmp_path):
     scan, _ = Plate(7, "board", False, "steady").scan()
     leaning = lit(scan, np.exp(0.07 * np.cos(np.radians(scan.degrees))))
-    wanted, volume = (solve(tmp_path, each)[0] for each in (scan, leaning))
+    with pytest.raises(nearhit.NearhitError, match=ASKS):
+        solve(tmp_path, leaning)
+    wanted, volume = (solve(tmp_path, each, beam="steady")[0] for each in (scan, leaning))
     assert volume.mean() == pytest.approx(wanted.mean(), rel=0.02)
 
 

@@ -12,7 +12,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import ArrayLike
 
-from nearhit.lamino.geometry import is_full_turn
+from nearhit.errors import NearhitError
+from nearhit.lamino.solver.beam_level import Errors, beside_harmonics, find_level
 from nearhit.lamino.solver.coarse import Cells, Projector
 
 _COARSER = 2  # than the margin's cells, which do no better and take several times as long
@@ -25,17 +26,15 @@ _EVIDENCE = 0.33, 0.4
 _SMOOTH_EVIDENCE = 2.0, 2.5
 """The same for the offsets' smooth course, against the broad part of the misfit."""
 _DRIFT_EVIDENCE = 3.0, 3.5
-"""The same for a straight drift, against the slope that the sample could feign."""
+"""The same for a straight drift or a cosine, against what the sample could feign."""
+_EVEN_EVIDENCE = 1.2, 1.5
+"""The same, if the drift is even over the frame."""
+_UNEVEN = 0.5, 0.6
+"""Shares of a drift by which its quarters stray: an even one's most, and an uneven one's least."""
 _BEYOND_DRIFT = 1.0, 1.25
-"""The same for what that drift leaves of the offsets."""
+"""Limits like `_EVIDENCE` for what a straight drift leaves of the offsets."""
 _LIGHTEST = 0.03  # of a view's pixels: between its parts, a plate absorbs alike from all sides
 _COSINE_OVER_REST = 1.5  # how much more the lightest parts wander by a cosine than otherwise
-_LEANING = 1.5, 2.0
-"""On an arc, a lean counts if it fits so many times better than a smooth beam: partly, fully."""
-_NOT_CLOSING = 0.015, 0.035
-"""Shares of the offsets' variance that don't repeat: a sample's most, and a beam's least."""
-_SAGGING = 0.85, 0.95
-"""Of the way from the mean offset to the least: from here on, the flats had the strongest beam."""
 
 
 class KnownBeam(NamedTuple):
@@ -43,13 +42,8 @@ class KnownBeam(NamedTuple):
 
     views: tuple[int, ...]
     changes: bool = False
-
-
-class _Errors(NamedTuple):
-    """About how far off offsets are: in their cosine of the angle, and in the rest."""
-
-    cosine: float
-    rest: float
+    asks: bool = True
+    """Whether to stop if a lean explains the views as well as a beam, or to leave them alone."""
 
 
 class Drift(NamedTuple):
@@ -99,7 +93,7 @@ class ViewMeans(NamedTuple):
 def fit_means(
     fine: Projector, tilt: float, far: float, angles: np.ndarray, views: np.ndarray, beam: KnownBeam
 ) -> ViewMeans | None:
-    """None if the beam seems steady.
+    """None if the beam seems steady. Raises if the density depends on what the views don't show.
 
     `views[angle, col, row]` are on the `fine` detector, and end with those of the known `beam`.
     """
@@ -114,7 +108,8 @@ def fit_means(
     offsets = misfit.mean(axis=(1, 2))
     share = 1.0 if beam.changes else _share(offsets, angles, misfit, by_layers)
     offsets, errors = _with_lightest_parts(offsets, angles, _feigned(misfit, by_layers), views)
-    rate, is_drift = _straight_drift(offsets, angles, errors)
+    share = max(share, _has_cosine(offsets, angles, errors, views))
+    rate, is_drift = _straight_drift(offsets, angles, errors, views)
     known = slice(-len(beam.views), None)
     drift = Drift(is_drift * rate, float(angles[known].mean()))
     if not beam.changes:
@@ -123,13 +118,24 @@ def fit_means(
         share += is_drift * (float(np.interp(left.max(), _BEYOND_DRIFT, (0, 1))) - share)
     if not (share > 0 or is_drift > 0):
         return None
-    offsets -= _zero_of(offsets, angles, known)
+    level = find_level(offsets, angles, known, errors, float(views.mean()), tilt, beam.changes)
+    if level.doubt:
+        if not beam.asks:
+            return None
+        raise NearhitError(
+            f"the projections' brightness changes by {-np.expm1(-np.ptp(offsets)):.0%}, and no air "
+            "shows whether the beam changed or the plate leans. The volume's density differs by "
+            f"{level.doubt:.0%} between the two. Pass --beam steady to leave the projections as "
+            "they are, or --beam changing to scale them to the flats' beam"
+        )
+    share += level.leans * is_drift * (1 - share)  # a lean is no line, and has its own level
+    offsets -= level.zero
     return ViewMeans(angles, views.mean(axis=(1, 2)) - offsets, share, offsets, drift)
 
 
 def _with_lightest_parts(
-    offsets: np.ndarray, angles: np.ndarray, errors: _Errors, views: np.ndarray
-) -> tuple[np.ndarray, _Errors]:
+    offsets: np.ndarray, angles: np.ndarray, errors: Errors, views: np.ndarray
+) -> tuple[np.ndarray, Errors]:
     """Better offsets, and their errors.
 
     The overlap of views leaves the offsets' cosine open. The views' lightest parts show it too,
@@ -142,7 +148,7 @@ def _with_lightest_parts(
 
 
 def _straight_drift(
-    offsets: np.ndarray, angles: np.ndarray, errors: _Errors
+    offsets: np.ndarray, angles: np.ndarray, errors: Errors, views: np.ndarray
 ) -> tuple[float, float]:
     """The offsets' rise for each radian, and from 0 to 1 whether it exceeds their errors."""
     cosine, rest = _cosine_and_rest(angles, angles)
@@ -150,7 +156,30 @@ def _straight_drift(
     if not (precision := float(np.mean(weights * (cosine + rest)))) > 0:
         return 0.0, 0.0
     rate = float(np.mean(weights * offsets)) / precision
-    return rate, float(np.interp(abs(rate) * math.sqrt(precision), _DRIFT_EVIDENCE, (0, 1)))
+    evidence = abs(rate) * math.sqrt(precision)
+    alone, if_even = (np.interp(evidence, at, (0, 1)) for at in (_DRIFT_EVIDENCE, _EVEN_EVIDENCE))
+    return rate, float(max(alone, if_even and if_even * _is_even(rate * angles, views)))
+
+
+def _has_cosine(
+    offsets: np.ndarray, angles: np.ndarray, errors: Errors, views: np.ndarray
+) -> float:
+    """From 0 to 1: whether the offsets' cosine exceeds its error, and is even over the frame."""
+    cosine, _ = _cosine_and_rest(offsets, angles)
+    exceeds = float(np.interp(cosine.std() / errors.cosine, _DRIFT_EVIDENCE, (0, 1)))
+    return exceeds and exceeds * _is_even(cosine, views)
+
+
+def _is_even(course: np.ndarray, views: np.ndarray) -> float:
+    """From 0 to 1: whether the lightest parts follow that course in each quarter of the frame.
+
+    A beam dims all four alike, whereas a sample's large parts turn from one into the next.
+    """
+    halves = np.array_split(views, min(2, views.shape[1]), axis=1)
+    quarters = [part for half in halves for part in np.array_split(half, 2, axis=2) if part.size]
+    lightest = np.array([np.quantile(part, _LIGHTEST, axis=(1, 2)) for part in quarters])
+    follows = np.polyfit(course - course.mean(), lightest.T, 1)[0]
+    return float(np.interp(np.sqrt(np.mean((follows - 1) ** 2)), _UNEVEN, (1, 0)))
 
 
 def _share(
@@ -199,7 +228,7 @@ def _evidence(
 
     Layers that differ can feign a cosine of the angle, and detail that the fit lacks the rest.
     """
-    rest = _beside_harmonics(offsets, angles, [0, 1])
+    rest = beside_harmonics(offsets, angles, [0, 1])
     parts = (offsets - rest, by_layers), (rest, _without_offsets(misfit))
     return math.hypot(*(part.std() / max(cause.std(), _ROUNDING) for part, cause in parts))
 
@@ -210,20 +239,20 @@ def _smooth_evidence(offsets: np.ndarray, angles: np.ndarray, misfit: np.ndarray
     Fine, strong detail such as a board's traces leaves a large misfit, but it averages out of a
     view's offset as it does out of those waves.
     """
-    rest, rough = (_beside_harmonics(offsets, angles, [*range(count)]) for count in (2, 4))
+    rest, rough = (beside_harmonics(offsets, angles, [*range(count)]) for count in (2, 4))
     return float((rest - rough).std() / _broad_size(misfit))
 
 
 def _cosine_and_rest(values: np.ndarray, angles: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
     """The part of the values' change that is a cosine of the angle, and the other part."""
-    rest = _beside_harmonics(values, angles, [0, 1])
+    rest = beside_harmonics(values, angles, [0, 1])
     return values - values.mean() - rest, rest
 
 
-def _feigned(misfit: np.ndarray, by_layers: np.ndarray) -> _Errors:
+def _feigned(misfit: np.ndarray, by_layers: np.ndarray) -> Errors:
     """The errors of offsets that come from the overlap of views alone."""
     rest = _broad_size(misfit)
-    return _Errors(math.hypot(rest, _broad_size(by_layers)), rest)
+    return Errors(math.hypot(rest, _broad_size(by_layers)), rest)
 
 
 def _broad_size(views: np.ndarray) -> float:
@@ -237,50 +266,3 @@ def _broad_waves(count: int) -> np.ndarray:
     """Weights for the mean of so many pixels, and for two cosines that pass as much noise."""
     waves = np.cos(np.pi * np.outer(np.arange(min(3, count)), np.arange(count) + 0.5) / count)
     return np.asarray(waves / np.linalg.norm(waves, axis=1, keepdims=True) / math.sqrt(count))
-
-
-def _beside_harmonics(values: np.ndarray, angles: np.ndarray, orders: list[int]) -> np.ndarray:
-    turns = np.outer(angles, orders)
-    waves = np.hstack([np.cos(turns), np.sin(turns)])
-    return np.asarray(values - waves @ np.linalg.lstsq(waves, values, rcond=1e-6)[0])
-
-
-def _beside_powers(values: np.ndarray, angles: np.ndarray, degree: int) -> np.ndarray:
-    powers = np.vander(angles - angles.mean(), degree + 1)
-    return np.asarray(values - powers @ np.linalg.lstsq(powers, values, rcond=1e-6)[0])
-
-
-def _zero_of(offsets: np.ndarray, angles: np.ndarray, known: slice) -> float:
-    """The offset that counts as none. It decides only the volume's mean density.
-
-    That is the one beside the flats. But offsets that close on themselves as the stage turns, and
-    are not least there, are the sample's: a leaning plate is as thick as their mean says, and
-    a window is no part of the slab. On an arc, a lean is told by fitting better than a smooth beam.
-    """
-    change = offsets - offsets.mean()
-    if not change.min() < 0:
-        return float(offsets.mean())
-
-    def closes(orders: list[int], times: int) -> float:
-        """From 0 to 1: whether these harmonics, which repeat so many `times` a turn, fit."""
-        left = _beside_harmonics(change, angles, orders).var() / change.var()
-        return float(np.interp(left, _NOT_CLOSING, (1, 0))) * is_full_turn(times * angles)
-
-    at_flats, lean, window = change[known].mean(), closes([0, 1], 1), closes([0, 2, 4], 2)
-    by_sample = (1 - max(lean, window)) * at_flats + window * is_full_turn(angles) * change.min()
-    sags = np.interp(at_flats / change.min(), _SAGGING, (0, 1))
-    zero = sags * at_flats + (1 - sags) * by_sample
-    if not is_full_turn(angles):
-        middle, leans = _lean_on_an_arc(change, angles)
-        zero += leans * (middle - zero)
-    return float(offsets.mean() + zero)
-
-
-def _lean_on_an_arc(offsets: np.ndarray, angles: np.ndarray) -> tuple[float, float]:
-    """The mean of the offsets' cosine over a full turn, and from 0 to 1 whether they are one."""
-    waves = np.c_[np.ones(len(angles)), np.cos(angles), np.sin(angles)]
-    amounts = np.linalg.lstsq(waves, offsets, rcond=1e-6)[0]
-    left = max((offsets - waves @ amounts).std(), _ROUNDING)
-    fits = np.interp(left**2 / offsets.var(), _NOT_CLOSING, (1, 0))
-    better = np.interp(_beside_powers(offsets, angles, 2).std() / left, _LEANING, (0, 1))
-    return float(amounts[0].clip(offsets.min(), offsets.max())), float(fits * better)

@@ -114,6 +114,8 @@ class JobSpec(msgspec.Struct, frozen=True):
     """Whether those leave out its middle row."""
     decoding: int = 0
     """The scan's `decoding_bytes`."""
+    flips: tuple[bool, bool] = (False, False)
+    """Those of the scan's layout, with which its shifts can be listed without the scan."""
 
     def settle(self, settled: Settled | None) -> "JobSpec":
         """The same job with this geometry. `volumes` stay as the command staged them."""
@@ -150,7 +152,9 @@ class JobSpec(msgspec.Struct, frozen=True):
     def known_beam(self) -> KnownBeam | None:
         """Only if the nodes are to fit the beam."""
         views = self.source.mends and self.problem.geometry.wide and self.source.mends.level_views
-        return KnownBeam(views, self.source.beam == "changing") if views else None
+        return (
+            KnownBeam(views, self.source.beam == "changing", self.request.checks) if views else None
+        )
 
     def check_thickness_is_known(self) -> None:
         """Tilted views miss a cone of frequencies, which holds a flat sample's faces."""
