@@ -16,9 +16,7 @@ def found(scan):
     return verdict(scan.attenuation(), scan.degrees, Given(scan.tilt))
 
 
-@pytest.mark.parametrize(
-    "seed", [20, 97, 115, 171, 1283, *still("a false roll on a full turn", 1181)]
-)
+@pytest.mark.parametrize("seed", [20, 97, 115, 171, 1283, 1181, 5329, 5471])
 def test_a_plate_that_rises_in_half_a_turn_gets_no_roll(seed):
     assert found(plate(seed)).roll == 0
 

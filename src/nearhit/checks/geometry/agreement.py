@@ -51,6 +51,22 @@ class Pairs(NamedTuple):
         return Pairs(self.first[which], self.second[which], self.frequency[which], half_turn)
 
 
+class Rises(NamedTuple):
+    """By how many rows each view lies above the mean view, and what one row changes in it."""
+
+    rows: np.ndarray
+    change: Spectra
+
+    @classmethod
+    def of(cls, views: np.ndarray, mean: np.ndarray) -> "Rises":
+        """From the rows' means, which an untilted sample keeps as it turns."""
+        change = np.gradient(mean, axis=0)
+        # Second differences leave the faces, without the beam's level or what leaves the view.
+        wanted = np.diff(views.mean(axis=2) - mean.mean(axis=1), 2)
+        rows = np.linalg.lstsq(np.diff(change.mean(axis=1), 2)[:, None], wanted.T, rcond=None)[0]
+        return cls(rows[0].astype(np.float32), Spectra(change[None]))
+
+
 class Fit(NamedTuple):
     """How well the views agree under one tilt and roll, about the axis that suits them best."""
 
@@ -160,16 +176,21 @@ class Agreement:
         roll: float = 0.0,
         still: Spectra | None = None,
         lift: float = 0.0,
+        rises: Rises | None = None,
     ) -> Curve:
         """Under a tilt and a roll, and for every axis at once. `still` is added to each view.
 
         `lift` is the rows by which the sample drifts between the two views of a pair.
+        `rises` are taken out of the views.
         """
         spectra, length = self._spectra, self._spectra.width * _AXIS_STEPS
         line, lean = _lines(pairs, tilt), np.complex64(np.exp(1j * roll))
         one, other = line * lean, -line.conj() * lean
         first, second = spectra.read(pairs.first, one), spectra.read(pairs.second, other)
         white = 1 / spectra.power_at(line)
+        if rises:
+            first = first - rises.rows[pairs.first] * rises.change.read(0, one)
+            second = second - rises.rows[pairs.second] * rises.change.read(0, other)
         if still:
             first, second = first + still.read(0, one), second + still.read(0, other)
             white = 1 / (spectra.power_at(line) + still.power_at(line))

@@ -18,6 +18,7 @@ from nearhit.checks.geometry.agreement import (
     Agreement,
     Curve,
     Pairs,
+    Rises,
     ends_of_a_half_turn,
     opposite_views,
     stripes,
@@ -82,6 +83,8 @@ class Compare(msgspec.Struct, frozen=True, tag=True):
     """Whether tilted views keep their mean."""
     lift: float = 0.0
     """The rows by which the sample drifts in half a turn."""
+    steadied: bool = False
+    """Whether each view's rise above the mean view is taken out."""
 
 
 class Depths(msgspec.Struct, frozen=True, tag=True):
@@ -200,10 +203,12 @@ class Examiner:
         mean_view: bool = False,
         whole: bool = False,
         lift: float = 0.0,
+        steadied: bool = False,
     ) -> Curve:
         agreement, pairs = self.pairs(tilt, count, rival, mean_view)
         still = self._subtracted if whole else None
-        return agreement.compare(pairs, math.radians(tilt), math.radians(roll), still, lift)
+        rises = self._rises if steadied else None
+        return agreement.compare(pairs, math.radians(tilt), math.radians(roll), still, lift, rises)
 
     def _transform(self) -> None:
         self._moving = Spectra(self._views, self._mean, self._pool)
@@ -220,7 +225,7 @@ class Examiner:
         if isinstance(task, Foretell):
             return self._foretell(task)
         if isinstance(task, Compare):
-            how = task.pairs, task.rival, task.mean_view, task.whole, task.lift
+            how = task.pairs, task.rival, task.mean_view, task.whole, task.lift, task.steadied
             curve = self.curve(task.tilt, task.roll, *how)
             return [*curve.fit, curve.at(task.axis)]
         where = math.radians(task.tilt), math.radians(task.roll), complex(task.axis, self._row)
@@ -327,6 +332,10 @@ class Examiner:
     @cached_property
     def _subtracted(self) -> Spectra:
         return Spectra(self._mean[None])
+
+    @cached_property
+    def _rises(self) -> Rises:
+        return Rises.of(self._views, self._mean)
 
     @cached_property
     def _still(self) -> Spectra:

@@ -117,12 +117,22 @@ class Search:
         """The best near this `roll`, if a sample that rises or sinks explains more than `rolled`.
 
         Between opposite views, a roll lifts one side and lowers the other. So it makes up for a
-        drift on the side that shows more.
+        drift on the side that shows more. On a full turn, faces that move also stay behind when
+        the mean view is taken away, and a roll hides that they disagree.
         """
         if rolled.task.tilt or not (self._sampling.is_tall and rolled.is_above_noise):
             return rolled
+        if not (
+            is_arc(self._sampling.angles) or rolled.task.mean_view or rolled.task.rival is not None
+        ):
+            [steadied] = self.tried([replace(rolled.task, steadied=True)])
+            rolled = _highest([rolled, self._climb(steadied)])
         lifted = _highest(self.tried(replace(rolled.task, roll=roll, lift=at) for at in _LIFTS))
-        is_better = lifted.task.lift and lifted.improves_on(rolled, self._sampling.shape[1])
+        width = self._sampling.shape[1]
+        if lifted.task.lift and lifted.task.steadied:  # so many pairs tell a roll from a lift
+            best = _highest([rolled, self._climb(lifted)])
+            return best if best.improves_on(lifted, width) else lifted
+        is_better = lifted.task.lift and lifted.improves_on(rolled, width)
         return self._climb(lifted) if is_better else rolled
 
     def shows_lean(self, rolled: Attempt, assumed: Attempt) -> bool:
