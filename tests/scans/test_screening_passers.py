@@ -3,8 +3,10 @@
 import numpy as np
 import pytest
 
+from nearhit.errors import NearhitError
 from nearhit.scans.mends import Mends
 from tests.scans.passers import COLUMNS, mends_for, rod
+from tests.scans.screened import mends_of
 
 TIME = np.linspace(0, 1, 120)
 
@@ -51,12 +53,12 @@ def test_a_rod_whose_edge_alone_comes_into_view_is_no_beam(tmp_path):
     assert mends_for(tmp_path / "s.h5", rod(degrees, 200, 200, 0.7), degrees) == Mends()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it covers all columns almost at once"
-)
-def test_a_faint_rod_of_eight_detector_widths_that_swings_in_is_no_beam(tmp_path):
-    degrees = np.linspace(-75, 75, 130)
-    assert mends_for(tmp_path / "s.h5", rod(degrees, 400, 400, 0.1), degrees, 3000) == Mends()
+@pytest.mark.parametrize("radius, reach", [(400, 400), (250, 285), (800, 880)])
+def test_a_faint_rod_of_many_detector_widths_that_swings_in_is_asked_about(tmp_path, radius, reach):
+    degrees, path = np.linspace(-75, 75, 130), tmp_path / "s.h5"
+    with pytest.raises(NearhitError, match="--beam steady"):
+        mends_for(path, rod(degrees, radius, reach, 0.1), degrees, 3000)
+    assert mends_of(path, beam="steady") == Mends()
 
 
 @pytest.mark.parametrize("reach", [0, 22], ids=["air on both sides", "air on one side"])

@@ -68,22 +68,23 @@ def from_air(
     columns = places.columns[order[alike]]
     both_sides = np.ptp(columns) == np.ptp(places.columns)  # so the sample fits between them
     clear = both_sides or _stays_clearest(air, attenuation, noise)
+    proven = bool(steady) or not _may_have_swung_in(air, rest, attenuation, places.columns)
     if steady or (
         _in_step(air, close, attenuation, places.columns) and not _jumps_alone(air, rest, error)
     ):
-        return Air(air) if clear else None
+        return Air(air, proven) if clear else None
     if _is_shared(air, rest, error):
         # The edge of a large sample comes into one column while the rest darkens roughly as much.
         alone = np.ptp(columns) == 0
         is_edge = alone and _slow(rest - air) > max(_ROUGHLY**2 * air.var(), _AIR**2)
-        return Air(air) if clear and not is_edge else None
+        return Air(air, proven) if clear and not is_edge else None
     # A sample changes slowly, and repeats. What else both parts share is the beam's.
     both = np.stack([air, rest], axis=1)
     quick = np.diff(both, axis=0)
     shown = np.abs(quick).min(axis=1).max() > 2 * _LEAST_CHANGE
     if _is_shared(quick[:, 0], quick[:, 1], np.sqrt(2) * error):
         if _slow(air) < _SHARED**2 * air.var():
-            return Air(air)
+            return Air(air, proven)
         return Air(air, False) if shown else None
     once = unexplained(both, angles)
     if np.ptp(angles) > REPEATS and _is_shared(once[:, 0], once[:, 1], error):
@@ -121,6 +122,27 @@ def _stays_clearest(air: np.ndarray, attenuation: np.ndarray, noise: float) -> b
         return True  # only a fringe is brighter than the beam
     swing = np.ptp(np.quantile(air - lightest, [0.03, 0.97]))
     return bool(swing <= _IN_STEP * np.ptp(air) + 5 * noise)
+
+
+def _may_have_swung_in(
+    air: np.ndarray, rest: np.ndarray, attenuation: np.ndarray, columns: np.ndarray
+) -> bool:
+    """Whether the change may be a sample, far wider than the frame, that moves over all of it.
+
+    The frame then shows little else, and one side darkens first, until the other has caught up.
+    """
+    left, right = (
+        attenuation[:, columns == at].mean(axis=1) for at in (min(columns), max(columns))
+    )
+    views = max(len(air) // _LEAST_VIEWS, 1)
+    apart, level = (
+        np.convolve(each, np.ones(views) / views, "valid") for each in (left - right, air)
+    )
+    if apart.std() <= 2 * np.sqrt(_noise(left - right) / views):
+        return False
+    evens_out = abs(apart[level.argmax()]) < _SHARED * np.abs(apart).max()
+    is_gradual = np.abs(np.diff(air)).max() < _SHARED * np.ptp(air)
+    return bool(evens_out and is_gradual and np.mean(rest - air) < _SHARED * np.ptp(air))
 
 
 def _is_no_fringe(patches: np.ndarray, levels: np.ndarray, places: Places) -> bool:
