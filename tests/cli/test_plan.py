@@ -35,6 +35,10 @@ def test_a_scan_gives_its_shape_after_ranges_and_binning(tmp_path):
     assert part == plan("--shape", 16, 16, 32, "--stripes") != plan(scan)
 
 
+def test_a_detectors_blur_takes_no_memory():
+    assert plan("--shape", 16, 40, 64, "--detector-blur", 1.5) == plan("--shape", 16, 40, 64)
+
+
 def test_without_nodes_it_plans_for_those_that_recon_starts_here(monkeypatch):
     monkeypatch.setattr("nearhit.cluster.resources.machine_cores", lambda: 12)
     words = ["plan", "--lamino-angle", "20", "--shape", "16", "40", "64"]

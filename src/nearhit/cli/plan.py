@@ -7,7 +7,7 @@ from typer import Option
 
 from nearhit.cli.options.scan import with_scan_options
 from nearhit.errors import NearhitError
-from nearhit.recon.job.options import check_roll, given_column, parse_axis
+from nearhit.recon.job.options import MOST_BLUR, check_roll, given_column, parse_axis
 from nearhit.scans.slab import parse_slices
 from nearhit.scans.source import ScanSource
 
@@ -50,6 +50,7 @@ def plan(
     tv_weights: Annotated[int, Option(min=1, max=16, help="How many weights a sweep has.")] = 1,
     stripes: Annotated[bool, Option("--stripes", help="Stripes are to be removed.")] = False,
     align: Annotated[bool, Option("--align", help="As for recon.")] = False,
+    detector_blur: Annotated[float, Option(min=0, max=MOST_BLUR, help="As for recon.")] = 0.0,
     ray_weights: Annotated[Literal["none", "counts"], Option(help="As for recon.")] = "none",
     no_cache: Annotated[bool, Option("--no-cache", help="The exact solve.")] = False,
     copies: Annotated[int, Option(min=2, max=_MOST, help="Disks that hold a save.")] = 2,
@@ -78,7 +79,7 @@ def plan(
     cores = cores or 8
     check_copies(copies, nodes)
     cut = Survey(wide_grid(width, lamino_angle), 0, 0, ("left", "right"))
-    chain = chain_for(source or ScanSource(""))
+    chain, factor = chain_for(source or ScanSource("")), source.bin_factor if source else 1
     instrument = Instrument(chain, align or bool(chain.moves), align, ray_weights == "counts")
 
     def plan_for(axis: float, any_roll: bool = False) -> tuple[Geometry, MemoryNeeds]:
@@ -88,11 +89,12 @@ def plan(
         geometry = make_geometry(
             angles, lamino_angle, height, width, axis, thickness, grid=grid, roll_degrees=roll,
             offset_scan=offset, far_side=fits and is_off_centre_arc(angles, width, axis),
+            blur=detector_blur / factor,
         )  # fmt: skip
         if geometry.planes > _MOST:
             raise NearhitError(f"a tilt of {lamino_angle:g}° needs more than {_MOST} planes")
         job = tv_weights, not no_cache, stripes
-        filled, factor = gaps + corner_share(geometry, any_roll), source.bin_factor if source else 1
+        filled = gaps + corner_share(geometry, any_roll)
         needs = MemoryNeeds.of(
             geometry, nodes, cores, *job, None, filled, factor, decoding, instrument
         )
