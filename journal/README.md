@@ -207,6 +207,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-dense-part-spoils-a-wide-untilted-samples-density](bug-a-dense-part-spoils-a-wide-untilted-samples-density.md) | Around a dense pin or core, a light, wide, untilted sample gets a wrong density |  |
 | [bug-a-dense-pin-hid-a-light-samples-reach](bug-a-dense-pin-hid-a-light-samples-reach.md) | Beside a dense pin, an off-centre scan lost the far part of a light sample | Its search for a far part, by [asking-about-arcs](asking-about-arcs.md) |
 | [bug-a-drifting-monitor-hid-behind-a-lean](bug-a-drifting-monitor-hid-behind-a-lean.md) | A monitor's own drift was believed over a full turn |  |
+| [bug-a-drifting-plates-faces-gave-a-false-roll](bug-a-drifting-plates-faces-gave-a-false-roll.md) | On an untilted full turn, each view's rise is taken out before a roll is judged, and the roll must beat a drift |  |
 | [bug-a-failed-job-handed-nothing-off](bug-a-failed-job-handed-nothing-off.md) | A launcher's job that stopped with an error could not resume on other machines, and nothing said which it needed |  |
 | [bug-a-failed-last-write-went-unseen](bug-a-failed-last-write-went-unseen.md) | A failed write of offloaded state went unseen for 5 s, and the job saved what it had lost |  |
 | [bug-a-failed-trial-deleted-the-earlier-one](bug-a-failed-trial-deleted-the-earlier-one.md) | A trial that failed had already deleted the earlier one, and its error had no cause |  |
@@ -214,8 +215,9 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-faint-channel-drifted](bug-a-faint-channel-drifted.md) | A true FISTA spoiled a faint channel of its unknown, by up to several times its structure. | The detection, by [channels-are-declared](channels-are-declared.md) |
 | [bug-a-faint-channel-on-a-long-axis-drifted](bug-a-faint-channel-on-a-long-axis-drifted.md) | A true FISTA spoiled a faint channel along an axis of 17 or more | The detection, by [channels-are-declared](channels-are-declared.md) |
 | [bug-a-faint-imaginary-part-drifted](bug-a-faint-imaginary-part-drifted.md) | A true FISTA spoiled the faint imaginary part of a complex unknown | The detection, by [channels-are-declared](channels-are-declared.md) |
+| [bug-a-faint-wide-sample-passed-for-air](bug-a-faint-wide-sample-passed-for-air.md) | Air that darkens gradually, one side first, in a frame that shows little else may be a wide sample that swings in, so the run asks |  |
 | [bug-a-faked-time-set-the-clock-back](bug-a-faked-time-set-the-clock-back.md) | Six tests of silent peers failed together, now and then |  |
-| [bug-a-false-cosine-in-the-fitted-beam](bug-a-false-cosine-in-the-fitted-beam.md) | The views' lightest parts settle the cosine that their overlap leaves open, and a straight drift is taken out as a line |  |
+| [bug-a-false-cosine-in-the-fitted-beam](bug-a-false-cosine-in-the-fitted-beam.md) | The views' lightest parts settle the cosine that their overlap leaves open, and a straight drift is taken out as a line | How a lean is told from a beam, by [asking where both fit](bug-a-lean-read-as-a-changing-beam.md) |
 | [bug-a-false-monitor-is-believed](bug-a-false-monitor-is-believed.md) | A beam monitor's false flicker was put into the projections, and so was a false step in noisy air |  |
 | [bug-a-fista-from-a-random-start-drifts](bug-a-fista-from-a-random-start-drifts.md) | A true L1 FISTA from a random start can end several percent off (open) | By [capping-the-results-error](capping-the-results-error.md) |
 | [bug-a-fista-that-halves-its-step-coasts-to-a-halt](bug-a-fista-that-halves-its-step-coasts-to-a-halt.md) | A FISTA that halves its step but keeps its momentum, falsely declared plain, ends up to 34% off without the closing error. |  |
@@ -240,6 +242,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-large-dense-part-passed-for-the-bulk](bug-a-large-dense-part-passed-for-the-bulk.md) | A dense part that filled a quarter of the sample passed for its bulk, and spoilt the rest |  |
 | [bug-a-late-answer-could-follow-a-fresh-start](bug-a-late-answer-could-follow-a-fresh-start.md) | A late answer could have been added to a total that had just started afresh |  |
 | [bug-a-launch-made-third-copies](bug-a-launch-made-third-copies.md) | A launch's first ranks copied the saves of those that had yet to join |  |
+| [bug-a-lean-read-as-a-changing-beam](bug-a-lean-read-as-a-changing-beam.md) | Where a lean and a beam give the same offsets but densities over 2% apart, the run asks; a small drift counts if each quarter of the frame shows it |  |
 | [bug-a-leaning-plate-taken-for-the-beam](bug-a-leaning-plate-taken-for-the-beam.md) | A wide plate that was not level was "corrected" as a changing beam | By [fitting-the-beam](fitting-the-beam.md) |
 | [bug-a-light-half-drifted-under-an-l1-prior](bug-a-light-half-drifted-under-an-l1-prior.md) | A long L1 FISTA drifted by up to 5% over a light half beside a dense one (partly open) |  |
 | [bug-a-light-half-drifts-under-a-soft-threshold](bug-a-light-half-drifts-under-a-soft-threshold.md) | Open. Under a soft threshold, a light half beside a far denser one can drift by over 1% |  |
@@ -427,7 +430,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-report-follows-a-change-of-folder](bug-report-follows-a-change-of-folder.md) | A relative `report` followed the calling program's change of folder |  |
 | [bug-restored-registry-loses-saves](bug-restored-registry-loses-saves.md) | After a registry was restored, a job that had saved since could not resume |  |
 | [bug-rests-outlast-32-iterations](bug-rests-outlast-32-iterations.md) | A location where reuse has not paid can rest for far longer than 32 iterations. |  |
-| [bug-rims-of-starved-shadows](bug-rims-of-starved-shadows.md) | Under --ray-weights, pixels without light at the rim of a shadow stay dark, and are not repaired from lit neighbours |  |
+| [bug-rims-of-starved-shadows](bug-rims-of-starved-shadows.md) | Pixels without light at the rim of a shadow stay dark, and are not repaired from lit neighbours |  |
 | [bug-rot-showed-only-at-a-recovery](bug-rot-showed-only-at-a-recovery.md) | Damage at rest showed only at a recovery, so one rotten copy and one crash lost a save |  |
 | [bug-rows-that-go-dark-are-solved-as-sample](bug-rows-that-go-dark-are-solved-as-sample.md) | Rows, columns or blocks that were dark, bright or frozen in only some frames were solved as part of the sample |  |
 | [bug-saturated-air-taken-for-gaps](bug-saturated-air-taken-for-gaps.md) | Saturated air was taken for a detector gap, and one overexposed frame or pixel misled screening |  |

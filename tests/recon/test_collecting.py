@@ -4,6 +4,7 @@ import os
 import shutil
 import subprocess
 
+import numpy as np
 import pytest
 
 import nearhit
@@ -12,6 +13,8 @@ from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local
 from nearhit.recon.job.commands import WAITING
 from nearhit.recon.job.records import JobRecords
+from nearhit.scans import open_scan
+from nearhit.scans.source import ScanSource
 from nearhit.scans.volumes.reading import open_volume
 from nearhit.state.ledger import list_jobs
 from tests.recon.jobs import TILT, command, distance, read, wait_for
@@ -65,6 +68,15 @@ def test_a_lone_node_that_waits_with_the_solved_volume_hands_it_over(
             assert distance(volume.read(), wanted) < 1e-5
         status, said = collect(cluster.spec, job, "--out", tmp_path / "b.h5")
         assert status == 1 and f"has finished, and wrote {out}" in said
+
+
+def test_the_shifts_of_an_aligned_job_come_with_its_volume(lose_the_command, scan, tmp_path):
+    options = {"work_dir": (work := tmp_path / "work"), "nodes": 1, "align": True}
+    job = lose_the_command(lambda progress: progress.saved_iteration, save_every=10, **options)
+    status, said = collect(work, job, "--out", tmp_path / "a.h5")
+    assert status == 0 and "a.shifts.txt" in said, said
+    with open_scan(ScanSource(str(scan))) as opened:
+        assert np.loadtxt(tmp_path / "a.shifts.txt").shape == (len(opened.angles), 2)
 
 
 def test_a_work_folders_sweep_goes_on_from_its_save(lose_the_command, wanted, tmp_path):

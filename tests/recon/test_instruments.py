@@ -112,10 +112,7 @@ def test_ray_weights_clear_the_streaks_below_solder(tmp_path):
     assert weighed < 0.75 * plain
 
 
-RIM_IS_LIT = pytest.mark.xfail(raises=AssertionError, reason="it is filled from its lit neighbours")
-
-
-@pytest.mark.parametrize("weights", ["counts", pytest.param("none", marks=RIM_IS_LIT)])
+@pytest.mark.parametrize("weights", ["counts", "none"])
 def test_the_rim_of_a_shadow_without_photons_stays_dark(tmp_path, weights):
     scan = simulate(tmp_path / "scan.h5", size=32)[0]
     with h5py.File(scan, "a") as file:

@@ -93,7 +93,9 @@ def test_a_file_lists_stored_frames_whatever_is_chosen_left_out_or_flipped(tmp_p
         scan = corrected(opened)
     used, expected = np.array(scan.source.mends.shifts), shifts[np.r_[10:40, 41:90]]
     np.testing.assert_allclose(used, expected * [1, -1], atol=1e-4)
-    np.testing.assert_allclose(as_listed(scan, used), np.insert(expected, 30, 0, 0), atol=1e-4)
+    np.testing.assert_allclose(
+        as_listed(scan.source, scan.layout.flips, used), np.insert(expected, 30, 0, 0), atol=1e-4
+    )
 
 
 @pytest.mark.parametrize(

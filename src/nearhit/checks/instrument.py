@@ -12,6 +12,7 @@ from nearhit.scans.mends import Mends
 from nearhit.scans.read.layout import Quantity
 from nearhit.scans.read.shift_text import read_shifts
 from nearhit.scans.scan import Scan
+from nearhit.scans.source import ScanSource
 from nearhit.scans.translations import Unsettled, declared_shifts
 from nearhit.stages.chain import MOST_SHIFT
 from nearhit.stages.phase import paganin_length
@@ -25,7 +26,6 @@ def corrected(
     fingerprint: bool = True,
     aligns: bool = False,
     tilt: float | None = None,
-    metal: bool = False,
 ) -> Scan:
     """The scan after `screen`, with its shifts and its phase filter among its mends.
 
@@ -51,7 +51,7 @@ def corrected(
     if shifts is not None and shifts.any():
         _check_size(scan, shifts)
         mends = replace(mends, shifts=tuple(map(tuple, shifts.round(4).tolist())))
-    changed = replace(mends, phase_length=length, metal=metal, notes=(*mends.notes, *notes))
+    changed = replace(mends, phase_length=length, notes=(*mends.notes, *notes))
     return scan if changed == (scan.source.mends or Mends()) else scan.mended(changed)
 
 
@@ -67,18 +67,21 @@ def given_shifts(scan: Scan) -> np.ndarray | None:
             f"{path} has {len(table)} shifts, but {scan.source.path} has {every} projections"
             f"{also}; --shifts-file needs a line for each, and none for flats or darks"
         )
-    return np.asarray(table[scan.numbers - chosen.start * (len(table) < every)] * _signs(scan))
+    return np.asarray(
+        table[scan.numbers - chosen.start * (len(table) < every)] * _signs(scan.layout.flips)
+    )
 
 
-def as_listed(scan: Scan, shifts: np.ndarray) -> np.ndarray:
+def as_listed(source: ScanSource, flips: tuple[bool, bool], shifts: np.ndarray) -> np.ndarray:
     """The reverse of `given_shifts`. A projection that was left out gets no shift."""
-    table = np.zeros((len(scan.chosen), 2))
-    table[scan.numbers - scan.chosen.start] = shifts * _signs(scan)
+    left_out = np.unique((source.mends or Mends()).dropped("projection")) - source.start_proj
+    table = np.zeros((len(shifts) + len(left_out), 2))
+    table[~np.isin(np.arange(len(table)), left_out)] = shifts * _signs(flips)
     return table
 
 
-def _signs(scan: Scan) -> np.ndarray:
-    return np.where(scan.layout.flips[::-1], -1, 1)
+def _signs(flips: tuple[bool, bool]) -> np.ndarray:
+    return np.where(flips[::-1], -1, 1)
 
 
 def _check_size(scan: Scan, shifts: np.ndarray) -> None:

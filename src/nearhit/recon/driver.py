@@ -85,7 +85,7 @@ def drive(
             report.phases = laps.seconds | report.phases
         report.left_out = list(mends.left_out)
         report.notices += mends.describe() + run.saves_out_of_reach()
-        found_shifts.deliver(report, scan, options)
+        found_shifts.deliver(report, spec, options)
         report.seconds = time.monotonic() - began
         if options.report:
             _write_report(Path(options.report), report)

@@ -44,8 +44,6 @@ class Mends(msgspec.Struct, frozen=True):
     """That of Paganin's filter in unbinned pixels, or 0 without phase retrieval."""
     level_views: tuple[int, ...] = ()
     """If the nodes are to fit a wide sample's beam: some used projections whose beam is known."""
-    metal: bool = False
-    """Whether patches without light are the shadows of metal, as `--ray-weights` says."""
 
     def dropped(self, kind: Kind) -> list[int]:
         return [frame.index for frame in self.left_out if frame.kind == kind]

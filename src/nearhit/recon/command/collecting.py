@@ -14,6 +14,7 @@ from nearhit.cluster.launch.tasks import Ranks
 from nearhit.errors import NearhitError
 from nearhit.recon.command import (
     conflicts,
+    found_shifts,
     reaching,
 )
 from nearhit.recon.command.background_call import Watcher
@@ -75,7 +76,9 @@ def collect(place: str, job: str, out: str, overwrite: bool, watcher: Watcher) -
         nodes=None if is_private else orders.settings.nodes,
         save_every=orders.settings.save_every,
         copies=orders.settings.copies,
+        align=spec.request.aligns,
     )
+    found_shifts.check_place(options)
     with (
         stop.caught() if is_private else nullcontext(),
         cluster_for(options, Ranks(0, 1), "", stop) as ready,
@@ -132,5 +135,6 @@ def _finish(
         staging.abandon(volume, record.run)
     report.notices += [*spec.notices, *(spec.source.mends or Mends()).describe()]
     report.notices += run.saves_out_of_reach()
+    found_shifts.deliver(report, spec, options)
     run.clean_up()
     return report

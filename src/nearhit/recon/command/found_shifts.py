@@ -8,8 +8,8 @@ from nearhit import outputs
 from nearhit.checks.instrument import as_listed
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.run_report import RunReport
+from nearhit.recon.job.spec import JobSpec
 from nearhit.scans.read.shift_text import shifts_text
-from nearhit.scans.scan import Scan
 
 
 def _path(options: Options) -> Path:
@@ -21,11 +21,11 @@ def check_place(options: Options) -> None:
         outputs.check(_path(options), "list of shifts", "--out")
 
 
-def deliver(report: RunReport, scan: Scan, options: Options) -> None:
+def deliver(report: RunReport, spec: JobSpec, options: Options) -> None:
     """Put the report's shifts into the form that `--shifts-file` reads, and save found ones."""
     if not report.shifts:
         return
-    table = as_listed(scan, np.array(report.shifts))
+    table = as_listed(spec.source, spec.flips, np.array(report.shifts))
     report.shifts = list(map(tuple, table.tolist()))
     if options.align:
         outputs.write(_path(options), shifts_text(table).encode(), "list of shifts", "--out")

@@ -4,6 +4,8 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 
+from msgspec.structs import replace
+
 from nearhit.checks.instrument import corrected
 from nearhit.cluster.membership.member import Member
 from nearhit.errors import NearhitError
@@ -100,11 +102,10 @@ class NewJob:
                 checks=not self._options.no_checks,
                 aligns=self._options.align,
                 tilt=self._options.lamino_angle,
-                metal=self._options.ray_weights == "counts",
             )
             self._laps.end("screen")
             _, spec = make_job(scan.source, scan, self._options, self.identity)
             self._laps.end("survey")
         if self._options.slices:
             check_thickness(spec.problem.geometry)
-        return spec
+        return replace(spec, flips=scan.layout.flips)

@@ -80,9 +80,7 @@ class Preparer:
         self._dead = dead
         gaps = bool(self._mends.gap_values or self._mends.dead)
         fringes = self._mends.phase_length > 0
-        self._repairer = Repairer(
-            dead, references.noise, self._take_log, gaps, fringes, self._mends.metal
-        )
+        self._repairer = Repairer(dead, references.noise, self._take_log, gaps, fringes)
 
     def prepare(self, raw: np.ndarray, first: int | None = None) -> tuple[np.ndarray, int]:
         """Attenuation as float32 `[angle, row, col]`, and how many raw pixels were repaired.

@@ -9,6 +9,7 @@ _HOT_DEVIATIONS = 6
 _DIM = 0.005  # transmission below which a pixel may have dropped out
 _LIT = 0.05  # and above which its neighbours show that it has
 _SHADOW = 3  # dim neighbours that show a shadow; a line that dropped out has two
+_FEW_PHOTONS = 2  # the most light that a pixel which counted none is taken to have had
 _LARGEST = 1e30  # leaves room for the sums of binning
 _ROW_STEPS = np.array([-1, -1, -1, 0, 0, 1, 1, 1])
 _COLUMN_STEPS = np.array([-1, 0, 1, -1, 1, -1, 0, 1])
@@ -26,8 +27,8 @@ class Repairer:
 
     `dead` marks pixels that never respond. With `gaps`, the rims of gaps are interpolated like
     their insides, which is more exact than the median of the neighbours on one side. With
-    `fringes`, the sample may focus the beam on a sound pixel, or turn it all away. With `metal`,
-    a patch without light is its shadow, and stays dark up to its rim.
+    `fringes`, the sample may focus the beam on a sound pixel, or turn it all away.
+    A patch without light is a shadow, and stays dark up to its rim.
     """
 
     def __init__(
@@ -37,13 +38,13 @@ class Repairer:
         transmission: bool,
         gaps: bool,
         fringes: bool = False,
-        metal: bool = False,
     ) -> None:
-        self._gaps, self._fringes, self._metal = gaps, fringes, metal
+        self._gaps, self._fringes = gaps, fringes
         self._dead = np.empty(0, np.intp) if dead is None else np.flatnonzero(dead)
         self._transmission = transmission
         self._lowest = np.float32(0 if transmission else -_LARGEST)
         self._dim = np.float32(_DIM) if transmission and not fringes else self._lowest
+        self._faint = _FEW_PHOTONS * noise**2
         bright = max(_BRIGHTEST_FRINGE if fringes else _HOT_RATIO, 1 + _HOT_DEVIATIONS * noise)
         self._bright = np.float32(bright if transmission else _LARGEST)
 
@@ -55,7 +56,10 @@ class Repairer:
         if clean and not len(self._dead):
             return 0
         pixels[:, self._dead] = np.nan
-        flat, measured = frames.reshape(-1), frames.copy() if self._metal else None
+        flat, measured = (
+            frames.reshape(-1),
+            frames.copy() if self._transmission and not clean else None,
+        )
         if clean:
             bad = (self._dead + pixels.shape[1] * np.arange(len(frames))[:, None]).ravel()
             opaque = np.zeros(len(bad), bool)
@@ -68,7 +72,9 @@ class Repairer:
             shaded = (_neighbours(measured, bad) <= _DIM).sum(axis=1) >= _SHADOW
             shaded &= measured.flat[bad] <= _DIM
             opaque |= shaded
-            around[shaded[:, None] & (around > _DIM)] = np.nan
+            # With few photons, empty pixels also cluster by chance, and aren't the darkest.
+            lit = shaded[:, None] & (around > max(_DIM, self._faint))
+            around[lit] = self._faint if self._faint > _DIM else np.nan
         flat[bad] = _median(around)
         unfilled = np.isnan(flat[bad])
         if unfilled.any():
