@@ -18,3 +18,20 @@ def test_a_disk_is_not_silent_because_a_regrouping_cancelled_the_call_to_it():
     with pytest.raises(SaveDelayed):
         peers.broadcast(protocol.List({}), [disk_of(Member(name="a"))])
     assert not peers.silent
+
+
+def test_a_branch_hears_only_of_its_own_disks_packs(monkeypatch):
+    disks = [protocol.Disk(f"n{n}", f"disk{n}", "host", ("", n)) for n in range(100)]
+    peers, heard = Peers(b"", "job.0", 1), []
+
+    def call(disk, relay, *_):
+        ids = {each.id for each in (disk, *relay.onward)}
+        operation = relay.operation
+        by_disk = operation.verify if isinstance(operation, protocol.List) else operation.unneeded
+        heard.append(by_disk.keys() == ids)
+        return protocol.Done({each: [] for each in ids})
+
+    monkeypatch.setattr(peers, "call", call)
+    peers.broadcast(protocol.Collect(1, {disk.id: ["old"] for disk in disks}, None, 0), disks)
+    peers.broadcast(protocol.List({disk.id: {} for disk in disks}), disks)
+    assert len(heard) > 2 and all(heard)

@@ -132,10 +132,9 @@ class Peers:
             for index, disk in enumerate(branch):
                 onward = list(branch[index + 1 :])
                 seconds = STALL_SECONDS * (1 + _depth(len(onward)))
+                relay = protocol.Relay(protocol.for_disks(operation, branch[index:]), onward)
                 try:
-                    return self.call(
-                        disk, protocol.Relay(operation, onward), seconds, working
-                    ).packs
+                    return self.call(disk, relay, seconds, working).packs
                 except OSError:
                     continue
             return {}

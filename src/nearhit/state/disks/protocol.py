@@ -2,12 +2,14 @@
 
 Their lists grow with the state, so they travel in a frame's payload, ahead of any tile bytes. The
 frame's header is the message's length and checksum: one wrong bit in an epoch or in a list of packs
-to keep would cost a save.
+to delete would cost a save.
 """
 
+from collections.abc import Sequence
 from typing import Annotated, Any
 
 import msgspec
+from msgspec.structs import replace
 
 from nearhit.state.disks.store import PACK_NAME, RUN_NAME, SealedReceipt
 from nearhit.state.packs import BLOCK_SIZE, Extent, checksum
@@ -71,15 +73,16 @@ class Restore(_Message, frozen=True):
 class List(_Message, frozen=True):
     """Only list the packs that each disk holds."""
 
-    verify: dict[PackName, list[Extent]] = {}
-    """If there are any, a disk lists only those that it has read through and found intact."""
+    verify: dict[str, dict[PackName, list[Extent]]] | None = None
+    """By disk id. With this, a disk lists only those that it has read through and found intact."""
 
 
 class Collect(_Message, frozen=True):
     """The generation of the request's epoch and this iteration has been committed."""
 
     iteration: int
-    keep: frozenset[str]
+    unneeded: dict[str, list[str]]
+    """By disk id, the packs that it has listed and that are no part of this save."""
     receipt: SealedReceipt
     spared_epochs: int
 
@@ -98,6 +101,19 @@ class Sweep(_Message, frozen=True):
 
 
 Broadcast = List | Collect | KeepReceipt | Sweep
+
+
+def for_disks(operation: Broadcast, disks: Sequence[Disk]) -> Broadcast:
+    """Only what concerns these disks, so that the message doesn't grow with all the others."""
+
+    def theirs(by_disk: dict[str, Any]) -> dict[str, Any]:
+        return {disk.id: by_disk[disk.id] for disk in disks if disk.id in by_disk}
+
+    if isinstance(operation, Collect):
+        return replace(operation, unneeded=theirs(operation.unneeded))
+    if isinstance(operation, List) and operation.verify:
+        return List(theirs(operation.verify))
+    return operation
 
 
 class Relay(_Message, frozen=True):

@@ -124,7 +124,8 @@ class StateService:
             if peers.epoch is not None:
                 store.fence(peers.epoch)
             match relay.operation:
-                case protocol.Collect(iteration, keep, receipt, spared):
+                case protocol.Collect(iteration, unneeded, receipt, spared):
+                    keep = set(store.packs()).difference(unneeded.get(self._disk, ()))
                     store.collect(peers.epoch_to_write, iteration, keep, receipt, spared)
                 case protocol.KeepReceipt(receipt):
                     store.keep_receipt(receipt)
@@ -132,7 +133,8 @@ class StateService:
                     self._discard(peers.run)
                 case protocol.Sweep() if store.folder.exists():
                     self.sweep(peers.run)
-                case protocol.List(verify) if verify:
+                case protocol.List(by_disk) if by_disk is not None:
+                    verify = by_disk.get(self._disk, {})
                     asked = [pack for pack in store.packs() if pack in verify]
                     return {
                         self._disk: [p for p in asked if is_intact(store, p, verify[p], working)]

@@ -5,7 +5,7 @@ comes back with an empty or an old disk counts for nothing that it has lost.
 """
 
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Set
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
@@ -55,6 +55,14 @@ class Copies:
 
     def holders(self, pack: str) -> list[Disk]:
         return list(self._listing()[1].get(pack, ()))
+
+    def other_packs(self, than: Set[str]) -> dict[str, list[str]]:
+        """By the id of each disk that holds any."""
+        others: dict[str, list[str]] = {}
+        for pack in self._listing()[1].keys() - than:
+            for disk in self.holders(pack):
+                others.setdefault(disk.id, []).append(pack)
+        return others
 
     def missing(self, packs: list[PackContents]) -> list[str]:
         if not (unheld := [contents for contents in packs if not self.holders(contents.pack)]):
@@ -108,8 +116,7 @@ class Copies:
             self._peers.silent.clear()
             raise SaveDelayed("no node's agent answers")
 
-        to_read = {c.pack: c.extents() for c in packs} if verify else {}
-        asked, good = self._list(to_read) if verify else self._listing()
+        asked, good = self._verify(packs) if verify else self._listing()
 
         def rotten(pack: str) -> list[Disk]:
             return [d for d in self.holders(pack) if d.id in asked and d not in good.get(pack, ())]
@@ -127,7 +134,7 @@ class Copies:
 
     def damaged(self, packs: list[PackContents]) -> list[PackContents]:
         """Those of which some disk holds a copy that is not intact. Every copy is read through."""
-        answered, good = self._list({contents.pack: contents.extents() for contents in packs})
+        answered, good = self._verify(packs)
         held = self._list()[1]  # afterwards, since a later save may have replaced them meanwhile
         return [
             contents
@@ -135,6 +142,7 @@ class Copies:
             if any(
                 disk.id in answered and disk not in good.get(contents.pack, ())
                 for disk in held.get(contents.pack, ())
+                if disk in self.holders(contents.pack)
             )
         ]
 
@@ -162,11 +170,19 @@ class Copies:
             self._listing()
             parallel_map(copy, lacking, FAN_OUT)
 
+    def _verify(self, packs: list[PackContents]) -> tuple[set[str], dict[str, list[Disk]]]:
+        """Like `_list`, with only the listed copies of these packs that prove intact."""
+        to_read: dict[str, dict[str, list[Extent]]] = {}
+        for contents in packs:
+            for disk in self.holders(contents.pack):
+                to_read.setdefault(disk.id, {})[contents.pack] = contents.extents()
+        return self._list(to_read)
+
     def _list(
-        self, verify: dict[str, list[Extent]] | None = None
+        self, verify: dict[str, dict[str, list[Extent]]] | None = None
     ) -> tuple[set[str], dict[str, list[Disk]]]:
         """The ids of the disks that answered, and the holders of each pack."""
-        held = self._peers.broadcast(protocol.List(verify or {}), self._placement.disks)
+        held = self._peers.broadcast(protocol.List(verify), self._placement.disks)
         holders: dict[str, list[Disk]] = {}
         for disk in self._placement.disks:
             for pack in held.get(disk.id, ()):

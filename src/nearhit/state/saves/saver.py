@@ -229,7 +229,7 @@ class Saver:
             self._reached("commit.manifest_stored", iteration)
             packs = by_pack([*tiles, saved.manifest])
             with self._waiting("second copies"):
-                self._copies(refresh=True).ensure(packs, verify=False)
+                (listed := self._copies(refresh=True)).ensure(packs, verify=False)
             self._reached("commit.copies_checked", iteration)
             self._peers.check_open()
             try:
@@ -243,7 +243,7 @@ class Saver:
             self._saved = saved
             self._reached("commit.swapped", iteration)
             with self._waiting("the nodes' disks to delete older saves"):
-                self._collect(iteration, packs, self._findings)
+                self._collect(iteration, packs, self._findings, listed)
             self._reached("commit.collected", iteration)
         return manifest
 
@@ -384,7 +384,11 @@ class Saver:
         return self.secure(staged)[0]
 
     def _collect(
-        self, iteration: int, packs: list[PackContents], findings: dict[str, bytes]
+        self,
+        iteration: int,
+        packs: list[PackContents],
+        findings: dict[str, bytes],
+        listed: Copies | None = None,
     ) -> None:
         """Send the last save's receipt, and have all that is older deleted, except its `packs`.
 
@@ -398,7 +402,8 @@ class Saver:
             store.collect(self._epoch, iteration, keep, receipt, spared)
 
         with suppress(OSError, Fenced, SaveDelayed):
-            order = protocol.Collect(iteration, keep, receipt, spared)
+            unneeded = (listed or self._copies()).other_packs(keep)
+            order = protocol.Collect(iteration, unneeded, receipt, spared)
             self._peers.broadcast(order, self._placement.disks)
             self._departed.collect({disk.node for disk in self._placement.disks}, collect)
             if self._cluster.folder:
