@@ -3,6 +3,8 @@
 import json
 import os
 import shutil
+import signal
+import threading
 from unittest import mock
 
 import pytest
@@ -11,6 +13,7 @@ from nearhit.cluster.registry import etcd as etcd_module
 from nearhit.cluster.registry import etcd_tls
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.cluster.registry.etcd import EtcdRegistry
+from nearhit.cluster.registry.etcd_login import Login
 from tests.cluster.certificates import certify
 from tests.cluster.etcd import running_etcd
 from tests.recon.killed_commands import restart
@@ -20,7 +23,7 @@ def administer(registry, *calls):
     for path, body in calls:
         _, connection = registry._connection()
         sent = json.dumps(body).encode()
-        assert etcd_module._post(connection, f"auth/{path}", sent, registry._token)[0] == 200
+        assert etcd_module._post(connection, f"auth/{path}", sent, registry._login.token)[0] == 200
         connection.close()
 
 
@@ -82,3 +85,35 @@ def test_a_refusal_is_only_a_delay_once_etcd_has_served(guarded, tmp_path):
     node._timeout = 1
     with pytest.raises(RegistryUnavailable):
         node.peek("k")
+
+
+def test_a_stall_costs_no_login(guarded):
+    etcd, url = guarded
+    node = EtcdRegistry(url, b"", 60)
+    node.post("k", b"v")
+    token, node._timeout = node._login.token, 0.3
+    etcd.processes[0].send_signal(signal.SIGSTOP)
+    os.waitpid(etcd.processes[0].pid, os.WUNTRACED)
+    for _ in range(2):
+        with pytest.raises(RegistryUnavailable):
+            node.peek("k")
+    etcd.processes[0].send_signal(signal.SIGCONT)
+    node._timeout = 60
+    assert node.peek("k") == b"v" and node._login.token == token
+
+
+def test_a_slow_login_is_waited_for_and_not_made_again():
+    asked, answered = [], threading.Event()
+
+    def log_in(member, _):
+        asked.append(member)
+        answered.wait(60)
+        return "token"
+
+    login = Login(log_in)
+    for _ in range(3):
+        with pytest.raises(TimeoutError):
+            login.renew("", 0, 0.01)
+    answered.set()
+    login.renew("", 0, 60)
+    assert login.token == "token" and asked == [0]

@@ -143,7 +143,7 @@ def test_a_missing_or_wrong_password_is_refused_and_an_old_token_replaced(guarde
     os.environ["NEARHIT_ETCD_PASSWORD"] = PASSWORD
     registry = EtcdRegistry(f"etcd://root@{guarded}", b"")
     assert registry.swap("k", 0, b"")
-    registry._token = "expired.1"
+    registry._login.token = "expired.1"
     assert registry.swap("k", 1, b"")
 
 

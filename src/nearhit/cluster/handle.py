@@ -37,7 +37,7 @@ class Cluster:
         self.secret = secret
         handshake.stretched(secret)  # now, and not within the deadline of a lookup
         self.folder = folder
-        self.roster = Roster(registry)
+        self.roster = Roster(registry, secret, self.identity)
 
     @classmethod
     def open(
@@ -68,7 +68,7 @@ class Cluster:
         return hmac.digest(self.secret, f"identity {name}".encode(), "sha256").hex()[:12]
 
     def members(self, max_age: float = 0.0) -> list[Member]:
-        """Every node that has joined, up or not, in order of name. At most one registry call."""
+        """Every node that has joined, up or not, in order of name."""
         return list(self.roster.refresh(max_age).in_order)
 
     @property

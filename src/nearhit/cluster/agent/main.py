@@ -51,6 +51,7 @@ class Agent:
     def __init__(self, cluster: Cluster, options: NodeOptions, *, preloaded: bool = False) -> None:
         children.name_process("agent")
         self._cluster = cluster
+        cluster.roster.informants.agent = options.name
         self._options = options
         self._host = machine_identity()
         self._machine_memory = machine_memory()
@@ -214,6 +215,8 @@ class Agent:
                     connection.send(self._workers.is_runnable(job))
                 case control.Paused(job):
                     connection.send(self._workers.is_paused(job))
+                case control.Changes():
+                    connection.send(self._cluster.roster.answer(request))
 
     def _accept_scrape(self) -> None:
         def answer() -> None:

@@ -49,7 +49,15 @@ class Paused(msgspec.Struct, tag=True):
     job: str
 
 
-Request = Ping | Wake | Check | Probe | Runnable | Paused
+class Changes(msgspec.Struct, tag=True):
+    """Answered like `Registry.changes`, with a cursor no earlier than `until`, or else with 0."""
+
+    cluster: str  # its identity, since a node of another one may have taken over the port
+    since: int
+    until: int
+
+
+Request = Ping | Wake | Check | Probe | Runnable | Paused | Changes
 
 
 class WorkerHealth(msgspec.Struct, frozen=True):

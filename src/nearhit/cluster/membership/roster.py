@@ -7,20 +7,28 @@
 
 No row needs a compare-and-swap, so a thousand nodes that join at once do not contend, and a late
 verdict cannot harm a node that has since returned.
+
+The rows of a large roster in etcd come from other nodes. Only etcd says which cursor is the latest.
 """
 
 import re
 import threading
 import time
 from collections.abc import Iterable
+from contextlib import suppress
 from functools import cache, cached_property
 
 import msgspec
 
+from nearhit.cluster.membership.control import Changes
+from nearhit.cluster.membership.informants import FAN_OUT, Informants
 from nearhit.cluster.membership.member import Member
-from nearhit.cluster.registry.base import Registry
+from nearhit.cluster.registry.base import Registry, RosterSummary
+from nearhit.errors import NearhitError
 
 POLLS_A_SECOND = 100  # what the registry gets from all idle nodes together, at most
+MOST_READ_DIRECTLY = 64
+"""Up to so many nodes, each reads the rows from the registry itself."""
 _decode_member = msgspec.msgpack.Decoder(Member).decode
 
 Rows = dict[str, bytes]
@@ -69,54 +77,88 @@ class Copy(msgspec.Struct, frozen=True):
 class Roster:
     """Thread-safe. `view` is the last that was read."""
 
-    def __init__(self, registry: Registry) -> None:
+    def __init__(self, registry: Registry, secret: bytes = b"", cluster: str = "") -> None:
         self.view = View()
+        self.informants, self._cluster = Informants(secret), cluster
         self.restores = 0
         """How often the registry has been found restored from a backup."""
         self._registry = registry
         self._lock = threading.Lock()
+        self._catching_up = threading.Lock()
         self._cursor = 0
+        self._rows: dict[str, tuple[int, bytes]] = {}
+        """Each with the cursor at which it was read."""
         self._read_at = -float("inf")
         self._nodes: dict[str, Member] = {}
         self._marks: dict[str, dict[str, str]] = {"down": {}, "stop": {}, "job": {}}
 
     def refresh(self, max_age: float = 0.0) -> View:
-        """Read what has changed, in one registry call, unless the view is fresh enough."""
+        """Read what has changed, unless the view is fresh enough."""
         asked_at = time.monotonic()
         if asked_at - self._read_at < max_age:
             return self.view
         with self._lock:
             since, restores = self._cursor, self.restores
-        cursor, rows = self._registry.changes(since)
+        cursor, rows = self._changes(since)
         if restored := cursor < since:
-            cursor, rows = self._registry.changes(0)
+            cursor, rows = self._changes(0)
         with self._lock:
             if since != self._cursor and (restored or restores != self.restores):
                 return self.view  # another thread has read on, perhaps in another history
             if restored:
                 self.restores += 1
+                self._rows = {}
                 self._nodes, self._marks = {}, {kind: {} for kind in self._marks}
             if restored or cursor > self._cursor:  # or another thread has already read as far
-                self._apply(rows)
-                self._cursor = cursor
+                self._apply(cursor, rows)
             self._read_at = max(self._read_at, asked_at)
         return self.view
 
-    def copy(self) -> Copy:
+    def copy(self, since: int = 0) -> Copy:
+        """It has at least the rows that were set after the cursor `since`."""
         with self._lock:
-            rows = joined(self._nodes.values())
-            for kind, marks in self._marks.items():
-                rows |= {f"{kind}/{name}": mark.encode() for name, mark in marks.items()}
+            rows = {row: value for row, (cursor, value) in self._rows.items() if cursor > since}
             return Copy(self._cursor, rows)
 
     def adopt(self, copy: Copy) -> None:
         """Before the first `refresh`."""
         with self._lock:
-            self._apply(copy.rows)
-            self._cursor = copy.cursor
+            self._apply(copy.cursor, copy.rows)
 
-    def _apply(self, rows: Rows) -> None:
+    def answer(self, request: Changes) -> tuple[int, Rows]:
+        """For another process. Those that ask at the same time share one refresh."""
+        if request.cluster != self._cluster:
+            return 0, {}
+        if self._cursor < request.until:
+            with self._catching_up, suppress(NearhitError):
+                if self._cursor < request.until:
+                    self.refresh()
+        copy = self.copy(request.since)
+        return (copy.cursor, copy.rows) if copy.cursor >= request.until else (0, {})
+
+    def _changes(self, since: int) -> tuple[int, Rows]:
+        """What `Registry.changes` would give."""
+        registry = self._registry
+        if not isinstance(registry, RosterSummary):
+            return registry.changes(since)
+        latest, nodes = registry.latest(since, "node/")
+        if latest <= since:
+            return latest, {}
+        if nodes > MOST_READ_DIRECTLY:
+            known = self.view.members
+            if len(known) <= MOST_READ_DIRECTLY:
+                first = map(_decode_member, registry.first_rows("node/", FAN_OUT).values())
+                known = {member.name: member for member in first} | known
+            told = self.informants.ask(known.values(), Changes(self._cluster, since, latest))
+            # An agent that is further on may be in a history that a restored registry has lost.
+            if told and (told[0] == latest or registry.latest(told[0], "node/")[0]):
+                return told
+        return registry.changes(since)
+
+    def _apply(self, cursor: int, rows: Rows) -> None:
+        self._cursor = cursor
         for row, value in rows.items():
+            self._rows[row] = cursor, value
             kind, _, name = row.partition("/")
             if kind == "node":
                 self._nodes[name] = _decode_member(value)

@@ -3,7 +3,7 @@
 import hmac
 import os
 from collections.abc import Collection, Mapping
-from typing import NamedTuple, Protocol
+from typing import NamedTuple, Protocol, runtime_checkable
 
 from nearhit import waits
 from nearhit.clock import awake
@@ -79,6 +79,17 @@ class Registry(Protocol):
         Later cursors are higher. The next is 0, with no rows, if the registry has never been at
         `cursor`: it has been restored from a backup, and may have moved on since.
         """
+
+
+@runtime_checkable
+class RosterSummary(Protocol):
+    """A registry that can tell of its roster without sending it."""
+
+    def latest(self, cursor: int, counted: str) -> tuple[int, int]:
+        """The cursor that `changes` would give, and if that is later, how many rows start so."""
+
+    def first_rows(self, prefix: str, count: int) -> dict[str, bytes]:
+        """In the order of their names."""
 
 
 class Cursor(NamedTuple):

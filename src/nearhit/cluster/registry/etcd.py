@@ -8,7 +8,7 @@ import ssl
 import time
 from base64 import b64decode, b64encode
 from collections.abc import Mapping
-from contextlib import suppress
+from contextlib import closing, suppress
 from http import HTTPStatus
 from typing import Any
 
@@ -27,6 +27,7 @@ from nearhit.cluster.registry.base import (
     seal,
     unseal,
 )
+from nearhit.cluster.registry.etcd_login import Login
 from nearhit.cluster.registry.etcd_url import PASSWORD_VARIABLE, USER_VARIABLE
 from nearhit.errors import NearhitError
 from nearhit.wire.sigpipe import without_sigpipe
@@ -66,9 +67,9 @@ class EtcdRegistry:
 
     def __init__(self, url: str, secret: bytes, timeout: float = 10.0) -> None:
         self.operations = 0
-        self._url, tls, self._members, name, self._login = etcd_url.parse(url)
+        self._url, tls, self._members, name, self._user = etcd_url.parse(url)
         self._tls = etcd_tls.context() if tls else None
-        self._token = ""
+        self._login = Login(self._log_in)
         self._has_served = False
         random.shuffle(self._members)  # spreads the nodes over the members
         self._current = 0
@@ -133,6 +134,24 @@ class EtcdRegistry:
         self._transact(success=[{"request_delete_range": {"key": _text(self._roster + row)}}])
 
     def changes(self, cursor: int) -> tuple[int, dict[str, bytes]]:
+        since = {"min_mod_revision": Cursor.of(cursor).position + 1}
+        cursor, answer = self._if_changed(cursor, _span(self._roster) | since)
+        return cursor, self._own_rows(_found(answer)) if answer else {}
+
+    def latest(self, cursor: int, counted: str) -> tuple[int, int]:
+        cursor, answer = self._if_changed(
+            cursor, _span(self._roster + counted) | {"count_only": True}
+        )
+        return cursor, int(
+            answer["responses"][0]["response_range"].get("count", 0) if answer else 0
+        )
+
+    def first_rows(self, prefix: str, count: int) -> dict[str, bytes]:
+        span = _span(self._roster + prefix) | {"limit": count}
+        return self._own_rows(_found(self._transact(success=[{"request_range": span}])[0]))
+
+    def _if_changed(self, cursor: int, span: Json) -> tuple[int, Json | None]:
+        """The next cursor, and an answer for the `span` if the roster has moved on from this."""
         # The head key spares etcd a scan of the roster when nothing has changed.
         head, known = {"key": _text(self._head)}, Cursor.of(cursor)
         tagged = head | {"target": "VALUE", "value": _text(known.tag.to_bytes(TAG_SIZE))}
@@ -140,18 +159,18 @@ class EtcdRegistry:
             compare=[head | {"target": "MOD", "mod_revision": known.position}]
             + [tagged] * bool(known.tag),
             failure=[
-                {"request_range": _span(self._roster) | {"min_mod_revision": known.position + 1}},
+                {"request_range": span},
                 {"request_range": head},
                 {"request_range": {"key": _text(self._mark(known.tag))}},
             ],
         )
         if answer.get("succeeded"):
-            return cursor, {}
+            return cursor, None
         latest, mark = _written(answer, 1), _written(answer, 2)
         vanished = known.tag and mark != known and mark.position <= known.position
         if latest.position < known.position or vanished:
-            return 0, {}
-        return latest.number, self._own_rows(_found(answer))
+            return 0, None
+        return latest.number, answer
 
     def _own_rows(self, changed: list[Json]) -> dict[str, bytes]:
         """The rows that a node with a wrong secret wrote as it started don't stop the others."""
@@ -198,14 +217,13 @@ class EtcdRegistry:
                         connection.connect()
                     connection.sock.settimeout(patience)
                     was_in_doubt, in_doubt = in_doubt, True
-                    answer = self._request(connection, body)
+                    answer = self._request(member, connection, body, patience)
                 self._idle.append((member, connection))
                 self._has_served = True
                 return answer, was_in_doubt
             except (OSError, http.client.HTTPException, msgspec.DecodeError) as error:
                 connection.close()
                 self._current = (member + 1) % len(self._members)
-                self._token = ""  # a restored etcd never answers one from its lost future
                 if self._tls and self._has_served:
                     with suppress(NearhitError):  # the files may have been renewed
                         self._tls = etcd_tls.context()
@@ -233,14 +251,41 @@ class EtcdRegistry:
                 attempts += 1
                 time.sleep(random.uniform(0, min(0.02 * 2**attempts, 1.0)))
 
-    def _request(self, connection: http.client.HTTPConnection, body: bytes) -> Json:
-        status, content = _post(connection, "kv/txn", body, self._token)
-        if status != HTTPStatus.OK and self._login and _WANTS_LOGIN.search(content):
-            login = msgspec.json.encode({"name": self._login[0], "password": self._login[1]})
-            status, content = _post(connection, "auth/authenticate", login, "")
-            if status == HTTPStatus.OK:
-                self._token = msgspec.json.decode(content, type=Json)["token"]
-                status, content = _post(connection, "kv/txn", body, self._token)
+    def _request(
+        self, member: int, connection: http.client.HTTPConnection, body: bytes, seconds: float
+    ) -> Json:
+        login = self._login
+        if login.is_doubted:
+            _, content = _post(connection, "kv/txn", b"{}", "")
+            if _WANTS_LOGIN.search(content) or b'"header"' in content:
+                login.note_etcd_is_well()
+        status, content = self._post_with(token := login.token, connection, body)
+        if status != HTTPStatus.OK and self._user and _WANTS_LOGIN.search(content):
+            login.renew(token, member, seconds)
+            status, content = self._post_with(login.token, connection, body)
+        return self._answer(connection, status, content)
+
+    def _post_with(
+        self, token: str, connection: http.client.HTTPConnection, body: bytes
+    ) -> tuple[int, bytes]:
+        try:
+            answer = _post(connection, "kv/txn", body, token)
+        except TimeoutError:
+            self._login.note_silence(token)
+            raise
+        self._login.note_answer()
+        return answer
+
+    def _log_in(self, member: int, seconds: float) -> str:
+        assert self._user
+        body = msgspec.json.encode({"name": self._user[0], "password": self._user[1]})
+        with closing(self._connect_to(*self._members[member])) as connection, without_sigpipe():
+            connection.connect()
+            connection.sock.settimeout(seconds)
+            answer = self._answer(connection, *_post(connection, "auth/authenticate", body, ""))
+        return str(answer["token"])
+
+    def _answer(self, connection: http.client.HTTPConnection, status: int, content: bytes) -> Json:
         if status == HTTPStatus.OK:
             return msgspec.json.decode(content, type=Json)
         if status == HTTPStatus.NOT_FOUND:
@@ -248,7 +293,7 @@ class EtcdRegistry:
         if b"database space exceeded" in content:
             raise _Unusable(_FULL)
         reason = content[:200].decode(errors="replace").strip()
-        if not self._login and _WANTS_LOGIN.search(content):
+        if not self._user and _WANTS_LOGIN.search(content):
             reason = f"it needs a login; set {USER_VARIABLE} and {PASSWORD_VARIABLE}"
         elif status not in _REFUSED or _WANTS_LOGIN.search(content):
             raise http.client.HTTPException(f"status {status}: {reason}")

@@ -7,6 +7,7 @@ of the saves move its copies. The node only waits for that. See journal/nodes-th
 import logging
 import time
 from collections.abc import Sequence
+from functools import cache
 from typing import NamedTuple
 
 import msgspec
@@ -86,8 +87,11 @@ def _team(cluster: Cluster, job: str) -> set[str]:
     if not record or record.status != "running":
         return set()
     team = Team.of(record)
-    if team.key:
-        if not (stored := cluster.registry.peek(team.key)):
-            raise RegistryUnavailable("the team has just been replaced")
-        team = msgspec.msgpack.decode(stored, type=Team)
-    return set(team.seats())
+    return _large_team(cluster, team.key) if team.key else set(team.seats())
+
+
+@cache
+def _large_team(cluster: Cluster, key: str) -> set[str]:
+    if not (stored := cluster.registry.peek(key)):
+        raise RegistryUnavailable("the team has just been replaced")
+    return set(msgspec.msgpack.decode(stored, type=Team).seats())

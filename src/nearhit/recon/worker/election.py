@@ -58,7 +58,8 @@ LOST_AFTER = 30.0
 FUTILE = 25
 """This many failures in a row after the same save stop the job."""
 _TOO_FEW = "the nodes that are up have too little memory; waiting for those that were stopped"
-_LONGEST_NAP = 0.5
+_NAP, _LONGEST_NAP = 0.5, 4.0
+"""The longest is within the time in which a worker that has missed its invitation must join."""
 _FIRST = 2
 """Workers up to this place in line look often. An invitation wakes the others."""
 
@@ -377,8 +378,10 @@ class Election:
         return self._now - self._beat_at > LEADER_SILENCE
 
     def _look_again(self) -> ReadRegistry:
-        nap = 0.005 + (self._now - self._began) / 20 if self._place() <= _FIRST else _LONGEST_NAP
-        return ReadRegistry(min(nap, _LONGEST_NAP))
+        """The further back in line a worker is, the less often it looks."""
+        if (place := self._place()) <= _FIRST:
+            return ReadRegistry(min(0.005 + (self._now - self._began) / 20, _NAP))
+        return ReadRegistry(min(max(_NAP, TURN * place / 8), _LONGEST_NAP))
 
 
 def fully_connected(unreached: dict[str, Set[str]]) -> set[str]:

@@ -1,0 +1,61 @@
+"""Getting a large roster's changes from an agent, so that etcd needn't send them to every node.
+
+Agents form a tree in the order of their names, and each asks only those before it. Other processes
+ask an agent on their own machine if they know one. See journal/a-registry-for-a-thousand.md.
+"""
+
+import random
+from bisect import bisect_left
+from collections.abc import Iterable
+
+from nearhit.clock import awake
+from nearhit.cluster.membership import control
+from nearhit.cluster.membership.member import Member
+from nearhit.cluster.resources import machine_identity
+from nearhit.wire import WireError
+from nearhit.wire.connection import Connection
+
+FAN_OUT = 16
+_TRIES = 2
+_CONNECT_SECONDS = 1.0
+_ANSWER_SECONDS = 4.0
+"""Enough for an agent that must itself pass by silent ones."""
+_SHUNNED_SECONDS = 30.0
+
+
+class Informants:
+    """The agents that one process may ask."""
+
+    def __init__(self, secret: bytes) -> None:
+        self.agent = ""
+        """This node's name, if this process is its agent."""
+        self._secret = secret
+        self._shunned_until: dict[str, float] = {}  # by life
+
+    def ask(
+        self, known: Iterable[Member], request: control.Changes
+    ) -> tuple[int, dict[str, bytes]] | None:
+        """The answer of one of the `known` nodes, or None if the registry must be read."""
+        now = awake()
+        able = [m for m in known if m.up and self._shunned_until.get(m.life, now) <= now]
+        for member in self._in_order(able)[:_TRIES]:
+            try:
+                with Connection.open(member.control, self._secret, _CONNECT_SECONDS) as connection:
+                    connection.settimeout(_ANSWER_SECONDS)
+                    connection.send(request)
+                    cursor, rows = connection.receive(tuple[int, dict[str, bytes]])[0]
+                    if cursor:
+                        return cursor, rows
+            except WireError:
+                self._shunned_until[member.life] = awake() + _SHUNNED_SECONDS
+        return None
+
+    def _in_order(self, able: list[Member]) -> list[Member]:
+        if not self.agent:
+            here = machine_identity()
+            return sorted(able, key=lambda member: (member.host != here, random.random()))
+        able.sort(key=lambda member: member.name)
+        before = able[: bisect_left(able, self.agent, key=lambda member: member.name)]
+        # A newcomer knows only the first few, and picks any.
+        parent = [before.pop((len(before) - 1) // FAN_OUT)] if len(before) > FAN_OUT else []
+        return parent + random.sample(before, len(before))
