@@ -1,7 +1,7 @@
 ---
 topic: Bugs
 summary: With a login, no node rejoined an etcd that was restored from a backup
-replaced: The token now outlasts a stall; see bug-a-stall-started-a-storm-of-logins.md
+replaced: Its login after each timeout, by [bug-a-stall-started-a-storm-of-logins](bug-a-stall-started-a-storm-of-logins.md)
 ---
 
 # With a login, no node rejoined an etcd that was restored from a backup

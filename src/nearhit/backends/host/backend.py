@@ -12,7 +12,7 @@ from nearhit.backends.host.node_planes import NodePlanes
 from nearhit.backends.host.node_rows import NodeRows
 from nearhit.backends.host.state import State, Volume
 from nearhit.engine.backend import Backend
-from nearhit.engine.partition import Partition, even_shares, tile_count
+from nearhit.engine.partition import Partition
 from nearhit.engine.phases import PhaseTimer
 from nearhit.engine.store import BandStore
 from nearhit.lamino.geometry import Geometry
@@ -34,7 +34,7 @@ class HostBackend(Backend):
     """The host's side of a `Backend`, to which each kind adds its passes.
 
     It keeps its arrays in `store`. Making it is collective, and it must be closed.
-    The team shares the volume out in so many `tiles`. `seed` is that of the cache's keys.
+    `seed` is that of the cache's keys.
     """
 
     data_term: np.ndarray
@@ -47,7 +47,6 @@ class HostBackend(Backend):
         team: Team,
         store: BandStore,
         hardware: Hardware,
-        tiles: int | None = None,
         seed: int = 0,
     ) -> None:
         self.geometry, self.team, self.store, self._seed = geometry, team, store, seed
@@ -57,8 +56,7 @@ class HostBackend(Backend):
         self._allowed, voxels = os.sched_getaffinity(0), geometry.n**2 * geometry.nz
         self._own = own_cores(hardware.cores, team.rank, self._allowed, voxels) if together else []
         pool = PhasedPool(1, "solver", self._own)
-        shares = even_shares(tiles or tile_count(geometry), team.size)
-        partition = Partition.of(geometry, shares, team.rank)
+        partition = Partition.of(geometry, team.size)
         self.local = NodeRows(geometry, partition, team, store, pool, self.timer)
         may_share = together and not (hardware.is_limited or hardware.sockets_only)
         self.planes = NodePlanes(self.local, pool, hardware, may_share, not self.steps_on_host)

@@ -7,7 +7,6 @@ import numpy as np
 
 from nearhit.alignment.plan import Plan
 from nearhit.cache.policy.gates import DEFAULT_TOLERANCE
-from nearhit.engine.partition import tile_count
 from nearhit.engine.problem import Problem
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import default_slices, make_geometry
@@ -130,10 +129,8 @@ def make_job(
         )
         for path, kind, weight in zip(options.outputs, formats, problem.tv_weights, strict=True)
     )
-    # An axis that is still to be found may make the grid narrower, down to the detector's width.
-    tiles = tile_count(make_geometry(*shape, nz) if request.axis is None else geometry)
     spec = JobSpec(
-        problem, source, scan_stamp, found, volumes, tiles, request, identity, version("nearhit")
+        problem, source, scan_stamp, found, volumes, request, identity, version("nearhit")
     )
     frame_rows = scan.layout.projections.stack.shape[1]
     # Labelled so, the volumes need no remaking if the nodes settle on these defaults.

@@ -11,6 +11,7 @@ from nearhit.cluster.launch import local_disks
 from nearhit.cluster.membership.member import Member
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.engine.error_limits import check_tv_weights
+from nearhit.engine.partition import most_nodes
 from nearhit.errors import NearhitError
 from nearhit.recon.command import conflicts, reaching
 from nearhit.recon.command.background_call import Watcher
@@ -50,7 +51,8 @@ class Run:
         self._seen, self._resumed = found.record, found.resumed
         self._job_records = JobRecords(cluster.registry, self.job)
         self._ledger = self._job_records.ledger
-        self._most_nodes = min(options.nodes or self.spec.tiles, self.spec.tiles)
+        most = most_nodes(self.spec.problem.geometry)
+        self._most_nodes = min(options.nodes or most, most)
         self._run, self._has_prepared = "", False
 
     def nodes(self) -> list[Member]:

@@ -12,13 +12,11 @@ from nearhit.cache.local.codes import WHOLE, code_bytes, kept_bytes
 from nearhit.cache.split.owed import owed_bytes
 from nearhit.checks.geometry.sampling import Sampling, is_arc
 from nearhit.engine.budget import BATCH_BYTES, STREAMED_COPIES, WINDOWS_AHEAD, Budget, Threads
-from nearhit.engine.partition import tile_count
+from nearhit.engine.partition import most_nodes
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.native.fft import fast_length
 from nearhit.lamino.operators.planes import Planes, piece_width
-from nearhit.parallel import split
-from nearhit.spans import length
 from nearhit.stages.chain import Chain
 from nearhit.team.socket_exchange import LEAST_LANES
 
@@ -167,10 +165,10 @@ class MemoryNeeds:
         `gaps` is the share of the detector that has to be filled, and `decoding` the scan's
         `decoding_bytes`.
         """
-        g, tiles, cached = geometry, tile_count(geometry), cached and solves > 0
+        g, cached = geometry, cached and solves > 0
         narrow = cached and narrow is not False
-        nodes, bounds = min(nodes, tiles), split(g.n, tiles)
-        rows = max(sum(map(length, bounds[share])) for share in split(tiles, nodes))
+        nodes = min(nodes, most_nodes(g))
+        rows = math.ceil(g.n / nodes)
         angles, owned = math.ceil(len(g.angles) / nodes), math.ceil(g.planes / nodes)
         operator, width, bits = Planes(g), piece_width(g.n), 16 if narrow else WHOLE
         plane, kernel = 8 * g.n**2, 4 * math.prod(operator.kernel_shape)

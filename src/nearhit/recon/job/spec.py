@@ -7,7 +7,6 @@ import msgspec
 import xxhash
 from msgspec.structs import replace
 
-from nearhit.engine.partition import tile_count
 from nearhit.engine.problem import Problem
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import Geometry
@@ -88,7 +87,6 @@ class JobSpec(msgspec.Struct, frozen=True):
     survey: Survey
     volumes: tuple[VolumeSpec, ...]
     """One for each TV weight."""
-    tiles: int
     request: Request
     identity: Identity
     release: str
@@ -126,7 +124,6 @@ class JobSpec(msgspec.Struct, frozen=True):
         return replace(
             self,
             problem=replace(self.problem, geometry=geometry),
-            tiles=max(self.tiles, tile_count(geometry)),  # the team was chosen for `self.tiles`
             settled=replace(settled, grid=replace(geometry, angles=())),
         )
 

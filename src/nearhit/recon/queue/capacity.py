@@ -14,6 +14,7 @@ from nearhit.cluster.handle import Cluster, Member
 from nearhit.cluster.resources import machine_identity, machine_memory
 from nearhit.engine.budget import Budget
 from nearhit.engine.error_limits import starts_narrow
+from nearhit.engine.partition import most_nodes
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import Geometry
 from nearhit.recon.job.memory import Instrument, MemoryNeeds, size_text
@@ -258,7 +259,7 @@ def check_nodes(
 
 def check_any_team_fits(spec: JobSpec, memory: int, nodes: int | None) -> None:
     """Before the nodes are known. The most of them, with a core each, need the least."""
-    _needs(spec, nodes or spec.tiles, 1).budget(memory, "--memory")
+    _needs(spec, nodes or most_nodes(spec.problem.geometry), 1).budget(memory, "--memory")
 
 
 def check_disks(cluster: Cluster, mine: Holding, others: Sequence[Holding]) -> None:

@@ -14,6 +14,7 @@ from collections.abc import Callable, Set
 from msgspec.structs import replace
 
 from nearhit.cluster.membership.member import Member
+from nearhit.engine.partition import LEAST_ROWS
 from nearhit.recon.job.records import Endpoint
 from nearhit.recon.job.run_report import Recovery
 from nearhit.recon.worker.blame import at_fault, explain
@@ -201,7 +202,7 @@ class Election:
         nodes = [w.node for w in self._choose(ready, team.left_out, team.failures)]
         seats = team.seats()
         new = tuple(node.name for node in nodes if node.name not in seats)
-        if not new or (share := gain(team.members, nodes, self._most)) <= 0:
+        if not new or (share := gain(team.members, nodes, LEAST_ROWS * self._most)) <= 0:
             return self._look_again()
         return MakeOffer(team.endpoints[0], Offer(self._record.epoch, new, share))
 

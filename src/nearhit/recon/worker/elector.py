@@ -14,6 +14,7 @@ from nearhit.clock import awake
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.membership.member import Member
 from nearhit.cluster.registry.base import RegistryUnavailable
+from nearhit.engine.partition import most_nodes
 from nearhit.recon.job.findings import as_solved
 from nearhit.recon.job.records import JobRecords, Progress
 from nearhit.recon.job.spec import JobSpec
@@ -53,7 +54,8 @@ class Elector:
         self, cluster: Cluster, job: str, name: str, listener: Listener, spec: JobSpec
     ) -> None:
         self._cluster, self._job, self._listener = cluster, job, listener
-        self._name, self._iterations, self._most = name, spec.problem.iterations, spec.tiles
+        self._name, self._iterations = name, spec.problem.iterations
+        self._most = most_nodes(spec.problem.geometry)
         self._spec, self._ledger = spec, Ledger(cluster.registry, job)
         self._job_records = JobRecords(cluster.registry, job)
         self._canvasser = Canvasser(listener, self._job_records, cluster.secret, job)

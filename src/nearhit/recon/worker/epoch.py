@@ -3,7 +3,7 @@
 import os
 import threading
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from contextlib import ExitStack, closing, suppress
 from functools import partial
 from operator import call
@@ -49,7 +49,8 @@ from nearhit.recon.worker.outside import Outside, Party
 from nearhit.recon.worker.pace import Pace
 from nearhit.recon.worker.previews import Previews
 from nearhit.recon.worker.regrouping import Changes
-from nearhit.recon.worker.saving import CONSTANT, Order, Saving
+from nearhit.recon.worker.saved_rows import CONSTANT, SavedRows
+from nearhit.recon.worker.saving import Order, Saving
 from nearhit.recon.worker.standstill import Standstill
 from nearhit.recon.worker.team import Team
 from nearhit.state.errors import DiskFailed, Fenced, StateLost
@@ -153,7 +154,7 @@ class Epoch:
                 self._record.saves,
                 problem.iterations,
                 self._orders.settings.save_every,
-                sum(tile.nbytes for tile in self._tiles(Order.STATE).values()),
+                sum(array.nbytes for array in backend.arrays().values()),
                 bool(self._spec.gathered),
                 self._changes,
             )
@@ -182,7 +183,7 @@ class Epoch:
             sockets_only=bool(os.environ.get(SOCKETS_ONLY_VARIABLE)),
         )
         seed = xxhash.xxh3_64_intdigest(self._job.encode())
-        return CpuBackend(spec.problem.geometry, self._mesh, store, hardware, spec.tiles, seed)
+        return CpuBackend(spec.problem.geometry, self._mesh, store, hardware, seed)
 
     def _make_room(self, saver: Saver, wide: Budget) -> None:
         if self._started:
@@ -213,15 +214,12 @@ class Epoch:
                 self._ledger.set_status(self._record.epoch, "failed", cause, self._record.run)
         self._mesh.end(f"node {node.name}: {error}", node.name, leave_out=leave_out)
 
-    def _tiles(self, order: Order, data: np.ndarray | None = None) -> Mapping[str, np.ndarray]:
+    def _rows(self, order: Order, data: np.ndarray | None = None) -> SavedRows:
         arrays = self._backend.arrays() if Order.STATE in order else {}
         if Order.DATA in order:
             arrays[CONSTANT] = self._backend.data_term if data is None else data
-        return {
-            f"{name}-{number}": array[rows]
-            for name, array in arrays.items()
-            for number, rows in self._backend.local.partition.tiles.items()
-        }
+        local = self._backend.local
+        return SavedRows(arrays, local.rows, local.geometry.n, local.store.pager)
 
     def _saved_narrow(self, saver: Saver) -> bool | None:
         """Collective. Whether the last save is narrow; None without one."""
@@ -239,7 +237,7 @@ class Epoch:
         if saved.iteration <= self._spec.inherited:
             self._load_inherited()
         else:
-            self._load(self._tiles)
+            self._load(self._rows)
         return []
 
     def _read(self) -> list[Refill]:
@@ -250,9 +248,9 @@ class Epoch:
         self._engine.tally.repaired_pixels = int(self._mesh.allreduce(np.array([repaired]))[0])
         return refills
 
-    def _load(self, tiles: Callable[[Order], Mapping[str, np.ndarray]]) -> None:
+    def _load(self, rows_for: Callable[[Order], SavedRows]) -> None:
         backend, self._progress.state = self._backend, "loading"
-        load = partial(self._saving.load, self._record, tiles, backend.cores)
+        load = partial(self._saving.load, self._record, rows_for, backend.cores)
         steps: list[Callable[[], Any]] = [backend.make_kernels, load]
         with backend.timer.timed("load"):
             _, manifest = parallel_map(call, steps, 2 if backend.store.budget.roomy else None)
@@ -268,7 +266,7 @@ class Epoch:
         engine, backend, narrow = self._engine, self._backend, self._engine.narrow
         engine.sharpen(self._read())
         fits, saved = engine.narrow == narrow, inherited.room_for(backend, backend.data_term)
-        self._load(lambda order: self._tiles(order if fits else Order.DATA, saved))
+        self._load(lambda order: self._rows(order if fits else Order.DATA, saved))
         if not (fits and inherited.take_if_close(backend, saved, backend.data_term)):
             self._saving.forget_data_term()
             engine.restart()
@@ -318,7 +316,7 @@ class Epoch:
 
     def _save(self, iteration: int, order: Order, figures: bytes) -> None:
         with self._backend.timer.timed("stage"):
-            tiles, pool = self._tiles(order), self._backend.local.pool
+            tiles, pool = self._rows(order).tiles(), self._backend.local.pool
             self._saving.start(iteration, order, tiles, figures, pool)
 
     def _suspend(self) -> None:

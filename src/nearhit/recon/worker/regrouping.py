@@ -60,15 +60,15 @@ class Changes:
         return Regrouping(Ending(f"the job took on {_named(offer.nodes)}", planned=offer.nodes))
 
 
-def gain(before: Sequence[Member], after: Sequence[Member], tiles: int) -> float:
+def gain(before: Sequence[Member], after: Sequence[Member], rows: int) -> float:
     """The share of an iteration's time that the second team saves.
 
-    About half of the work is planes, which are dealt evenly, and half is rows, which come in whole
-    `tiles`. All nodes get the same, so the one with the fewest cores sets the pace.
+    About half of the work is planes, which are dealt evenly, and half is so many `rows`, which stay
+    whole. All nodes get the same, so the one with the fewest cores sets the pace.
     """
 
     def load(team: Sequence[Member]) -> float:
-        return (tiles / len(team) + math.ceil(tiles / len(team))) / min(n.cores for n in team)
+        return (rows / len(team) + math.ceil(rows / len(team))) / min(n.cores for n in team)
 
     return 1 - load(after) / load(before)
 

@@ -19,6 +19,7 @@ from nearhit.clock import awake
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.recon.worker.regrouping import Changes, Regrouping
 from nearhit.recon.worker.save_schedule import LONGEST_GAP, Schedule
+from nearhit.recon.worker.saved_rows import CONSTANT, SavedRows
 from nearhit.recon.worker.team import Team
 from nearhit.state.errors import Fenced, SaveDelayed, StateLost
 from nearhit.state.records import JobRecord, Manifest, Tile
@@ -37,8 +38,6 @@ _WITH_DATA = 1.5
 """About how many times as large a save is if it also holds the data term."""
 _ONE_DISK = "only one node has a disk, so nothing counts as saved"
 _SAVED, _WHY, _BECAUSE = "saved", "why not saved", "not saved because"
-CONSTANT = "data"
-"""The prefix of tiles that are saved once."""
 
 
 class Order(IntFlag):
@@ -119,18 +118,19 @@ class Saving:
         return self._saver.can_save
 
     def load(
-        self, record: JobRecord, tiles: Callable[[Order], Mapping[str, np.ndarray]], cores: int
+        self, record: JobRecord, rows_for: Callable[[Order], SavedRows], cores: int
     ) -> Manifest:
-        """Collective. Fill the `tiles` from the last save. The leader restores its copies."""
+        """Collective. Fill the rows from the last save. The leader restores its copies."""
         mesh = self._mesh
         with self._cancelled_by_the_mesh():
             stored = b"" if mesh.rank else self._saver.read_manifest(record)
             stored = mesh.share(stored, bytes, ("manifest", 0, 0))
             self.manifest = manifest = self._saver.open_saved(record, stored)
-            wanted = Order.EVERYTHING if manifest.iteration else Order.DATA
-            self._saver.load(manifest, tiles(wanted), cores)
+            rows = rows_for(Order.EVERYTHING if manifest.iteration else Order.DATA)
+            rows.fill(manifest, lambda tiles: self._saver.load(manifest, tiles, cores))
         self._mesh.gather(None, None, ("loaded", 0, 0))
-        self._constant = [tile for tile in manifest.tiles if tile.name.startswith(CONSTANT)]
+        if rows.has_same_tiles(manifest):
+            self._constant = [tile for tile in manifest.tiles if tile.name.startswith(CONSTANT)]
         if self._mesh.rank == 0:
             self._keep(manifest)
             if self._saver.is_held_by_departed_nodes(self._constant):
