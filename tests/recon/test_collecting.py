@@ -71,7 +71,7 @@ def test_a_lone_node_that_waits_with_the_solved_volume_hands_it_over(
 
 
 def test_the_shifts_of_an_aligned_job_come_with_its_volume(lose_the_command, scan, tmp_path):
-    options = {"work_dir": (work := tmp_path / "work"), "nodes": 1, "align": True}
+    options = {"work_dir": (work := tmp_path / "work"), "nodes": 2, "align": True}
     job = lose_the_command(lambda progress: progress.saved_iteration, save_every=10, **options)
     status, said = collect(work, job, "--out", tmp_path / "a.h5")
     assert status == 0 and "a.shifts.txt" in said, said
