@@ -1,11 +1,12 @@
 """Outside mpi4py solvers, timed without the cache, with private caches, and through a cluster.
 
     nearhit cluster up FOLDER --nodes 4
-    mpirun -n 4 python -m mpi4py -m benchmarks.cache.mpi_fista FOLDER [--moving] [--os-sart]
+    mpirun -n 4 python -m mpi4py -m benchmarks.cache.mpi_fista FOLDER [--moving|--chip|--os-sart]
 
 They solve parallel-beam tomography of 256 by 256 slices in double precision, so a chunk is 0.5 MB.
 FISTA's normal operator is a padded convolution, and is declared. OS-SART transforms an eighth of
 the angles at a time, and can reuse next to nothing. All ranks meet in every iteration.
+With `--chip`, each rank instead solves a noisy laminography scan of a chip, as one chunk.
 """
 
 import argparse
@@ -20,6 +21,7 @@ from mpi4py import MPI
 from scipy import fft
 
 import nearhit
+from benchmarks.reuse.trials import Case, Trial
 from examples.radial import blobs
 from nearhit.cluster.handle import Cluster
 
@@ -34,10 +36,14 @@ _WEDGES = [
 ]
 
 
-def normal(x, repeats=1):
+def normal(x):
+    return fft.irfft2(fft.rfft2(x, (2 * N, 2 * N)) * _RESPONSE)[:N, :N].copy()
+
+
+def repeated(function, repeats, x):
     """Only to take longer, it is computed so many times."""
     for _ in range(repeats):
-        y = fft.irfft2(fft.rfft2(x, (2 * N, 2 * N)) * _RESPONSE)[:N, :N].copy()
+        y = function(x)
     return y
 
 
@@ -53,8 +59,9 @@ def backproject(values, location):
 
 def fista(wrap, truth, first, options):
     """Yields after each iteration. With `--moving`, each rank then passes its slices on."""
-    transform = wrap("normal", partial(normal, repeats=options.repeat_work), "plain-fista")
-    state = np.array([0 * truth, 0 * truth, [normal(each) for each in truth]])
+    function = partial(repeated, options.normal, options.repeat_work)
+    transform = wrap("normal", function, "plain-fista")
+    state = np.array([0 * truth, 0 * truth, options.data])
     for i in range(options.iterations):
         for k, (x, ahead, data) in enumerate(state.swapaxes(0, 1)):
             new = ahead - transform(ahead, location=first + k)
@@ -125,6 +132,16 @@ def phantom(z, flat):
     return image + 0.3 * (np.hypot(u, v) < 0.9) + 0.01 * random.standard_normal((N, N))
 
 
+def chip(size, seed):
+    """The normal operator and the data term of a scan, both times the step."""
+    trial = Trial(Case("chip", size, seed=seed, iterations=1))
+    probe = np.random.default_rng(seed).random(trial.data_term.shape, np.float32)
+    for _ in range(15):
+        probe = trial.operator.normal(probe / np.linalg.norm(probe))
+    step = 0.95 / np.linalg.norm(probe)
+    return lambda x: step * trial.operator.normal(x), step * trial.data_term[None]
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     add = parser.add_argument
@@ -137,14 +154,21 @@ def main():
     add("--moving", action="store_true", help="every chunk changes rank in every iteration")
     add("--unannounced", action="store_true", help="don't pass `iterations`")
     add("--flat", action="store_true", help="discs without texture")
+    add("--chip", type=int, nargs="?", const=128, metavar="SIZE", help="laminography")
     add("--os-sart", action="store_true")
     options = parser.parse_args()
     logging.getLogger("nearhit").setLevel(logging.ERROR)
 
     # Once a large block has been freed, malloc keeps the transforms' buffers, for every way alike.
     np.empty(24 << 20, np.uint8)
-    slices = range(world.rank * options.chunks, (world.rank + 1) * options.chunks)
-    truth = np.array([phantom(z, options.flat) for z in slices])
+    if options.chip:
+        options.normal, options.data = chip(options.chip, 700 + world.rank)
+        truth = np.zeros_like(options.data)  # FISTA takes only its shape
+    else:
+        slices = range(world.rank * options.chunks, (world.rank + 1) * options.chunks)
+        truth = np.array([phantom(z, options.flat) for z in slices])
+        options.normal = normal
+        options.data = [normal(each) for each in truth]
     seconds, drift, counts = {way: [] for way in options.ways}, dict.fromkeys(WAYS, 0.0), {}
     for way in list(options.ways) * options.repeats:
         took, x, counts[way] = timed(way, truth, options)

@@ -117,6 +117,7 @@ def measure(
     split: bool = False,
     lookup: bool = False,
     beside: bool = False,
+    blend: bool | None = None,
 ) -> Outcome:
     family = FAMILIES[setting.family]
     solver = misdeclare or family.declared
@@ -134,7 +135,9 @@ def measure(
 
         def wrap(name: str, function: Callable, linear: bool = True) -> Callable:
             if split:
-                operator = client.split_operator(name, None, solver=solver, channels=None)
+                operator = client.split_operator(
+                    name, None, solver=solver, channels=None, blend=blend
+                )
                 return _in_single_precision(operator.wrap(_on_image(function)))
             whole = client.operator(name, linear, solver=solver, channels=None)
             if beside:

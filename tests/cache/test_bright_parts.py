@@ -120,10 +120,7 @@ def test_a_declared_fista_keeps_its_course_beside_bright_parts(setting):
         assert (outcome := solve.through(way)).on_course, (way, outcome)
 
 
-LAGS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="unblended results lag behind")
-
-
-@pytest.mark.parametrize("way", ["wrap", "blend", pytest.param("split", marks=LAGS)])
+@pytest.mark.parametrize("way", WAYS)
 def test_a_dim_part_that_a_large_bright_one_pushes_against_the_bound_keeps_its_course(way):
     for seed in 1, 2, 3:
         assert Solve(Setting("half", 1000, 64, 24, iterations=80, seed=seed)).through(way).on_course

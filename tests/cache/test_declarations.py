@@ -59,6 +59,15 @@ def descend(apply, tick=lambda: None, momentum=0.0, iterations=150):
     return x
 
 
+def accelerate(apply, tick):
+    x = ahead = np.zeros_like(DATA)
+    for i in range(80):
+        new = ahead - apply(ahead) + DATA
+        x, ahead = new, new + np.float32(i / (i + 3)) * (new - x)
+        tick()
+    return x
+
+
 def drift(x, other):
     return np.linalg.norm(x - other) / np.linalg.norm(other)
 
@@ -422,23 +431,36 @@ def test_fista_with_a_denoiser_ends_on_course_or_in_an_error(steps_aside, monkey
     assert max(drifts) < 0.01, drifts
 
 
-UNTOLD = pytest.mark.xfail(strict=True, raises=nearhit.NearhitError, reason="a restart's calls")
-
-
-@pytest.mark.parametrize("iterations", [80, pytest.param(None, marks=UNTOLD)])
-def test_plain_fista_may_evaluate_its_answer_after_the_last_iteration(iterations):
-    x = ahead = np.zeros_like(DATA)
+@pytest.mark.parametrize("way", WAYS)
+@pytest.mark.parametrize(("marked", "calls"), [(True, 1), (True, 2), (False, 1)])
+@pytest.mark.parametrize("iterations", [80, None])
+def test_plain_fista_may_evaluate_its_answer_after_the_last_iteration(
+    iterations, marked, calls, way
+):
     with connect(iterations=iterations) as cache:
-        apply = through(cache, "wrap", "plain-fista")
-        for i in range(80):
-            new = ahead - apply(ahead) + DATA
-            x, ahead = new, new + np.float32(i / (i + 3)) * (new - x)
-            cache.next_iteration()
-        assert drift(apply(x), exact(x)) < 0.01 and cache.stats()["hits_local"] > 10
+        apply = through(cache, way, "plain-fista")
+        x = accelerate(apply, cache.next_iteration if marked else lambda: None)
+        for _ in range(calls):
+            assert drift(apply(x), exact(x)) < 0.01 and cache.stats()["hits_local"] > 10
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_a_last_input_without_momentum_is_blamed_only_within_a_marked_iteration(way, caplog):
+    def solve(within):
+        with connect() as cache:
+            apply = through(cache, way, "plain-fista")
+            apply(accelerate(apply, cache.next_iteration))
+            if within:
+                cache.next_iteration()
+
+    solve(within=False)
+    assert "taken for a call after the last iteration" in caplog.text
+    with pytest.raises(nearhit.NearhitError, match="restarted and stopped"):
+        solve(within=True)
 
 
 def test_a_restart_that_ends_a_solve_makes_the_calls_of_a_last_evaluation():
-    """Why the case above can't pass without `iterations`: a twin of it needs the error.
+    """Why a call after the loop gets a warning without `iterations`: a twin of it is harmed.
 
     The usual gates make a harmed twin too rare for a test to find, so these are wider.
     """

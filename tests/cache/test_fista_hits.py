@@ -1,11 +1,14 @@
 """Floors on the hits of a declared FISTA, on the loads that the manual quotes."""
 
+import time
+
 import numpy as np
 import pytest
 from scipy import fft
 
 import nearhit
 from benchmarks.reuse.trials import Case, Trial
+from nearhit.cache.operator_entries import OperatorEntries
 
 N, ITERATIONS = 256, 80
 FISTA = {"solver": "plain-fista", "channels": None}
@@ -17,7 +20,7 @@ def patient(monkeypatch):
         monkeypatch.setattr(f"nearhit.cache.{module}.DEADLINE", 10.0)
 
 
-def hits_on_course(way, normal, data):
+def hits_on_course(way, normal, data, cost_rule=False):
     """The share of hits in a solve of the chunks `data[k]`."""
 
     def solve(apply, tick=lambda: None):
@@ -28,7 +31,7 @@ def hits_on_course(way, normal, data):
             tick()
         return x
 
-    options = {"tolerance": 0.1, "iterations": ITERATIONS, "cost_rule": False}
+    options = {"tolerance": 0.1, "iterations": ITERATIONS, "cost_rule": cost_rule}
     with nearhit.connect(None, job="j", geometry={}, **options) as cache:
         if way == "wrap":
             one = cache.operator("n", linear=True, **FISTA).wrap(normal)
@@ -36,7 +39,8 @@ def hits_on_course(way, normal, data):
                 lambda xs: [one(x, location=k) for k, x in enumerate(xs)], cache.next_iteration
             )
         else:
-            split = cache.split_operator("n", None, blend=way == "blend", **FISTA)
+            blend = {"blend": False} if way == "split" else {}
+            split = cache.split_operator("n", None, **blend, **FISTA)
             x = solve(split.wrap(lambda x, _: normal(x)), cache.next_iteration)
         hits = cache.stats()["hits_local"] / (ITERATIONS * len(data))
     exact = solve(lambda xs: list(map(normal, xs)))
@@ -44,7 +48,7 @@ def hits_on_course(way, normal, data):
     return hits
 
 
-@pytest.mark.parametrize(("way", "least"), [("wrap", 0.45), ("blend", 0.4)])
+@pytest.mark.parametrize(("way", "least"), [("wrap", 0.45), ("default", 0.4)])
 def test_discs_in_air(way, least):
     radii = 2 * N * np.hypot(fft.fftfreq(2 * N)[:, None], fft.rfftfreq(2 * N))
     response = np.float32(0.25 / np.hypot(0.25, radii))
@@ -63,12 +67,33 @@ def test_discs_in_air(way, least):
     assert hits_on_course(way, normal, data) >= least
 
 
-@pytest.mark.parametrize(("way", "least"), [("wrap", 0.3), ("blend", 0.3), ("split", 0.05)])
-def test_a_chip_in_laminography(way, least):
+@pytest.fixture(scope="module")
+def chip():
+    """The normal operator and the data term of a laminography scan."""
     trial = Trial(Case("chip", 64, iterations=1))
     probe = np.random.default_rng(0).random(trial.data_term.shape, np.float32)
     for _ in range(15):
         probe = trial.operator.normal(probe / np.linalg.norm(probe))
     step = 0.95 / np.linalg.norm(probe)
-    data = step * trial.data_term[None]
-    assert hits_on_course(way, lambda x: step * trial.operator.normal(x), data) >= least
+    return lambda x: step * trial.operator.normal(x), step * trial.data_term[None]
+
+
+@pytest.mark.parametrize(("way", "least"), [("wrap", 0.3), ("default", 0.3), ("split", 0.05)])
+def test_a_chip_in_laminography(chip, way, least):
+    assert hits_on_course(way, *chip) >= least
+
+
+def test_one_chunk_does_not_spend_its_loss_budget_before_it_can_hit(chip, monkeypatch):
+    """On a clock that only computing and storing move."""
+    (normal, data), clock, put = chip, [0.0], OperatorEntries.put
+
+    def taking(seconds, function):
+        def call(*arguments):
+            clock[0] += seconds
+            return function(*arguments)
+
+        return call
+
+    monkeypatch.setattr(time, "perf_counter", lambda: clock[0])
+    monkeypatch.setattr(OperatorEntries, "put", taking(0.15, put))
+    assert hits_on_course("wrap", lambda x: taking(1, normal)(x), data, cost_rule=True) > 0.25

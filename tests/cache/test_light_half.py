@@ -15,20 +15,19 @@ def cached(cache, way, normal):
     return lambda x: split(x[None])[0]
 
 
-UNTOLD = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it hits before it proves long"
-)
-
-
 @pytest.mark.parametrize(
-    ("way", "told", "seeds"),
+    ("way", "iterations", "told", "strength", "seeds"),
     [
-        ("wrap", 300, range(12)),
-        ("blend", 300, range(2, 5)),
-        pytest.param("wrap", None, range(12), marks=UNTOLD),
+        ("wrap", 300, 300, 2e-4, range(12)),
+        ("blend", 300, 300, 2e-4, range(2, 5)),
+        ("wrap", 300, None, 2e-4, range(12)),
+        ("wrap", 120, 120, 2e-3, range(8)),
+        ("blend", 120, 120, 2e-3, range(8)),
     ],
 )
-def test_a_light_half_keeps_its_course_under_a_soft_threshold(monkeypatch, way, told, seeds):
+def test_a_light_half_keeps_its_course_under_a_soft_threshold(
+    monkeypatch, way, iterations, told, strength, seeds
+):
     monkeypatch.setattr("nearhit.cache.operator_entries.DEADLINE", 60.0)
     monkeypatch.setattr("nearhit.cache.reader.DEADLINE", 60.0)
     monkeypatch.setattr("nearhit.cache.split.results.DEADLINE", 60.0)
@@ -41,9 +40,12 @@ def test_a_light_half_keeps_its_course_under_a_soft_threshold(monkeypatch, way, 
     step = 0.97 / np.linalg.norm(strongest)
 
     def solve(normal, truth):
-        data, threshold = projector.adjoint(projector.forward(truth)), 2e-4 * float(truth.mean())
+        data, threshold = (
+            projector.adjoint(projector.forward(truth)),
+            strength * float(truth.mean()),
+        )
         volume, ahead, t = 0 * data, 0 * data, 1
-        for _ in range(300):
+        for _ in range(iterations):
             moved, later = ahead - step * (normal(ahead) - data), (1 + (1 + 4 * t * t) ** 0.5) / 2
             last, volume = volume, moved - np.clip(moved, -threshold, threshold)
             ahead, t = volume + (t - 1) / later * (volume - last), later

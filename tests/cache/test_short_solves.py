@@ -17,7 +17,7 @@ def patient(monkeypatch):
 
 
 @pytest.mark.parametrize("told", [True, False])
-@pytest.mark.parametrize("way", ["wrap", "split"])
+@pytest.mark.parametrize("way", ["wrap", "split", "blend"])
 @pytest.mark.parametrize(
     ("width", "contrast", "iterations"), [(64, 0.02, 20), (64, 0.1, 16), (128, 0.1, 20)]
 )
@@ -43,13 +43,15 @@ def test_a_short_fista_keeps_its_course_over_a_faint_sample(width, contrast, ite
                     "normal", linear=True, solver="plain-fista", channels=None
                 )
             else:
-                operator = cache.split_operator("normal", None, solver="plain-fista", channels=None)
+                operator = cache.split_operator(
+                    "normal", None, solver="plain-fista", channels=None, blend=way == "blend"
+                )
             x = solve(operator.wrap(normal), cache.next_iteration)
         exact = solve(normal, lambda: None)
         assert np.linalg.norm(x - exact) < 0.02 * np.linalg.norm(exact - exact.mean())
 
 
-@pytest.mark.parametrize("way", ["wrap", "split"])
+@pytest.mark.parametrize("way", ["wrap", "split", "blend"])
 @pytest.mark.parametrize(
     ("width", "iterations", "seed"), [(64, 60, 1), (128, 60, 2), (128, 60, 3), (256, 80, 4)]
 )
@@ -83,7 +85,9 @@ def test_fista_under_an_upper_bound_keeps_its_course_over_a_faint_sample(
         if way == "wrap":
             operator = cache.operator("normal", linear=True, solver="plain-fista", channels=None)
         else:
-            operator = cache.split_operator("normal", None, solver="plain-fista", channels=None)
+            operator = cache.split_operator(
+                "normal", None, solver="plain-fista", channels=None, blend=way == "blend"
+            )
         x = solve(operator.wrap(normal), cache.next_iteration)
     exact = solve(normal, lambda: None)
     assert np.linalg.norm(x - exact) < 0.02 * np.linalg.norm(exact - exact.mean())

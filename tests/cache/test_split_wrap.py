@@ -13,6 +13,7 @@ from tests.cache.split_nodes import CUTS, NX, NY, OPERATORS, PLANES, Node, dista
 
 TRUTH = np.random.default_rng(2).random((PLANES, NY, NX // 2, 2), np.float32).view("F")[..., 0]
 STEADY = {"solver": "fixed-step"}
+FISTA = {"solver": "plain-fista", "channels": None}
 
 
 @pytest.fixture(autouse=True)
@@ -40,7 +41,7 @@ def on_nodes(work):
 @pytest.mark.parametrize("truth", [TRUTH, TRUTH.real.copy()], ids=["complex", "real"])
 @pytest.mark.parametrize(
     "options",
-    [STEADY, STEADY | {"blend": True}, {"solver": "plain-fista", "channels": None}],
+    [STEADY, STEADY | {"blend": True}, FISTA, FISTA | {"blend": False}],
     ids=str,
 )
 def test_a_wrapped_function_is_reused_over_nodes(truth, options):
@@ -61,7 +62,7 @@ def test_a_wrapped_function_is_reused_over_nodes(truth, options):
     exact = solve(lambda v: np.array(OPERATORS) @ v, data)
     assert distance(np.concatenate(pieces, 1), exact) < 0.01
     assert (stats[0]["hits_local"] > 0.07 * stats[0]["lookups"]) == (options != STEADY)
-    assert bool(stats[0]["near_misses"]) == ("blend" not in options)
+    assert bool(stats[0]["near_misses"]) != options.get("blend", options == FISTA)
 
 
 def test_repeats_are_told_apart_although_a_node_has_the_same_rows_in_each():
@@ -126,9 +127,10 @@ def test_each_solver_ends_where_it_would_without_the_cache(family, kind):
 @pytest.mark.parametrize(
     "family", [name for name in SPLIT_FAMILIES if "restarts" in name or "never needed" in name]
 )
-def test_a_false_declaration_ends_on_course_or_in_an_error(family, kind, told):
+@pytest.mark.parametrize("blend", [None, False])
+def test_a_false_declaration_ends_on_course_or_in_an_error(family, kind, told, blend):
     outcome = measure(
-        Setting(family, kind, 1, 0.1, told, told), misdeclare="plain-fista", split=True
+        Setting(family, kind, 1, 0.1, told, told), misdeclare="plain-fista", split=True, blend=blend
     )
     assert outcome.on_course or outcome.refused, outcome
 
@@ -166,11 +168,11 @@ def test_a_restart_is_noticed_or_does_no_harm(family, told, caplog):
     """Which problems restart after a hit depends on the gates."""
     problems = [(kind, seed) for kind in ("tomography", "ramp-weighted") for seed in range(2, 8)]
     outcomes = [
-        measure(Setting(family, *each, 0.1, told, told), "plain-fista", split=True)
+        measure(Setting(family, *each, 0.1, told, told), "plain-fista", split=True, blend=False)
         for each in problems
     ]
     assert all(each.refused or each.on_course for each in outcomes)
-    assert "solver restarts" in caplog.text if told else any(each.refused for each in outcomes)
+    assert ("solver restarts" if told else "restarted and stopped") in caplog.text
 
 
 @pytest.mark.parametrize("told", [True, False])

@@ -351,7 +351,7 @@ def test_a_split_operator_waits_for_hits_only_while_its_inputs_head_somewhere(mo
     monkeypatch.setattr(time, "perf_counter", count().__next__)
     start, heading, *noise = np.random.default_rng(0).standard_normal((82, 3, 8, 64), np.float32)
     with nearhit.connect(None, job="j", geometry={}, tolerance=0.001, iterations=80) as cache:
-        layout = {"locations": 3, "rows": (0, 8), "shape": (8, 64)}
+        layout = {"locations": 3, "rows": (0, 8), "shape": (8, 64), "blend": False}
         split = cache.split_operator("f", None, solver="plain-fista", channels=None, **layout)
         for i in range(80):
             x = start + (noise[i] if jumping else i * heading)

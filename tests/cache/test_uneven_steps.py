@@ -22,7 +22,7 @@ def patient(monkeypatch):
 
 @pytest.mark.parametrize("falloff", [30, 1000])
 @pytest.mark.parametrize("solver", ["fixed-step", "plain-fista"])
-@pytest.mark.parametrize("way", ["wrap", "split"])
+@pytest.mark.parametrize("way", ["wrap", "split", "blend"])
 def test_a_solver_with_longer_steps_at_the_edge_of_a_beam_keeps_its_course(way, solver, falloff):
     beam = falloff ** -(RADIUS[0] ** 2)
 
@@ -43,7 +43,9 @@ def test_a_solver_with_longer_steps_at_the_edge_of_a_beam_keeps_its_course(way, 
         if way == "wrap":
             operator = cache.operator("normal", linear=True, solver=solver, channels=None)
         else:
-            operator = cache.split_operator("normal", None, solver=solver, channels=None)
+            operator = cache.split_operator(
+                "normal", None, solver=solver, channels=None, blend=way == "blend"
+            )
         x, stats = solve(operator.wrap(normal), cache.next_iteration), cache.stats()
     exact = solve(normal, lambda: None)
     assert np.std(x - exact) < 0.01 * np.std(exact), stats["near_misses"]
@@ -64,7 +66,9 @@ def split_drift(normal, step, truth):
     data = normal(truth)
     options = {"tolerance": 0.1, "iterations": ITERATIONS, "cost_rule": False}
     with nearhit.connect(None, job="j", geometry={}, **options) as cache:
-        operator = cache.split_operator("normal", None, solver="plain-fista", channels=None)
+        operator = cache.split_operator(
+            "normal", None, solver="plain-fista", channels=None, blend=False
+        )
         x = solve(operator.wrap(normal), cache.next_iteration)
         assert cache.stats()["near_misses"]
     exact = solve(normal, lambda: None)

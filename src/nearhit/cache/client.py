@@ -149,7 +149,8 @@ class Cache:
             channels: as for `operator`, with the axes of `x[locations, rows, ...]`.
             norm: a bound on how much the operator amplifies any input; by default it is measured.
             blend: True stores results, blends them and shares them among the streams, which a
-                "fixed-step" solver needs for hits. By default each result is reused where it lies.
+                "fixed-step" solver needs for hits. False reuses each result where it lies. By
+                default only a watched "plain-fista" blends.
             rows, shape: with `locations`, the range of rows that this node holds of each input,
                 which is a float32 array of `shape`.
             streams: with `locations`, how many solves run in lockstep through the operator.
@@ -181,9 +182,10 @@ class Cache:
         shape: tuple[int, ...],
         norm: float = 0.0,
         streams: int = 1,
-        blend: bool = False,
+        blend: bool | None = None,
         watch: bool = True,
     ) -> SplitOperator:
+        blend = not declared.gates.forgets if blend is None else blend
         scope = digest(self._context.identity, declared.name, shape, rows)
         layout = SplitLayout(
             scope, locations, streams, rows[0], rows[1] - rows[0], shape, declared.gates.depth

@@ -21,15 +21,16 @@ _MAGNITUDES = 2.0 ** ((np.arange(_BINS) + 0.5) / _STEPS - _OCTAVES)
 _QUANTILES = np.array([0.75, 0.4, 0.99])  # the bulk, the dim part, and where values are clipped
 # The least that each figure is of the root mean square in ordinary samples, such as metal in glass.
 _ORDINARY_BULK, _ORDINARY_DIM, _ORDINARY_CLIPPED = 0.55, 0.25, 0.85
-_SIZE, _SQUARES = 0, 1
-LEVELS = 2 + _BINS
+_SIZE, _SQUARES, _NEGATIVE, _ZEROS = range(4)  # the last is the first bin
+LEVELS = _ZEROS + _BINS
 """The length of `levels_of`."""
 
 
 def levels_of(sample: np.ndarray, size: int, squares: float = 0.0) -> np.ndarray:
     """For a `sample` of `size` values, whose squared norm is `squares`. These add up over parts."""
     counts = np.bincount(_bins(np.abs(sample.ravel() * 1.0)), minlength=_BINS)
-    return np.concatenate([[size, squares], counts * (size / max(sample.size, 1))])
+    negative, each = np.count_nonzero(sample.real < 0), size / max(sample.size, 1)
+    return np.concatenate([[size, squares, negative * each], counts * each])
 
 
 def mean_square(levels: np.ndarray) -> float:
@@ -38,7 +39,13 @@ def mean_square(levels: np.ndarray) -> float:
 
 def empty_share(levels: np.ndarray) -> float:
     """The share of the values that are zero."""
-    return float(levels[2] / levels[_SIZE]) if levels[_SIZE] else 0.0
+    return float(levels[_ZEROS] / levels[_SIZE]) if levels[_SIZE] else 0.0
+
+
+def rarer_sign_share(levels: np.ndarray) -> float:
+    """Of the values that are not zero, the share that has the rarer sign."""
+    count, negative = levels[_ZEROS + 1 :].sum(), levels[_NEGATIVE]
+    return float(max(min(negative, count - negative), 0) / count) if count else 0.0
 
 
 def bulk_share(levels: np.ndarray, air: float = 0.0) -> float:
@@ -63,7 +70,7 @@ def _figures(levels: np.ndarray, air: float) -> list[float]:
     if not 0 < mean_square(levels) < math.inf:
         return [1.0] * 3
     first = max(int(_bins(np.array(air))), 1)
-    counts, magnitudes = levels[2 + first :], _MAGNITUDES[first:]
+    counts, magnitudes = levels[_ZEROS + first :], _MAGNITUDES[first:]
     below = np.cumsum(counts)
     if not (count := below[-1]):  # the sample has missed all that there is
         return [0.0] * 3

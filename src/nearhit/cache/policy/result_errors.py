@@ -11,7 +11,7 @@ ring, unless the solver's step is short, and the ringing spreads from bright par
 
 import numpy as np
 
-from nearhit.cache.keys.bulk import bulk_share, dim_share, empty_share
+from nearhit.cache.keys.bulk import bulk_share, dim_share, empty_share, rarer_sign_share
 from nearhit.cache.keys.contrast import levels_in, share_for_lasting_errors
 from nearhit.cache.keys.key import ROUNDING
 from nearhit.cache.policy.each import Each
@@ -26,11 +26,23 @@ _LEAST_GAIN = 0.05  # one miss can show far less than the next hit has
 _IN_A_ROW = 1.5  # what a second hit adds to its error's weight, where ringing does least harm
 _SHORT_STEP = 0.45  # of the inverse of the operator's norm
 _SHRUNK, _START_FADES = 0.95, 0.05  # of the first norm that was seen; a power of time
+# A mean `dim_share` under this shows a part that errors can spoil: per iteration, and at the most.
+_DIM_PER_ITERATION, _DIM_AT_MOST = 0.002, 0.55
+_BOTH_SIGNS = 0.25  # a `rarer_sign_share`. Momentum takes fewer values past a bound at zero
+_LONG_SOLVE = 120  # iterations, up to which one with a single sign is safe
 
 
 def is_shrinking(path: SolverPath) -> bool:
     """Whether its inputs overstate the answer's size, as after a start from noise."""
     return path.norm < _SHRUNK * path.first_norm
+
+
+def share_beside_zeros(levels: np.ndarray, ramp: float = 1e-9) -> float:
+    """Of a cap. A light part that a bound holds at zero can't be told from air.
+
+    It falls while the share of zeros rises by this `ramp`.
+    """
+    return 1 - (1 - _BESIDE_EMPTY) * min(max(empty_share(levels) - _EMPTY, 0.0) / ramp, 1.0)
 
 
 def _steepened(share: float) -> float:
@@ -41,12 +53,13 @@ def _steepened(share: float) -> float:
 class Structure:
     """Follows how much of the cap the inputs at one place can bear."""
 
-    __slots__ = ("_count", "_dim_total", "dim", "share")
+    __slots__ = ("_count", "_dim", "_dim_total", "_has_both_signs", "share")
 
     def __init__(self) -> None:
         self.share = 0.0
-        self.dim = 1.0  # the inputs' mean `dim_share`
+        self._dim = 1.0  # the inputs' mean `dim_share`
         self._count, self._dim_total = 0, 0.0
+        self._has_both_signs = False
 
     def measure(self, sums: np.ndarray) -> None:
         """Take in an input's sums of `contrast`.
@@ -57,13 +70,25 @@ class Structure:
         levels = levels_in(sums)
         dim = dim_share(levels)
         self._count, self._dim_total = self._count + 1, self._dim_total + dim
-        self.dim = self._dim_total / self._count
-        hidden = _BESIDE_EMPTY if empty_share(levels) > _EMPTY else 1.0
+        self._dim = self._dim_total / self._count
+        self._has_both_signs = rarer_sign_share(levels) > _BOTH_SIGNS
         self.share = min(
             _steepened(share_for_lasting_errors(sums)),
             bulk_share(levels) ** 2,
-            _steepened(max(dim, self.dim)) * hidden,
+            _steepened(max(dim, self._dim)) * share_beside_zeros(levels),
         )
+
+    def is_fragile(self, iterations: int) -> bool:
+        """Whether a prior may amplify the least error over a dim part, in so many `iterations`.
+
+        They are 0 if not known. Values that swing through zero are the most sensitive, as a soft
+        threshold catches them or lets them pass. Under a bound at zero, that takes a long solve.
+        `journal/bug-a-light-half-drifted-under-an-l1-prior.md` has the measurements.
+        """
+        if self._has_both_signs:
+            return self._dim < _DIM_AT_MOST
+        limit = min(_DIM_PER_ITERATION * iterations, _DIM_AT_MOST)
+        return iterations > _LONG_SOLVE and self._dim < limit
 
 
 class ResultErrors:

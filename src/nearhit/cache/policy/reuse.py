@@ -34,7 +34,12 @@ from nearhit.cache.keys.key import ROUNDING
 from nearhit.cache.policy.declaration import DeclarationCheck, nears_a_restart
 from nearhit.cache.policy.each import ONE, Each, Many
 from nearhit.cache.policy.gates import CAUTIOUS, Fit, Gates
-from nearhit.cache.policy.result_errors import ResultErrors, is_shrinking
+from nearhit.cache.policy.result_errors import (
+    ResultErrors,
+    Structure,
+    is_shrinking,
+    share_beside_zeros,
+)
 from nearhit.cache.policy.solver_path import SolverPath
 
 AUDIT_SHARE = 0.01
@@ -54,9 +59,7 @@ _BEFORE_A_RESTART = 0.1  # of the allowance: about what a solver of unknown kind
 _BESIDE, _SLOW = 0.3, 1e-3
 _FULL_CAP_AT = 20  # the iteration, where errors don't fade
 _USUAL_SOLVE = 150  # iterations; in a longer solve those errors grow for longer
-# A mean `dim_share` under this shows a part that errors can spoil: per iteration, and at the most.
-_DIM_PER_ITERATION, _DIM_AT_MOST = 0.002, 0.55
-_LONG_SOLVE = 120  # iterations; up to here, heeding that would cost ordinary solves too many hits
+_ZEROS_RAMP = 0.1  # unblended hits all but end under the lower cap, so it comes by degrees
 _SHORT_SOLVE = 60  # a shorter one ends with long steps, before it has made up for its last errors
 _UNTOLD = 3  # times as long as it has run, that a solve of unknown length is taken to last at most
 _DOUBTFUL = 0.1  # of full trust
@@ -122,8 +125,8 @@ class ReusePolicy:
         searching: bool = False,
         pace: float = 0.0,
         share: Each = 1.0,
-        structure: Each | None = None,
-        dim: float = 1.0,
+        structure: Structure | None = None,
+        channel: Each = 1.0,
     ) -> Decision:
         """Judge the blends of a call that follows `done` iterations.
 
@@ -134,10 +137,9 @@ class ReusePolicy:
         `searching` along lines gets no approximate result. `pace` is the step of the unknown's
         other parts, where the caller decides for one at a time. Where locations have a common cap,
         each gets its `share` of that.
-        A caller that blends gives each input's share of the cap on `result_errors` as `structure`.
-        For a user's FISTA, that cap then replaces the one on the input's distance. Both apply if
-        `dim`, the inputs' mean `dim_share`, shows a dim part in a long solve
-        (`journal/bug-a-light-half-drifted-under-an-l1-prior.md`).
+        A caller that blends gives the inputs' `structure`, and the share of a cap that each one's
+        faintest `channel` can bear. For a user's FISTA, the cap on `result_errors` then replaces
+        the one on the input's distance. Both apply to a fragile structure.
         """
         iteration = self._iterations.start + done
         path.count_smooth_steps(travel)
@@ -146,8 +148,8 @@ class ReusePolicy:
         free, single, blend, cap, rounding = self._allowances(
             path, iteration, travel, size, pace, share
         )
-        caps_results = structure is not None and not gates.forgets
-        if caps_results and not self._may_spoil(dim):
+        structure = None if gates.forgets else structure
+        if structure and not structure.is_fragile(self._iterations.stop):
             single = blend = free
         unit = self._norm if gates.lag else path.slope
         gain = each.ratio(path.gain, unit)
@@ -159,8 +161,8 @@ class ReusePolicy:
             errors.follow(path, iteration, fit)
             if is_shrinking(path) or path.unsettled:
                 load = each.full(path.locations, np.inf)
-            elif caps_results:
-                bearable, fading = self._over_time(each, structure, done)
+            elif structure:
+                bearable, fading = self._over_time(each, each.fmin(structure.share, channel), done)
                 capped = errors.load(gates, path, fit, gain, bearable, fading, self._norm)
                 load = each.maximum(load, capped / self.trust)
         passed = ((load <= 1) & (not searching)) | identical
@@ -230,7 +232,8 @@ class ReusePolicy:
         """
         contrast, levels = share_for_contrast(sums), levels_in(sums)
         if not self.gates.forgets:
-            contrast = min(contrast**2, share_for_lasting_errors(sums), dim_share(levels) ** 1.5)
+            dim = dim_share(levels) ** 1.5 * share_beside_zeros(levels, _ZEROS_RAMP)
+            contrast = min(contrast**2, share_for_lasting_errors(sums), dim)
         return min(contrast, bulk_share(levels))
 
     def is_restless(self, path: SolverPath, done: int) -> bool:
@@ -269,11 +272,6 @@ class ReusePolicy:
         share = structure * each.maximum(structure, _USUAL_SOLVE / max(stop, _USUAL_SOLVE))
         now = self.fading(done) * min(iteration / _FULL_CAP_AT, 1.0) ** 2
         return share, (now, self.fading(max(done, len(self._iterations) - 1)))
-
-    def _may_spoil(self, dim: float) -> bool:
-        """Whether the solve is long enough for a prior to amplify errors over so dim a part."""
-        stop = self._iterations.stop
-        return stop > _LONG_SOLVE and dim < min(_DIM_PER_ITERATION * stop, _DIM_AT_MOST)
 
     def _gates_of(self, path: SolverPath) -> Gates:
         unproven = self._check and not self._check.plausible

@@ -36,6 +36,7 @@ _LASTING = 6  # rounds for which the balance must carry the trials that go on
 _MEMORY = 0.7  # of what the tried locations have gained, from one round to the next
 _REPAID = 2  # times its cost, that a trial must be expected to gain before all locations get one
 _MOST_LOSS = 3  # times the advance, that even such trials may lose
+_MANY = 4  # locations
 _REFRESH_EVERY, _REFRESH_LOAD = 4, 0.3  # see `bearable_load`
 _SCOUT_LOSS = 0.5  # times the advance, by which the scout may overdraw it
 _OVERDRAFT = 0.5  # of a round's work
@@ -208,6 +209,11 @@ class Admission:
         would soon refuse are renewed early, in iterations that all clients share.
         """
         return _REFRESH_LOAD if self._cost_rule and self.iteration % _REFRESH_EVERY == 0 else 1.0
+
+    @property
+    def has_many_locations(self) -> bool:
+        """Whether what the scout spends is small beside a round's work."""
+        return self._last_calls >= _MANY
 
     @property
     def can_afford_more(self) -> bool:

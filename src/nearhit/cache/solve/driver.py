@@ -222,8 +222,9 @@ class Driver:
         counted = admission.told or len(admission.places) == 1  # or else rounds are an estimate
         check, self._check = self._check, None
         if check:
-            done = admission.iteration + bool(admission.calls)
-            check.finish(self._declared.name, done if counted else None, admission.told)
+            further_calls = bool(admission.calls)
+            done = admission.iteration + further_calls if counted else None
+            check.finish(self._declared.name, done, admission.told, further_calls)
 
     def report(self) -> dict[str, Any]:
         with self._lock:

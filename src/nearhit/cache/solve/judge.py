@@ -107,7 +107,9 @@ class Judge:
         straight = path.seen_steps >= 2 and turn < _STRAIGHT * step
         if path.change is not None:
             gates = self._declared.gates
-            caps = _CAPS if gates.forgets else _CAPS_OF_RESULTS
+            # FISTA's gates wait for a smooth path. To store before then pays only in a scout.
+            is_early = not (place.bears_lag or path.is_smooth or admission.has_many_locations)
+            caps = _CAPS if is_early or gates.forgets else _CAPS_OF_RESULTS
             short = step <= caps * gates.stride * norm * fading
             miss.promising = offer.identical or (step <= radius and (short or straight))
         plain = len(x.request.arrays) == 1 and not (exact or place.unplaced or admission.moving)
@@ -127,9 +129,15 @@ class Judge:
                 place.channel = self._share_for_channels(x)
             size = norm * min(place.contrast, place.channel)
         seen = offer.identical, again, waits, admission.pace
-        structure, dim = min(place.structure.share, place.channel or 0.0), place.structure.dim
         decision = policy.decide(
-            path, admission.iteration, travel, size, offer.fit, *seen, structure=structure, dim=dim
+            path,
+            admission.iteration,
+            travel,
+            size,
+            offer.fit,
+            *seen,
+            structure=place.structure,
+            channel=place.channel or 0.0,
         )
         if decision.reuse and not offer.identical:
             if only_watched or decision.load > admission.bearable_load:

@@ -360,14 +360,16 @@ class SplitOperator:
         solve.path.count_spread(moments)
         is_wary = self._solver == FIXED_STEP and watch.swings.is_wary
         waits = watch.line_search.seen or watch.swings.seen or is_wary
-        structure = None
-        if solve.results.blends:
-            if fit.used.any():  # until then it is mostly blur
-                watch.structure.measure(contrast)
-            structure = np.minimum(watch.structure.share, of_locations)
+        structure = watch.structure if solve.results.blends else None
+        if structure and fit.used.any():  # until then it is mostly blur
+            structure.measure(contrast)
         decision = decide(
-            again=watch.again, searching=waits, structure=structure, dim=watch.structure.dim
+            again=watch.again, searching=waits, structure=structure, channel=of_locations
         )
+        if watch.check and not decision.pooled:
+            # It may not be FISTA, and unlike `wrap`'s, these blends can fail a line search.
+            solve.path.reused = decision.reuse & ~np.asarray(fit.several)
+            decision = decision._replace(reuse=solve.path.reused.copy())
         if solve.path.has_reused and solve.policy.is_restless(solve.path, done):
             watch.keep_watching()
         if watch.swings.seen:
