@@ -31,6 +31,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 
 | Entry | Summary | Replaced |
 |---|---|---|
+| [a-fistas-first-hits](a-fistas-first-hits.md) | A lone chunk stores no results until its path is smooth; trying all chunks early did not pay |  |
 | [capping-the-results-error](capping-the-results-error.md) | A user's FISTA gets a cap on the error in the result, and seldom two hits in a row |  |
 | [closed-loop](closed-loop.md) | Gates that close when the solver's steps wobble |  |
 | [key-and-tolerance](key-and-tolerance.md) | A key is a linear sketch, compared by distance |  |
@@ -245,8 +246,8 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-launch-made-third-copies](bug-a-launch-made-third-copies.md) | A launch's first ranks copied the saves of those that had yet to join |  |
 | [bug-a-lean-read-as-a-changing-beam](bug-a-lean-read-as-a-changing-beam.md) | Where a lean and a beam give the same offsets but densities over 2% apart, the run asks; a small drift counts if each quarter of the frame shows it |  |
 | [bug-a-leaning-plate-taken-for-the-beam](bug-a-leaning-plate-taken-for-the-beam.md) | A wide plate that was not level was "corrected" as a changing beam | By [fitting-the-beam](fitting-the-beam.md) |
-| [bug-a-light-half-drifted-under-an-l1-prior](bug-a-light-half-drifted-under-an-l1-prior.md) | A long L1 FISTA drifted by up to 5% over a light half beside a dense one (partly open) |  |
-| [bug-a-light-half-drifts-under-a-soft-threshold](bug-a-light-half-drifts-under-a-soft-threshold.md) | Open. Under a soft threshold, a light half beside a far denser one can drift by over 1% |  |
+| [bug-a-light-half-drifted-under-an-l1-prior](bug-a-light-half-drifted-under-an-l1-prior.md) | A long L1 FISTA drifted by up to 5% over a light half beside a dense one |  |
+| [bug-a-light-half-drifts-under-a-soft-threshold](bug-a-light-half-drifts-under-a-soft-threshold.md) | Under a soft threshold, a light half beside a far denser one can drift by over 1% | Its open case, by [bug-a-light-half-drifted-under-an-l1-prior](bug-a-light-half-drifted-under-an-l1-prior.md) |
 | [bug-a-light-plate-taken-for-air](bug-a-light-plate-taken-for-air.md) | A light plate was taken for air and erased, if the beam was ever stronger than in the flats |  |
 | [bug-a-login-never-rejoined-a-restored-etcd](bug-a-login-never-rejoined-a-restored-etcd.md) | With a login, no node rejoined an etcd that was restored from a backup | Its login after each timeout, by [bug-a-stall-started-a-storm-of-logins](bug-a-stall-started-a-storm-of-logins.md) |
 | [bug-a-lost-registry-skipped-the-floors-check](bug-a-lost-registry-skipped-the-floors-check.md) | After a lost registry the floor's check was skipped, and with etcd down its refusal never came |  |
@@ -481,6 +482,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-two-trials-shared-one-draft](bug-two-trials-shared-one-draft.md) | A second trial deleted a running one's slices, or mixed its own with them |  |
 | [bug-two-waits-that-are-still-open](bug-two-waits-that-are-still-open.md) | With etcd down an `--out-on-nodes` job never ended, and `reconstruct` waited as long as a disk stalled |  |
 | [bug-unattended-job-keeps-saves](bug-unattended-job-keeps-saves.md) | A job that finished without its command kept its saves for up to a minute |  |
+| [bug-unblended-hits-spoilt-a-light-part](bug-unblended-hits-spoilt-a-light-part.md) | A split FISTA ended up to 9% off over a light part, so it now blends by default and has a lower cap where it can't |  |
 | [bug-unwritten-angles](bug-unwritten-angles.md) | Angles that were never written were used as 0° |  |
 | [bug-up-stopped-an-earlier-releases-running-jobs](bug-up-stopped-an-earlier-releases-running-jobs.md) | `cluster up` stopped the jobs of a 0.2.0 cluster that was still running |  |
 | [bug-very-strong-tv-drifted](bug-very-strong-tv-drifted.md) | A very large `--tv-weight` drifted by 2 to 19%, even with no hits |  |

@@ -1,6 +1,7 @@
 ---
 topic: Bugs
-summary: Open. Under a soft threshold, a light half beside a far denser one can drift by over 1%
+summary: Under a soft threshold, a light half beside a far denser one can drift by over 1%
+replaced: Its open case, by [bug-a-light-half-drifted-under-an-l1-prior](bug-a-light-half-drifted-under-an-l1-prior.md)
 ---
 # A light half drifts under a soft threshold
 

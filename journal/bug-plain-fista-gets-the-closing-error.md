@@ -42,4 +42,6 @@ Still open: the same stop after a hit or a rounded miss. All seven have an opera
 
 A test of clients, run by a model, found this too: without `iterations=`, a FISTA that evaluates its answer after the loop gets the error. That last input is `x` without momentum, exactly as in a solver that restarts and then stops, and such a solver can be 30% off. The calls are the same, so the error stays, and names the remedy: announce the iterations. `test_a_restart_that_ends_a_solve_makes_the_calls_of_a_last_evaluation` shows two such solvers whose calls are equal bit for bit, one true and one off course.
 
+Under the cap on the result's error, that trade had turned. The error hit 22 of 30 true solves that evaluate their answer. It also hit 29 of 200 falsely declared solves with restarts and a stopping rule, but all 29 were on course. So these calls now get a warning, and the error only if `next_iteration` follows them, which shows that they were inside the loop. One of the 200 ends off course in silence either way.
+
 Tests: `test_plain_fista_on_a_few_unknowns_gets_no_closing_error` and those around it.

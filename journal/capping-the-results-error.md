@@ -51,7 +51,7 @@ These pairs are from different seeds.
 ## Three open bugs
 
 - **A light part that a bound holds at zero** looks like air. Any input with over 30% of zeros now gets 0.4 of the cap, and so hardly any runs. Eight fresh solves end under 0.85, where eight others had reached 7.8.
-  A split operator without blends keeps the old rule and still reaches 3.8: with a cap low enough to mend that, ordinary solves lost half their hits.
+  A split operator without blends keeps the old rule and still reaches 3.8: with a cap low enough to mend that, ordinary solves lost half their hits. [That came later](bug-unblended-hits-spoilt-a-light-part.md).
 - **A start from noise** shrinks. No near hit or rounding is allowed under 0.95 of the first norm that was seen. Comparing with the first, not the peak, spares every solve from zero. None of 24 ends off course.
 - **A denoiser** can't be seen before the first hit, but it can afterwards. The change in the step, times the iteration, stays under 0.05 of the input in convex solves, and grows to 0.5 under a median filter.
   Over 0.08 the gates shut, and after 40 such calls closing raises. All of 16 fresh solves get that error. One that swings only after the cache has stopped watching would not.

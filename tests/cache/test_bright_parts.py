@@ -120,6 +120,14 @@ def test_a_declared_fista_keeps_its_course_beside_bright_parts(setting):
         assert (outcome := solve.through(way)).on_course, (way, outcome)
 
 
+AS_AIR = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a light part looks like air")
+
+
+@AS_AIR
+def test_a_light_part_at_the_bound_keeps_its_course_in_a_scan_of_few_views():
+    assert Solve(Setting("half", 471, 64, 12, iterations=80, seed=8009)).through("wrap").on_course
+
+
 @pytest.mark.parametrize("way", WAYS)
 def test_a_dim_part_that_a_large_bright_one_pushes_against_the_bound_keeps_its_course(way):
     for seed in 1, 2, 3:
@@ -132,6 +140,11 @@ def test_a_dim_part_that_a_large_bright_one_pushes_against_the_bound_keeps_its_c
         ("wrap", Setting("half", 8, 96, 45, iterations=600, seed=104)),
         ("wrap", Setting("plate", 4, 96, 24, 90, bound="box", iterations=400, seed=29)),
         ("split", Setting("half", 3, 96, 12, 180, True, "box", 2500, 1, 56)),
+        pytest.param(
+            "wrap",
+            Setting("half", 219, 64, 24, bound="box", iterations=600, seed=8017),
+            marks=AS_AIR,
+        ),
     ],
 )
 def test_a_long_solve_that_does_not_announce_its_length_keeps_its_course(monkeypatch, way, setting):

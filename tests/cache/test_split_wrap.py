@@ -161,18 +161,22 @@ def test_a_solver_that_stops_as_it_restarts_is_noticed_on_closing():
 
 
 @pytest.mark.parametrize(
-    ("family", "told"),
-    [("FISTA with restarts", False), ("FISTA with restarts, never stopping", True)],
+    ("family", "told", "blend", "warning"),
+    [
+        ("FISTA with restarts", False, None, "restarted and stopped"),
+        ("FISTA with restarts", False, False, None),
+        ("FISTA with restarts, never stopping", True, False, "solver restarts"),
+    ],
 )
-def test_a_restart_is_noticed_or_does_no_harm(family, told, caplog):
+def test_a_restart_is_noticed_or_does_no_harm(family, told, blend, warning, caplog):
     """Which problems restart after a hit depends on the gates."""
     problems = [(kind, seed) for kind in ("tomography", "ramp-weighted") for seed in range(2, 8)]
     outcomes = [
-        measure(Setting(family, *each, 0.1, told, told), "plain-fista", split=True, blend=False)
+        measure(Setting(family, *each, 0.1, told, told), "plain-fista", split=True, blend=blend)
         for each in problems
     ]
     assert all(each.refused or each.on_course for each in outcomes)
-    assert ("solver restarts" if told else "restarted and stopped") in caplog.text
+    assert warning is None or warning in caplog.text
 
 
 @pytest.mark.parametrize("told", [True, False])
