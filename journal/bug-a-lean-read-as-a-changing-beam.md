@@ -26,10 +26,11 @@ Reading that row as a lean would have put half of every sag into the density. Le
 
 Of 45 rock plates and boards from a second projector that truly lean by 1° or 2°, 7 are asked about (1 of 18 full turns), 10 are left alone and 28 are fitted.
 Those 28 have their density within 1.5%, and an error from the truth at most 2.8% above that without the fit.
-The price is in questions. Of 40 boards on half turns, a decay of 5% is asked about in 14 and one of 15% in 5. On 120° it is 19 and 23. No decay on a full turn is, but most sags that are exactly a cosine are.
+The price is in questions. Of 40 boards on half turns, a decay of 5% is asked about in 12 and one of 15% in 5. On 120° it is 27 and 23. No decay on a full turn is, but most sags that are exactly a cosine are.
 Of 790 level plates under a steady beam, 2 are: patchy ones on arcs, whose false drift used to be taken out.
 
 The middle comes from a cosine of the path's inverse, which is exact for a lean. A cosine of the path itself was 2% off for 3° of lean on an arc of 70°.
+Under half a turn it is noisy all the same: one of 20 further true leans, a board on 100°, read 5% light unasked. So there the run also asks if the offsets' mean is over 2% from the flats' level.
 
 ## Small drifts
 

@@ -83,7 +83,8 @@ def find_level(
     # Views that had the same beam can differ only by the sample.
     if not may_be_beam or np.ptp(cosine[known]) > np.ptp(cosine) / 2:
         return Level(mean + zero + leans * (middle - zero), leans)
-    doubt = abs(middle - zero) / attenuation
+    # Under half a turn the middle is poorly known, and may as well be the mean.
+    doubt = max(abs(middle - zero), abs(zero) * (not is_full_turn(2 * angles))) / attenuation
     is_open = may_lean > 0 and doubt > _MATTERS and not beam_changes
     return Level(mean + zero, doubt=doubt * is_open)
 
