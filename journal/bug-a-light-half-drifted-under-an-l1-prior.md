@@ -64,7 +64,7 @@ while over a quarter of the values that are not zero have the rarer sign and the
 
 The cost falls on unbounded solves beside a dense part or hazy air: the halves go from 18% of hits to about 2%.
 
-On fresh seeds, none of 112 such solves of 80 to 300 iterations ended over 0.6% off, through `wrap` or with blends. Of 274 other convex solves, two with a bound at zero and a dense half
+On fresh seeds, none of 112 such solves of 80 to 300 iterations ended over 0.6% off, through `wrap` or with blends. Of 266 other convex solves, two with a bound at zero and a dense half
 ended 2.1 and 2.2% off over the light part, against a limit of 2%. Both are still open. The released gates left the second 6.9% off, but the first, of 600 unannounced iterations, only 0.6%.
 Taking such a solve to last three times as long as it has run left it at 1.8%, but took `test_wrap.py` under its floor. Also open is one wavelet solve of an earlier set, which ends 1.03% off with three hits that the old cap allows too.
 
