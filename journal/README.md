@@ -62,6 +62,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 
 | Entry | Summary | Replaced |
 |---|---|---|
+| [band-pipeline](band-pipeline.md) | Iterations use rings of buffers and direct I/O, and replay steps in place of writing them |  |
 | [entries-on-disk](entries-on-disk.md) | A separate table for entries on disk | Wholly, by [one-path](one-path.md) |
 | [entries-on-other-nodes](entries-on-other-nodes.md) | Cache-only nodes hold copies for an offloaded job | Wholly, by [one-path](one-path.md) |
 | [offloading-the-small-state](offloading-the-small-state.md) | One pass over the state, which also makes the next misses |  |

@@ -5,7 +5,8 @@ from collections.abc import Callable, Sequence
 import numpy as np
 
 from nearhit.backends.cpu.backend import CpuBackend
-from nearhit.backends.cpu.fista import Fista, Gradient
+from nearhit.backends.cpu.fista import Fista
+from nearhit.backends.cpu.sweep import Gradient
 from nearhit.engine.backend import Step, Sums
 from nearhit.lamino.operators.whole import Operator
 
@@ -38,5 +39,5 @@ class _Passes:
     def step(self, done: int, shortening: float) -> Sums:
         ahead, self._operator.work = self._fista.state.floats[0], self._results
         self._stage(ahead, self._results, lambda planes: self._operator.convolve(ahead, planes))
-        gradient = Gradient(lambda _: iter([(self._results, None)]), self._data_term)
+        gradient = Gradient(lambda _: iter([self._results]), self._data_term)
         return self._fista.step(done, gradient, shortening)

@@ -5,11 +5,13 @@ for. So nothing still touches the caller's arrays when the first error is raised
 """
 
 import os
-from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
-from concurrent.futures import Executor, Future, ThreadPoolExecutor
-from contextlib import AbstractContextManager, ExitStack, suppress
-from itertools import pairwise
-from typing import Any, Self, TypeVar
+from collections import defaultdict
+from collections.abc import Callable, Collection, Generator, Iterable, Iterator, Sequence
+from concurrent.futures import Executor, Future, ThreadPoolExecutor, wait
+from contextlib import ExitStack, closing, contextmanager, suppress
+from functools import partial
+from itertools import islice, pairwise
+from typing import Any, TypeVar
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
@@ -68,36 +70,51 @@ def bind_thread(cores: Collection[int]) -> None:
         os.sched_setaffinity(0, cores)
 
 
-class Trailer:
-    """Runs tasks in order, at most one behind the caller. Its `with` block ends with the last."""
+class Stages:
+    """Threads that work beside the caller. Each keeps its place in a chain, and so its scratch."""
 
     def __init__(self, name: str) -> None:
-        self._thread, self._running = ThreadPoolExecutor(1, name), list[Future[None]]()
+        self._threads = defaultdict[int, Executor](partial(ThreadPoolExecutor, 1, name))
 
-    def run(self, task: Callable[[], None], during: AbstractContextManager, later: bool) -> None:
-        """`during` is entered at once, and left after the task, which may end `later` than this."""
-        self._wait()
-        held = ExitStack()
-        held.enter_context(during)
+    @contextmanager
+    def beside(self, task: Callable[[], None] | None) -> Iterator[None]:
+        """Run the task, if any, during this block, which ends only with it."""
+        running = self._threads[0].submit(task) if task else None
+        try:
+            yield
+        finally:
+            if running:
+                running.result()
 
-        def work() -> None:
-            with held:
-                task()
+    @contextmanager
+    def chain(
+        self,
+        items: Iterator[Item],
+        stages: Iterable[Callable[[Iterator[Item]], Iterator[Item]]],
+        threaded: bool = True,
+    ) -> Iterator[Iterator[Item]]:
+        """The items after each stage in turn. If `threaded`, each stage is an item ahead of the
+        next. None is still at work when the block has ended."""
+        with ExitStack() as exits:
+            for number, stage in enumerate(stages):
+                items = stage(items)
+                if threaded:
+                    items = exits.enter_context(closing(_one_ahead(items, self._threads[number])))
+            yield items
 
-        if later:
-            self._running.append(self._thread.submit(work))
-        else:
-            work()
 
-    def __enter__(self) -> Self:
-        return self
+def _one_ahead(items: Iterator[Item], thread: Executor) -> Generator[Item, None, None]:
+    def take() -> list[Item]:
+        return list(islice(items, 1))
 
-    def __exit__(self, *_: object) -> None:
-        self._wait()
-
-    def _wait(self) -> None:
-        while self._running:
-            self._running.pop().result()
+    coming = thread.submit(take)
+    try:
+        while taken := coming.result():
+            coming = thread.submit(take)
+            yield taken.pop()
+    finally:
+        wait([coming])
+        del coming  # or a cycle through its traceback would keep the stage's arrays
 
 
 def parallel_map(

@@ -7,11 +7,14 @@ from itertools import pairwise
 import numpy as np
 import pytest
 
-from nearhit.backends.cpu.fista import AFTER, BEFORE, Fista, Gradient
+from nearhit.backends.cpu.fista import AFTER, BEFORE, Fista
 from nearhit.backends.cpu.halos import Halos
+from nearhit.backends.cpu.sweep import Gradient
 from nearhit.backends.host.state import State, in_memory
 from nearhit.cache.keys.key import Sketch
-from nearhit.cache.local.codes import WHOLE, Damaged, Table, code_bytes, narrow_values
+from nearhit.cache.local.codes import WHOLE, Damaged, Table, code_bytes
+from nearhit.engine.budget import Budget
+from nearhit.engine.store import BandStore
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.operators.ztransform import ZTransform
 from nearhit.team.mesh import MeshBroken
@@ -34,46 +37,41 @@ class Node:
     def __init__(self, mesh, rows, band, narrow, pool):
         self.z, self.pool = ZTransform(GEOMETRY), pool
         count = rows.stop - rows.start
-        edges = {1 if rows.start else 0, count - (rows.stop < N), *range(0, count, band), count}
+        edges = {0, *range(0, count - 1, band), count}
         self.rows, self.cuts = rows, [slice(*ends) for ends in pairwise(sorted(edges))]
-        self.cuts = self.cuts if band < count and count > 2 else [slice(0, count)]
+        self.store = BandStore(Budget.unlimited(1, narrow), "unused")
         self.state = State((count, NZ, N), narrow, in_memory)
         self.fista, self.couriers = Fista(self, self.state, 1, 0.3, True), ThreadPoolExecutor(2)
         self.halos = Halos(mesh, self.couriers, self.fista)
 
-    def stream(self, items, views_of):
-        return iter(items)
+    def check(self):
+        pass
 
-    def holding(self, _):
+    def timed(self, _):
         return nullcontext()
-
-    timed = holding
 
     def step(self, number, bits):
         table = Table(self.state.shape[0], N, 16 if self.state.narrow else WHOLE)
         kept, update = np.zeros((self.state.shape[0], NZ, table.row_bytes), "u1"), table.update()
 
         def bands(order):
-            for rows in (self.cuts[band] for band in order):
-                yield PLANES[:, self.rows][:, rows], update.adder(kept[rows], (rows.start, 0))
+            return (PLANES[:, self.rows][:, self.cuts[band]] for band in order)
 
         towards = (DATA[self.rows] - self.state.ahead(slice(None))) / 2
-        narrow = narrow_values(kept) if self.state.narrow else None
+        gradient = Gradient(bands, towards, kept, lambda rows, at: update.adder(rows, (at, 0)))
+        self.unfinished = list(range(len(self.cuts)))
+        self.keys = np.zeros((NZ, SKETCH.size), np.float32)
         self.halos.begin(bits)
-        sums = self.fista.step(number, Gradient(bands, towards, kept, narrow), 1, self.halos, self)
+        sums = self.fista.step(number, gradient, 1, self.halos, self)
         self.halos.end()
         assert self.unfinished == []
         return sums
-
-    def start(self, order):
-        assert sorted(order) == list(range(len(self.cuts)))
-        self.unfinished, self.keys = order, np.zeros((NZ, SKETCH.size), np.float32)
 
     def reader(self, start):
         return SKETCH.reader(self.rows.start + start, self.keys)
 
     def finished(self, band):
-        assert band == self.unfinished.pop(0)
+        assert band.number == self.unfinished.pop(0)
 
 
 def solved(bits, narrow, cuts=CUTS, band=1000, upset=lambda *_: None):

@@ -189,6 +189,7 @@ def test_late_answers_are_added_to_every_band_once(way, slow, monkeypatch):
         if iteration == 29:  # no step follows the last, to take in its late answers
             reuse.MOST_LATE = 0
         if iteration == 30:
+            engine.backend.arrays()  # which brings the rows on disk up to date
             entries = engine.solves[0].passes.entries
             total[local.rows] = values_of(entries.gradient, entries.gradient_rows)
             bands = entries.held_rows.bands(read=True, write=False)
@@ -239,7 +240,7 @@ def test_an_offloaded_solve_sends_as_little_and_waits_for_all_no_more_often():
 @pytest.mark.parametrize(
     ("way", "where", "bits"),
     [
-        *((way, 7, 1) for way in ("shared", "streamed", "offloaded")),
+        *((way, 7, 1) for way in ("shared", "streamed", "partly offloaded")),
         ("shared", slice(None), 0x7F),  # enough to show in the volume, were it built on
     ],
 )
@@ -303,9 +304,9 @@ def test_streamed_planes_take_the_place_of_the_first_iterations_stack(way, monke
     """The memory plan has room for only one of them."""
     kept, stream = [], Misses.stream
 
-    def noting(self, order):
+    def noting(self):
         kept.append(self._node.stacks._memory)
-        stream(self, order)
+        stream(self)
 
     monkeypatch.setattr(Misses, "stream", noting)
     on_team(trial_of(USUAL), way)

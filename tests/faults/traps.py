@@ -245,7 +245,7 @@ def _act_large(groups, offload, queued):
                 return budget(self, *arguments)
             room = self.memory if offload == "volumes" else 0
             threads = module.Threads(*[self.cores] * len(module.Threads._fields))
-            sizes = {"stack": room, "streams": room}
+            sizes = {"stack": room, "streams": room, "postponed": 2}
             wide = self.wide and self.wide.budget(*arguments)
             return module.Budget(threads, 0, self.plane, 3, kernels=0, data=0, wide=wide, **sizes)
 

@@ -14,7 +14,7 @@ from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
 from nearhit.engine.iteration import Engine
 from nearhit.recon.job.memory import MemoryNeeds
 from nearhit.recon.worker.saving import Saving
-from nearhit.state.offload.mapping import Mapping
+from nearhit.state.offload.checked_file import CheckedFile
 from nearhit.team import socket_exchange
 from tests.faults.recorder import around
 from tests.recon.late_answers import HeldTrip
@@ -41,7 +41,10 @@ def spent(budget, way):
         budget = replace(budget, streams=0)
     if "offloaded" in way:
         on_disk = dict.fromkeys(["arrays", "kernels", "data", "stack", "snapshot"], 0)
-        budget = replace(budget, window=1 << 20, band_rows=7, roomy=False, **on_disk)
+        budget = replace(budget, window=1 << 20, band_rows=3, postponed=2, roomy=False, **on_disk)
+        budget = replace(budget, held_block=1 << 17, stack_block=1 << 15)
+    if "partly" in way:
+        budget = replace(budget, arrays=1 << 30, rows_kept=7)
     return replace(budget, wide=wide)
 
 
@@ -58,12 +61,13 @@ def _spoil(pager, name):
                     os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
-def _evict_to_a_bad_spot(name, evict, mapping, start, stop):
-    evict(mapping, start, stop)
-    if not start and f"/{name}-" in os.readlink(f"/proc/self/fd/{mapping._file}"):
-        os.pwrite(mapping._file, bytes(1 << 15), 0)
-        os.fsync(mapping._file)
-        os.posix_fadvise(mapping._file, 0, 0, os.POSIX_FADV_DONTNEED)
+def _write_to_a_bad_spot(name, write, file, buffer, pieces):
+    write(file, buffer, pieces)
+    if not pieces[0][0] and f"/{name}-" in os.readlink(link := f"/proc/self/fd/{file.descriptor}"):
+        with open(link, "r+b", 0) as same:
+            same.write(bytes(4096))
+            os.fsync(same.fileno())
+            os.posix_fadvise(same.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
 def install(folder, way, damage=(), again=False, unseen=False, slow=False, on_disk="", fail=()):
@@ -103,5 +107,5 @@ def install(folder, way, damage=(), again=False, unseen=False, slow=False, on_di
                 else:
                     self.solves[0].passes.entries.gradient_rows[0, 0, 0] ^= 1
                 if on_disk and again:  # a bad spot, which spoils whatever is written there
-                    around(Mapping, "evict")(partial(_evict_to_a_bad_spot, on_disk))
+                    around(CheckedFile, "write")(partial(_write_to_a_bad_spot, on_disk))
         return step(self, done, *arguments, **options)

@@ -69,7 +69,7 @@ def test_a_job_that_has_left_the_cache_resumes_without_it(tmp_path, monkeypatch)
     assert measure_drift(read(run.volumes[0]), read(exact.volumes[0])).whole < 1e-7
 
 
-@every_way
+@pytest.mark.parametrize("way", ["shared", "streamed", "partly offloaded"])
 def test_entries_that_are_damaged_in_every_iteration_are_misses(way, tmp_path, monkeypatch):
     simulate(tmp_path / "scan.h5", size=32, slices=8)
     exact = solve(tmp_path, "exact.h5", slices=8, no_cache=True)
@@ -79,13 +79,24 @@ def test_entries_that_are_damaged_in_every_iteration_are_misses(way, tmp_path, m
     assert_on_course(run, exact)
 
 
-@pytest.mark.parametrize("file", ["held", "owed", "gradient"])
+@pytest.mark.parametrize("file", ["held", "owed"])
 def test_entries_that_their_disk_has_damaged_are_misses(file, tmp_path, monkeypatch):
     simulate(tmp_path / "scan.h5", size=64, slices=16)
     exact = solve(tmp_path, "exact.h5", no_cache=True)
     hooks.use(monkeypatch, tmp_path, "offloaded", damage=(12, 16), on_disk=file)
     run = solve(tmp_path, "cached.h5")
     assert not run.recoveries
+    assert_on_course(run, exact)
+
+
+@pytest.mark.parametrize("file", ["gradient", "narrow0"])
+def test_a_total_or_state_that_its_disk_has_damaged_is_recovered(file, tmp_path, monkeypatch):
+    simulate(tmp_path / "scan.h5", size=64, slices=16)
+    exact = solve(tmp_path, "exact.h5", no_cache=True)
+    hooks.use(monkeypatch, tmp_path, "offloaded", damage=(12,), on_disk=file)
+    run = solve(tmp_path, "cached.h5", save_every=5)
+    assert run.resumed_from == [10]
+    assert "gave back other bytes" in run.recoveries[0].reason
     assert_on_course(run, exact)
 
 

@@ -192,7 +192,9 @@ def held_at_once(needs, budget):
         band = (needs.solver + needs.totals) * budget.band_rows // needs.rows
         gridding = needs.setup_thread + 4 * needs.plane
         reading = frames * needs.frame_thread + 3 * budget.window
-        iterating = threads + max(6 * band, planes * needs.paged_plane)
+        iterating = threads + max(
+            budget.slots * band + 3 * budget.held_block, planes * needs.paged_plane
+        )
         iterating += max(budget.stack, budget.streams)
         return max(
             kept + max(iterating, misfit * gridding), budget.kernels + setup * gridding, reading
@@ -248,5 +250,5 @@ def test_plan_divides_the_state_among_the_nodes():
     assert one["saves_disk"] == 0
     assert eight["scratch_disk"] <= 4 * 600 * 2560**2 / 8  # the data term, which is read only once
     assert json.loads(plan("--nodes", "1", "--memory", "30G", "--json").stdout)["scratch_disk"]
-    assert "planes 1 and rows 8." in plan("--nodes", "1", "--memory", "1G").stdout
+    assert "planes 2 and rows 8." in plan("--nodes", "1", "--memory", "1G").stdout
     assert "needs at least" in plan("--nodes", "1", "--memory", "500M").stderr

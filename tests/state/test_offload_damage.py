@@ -119,3 +119,22 @@ def test_a_flipped_bit_in_a_banded_array_is_found_in_either_pass(pager, tmp_path
     flip_a_bit(tmp_path, 7 * width)
     with pytest.raises(DiskFailed, match="other bytes"):
         read()
+
+
+@pytest.mark.parametrize("writer", ["pipeline", "in place", "nobody"])
+@pytest.mark.parametrize("reader", ["pipeline", "in place"])
+def test_a_flipped_bit_in_rows_is_found_whoever_wrote_them(pager, tmp_path, writer, reader):
+    def add(way, value):
+        if way == "in place":
+            with pager.using([array]):
+                array[...] += value
+        with pager.pipeline([[row] for row in array], 2) as pipeline:  # which ends the writes
+            for step in range(ROWS * (way == "pipeline")):
+                pipeline.take(step)[0][:] += value
+                pipeline.give(step, True)
+
+    array = pager.array("x", (ROWS, ROW // 3), "f4", rows=1)
+    add(writer, 1)
+    flip_a_bit(tmp_path, 5 * ROW + 3)
+    with pytest.raises(DiskFailed, match="other bytes"):
+        add(reader, 0)

@@ -8,6 +8,8 @@ BATCH_BYTES = 4 << 20
 STREAMED_COPIES = 4.2
 """Of streamed planes: on their way, arriving, at their owner and answered, and the last answers."""
 WINDOWS_AHEAD = 2
+PLANE_SLOTS = 2
+"""For each thread, the planes whose kernels and owed results are in use or on their way."""
 
 _ANY = 1 << 62
 
@@ -34,6 +36,16 @@ class Budget:
     """The most of an array to work on at a time. None unless they are offloaded."""
     band_rows: int = 0
     """Likewise, the most rows in a band."""
+    slots: int = 4
+    """How many bands a pass over the state may hold: in work, being read and being written."""
+    held_block: int = 0
+    """The most of the cache's held inputs to move at a time, unless that is less than a band."""
+    stack_block: int = 0
+    """The same for a stack of an iteration's planes."""
+    rows_kept: int = _ANY
+    """The most rows in memory of a state or its total. Only the others' writes can wait."""
+    postponed: int = 0
+    """How many steps in a row may leave the rows on disk as they are, to be replayed later."""
     kernels: int = _ANY
     data: int = _ANY
     """For the data term. A cached solve reads it only when it starts."""

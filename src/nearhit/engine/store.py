@@ -8,8 +8,10 @@ import numpy as np
 from numpy.typing import DTypeLike
 
 from nearhit.engine.budget import WINDOWS_AHEAD, Budget
-from nearhit.spans import batches, length, shifted
+from nearhit.spans import batches
 from nearhit.state.offload.pager import Pager
+from nearhit.state.offload.pipeline import Allocate, in_huge_pages
+from nearhit.state.offload.rows import RowPipeline
 
 Item = TypeVar("Item")
 
@@ -31,25 +33,36 @@ class BandStore:
         return bool(self.budget.window)
 
     def array(self, name: str, shape: tuple[int, ...], dtype: DTypeLike) -> np.ndarray:
-        """A zeroed array. Those that the budget names have their own share of the memory."""
-        own = {"data": self.budget.data, "kernels": self.budget.kernels, "notes": 1 << 62}
-        return self.pager.array(name, shape, dtype, own.get(name))
+        """A zeroed array. Those that the budget names have their own share of the memory.
+
+        If it is partly on disk, its rows are padded.
+        """
+        budget = self.budget
+        own = {"data": budget.data, "kernels": budget.kernels, "notes": 1 << 62}
+        rows = shape[0] if name in (*own, "owed") else budget.rows_kept
+        return self.pager.array(name, shape, dtype, own.get(name), rows=rows)
 
     def cold_array(self, name: str, shape: tuple[int, ...], dtype: DTypeLike) -> np.ndarray:
         """One that no iteration reads, and so gets no memory while the state lacks some."""
         return self.pager.array(name, shape, dtype, 0 if self.is_on_disk else None)
 
-    def bands(self, rows: int, before: bool, after: bool) -> list[slice]:
-        """The bands of so many rows. A row with a neighbour `before` or `after` it is one alone.
+    def bands(self, rows: int) -> list[slice]:
+        """The bands of so many rows. If there are several, the last has two rows.
 
         In memory, bands cost more than their overlap gains. See journal/bands.md.
         """
-        first, stop = int(before), rows - after
-        inner = batches(stop - first, self.budget.band_rows) if self.is_on_disk else []
-        if not inner:
+        if not self.is_on_disk or rows <= 2:
             return [slice(0, rows)]
-        cuts = [slice(0, first), *(shifted(band, first) for band in inner), slice(stop, rows)]
-        return [cut for cut in cuts if length(cut)]
+        return [*batches(rows - 2, self.budget.band_rows), slice(rows - 2, rows)]
+
+    def pipeline(
+        self,
+        steps: Sequence[Sequence[np.ndarray]],
+        slots: int | None = None,
+        allocate: Allocate = in_huge_pages,
+    ) -> RowPipeline:
+        """Begin an iteration's pass over whole rows of these arrays, by default in bands."""
+        return self.pager.pipeline(steps, slots or self.budget.slots, allocate)
 
     def windows(self, count: int, each: int) -> list[slice]:
         """Ranges of `count` things of `each` bytes, to be worked on one range at a time."""

@@ -43,8 +43,10 @@ class OnDisk:
 
         def each(copy: Callable[[np.ndarray, np.ndarray], None]) -> None:
             def copy_layer(place: int) -> None:
-                for rows, piece in zip(self.cuts, pieces[place], strict=True):
-                    copy(self.room.local[place, rows], piece)
+                rows = self.room.local[place]
+                for piece in pieces[place]:
+                    copy(rows[: len(piece)], piece)
+                    rows = rows[len(piece) :]
 
             parallel_map(copy_layer, range(len(pieces)), self._pool)
 

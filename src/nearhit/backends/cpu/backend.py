@@ -2,6 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor
 from functools import cached_property
+from weakref import WeakSet
 
 import numpy as np
 
@@ -27,6 +28,11 @@ class CpuBackend(HostBackend):
     def offers_narrow(self) -> bool:
         return bool(self.store.budget.wide)
 
+    def arrays(self) -> dict[str, np.ndarray]:
+        for fista in self._solves:
+            fista.catch_up()
+        return super().arrays()
+
     def exact(self, solve: int, step: Step) -> Exact:
         return Exact(self._stepper(solve, step))
 
@@ -43,7 +49,12 @@ class CpuBackend(HostBackend):
 
     def _stepper(self, solve: int, step: Step) -> Stepper:
         fista = Fista(self.local, self.states[solve], *step)
+        self._solves.add(fista)
         return Stepper(self.local, self.planes, fista, self.data_term, self._couriers, solve > 0)
+
+    @cached_property
+    def _solves(self) -> WeakSet[Fista]:
+        return WeakSet()
 
     @cached_property
     def _couriers(self) -> ThreadPoolExecutor:

@@ -17,7 +17,7 @@ from nearhit.cache.local.codes import WHOLE, Table
 from nearhit.cache.split import owed
 from nearhit.lamino.operators.planes import piece_width
 from nearhit.parallel import parallel_map, split, threads_of
-from nearhit.spans import length, shifted
+from nearhit.spans import length
 
 
 class Entries:
@@ -36,31 +36,30 @@ class Entries:
             "gradient", (rows, g.nz, self.gradient.row_bytes), "u1"
         )
         self.held = Table(g.planes, self.width, bits)
-        shape = g.planes, rows, self.held.row_bytes
-        self.held_rows = pager.banded("held", shape, np.uint8, local.cuts)
+        shape, block = (g.planes, rows, self.held.row_bytes), local.store.budget.held_block
+        self.held_rows = pager.banded("held", shape, np.uint8, local.cuts, None, block)
         each = g.n, owed.owed_bytes(self.width)
         self.owed = planes.exchange.table("owed", owners, each, np.uint8)
         self.met_damage = False
         """Whether this node has, in any entry, since the last fresh start."""
-        self.held_rows.on_damage = note = self._noting()
+        self.held_rows.forgive(note := self._noting())
         pager.forgive(self.owed.values(), note)
-        self._local, self._pager = local, pager
+        self._pager = pager
         self._pool = None if planes.is_streaming else local.pool  # which streamed planes keep busy
 
     def are_sound(self) -> bool:
-        """As far as this node knows. It reads the whole total."""
-        local, total = self._local, self.gradient_rows
+        """As far as this node knows. It reads the total's rows in memory.
+
+        Those on disk are verified only as the step reads them, like the state's.
+        """
+        total = self.gradient_rows
 
         def of_rows(rows: slice) -> bool:
             return self.gradient.is_sound(total[rows], rows.start)
 
-        sound = True
-        self._pager.forgive([total], self._noting())
-        for band in local.stream(local.cuts, lambda rows: [total[rows]]):
-            parts = split(length(band), min(length(band), threads_of(self._pool)))
-            sound &= all(parallel_map(of_rows, [shifted(p, band.start) for p in parts], self._pool))
-        self._pager.forgive([total])  # no longer: a step reads parts of it back unchecked
-        return sound and not self.met_damage
+        count = self._pager.rows_in_memory(total)
+        parts = split(count, min(count, threads_of(self._pool))) if count else []
+        return all(parallel_map(of_rows, parts, self._pool)) and not self.met_damage
 
     def _noting(self) -> Callable[[], None]:
         """The arrays keep this, so it must not keep them."""

@@ -7,32 +7,44 @@
 A step is the gradient step, TV and then a `Follower`'s work. The two boundary rows take their
 gradient step first, so that the neighbours' rows arrive while the others take theirs.
 
-A state on disk is passed over once, a band of rows at a time. TV then follows one band behind the
-gradient step, since it needs the next row's, and comes to the boundary rows last. The three run
-side by side, so that threads find work while one of them ends a band.
+A state on disk is passed over once, a band of rows at a time. The bands go through a chain of
+stages, each with a thread of its own: the step, and then its follower. TV is one band behind the
+gradient step, since it needs the next row's.
+
+A step whose planes are small may *postpone* its writes: it leaves the rows on disk as they were,
+and keeps its planes. The next pass then *replays* it, in one more stage, with the same bits. The
+rows in memory and those beside a neighbour are always up to date, so a replay needs no other node.
 """
 
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Executor
-from contextlib import AbstractContextManager, nullcontext
+from contextlib import AbstractContextManager, contextmanager
 from functools import partial
-from typing import Any, NamedTuple, Protocol, TypeVar
+from itertools import chain
+from typing import NamedTuple, Protocol
 
 import numpy as np
 
-from nearhit.backends.cpu.tv import Front, Prox
+from nearhit.backends.cpu.sweep import Band, Gradient, Recipe, Sweep, float_row
+from nearhit.backends.cpu.tv import Front
 from nearhit.backends.host.state import State
 from nearhit.engine.backend import Sums
+from nearhit.engine.step_size import sampled_heights
+from nearhit.engine.store import BandStore
 from nearhit.lamino.operators.ztransform import ZTransform
-from nearhit.lamino.scratch import scratch
 from nearhit.lamino.solver.momentum import momentum
-from nearhit.parallel import Trailer, parallel_map
+from nearhit.parallel import Stages, threads_of
+from nearhit.spans import length
 
 BEFORE, AFTER = -1, 1
 """The two sides of a domain."""
 
 _GOLDEN = 0.6180339887498949
-Item = TypeVar("Item")
+_FEW_THREADS = 4
+_MOST_KEPT = 0.3
+"""Postponed steps' planes, which each pass reads again, as a share of the bytes not written."""
+
+Stage = Callable[[Iterator[Band]], Iterator[Band]]
 
 
 class Domain(Protocol):
@@ -41,32 +53,16 @@ class Domain(Protocol):
     z: ZTransform
     rows: slice
     cuts: list[slice]
-    """The bands. If there are several, a row beside a neighbour is a band by itself."""
+    """The bands. If there are several, the last has two rows or more."""
+    store: BandStore
 
     @property
     def pool(self) -> Executor | None: ...
 
-    def stream(
-        self, items: Sequence[Item], views_of: Callable[[Item], list[np.ndarray]]
-    ) -> Iterator[Item]:
-        """Each item in turn, with its views of the arrays in memory."""
-
-    def holding(self, views: list[np.ndarray]) -> AbstractContextManager[None]:
-        """Keeps a few rows of the arrays in memory."""
+    def check(self) -> None:
+        """Raises if the solve is to end."""
 
     def timed(self, phase: str) -> AbstractContextManager[None]: ...
-
-
-class Gradient(NamedTuple):
-    """Where a step's gradient comes from. See `RealDft.descend`."""
-
-    bands: Callable[[list[int]], Iterator[tuple[Any, object]]]
-    """For each of these bands in turn, its rows of the planes, and the port that totals them."""
-    data_term: np.ndarray | None
-    total: np.ndarray | None = None
-    """The array in which those ports keep the gradient."""
-    narrow: tuple[np.ndarray, np.ndarray] | None = None
-    """For a narrow state, the same as `Prox` takes it."""
 
 
 class Halos(Protocol):
@@ -84,48 +80,37 @@ class Halos(Protocol):
 class Follower(Protocol):
     """Works on each band of the new `ahead` while it is still in memory."""
 
-    def start(self, order: list[int]) -> None:
-        """The bands will be finished in this order."""
-
     def reader(self, start: int) -> object:
         """A native reader for the lines of the band that begins with this row, or None."""
 
-    def finished(self, band: int) -> None:
-        """It may run beside the work on later bands."""
+    def finished(self, band: Band) -> None:
+        """Is given each band in turn. It runs beside the work on later ones."""
 
 
-class _Turn(NamedTuple):
-    """The bands that take their gradient step, and then the one that takes its TV step."""
+class _Postponed(NamedTuple):
+    """A step that some `bands` have yet to take on disk, and its fronts before and after them."""
 
-    descending: list[int]
-    stepping: int | None
-
-
-def _turns(bands: int, sides: list[int]) -> list[_Turn]:
-    if bands == 1:
-        return [_Turn([0], 0)]
-    edges = [band for side, band in ((AFTER, bands - 1), (BEFORE, 0)) if side in sides]
-    inner = [band for band in range(bands) if band not in edges]
-    turns = [_Turn(edges, None), _Turn(inner[:1], None)]
-    turns += [_Turn(inner[n + 1 : n + 2], band) for n, band in enumerate(inner)]
-    return turns + [_Turn([], band) for band in edges]
+    recipe: Recipe
+    bands: range
+    fronts: dict[int, Front]
 
 
 class Fista:
-    """One solve on a domain. `threshold` is TV's weight for a step of `size`."""
+    """One solve on a domain. `threshold` is TV's weight for a step of `size`.
+
+    Call `catch_up` before reading its `state` in any other way than by `each_band`.
+    """
 
     def __init__(
         self, domain: Domain, state: State, size: float, threshold: float, nonnegative: bool
     ) -> None:
         self.domain, self.state = domain, state
         self._size, self._threshold, self._nonnegative = size, threshold, nonnegative
-        self._trailer = Trailer("follower")
-        self._leader = Trailer("descent")
+        self._stages = Stages("step")
+        self._postponed: list[_Postponed] = []
         self.before: State | None = None
         """A copy of the dual's row before this domain. Once it is set, steps keep it up to date."""
-        # The sample is one line of each row, at heights that are spread evenly.
-        heights = np.arange(domain.rows.start, domain.rows.stop) * _GOLDEN % 1 * state.shape[1]
-        self._heights = heights.astype(int)
+        self._heights = sampled_heights(domain.rows, state.shape[1])
         self._last_step = np.zeros(state.shape[::2], np.float32)
 
     def step(
@@ -137,138 +122,191 @@ class Fista:
         follower: Follower | None = None,
     ) -> Sums:
         """Take step `iteration`, counted from 0."""
-        domain, state, cuts = self.domain, self.state, self.domain.cuts
-        size, beta, sums = shortening * self._size, momentum(iteration), np.zeros(4)
-        slope = gradient.narrow and (*gradient.narrow, size)
-        weight, dither = shortening * self._threshold, 0.998 * (iteration * _GOLDEN % 1 - 0.5)
-        prox = Prox(state, weight, beta, self._nonnegative, slope, domain.pool, dither)
-        wave = _Wave(self, prox, halos)
-        turns = _turns(len(cuts), wave.sides)
-        planes = gradient.bands([band for turn in turns for band in turn.descending])
-        arrays = [*state.arrays.values(), *([] if gradient.total is None else [gradient.total])]
-
-        def views(turn: _Turn) -> list[np.ndarray]:
-            spans = [cuts[band] for band in turn.descending]
-            data = [] if gradient.data_term is None else [gradient.data_term[s] for s in spans]
-            spans += [] if turn.stepping is None else [cuts[turn.stepping]]
-            return data + [a[max(s.start - 1, 0) : s.stop + 1] for a in arrays for s in spans]
-
-        if follower:
-            follower.start([turn.stepping for turn in turns if turn.stepping is not None])
-
-        def descent(rows: slice) -> Callable[..., None]:
-            part, total = next(planes)
-            data = None if gradient.data_term is None else gradient.data_term[rows]
-            return partial(
-                domain.z.descend, part, data, state.lines(rows), size, total, domain.pool
-            )
-
-        def descend(bands: list[int]) -> None:
-            for band in bands:
-                descent(cuts[band])()
-
-        with self._trailer as trailer, self._leader as leader:
-            for number, (descending, stepping) in enumerate(domain.stream(turns, views)):
-                with domain.timed("descend"):
-                    if len(cuts) == 1:
-                        self._descend_whole(descent(cuts[0]), wave)
-                    elif not number:
-                        descend(descending)
-                        wave.send_edges(wave.edges(), domain.pool)
-                    following = turns[number + 1] if number + 1 < len(turns) else _Turn([], None)
-                    task, held = partial(descend, following.descending), views(following)
-                    leader.run(task, domain.holding(held), later=bool(following.descending))
-                with domain.timed("tv"):
-                    if stepping is None:
-                        continue
-                    rows = cuts[stepping]
-                    start = None if beta else state.volume.floats(self._sample(rows))
-                    sums[:2] += wave.step(rows, follower and follower.reader(rows.start))
-                    sums[2:] += self._compare_steps(rows, beta, start)
-                if follower:
-                    with domain.timed("forward"):
-                        task, last = partial(follower.finished, stepping), number == len(turns) - 1
-                        trailer.run(task, domain.holding(state.views(rows)), later=not last)
-        next(planes, None)  # lets it finish
+        domain, sums, sides = self.domain, np.zeros(4), halos.sides if halos else []
+        size, weight = shortening * self._size, shortening * self._threshold
+        dither = 0.998 * (iteration * _GOLDEN % 1 - 0.5)
+        recipe = Recipe(gradient, size, weight, momentum(iteration), self._nonnegative, dither)
+        this = _Postponed(recipe, self._bands_to_postpone(gradient, sides), {})
+        numbers = range(len(domain.cuts))
+        order = [numbers[-1], *numbers[:-1]] if AFTER in sides else [*numbers]
+        sweep = Sweep(recipe, order, domain.z, self._pool)
+        with self._pass(order, gradient.total, gradient.data_term) as (take, give):
+            with domain.timed("descend"):
+                edges = {side: take(0 if side == BEFORE else numbers[-1]) for side in sides}
+                self._descend_edges(sweep, edges, halos)
+                if len(numbers) == 1:
+                    sweep.descend(take(0))
+            stages = [*self._replays()]
+            stages.append(partial(self._stepped, sweep, this, follower, sums))
+            with domain.timed("tv"):
+                self._receive_edges(sweep, edges, halos)
+                with self._stages.chain(map(take, numbers), stages, len(numbers) > 1) as stepped:
+                    for band in stepped:
+                        if follower:
+                            with domain.timed("forward"):
+                                follower.finished(band)
+                        give(band, band.number not in this.bands)
+        self._postponed = [*self._postponed, this] if this.bands else []
         return Sums(*sums.tolist())
 
-    def _descend_whole(self, descend: Callable[..., None], wave: "_Wave") -> None:
-        """The only band. Its boundary rows go first, and are swapped while the rest follow."""
-        count = self.state.shape[0]
-        first = int(BEFORE in wave.sides)
-        stop = max(count - (AFTER in wave.sides), first)
-        for rows in slice(0, first), slice(stop, count):
-            if rows.start < rows.stop:
-                descend(rows)
-        edges = wave.edges()
-        with self._leader as leader:
-            if first < stop:
-                leader.run(partial(descend, slice(first, stop)), nullcontext(), later=bool(edges))
-            wave.send_edges(edges, None)
+    def each_band(self, read: Callable[[Band], None]) -> None:
+        """Show `read` each band in turn, as the last step left it. It may use only `ahead`."""
+        self._replay(range(len(self.domain.cuts)), read, write=False)
 
-    def _sample(self, rows: slice) -> tuple[np.ndarray, np.ndarray]:
-        return np.arange(rows.start, rows.stop), self._heights[rows]
+    def catch_up(self) -> None:
+        """Write the steps that were postponed. Not collective."""
+        if self._postponed:
+            self._replay(self._postponed[0].bands, lambda _: None, write=True)
+            self._postponed = []
+
+    @property
+    def _pool(self) -> Executor | None:
+        """For the work within a band, unless the stages' own threads are about as many."""
+        few = len(self.domain.cuts) > 1 and threads_of(self.domain.pool) <= _FEW_THREADS
+        return None if few else self.domain.pool
+
+    @contextmanager
+    def _pass(
+        self,
+        order: Sequence[int],
+        total: np.ndarray | None,
+        data_term: np.ndarray | None,
+        only_ahead: bool = False,
+    ) -> Iterator[tuple[Callable[[int], Band], Callable[[Band, bool], None]]]:
+        """Functions that take the band of this number, and give it back, changed or not."""
+        domain, state = self.domain, self.state
+        changing = [*state.arrays.values(), *([] if total is None else [total])]
+        arrays = changing + ([] if data_term is None else [data_term])
+        arrays = arrays[:1] if only_ahead else arrays
+        steps = [[array[domain.cuts[number]] for array in arrays] for number in order]
+        step_of = {number: step for step, number in enumerate(order)}
+        taken: dict[int, Band] = {}
+
+        def take(number: int) -> Band:
+            if number not in taken:
+                domain.check()
+                rows, parts = domain.cuts[number], iter(pipeline.take(step_of[number]))
+                parts = chain(parts, state.views(rows)[1:])  # in case they were left out
+                own = State((length(rows), *state.shape[1:]), state.narrow, lambda *_: next(parts))
+                more = (None if array is None else next(parts) for array in (total, data_term))
+                taken[number] = Band(number, rows, own, *more)
+            return taken[number]
+
+        def give(band: Band, changed: bool) -> None:
+            del taken[band.number]
+            pipeline.give(step_of[band.number], [changed] * len(changing) + [False])
+
+        with domain.store.pipeline(steps) as pipeline:
+            yield take, give
+
+    def _bands_to_postpone(self, gradient: Gradient, sides: list[int]) -> range:
+        """None, if this step is to write every band."""
+        store, cuts, total = self.domain.store, self.domain.cuts, gradient.total
+        if total is None or gradient.kept_bytes is None or gradient.data_term is not None:
+            return range(0)
+        arrays = [*self.state.arrays.values(), total]
+        kept = sum(each.recipe.gradient.kept_bytes or 0 for each in self._postponed)
+        is_large = kept + gradient.kept_bytes > _MOST_KEPT * sum(a.nbytes for a in arrays)
+        if is_large or len(self._postponed) >= store.budget.postponed:
+            return range(0)
+        first_row = max(int(BEFORE in sides), *map(store.pager.rows_in_memory, arrays))
+        return range(sum(cut.start < first_row for cut in cuts), len(cuts) - (AFTER in sides))
+
+    def _replay(self, numbers: range, read: Callable[[Band], None], write: bool) -> None:
+        total = self._postponed[0].recipe.gradient.total if self._postponed else None
+        with (
+            self._pass(numbers, total, None, only_ahead=not self._postponed) as (take, give),
+            self._stages.chain(map(take, numbers), self._replays()) as bands,
+        ):
+            for band in bands:
+                read(band)
+                give(band, write)
+
+    def _replays(self) -> Iterator[Stage]:
+        """The stages that bring the bands from the disk up to date."""
+
+        def stepped(sweep: Sweep, behind: range, bands: Iterator[Band]) -> Iterator[Band]:
+            for band, later in sweep.descended(bands):
+                if band.number in behind:
+                    sweep.step(band, later if band.number + 1 in behind else None)
+                yield band
+
+        for recipe, behind, fronts in self._postponed:
+            sweep = Sweep(recipe, [*behind], self.domain.z, self._pool)
+            sweep.front = fronts.get(behind.start)
+            if behind.stop in fronts:
+                sweep.known[self.domain.cuts[behind.stop].start] = fronts[behind.stop].trial
+            yield partial(stepped, sweep, behind)
+
+    def _descend_edges(self, sweep: Sweep, edges: dict[int, Band], halos: Halos | None) -> None:
+        """The gradient step of the bands beside neighbours, whose trial rows go to those."""
+        if not (halos and edges):
+            return
+        rest = None
+        if len(self.domain.cuts) > 1:
+            for side in sorted(edges, reverse=True):
+                sweep.descent(edges[side])(slice(None))
+        else:  # the boundary rows go first, and are sent while the rest follow
+            descend, count = sweep.descent(next(iter(edges.values()))), self.state.shape[0]
+            first = int(BEFORE in edges)
+            stop = max(count - (AFTER in edges), first)
+            for rows in filter(length, (slice(0, first), slice(stop, count))):
+                descend(rows)
+            rest = partial(descend, slice(first, stop)) if first < stop else None
+        for side, band in edges.items():
+            row, out = self._edge_row(side), float_row(band.state, f"edge{side}")
+            sweep.known[row] = sweep.prox(band).trial(row - band.rows.start, self.before, out)
+        with self._stages.beside(rest):
+            for side in edges:
+                halos.send(side, sweep.known[self._edge_row(side)])
+
+    def _receive_edges(self, sweep: Sweep, edges: dict[int, Band], halos: Halos | None) -> None:
+        for side, band in edges.items():
+            assert halos
+            with self.domain.timed("halo"):
+                row = halos.receive(side)
+            if side == AFTER:
+                sweep.known[band.rows.stop] = row
+            else:
+                out = float_row(band.state, "first dual")
+                sweep.front = sweep.prox(band).front(row, sweep.known[0], out, self.before)
+
+    def _edge_row(self, side: int) -> int:
+        return 0 if side == BEFORE else self.state.shape[0] - 1
+
+    def _stepped(
+        self,
+        sweep: Sweep,
+        this: _Postponed,
+        follower: Follower | None,
+        sums: np.ndarray,
+        bands: Iterator[Band],
+    ) -> Iterator[Band]:
+        """The stage of this step's TV. It adds to the `sums`, and keeps the fronts for a replay."""
+        beta = sweep.recipe.momentum
+        for band, later in sweep.descended(bands):
+            if this.bands and sweep.front and band.number in (this.bands.start, this.bands.stop):
+                this.fronts[band.number] = Front(*map(np.copy, sweep.front))
+            start = None if beta else band.state.volume.floats(self._sample(band))
+            sums[:2] += sweep.step(band, later, follower and follower.reader(band.rows.start))
+            sums[2:] += self._compare_steps(band, beta, start)
+            yield band
+
+    def _sample(self, band: Band) -> tuple[np.ndarray, np.ndarray]:
+        return np.arange(length(band.rows)), self._heights[band.rows]
 
     def _compare_steps(
-        self, rows: slice, beta: float, start: np.ndarray | None
+        self, band: Band, beta: float, start: np.ndarray | None
     ) -> tuple[float, float]:
         """The step is read from the momentum, which a narrow volume's rounding doesn't reach.
 
         The first step has none, and is measured from the sample of its `start`.
         """
-        state, sample = self.state, self._sample(rows)
+        state, sample = band.state, self._sample(band)
         if start is None:
             step = state.momentum(sample) / beta
         else:
             step = state.volume.floats(sample) - start
-        last = self._last_step[rows].astype(np.float64)
-        self._last_step[rows] = step
+        last = self._last_step[band.rows].astype(np.float64)
+        self._last_step[band.rows] = step
         return float((step * last).sum()), float((last * last).sum())
-
-
-class _Wave:
-    """One step's TV, band after band, and the trial rows and fronts that join the bands."""
-
-    def __init__(self, solve: Fista, prox: Prox, halos: Halos | None) -> None:
-        self._solve, self._prox, self._halos = solve, prox, halos
-        self.sides = halos.sides if halos else []
-        self._count = solve.state.shape[0]
-        self._known: dict[int, np.ndarray] = {}
-        self._front: Front | None = None
-        self._stepped = 0
-
-    def edges(self) -> dict[int, np.ndarray]:
-        """The trial row for each neighbour. Those rows must have taken their gradient step."""
-        rows = {side: 0 if side == BEFORE else self._count - 1 for side in self.sides}
-        for side, row in rows.items():
-            self._known[row] = self._prox.trial(row, self._solve.before, self._row(f"edge{side}"))
-        return {side: self._known[row] for side, row in rows.items()}
-
-    def send_edges(self, edges: dict[int, np.ndarray], pool: Executor | None) -> None:
-        if halos := self._halos:
-            parallel_map(lambda side: halos.send(side, edges[side]), edges, pool)
-
-    def step(self, rows: slice, reader: object) -> tuple[float, float]:
-        prox, known, first = self._prox, self._known, self._front
-        spare, self._stepped = self._stepped % 2, self._stepped + 1
-        if rows.stop == self._count and AFTER in self.sides:
-            known[self._count] = self._receive(AFTER)
-        if BEFORE in self.sides and rows.start == 1:
-            if 1 not in known:
-                known[1] = prox.trial(1, None, self._row("second"))
-            first = prox.front(known[0], known[1], self._row(f"dual{1 - spare}"), None)
-        elif BEFORE in self.sides and rows.start == 0:
-            out = self._row(f"dual{1 - spare}")
-            first = prox.front(self._receive(BEFORE), known[0], out, self._solve.before)
-        self._front = None
-        if rows.stop < self._count and (rows.start or BEFORE not in self.sides):
-            self._front = Front(self._row(f"trial{spare}"), self._row(f"dual{spare}"))
-        return prox.step(rows, first, known, self._front, reader)
-
-    def _receive(self, side: int) -> np.ndarray:
-        assert self._halos
-        with self._solve.domain.timed("halo"):
-            return self._halos.receive(side)
-
-    def _row(self, name: str) -> np.ndarray:
-        return scratch(f"tv {name}", (1, *self._solve.state.shape[1:]))

@@ -83,7 +83,7 @@ class Halos:
         mesh, state = self._mesh, self._solve.state
         tag = ("halo", mesh.next_call(), 0)
         if AFTER in self.sides:
-            with self._solve.domain.holding([state.dual[-1:]]):
+            with self._solve.domain.store.pager.using([state.dual[-1:]]):
                 row = state.dual[-1:].copy()
             mesh.post(mesh.rank + AFTER, tag, row if row.any() else row[:0])
         if BEFORE in self.sides:

@@ -25,11 +25,12 @@ from nearhit.cache.local.codes import Codes, Damaged, Port, code_bytes, slots_of
 from nearhit.cache.policy.rounding import Bits
 from nearhit.cache.split import owed
 from nearhit.cache.split.planner import Plan
-from nearhit.engine.budget import STREAMED_COPIES
+from nearhit.engine.budget import PLANE_SLOTS, STREAMED_COPIES
 from nearhit.lamino.operators.planes import from_pieces, to_pieces
 from nearhit.lamino.scratch import scratch
 from nearhit.parallel import threads_of
 from nearhit.spans import length
+from nearhit.state.offload.rows import Visits
 from nearhit.team.exchange import Spread
 from nearhit.team.socket_exchange import SocketExchange, at
 from nearhit.team.stacks import InMemory, Stack
@@ -44,7 +45,13 @@ Lines = Callable[[slice], Any]
 class Misses:
     """Some planes of one input, on their way to their owners and back."""
 
-    def __init__(self, local: NodeRows, node: NodePlanes, planes: np.ndarray | None = None) -> None:
+    def __init__(
+        self,
+        local: NodeRows,
+        node: NodePlanes,
+        planes: np.ndarray | None = None,
+        owing: dict[int, np.ndarray] | None = None,
+    ) -> None:
         g = local.geometry
         self._local, self._node, self.trip = local, node, None
         self.planes = np.arange(g.planes) if planes is None else planes
@@ -54,35 +61,46 @@ class Misses:
         self._blocks: Iterator[np.ndarray] = iter(())
         self.has_begun = False
         own = self.planes[self._owners == local.team.rank].tolist()
-        self._following = dict(zip(own, own[threads_of(node.pool) :], strict=False))
+        self._tables = [table for table in (node.kernels, owing) if table]
+        steps = {plane: [table[plane] for table in self._tables] for plane in own}
+        is_offloaded = local.store.pager.is_offloaded
+        self._on_disk = [plane for plane in own if any(map(is_offloaded, steps[plane]))]
+        slots = PLANE_SLOTS * threads_of(node.pool)
+        pipeline = partial(local.store.pipeline, [steps[plane] for plane in self._on_disk], slots)
+        self._visits = Visits(pipeline, len(self._on_disk))
 
     answers: Stack
     trip: Trip | None
     """If they are streamed."""
 
-    def can_stream(self, room: int) -> bool:
-        """Within `room` bytes. It is the same on every node."""
+    @property
+    def size(self) -> int:
+        """The bytes of the answers, on the node that has the most rows."""
         layout = self._answered
         row = int(np.prod(layout.tail)) * np.dtype(layout.dtype).itemsize
-        size = len(self.planes) * max(map(length, layout.spans)) * row
-        return self._node.is_streaming and STREAMED_COPIES * size <= room
+        return len(self.planes) * max(map(length, layout.spans)) * row
 
-    def stream(self, order: list[int]) -> None:
-        """Collective. Begin to stream. The step then calls `make` for each band, in this order."""
+    def can_stream(self, room: int) -> bool:
+        """Within `room` bytes. It is the same on every node."""
+        copies = STREAMED_COPIES + self._local.store.budget.postponed
+        return self._node.is_streaming and copies * self.size <= room
+
+    def stream(self) -> None:
+        """Collective. Begin to stream. The step then calls `make` for each band in turn."""
         exchange, back = self._node.exchange, self._answered
         assert isinstance(exchange, SocketExchange)
         local = np.empty((len(self.planes), length(self._local.rows), *back.tail), back.dtype)
         self.answers = InMemory(Spread(local, back.spans), self._local.cuts)
         work, target = partial(at, self.planes, self._work), None if back == self._sent else back
         self.trip = exchange.start(self._owners, self._sent, work, target, list(local))
-        self._begin(order)
+        self._begin()
 
-    def begin_stack(self, order: list[int] | None, room: int) -> None:
+    def begin_stack(self, room: int) -> None:
         """The same for the stacked route, with `room` bytes in memory. `exchange` then ends it."""
         layout = self._sent
         self.answers = self._node.stacks.of_rows(len(self.planes), layout.tail, layout.dtype, room)
-        self._blocks = self.answers.bands(read=False, write=True, order=order)
-        self._begin(order)
+        self._blocks = self.answers.bands(read=False, write=True)
+        self._begin()
 
     def make(self, rows: slice, lines: Lines) -> None:
         """Thin bands are sent together, since a message costs as much as many kilobytes."""
@@ -107,22 +125,22 @@ class Misses:
 
     def stack(self, lines: Lines, views: Callable[[slice], list[np.ndarray]]) -> Stack:
         """Collective. The whole stacked route. `views` gives what must be in memory for `lines`."""
-        self.begin_stack(None, self._local.store.budget.stack)
+        self.begin_stack(self._local.store.budget.stack)
         with self._local.timed("forward"):
             for rows in self._local.stream(self._local.cuts, views):
                 self.make(rows, lines)
         self.exchange()
         return self.answers
 
-    def results(self, band: int, block: np.ndarray, earlier: Any) -> Any:
-        """What the z transform takes, given this band of the `answers`."""
+    def results(self, band: int, block: np.ndarray, earlier: Any, step: int) -> Any:
+        """What the z transform takes, given this band of the `answers`. A replay gets the same."""
         return block
 
-    def _begin(self, order: list[int] | None) -> None:
-        self._held, self._rows_left = self._held_bands(order), length(self._local.rows)
+    def _begin(self) -> None:
+        self._held, self._rows_left = self._held_bands(), length(self._local.rows)
         self.has_begun = True
 
-    def _held_bands(self, order: list[int] | None) -> Iterator[Any]:
+    def _held_bands(self) -> Iterator[Any]:
         return repeat(None)
 
     def _make(self, rows: slice, lines: Lines, held: Any, block: np.ndarray) -> None:
@@ -130,16 +148,16 @@ class Misses:
         local.z.forward(lines(rows), self.planes, block, local.pool)
 
     def _work(self, plane: int, source: np.ndarray, target: np.ndarray) -> None:
-        following = [self._following[plane]] if plane in self._following else []
-        upcoming = [view for each in following for view in self._paged(each)]
-        with self._local.store.pager.using(self._paged(plane), upcoming):
-            self._operate(plane, source, target)
+        if plane not in self._on_disk:
+            return self._operate(plane, source, target, [table[plane] for table in self._tables])
+        with self._visits.visit(self._on_disk.index(plane), changed=[False, True]) as tables:
+            self._operate(plane, source, target, tables)
 
-    def _paged(self, plane: int) -> list[np.ndarray]:
-        return [self._node.kernels[plane]]
-
-    def _operate(self, plane: int, source: np.ndarray, target: np.ndarray) -> None:
-        self._node.operator.apply(self._node.kernels[plane], source)
+    def _operate(
+        self, plane: int, source: np.ndarray, target: np.ndarray, tables: list[np.ndarray]
+    ) -> None:
+        """`tables` are the plane's kernel and, with the cache, what its owner owes."""
+        self._node.operator.apply(tables[0], source)
 
 
 class NearMisses(Misses):
@@ -152,12 +170,13 @@ class NearMisses(Misses):
     """A late plane's next difference may reach its owner while that still works on this one."""
 
     def __init__(self, local: NodeRows, node: NodePlanes, plan: Plan, entries: Entries) -> None:
-        super().__init__(local, node, plan.missed)
+        super().__init__(local, node, plan.missed, entries.owed)
         self.plan, self._entries = plan, entries
         self._use_bits(Bits(*(min(bits, entries.held.bits) for bits in plan.bits)))
         self._slots = slots_of(plan.missed, local.geometry.planes)
         self._update = entries.held.update(plan.missed, plan.fresh)
         self._added = np.zeros((len(local.cuts), len(plan.missed)), bool)
+        self._added_by: dict[tuple[int, int], np.ndarray] = {}  # each step, to each band
         self.squares = np.zeros((2, local.geometry.planes))
         """Of each answer that this node has made, and of its result."""
 
@@ -166,13 +185,14 @@ class NearMisses(Misses):
         """The planes whose answers some band still lacks."""
         return self.planes[~self._added.all(0)]
 
-    def begin_stack(self, order: list[int] | None, room: int) -> None:
+    def begin_stack(self, room: int) -> None:
         bits = max(self._bits)  # the answers take the inputs' place
         self._use_bits(Bits(bits, bits))
-        super().begin_stack(order, room)
+        super().begin_stack(room)
 
-    def results(self, band: int, block: np.ndarray, earlier: Any) -> Port:
+    def results(self, band: int, block: np.ndarray, earlier: Any, step: int) -> Port:
         new = ~self._added[band] & (self.trip.arrived if self.trip else True)
+        new = self._added_by.setdefault((step, band), new)
         self._added[band] |= new
         slots = np.full_like(self._slots, -1)
         slots[self.planes[new]] = np.flatnonzero(new)
@@ -185,9 +205,9 @@ class NearMisses(Misses):
             for each in bits
         )
 
-    def _held_bands(self, order: list[int] | None) -> Iterator[Any]:
+    def _held_bands(self) -> Iterator[Any]:
         only, read = np.sort(self.planes).tolist(), not self.plan.fresh
-        return self._entries.held_rows.bands(read=read, write=True, only=only, order=order)
+        return self._entries.held_rows.bands(read=read, write=True, only=only)
 
     def _make(self, rows: slice, lines: Lines, held: Any, block: np.ndarray) -> None:
         codes = Codes(block, self._entries.width, self._bits.inputs, self._slots)
@@ -196,12 +216,10 @@ class NearMisses(Misses):
         if self._update.damaged.any():
             self._entries.met_damage = True
 
-    def _paged(self, plane: int) -> list[np.ndarray]:
-        return [*super()._paged(plane), self._entries.owed[plane]]
-
-    def _operate(self, plane: int, source: np.ndarray, target: np.ndarray) -> None:
-        operator, entries = self._node.operator, self._entries
-        kernel = self._node.kernels[plane]
+    def _operate(
+        self, plane: int, source: np.ndarray, target: np.ndarray, tables: list[np.ndarray]
+    ) -> None:
+        operator, entries, (kernel, owing) = self._node.operator, self._entries, tables
 
         def convolve(difference: Port, reply: Port) -> None:
             operator.convolve(kernel, (difference, reply), rough=entries.narrow)
@@ -217,7 +235,7 @@ class NearMisses(Misses):
         reply = Codes(target[None], entries.width, self._bits.answers)
         lead = float(self.plan.leads[plane])
         with self._locks[plane % len(self._locks)]:
-            kept = entries.owed[plane], entries.notes[plane]
+            kept = owing, entries.notes[plane]
             try:
                 squares = owed.answer(operate, difference, reply, *kept, self.plan.fresh, lead)
                 self.squares[:, plane] = squares

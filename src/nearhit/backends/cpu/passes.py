@@ -3,19 +3,21 @@
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Executor
 from dataclasses import dataclass
+from functools import partial
 from typing import Any
 
 import numpy as np
 
 from nearhit.backends.cpu.entries import Entries
-from nearhit.backends.cpu.fista import Fista, Follower, Gradient
+from nearhit.backends.cpu.fista import Fista, Follower
 from nearhit.backends.cpu.halos import Halos, halo_bits
 from nearhit.backends.cpu.misses import Misses, NearMisses
+from nearhit.backends.cpu.sweep import Band, Gradient
 from nearhit.backends.host.node_planes import NodePlanes
 from nearhit.backends.host.node_rows import NodeRows
 from nearhit.cache.keys.contrast import SUMS, contrast_of_rows, sums_of_norm
 from nearhit.cache.keys.key import Sketch
-from nearhit.cache.local.codes import WHOLE, Codes, narrow_values
+from nearhit.cache.local.codes import WHOLE, Codes
 from nearhit.cache.split.planner import Plan
 from nearhit.engine.backend import Measures, Sums
 from nearhit.lamino.operators.planes import piece_width
@@ -39,30 +41,14 @@ class Stepper:
     _halos: Halos | None = None
 
     def await_turn(self) -> None:
-        """Other nodes may still be reading the last solve's planes, in memory that all share."""
-        if self.follows_another and not self.planes.is_streaming:
-            self.local.team.barrier()
+        self.planes.await_turn(self.follows_another)
 
     def compute(self, misses: Misses) -> None:
         """Take these planes of the state along the stacked route."""
-        misses.stack(self.fista.state.lines, self.inputs)
-
-    def inputs(self, rows: slice) -> list[np.ndarray]:
-        """What must be in memory to make these rows of the planes."""
-        return self.fista.state.views(rows)[:1]
-
-    def results(self, used: Sequence[Misses], order: list[int]) -> Iterator[tuple[slice, Any]]:
-        """For each band in turn, its rows and the sum of the answers that it still lacks."""
-        g, cuts = self.local.geometry, self.local.cuts
-        stacks = [misses.answers.bands(read=True, write=False, order=order) for misses in used]
-        for band, *blocks in zip(order, *stacks, strict=True):
-            results = None
-            for misses, block in zip(used, blocks, strict=True):
-                results = misses.results(band, block, results)
-            if results is None:
-                empty = np.empty((0, length(cuts[band]), 2 * piece_width(g.n)), np.uint8)
-                results = Codes(empty, piece_width(g.n), 8, np.full(g.planes, -1, "i4")).reader()
-            yield cuts[band], results
+        misses.begin_stack(self.local.store.budget.stack)
+        with self.local.timed("forward"):
+            self.fista.each_band(partial(_make, misses))
+        misses.exchange()
 
     def step(
         self, done: int, shortening: float, gradient: Gradient, bits: int, follower: Follower | None
@@ -75,6 +61,24 @@ class Stepper:
         sums = self.fista.step(done, gradient, shortening, self._halos, follower)
         self._halos.end()
         return sums
+
+
+def _make(misses: Misses, band: Band) -> None:
+    misses.make(band.rows, lambda _: band.state.lines(slice(None)))
+
+
+def _results(local: NodeRows, used: Sequence[Misses], step: int, order: list[int]) -> Iterator[Any]:
+    """For each band in turn, the sum of the answers that this step adds to it."""
+    g, cuts = local.geometry, local.cuts
+    stacks = [misses.answers.bands(read=True, write=False, order=order) for misses in used]
+    for band, *blocks in zip(order, *stacks, strict=True):
+        results = None
+        for misses, block in zip(used, blocks, strict=True):
+            results = misses.results(band, block, results, step)
+        if results is None:
+            empty = np.empty((0, length(cuts[band]), 2 * piece_width(g.n)), np.uint8)
+            results = Codes(empty, piece_width(g.n), 8, np.full(g.planes, -1, "i4")).reader()
+        yield results
 
 
 class Exact:
@@ -91,10 +95,7 @@ class Exact:
 
     def step(self, done: int, shortening: float) -> Sums:
         stepper, used, self._used = self._stepper, self._used, []
-
-        def bands(order: list[int]) -> Iterator[tuple[Any, object]]:
-            return ((results, None) for _, results in stepper.results(used, order))
-
+        bands = partial(_results, stepper.local, used, done)
         return stepper.step(done, shortening, Gradient(bands, stepper.data_term), WHOLE, None)
 
 
@@ -110,7 +111,7 @@ class Cached:
         self.entries = Entries(self._local, self._planes, self.state.narrow)
         self.key_size = 2 * self._sketch.size
         self.owners = self._planes.owners if self._planes.is_streaming else None
-        self.sends_early = self._planes.is_streaming and (room > 0 or self._local.store.is_on_disk)
+        self.sends_early = self._local.store.is_on_disk or (self._planes.is_streaming and room > 0)
         self._keys: np.ndarray | None = None  # of the rows of `ahead`, for each z
         self._contrast = np.zeros(SUMS)
         self._coming: NearMisses | None = None  # planned early for the coming step
@@ -155,22 +156,24 @@ class Cached:
                 self._planes.pool.submit(int).result()  # answers can come until a thread is free
 
     def step(self, done: int, shortening: float, early: Plan | None) -> Sums:
-        entries, stepper, used = self.entries, self._stepper, self._used
+        entries, stepper, used, local = self.entries, self._stepper, self._used, self._local
         fresh = not self._has_total or any(misses.plan.fresh for misses in used)
         update = entries.gradient.update(fresh=fresh)
         lacking = used if fresh else [*self._overdue, *used]
         self._overdue, self._has_total = [], True
 
-        def bands(order: list[int]) -> Iterator[tuple[Any, object]]:
-            for rows, results in stepper.results(lacking, order):
-                yield results, update.adder(entries.gradient_rows[rows], (rows.start, 0))
+        def bands(order: list[int]) -> Iterator[Any]:
+            yield from _results(local, lacking, done, order)
             update.check("the total of the planes' results")
 
-        narrow = narrow_values(entries.gradient_rows) if entries.narrow else None
-        data_term = stepper.data_term if fresh else None
-        gradient = Gradient(bands, data_term, entries.gradient_rows, narrow)
+        def adder(total: np.ndarray, first_row: int) -> object:
+            return update.adder(total, (first_row, 0))
+
+        data_term, size = stepper.data_term if fresh else None, sum(each.size for each in lacking)
+        gradient = Gradient(bands, data_term, entries.gradient_rows, adder, size)
         bits = halo_bits(max(misses.plan.bits.inputs for misses in used)) if used else WHOLE
         self._coming = self._misses(early) if early else None
+        self._start_following()
         return stepper.step(done, shortening, gradient, bits, self)
 
     def measure(self) -> Measures:
@@ -190,16 +193,18 @@ class Cached:
     def drain(self) -> None:
         for misses in (*self._overdue, self._coming):
             self._finish(misses)
+        self._stepper.fista.catch_up()
 
-    def start(self, order: list[int]) -> None:
-        stacks = self._planes.stacks
+    def _start_following(self) -> None:
+        stacks, store = self._planes.stacks, self._local.store
         if self._coming and self._coming.can_stream(self._room):
             stacks.release()  # the memory plan has room for a stack or a stream
-            self._coming.stream(order)
-        elif self._coming and self._local.store.is_on_disk:
-            stacks.release()  # this step still reads the last stack, and the next one reads this
-            self._coming.begin_stack(order, self._room // 2)
-            stacks.release()
+            self._coming.stream()
+        elif store.is_on_disk:
+            stacks.release()  # this step and its replays still read the last stack
+            if self._coming:
+                self._coming.begin_stack(self._room // (2 + store.budget.postponed))
+                stacks.release()
         self._keys = np.zeros((self.state.shape[1], self._sketch.size), np.float32)
         self._contrast = np.zeros(SUMS)
 
@@ -207,11 +212,10 @@ class Cached:
         assert self._keys is not None
         return self._sketch.reader(self._local.rows.start + start, self._keys)
 
-    def finished(self, band: int) -> None:
-        rows = self._local.cuts[band]
+    def finished(self, band: Band) -> None:
         if self._coming and self._coming.has_begun:
-            self._coming.make(rows, self.state.lines)
-        self._add_contrast(rows)
+            _make(self._coming, band)
+        self._add_contrast(band)
 
     def _misses(self, plan: Plan) -> NearMisses:
         return NearMisses(self._local, self._planes, plan, self.entries)
@@ -224,22 +228,21 @@ class Cached:
 
     def _read_keys(self) -> np.ndarray:
         """For a state that no step of this solve has written."""
-        local, state = self._local, self.state
+        local, keys = self._local, np.zeros((self.state.shape[1], self._sketch.size), np.float32)
 
-        def of_row(row: int) -> np.ndarray:
-            return self._sketch.of_rows(state.ahead(slice(row, row + 1)), local.rows.start + row)
+        def add(band: Band) -> None:
+            def of_row(row: int) -> np.ndarray:
+                first = local.rows.start + band.rows.start + row
+                return self._sketch.of_rows(band.state.ahead(slice(row, row + 1)), first)
 
-        keys = np.zeros((state.shape[1], self._sketch.size), np.float32)
-        for rows in local.stream(local.cuts, self._stepper.inputs):
-            for part in in_rounds(of_row, range(rows.start, rows.stop), local.pool):
-                keys += part
-            self._add_contrast(rows)
+            for part in in_rounds(of_row, range(length(band.rows)), local.pool):
+                keys[...] += part
+            self._add_contrast(band)
+
+        self._stepper.fista.each_band(add)
         return keys
 
-    def _add_contrast(self, rows: slice) -> None:
-        def lines(index: tuple[np.ndarray, np.ndarray]) -> np.ndarray:
-            return self.state.ahead((rows.start + index[0], index[1]))
-
-        shape = length(rows), *self.state.shape[1:]
+    def _add_contrast(self, band: Band) -> None:
+        first = self._local.rows.start + band.rows.start
         with np.errstate(all="ignore"):
-            self._contrast += contrast_of_rows(lines, shape, self._local.rows.start + rows.start)
+            self._contrast += contrast_of_rows(band.state.ahead, band.state.shape, first)

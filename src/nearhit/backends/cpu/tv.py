@@ -30,6 +30,7 @@ from nearhit.parallel import parallel_map, split, threads_of
 _TILE_AREA = 16384  # z by x; what the wavefront carries for this many voxels fits a core's cache
 _USUAL_DEPTH, _LEAST_DEPTH = 32, 8
 _LEAST_VOXELS = 1 << 16  # in a task
+_USUAL_VOXELS = 1 << 19  # so that a thin band takes few calls, each of which waits for the GIL
 
 
 class Front(NamedTuple):
@@ -65,10 +66,10 @@ class Prox:
         self._native = builds.operators()
 
     def trial(self, row: int, before: State | None, out: np.ndarray) -> np.ndarray:
-        """The trial volume's row. For row 0, `before` has the dual of the row before it, if any."""
+        """The trial volume's row. For row 0, `before` ends with the dual of the row before it."""
         state = self._rows(self._state, slice(row, row + 1))
-        earlier, at = (self._state, row - 1) if row else (before, 0)
-        lines = earlier.lines(slice(at, at + 1)) if earlier else None
+        earlier, at = (self._state, row - 1) if row else (before, -1)
+        lines = earlier.lines(slice(at, at + 1 or None)) if earlier else None
 
         def trial(z: tuple[int, int], work: np.ndarray) -> None:
             self._native.tv_trial((state, 1, *z, None), lines, out, work)
@@ -128,7 +129,8 @@ class Prox:
         """Tiles are cut in z for the cache, and thinner only to occupy the threads."""
         _, nz, n = self._state.shape
         threads = max(min(threads_of(self._pool), rows * nz * n // _LEAST_VOXELS), 1)
-        count = math.ceil(nz / max(_USUAL_DEPTH, _TILE_AREA // n) / threads) * threads
+        depth = max(_USUAL_DEPTH, _TILE_AREA // n, _USUAL_VOXELS // (rows * n))
+        count = math.ceil(nz / depth / threads) * threads
         return [(z.start, z.stop) for z in split(nz, max(min(count, nz // _LEAST_DEPTH), 1))]
 
     def _each_tile(self, rows: int, task: Callable[[tuple[int, int], np.ndarray], Any]) -> list:

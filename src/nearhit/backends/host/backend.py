@@ -153,9 +153,13 @@ class HostBackend(Backend):
         return State(self._shape, narrow, self.store.array, str(number))
 
     def _widened(self, narrow: State, number: int) -> State:
-        local, wide = self.local, self._new_state(number, False)
-        for rows in local.stream(local.cuts, lambda rows: narrow.views(rows) + wide.views(rows)):
+        """The first rows of both are in memory. So they come last, and take each other's place."""
+        local, pager = self.local, self.store.pager
+        pager.uncharge(*narrow.arrays.values())
+        wide = self._new_state(number, False)
+        for rows in local.stream(local.cuts[::-1], lambda cut: narrow.views(cut) + wide.views(cut)):
             parallel_map(partial(wide.widen, narrow), range(rows.start, rows.stop), local.pool)
+            pager.discard(*narrow.views(rows))
         return wide
 
     def _take_wide_budget(self) -> None:

@@ -38,8 +38,7 @@ class NodeRows:
 
     def follow_budget(self, pool: PhasedPool) -> None:
         """Cut the rows into the bands of the store's present budget, and use these threads."""
-        rank, self.pool = self.team.rank, pool
-        self.cuts = self.store.bands(length(self.rows), rank > 0, rank < self.team.size - 1)
+        self.pool, self.cuts = pool, self.store.bands(length(self.rows))
 
     def stream(
         self, items: Sequence[Item], views_of: Callable[[Item], list[np.ndarray]]
@@ -48,8 +47,8 @@ class NodeRows:
             self.team.check()
             yield item
 
-    def holding(self, views: list[np.ndarray]) -> AbstractContextManager[None]:
-        return self.store.pager.using(views, beside=True)
+    def check(self) -> None:
+        self.team.check()
 
     def each_tile(
         self,

@@ -39,7 +39,7 @@ class PlaneStacks:
         """A stack for the set-up. This node holds its one of `spans`, and works on it in `cuts`."""
         if not self._local.store.is_on_disk:
             return InMemory(self.exchange.spread(layers, spans, tail, dtype), cuts)
-        return self._on_disk(name, layers, spans, cuts, tail, dtype, 0)
+        return self._on_disk(name, layers, spans, cuts, tail, dtype, 0, 0)
 
     def planes(self) -> Stack:
         """`of_rows` for every plane, whole."""
@@ -57,6 +57,8 @@ class PlaneStacks:
         spans, cuts = self._local.partition.rows, self._local.cuts
         row = math.prod(tail) * np.dtype(dtype).itemsize
         size = layers * max(map(length, spans)) * row
+        budget = self._local.store.budget
+        block = (budget.window or 0) if room is None else budget.stack_block
         room = size * (not self._local.store.is_on_disk) if room is None else room
         fits = size <= room
         form = layers, tail, dtype, fits
@@ -66,10 +68,9 @@ class PlaneStacks:
                 self._last = form, InMemory(self._in_memory(layers, row, tail, dtype), cuts)
             else:
                 self._memory = None
-                kept = (
-                    room if self._local.store.is_on_disk else 0
-                )  # else its wide bands fill the room
-                self._last = form, self._on_disk("planes", layers, spans, cuts, tail, dtype, kept)
+                kept = room * self._local.store.is_on_disk  # else its wide bands fill the room
+                stack = self._on_disk("planes", layers, spans, cuts, tail, dtype, kept, block)
+                self._last = form, stack
         return self._last[1]
 
     def release(self) -> None:
@@ -105,6 +106,8 @@ class PlaneStacks:
             passes.append(target.groups(groups, read=False, write=True))
         for group, *rooms in zip(groups, *passes, strict=True):
             self.exchange.run(owners[group], rooms[0], partial(at, group, work), rooms[-1])
+        for stack in source, target:  # which may be kept for several iterations
+            self._pager.discard(stack.room.local)
 
     def _in_memory(self, layers: int, row: int, tail: tuple[int, ...], dtype: DTypeLike) -> Spread:
         """Fresh memory is slow to touch, so each layer lies at the start of one that was before."""
@@ -128,6 +131,7 @@ class PlaneStacks:
         tail: tuple[int, ...],
         dtype: DTypeLike,
         resident: int,
+        block: int,
     ) -> OnDisk:
         """Its room has one layer or more for each thread of each node."""
         layer = spans[-1].stop * math.prod(tail) * np.dtype(dtype).itemsize
@@ -135,7 +139,8 @@ class PlaneStacks:
         each = max((self._local.store.budget.window or 0) // 2 // layer // threads, 1) * threads
         room = self.exchange.spread(each * self._team.size, spans, tail, dtype)
         shape = layers, cuts[-1].stop if cuts else 0, *tail
-        return OnDisk(self._pager.banded(name, shape, dtype, cuts, resident), room, self._pool)
+        array = self._pager.banded(name, shape, dtype, cuts, resident, block)
+        return OnDisk(array, room, self._pool)
 
 
 def _from(sources: AtOwners, work: Work, plane: int, _: np.ndarray, target: np.ndarray) -> None:

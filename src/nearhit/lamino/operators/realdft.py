@@ -100,7 +100,8 @@ class RealDft:
         n = rows[4] if isinstance(rows, tuple) and len(rows) > 4 else n
         first, stop, _ = only.indices(count)
         count = stop - first
-        tasks = min(_TASKS_PER_THREAD * threads_of(pool), count * samples * n // _LEAST_VOXELS)
+        most = _TASKS_PER_THREAD * threads_of(pool) if pool else 1
+        tasks = min(most, count * samples * n // _LEAST_VOXELS)
         groups = math.ceil(n / _GROUP)
         ys = split(count, max(min(count, tasks), 1))
         xs = split(groups, max(min(groups, tasks // len(ys)), 1))

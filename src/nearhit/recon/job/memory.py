@@ -11,7 +11,14 @@ from nearhit.backends.host import state
 from nearhit.cache.local.codes import WHOLE, code_bytes, kept_bytes
 from nearhit.cache.split.owed import owed_bytes
 from nearhit.checks.geometry.sampling import Sampling, is_arc
-from nearhit.engine.budget import BATCH_BYTES, STREAMED_COPIES, WINDOWS_AHEAD, Budget, Threads
+from nearhit.engine.budget import (
+    BATCH_BYTES,
+    PLANE_SLOTS,
+    STREAMED_COPIES,
+    WINDOWS_AHEAD,
+    Budget,
+    Threads,
+)
 from nearhit.engine.partition import most_nodes
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import Geometry
@@ -46,17 +53,25 @@ _REFITTING, _MOST_REFITTING = 20, 40 << 20
 """What a small solve takes beside that copy: so many more of them, up to so many bytes."""
 
 # A thread's scratch, in planes.
-_CONVOLVING, _ROUGHLY, _GRIDDING = 2.2, 1.2, 5.5
+_CONVOLVING, _ROUGHLY, _GRIDDING = 2.2, 1.3, 1.7
 
 _WINDOWS = WINDOWS_AHEAD + 5
-"""Bands of the state: those being read, and others in use or being written."""
+"""In the set-up: those being read, and others in use or being written."""
 _BAND_BUFFERS = 3
-"""Bands of an array of planes: one being read, one in use and one being written."""
-_PLANES_PAGED = 2.5
-"""Of a thread's kernel and what it owes: in use, being read, and in part being written."""
+"""Blocks of an array of planes: one being read, one in use and one being written."""
+_BANDS_OF_A_STEP, _ROWS_OF_A_REPLAY = 2, 8
+"""What its stages hold: bands of the state, and TV's fronts as rows of floats."""
+_MOVING, _LEAST_MOVING = 40 << 20, 2
+"""The bytes that keep a disk busy, and the fewest bands that are on their way."""
+_THREAD_VOXELS = 1 << 18
+"""A band has so many for each thread, so that handing it on is a small part of its time."""
+_MOST_POSTPONED = 2
+"""A third replay costs more time than its bytes save. See journal/band-pipeline.md."""
+_LONG_TRANSFER = 128 << 10
 _USUAL_MISSES, _USUAL_BITS = 0.5, 3
 _PHASE_SHARE = 0.4
-"""Of an offloaded job's room, for bands and planes in turn. The rest holds state."""
+"""About the most of an offloaded job's room for bands and planes in turn. The rest holds state."""
+_BLOCK_SHARE = 0.12
 _THREAD_SHARE, _STREAM_SHARE = 0.3, 0.25
 _SLACK = 1.025
 """For what the allocator keeps, and for small arrays that grow with the large ones."""
@@ -98,11 +113,24 @@ class _Binning(NamedTuple):
         return cls(_REFERENCES * (raw - prepared) >> 20 << 20, _FRAMES_PER_THREAD * more)
 
 
+class _Pass(NamedTuple):
+    """The shape of a pass over an offloaded state, as in `Budget`, and the memory that it takes."""
+
+    band_rows: int
+    slots: int
+    postponed: int
+    held_block: int
+    stack_block: int
+    memory: int
+
+
 @dataclass(frozen=True)
 class MemoryNeeds:
     """Bytes on the node that has the most rows."""
 
     rows: int
+    layers: int
+    """The number of planes."""
     volume: int
     """As floats, like the data term."""
     planes: int
@@ -196,6 +224,7 @@ class MemoryNeeds:
         in_gaps = bool(refilled) * spectra + int(_WITH_SHARES * refilled * angles * frame)
         return cls(
             rows=rows,
+            layers=g.planes,
             volume=4 * rows * g.nz * g.n,
             planes=8 * g.planes * rows * g.n,
             solver=solves * rows * state.row_bytes(g.nz, g.n, narrow),
@@ -215,7 +244,7 @@ class MemoryNeeds:
             row_thread=_ROW_THREAD,
             plane_thread=(convolving if operator.convolves else gridding + 2 * plane)
             + LEAST_LANES * g.n * first,
-            paged_plane=int(_PLANES_PAGED * (kernel + owed)) + (_BAND_BUFFERS + 1) * g.n * first,
+            paged_plane=PLANE_SLOTS * (kernel + owed) + (_BAND_BUFFERS + 1) * g.n * first,
             frame_thread=reading,
             setup_thread=max(filtering, gridding, reading) + (LEAST_LANES + 1) * largest,
             plane=largest,
@@ -371,18 +400,43 @@ class MemoryNeeds:
         )
 
     @property
-    def _band(self) -> int:
-        """What a pass holds in memory for each row of a band."""
-        passed = self.solver + self.totals + self.volume * (not self.cached)
-        stacks = (
-            self.held + (1 + self.cached) * self.first_misses
-        )  # the answers, and the next misses
-        return int(_WINDOWS * passed + _BAND_BUFFERS * stacks) // self.rows
+    def _row(self) -> int:
+        """What a step reads and writes of each row."""
+        return (self.solver + self.totals) // self.rows
+
+    def _pass(self, band_rows: int, postponed: int, moving: int, blocks: int) -> _Pass:
+        """With so many bytes `moving` to and from the disk, and for `blocks` of planes."""
+        row = self._row + self.volume // self.rows * (not self.cached)
+        slots = _BANDS_OF_A_STEP * (1 + postponed) + 1
+        slots += max(moving // (band_rows * row), _LEAST_MOVING)
+        replays = postponed * _ROWS_OF_A_REPLAY * self.volume // self.rows
+        # A cached step fills one stack, and reads one for itself and each replay.
+        stacks = 2 * (1 + self.cached + postponed)
+        held = min(2 * blocks // 3 // _BAND_BUFFERS, self.layers * _LONG_TRANSFER) * self.cached
+        stack = min((blocks - _BAND_BUFFERS * held) // stacks, self.layers * _LONG_TRANSFER)
+        planes = _BAND_BUFFERS * max(held, band_rows * self.held // self.rows)
+        planes += stacks * max(stack, band_rows * self.first_misses // self.rows)
+        memory = (slots * band_rows + 2) * row + replays + planes  # the last band comes on top
+        return _Pass(band_rows, slots, postponed, held, stack, memory)
 
     @property
-    def _least_band(self) -> int:
-        """For bands of one row. A pass also holds the rows beside its bands."""
-        return 3 * self._band // 2 + 1
+    def _least_pass(self) -> _Pass:
+        return self._pass(1, 0, 0, 0)
+
+    def _best_pass(self, room: int, threads: int, free: int, planes: int) -> _Pass:
+        """The one that moves the fewest rows, if it and the `planes` take turns with some of the
+        `free` memory. A replay saves writes, but takes cores, and memory from the state."""
+        wanted = _THREAD_VOXELS * threads * 4 * self.rows // self.volume
+        band_rows = max(min(wanted, int(_PHASE_SHARE * room) // self._least_pass.memory), 1)
+        blocks, most = int(_BLOCK_SHARE * room), self.cached * min(threads // 2, _MOST_POSTPONED)
+        passes = [self._pass(band_rows, each, _MOVING, blocks) for each in range(most + 1)]
+
+        def moved(each: _Pass) -> float:
+            on_disk = self.solver + self.totals - free + max(each.memory, planes)
+            return max(on_disk, 0) * (1 + 1 / (1 + each.postponed))
+
+        fitting = [each for each in passes if each.memory <= free]
+        return min(fitting, key=moved, default=self._least_pass)
 
     @property
     def _setup_on_disk(self) -> int:
@@ -390,8 +444,8 @@ class MemoryNeeds:
 
     @property
     def _least_offloaded(self) -> int:
-        iterating = self.row_thread + self.plane_thread + max(self._least_band, self.paged_plane)
-        return max(iterating, self._setup_on_disk)
+        phase = max(self._least_pass.memory, self.paged_plane)
+        return max(self.row_thread + self.plane_thread + phase, self._setup_on_disk)
 
     def _offloaded(self, room: int) -> Budget:
         """Bands and planes take turns with one share of the memory."""
@@ -403,13 +457,13 @@ class MemoryNeeds:
         planes = min(
             threads(_THREAD_SHARE, self.plane_thread), threads(_PHASE_SHARE, self.paged_plane)
         )
-        wanted = min(int(_PHASE_SHARE * room), int(_WINDOWS * _LARGEST_WINDOW))
-        phase = max(wanted, planes * self.paged_plane, self._least_band)
-        left = room - phase - rows * self.row_thread - planes * self.plane_thread
-        if left < 0:
-            rows, planes, phase = 1, 1, max(self.paged_plane, self._least_band)
-            left = room - phase - self.row_thread - self.plane_thread
-        streams = int(STREAMED_COPIES * self.usual_misses)
+        free = room - rows * self.row_thread - planes * self.plane_thread
+        if free < max(planes * self.paged_plane, self._least_pass.memory):
+            rows, planes, free = 1, 1, room - self.row_thread - self.plane_thread
+        passing = self._best_pass(room, rows, free, planes * self.paged_plane)
+        phase = max(passing.memory, planes * self.paged_plane)
+        left = free - phase
+        streams = int((STREAMED_COPIES + passing.postponed) * self.usual_misses)
         streams = streams if self.cached and streams <= min(_STREAM_SHARE * room, left) else 0
         stack = streams if self.cached else min(left, self.planes)
         left = min(left - stack, room - self._setup_on_disk)  # one thread measures the misfit
@@ -424,7 +478,12 @@ class MemoryNeeds:
             Threads(frames, setup, planes, rows, misfit),
             arrays=arrays,
             window=window,
-            band_rows=max(int(phase / self._band - 0.5), 1),
+            band_rows=passing.band_rows,
+            slots=passing.slots,
+            held_block=passing.held_block,
+            stack_block=passing.stack_block,
+            rows_kept=arrays // self._row if self.cached else self.rows,
+            postponed=passing.postponed,
             kernels=kernels,
             data=data,
             stack=stack,

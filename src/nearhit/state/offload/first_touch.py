@@ -13,7 +13,7 @@ from contextlib import contextmanager
 import numpy as np
 
 from nearhit.libc import advise
-from nearhit.state.offload.mapping import HUGE_PAGE
+from nearhit.state.offload.pipeline import HUGE_PAGE
 
 _MADV_POPULATE_WRITE = 23
 

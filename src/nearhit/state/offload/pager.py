@@ -1,6 +1,7 @@
 """Arrays that live on local disk once a memory budget is spent."""
 
 import math
+import mmap
 import os
 import threading
 import weakref
@@ -17,10 +18,14 @@ from numpy.typing import DTypeLike
 
 from nearhit.cluster.disk.direct import open_direct
 from nearhit.cluster.disk.space import reserve
+from nearhit.libc import advise
 from nearhit.state.errors import DiskFailed
 from nearhit.state.offload.banded import Banded
-from nearhit.state.offload.mapping import HUGE_PAGE, Mapping, fail
-from nearhit.state.packs import PAGE, aligned_buffer
+from nearhit.state.offload.checked_file import CheckedFile
+from nearhit.state.offload.mapping import Mapping
+from nearhit.state.offload.pipeline import HUGE_PAGE, Allocate, Disk, in_huge_pages
+from nearhit.state.offload.rows import RowPipeline
+from nearhit.state.packs import PAGE, aligned_buffer, whole_pages
 
 _PAGES_A_TASK = 2
 _QUEUE_DEPTH = 6
@@ -59,6 +64,9 @@ class Pager:
     Those asked for first get the memory. Memory and disk come back when an array and its views are
     gone. On top of the budget come the parts in use, being read ahead, and being written behind.
 
+    Iterations pass over the arrays in a `pipeline`, by direct I/O. Anything else works on them in
+    place, inside `using` or `stream`, which costs five times the CPU time. The two take turns.
+
     What comes back from the disk is verified. Once a transfer has failed, no array can be trusted,
     and every `using` raises `DiskFailed`.
     """
@@ -68,33 +76,48 @@ class Pager:
         self.budget = budget
         self._charges: dict[int, int] = {}  # resident bytes, by their owner's id
         self._mappings: dict[int, Mapping] = {}
-        self._lock = threading.RLock()
+        self._lock = threading.Condition()
         self._reads = ThreadPoolExecutor(_QUEUE_DEPTH, "prefetch")
         self._writes = ThreadPoolExecutor(_QUEUE_DEPTH, "write-behind")
+        self._disk = Disk(self._reads, self._writes)
         self._writing: dict[int, list[Future[None]]] = {}  # by the thread that started them
         self._abandoned: list[list[_Span]] = []  # still pinned, until the next use
         self._failure: OSError | None = None
 
     def array(
-        self, name: str, shape: tuple[int, ...], dtype: DTypeLike, own: int | None = None
+        self,
+        name: str,
+        shape: tuple[int, ...],
+        dtype: DTypeLike,
+        own: int | None = None,
+        *,
+        rows: int | None = None,
     ) -> np.ndarray:
         """An ordinary array, right to read and write at any time, for use in ranges of rows.
 
         Only what is touched inside `using` or `stream` is verified, and then taken out of memory.
         With a budget of its `own`, it takes nothing from the pager's.
+
+        For use in a `pipeline`, give the most `rows` to keep in memory. If any lie on disk, each
+        row is padded to whole pages.
         """
         size = math.prod(shape) * np.dtype(dtype).itemsize
         with self._lock:
             room = self._room(own)
-            resident = size if size <= room else room - room % HUGE_PAGE
-            if resident == size:
+            if not size or (size <= room and (rows is None or shape[0] <= rows)):
                 whole = np.frombuffer(aligned_buffer(max(size, PAGE)), np.uint8, size)
-            else:
-                mapping = Mapping(self._open(name, os.open, size - resident), size, resident)
-                whole = mapping.as_bytes()
-                self._mappings[id(whole)] = mapping
+                self._charge(whole, size if own is None else 0)
+                return whole.view(dtype).reshape(shape)
+            row = size // shape[0]
+            pitch = HUGE_PAGE if rows is None else whole_pages(row)
+            resident = room - room % pitch
+            if rows is not None:
+                size, resident = shape[0] * pitch, min(resident, rows * pitch)
+            mapping = Mapping(self._open(name, size - resident), size, resident, pitch)
+            self._mappings[id(whole := mapping.as_bytes())] = mapping
             self._charge(whole, resident if own is None else 0)
-        return whole.view(dtype).reshape(shape)
+        used = whole if rows is None else whole.reshape(shape[0], pitch)[:, :row]
+        return used.view(dtype).reshape(shape)
 
     def banded(
         self,
@@ -103,31 +126,33 @@ class Pager:
         dtype: DTypeLike,
         bands: Sequence[slice],
         own: int | None = None,
+        block_bytes: int = 0,
     ) -> Banded:
         """An array for use in `bands` of its second axis, and in groups along its first."""
         with self._lock:
-            open_file = partial(self._open, name, open_direct)
-            array = Banded(shape, dtype, bands, self._room(own), open_file, self._reads)
+            room, open_file = self._room(own), partial(self._open, name)
+            array = Banded(shape, dtype, bands, block_bytes, room, open_file, self._disk)
             self._charge(array, array.resident if own is None else 0)
         return array
 
+    def pipeline(
+        self, steps: Sequence[Sequence[np.ndarray]], slots: int, allocate: Allocate = in_huge_pages
+    ) -> RowPipeline:
+        """Begin a pass with so many buffers. Until it is closed, its arrays have no other use."""
+        return RowPipeline(self._disk, steps, self._mapping_of, self._unmapped, slots, allocate)
+
     @contextmanager
     def using(
-        self, views: Iterable[np.ndarray], upcoming: Iterable[np.ndarray] = (), beside: bool = False
+        self, views: Iterable[np.ndarray], upcoming: Iterable[np.ndarray] = ()
     ) -> Iterator[None]:
-        """Bracket work on `views`, while `upcoming` is read in the background. Thread-safe.
-
-        Work `beside` a `stream` leaves in memory what that has yet to come to.
-        """
+        """Bracket work on `views`, while `upcoming` is read in the background. Thread-safe."""
         if not self._mappings:
             yield
             return
-        with suppress(IndexError):
-            while self._abandoned:
-                self._release(self._abandoned.pop())
+        self._release_abandoned()
         used, ahead = self._spans(views), self._spans(upcoming)
         with self._lock:
-            later = [(m, m.wanted.intersection(pages)) for m, pages in used if beside]
+            self._lock.wait_for(lambda: not any(span.mapping.pipelines for span in used + ahead))
             self._claim(used)
             reading: set[Future[None]] = set()
             for mapping, pages in used:
@@ -135,8 +160,6 @@ class Pager:
                 for page in pages:
                     mapping.pins[page] += 1
                 mapping.wanted.difference_update(pages)
-            for mapping, wanted in later:
-                mapping.wanted |= wanted
             self._claim(ahead)
         try:
             for future in reading:
@@ -164,14 +187,29 @@ class Pager:
             with self.using(views_of(item), upcoming):
                 yield item
 
-    def forgive(self, views: Iterable[np.ndarray], on_damage: Callable[[], None] = fail) -> None:
+    def forgive(self, views: Iterable[np.ndarray], on_damage: Callable[[], None]) -> None:
         """Call `on_damage`, instead of failing, before damage to these views' arrays is used."""
         for mapping, _ in self._spans(views):
-            mapping.on_damage = on_damage
+            mapping.file.on_damage = on_damage
 
     def is_offloaded(self, view: np.ndarray) -> bool:
         """Whether any of it lies on the disk."""
         return bool(self._spans([view]))
+
+    def rows_in_memory(self, array: np.ndarray) -> int:
+        """How many of a whole array's rows stay there. They are its first."""
+        mapping = self._mapping_of(array)
+        return -mapping.bounds(array)[0] // mapping.pitch if mapping else len(array)
+
+    def uncharge(self, array: np.ndarray) -> None:
+        """Give its share of the budget to later arrays. The caller will `discard` it in time."""
+        self._charges[id(array.base)] = 0
+
+    def discard(self, view: np.ndarray) -> None:
+        """Free the memory under a view that will not be used again."""
+        low, high = byte_bounds(view)
+        low, high = low + -low % mmap.PAGESIZE, high - high % mmap.PAGESIZE
+        advise(low, max(high - low, 0), mmap.MADV_DONTNEED)
 
     def close(self) -> None:
         self._reads.shutdown()
@@ -183,13 +221,39 @@ class Pager:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _open(self, name: str, opener: Callable[[Path, int], int], size: int) -> int:
+    @contextmanager
+    def _unmapped(self, mappings: set[Mapping]) -> Iterator[None]:
+        """Within this, none of their pages is in memory."""
+        self._release_abandoned()
+        with self._lock:
+            mapped = [mapping for mapping in mappings if not mapping.pipelines]
+            for mapping in mappings:
+                mapping.pipelines += 1
+        try:
+            for mapping in mapped:
+                with self._lock:
+                    while any(mapping.pins):
+                        self._lock.wait()
+                wait(set(mapping.moves.values()))
+                mapping.wanted.clear()
+                left = _ranges(mapping.pages_in(0, mapping.size))
+                wait([self._start(self._writes, mapping, mapping.evict, *each) for each in left])
+                mapping.moves.clear()
+            self._check()
+            yield
+        finally:
+            with self._lock:
+                for mapping in mappings:
+                    mapping.pipelines -= 1
+                self._lock.notify_all()
+
+    def _open(self, name: str, size: int) -> CheckedFile:
         """A nameless file with its space reserved, so that the disk can't fill up under it."""
         path = self._folder / f"{name}-{os.urandom(8).hex()}"
         file = None
         try:
             self._folder.mkdir(parents=True, exist_ok=True)
-            file = opener(path, os.O_RDWR | os.O_CREAT)
+            file = open_direct(path, os.O_RDWR | os.O_CREAT)
             path.unlink()
             reserve(file, max(size, PAGE), fill=True)
         except OSError as error:
@@ -198,7 +262,7 @@ class Pager:
             raise DiskFailed(
                 f"{self._folder} can't take {size >> 20} MiB for {name}: {error.strerror}"
             ) from None
-        return file
+        return CheckedFile(file)
 
     def _room(self, own: int | None) -> int:
         budget = (1 << 62) if self.budget is None else self.budget
@@ -213,11 +277,14 @@ class Pager:
         self._mappings.pop(key, None)
         del self._charges[key]
 
+    def _mapping_of(self, view: np.ndarray) -> Mapping | None:
+        return self._mappings.get(id(view.base)) if view.size else None
+
     def _spans(self, views: Iterable[np.ndarray]) -> list[_Span]:
         spans = []
         for view in views:
-            if view.size and (mapping := self._mappings.get(id(view.base))):
-                low, high = (max(at - mapping.address, 0) for at in byte_bounds(view))
+            if mapping := self._mapping_of(view):
+                low, high = (max(at, 0) for at in mapping.bounds(view))
                 if high:
                     spans.append(_Span(mapping, range(low // HUGE_PAGE, -(-high // HUGE_PAGE))))
         return spans
@@ -257,6 +324,11 @@ class Pager:
         if error := self._failure:
             raise DiskFailed(f"the disk of {self._folder} failed: {error.strerror}")
 
+    def _release_abandoned(self) -> None:
+        with suppress(IndexError):
+            while self._abandoned:
+                self._release(self._abandoned.pop())
+
     def _release(self, used: list[_Span]) -> None:
         """Start writing these out, and wait for the writes that this thread started last."""
         writing = []
@@ -269,6 +341,7 @@ class Pager:
                     writing += [self._start(self._writes, mapping, mapping.evict, *r) for r in idle]
             earlier = self._writing.get(threading.get_ident(), [])
             self._writing[threading.get_ident()] = writing
+            self._lock.notify_all()
         for future in earlier:
             future.result()
         self._check()

@@ -1,0 +1,109 @@
+"""One FISTA step's way through consecutive bands of rows."""
+
+from collections.abc import Callable, Iterator
+from concurrent.futures import Executor
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from nearhit.backends.cpu.tv import Front, Prox
+from nearhit.backends.host.state import State
+from nearhit.cache.local.codes import narrow_values
+from nearhit.lamino.operators.ztransform import ZTransform
+from nearhit.lamino.scratch import scratch
+
+
+class Gradient(NamedTuple):
+    """Where a step's gradient comes from. See `RealDft.descend`."""
+
+    bands: Callable[[list[int]], Iterator[Any]]
+    """For each of these bands in turn, its rows of the planes."""
+    data_term: np.ndarray | None
+    total: np.ndarray | None = None
+    """The array that keeps the gradient, if the planes are only changes to it."""
+    adder: Callable[[np.ndarray, int], object] | None = None
+    """Gives the port that adds them to some rows of the `total`, which start at this one."""
+    kept_bytes: int | None = None
+    """The planes' size, if `bands` can give the same again in a later pass."""
+
+
+class Band(NamedTuple):
+    """Some rows of a solve's arrays, in memory."""
+
+    number: int
+    rows: slice
+    state: State
+    total: np.ndarray | None
+    data_term: np.ndarray | None
+
+
+class Recipe(NamedTuple):
+    """All that one step does to a band, apart from the rows beside that. See `Prox`."""
+
+    gradient: Gradient
+    size: float
+    weight: float
+    momentum: float
+    nonnegative: bool
+    dither: float
+
+
+class Sweep:
+    """Takes the gradient step on the bands in this `order`, and TV on them from first to last."""
+
+    def __init__(
+        self, recipe: Recipe, order: list[int], z: ZTransform, pool: Executor | None
+    ) -> None:
+        self.recipe, self._z, self._pool = recipe, z, pool
+        self._planes, self._to_descend = recipe.gradient.bands(order), set(order)
+        self.front: Front | None = None
+        """Before the band whose TV step is next."""
+        self.known: dict[int, np.ndarray] = {}
+        """Rows of TV's trial volume that come from elsewhere."""
+
+    def descent(self, band: Band) -> Callable[[slice], None]:
+        """The next band's gradient step, to be called for each range of its rows."""
+        planes, adder = next(self._planes), self.recipe.gradient.adder
+        self._to_descend.remove(band.number)
+        total = adder(band.total, band.rows.start) if adder and band.total is not None else None
+        data = None if self.recipe.gradient.data_term is None else band.data_term
+        lines, size = band.state.lines(slice(None)), self.recipe.size
+        return lambda only: self._z.descend(planes, data, lines, size, total, self._pool, only)
+
+    def descend(self, band: Band) -> Band:
+        """The next band's whole gradient step, unless it has taken that."""
+        if band.number in self._to_descend:
+            self.descent(band)(slice(None))
+        return band
+
+    def descended(self, bands: Iterator[Band]) -> Iterator[tuple[Band, Band | None]]:
+        """Each band with the next, once both have taken their gradient step."""
+        band = self.descend(next(bands))
+        for later in map(self.descend, bands):
+            yield band, later
+            band = later
+        next(self._planes, None)  # lets it finish
+        yield band, None
+
+    def prox(self, band: Band) -> Prox:
+        _, size, weight, momentum, nonnegative, dither = self.recipe
+        slope = None
+        if band.state.narrow and band.total is not None:
+            slope = (*narrow_values(band.total), size)
+        return Prox(band.state, weight, momentum, nonnegative, slope, self._pool, dither)
+
+    def step(self, band: Band, later: Band | None, reader: object = None) -> tuple[float, float]:
+        """TV and momentum, as `Prox.step`. The `later` band must have taken its gradient step."""
+        rows, first, spare = band.rows, self.front, band.number % 2
+        known = {row - rows.start: trial for row, trial in self.known.items()}
+        self.front = None
+        if later:
+            trial, dual = (float_row(band.state, f"{name}{spare}") for name in ("trial", "dual"))
+            known[rows.stop - rows.start] = self.prox(later).trial(0, band.state, trial)
+            self.front = Front(trial, dual)
+        return self.prox(band).step(slice(0, band.state.shape[0]), first, known, self.front, reader)
+
+
+def float_row(state: State, name: str) -> np.ndarray:
+    """This thread's scratch for one row `[1, z, x]`."""
+    return scratch(f"tv {name}", (1, *state.shape[1:]))

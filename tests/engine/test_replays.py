@@ -1,0 +1,79 @@
+"""Steps whose writes are postponed, and which later passes replay."""
+
+from dataclasses import replace
+from functools import cache
+
+import numpy as np
+import pytest
+
+from benchmarks.reuse.trials import Case, Trial
+from nearhit.backends.cpu.fista import Fista
+from nearhit.engine import reuse
+from nearhit.state.offload.rows import RowPipeline
+from tests.engine import team
+from tests.recon.hooks import spent
+
+ITERATIONS = 17
+
+
+@cache
+def trial():
+    return Trial(Case("chip", 40, iterations=ITERATIONS))
+
+
+def solve(monkeypatch, nodes, narrow, way="offloaded", saves=(), **budget):
+    """The volume, and what each node would have saved after each iteration in `saves`."""
+    saved = {}
+
+    def each(engine, iteration):
+        if iteration in saves:
+            arrays = engine.backend.arrays().values()
+            saved[engine.team.rank, iteration] = b"".join(array.tobytes() for array in arrays)
+
+    def changed(*arguments):
+        found = spent(*arguments)
+        return replace(found, wide=found.wide and replace(found.wide, **budget), **budget)
+
+    monkeypatch.setattr(team, "spent", changed)
+    monkeypatch.setattr(reuse, "MOST_LATE", 0)  # or the bits would depend on timing
+    monkeypatch.setattr("nearhit.backends.cpu.fista._MOST_KEPT", 100)
+    return team.on_team(trial(), way, nodes, each, narrow).volumes, saved
+
+
+@pytest.mark.parametrize(
+    ("nodes", "narrow", "way", "rows_kept"),
+    [
+        (1, True, "offloaded", 0),
+        (3, True, "offloaded", 4),
+        (3, False, "offloaded", 0),
+        (2, True, "offloaded and streamed", 5),
+    ],
+)
+def test_replays_change_no_bit_of_a_volume_or_a_save(nodes, narrow, way, rows_kept, monkeypatch):
+    behind, catch_up = [], Fista.catch_up
+    monkeypatch.setattr(
+        Fista, "catch_up", lambda f: (behind.append(len(f._postponed)), catch_up(f))
+    )
+    memory = {"arrays": 1 << 30, "rows_kept": rows_kept}
+    arguments = monkeypatch, nodes, narrow, way, (6, 7, 9)
+    expected, saves = solve(*arguments, postponed=0, **memory)
+    assert set(behind) == {0}
+    volumes, replayed_saves = solve(*arguments, postponed=2, **memory)
+    assert {1, 2} <= set(behind)
+    np.testing.assert_array_equal(volumes, expected)
+    assert replayed_saves == saves and len(saves) == 3 * nodes
+
+
+def test_they_save_most_writes_of_the_state(monkeypatch):
+    def writes(postponed):
+        written.clear()
+        solve(monkeypatch, 1, True, postponed=postponed)
+        return sum(written)
+
+    def noting(pipeline, step, changed):
+        written.append(changed[0])
+        give(pipeline, step, changed)
+
+    written, give = [], RowPipeline.give
+    monkeypatch.setattr(RowPipeline, "give", noting)
+    assert writes(2) < 0.45 * writes(0)
