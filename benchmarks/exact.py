@@ -5,7 +5,7 @@ from concurrent.futures import Executor
 
 import numpy as np
 
-from nearhit.backends.cpu.alone import engine_alone
+from nearhit.backends.alone import engine_alone
 from nearhit.engine.problem import Problem
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.operators.whole import Operator

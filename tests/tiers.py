@@ -16,7 +16,7 @@ PATTERNS = {
     """,
     "slow": """
         faults/test_faults faults/test_planted_bugs promises/test_* examples/test_*
-        cluster/test_nfs cluster/test_partitions cluster/test_roll_call
+        cuda/test_jobs cluster/test_nfs cluster/test_partitions cluster/test_roll_call
         lamino/test_examine lamino/test_given_slab lamino/test_second_look
         recon/test_released_* recon/test_migration recon/test_stop_signal recon/test_memory
         recon/test_planned_room recon/test_interruptions recon/test_lost_records recon/test_queue

@@ -15,7 +15,7 @@ from benchmarks.reuse.one_node import one_node
 from benchmarks.reuse.samples import Case, simulator_of
 from benchmarks.reuse.staged import Compute, PlaneStage, use_stages
 from benchmarks.truth import Case as PreparedScan
-from nearhit.backends.cpu.alone import engine_alone
+from nearhit.backends.alone import engine_alone
 from nearhit.cache.policy.gates import DEFAULT_TOLERANCE
 from nearhit.cache.split.group import Alone
 from nearhit.engine.problem import Problem

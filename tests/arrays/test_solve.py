@@ -182,7 +182,7 @@ def test_the_smallest_and_emptiest_scans(views, tilt, detector, level):
 @pytest.mark.parametrize(
     ("wrong", "words"),
     [
-        ({"device": "cuda"}, "device must be \"cpu\", not 'cuda'"),
+        ({"device": "tpu"}, 'device must be "cpu" or "cuda", not \'tpu\''),
         ({"geometry": None}, "geometry must be a nearhit.Geometry"),
         ({"frames": np.zeros((3, 4))}, r"frames must have the shape .*\[angle, row, col\]"),
         ({"frames": np.zeros((3, 4, 5), complex)}, "frames must hold real numbers"),

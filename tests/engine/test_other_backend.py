@@ -27,6 +27,7 @@ def nothing(*_, **__):
 
 
 class PlainBackend:
+    steps_on_host = True
     offers_narrow = False
     allocate = prepare = release = nothing
 

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 import nearhit
-from nearhit.backends.cpu.alone import engine_alone
+from nearhit.backends.alone import engine_alone
 from nearhit.engine.problem import Problem
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.operators import spectra

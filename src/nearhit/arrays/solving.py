@@ -18,7 +18,7 @@ from nearhit.arrays.instrument import (
     shifts_left,
 )
 from nearhit.arrays.problem import make_problem
-from nearhit.backends.cpu.alone import engine_alone
+from nearhit.backends.alone import engine_alone
 from nearhit.backends.host.backend import HostBackend
 from nearhit.backends.host.data_term import DataTerm
 from nearhit.backends.host.refill import Distrust
@@ -70,9 +70,10 @@ def solve(
     `shifts` is an array `[view, (columns, rows)]` in place of `--shifts-file`.
     Neither the frames nor the geometry are screened. The solve uses all of this process's cores.
     What does not fit in `memory`, by default all that is free, is kept in files in `work_dir`.
+    With `device="cuda"` it also uses the first GPU. That has not yet run on one, but only emulated.
     """
-    if device != "cpu":
-        raise BadArgument(f'device must be "cpu", not {device!r}: nearhit has no other backend')
+    if device not in ("cpu", "cuda"):
+        raise BadArgument(f'device must be "cpu" or "cuda", not {device!r}')
     if ray_weights not in ("none", "counts"):
         raise BadArgument(f'ray_weights must be "none" or "counts", not {ray_weights!r}')
     check_geometry(geometry)
@@ -93,7 +94,7 @@ def solve(
     with (
         one_blas_thread(),
         closing(_new_store(problem, instrument, cores, memory, work_dir)) as store,
-        engine_alone(problem, survey, cores, store) as (engine, backend),
+        engine_alone(problem, survey, cores, store, device) as (engine, backend),
     ):
         data_term = DataTerm(backend, distrusted=starved if weighs else None)
         data_term.transform(views)

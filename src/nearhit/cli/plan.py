@@ -54,6 +54,7 @@ def plan(
     ray_weights: Annotated[Literal["none", "counts"], Option(help="As for recon.")] = "none",
     no_cache: Annotated[bool, Option("--no-cache", help="The exact solve.")] = False,
     copies: Annotated[int, Option(min=2, max=_MOST, help="Disks that hold a save.")] = 2,
+    device: Annotated[Literal["cpu", "cuda"], Option(help="As for recon.")] = "cpu",
     as_json: Annotated[bool, Option("--json", help="Print JSON, in bytes.")] = False,
 ) -> None:
     """Say how much memory and disk each node needs. `recon` makes the same check."""
@@ -68,16 +69,17 @@ def plan(
     from nearhit.lamino.geometry import Geometry, is_off_centre_arc, make_geometry
     from nearhit.lamino.solver.survey import Survey, choose_grid, wide_grid
     from nearhit.recon.job.memory import Instrument, MemoryNeeds, size_text
-    from nearhit.recon.queue.capacity import check_copies, corner_share, saves_disk
+    from nearhit.recon.queue.capacity import check_copies, corner_share, saves_disk, with_disks
     from nearhit.scans.prepare.preparer import chain_for
 
     check_roll(roll := rotation_axis_roll or 0.0)
     may_span_machines = nodes is not None
     if nodes is None:
-        nodes = default_nodes(copies)
+        nodes = default_nodes(copies) if device == "cpu" else 1
         cores = cores or max(share_cores(machine_cores(), nodes))
     cores = cores or 8
-    check_copies(copies, nodes)
+    disks = nodes if device == "cpu" else max(nodes, copies)  # as `recon` starts them
+    check_copies(copies, disks)
     cut = Survey(wide_grid(width, lamino_angle), 0, 0, ("left", "right"))
     chain, factor = chain_for(source or ScanSource("")), source.bin_factor if source else 1
     instrument = Instrument(chain, align or bool(chain.moves), align, ray_weights == "counts")
@@ -98,6 +100,7 @@ def plan(
         needs = MemoryNeeds.of(
             geometry, nodes, cores, *job, None, filled, factor, decoding, instrument
         )
+        needs = with_disks(needs, disks)
         return geometry, needs.with_encryption() if may_span_machines else needs
 
     geometry, needs = plan_for(width / 2 if axis is None else axis)
@@ -115,6 +118,14 @@ def plan(
         ("saves_disk", saves_disk(needs, copies), "disk for saves"),
         ("scratch_disk", needs.scratch_disk(budget), "disk for offloaded state"),
     ]
+    if device == "cuda":
+        from nearhit.backends.cuda.placement import full_room, least_room
+        from nearhit.lamino.operators.planes import Planes
+
+        operator, owned = Planes(geometry), -(-geometry.planes // nodes)
+        room = full_room(operator, needs.rows, owned, tv_weights, not no_cache)
+        rows.append(("gpu_memory", room, "GPU memory for full speed"))
+        rows.append(("least_gpu_memory", least_room(operator, tv_weights), "least GPU memory"))
     output = tv_weights * 4 * side**2 * geometry.nz
     if as_json:
         facts: dict[str, object] = {"grid": [geometry.nz, geometry.n, geometry.n], "output": output}

@@ -27,6 +27,10 @@ _SLICES = (
     "The sample's thickness after binning, centred. A tilted sample that is wider than the "
     "detector needs it. all: every slice that is seen, without such a sample's absolute density."
 )
+_DEVICE = (
+    "cuda: each node solves on an NVIDIA GPU, and a private cluster has one unless --nodes asks "
+    "for more. It has not yet run on a GPU, but only in emulation."
+)
 _TYPES = (
     "full: the iterative volume. fbp: a direct, filtered backprojection. "
     "try: a slice for each rotation axis. try_lamino: for each tilt. try_roll: for each roll."
@@ -99,6 +103,7 @@ def recon(
     tolerance: Annotated[
         float | None, _option(_SOLVER, "Reuse a result only if its input is this close.")
     ] = None,
+    device: Annotated[Literal["cpu", "cuda"], _option(_NODES, _DEVICE)] = "cpu",
     nodes: Annotated[
         int | None,
         _option(_NODES, "Nodes to solve on.", show_default="sized to the machine, or all"),

@@ -167,6 +167,8 @@ class Engine:
 
     def _begin(self, done: int, iterations: int, solves: int | None = None) -> None:
         """Get the first `solves` ready for the step after `done` of these `iterations`."""
+        if not self.backend.steps_on_host:
+            self._widen()
         self._prepare()
         self.make_solves()
         self._stepping, self._at = self.solves[:solves], (done, iterations)

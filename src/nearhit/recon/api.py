@@ -118,6 +118,8 @@ def run(
             source, options, options.out, options.work_dir, together=together, stop=stop
         ) as group,
     ):
+        if options.device == "cuda" and together and group.place:
+            options = _for_own_gpus(options, group.place.size)
         if options.restart and together and group.place and not group.place.rank:
             make_room(work_folder(options), source, options, stop)
         while group.place:
@@ -136,6 +138,16 @@ def run(
             options = msgspec.structs.replace(options, restart=False)
             group.regroup()
     return None
+
+
+def _for_own_gpus(options: Options, ranks: int) -> Options:
+    """One solves unless more are asked for, since a job that fits one is fastest on one."""
+    if ranks > 1 or place_in_launch():
+        return options
+    from nearhit.backends.cuda.card import count_cards
+
+    count_cards()
+    return msgspec.structs.replace(options, nodes=options.nodes or 1)
 
 
 def _check_paths(source: ScanSource, options: Options) -> None:

@@ -1,6 +1,7 @@
 """What every backend offers to the set-up, the saves, the previews and the output."""
 
 import os
+from collections.abc import Callable
 from functools import partial
 from typing import Protocol
 
@@ -11,12 +12,15 @@ from nearhit.backends.host.hardware import Hardware
 from nearhit.backends.host.node_planes import NodePlanes
 from nearhit.backends.host.node_rows import NodeRows
 from nearhit.backends.host.state import State, Volume
+from nearhit.cache.local.codes import Codes
 from nearhit.engine.backend import Backend
 from nearhit.engine.partition import Partition
 from nearhit.engine.phases import PhaseTimer
+from nearhit.engine.problem import Problem
 from nearhit.engine.store import BandStore
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.operators.planes import Planes
+from nearhit.lamino.operators.spectra import to_spectra
 from nearhit.parallel import PhasedPool, bind_thread, parallel_map
 from nearhit.spans import length
 from nearhit.team.base import Team
@@ -80,6 +84,15 @@ class HostBackend(Backend):
         """The results. A filtered backprojection has no solve, and is held as the data term."""
         return [state.volume for state in self.states] or [Volume(self.data_term)]
 
+    @property
+    def notice(self) -> str:
+        """What the user should know about how it has solved, if anything."""
+        return ""
+
+    def suited(self, problem: Problem) -> Problem:
+        """Collective. The same problem, but exact if the cache would slow this backend down."""
+        return problem
+
     def arrays(self) -> dict[str, np.ndarray]:
         """The states by name, as a save reads them and a load writes them."""
         return {name: array for state in self.states for name, array in state.arrays.items()}
@@ -96,6 +109,14 @@ class HostBackend(Backend):
     def gridder(self, operator: Planes) -> Gridder:
         """What does that operator's work in the set-up."""
         return operator
+
+    def spectra_maker(self) -> Callable[[np.ndarray, np.ndarray], object]:
+        """What does `to_spectra`, given padded projections and their place. For any thread."""
+        return partial(to_spectra, self.geometry)
+
+    def projector(self, operator: Planes) -> Callable[[int, Codes], np.ndarray]:
+        """What does that operator's `project` on a plane's codes. For any thread."""
+        return lambda p, codes: operator.project(p, codes.reader())
 
     def make_kernels(self) -> None:
         """Collective. Unless they have been made."""

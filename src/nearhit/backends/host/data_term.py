@@ -80,7 +80,7 @@ class DataTerm:
         cuts = backend.store.windows(length(mine), each)
         cleaned = self._cleaned(views, clean, cuts).bands(read=True, write=False) if clean else None
         self._route = route = self._choose_route(cuts)
-        probe = Probe(g)
+        probe, to_spectra = Probe(g), backend.spectra_maker()
         samples = np.zeros((len(probe.views), 2, *probe.shape[1:]), np.float32)
 
         def transform(batch: slice, *parts: np.ndarray) -> None:
@@ -91,7 +91,7 @@ class DataTerm:
                 self.fitted_beam.restore(frames, g.angles[span])
             padded = margin.fill(g, coarse, frames, span) if coarse else spectra.pad(g, frames)
             with route.filling(batch, parts[-1]) as out:
-                spectra.to_spectra(g, fbp.filter(padded, span) if fbp else padded, out)
+                to_spectra(fbp.filter(padded, span) if fbp else padded, out)
             for number, view in enumerate(probe.views):
                 if 0 <= (index := view - span.start) < len(frames):
                     samples[number] = probe.sample(frames[index], out[:, index])

@@ -21,7 +21,7 @@ def project_columns(backend: HostBackend, probe: Probe, volume: Volume) -> np.nd
     """Collective. The `[plane, view, column]` of the volume's spectra that the probe looks at,
     as its `with_slopes` gives them."""
     g = backend.geometry
-    operator, width = Planes(probe.geometry), piece_width(g.n)
+    projector, width = backend.projector(Planes(probe.geometry)), piece_width(g.n)
     views, _, count = probe.shape
     columns = np.zeros((g.planes, views, 2 * count), np.complex64)
 
@@ -30,8 +30,7 @@ def project_columns(backend: HostBackend, probe: Probe, volume: Volume) -> np.nd
         backend.local.z.forward(Volume(*rows).floats(slice(None)), chosen, port)
 
     def project(bits: int, plane: int, codes: np.ndarray, _: np.ndarray) -> None:
-        port = Codes(codes[None], width, bits).reader()
-        columns[plane] = probe.with_slopes(operator.project(plane, port))
+        columns[plane] = probe.with_slopes(projector(plane, Codes(codes[None], width, bits)))
 
     backend.use_threads(backend.store.budget.threads.misfit)
     parts = np.split(np.arange(g.planes), [1 + g.planes // _STRONG])

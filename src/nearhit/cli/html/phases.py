@@ -19,6 +19,7 @@ PHASES = {
     "planes": "Transforming those planes, and exchanging them between nodes",
     "descend": "Turning the planes back, and stepping towards the data",
     "tv": "Smoothing by total variation",
+    "gpu": "Iterating on the GPU",
     "halo": "Waiting for the neighbouring nodes' edge rows",
     "agree": "Waiting for the slowest node after each iteration",
     "widen": "Giving the state more bits, for a faint sample",

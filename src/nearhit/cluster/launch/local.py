@@ -146,13 +146,15 @@ def starting(
     *,
     cache_nodes: int = 0,
     programs: Programs | None = None,
+    solving: int | None = None,
 ) -> Iterator[Callable[[], Cluster]]:
     """A cluster that ends with the block or with this process, however that ends.
 
     It enters at once, with a function that waits until the nodes are ready. Ctrl-C and SIGTERM do
     not stop the nodes, so the caller can save first. Data folders stay.
+    If only so many nodes are `solving` at a time, each gets that share of the cores.
     """
-    wanted = _local_nodes(folder, nodes, cache_nodes, memory, cache_memory, programs)
+    wanted = _local_nodes(folder, nodes, cache_nodes, memory, cache_memory, programs, solving)
 
     def ready() -> Cluster:
         launcher.wait_until_ready()
@@ -318,11 +320,12 @@ def _local_nodes(
     memory: int | None,
     cache_memory: int | None,
     programs: Programs | None,
+    solving: int | None = None,
 ) -> list[NodeOptions]:
     _check_count(nodes, cache_nodes)
     cache_memory = resources.choose_cache_memory(cache_memory, memory, nodes + cache_nodes)
-    shares = resources.share_cores(resources.machine_cores(), nodes)
-    kinds = [(f"node{index}", cores, False) for index, cores in enumerate(shares)]
+    shares = resources.share_cores(resources.machine_cores(), solving or nodes)
+    kinds = [(f"node{index}", shares[index % len(shares)], False) for index in range(nodes)]
     kinds += [(f"cache{index}", 1, True) for index in range(cache_nodes)]
     data = Path(folder).expanduser().resolve() / "nodes"
     return [

@@ -19,6 +19,7 @@ from nearhit.recon.job.options import Options
 from nearhit.recon.job.records import JobRecords
 from nearhit.state.disks.store import PackStore, runs_in
 from nearhit.state.ledger import job_of, list_jobs, may_delete
+from nearhit.state.records import LEAST_COPIES
 
 
 def work_folder(options: Options) -> Path:
@@ -74,7 +75,9 @@ def cluster_for(
         with joining(deputise=_stop_jobs, conclude=_check_finished):
             yield None
         return
-    nodes = options.nodes or default_nodes(options.copies)
+    nodes = solving = options.nodes or default_nodes(options.copies)
+    if options.device == "cuda":  # the others only hold saves, and stand by
+        nodes = max(solving, options.copies or LEAST_COPIES)
     started = succeeded = False
     is_new = not holds_cluster(folder)
     try:
@@ -82,7 +85,7 @@ def cluster_for(
             if place.size > 1:
                 cluster, _ = stack.enter_context(joining())
             else:
-                ready = stack.enter_context(local.starting(folder, nodes, *limits))
+                ready = stack.enter_context(local.starting(folder, nodes, *limits, solving=solving))
             started = True
             try:
                 yield (lambda: cluster) if place.size > 1 else ready

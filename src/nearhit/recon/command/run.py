@@ -65,7 +65,7 @@ class Run:
         """Within the block the nodes can reach `relay`, once the job is submitted."""
         cluster, options = self._cluster, self._options
         with Server(reaching.facing(self.nodes()), cluster.secret, relay.answer) as server:
-            settings = Settings(options.save_every, options.nodes, options.copies)
+            settings = Settings(options.save_every, options.nodes, options.copies, options.device)
             orders = Orders(settings, (server.address,))
             yield Watch(cluster, self.job, self._ticket(), orders, relay, watcher)
 

@@ -51,6 +51,16 @@ class Alias(msgspec.Struct, frozen=True):
     """As it is stored, but without the angles: every disk gets a copy at every save."""
 
 
+class DeviceError(msgspec.Struct, frozen=True):
+    """The latest error of a GPU."""
+
+    epoch: int
+    saved: int | None
+    count: int
+    """Of the epochs that such errors have ended since that iteration was saved."""
+    text: str
+
+
 class Findings:
     """The findings of one run of a job. `--restart` begins a new run, which has none."""
 
@@ -64,6 +74,7 @@ class Findings:
         """For the user, if the nodes have fitted a changing beam."""
         self.content = _Finding(registry, finding_key(run, "content"), bytes)
         """Of a large scan, the digest of the projections that the nodes read."""
+        self.device_error = _Finding(registry, finding_key(run, "device"), DeviceError)
         self.alias = _Finding(registry, finding_key(run, ALIAS), Alias)
 
 

@@ -81,13 +81,14 @@ _MODES = (
     _Mode(
         _type_is("try", "try_lamino", "try_roll"),
         "a trial has no solver",
-        idle=("detector_blur", "ray_weights"),
+        idle=("detector_blur", "ray_weights", "device"),
     ),
 )
 _NEUTRAL = {
     "align": (False,),
     "detector_blur": (0,),
     "ray_weights": ("none",),
+    "device": ("cpu",),
     "flip": ("none",),
     "dark_path": ("none",),
     "bright_ratio": (1,),

@@ -59,6 +59,7 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     save_format: Literal["h5", "tiff", "zarr"] | None = None
     out_on_nodes: bool = False
     overwrite: bool = False
+    device: Literal["cpu", "cuda"] = "cpu"
     nodes: int | None = None
     cluster: str | None = None
     memory: int | None = None

@@ -49,6 +49,7 @@ class Settings(msgspec.Struct, frozen=True):
     save_every: int | None = None
     nodes: int | None = None
     copies: int | None = None
+    device: str = "cpu"
 
 
 class Orders(msgspec.Struct):

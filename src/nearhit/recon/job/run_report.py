@@ -42,6 +42,8 @@ class RunReport(Tally):
     save_seconds: list[float] = []
     """From start to commit, for the saves of the last epoch."""
     nodes: int = 0
+    device: str = "cpu"
+    """On which the last epoch solved."""
     cache: bool = True
     parameters: dict[str, object] = {}
     phases: dict[str, float] = {}

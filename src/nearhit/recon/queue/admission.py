@@ -104,10 +104,10 @@ class Queue:
             if not (own := next((t for t in tickets if t.job == job and t.reservation), None)):
                 return tickets
             others = [holding.reservation for holding in _holdings(tickets, job)]
-            left, _ = capacity.memory_left(team, capacity.solving_nodes(self._cluster), others)
-            new = capacity.reserve(
-                spec, capacity.needs_of(spec, team), team, min(left, limit), own.copies
-            )
+            nodes = capacity.solving_nodes(self._cluster)
+            left, _ = capacity.memory_left(team, nodes, others)
+            needs = capacity.with_disks(capacity.needs_of(spec, team), len(nodes))
+            new = capacity.reserve(spec, needs, team, min(left, limit), own.copies)
             return [replace(t, reservation=new) if t.job == job else t for t in tickets]
 
         for ticket in self._change(update):
@@ -135,7 +135,7 @@ class Queue:
         if record := ledger.read():
             spec = as_solved(self._cluster.registry, spec, record)
         team = capacity.team_for(spec, nodes, ticket.nodes)
-        needs = capacity.needs_of(spec, team)
+        needs = capacity.with_disks(capacity.needs_of(spec, team), len(nodes))
         left, node = capacity.memory_left(team, nodes, [other.reservation for other in others])
         if others and left < needs.memory:
             wanted = min(needs.memory, capacity.memory_left(team, nodes)[0])
@@ -168,6 +168,8 @@ def agree_on_budget(
     limit = int(mesh.allreduce(np.array([mine], np.int64))[0])
     _, tightest = capacity.memory_left(team, team)
     needs = capacity.needs_of(spec, team)
+    if mesh.size == 1:
+        needs = capacity.with_disks(needs, len(capacity.solving_nodes(cluster)))
     return capacity.budget_within(needs, limit, tightest)
 
 

@@ -5,6 +5,7 @@ import os
 import shutil
 from collections import Counter
 from collections.abc import Sequence
+from dataclasses import replace
 from typing import NamedTuple
 
 import msgspec
@@ -79,6 +80,12 @@ def solving_nodes(cluster: Cluster) -> list[Member]:
 
 def needs_of(spec: JobSpec, team: list[Member], any_roll: bool = False) -> MemoryNeeds:
     return _on(team, _needs(spec, len(team), max(node.cores for node in team), any_roll))
+
+
+def with_disks(needs: MemoryNeeds, disks: int) -> MemoryNeeds:
+    """A team of one saves too, if another node lends its disk. One GPU usually solves so."""
+    saves = needs.saves or (disks > 1 and needs.solver > 0)
+    return replace(needs, saves=saves, wide=needs.wide and with_disks(needs.wide, disks))
 
 
 def _on(nodes: list[Member], needs: MemoryNeeds) -> MemoryNeeds:
@@ -242,7 +249,7 @@ def check_nodes(
     nodes = solving_nodes(cluster)
     names = {node.name for node in team}
     team = team_for(spec, [*team, *(node for node in nodes if node.name not in names)], len(team))
-    needs = needs_of(spec, team)
+    needs = with_disks(needs_of(spec, team), len(nodes))
     limit, tightest = memory_left(team, nodes)
     try:
         budget_within(needs, limit, tightest)

@@ -14,7 +14,8 @@ import msgspec
 import numpy as np
 import xxhash
 
-from nearhit.backends.cpu.backend import CpuBackend
+from nearhit.backends.choice import backend_for
+from nearhit.backends.errors import DeviceFailed, DeviceUnfit
 from nearhit.backends.host.backend import HostBackend
 from nearhit.backends.host.hardware import Hardware
 from nearhit.backends.host.state import NARROW
@@ -39,7 +40,7 @@ from nearhit.recon.queue.capacity import share_of, team_for
 from nearhit.recon.start import inherited
 from nearhit.recon.start.data_term import compute_data_term
 from nearhit.recon.start.fresh_memory import touch_snapshot, touch_state
-from nearhit.recon.worker import outside, unrecorded
+from nearhit.recon.worker import device_errors, outside, unrecorded
 from nearhit.recon.worker.cache_claim import claiming
 from nearhit.recon.worker.examination import Examination
 from nearhit.recon.worker.file_stalls import FileStalls
@@ -66,6 +67,7 @@ _SAMPLES = "samples"
 RECOVERABLE = (
     MeshBroken,
     Damaged,
+    DeviceFailed,
     Fenced,
     StateLost,
     RegistryUnavailable,
@@ -145,7 +147,7 @@ class Epoch:
             stack.push(self._end_on_failure)
             store.on_widening = partial(self._make_room, saver)
             narrow = self._saved_narrow(saver)
-            self._engine = Engine(problem, self._spec.survey, backend, mesh, narrow)
+            self._engine = Engine(backend.suited(problem), self._spec.survey, backend, mesh, narrow)
             self._previews.show(backend)
             stack.callback(self._previews.hide)
             self._saving = Saving(
@@ -183,7 +185,9 @@ class Epoch:
             sockets_only=bool(os.environ.get(SOCKETS_ONLY_VARIABLE)),
         )
         seed = xxhash.xxh3_64_intdigest(self._job.encode())
-        return CpuBackend(spec.problem.geometry, self._mesh, store, hardware, seed)
+        device = self._mesh.share(self._orders.settings.device, str)  # a command may be changing it
+        new_backend = backend_for(device, self._mesh, [member.host for member in members])
+        return new_backend(spec.problem.geometry, self._mesh, store, hardware, seed)
 
     def _make_room(self, saver: Saver, wide: Budget) -> None:
         if self._started:
@@ -203,8 +207,11 @@ class Epoch:
 
     def _fail(self, error: BaseException) -> None:
         node = self._node
+        if isinstance(error, DeviceFailed):
+            error = device_errors.note(self._findings, self._record, node.name, error)
         # If the team has had to take this node back, no other team can do the job.
-        leave_out = isinstance(error, DiskFailed) and node.life not in self._team.left_out
+        is_unfit = isinstance(error, DiskFailed | DeviceUnfit)
+        leave_out = is_unfit and node.life not in self._team.left_out
         if not (leave_out or isinstance(error, RECOVERABLE)):
             # Before the peers notice, so that they don't start another epoch.
             cause = str(error) if isinstance(error, NearhitError) else repr(error)

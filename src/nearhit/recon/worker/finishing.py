@@ -18,7 +18,7 @@ from nearhit.recon.job.records import JobRecords
 from nearhit.recon.job.relay import Files
 from nearhit.recon.job.run_report import RunReport
 from nearhit.recon.job.spec import JobSpec
-from nearhit.recon.worker import unrecorded
+from nearhit.recon.worker import device_errors, unrecorded
 from nearhit.recon.worker.misfit import Measured
 from nearhit.recon.worker.output import write_and_measure
 from nearhit.recon.worker.saving import Saving
@@ -127,6 +127,9 @@ class Finishing:
         beam = None
         with suppress(RegistryUnavailable):
             beam = self.findings.beam.get() if spec.known_beam else None
+        notices = [saving.notice, spec.density_notice, beam, notice, self.backend.notice]
+        if not self.backend.steps_on_host:
+            notices.append(device_errors.notice(self.findings, self.record))
         return RunReport(
             **msgspec.structs.asdict(tally),
             job=self.job,
@@ -139,6 +142,7 @@ class Finishing:
             recoveries=self.team.recoveries,
             save_seconds=saving.seconds,
             nodes=self.mesh.size,
+            device="cpu" if self.backend.steps_on_host else "cuda",
             cache=spec.problem.tolerance is not None,
             shifts=list(spec.shifts),
             misfit=measured[0].misfit,
@@ -147,5 +151,5 @@ class Finishing:
             phases=dict(self.backend.timer.seconds),
             peak_memory=max(peak for peak, _, _ in usage),
             bytes_sent=sum(sent for _, sent, _ in usage),
-            notices=[*filter(None, [saving.notice, spec.density_notice, beam, notice])],
+            notices=[*filter(None, notices)],
         )

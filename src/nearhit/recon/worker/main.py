@@ -16,6 +16,7 @@ from importlib import import_module
 import msgspec
 from msgspec.structs import replace
 
+from nearhit.backends.errors import DeviceFailed
 from nearhit.clock import awake
 from nearhit.cluster import jobs
 from nearhit.cluster.handle import Cluster
@@ -95,6 +96,8 @@ def serve(assignment: jobs.Assignment) -> None:
             mesh.end(f"node {node.name} left the epoch", node.name)
             lost_errors.mesh = None
             listener.serving = False
+        if DeviceFailed.first:
+            _start_afresh(DeviceFailed.first)
         _free_last_epoch()
     if not led:  # only in case the leader doesn't, so that the registry isn't rushed
         time.sleep(random.uniform(*_AFTER_THE_LEADER))

@@ -4,7 +4,8 @@ from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from pathlib import Path
 
-from nearhit.backends.cpu.backend import CpuBackend
+from nearhit.backends.choice import backend_for
+from nearhit.backends.host.backend import HostBackend
 from nearhit.backends.host.hardware import Hardware
 from nearhit.engine.budget import Budget
 from nearhit.engine.error_limits import starts_narrow
@@ -17,12 +18,16 @@ from nearhit.team.alone import Alone
 
 @contextmanager
 def engine_alone(
-    problem: Problem, survey: Survey, cores: int = 1, store: BandStore | None = None
-) -> Iterator[tuple[Engine, CpuBackend]]:
+    problem: Problem,
+    survey: Survey,
+    cores: int = 1,
+    store: BandStore | None = None,
+    device: str = "cpu",
+) -> Iterator[tuple[Engine, HostBackend]]:
     """An engine and its backend, whose data term is still zero. By default all is in memory."""
     if store is None:  # this one never opens a file or starts a thread
         narrow = starts_narrow(problem.tolerance, problem.tv_weights)
         store = BandStore(Budget.unlimited(cores, narrow), Path())
-    team = Alone()
-    with closing(CpuBackend(problem.geometry, team, store, Hardware([cores]))) as backend:
-        yield Engine(problem, survey, backend, team), backend
+    new_backend = backend_for(device, team := Alone(), [""])
+    with closing(new_backend(problem.geometry, team, store, Hardware([cores]))) as backend:
+        yield Engine(backend.suited(problem), survey, backend, team), backend

@@ -1,0 +1,1 @@
+"""The engine's passes on an NVIDIA GPU, which is called the card here."""

@@ -1,0 +1,122 @@
+"""The route of planes that cross the host, to their owners' cards and back.
+
+It is for several workers, and for one whose card can't hold the planes. With the cache they travel
+as rounded differences, as `cache/split/owed.py` describes. The cards do the rounding, so it saves
+time on the bus as well as on the network.
+"""
+
+import threading
+from collections.abc import Iterator
+from functools import partial
+from itertools import groupby
+
+import numpy as np
+
+from nearhit.backends.cuda.card import Array
+from nearhit.backends.cuda.codec import Codec
+from nearhit.backends.cuda.fista import CardNode
+from nearhit.backends.cuda.gridding import LANES
+from nearhit.backends.cuda.paged import Paged
+from nearhit.backends.cuda.passes import CardPlan, Entries
+from nearhit.backends.cuda.state import ahead_of
+from nearhit.backends.host.node_planes import NodePlanes
+from nearhit.cache.local.codes import code_bytes
+from nearhit.lamino.operators.planes import piece_width
+from nearhit.spans import length, shifted
+from nearhit.team.stacks import Stack
+
+
+class Exchanged:
+    """A `Route`. The host's stack of codes takes the planes through the team's exchange."""
+
+    def __init__(self, node: CardNode, planes: NodePlanes, entries: Entries | None) -> None:
+        self._node, self._stacks, self._entries = node, planes.stacks, entries
+        self.owners = planes.owners if node.local.team.size > 1 else None
+        self._card, self._geometry = node.card, node.local.geometry
+        self._codec = Codec(node.card, self._geometry)
+        self._lanes = threading.Semaphore(LANES)
+        self._answered: tuple[CardPlan, Stack] | None = None
+        if entries:
+            self._results, self._held = entries.of_rows("results"), entries.of_rows("held")
+            self._held_checks = entries.new_checks("a plane's last input")
+            self._owed, self._owed_checks = entries.of_owned("what an owner had to answer", None)
+
+    def compute(self, state: Paged, plan: CardPlan) -> None:
+        local, tail = self._node.local, (code_bytes(piece_width(self._geometry.n), plan.bits),)
+        stack = self._stacks.of_rows(len(plan.missed), tail, np.uint8, local.store.budget.stack)
+        with local.timed("forward"):
+            for band, block in self._blocks(stack, list(range(len(state.cuts))), write=True):
+                self._send_band(state, plan, band, block)
+            if self._entries:
+                self._held.flush()
+        with local.timed("planes"):
+            self._stacks.each_plane(stack, partial(self._work, plan), stack, plan.missed)
+        self._answered = plan, stack
+
+    def results(self, order: list[int]) -> Iterator[Array]:
+        answered, self._answered, entries = self._answered, None, self._entries
+        if not answered:
+            yield from map(self._results.take, order)
+            return
+        plan, stack = answered
+        sums = (entries.result_checks.array, entries.squares.array) if entries else (None, None)
+        for band, block in self._blocks(stack, order, write=False):
+            planes = self._results.take(band) if entries else self._new_band(band)
+            grid, which = self._layout(band, plan)
+            codes = self._card.array(block, np.uint8)
+            self._codec.take(grid, planes, *which, codes, plan.bits, plan.fresh, *sums)
+            if entries:
+                self._results.give(band, planes)
+            yield planes
+        if entries:
+            self._results.flush()
+
+    def _send_band(self, state: Paged, plan: CardPlan, band: int, block: np.ndarray) -> None:
+        planes, codes = self._new_band(band), self._card.empty(block.shape)
+        self._node.depth.forward(ahead_of(state, band), planes, plan.wanted)
+        held, checks = (self._held.take(band), self._held_checks) if self._entries else (None, None)
+        grid, which = self._layout(band, plan)
+        self._codec.send(grid, planes, *which, codes, plan.bits, held, plan.fresh, checks)
+        self._card.download(codes, block)
+        if self._entries:
+            self._held.give(band, held)
+
+    def _work(self, plan: CardPlan, p: int, source: np.ndarray, target: np.ndarray) -> None:
+        with self._lanes:
+            self._card.download(self._answer_to(plan, p, source), target)
+
+    def _answer_to(self, plan: CardPlan, p: int, source: np.ndarray) -> Array:
+        n, normal = self._geometry.n, self._node.normal
+        plane = self._codec.plane_of(codes := self._card.array(source, np.uint8), plan.bits)
+        grid, coded = self._codec.grid(n, 1), (self._codec.only_plane, codes, plan.bits)
+        normal.of_plane(plane, p)
+        if not self._entries:
+            self._codec.send(grid, plane, n, 1, *coded, None, True, None)
+            return codes
+        owed = self._owed.take(place := normal.batch_of(p), () if plan.fresh else None)
+        sums = self._owed_checks[p], self._entries.squares.array[p]
+        self._codec.answer(grid, plane, *coded, owed, float(plan.leads[p]), plan.fresh, *sums)
+        self._owed.give(place, owed)
+        return codes
+
+    def _blocks(
+        self, stack: Stack, order: list[int], write: bool
+    ) -> Iterator[tuple[int, np.ndarray]]:
+        """Each of these bands of the card, with its rows of the stack."""
+        cuts, host_cuts = self._node.cuts, self._node.local.cuts
+        ends = [cut.stop for cut in host_cuts]
+        within = np.searchsorted(ends, [cut.stop for cut in cuts]).tolist()
+        groups = {host: list(bands) for host, bands in groupby(order, within.__getitem__)}
+        blocks = stack.bands(read=not write, write=write, order=list(groups))
+        for (host, bands), block in zip(groups.items(), blocks, strict=True):
+            for band in bands:
+                yield band, block[:, shifted(cuts[band], -host_cuts[host].start)]
+
+    def _new_band(self, band: int) -> Array:
+        g = self._geometry
+        return self._card.empty((length(self._node.cuts[band]), g.planes, g.n), np.complex64)
+
+    def _layout(self, band: int, plan: CardPlan) -> tuple[tuple[int, int], tuple]:
+        """The grid for a band's codes, and the arguments that say where its planes are."""
+        rows = length(self._node.cuts[band])
+        return self._codec.grid(rows, len(plan.missed)), (rows, self._geometry.planes, plan.wanted)

@@ -1,0 +1,141 @@
+/* Keeping the results of the `wanted` ones of `count` planes, and rounding them for a journey.
+ *
+ * Each plane has two sums in `checks`: the checksums of what was read of its entry, and of what was
+ * written. It has two in `squares`: the squared norms of its answer and of its result. If `fresh`,
+ * entries count as zeros.
+ */
+
+/* `planes` are new results, and `exact` the last ones. Each result then leads by a share of its change. */
+KERNEL(256, 4) keep_results(cf *__restrict__ planes, const int *wanted, cf *__restrict__ exact, int first,
+                            const float *leads, int fresh, unsigned *checks, unsigned *result_checks,
+                            double *squares) {
+    const int plane = wanted[blockIdx.y];
+    const float lead = leads[plane];
+    exact += (idx)(plane - first) * WIDTH * WIDTH;
+    unsigned read = 0, written = 0, led = 0;
+    float changes = 0, sizes = 0;
+    _Pragma("unroll 4") EACH_ITEM(i, WIDTH * WIDTH) {
+        const unsigned y = (unsigned)i / WIDTH, x = (unsigned)i % WIDTH;
+        cf &result = planes[((idx)y * PLANES + plane) * WIDTH + x];
+        const cf value = result, old = fresh ? cf{0, 0} : exact[i];
+        const cf ahead = lead ? value + (value - old) * lead : value;
+        exact[i] = value;
+        if (lead) result = ahead;
+        read += check_of(old, x), written += check_of(value, x), led += check_of(ahead, x);
+        changes += squared(value - old), sizes += squared(value);
+    }
+    add_up(checks, 2 * plane, read), add_up(checks, 2 * plane + 1, written);
+    add_up(result_checks, 2 * plane + 1, led);
+    add_up(squares, 2 * plane, (double)changes), add_up(squares, 2 * plane + 1, (double)sizes);
+}
+
+/* Codes are [wanted plane, row, piece], as `_codes.c` has them. Eight lanes share a piece of 64
+ * pixels, and each has every eighth: first their real parts, then the imaginary ones. */
+enum { PIECES = (WIDTH + 63) / 64, WHOLE = 32 };
+#define EACH_PIXEL UNROLLED for (int r = 0; r < 8; r++) if (const int x = lane.x + 8 * r; lane.is_real && x < WIDTH)
+
+struct Lane {
+    int number, plane, x;
+    bool is_real;
+    idx row, piece; /* where they begin, in planes and in codes */
+};
+
+INLINE Lane own_lane(int rows, int count, const int *wanted, int bits) {
+    const int piece = blockIdx.x * 32 + threadIdx.x / 8, number = threadIdx.x % 8, plane = wanted[blockIdx.y];
+    return {number, plane, piece % PIECES * 64 + number, piece < rows * PIECES,
+            ((idx)(piece / PIECES) * count + plane) * WIDTH,
+            ((idx)blockIdx.y * rows * PIECES + piece) * (bits == WHOLE ? 512 : 2 + 16 * bits)};
+}
+
+/* `values` become what `unpack` will give, bit for bit: a level times a unit is exact. */
+INLINE void pack(const Lane &lane, float *values, char *codes, int bits) {
+    if (bits == WHOLE) {
+        UNROLLED for (int r = 0; r < 16; r++) if (lane.is_real) ((float *)(codes + lane.piece))[lane.number + 8 * r] = values[r];
+        return;
+    }
+    SHARED(unsigned, tops);
+    unsigned top = 0;
+    UNROLLED for (int r = 0; r < 16; r++) top = max(top, __float_as_uint(values[r]) & 0x7FFFFFFFu);
+    tops[threadIdx.x] = top;
+    __syncthreads();
+    if (!lane.is_real) return;
+    UNROLLED for (int other = 0; other < 8; other++) top = max(top, tops[threadIdx.x / 8 * 8 + other]);
+    const float middle = (1 << (bits - 1)) - 0.5f;
+    top = __float_as_uint(__uint_as_float(top) * (1.001f / (middle + 0.5f)));
+    top = top < 0x05000000u ? 0 : (min(top, 0x7FC00000u) + 0xFFFF) & 0x7FFF0000u;
+    const float unit = __uint_as_float(top), inverse = top ? 1 / unit : 0;
+    unsigned short *words = (unsigned short *)(codes + lane.piece) + lane.number;
+    if (!lane.number) words[0] = top >> 16;
+    unsigned word = 0, filled = 0;
+    UNROLLED for (int r = 0; r < 16; r++) {
+        const unsigned level = __float2int_rn(fmaf(values[r], inverse, middle)) & ((1 << bits) - 1);
+        values[r] = (level - middle) * unit, word |= level << filled, filled += bits;
+        if (filled >= 16) words[1] = word, words += 8, word >>= 16, filled -= 16;
+    }
+}
+
+INLINE void unpack(const Lane &lane, float *values, const char *codes, int bits) {
+    if (!lane.is_real) return;
+    if (bits == WHOLE) {
+        UNROLLED for (int r = 0; r < 16; r++) values[r] = ((const float *)(codes + lane.piece))[lane.number + 8 * r];
+        return;
+    }
+    const unsigned short *words = (const unsigned short *)(codes + lane.piece);
+    const float middle = (1 << (bits - 1)) - 0.5f, unit = __uint_as_float((unsigned)words[0] << 16);
+    unsigned word = 0;
+    int filled = 0;
+    UNROLLED for (int r = 0; r < 16; r++) {
+        if (filled < bits) word |= (unsigned)words[1 + lane.number] << filled, words += 8, filled += 16;
+        values[r] = ((word & ((1 << bits) - 1)) - middle) * unit, word >>= bits, filled -= bits;
+    }
+}
+
+/* Step 1 of `owed.py`. If `held` is null, the planes are sent as they are. */
+KERNEL(256, 3) send_planes(const cf *__restrict__ planes, int rows, int count, const int *wanted, char *codes,
+                           int bits, cf *__restrict__ held, int fresh, unsigned *checks) {
+    const Lane lane = own_lane(rows, count, wanted, bits);
+    float values[16] = {};
+    cf old[8] = {};
+    unsigned read = 0, written = 0;
+    EACH_PIXEL {
+        if (held && !fresh) old[r] = held[lane.row + x], read += check_of(old[r], x);
+        const cf change = planes[lane.row + x] - old[r];
+        values[r] = change.x, values[r + 8] = change.y;
+    }
+    pack(lane, values, codes, bits);
+    if (!held) return;
+    EACH_PIXEL written += check_of(held[lane.row + x] = old[r] + cf{values[r], values[r + 8]}, x);
+    add_up(checks, 2 * lane.plane, read), add_up(checks, 2 * lane.plane + 1, written);
+}
+
+/* Step 2, for one plane. */
+KERNEL(256, 3) answer_plane(const cf *__restrict__ plane, const int *zero, char *codes, int bits,
+                            cf *__restrict__ owed, float lead, int fresh, unsigned *checks, double *squares) {
+    const Lane lane = own_lane(WIDTH, 1, zero, bits);
+    float values[16] = {}, changes = 0;
+    cf due[8] = {};
+    unsigned read = 0, written = 0;
+    EACH_PIXEL {
+        const cf change = plane[lane.row + x], old = fresh ? cf{0, 0} : owed[lane.row + x];
+        read += check_of(old, x), changes += squared(change), due[r] = old + change;
+        values[r] = due[r].x + lead * change.x, values[r + 8] = due[r].y + lead * change.y;
+    }
+    pack(lane, values, codes, bits);
+    EACH_PIXEL written += check_of(owed[lane.row + x] = due[r] - cf{values[r], values[r + 8]}, x);
+    add_up(checks, 0, read), add_up(checks, 1, written), add_up(squares, 0, (double)changes);
+}
+
+/* Step 3. The odd sums of `checks` get the change in each result's checksum. They may be null. */
+KERNEL(256, 3) take_planes(cf *__restrict__ planes, int rows, int count, const int *wanted, const char *codes,
+                           int bits, int fresh, unsigned *checks, double *squares) {
+    const Lane lane = own_lane(rows, count, wanted, bits);
+    float values[16], sizes = 0;
+    unsigned change = 0;
+    unpack(lane, values, codes, bits);
+    EACH_PIXEL {
+        cf value = {values[r], values[r + 8]}, &result = planes[lane.row + x];
+        if (!fresh) change -= check_of(result, x), value = value + result;
+        result = value, change += check_of(value, x), sizes += squared(value);
+    }
+    if (checks) add_up(checks, 2 * lane.plane + 1, change), add_up(squares, 2 * lane.plane + 1, (double)sizes);
+}

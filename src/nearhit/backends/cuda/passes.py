@@ -1,0 +1,187 @@
+"""The engine's `ExactPasses` and `CachedPasses` on the card."""
+
+from collections.abc import Callable, Iterator
+from concurrent.futures import Executor
+from typing import Protocol
+
+import numpy as np
+
+from nearhit.backends.cuda.card import Array, Card
+from nearhit.backends.cuda.fista import CardFista, CardNode
+from nearhit.backends.cuda.paged import Paged
+from nearhit.backends.cuda.state import ahead_of
+from nearhit.backends.cuda.sums import CardSums, Checksums
+from nearhit.cache.policy.rounding import WHOLE, Bits
+from nearhit.cache.split.planner import Plan
+from nearhit.engine.backend import Measures, Sums
+
+
+class CardPlan:
+    """A plan, with what kernels need of it on the card. Making it waits for the card."""
+
+    def __init__(self, card: Card, plan: Plan) -> None:
+        self.missed, self.leads, self.fresh = np.sort(plan.missed), plan.leads, plan.fresh
+        self.bits = int(max(plan.bits))  # the answers take the inputs' place
+        self.wanted = card.array(self.missed, np.int32)
+        self.card_leads = card.array(plan.leads, np.float32)
+
+    @classmethod
+    def exact(cls, card: Card, planes: int) -> "CardPlan":
+        return cls(card, Plan(np.arange(planes), Bits(WHOLE, WHOLE), np.zeros(planes), fresh=True))
+
+
+class Route(Protocol):
+    """How planes get to their normal operator, and their results to the step."""
+
+    @property
+    def owners(self) -> np.ndarray | None: ...
+
+    def compute(self, state: Paged, plan: CardPlan) -> None:
+        """Collective. Apply the operator to these planes of `ahead`."""
+
+    def results(self, order: list[int]) -> Iterator[Array]:
+        """As `fista.Results`, once every plane has been computed."""
+
+
+class Entries:
+    """Makes the arrays that a cached solve's route keeps, and holds the sums over them."""
+
+    def __init__(self, node: CardNode) -> None:
+        self._node, self._geometry = node, node.local.geometry
+        self.squares = CardSums(node.card, (self._geometry.planes, 2))
+        self.result_checks = Checksums(node.card, self._geometry.planes, "a plane's result")
+        self._checks: list[Checksums] = []
+
+    def new_checks(self, what: str) -> Array:
+        """For an array whose missed planes are read and rewritten."""
+        self._checks.append(Checksums(self._node.card, self._geometry.planes, what))
+        return self._checks[-1].array
+
+    def of_rows(self, name: str) -> Paged:
+        """This node's rows of every plane."""
+        node, g = self._node, self._geometry
+        return self._paged(name, node.local.pool, node.cuts, 8 * g.planes * g.n)
+
+    def of_owned(self, what: str, pool: Executor | None) -> tuple[Paged, Array]:
+        """Each plane that this node owns, and their checks."""
+        cuts, size = self._node.normal.batches, 8 * self._geometry.n**2
+        return self._paged("owed", pool, cuts, size), self.new_checks(what)
+
+    def close(self) -> None:
+        """After each step."""
+        for sums in self.squares, self.result_checks, *self._checks:
+            sums.close()
+
+    def check(self, plans: list[CardPlan]) -> None:
+        """Raise `Damaged` if that step, which had these plans, has built on a damaged entry."""
+        for plan in plans:
+            if plan.fresh or self._node.placement.in_place:
+                self.result_checks.forget(plan.missed)
+            for checks in self._checks:
+                if plan.fresh:
+                    checks.forget(plan.missed)
+                checks.check_each(plan.missed)
+        self.result_checks.check_total()
+
+    def _paged(self, name: str, pool: Executor | None, cuts: list[slice], size: int) -> Paged:
+        node, share = self._node, self._node.placement.shares[name]
+        return Paged.new(name, node.card, node.local.store, pool, cuts, size, share)
+
+
+def no_results(order: list[int]) -> Iterator[None]:
+    """Those of a volume of zeros."""
+    return (None for _ in order)
+
+
+class CardExact:
+    """Every plane is computed whole. `await_turn` comes before each use of the route."""
+
+    def __init__(self, fista: CardFista, route: Route, await_turn: Callable[[], None]) -> None:
+        self._fista, self._route, self._await_turn = fista, route, await_turn
+        self._local, self._has_results = fista.node.local, False
+        self._plan = CardPlan.exact(fista.node.card, self._local.geometry.planes)
+
+    def convolve(self) -> None:
+        with self._local.timed("gpu"):
+            self._await_turn()
+            self._route.compute(self._fista.state, self._plan)
+        self._has_results = True
+
+    def step(self, done: int, shortening: float) -> Sums:
+        results, self._has_results = self._route.results if self._has_results else no_results, False
+        with self._local.timed("gpu"):
+            self._fista.step(done, shortening, results)
+            return Sums(*self._fista.sums.values().tolist())
+
+
+class CardCached:
+    """Only the planes that miss are computed.
+
+    Planes that stay on the card are planned early. The card begins them straight after its step,
+    and so has work while the host takes in that step's sums and plans the next.
+    """
+
+    def __init__(
+        self, fista: CardFista, route: Route, await_turn: Callable[[], None], entries: Entries
+    ) -> None:
+        self._fista, self.route, self._await_turn, self._entries = fista, route, await_turn, entries
+        self._node, self._local = fista.node, fista.node.local
+        self.key_size = 2 * self._node.kernels.sketch.size
+        self.owners, self.sends_early = route.owners, self._node.placement.in_place
+        self._plans: list[CardPlan] = []  # of the coming step
+        self._has_results = False
+        self._keys: np.ndarray | None = None
+        self._answers = np.zeros((3, self._local.geometry.planes))
+
+    def convolve(self, more: Plan | None) -> None:
+        with self._local.timed("gpu"):
+            self._await_turn()
+            if more:
+                self._compute(CardPlan(self._node.card, more))
+
+    def are_sound(self) -> bool:
+        """A pass only to find out would take a tenth of an iteration. The step itself checks."""
+        return True
+
+    def replace(self, plan: Plan) -> None:
+        raise AssertionError("no card reports damage before a step")
+
+    def wait(self, is_enough: Callable[[np.ndarray], bool]) -> None:
+        """The card works in order, so no answer is ever late."""
+
+    def step(self, done: int, shortening: float, early: Plan | None) -> Sums:
+        card, entries, plans, self._plans = self._node.card, self._entries, self._plans, []
+        results = self.route.results if self._has_results else no_results
+        with self._local.timed("gpu"):
+            coming, keys = early and CardPlan(card, early), self._new_keys()
+            self._fista.step(done, shortening, results, entries.result_checks.array, keys)
+            entries.close()
+            new_keys = card.download_soon(keys)
+            if coming:
+                self._compute(coming)
+            self._keys, self._answers[:2] = new_keys(), entries.squares.values().T
+        entries.check(plans)
+        return Sums(*self._fista.sums.values().tolist())
+
+    def measure(self) -> Measures:
+        keys = self._local.z.of_row(self._read_keys() if self._keys is None else self._keys)
+        return Measures(keys.reshape(len(keys), -1), self._answers.copy())
+
+    def drain(self) -> None:
+        """Nothing is under way but on the card, which reuses memory only in order."""
+
+    def _compute(self, plan: CardPlan) -> None:
+        self.route.compute(self._fista.state, plan)
+        self._plans.append(plan)
+        self._has_results = True
+
+    def _new_keys(self) -> Array:
+        return self._node.card.zeros((self._local.geometry.nz, self.key_size // 2), np.float32)
+
+    def _read_keys(self) -> np.ndarray:
+        """For a state that no step of this solve has written."""
+        state, keys = self._fista.state, self._new_keys()
+        for band, cut in enumerate(state.cuts):
+            rows = ahead_of(state, band)
+            self._node.kernels.add_keys(rows, self._local.rows.start + cut.start, keys)
+        return self._node.card.download_soon(keys)()

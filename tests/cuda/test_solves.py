@@ -1,0 +1,209 @@
+"""The engine on cards: one or several, with room for all, for some or for nothing."""
+
+from functools import cache, partial
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from benchmarks.reuse.trials import Case, Trial
+from nearhit.backends.cuda.placement import full_room, least_room
+from nearhit.backends.errors import DeviceUnfit
+from nearhit.cache.local.codes import Damaged
+from nearhit.cache.policy.rounding import Bits
+from nearhit.cache.split.planner import Plan
+from nearhit.engine.backend import Step
+from nearhit.engine.iteration import Engine
+from tests.cuda.rig import AMPLE, on_card, on_nodes, opened, to_host
+from tests.recon.jobs import distance
+
+trial_of = cache(Trial)
+SMALL = Case("particles", 32, iterations=16)
+USUAL = Case("chip", 64, iterations=40)
+BRIEF = {"iterations": 3, "tv_weights": (1.0, 2.0)}
+
+
+def solve(room=AMPLE, nodes=1, way="shared", each=None, case=SMALL, **changes):
+    """The volumes `[weight, y, z, x]`, and the leader's tally and placement."""
+    trial = trial_of(case)
+    problem = replace(trial.problem(), **changes)
+
+    def node(team):
+        with opened(on_card(room), problem.geometry, team, way) as backend:
+            engine = Engine(problem, trial.survey, backend, team)
+            backend.data_term[...] = trial.data_term[backend.local.rows]
+            tally = engine.run(lambda iteration: each and each(engine))
+            volumes = [volume.values.copy() for volume in backend.volumes]
+            return volumes, tally, backend.node.placement
+
+    volumes, tallies, placements = zip(*on_nodes(nodes, node), strict=True)
+    return np.concatenate(volumes, 1), tallies[0], placements[0]
+
+
+def room_for(share, nodes=1, solves=1, cached=True):
+    """So far from the least room to that which holds everything."""
+    planes = trial_of(SMALL).operator.planes
+    g, least = planes.geometry, least_room(planes, solves)
+    full = full_room(planes, g.n // nodes, -(-g.planes // nodes), solves, cached)
+    return int(least + share * (full - least))
+
+
+@cache
+def exact_sweep():
+    return solve(tolerance=None, **BRIEF)[0]
+
+
+def test_the_exact_volume_is_the_cpus():
+    trial = trial_of(USUAL)
+    assert distance(trial.output(solve(case=USUAL, tolerance=None)[0][0]), trial.exact) < 2e-4
+
+
+@pytest.mark.parametrize(
+    ("nodes", "way", "share"),
+    [
+        (1, "shared", 0.7),
+        (1, "offloaded", 0.4),
+        (1, "shared", 0),
+        (3, "shared", 2),
+        (2, "stacked", 0.5),
+        (3, "offloaded", 0.3),
+    ],
+)
+def test_an_exact_sweep_has_the_same_bits_on_any_cards(nodes, way, share):
+    room = room_for(share, nodes, 2, cached=False)
+    volumes, _, placement = solve(room, nodes, way, tolerance=None, **BRIEF)
+    assert placement.holds_all == (share > 1) and placement.in_place == (nodes == 1 and share > 0)
+    np.testing.assert_array_equal(volumes, exact_sweep())
+
+
+@pytest.mark.parametrize(("nodes", "way"), [(1, "shared"), (2, "stacked")])
+def test_a_cached_solve_hits_as_on_the_cpu_and_stays_on_course(nodes, way):
+    trial = trial_of(USUAL)
+    (volume,), tally, _ = solve(case=USUAL, nodes=nodes, way=way)
+    assert trial.judge(trial.output(volume), 0, 0).on_course
+    assert tally.hit_rate > 0.9 * trial.in_recon(streamed=True)[0].hits > 0.1
+
+
+@pytest.mark.parametrize(("nodes", "way", "share"), [(1, "shared", 0.6), (2, "offloaded", 0.5)])
+def test_entries_that_stay_on_the_host_change_no_bit(nodes, way, share):
+    """With plans of its own, so that it has hits, leads and rounding under any rule."""
+    trial = trial_of(SMALL)
+    every = np.arange(trial.geometry.planes)
+
+    def node(room, way, team):
+        with opened(on_card(room), trial.geometry, team, way) as backend:
+            backend.allocate(1, narrow=False)
+            backend.data_term[...] = trial.data_term[backend.local.rows]
+            backend.prepare(cached=True)
+            assert (backend.node.placement.shares["owed"] < 1) == (room < AMPLE)
+            passes = backend.cached(0, Step(1 / backend.lipschitz, 1e-5, True))
+            for done, missed in enumerate([every, every, every[1::2], None, every[::3]]):
+                plan = Plan(missed, Bits(3, 5), np.full(len(every), done / 10), fresh=not done)
+                passes.convolve(None if missed is None else plan)
+                team.allreduce(np.array(passes.step(done, 1.0, None)))
+            return backend.volumes[0].values.copy()
+
+    expected = np.concatenate(on_nodes(nodes, partial(node, AMPLE, "shared")))
+    found = np.concatenate(on_nodes(nodes, partial(node, room_for(share, nodes), way)))
+    assert expected.any() and np.array_equal(found, expected)
+
+
+@pytest.mark.parametrize("cached", [False, True])
+@pytest.mark.parametrize("share", [0, 0.15, 0.5, 1])
+def test_a_solve_stays_within_its_room(stand_in, share, cached):
+    room, before = room_for(share, 1, 2, cached), stand_in.get_default_memory_pool().used_bytes()
+    solve(room, **BRIEF | ({} if cached else {"tolerance": None}))
+    assert 0 < stand_in.counts["most"] - before < 0.93 * room
+
+
+def test_too_little_room_is_refused():
+    with pytest.raises(DeviceUnfit, match=r"needs at least \d+ MiB of GPU memory .* --device cpu"):
+        solve(room_for(0) - 1)
+
+
+def test_no_large_array_crosses_the_bus_of_one_card(stand_in):
+    moved = []
+    solve(
+        iterations=5, each=lambda _: moved.append(stand_in.counts["up"] + stand_in.counts["down"])
+    )
+    g = trial_of(SMALL).geometry
+    assert 0 < moved[3] - moved[2] < 2048 * g.nz + 1024 * g.planes
+
+
+def test_the_cache_spares_the_bus_of_several_cards(stand_in):
+    def moved(**changes):
+        stand_in.counts.clear()
+        solve(case=USUAL, nodes=2, iterations=10, **changes)
+        return stand_in.counts["up"] + stand_in.counts["down"]
+
+    assert moved() < moved(tolerance=None) / 2
+
+
+def test_the_card_has_its_next_planes_before_the_host_waits_for_a_step(stand_in, monkeypatch):
+    wait, queued, convolved = stand_in.Event.synchronize, {}, [0]
+
+    def noting(event):
+        queued.setdefault(stand_in.counts["tv_step"], stand_in.counts["columns"])
+        wait(event)
+
+    monkeypatch.setattr(stand_in.Event, "synchronize", noting)
+    solve(iterations=6, each=lambda _: convolved.append(stand_in.counts["columns"]))
+    checks = stand_in.counts["tv_step"] - 6
+    assert all(queued[checks + step] == convolved[step] > convolved[step - 1] for step in (3, 4, 5))
+
+
+@pytest.mark.parametrize(
+    ("share", "one_host", "is_cached"),
+    [(1, True, True), (0.8, True, False), (0.8, False, True), (0, False, False)],
+)
+def test_entries_must_fit_the_card_or_between_machines_the_host(share, one_host, is_cached):
+    problem = trial_of(SMALL).problem()
+    with opened(on_card(room_for(share)), problem.geometry, one_host=one_host) as backend:
+        assert (backend.suited(problem) == problem) == is_cached
+        assert ("solved exactly" in backend.notice) != is_cached
+
+
+@pytest.mark.parametrize(
+    ("nodes", "entry", "what"),
+    [
+        (1, lambda route: route._planes[5, -1], "a plane's result"),
+        (1, lambda route: route._exact.take(0)[0], "last result"),
+        (2, lambda route: route._results.take(0)[0], "a plane's result"),
+        (2, lambda route: route._held.take(0)[0], "last input"),
+        (2, lambda route: route._owed.take(0)[0], "had to answer"),
+    ],
+)
+def test_no_step_that_builds_on_a_damaged_entry_returns(nodes, entry, what):
+    def damage(engine):
+        if engine.iteration == 3 and engine.team.rank == 0:
+            card, array = engine.backend.node.card, entry(engine.solves[0].passes.route)
+            (content := to_host(card, array)).view(np.uint8)[16] ^= 1
+            card.upload(array, content)
+
+    with pytest.raises(Damaged, match=what):
+        solve(nodes=nodes, each=damage)
+
+
+def test_a_step_that_must_be_measured_is_the_cpus():
+    """On two cards that hold a part each. The solve then starts again from zero."""
+    trial = trial_of(Case("particles", 32, arc=15, iterations=4))
+
+    def node(team):
+        with opened(on_card(room_for(0.2)), trial.geometry, team) as backend:
+            engine = Engine(trial.problem(None), trial.survey, backend, team)
+            backend.data_term[...] = trial.data_term[backend.local.rows]
+            return engine.run().shortening, backend.volumes[0].values.copy()
+
+    shortenings, rows = zip(*on_nodes(2, node), strict=True)
+    assert trial.shortening and set(shortenings) == {trial.shortening}
+    assert distance(trial.output(np.concatenate(rows)), trial.exact) < 1e-4
+
+
+def test_a_preview_sees_the_rows_wherever_they_are():
+    def compare(engine):
+        backend, heights = engine.backend, np.array([3, 5])
+        seen = [backend.peek(row, heights) for row in (5, 26)]
+        assert np.any(seen) and 0 < backend.node.placement.shares["state"] < 0.8
+        assert np.array_equal(seen, backend.volumes[0].values[[5, 26]][:, heights])
+
+    solve(room_for(0.4, cached=False), each=compare, tolerance=None, iterations=2)
