@@ -16,6 +16,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [baseline](baseline.md) | The plain first version, against which the others are timed |  |
 | [fbp-and-previews](fbp-and-previews.md) | Filtered backprojection is a job of no iterations |  |
 | [fewer-planes](fewer-planes.md) | A short detector period, so that z is a plain FFT |  |
+| [gpu-backend](gpu-backend.md) | A GPU's backend shares the host's side with the CPU's, pages what it has no room for, and is tested through a stand-in for CuPy |  |
 | [gpu-not-shipped](gpu-not-shipped.md) | The solver stays on the CPU |  |
 | [native-fft](native-fft.md) | Our own FFT and gridding for the planes |  |
 | [offset-scans](offset-scans.md) | Solve the whole field of a scan whose axis is off the middle |  |
