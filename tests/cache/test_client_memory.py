@@ -164,13 +164,27 @@ def test_the_locations_of_an_operator_that_is_no_longer_called_give_way(monkeypa
             assert cache.stats()["hits_local"] - before > 120
 
 
-@pytest.mark.xfail(
-    raises=AssertionError,
-    strict=True,
-    reason="an operator that the caller asks for can't be refused",
-)
 def test_any_number_of_operators_keep_within_the_clients_memory():
     with nearhit.connect(None, job="j", geometry={}, tolerance=0.1, memory=MB) as cache:
         for i in range(256):
             cache.operator(str(i))
         assert cache.stats()["store"]["bytes"] <= MB
+
+
+def test_an_operator_that_finds_no_room_computes_and_says_why(caplog):
+    x = np.arange(8.0)
+    with nearhit.connect(None, job="j", geometry={}, tolerance=0.1, memory=MB) as cache:
+        tracemalloc.start()
+        try:
+            *_, last = (cache.operator(str(i)) for i in range(2000))
+            assert tracemalloc.get_traced_memory()[0] < 2 * MB  # 64 are not charged
+        finally:
+            tracemalloc.stop()
+        assert np.array_equal(last.wrap(lambda x: 2 * x)(x, location=3), 2 * x)
+        assert np.array_equal(last.wrap(lambda x, location: location * x)(x, location=3), 3 * x)
+        with last.putting(x, 8, float) as y:
+            y[...] = 2 * x
+        assert not last.put(x, y) and last.lookup(x) is None and last.lookup_many([x]) == [None]
+        assert last.stats().keys() == cache.operator("0").stats().keys()
+        assert last.stats()["bypassed"] == 4 and "memory=" in last.stats()["stepped_aside"]
+    assert caplog.text.count("no room for more operators") == 1

@@ -209,17 +209,17 @@ def test_any_number_of_clients_of_a_paused_cache_process_keep_its_limit(pair, mo
         assert sum(join(0).capacity for _ in range(20)) <= 64 * MB
 
 
-def test_clients_that_end_or_are_counted_leave_their_provisional_quotas_to_others(
-    pair, monkeypatch
-):
+def test_clients_that_end_or_want_little_leave_provisional_quotas_to_others(pair, monkeypatch):
     cluster, join = pair
     monkeypatch.setattr("nearhit.cache.remote.cluster_side._FIRST_QUOTA", 0.01)
     cache = cluster.members()[0].pids.cache
     with paused(cache):
-        stores = [join(0) for _ in range(17)]
+        stores = [join(0, memory=4 * MB) for _ in range(17)]
         stores.pop(0).close()
-        assert join(0).capacity == 4 * MB
+        assert join(0, memory=4 * MB).capacity == 4 * MB
     eventually(lambda: all(store._remote.tenancy.is_served and store.capacity for store in stores))
+    for store in stores[:2]:  # which leaves 15 clients, with 60 MB
+        store.close()
     with paused(cache):
         assert join(0).capacity == 4 * MB
 
@@ -234,11 +234,6 @@ def test_departed_clients_leave_a_cache_process_descriptors_to_serve_with(tmp_pa
             eventually(lambda: hits(store, [69], 2048) == 1)
 
 
-@pytest.mark.xfail(
-    raises=AssertionError,
-    strict=True,
-    reason="only the paused process knows what the first client holds",
-)
 def test_new_clients_of_a_paused_cache_process_leave_room_for_earlier_ones(pair, monkeypatch):
     cluster, join = pair
     first = join(0)

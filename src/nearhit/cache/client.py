@@ -1,5 +1,6 @@
 """`nearhit.connect`: one job's client of the cache."""
 
+import logging
 import math
 import os
 import threading
@@ -24,8 +25,11 @@ from nearhit.cache.split.group import Group, OneNode
 from nearhit.cache.split.operator import SplitOperator
 from nearhit.cache.split.results import SplitLayout
 from nearhit.cache.store import EntryStore
+from nearhit.cache.uncached import NO_ROOM, UncachedOperator
 from nearhit.cluster.handle import Cluster
 from nearhit.errors import NearhitError
+
+log = logging.getLogger("nearhit.cache")
 
 _OPERATOR = 12 << 10  # bytes that one takes, without its locations
 
@@ -89,6 +93,7 @@ class Cache:
     def __init__(self, context: Context) -> None:
         self._context = context
         self._operators: dict[str, Operator | SplitOperator | SplitFunction] = {}
+        self._was_full = False
         self._groups: list[MpiGroup] = []
         self._lock = threading.Lock()
 
@@ -118,6 +123,8 @@ class Cache:
         declared = declare(name, linear, per_location, solver, channels, self._context.gates)
         with self._lock:
             if (operator := self._operators.get(name)) is None:
+                if not self._has_room():
+                    return UncachedOperator(self._context, declared)
                 operator = self._operators[name] = Operator(self._context, declared)
                 if len(self._operators) > UNCHARGED:
                     self._context.store.charge(_OPERATOR)
@@ -191,6 +198,15 @@ class Cache:
             scope, locations, streams, rows[0], rows[1] - rows[0], shape, declared.gates.depth
         )
         return SplitOperator(self._context, declared, group, layout, norm, blend, watch)
+
+    def _has_room(self) -> bool:
+        """For one more operator. Hold the lock."""
+        if len(self._operators) < UNCHARGED or self._context.store.room_for_records >= _OPERATOR:
+            return True
+        if not self._was_full:
+            self._was_full = True
+            log.warning("further operators bypass the cache, since %s", NO_ROOM)
+        return False
 
     def _catch_up(self, operator: Operator | SplitOperator | SplitFunction) -> None:
         """Tell a new operator of the iterations that have already ended. Hold the lock."""

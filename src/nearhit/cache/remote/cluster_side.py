@@ -218,7 +218,7 @@ class Remote:
             for part in (self.publisher, self.deferred, self._mirrors, self.fetcher):
                 part.close()
             self.placement.close()
-            self.tenancy.seat.leave()
+            self.tenancy.close()
 
     def _arrived(self, lookups: Lookups, limit: int, in_solve: bool) -> list[list[Entry]]:
         """The candidates that have come ahead of these lookups."""

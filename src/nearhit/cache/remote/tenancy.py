@@ -15,7 +15,7 @@ from collections.abc import Callable, Sequence
 from nearhit.cache.local.entry import Entry, Holder
 from nearhit.cache.local.index import Index
 from nearhit.cache.local.own_entries import OwnEntries
-from nearhit.cache.remote.seats import Seat
+from nearhit.cache.remote.seats import Seats
 from nearhit.cache.remote.shard_ring import ShardRing
 from nearhit.cache.remote.transport import protocol
 from nearhit.cache.remote.transport.peers import Call, Peer, exchange
@@ -51,7 +51,7 @@ class Tenancy:
         self._own_entries = own_entries
         self._holder = own_entries.arena.holder
         self._home: Peer | None = None
-        self.seat = Seat()  # held until the node counts this client
+        self._seats: Seats | None = None
         self._reported = 0  # bytes in use
         self._unlisted: deque[Entry] = deque()
         self._listed: deque[Entry] = deque()
@@ -82,14 +82,18 @@ class Tenancy:
 
     def settle(self, home: Member) -> None:
         """Take a node, which has yet to count this client."""
-        provisional = protocol.provisional_quota(home.cache_memory) if self.seat.take(home) else 0
-        self.quota = min(self._wanted, provisional)
+        self._seats = seats = Seats(home)
+        self.quota = min(self._wanted, seats.size if seats.cover(seats.size) else 0)
 
     def unsettle(self) -> None:
         """The node is down. If it never counted this client, that has its own limit again."""
         if self._home is None:
             self.quota = self._wanted
-            self.seat.leave()
+            self._cover(0)
+
+    def close(self) -> None:
+        if self._seats:
+            self._seats.close()
 
     def add(self, entries: Sequence[Entry]) -> None:
         self._unlisted.extend(entries)
@@ -109,6 +113,8 @@ class Tenancy:
                 self._listed.clear()
             if home is not None and (home is not self._home or not leaving):
                 self._send_report(home, deadline, published, False)
+            if self._home is not None:
+                self._cover(self.quota * self._served)
             if home is not None and home is self._home and self._served:
                 self._list(home, deadline, leaving)
                 if leaving:
@@ -118,6 +124,10 @@ class Tenancy:
                 self._unlisted.extend(entry for entry in waiting if entry.stored)
         finally:
             self._lock.release()
+
+    def _cover(self, quota: int) -> None:
+        if self._seats:
+            self._seats.cover(quota)
 
     def _short(self) -> int:
         """How often the client has run out of room."""
@@ -141,7 +151,6 @@ class Tenancy:
                 )
             if self._home is None:
                 deadline = min(deadline, time.monotonic() + _INHERITING)
-            self.seat.leave()
             self.quota, self.assured = max(quota.size, 0), quota.assured
             self._served, self._home, self._reported = quota.served, home, used
             self._inherit(home, {} if leaving else dict(quota.estates), deadline)
