@@ -80,11 +80,6 @@ def test_a_solve_of_known_length_may_wait_for_its_first_hits(overhead):
     assert run(1, overhead, lambda i: float(i >= 8), rounds=80, told=True) < 0.35
 
 
-@pytest.mark.xfail(
-    raises=AssertionError,
-    strict=True,
-    reason="the loss budget pays for too few trials of such dear calls",
-)
 @pytest.mark.parametrize(
     ("overhead", "chance", "start", "rounds", "told", "limit"),
     [(0.2, 0.8, 100, 400, False, 0.7), (0.15, 1.0, 8, 80, True, 0.35)],
@@ -191,19 +186,24 @@ def test_dear_probes_of_moving_chunks_cost_a_lockstep_job_little(
         *((*costs, n, 1.03) for costs in [(1.0, 0.6), (1.5, 0.8)] for n in (10, 40)),
         (1.5, 0.6, 10, 1.03),
         (1.5, 0.6, 40, 1.05),
-        pytest.param(
-            1.5,
-            0.6,
-            40,
-            1.03,
-            marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="1.03003"),
-        ),
+        (1.5, 0.6, 40, 1.03),
         (0.2, 0.1, 20, 0.55),
     ],
 )
 def test_clients_that_warm_up_in_turn_do_not_hold_the_job_up(miss, hit, limit, rounds):
+    assert warming_in_turn(miss, hit, rounds, seed=0) <= limit
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="each client counts only its own trials' cost"
+)
+def test_nor_do_they_if_their_dear_trials_never_overlap():
+    assert warming_in_turn(1.5, 0.6, 40, seed=4) <= 1.05
+
+
+def warming_in_turn(miss, hit, rounds, seed):
     """A few locations are hot, and each client finds its gain in another round."""
-    rng, weights = np.random.default_rng(0), np.arange(1, 301) ** -0.8
+    rng, weights = np.random.default_rng(seed), np.arange(1, 301) ** -0.8
     seconds = np.zeros((8, rounds))
     for own in seconds:
         client = Client(rounds, True, warming=3)
@@ -211,7 +211,16 @@ def test_clients_that_warm_up_in_turn_do_not_hold_the_job_up(miss, hit, limit, r
         for i in range(rounds):
             own[i] = sum(client.call(p, miss, hit if rng.random() < 0.9 else None) for p in chunks)
             client.admission.next_iteration()
-    assert seconds.max(0).mean() / 300 <= limit
+    return seconds.max(0).mean() / 300
+
+
+def test_the_last_locations_of_a_cycle_get_their_trials_too():
+    """The budget pays for few trials, and only the last two locations can hit."""
+    client, seconds = Client(400, told=False), np.zeros((400, 16))
+    for row in seconds:
+        row[:] = [client.call(p, 0.2, 0.2 if p >= 14 else None) for p in range(16)]
+        client.admission.next_iteration()
+    assert seconds[300:, 14:].max() == 0.2
 
 
 def test_memory_that_is_touched_for_a_put_or_ahead_of_it_counts_as_spent(monkeypatch):

@@ -28,7 +28,7 @@ _SHORTEST_WAIT, _LONGEST_WAIT = 0.01, 0.25
 _SHARE = 0.0075  # of the time that its entries took to compute
 _WAITING_WORTH = 1.0  # seconds of computing that a second with no new entry counts for
 _DUTY = 0.01  # the share of a core that publishing aims to stay under
-_PAYING_DUTY = 0.04  # the same, while other clients' entries are hitting
+_PAYING_DUTY = 0.02  # the same, while other clients' entries are hitting
 _FADING = 0.9  # of the difference, in each round without such a hit
 
 
@@ -108,7 +108,8 @@ class Publisher:
             slept_at = time.monotonic()
             self._wake.wait(pause if pause < _LONGEST_WAIT else until_beat(pause, self._job))
             self._wake.clear()
-            if self._added and self._last_put < slept_at:  # or the last ones would never be sent
+            # Or the last entries would never be sent, and one that only hits would get no news.
+            if (self._added and self._last_put < slept_at) or self._news.is_wanted:
                 self.budget.record(_WAITING_WORTH * (time.monotonic() - slept_at))
             with self._progress:
                 self._rounds += 1

@@ -2,7 +2,8 @@
 
 A location where reuse pays always uses it. The others are put on trial, each when its own probe
 schedule says, and as many as the loss budget can carry. Once the trials have shown that a location
-will repay its trial, all are tried.
+will repay its trial, all are tried. Until then, those that have waited longest come first.
+Exact hits within a round have their own account, `Repeats`.
 
 A declared FISTA is believed only after a dozen calls in a row, and short trials before then are
 wasted. So one location, the scout, is followed from the start. For a fixed-step solver it is
@@ -10,18 +11,20 @@ followed through the `opening`, in which momentum would show. Where chunks move 
 follow those with the lowest positions.
 """
 
+import heapq
 import math
 import threading
 from collections import OrderedDict, deque
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Hashable, Iterator
 from typing import Any
 
 import xxhash
 
 from nearhit.cache.context import Context
-from nearhit.cache.policy.budget import LONG_TRIAL, SHORT_SOLVE, TRIAL, LossBudget
+from nearhit.cache.policy.budget import LONG_TRIAL, LOSS_SHARE, SHORT_SOLVE, TRIAL, LossBudget
 from nearhit.cache.policy.counts import Counts
 from nearhit.cache.solve.locations import Location
+from nearhit.cache.solve.repeats import Repeats
 
 MAX_LOCATIONS = 1 << 15
 _LOCATION = 32 << 10  # bytes of keys and records that following one takes
@@ -32,6 +35,7 @@ _COSTS_KEPT = 9  # their median is not moved by a call that lost its core
 _OUTLIER, _STALL = 6, 0.001
 _FIRST_COST = 0.5  # of its work, the most that a call is charged until the usual is known
 _SPACING = 8  # iterations between the starts of trials, while the budget is short
+_FIRST_HIT = TRIAL - 1  # calls that a trial loses even if it succeeds
 _LASTING = 6  # rounds for which the balance must carry the trials that go on
 _MEMORY = 0.7  # of what the tried locations have gained, from one round to the next
 _REPAID = 2  # times its cost, that a trial must be expected to gain before all locations get one
@@ -88,17 +92,20 @@ class Admission:
         self._share = math.inf  # of the positions, that are on trial while chunks are moving
         self._turned_away = 0  # calls, for want of room for their locations
         self._promised = 0  # further calls, to the trials that it has begun or continued
-        self._unknown: set[Site] = set()  # that bypassed the cache, and have no `Location`
+        self._unknown: dict[Site, int] = {}  # iterations waited, where there is no `Location`
+        self._turn = 0  # iterations that a location must have waited for a trial to start
 
-        self._last_unknown: set[Site] = set()
+        self._last_unknown: dict[Site, int] = {}
         self._last_calls = self._last_lookups = self._lookups_before = 0
         self._costs: deque[float] = deque(maxlen=_COSTS_KEPT)  # of the latest calls on trial
         self._tried = [0.0, 0.0, 0.0]  # fading calls, hits and gain, at warm locations
+        self._repeats = Repeats()
         self._proven, self._proven_until = False, 0  # whether a trial is expected to be repaid
         self._declared, self._opening = declared, opening
         self._scout: Location | None = None
         self._scouted = 0.0  # the share of the positions that stand in for it
         self._invested = 0.0  # seconds that have gone on new memory
+        self._credit = 0.0  # seconds that a lone trial may lose beyond the balance
         self._stalls = 0.0  # seconds that are reported, but that the budget is not charged
 
     def admit(self, site: Site, unplaced: bool) -> Location | None:
@@ -113,27 +120,34 @@ class Admission:
                 if not self.told and self._all_were_called():  # or another thread came first
                     self._next_round()
         self.calls += 1
+        self._repeats.calls.append(site)
+        repeats = site in self._repeats.sites and not self.moving
         if place is None:
-            if self.told and not (
-                _position(site) < self._share if self.moving else self._starts >= 1
-            ):
+            waited = self._last_unknown.get(site, 0)
+            is_next = self._starts >= 1 and waited >= self._turn
+            is_next = is_next or repeats
+            if self.told and not (_position(site) < self._share if self.moving else is_next):
                 self.counts.bypassed += 1
-                self._unknown.add(site)
+                self._unknown[site] = waited + 1
                 return None
             with self.lock:
                 if (place := self.place(site, unplaced)) is None:
                     self.counts.bypassed += 1
                     self.calls -= not self.told  # a round ends by the calls at known locations
                     return None
-        schedule, streak = place.schedule, place.streak
+        schedule, streak, place.repeats = place.schedule, place.streak, repeats
+        if place.unjudged == self.round:
+            return place
         if schedule.paying or (place is self._scout and not self.moving):
             return place
         if self.iteration >= schedule.resume:
             if self.moving:  # every client must choose the same ones
                 if _position(site) < self._share:
                     return place
+            elif repeats and place.round == self.round:
+                return place
             elif not (streak and place.round >= self.round - 1):
-                if self._starts >= 1:
+                if self._starts >= 1 and place.waited >= self._turn:
                     self._starts, self._promised = self._starts - 1, self._promised + TRIAL - 1
                     return place
             elif streak < TRIAL and not self._is_overdrawn():
@@ -147,13 +161,17 @@ class Admission:
             return place
         if place.approximated == self.round:  # this call may repeat that one
             return place
-        self.counts.bypassed += 1
         self.squared_steps += place.squared_step
         place.bypassed += 1
+        place.waited += place.iteration != self.iteration
         place.iteration = self.iteration
-        if streak:
+        if repeats and not place.unplaced:
+            place.streak, place.unjudged, place.drifting = 0, self.round, None
+            return place
+        self.counts.bypassed += 1
+        if streak or place.unjudged >= 0:
             with self.lock:
-                place.streak = 0
+                place.streak, place.unjudged = 0, -1
                 self._release(place)
         return None
 
@@ -163,6 +181,7 @@ class Admission:
             if not self._make_room():
                 return None
             place = self.places[site] = Location(unplaced, since=self.iteration)
+            place.waited = self._unknown.pop(site, 0) or self._last_unknown.get(site, 0)
             if site in self._last_unknown:
                 place.iteration = self.iteration - 1
             if (self._declared or self._opening) and len(self.places) == 1:
@@ -175,12 +194,10 @@ class Admission:
         self, place: Location, work: float, spent: float, saved: float, hopeless: bool = False
     ) -> None:
         """Count a call that used the cache. Its `work` is 0 if nobody knows what it is worth."""
-        charged = spent
-        if not saved and spent > _STALL:
-            charged = min(spent, _STALL + (_OUTLIER * self._trial_cost() or _FIRST_COST * work))
-            self._stalls += spent - charged
+        charged = spent if saved else self._without_stalls(work, spent)
+        self._stalls += spent - charged
         self.budget.record(work, charged, saved)
-        place.round, schedule = self.round, place.schedule
+        place.round, place.waited, schedule = self.round, 0, place.schedule
         if not (self._cost_rule and work):
             return
         warm = saved or schedule.paying or (place.streak > 2 * TRIAL and not hopeless)
@@ -195,6 +212,14 @@ class Admission:
             elif not self.can_afford_more:
                 self._starts = self._extensions = 0.0
                 self._share = min(self._share, self._scouted)
+
+    def record_exact(self, is_first: bool, work: float, spent: float, saved: float) -> None:
+        """Count a call that skipped the gates. Its gain neither proves nor pays for a trial."""
+        self.budget.record(work)
+        if self._cost_rule:
+            self._repeats.record(is_first, spent, saved, self._without_stalls(work, spent))
+        else:
+            self.budget.record(0.0, spent, saved)
 
     def invest(self, seconds: float) -> None:
         """Count a cost that is paid once, and so says nothing of the calls to come."""
@@ -224,6 +249,10 @@ class Admission:
         if not self.told:  # so far, iterations have only been guessed
             self.told, self.iteration = True, 0
             self.calls, self._last_calls = self.counts.lookups + self.counts.bypassed, 0
+            # Any hits were within one iteration, and say nothing of reuse across them.
+            gain = max(self.budget.saved - self.budget.spent, 0.0)
+            self.budget.saved, self._repeats.saved = self.budget.saved - gain, gain
+            self._tried, self._proven_until = [0.0, 0.0, 0.0], 0
         if self.calls:
             self._next_round()
         else:
@@ -234,11 +263,17 @@ class Admission:
 
     def report(self) -> dict[str, Any]:
         """`seconds_saved` is net of `seconds_spent`, so it is negative where the cache has lost."""
+        spent = self.budget.spent + self._repeats.spent + self._stalls
         return {
-            "seconds_saved": self.budget.saved - self.budget.spent - self._stalls,
-            "seconds_spent": self.budget.spent + self._stalls,
+            "seconds_saved": self.budget.saved + self._repeats.saved - spent,
+            "seconds_spent": spent,
             "stepped_aside": self._why_aside(),
         }
+
+    def _without_stalls(self, work: float, spent: float) -> float:
+        if spent <= _STALL:
+            return spent
+        return min(spent, _STALL + (_OUTLIER * self._trial_cost() or _FIRST_COST * work))
 
     def _make_room(self) -> bool:
         """Pay for one more location. In a cycle that is too long, a stable part of them stays."""
@@ -281,21 +316,19 @@ class Admission:
 
     def _is_overdrawn(self) -> bool:
         """Whether even the trials that have begun must end, as nothing has hit yet."""
-        budget = self.budget
-        return (
-            not budget.saved and budget.balance + self._invested < -_OVERDRAFT * budget.round_work
-        )
+        overdraft = max(_OVERDRAFT * self.budget.round_work, self._credit)
+        return not self.budget.saved and self.budget.balance + self._invested < -overdraft
 
     def _why_aside(self) -> str | None:
         """Why most calls of the last round bypassed the cache, if they did."""
-        is_aside = 2 * self._last_lookups < self._last_calls
+        is_aside = 2 * self._last_lookups < self._last_calls and not self._repeats.sites
         return self.budget.why_aside(self.counts) if is_aside else None
 
     def _next_round(self) -> None:
         self.round, self.iteration = self.round + 1, self.iteration + 1
         self.pace = math.sqrt(self.squared_steps / max(self.calls, 1))
         self._last_calls, self.calls, self.squared_steps = self.calls, 0, 0.0
-        self._last_unknown, self._unknown, self._turned_away = self._unknown, set(), 0
+        self._last_unknown, self._unknown, self._turned_away = self._unknown, {}, 0
         excess = -self._store.room_for_records // _LOCATION  # as the client's quota has shrunk
         for _ in range(min(excess, self._charged)):
             self._forget(next(reversed(self.places)))
@@ -308,6 +341,7 @@ class Admission:
         if not (self._declared or (self.round < self._opening and self.budget.is_ample)):
             self._scout = None
         self._plan_trials()
+        self._repeats.next_round()
         self._promised, self._tried = 0, [_MEMORY * each for each in self._tried]
         if self.round % _ROUNDS_TO_A_WARNING == 0 and (why := self._why_aside()):
             self._warn(why)
@@ -341,6 +375,7 @@ class Admission:
         followed for longer. They start in iterations that all clients share, so that a job in
         lockstep waits for them only once.
         """
+        self._turn, self._credit = 0, 0.0
         if not (cost := self._trial_cost()):
             if self.can_afford_more:  # one trial will show it
                 self._starts = max(self._starts, 1.0)
@@ -359,8 +394,21 @@ class Admission:
             self._starts = self._extensions = self._share = math.inf
             return
         free = self.budget.balance / cost - self._promised
-        self._starts, self._extensions = free / TRIAL, free / _LASTING
+        self._starts, self._extensions = free / TRIAL, math.floor(free) / _LASTING
         self._share = max(free / _LASTING / count, self._scouted)
         if free < LONG_TRIAL * count:
             few = max(min(free / LONG_TRIAL, count / _SPACING), min(self._starts, 1.0))
+            if few < 1:  # a single trial may also use what the rest of the solve will earn
+                rest = self._announced - self.iteration if self._announced else self.iteration
+                self._credit = LOSS_SHARE * max(rest, 0) * self.budget.round_work
+                few = float(free + self._credit / cost >= _FIRST_HIT)
             self._starts = 0.0 if self.iteration % _SPACING else few
+        if self._starts >= 1:
+            self._turn = min(heapq.nlargest(int(self._starts), self._waits()), default=0)
+
+    def _waits(self) -> Iterator[int]:
+        """The wait of each location that could start a trial in this round."""
+        yield from self._last_unknown.values()
+        for place in self.places.values():
+            if place.waited and place.schedule.resume <= self.iteration <= place.iteration + 1:
+                yield place.waited

@@ -26,7 +26,7 @@ from nearhit.cache.solve.inputs import Input, RawInput
 from nearhit.cache.solve.judge import Judge, Miss
 from nearhit.cache.solve.keeping import Keeper, Result
 from nearhit.cache.solve.locations import Answer, Location, Offer
-from nearhit.cache.solve.offers import EXACT_FIT, Offers
+from nearhit.cache.solve.offers import EXACT_FIT, NO_OFFER, Offers
 
 log = logging.getLogger("nearhit.cache")
 
@@ -46,6 +46,7 @@ class Hit:
     place: Location
     used: list[Entry]
     answer: Answer | None
+    is_first: bool | None = None  # as in `Miss`
     worth: float = 0.0
     since: float = 0.0  # by `perf_counter`: its time from then on has yet to be counted
 
@@ -99,7 +100,7 @@ class Driver:
                 return None
             outcome = self._look_up(place, x, deadline, copy)
         place.iteration = self.admission.iteration
-        place.streak += 1
+        place.streak += place.unjudged != self.admission.round
         if isinstance(outcome, Hit):
             outcome.since = started
             return outcome
@@ -127,7 +128,10 @@ class Driver:
             counts.near += 1
             self._entries.count_hits([hit.used])
             started, hit.since, hit.worth = hit.since, time.perf_counter(), worth
-            self.admission.record(place, worth, hit.since - started, worth)
+            if hit.is_first is None:
+                self.admission.record(place, worth, hit.since - started, worth)
+            else:
+                self.admission.record_exact(hit.is_first, worth, hit.since - started, worth)
 
     def withdraw(self, hit: Hit) -> None:
         """Undo a late hit. The policy still counts it as reused, which errs safely."""
@@ -150,6 +154,8 @@ class Driver:
         """Until a location's steps are short enough for reuse, only its keys are followed."""
         if not self._context.cost_rule or size <= _ALWAYS_STORED or miss.place.schedule.paying:
             return True
+        if miss.place.repeats:
+            return True
         if size >= _LARGE and size > _DEAR * seconds > 0:
             affordable = miss.lag or self.admission.can_afford_more
             return bool(miss.promising and miss.followed and affordable)
@@ -168,7 +174,7 @@ class Driver:
         if result and (wanted or miss.is_audit):
             examined = self.keeper.examine(miss.place, miss.x, result, miss.offer, miss.decision)
             if examined and wanted:
-                self.keeper.make_room(miss.place, miss.offer, bool(miss.lag))
+                self.keeper.make_room(miss.place, miss.offer, bool(miss.lag or miss.is_first))
                 entry = self._entries.put(miss.x.scope, miss.x.encoded.key, *examined)
                 stored = self.adopt(miss, entry, examined[1])
         self.end(miss, seconds, time.perf_counter() - started)
@@ -207,7 +213,10 @@ class Driver:
         work = self._usage.recompute if not miss.place.seconds else seconds
         with self._lock:
             spent = max(miss.spent + spent - self._charge_arena(), 0.0)
-            self.admission.record(miss.place, work, spent, 0.0, miss.promising is False)
+            if miss.is_first is None:
+                self.admission.record(miss.place, work, spent, 0.0, miss.promising is False)
+            else:
+                self.admission.record_exact(miss.is_first, work, spent, 0.0)
 
     def next_iteration(self) -> None:
         with self._lock:
@@ -288,13 +297,23 @@ class Driver:
         now, iteration = admission.round, admission.iteration
         with self._lock:
             answer = offers.repeated(place, x, now)
+            is_first = not place.answers if place.unjudged == now else None
         if answer:
             self._sees_repeats = True
             if (offer := answer.offer) is None:
-                return Miss(place, x, promising=True)
+                return Miss(place, x, promising=True, is_first=is_first)
             if (stored := offers.read(x, offer, deadline, copy)) is None:
                 answer.offer = None
-                return Miss(place, x, offer, promising=True)
+                return Miss(place, x, offer, promising=True, is_first=is_first)
+            is_first = False if offer.identical and not place.unplaced else is_first
+        elif is_first is not None:
+            offer, stored = self._look_up_exactly(place, x, deadline, copy, is_first)
+            with self._lock:
+                answer = self._remember(
+                    place, x.scope, x.encoded, None if stored is None else offer
+                )
+            if stored is None:
+                return Miss(place, x, promising=True, is_first=is_first)
         else:
             if admission.told:
                 handover.take(place, x, iteration, now, deadline)
@@ -321,4 +340,17 @@ class Driver:
                 return miss
             handover.leave(place, x)
         used = offer.used
-        return Hit(stored, offer.described[0].form, deadline, place, used, answer)
+        return Hit(stored, offer.described[0].form, deadline, place, used, answer, is_first)
+
+    def _look_up_exactly(
+        self, place: Location, x: Input, deadline: float, copy: bool, is_first: bool
+    ) -> tuple[Offer, np.ndarray | None]:
+        """Without the gates. No such hit is audited, so there is none after a bad audit."""
+        store = self._context.store
+        offer = self._offers.identical(x, deadline) if self._policy.trust == 1 else NO_OFFER
+        stored = self._entries.read(offer.entries[0], deadline, copy) if offer.entries else None
+        if stored is not None and not store.owns(offer.entries[0]):
+            offer = offer._replace(entries=[store.own_copy(offer.entries[0])])
+            self.keeper.make_room(place, NO_OFFER, is_first)
+            self.keeper.borrow(place, offer.entries[0])
+        return offer, stored

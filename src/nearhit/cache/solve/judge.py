@@ -47,6 +47,7 @@ class Miss:
     followed: bool = True  # whether enough of its path has been seen for a hit to come next
     lag: int = 0  # steps for which its result may serve alone
     spent: float = 0.0
+    is_first: bool | None = None  # if it skipped the gates: whether it began its location's round
 
     @property
     def is_audit(self) -> bool:

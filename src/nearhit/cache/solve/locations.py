@@ -65,6 +65,9 @@ class Location:
     schedule: ProbeSchedule = field(default_factory=ProbeSchedule)
     streak: int = 0  # calls that have used the cache since the last that did not
     bypassed: int = 0
+    waited: int = 0  # iterations in which the gates have not seen it, since they last did
+    repeats: bool = False  # whether its inputs are expected to come again within this round
+    unjudged: int = -1  # the last round in which it used the cache for those alone
     iteration: int = -1  # of its last call
     since: int = 0  # the iteration in which it was first seen
     round: int = -1  # of the last that used the cache

@@ -138,8 +138,18 @@ class Offers:
         gram = np.array([[product(one, other) for other in keys] for one in keys])
         return Offer(entries, described, fit_blends(gram, radius, blendable), False)
 
+    def identical(self, x: Input, deadline: float) -> Offer:
+        """An entry for this very input, here or wherever it pays to look."""
+        usage = self._entries.usage
+        for entry in self._store.find(x.scope, x.encoded.key, 0.0, 1, deadline, usage, "paying"):
+            if _is_input_of(x, metadata := read_metadata(entry.metadata)):
+                return Offer([entry], [metadata], EXACT_FIT, True)
+        return NO_OFFER
+
     def read(self, x: Input, offer: Offer, deadline: float, copy: bool) -> np.ndarray | None:
         """The offer's result as it is stored, verified as it is copied or blended."""
+        if offer.identical:
+            return self._entries.read(offer.entries[0], deadline, copy)
         used = offer.fit.used.tolist()
         entries, described = list(compress(offer.entries, used)), offer.described[0]
         weights = list(compress(offer.fit.weights.tolist(), used))
