@@ -68,12 +68,12 @@ def explaining(machine: Machine, slow: list[dict]) -> type:
     """A recording client that adds the story of each call over the deadline to `slow`."""
 
     class Client(load.Client):
-        def _lookup(self, operator, asked):
-            before, call = machine.read(), super()._lookup(operator, asked)
+        def _lookup(self, *asked):
+            before, call = machine.read(), super()._lookup(*asked)
             whole, _, until_first_look, after_last_look, answers = call
             if whole > check_cache.DEADLINE:
                 story = {name: value - before[name] for name, value in machine.read().items()}
-                story |= {"ms": whole / 1e3, "hit": any(answer[-1] for answer in answers)}
+                story |= {"ms": whole / 1e3, "hit": any(y is not None for y in answers)}
                 story |= {"before": until_first_look / 1e3, "after": after_last_look / 1e3}
                 slow.append({name: round(value, 1) for name, value in story.items() if value})
                 slow[-1] |= {"cause": cause(story), "time": round(time.time(), 3)}

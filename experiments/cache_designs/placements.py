@@ -8,7 +8,7 @@ from collections import Counter
 import numpy as np
 
 from nearhit.cache.keys.scope import digest
-from nearhit.cache.local import cells, stripes
+from nearhit.cache.local import cells
 from nearhit.cache.remote.shard_ring import Ring, ShardRing
 from nearhit.cluster.membership.member import Member
 
@@ -19,9 +19,8 @@ MEMBERS = [Member(name=f"n{i}", cache=("127.0.0.1", 1)) for i in range(NODES)]
 def shards_of(job: str, locations: int, tenth: bool, striped: bool) -> np.ndarray:
     placement = ShardRing(MEMBERS, b"", "n0", job)
     ring = placement.ring if tenth else Ring(placement.ranked)
-    scopes = [digest(job, p) for p in range(locations)]
-    if striped:
-        scopes = [stripes.striped(scope, job.encode(), p) for p, scope in enumerate(scopes)]
+    # A stripe is every eighth location of a block of 256, and is kept on one shard.
+    scopes = [digest(job, (p // 256, p % 8) if striped else p) for p in range(locations)]
     return np.array([peer.name for peer in ring.owners(cells.homes(scopes, np.zeros(1), None))])
 
 

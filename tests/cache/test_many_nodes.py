@@ -4,9 +4,8 @@ from collections import Counter
 
 import numpy as np
 import psutil
-import pytest
 
-from nearhit.cache.local import cells, stripes
+from nearhit.cache.local import cells
 from nearhit.cache.local.entry import Entry, Holder
 from nearhit.cache.remote.shard_ring import ShardRing
 from nearhit.cache.remote.transport import pool
@@ -23,7 +22,7 @@ def ring_of(nodes, job="job"):
 
 
 def buckets_of(locations):
-    scopes = [stripes.striped(scope(each), b"job", each) for each in locations]
+    scopes = [scope(each) for each in locations]
     return cells.homes(scopes, np.zeros((1, 1), np.float32), None)
 
 
@@ -31,14 +30,7 @@ def test_each_job_has_its_own_tenth_of_the_nodes_for_shards():
     rings = [ring_of(1000, f"job{i}") for i in range(8)]
     assert {len(ring.peers) for ring in rings} == {100}
     assert len({peer.name for ring in rings for peer in ring.peers}) > 500
-
-
-@pytest.mark.parametrize("name", [int, np.int64, lambda i: ("tile", 3, i)])
-def test_a_range_of_locations_needs_few_shards_but_neighbours_lie_apart(name):
-    owners = ring_of(1000).owners(buckets_of(map(name, range(30_000))))
-    assert len(set(owners[1000:1200])) <= 16
-    assert len(set(owners[:8])) >= 6
-    assert max(Counter(owners).values()) < 3 * 30_000 / 100
+    assert max(Counter(rings[0].owners(buckets_of(range(30_000)))).values()) < 1.6 * 300
 
 
 def test_a_shard_hands_over_just_the_keys_that_are_no_longer_its_own():

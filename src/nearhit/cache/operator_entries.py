@@ -13,7 +13,6 @@ from nearhit.cache.context import Context
 from nearhit.cache.keys.channels import NOT_GIVEN, Channels, checked
 from nearhit.cache.keys.key import MARGIN
 from nearhit.cache.keys.scope import digest
-from nearhit.cache.local import stripes
 from nearhit.cache.local.entry import DEADLINE, Entry, StoreUsage
 from nearhit.cache.local.metadata import Metadata, describes_payload, read_metadata
 from nearhit.cache.policy.counts import Counts
@@ -121,8 +120,7 @@ class OperatorEntries:
         if (scope := self._scopes.get(parts)) is None:
             if len(self._scopes) >= _SCOPES_KEPT:
                 self._scopes.clear()
-            name = digest(self.context.identity, self.declared.name, *parts)
-            scope = self._scopes[parts] = stripes.striped(name, self.context.identity, where)
+            scope = self._scopes[parts] = digest(self.context.identity, self.declared.name, *parts)
         return scope
 
     def put(self, scope: bytes, key: np.ndarray, y: np.ndarray, metadata: Metadata) -> Entry | None:

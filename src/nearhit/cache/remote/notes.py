@@ -9,7 +9,7 @@ from collections.abc import Iterator
 import numpy as np
 import xxhash
 
-from nearhit.cache.local import cells, stripes
+from nearhit.cache.local import cells
 from nearhit.cache.local.entry import Entry, Holder
 from nearhit.cache.remote.search import Lookups, Search, Wait
 from nearhit.cache.remote.shard_ring import ShardRing
@@ -48,5 +48,5 @@ class Notes:
 
 
 def _lookups(scope: bytes) -> Lookups:
-    scopes = [stripes.beside(scope, xxhash.xxh3_128_digest(b"note" + scope))]
+    scopes = [xxhash.xxh3_128_digest(b"note" + scope)]
     return Lookups(scopes, _KEYS, cells.probes(scopes, _KEYS, [0.0], None), [0.0], False)

@@ -13,7 +13,7 @@ from typing import TypeVar
 import numpy as np
 import xxhash
 
-from nearhit.cache.local.stripes import position_of, scramble
+from nearhit.cache.local.positions import position_of
 from nearhit.cache.remote.transport.addresses import Addresses
 from nearhit.cache.remote.transport.peers import Peer, RoundTrip
 from nearhit.cache.remote.transport.pool import LinkPool
@@ -39,7 +39,7 @@ class Ring:
     def __init__(self, peers: Sequence[Peer]) -> None:
         self.peers = list(peers)
         seeds = np.array([xxhash.xxh3_64_intdigest(p.name.encode()) for p in peers], np.uint64)
-        points = scramble(seeds[:, None] + np.arange(_POINTS, dtype=np.uint64)).ravel()
+        points = position_of(seeds[:, None] + np.arange(_POINTS, dtype=np.uint64)).ravel()
         order = np.argsort(points)
         self._points = points[order].data
         self._owners = (np.append(order, order[:1]) // _POINTS).data

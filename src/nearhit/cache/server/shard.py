@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable, Iterator
 
 from nearhit.cache.local.entry import Entry
 from nearhit.cache.local.index import Index
-from nearhit.cache.local.stripes import position_of
+from nearhit.cache.local.positions import position_of
 from nearhit.cache.remote.transport.protocol import LINGER, RENEWAL, Since
 
 Topic = tuple[str, bytes]
