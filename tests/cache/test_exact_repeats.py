@@ -72,5 +72,5 @@ def test_lone_calls_are_let_in_only_while_other_clients_results_make_them_gain()
         repeats.calls.extend(["once", "twice", "twice"])
         repeats.record(True, 0.3, shared, 0.3)
         repeats.record(False, 0.2, 1.0, 0.2)
-        repeats.next_round()
+        repeats.next_round(3)
         assert repeats.sites == chosen

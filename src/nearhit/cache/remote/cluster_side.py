@@ -36,11 +36,12 @@ _SPARE_CANDIDATES = 3  # some may be this client's own, out of reach, or copies 
 _MOST_ASIDE = 64 << 20  # each for mirrors, for news, and for what deferred lookups fetch
 _MEASURED = 2  # round trips in one tick
 _MEASURING_SHARE = 0.0025  # of the compute time of the lookups that came here
-_SHARED_GAIN = 0.25  # of what other clients' entries have saved, that may go on publishing
+_SHARED_GAIN = 0.5  # of what other clients' entries have saved, that may go on publishing
 _UNTIMED = 1.0  # seconds that a result counts for in the budgets, if nobody has timed it
 _IDLE_TICK = 1.0  # also between the reports of a client that has stored nothing new
 _FIRST_QUOTA = 1.0  # seconds for which a new client waits for its share of the node's memory
 _RETRY = 0.02
+_TRIAL = 3  # times what an iteration's local misses take, for which a trial of prompt news lasts
 _EXPECTING = 8  # iterations for which a scope's next result is awaited
 _FETCH_WORK, _FETCH_RATE = 0.001, 5e8  # a fetch's CPU seconds at both ends, and bytes a CPU second
 # Shares of the time that a lookup has left:
@@ -71,6 +72,7 @@ class Remote:
         self.publisher = Publisher(job, self.placement, own_entries, self._news, self._forget)
         self._charged = 0  # bytes of news, that count in the client's memory
         self._strays = Strays(job, self.placement)
+        self._missed = 0.0  # seconds that this iteration's lookups here were worth
         self._has_missed = False  # since the last tick
         self.fetcher = Fetcher(job, self.placement)
         self._mirrors = Mirrors(job, self.placement, self._aside)
@@ -104,6 +106,7 @@ class Remote:
             kept = inherited.find(*lookups.query, asked_for)
             found = [first or second for first, second in zip(found, kept, strict=True)]
         searches.record(len(found) * worth)
+        self._missed += len(found) * worth
         self._measuring.record(usage.recompute or _UNTIMED)
         rows = [row for row, entries in enumerate(found) if not entries]
         if rows and (not worth or searches.balance > 0):
@@ -159,6 +162,9 @@ class Remote:
     def next_iteration(self) -> None:
         self._news.iteration = now = self._news.iteration + 1
         self._expected = {s: at for s, at in self._expected.copy().items() if now - at < _EXPECTING}
+        missed, self._missed = self._missed, 0.0
+        if now > 1 and now.bit_count() == 1 and missed:  # all clients together, ever more seldom
+            self.publisher.try_harder(_TRIAL * missed)
         self.publisher.hurry()
 
     def claim(self, size: int) -> None:

@@ -28,8 +28,8 @@ _SHORTEST_WAIT, _LONGEST_WAIT = 0.01, 0.25
 _SHARE = 0.0075  # of the time that its entries took to compute
 _WAITING_WORTH = 1.0  # seconds of computing that a second with no new entry counts for
 _DUTY = 0.01  # the share of a core that publishing aims to stay under
-_PAYING_DUTY = 0.02  # the same, while other clients' entries are hitting
-_FADING = 0.9  # of the difference, in each round without such a hit
+_PAYING_DUTY = 0.04  # the same, while other clients' entries are hitting
+_FADING = 0.8  # of the difference, in each round without such a hit
 
 
 class Publisher:
@@ -78,6 +78,11 @@ class Publisher:
     def hurry(self) -> None:
         if self._added and can_afford(self.budget):
             self._wake.set()
+
+    def try_harder(self, seconds: float) -> None:
+        """For so long, exchange keys as often as if that paid. Stale ones can't show if it does."""
+        self.budget.record(saved=2 * _PAYING_DUTY * seconds)  # both ends' work is charged
+        self._wake.set()
 
     def flush(self, timeout: float) -> bool:
         if self._added:

@@ -341,7 +341,8 @@ class Admission:
         if not (self._declared or (self.round < self._opening and self.budget.is_ample)):
             self._scout = None
         self._plan_trials()
-        self._repeats.next_round()
+        if self.told:
+            self._repeats.next_round(self.iteration)
         self._promised, self._tried = 0, [_MEMORY * each for each in self._tried]
         if self.round % _ROUNDS_TO_A_WARNING == 0 and (why := self._why_aside()):
             self._warn(why)
