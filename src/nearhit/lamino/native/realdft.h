@@ -24,19 +24,21 @@ typedef struct {
     idx used_count, unused_count;
     int streaming; /* the planes */
     idx nz, n, count, pitch;
-    idx y0, y1, x0, x1; /* the rows and columns to transform */
+    /* Groups of columns are numbered row by row. Threads draw a few at a time from one counter. */
+    int64_t *counter;
+    idx few, end, groups, next, drawn;
 } Dft;
 
 /* Room for `used` and `unused`. */
 INLINE int32_t *lists(const Dft *z) { return (int32_t *)(z->work + PAIR_GROUP * z->pitch); }
 
-/* Reads ((radices, twiddles, before, after, positions, gains), work, rows, planes, box). */
+/* Reads ((radices, twiddles, before, after, positions, gains), work, rows, planes, (counter, few, end)). */
 static Dft take_dft(Arrays *a, PyObject *description, Mode mode) {
-    PyObject *radices, *twiddles, *before, *after, *positions, *gains, *work, *rows, *planes;
+    PyObject *radices, *twiddles, *before, *after, *positions, *gains, *work, *rows, *planes, *counter;
     Dft z = {0};
-    a->failed = !PyArg_ParseTuple(description, "(OOOOOO)OOO(nnnn)", &radices, &twiddles, &before,
-                                  &after, &positions, &gains, &work, &rows, &planes, &z.y0,
-                                  &z.y1, &z.x0, &z.x1);
+    a->failed = !PyArg_ParseTuple(description, "(OOOOOO)OOO(Onn)", &radices, &twiddles, &before,
+                                  &after, &positions, &gains, &work, &rows, &planes, &counter,
+                                  &z.few, &z.end);
     if (a->failed) return z;
     z.fft = take_fft(a, radices, twiddles);
     z.rows = take_lines(a, rows, mode == FORWARD ? READ : WRITE);
@@ -52,7 +54,8 @@ static Dft take_dft(Arrays *a, PyObject *description, Mode mode) {
     z.gains = filter->len ? filter->buf : NULL;
     require(a, z.nz <= z.fft.length && z.count <= z.fft.length && factors->shape[0] % 2, "tables");
     require(a, !z.gains || filter->shape[0] == z.fft.length, "tables");
-    require(a, z.y0 >= 0 && z.y1 <= z.rows.count && z.x0 >= 0 && z.x0 % GROUP == 0 && z.x1 <= z.n, "box");
+    z.counter = TAKE(a, counter, WRITE, "q", 1, 1)->buf, z.groups = (z.n + GROUP - 1) / GROUP;
+    require(a, z.few > 0 && z.end >= 0 && z.end <= z.rows.count * z.groups, "groups");
     z.work = take_work(a, work, (GROUP + 4 + 8 * MOST_CHUNKS) * z.pitch);
     z.chunks = (const float **)(lists(&z) + 4 * z.pitch);
     return z;
@@ -88,11 +91,22 @@ INLINE void expect_group(Upcoming *u, const Dft *z, idx plane, idx y, idx first)
         expect(u, (float *)at(z->planes, plane, y) + part * z->n + first, GROUP);
 }
 
-/* Moves on to the next group of columns. False after the last. */
-INLINE int advance(const Dft *z, idx *y, idx *first) {
-    if ((*first += GROUP) >= z->x1) *first = z->x0, ++*y;
-    return *y < z->y1;
+/* A row, and the first of GROUP columns. */
+typedef struct {
+    idx y, first;
+} Group;
+
+/* This thread's next. After the last, its row is -1. */
+static Group next_group(Dft *z) {
+    if (z->next == z->drawn) {
+        z->next = __atomic_fetch_add(z->counter, z->few, __ATOMIC_RELAXED);
+        z->drawn = z->next + z->few;
+    }
+    const idx number = z->next++;
+    return (size_t)number < (size_t)z->end ? (Group){number / z->groups, number % z->groups * GROUP} : (Group){-1};
 }
+
+#define EACH_GROUP(z) for (Group g = next_group(z), next; next = next_group(z), g.y >= 0; g = next)
 
 NOT_INLINED void transform_panels(const Dft *z, idx width, Mode mode, Upcoming upcoming) {
     const Task task = {z->gains ? FILTER_COMPLEX : mode, &upcoming, z->gains};
@@ -127,18 +141,17 @@ INLINE void expect_slices(Upcoming *u, const Dft *z, idx y, idx first) {
         if (z->rows.narrow) {
             expect(u, (float *)((int16_t *)line.x + first), GROUP / 2);
             expect(u, (float *)((int8_t *)line.ahead + first), GROUP / 4);
-            if (first == z->x0) expect(u, line.units - 16, 1);
+            if (!first) expect(u, line.units - 16, 1);
         } else expect(u, (float *)line.ahead + first, GROUP);
 }
 
-INLINE void forward_group(const Dft *dft, idx y, idx first, const idx width) {
+INLINE void forward_group(const Dft *dft, idx y, idx first, Group next, const idx width) {
     const Dft z = *dft; /* which the stores below cannot alias */
     z.rows.narrow ? load_slices(z, y, first, width, 1) : load_slices(z, y, first, width, 0);
     Upcoming upcoming = {z.chunks};
     for (idx i = 0; i < MIN(z.used_count, z.count) && !z.streaming; i++)
         expect_group(&upcoming, &z, z.used[i], y, first);
-    idx next_y = y, next = first;
-    if (advance(&z, &next_y, &next)) expect_slices(&upcoming, &z, next_y, next);
+    if (next.y >= 0) expect_slices(&upcoming, &z, next.y, next.first);
     transform_panels(dft, width, FORWARD, upcoming);
     _Alignas(64) float pieces[2 * PIECE];
     for (idx i = 0; i < z.used_count; i++) {
@@ -201,7 +214,7 @@ INLINE void load_planes(const Dft z, idx y, idx first, const idx width) {
     }
 }
 
-INLINE void adjoint_group(const Dft *dft, idx y, idx first, const idx width, const Descent d) {
+INLINE void adjoint_group(const Dft *dft, idx y, idx first, Group next, const idx width, const Descent d) {
     const Dft z = *dft;
     load_planes(z, y, first, width);
     Upcoming upcoming = {z.chunks};
@@ -210,9 +223,8 @@ INLINE void adjoint_group(const Dft *dft, idx y, idx first, const idx width, con
         if (d.data_term) expect(&upcoming, (float *)at(d.data_term, y, k) + first, GROUP);
         if (d.sum) upcoming.count += d.sum->touches(d.sum, (Where){y, k, first / PIECE}, 1, z.chunks + upcoming.count);
     }
-    idx next_y = y, next = first;
-    for (idx i = 0, planes = advance(&z, &next_y, &next) * z.used_count; i < planes; i++)
-        expect_group(&upcoming, &z, z.used[i], next_y, next);
+    for (idx i = 0; i < z.used_count && next.y >= 0; i++)
+        expect_group(&upcoming, &z, z.used[i], next.y, next.first);
     transform_panels(dft, width, INVERSE, upcoming);
     _Alignas(64) float piece[PIECE];
     char *line = (char *)((float *)at(z.rows.ahead, y, 0) + first);
@@ -242,10 +254,9 @@ static PyObject *py_dft_forward(PyObject *self, PyObject *args) {
     z.used = list->buf, z.used_count = list->shape[0];
     z.streaming = z.planes && z.count * z.planes->strides[0] >= FAR && is_aligned(z.planes, MAX(PAIR, 16));
     PyThreadState *thread = PyEval_SaveThread();
-    for (idx y = z.y0; y < z.y1; y++)
-        for (idx first = z.x0; first < z.x1; first += GROUP)
-            if (first + GROUP <= z.n) forward_group(&z, y, first, GROUP);
-            else forward_group(&z, y, first, z.n - first);
+    EACH_GROUP (&z)
+        if (g.first + GROUP <= z.n) forward_group(&z, g.y, g.first, next, GROUP);
+        else forward_group(&z, g.y, g.first, next, z.n - g.first);
     finish_streams();
     PyEval_RestoreThread(thread);
     return finish(&a);
@@ -263,10 +274,9 @@ static PyObject *py_dft_adjoint(PyObject *self, PyObject *args) {
     if (a.failed) return finish(&a);
     PyThreadState *thread = PyEval_SaveThread();
     find_used(&z);
-    for (idx y = z.y0; y < z.y1; y++)
-        for (idx first = z.x0; first < z.x1; first += GROUP)
-            if (first + GROUP <= z.n) adjoint_group(&z, y, first, GROUP, d);
-            else adjoint_group(&z, y, first, z.n - first, d);
+    EACH_GROUP (&z)
+        if (g.first + GROUP <= z.n) adjoint_group(&z, g.y, g.first, next, GROUP, d);
+        else adjoint_group(&z, g.y, g.first, next, z.n - g.first, d);
     PyEval_RestoreThread(thread);
     return finish(&a);
 }

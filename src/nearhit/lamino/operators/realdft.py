@@ -2,7 +2,6 @@
 
 import math
 from concurrent.futures import Executor
-from itertools import product
 from typing import Any
 
 import numpy as np
@@ -10,10 +9,10 @@ import numpy as np
 from nearhit.lamino.native import builds
 from nearhit.lamino.native.fft import Fft
 from nearhit.lamino.scratch import scratch
-from nearhit.parallel import parallel_map, split, threads_of
+from nearhit.parallel import parallel_map, threads_of
 
 _GROUP = 128  # columns that are transformed together, as in `realdft.h`
-_TASKS_PER_THREAD = 6
+_DRAWS_PER_THREAD = 8
 _LEAST_VOXELS = 1 << 17  # in a task, so that handing it to a thread is a small part of its time
 _ALL = slice(None)
 
@@ -62,7 +61,7 @@ class RealDft:
     ) -> None:
         """Write `out[wanted]`, and leave the rest alone."""
         wanted = np.ascontiguousarray(wanted, np.int32)
-        self._each_box(self._native.dft_forward, self._forward, rows, out, pool, _ALL, wanted)
+        self._each_group(self._native.dft_forward, self._forward, rows, out, pool, _ALL, wanted)
 
     def adjoint(self, planes: Any, out: np.ndarray) -> None:
         """Write the transpose of `forward`, over all frequencies, to `out`."""
@@ -84,9 +83,9 @@ class RealDft:
         Narrow rows are left for TV to step. `only` is the range of rows to work on.
         """
         call = self._native.dft_adjoint
-        self._each_box(call, self._adjoint, rows, planes, pool, only, data_term, total, step)
+        self._each_group(call, self._adjoint, rows, planes, pool, only, data_term, total, step)
 
-    def _each_box(
+    def _each_group(
         self,
         call: Any,
         tables: tuple,
@@ -99,16 +98,13 @@ class RealDft:
         count, samples, n = (rows[0] if isinstance(rows, tuple) else rows).shape
         n = rows[4] if isinstance(rows, tuple) and len(rows) > 4 else n
         first, stop, _ = only.indices(count)
-        count = stop - first
-        most = _TASKS_PER_THREAD * threads_of(pool) if pool else 1
-        tasks = min(most, count * samples * n // _LEAST_VOXELS)
-        groups = math.ceil(n / _GROUP)
-        ys = split(count, max(min(count, tasks), 1))
-        xs = split(groups, max(min(groups, tasks // len(ys)), 1))
+        groups, count = math.ceil(n / _GROUP), stop - first
+        threads = max(min(threads_of(pool), count * samples * n // _LEAST_VOXELS), 1)
+        # Threads draw their groups natively, or they would queue for the interpreter's lock.
+        few = max(min(groups, count * groups // (_DRAWS_PER_THREAD * threads)), 1)
+        draws = np.array([first * groups], np.longlong), few, stop * groups
 
-        def run(box: tuple[slice, slice]) -> None:
-            y, x = box
-            bounds = first + y.start, first + y.stop, x.start * _GROUP, min(x.stop * _GROUP, n)
-            call((tables, scratch("work", self._work), rows, planes, bounds), *more)
+        def run(_: int) -> None:
+            call((tables, scratch("work", self._work), rows, planes, draws), *more)
 
-        parallel_map(run, product(ys, xs), pool if tasks > 1 else None)
+        parallel_map(run, range(threads), pool if threads > 1 else None)
