@@ -120,8 +120,9 @@ INLINE vec shifted(vec *before, vec now) {
     return result;
 }
 
-/* Runs over a line's pieces, from `first` to `end`. */
-#define EACH_PIECE(n) for (idx first = 0, end; end = MIN(first + PIECE, n), first < n; first = end)
+/* Runs over a line's pieces, from `first` to `end`. A wide line is one piece. */
+#define EACH_PIECE(n, narrow) \
+    for (idx first = 0, end; end = narrow ? MIN(first + PIECE, n) : n, first < n; first = end)
 
 /* Runs a body on each vector of that range, at `i`, of `count` values: a constant, but for the last. */
 #define EACH_VECTOR(...)                                          \
@@ -152,7 +153,7 @@ INLINE void trial_line(const State s, Line old, Slope g, const void *y_before, c
                        float *u, const int narrow) {
     const idx n = s.lines.n;
     vec px_before = {0};
-    EACH_PIECE (n) {
+    EACH_PIECE (n, narrow) {
         const Fall fall = fall_at(&s, g, first, narrow);
         EACH_VECTOR(
             vec divergence = old_divergence(old.dual, y_before, z_before, &px_before, n, i, count, narrow);
@@ -239,7 +240,7 @@ INLINE void update_line(const State s, Line line, const Front f, double sums[2],
     const Line old = {line.ahead, line.x, line.dual, units};
     ivec tops[2] = {{0}, {0}};
     float *steps = f.fresh + line_floats(n);
-    EACH_PIECE (n) {
+    EACH_PIECE (n, narrow) {
         const Fall fall = fall_at(&s, f.slope, first, narrow);
         if (narrow) {
             prefetch((float *)((int8_t *)f.upcoming.ahead + first), PIECE / 4);

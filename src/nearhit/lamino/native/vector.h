@@ -3,7 +3,11 @@
 #include "native.h"
 
 #define NOT_INLINED static __attribute__((noinline))
+#ifdef __clang__ /* which would otherwise unroll before inlining has shown a loop's length */
+#define UNROLLED _Pragma("clang loop unroll(full)")
+#else
 #define UNROLLED _Pragma("GCC unroll 16")
+#endif
 #define NEAREST 12582912.0f /* adding it to a float leaves the nearest integer in the low bits */
 
 typedef float vec __attribute__((vector_size(4 * LANES)));
