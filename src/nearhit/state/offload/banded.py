@@ -20,6 +20,10 @@ from nearhit.state.offload.pipeline import TASK_BYTES, Disk, Part, Pipeline
 from nearhit.state.offload.transfers import Transfer
 from nearhit.state.packs import aligned_buffer, whole_pages
 
+_SKEW, _LEAST_SKEWED = 5 * 64, 4 << 20
+"""Bytes between the layers of a large array in memory, so that the same place in each falls in a
+different set of the CPU's cache. Only a disk needs whole pages."""
+
 
 class Banded:
     """An array that is partly on disk, and is worked on in passes over its bands or its groups.
@@ -47,6 +51,11 @@ class Banded:
         row = math.prod(shape[2:]) * self.dtype.itemsize
         self._blocks, self._block_of = _blocks(bands, block_bytes // max(shape[0] * row, 1))
         self._pitches = [whole_pages(length(block) * row) for block in self._blocks]
+        if (
+            len(bands) == 1
+            and _LEAST_SKEWED <= (self._pitches[0] + _SKEW) * shape[0] <= most_resident
+        ):
+            self._pitches[0] += _SKEW
         self._starts = [0, *accumulate(pitch * shape[0] for pitch in self._pitches)]
         self._kept = max(n for n, start in enumerate(self._starts) if start <= most_resident)
         self.resident = self._starts[self._kept]
