@@ -67,7 +67,7 @@ class Node:
         assert self.unfinished == []
         return sums
 
-    def reader(self, start):
+    def reader(self, start, row, slab):
         return SKETCH.reader(self.rows.start + start, self.keys)
 
     def finished(self, band):

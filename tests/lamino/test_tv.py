@@ -7,6 +7,7 @@ import pytest
 from nearhit.backends.cpu import tv
 from nearhit.backends.host.state import State, in_memory
 from nearhit.lamino.solver.momentum import momentum
+from nearhit.cache.keys.key import Sketch
 from tests.engine.states import contents, plain_prox
 from tests.lamino.tv_reference import narrow_gradient, narrow_state, step
 
@@ -93,6 +94,17 @@ def test_result_does_not_depend_on_blocks_or_threads(cuts, threads, new_state, m
                 first = end
     for found, expected in zip(contents(split), contents(whole), strict=True):
         np.testing.assert_array_equal(found, expected)
+
+
+def test_slabs_that_run_side_by_side_show_each_line_to_their_own_reader(monkeypatch):
+    monkeypatch.setattr(tv, "_LEAST_VOXELS", 1)
+    state, sketch = wide_state((130, 9, 22)), Sketch(0)
+    keys = np.zeros((4, 9, sketch.size), np.float32)
+    with ThreadPoolExecutor(4) as pool:
+        prox = tv.Prox(state, 0.2, 0.7, True, None, pool)
+        prox.step(slice(0, 130), None, {}, None, lambda row, slab: sketch.reader(row, keys[slab]))
+    assert keys.any(axis=(1, 2)).all()
+    np.testing.assert_allclose(keys.sum(0), sketch.of_rows(state.floats[0], 0), atol=1e-4)
 
 
 @pytest.mark.parametrize("weight", [0, 1e-20, 1e-40])

@@ -80,8 +80,8 @@ class Halos(Protocol):
 class Follower(Protocol):
     """Works on each band of the new `ahead` while it is still in memory."""
 
-    def reader(self, start: int) -> object:
-        """A native reader for the lines of the band that begins with this row, or None."""
+    def reader(self, start: int, row: int, slab: int) -> object:
+        """As `tv.Readers`, for the band that begins with row `start`."""
 
     def finished(self, band: Band) -> None:
         """Is given each band in turn. It runs beside the work on later ones."""
@@ -288,7 +288,8 @@ class Fista:
             if this.bands and sweep.front and band.number in (this.bands.start, this.bands.stop):
                 this.fronts[band.number] = Front(*map(np.copy, sweep.front))
             start = None if beta else band.state.volume.floats(self._sample(band))
-            sums[:2] += sweep.step(band, later, follower and follower.reader(band.rows.start))
+            readers = partial(follower.reader, band.rows.start) if follower else None
+            sums[:2] += sweep.step(band, later, readers)
             sums[2:] += self._compare_steps(band, beta, start)
             yield band
 

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Executor
 from dataclasses import dataclass
-from functools import partial
+from functools import partial, reduce
 from typing import Any
 
 import numpy as np
@@ -112,7 +112,7 @@ class Cached:
         self.key_size = 2 * self._sketch.size
         self.owners = self._planes.owners if self._planes.is_streaming else None
         self.sends_early = self._local.store.is_on_disk or (self._planes.is_streaming and room > 0)
-        self._keys: np.ndarray | None = None  # of the rows of `ahead`, for each z
+        self._keys: list[np.ndarray] = []  # of the rows of `ahead`, for each slab and z
         self._contrast = np.zeros(SUMS)
         self._coming: NearMisses | None = None  # planned early for the coming step
         self._used: list[NearMisses] = []  # by the step between `convolve` and `measure`
@@ -185,7 +185,7 @@ class Cached:
             answers[:2] += misses.squares
             answers[2, misses.late] = 1
         self._overdue, self._used = [misses for misses in self._used if len(misses.late)], []
-        slices = self._read_keys() if self._keys is None else self._keys
+        slices = reduce(np.add, self._keys) if self._keys else self._read_keys()
         keys = self._local.z.of_row(slices)
         contrast = self._contrast + sums_of_norm(np.square(slices, dtype=float).sum())
         return Measures(keys.reshape(len(keys), -1), contrast, answers)
@@ -205,12 +205,13 @@ class Cached:
             if self._coming:
                 self._coming.begin_stack(self._room // (2 + store.budget.postponed))
                 stacks.release()
-        self._keys = np.zeros((self.state.shape[1], self._sketch.size), np.float32)
+        self._keys = []
         self._contrast = np.zeros(SUMS)
 
-    def reader(self, start: int) -> object:
-        assert self._keys is not None
-        return self._sketch.reader(self._local.rows.start + start, self._keys)
+    def reader(self, start: int, row: int, slab: int) -> object:
+        if slab == len(self._keys):
+            self._keys.append(np.zeros((self.state.shape[1], self._sketch.size), np.float32))
+        return self._sketch.reader(self._local.rows.start + start + row, self._keys[slab])
 
     def finished(self, band: Band) -> None:
         if self._coming and self._coming.has_begun:

@@ -6,7 +6,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from nearhit.backends.cpu.tv import Front, Prox
+from nearhit.backends.cpu.tv import Front, Prox, Readers
 from nearhit.backends.host.state import State
 from nearhit.cache.local.codes import narrow_values
 from nearhit.lamino.operators.ztransform import ZTransform
@@ -92,7 +92,9 @@ class Sweep:
             slope = (*narrow_values(band.total), size)
         return Prox(band.state, weight, momentum, nonnegative, slope, self._pool, dither)
 
-    def step(self, band: Band, later: Band | None, reader: object = None) -> tuple[float, float]:
+    def step(
+        self, band: Band, later: Band | None, readers: Readers | None = None
+    ) -> tuple[float, float]:
         """TV and momentum, as `Prox.step`. The `later` band must have taken its gradient step."""
         rows, first, spare = band.rows, self.front, band.number % 2
         known = {row - rows.start: trial for row, trial in self.known.items()}
@@ -101,7 +103,8 @@ class Sweep:
             trial, dual = (float_row(band.state, f"{name}{spare}") for name in ("trial", "dual"))
             known[rows.stop - rows.start] = self.prox(later).trial(0, band.state, trial)
             self.front = Front(trial, dual)
-        return self.prox(band).step(slice(0, band.state.shape[0]), first, known, self.front, reader)
+        rows = slice(0, band.state.shape[0])
+        return self.prox(band).step(rows, first, known, self.front, readers)
 
 
 def float_row(state: State, name: str) -> np.ndarray:

@@ -15,6 +15,7 @@ it, and one trial row from those after it. The result is the same, bit for bit, 
 is cut into bands.
 """
 
+import copy
 import math
 from collections.abc import Callable, Mapping
 from concurrent.futures import Executor
@@ -26,11 +27,16 @@ from nearhit.backends.host.state import State
 from nearhit.lamino.native import builds
 from nearhit.lamino.scratch import scratch
 from nearhit.parallel import parallel_map, split, threads_of
+from nearhit.spans import length, shifted
 
 _TILE_AREA = 16384  # z by x; what the wavefront carries for this many voxels fits a core's cache
 _USUAL_DEPTH, _LEAST_DEPTH = 32, 8
 _LEAST_VOXELS = 1 << 16  # in a task
 _USUAL_VOXELS = 1 << 19  # so that a thin band takes few calls, each of which waits for the GIL
+
+Readers = Callable[[int, int], object]
+"""Makes a native reader (see `native.h`), which is shown each new line of `ahead` in one slab of a
+band. It is given the slab's first row within the band, and its number. Slabs run side by side."""
 
 
 class Front(NamedTuple):
@@ -77,13 +83,15 @@ class Prox:
         self._each_tile(1, trial)
         return out
 
-    def front(self, own: np.ndarray, later: np.ndarray, out: np.ndarray, of: State | None) -> Front:
-        """The front after row 0, given its trial row and the next.
+    def front(
+        self, own: np.ndarray, later: np.ndarray, out: np.ndarray, of: State | None, row: int = 0
+    ) -> Front:
+        """The front after a row, given its trial row and the next.
 
         With `of`, a copy of the row before row 0, it is the front after that, and the copy's dual
         is brought up to date.
         """
-        state, stores = self._rows(of or self._state, slice(0, 1)), of is not None
+        state, stores = self._rows(of or self._state, slice(row, row + 1)), of is not None
 
         def dual(z: tuple[int, int], work: np.ndarray) -> None:
             self._native.tv_dual((state, 1, *z, None), own, later, out, stores, work)
@@ -97,44 +105,78 @@ class Prox:
         first: Front | None,
         known: Mapping[int, np.ndarray],
         end: Front | None = None,
-        reader: object = None,
+        readers: Readers | None = None,
     ) -> tuple[float, float]:
         """Set `x = prox(v)` and `ahead = x + momentum * (x - x_old)` on a band of rows.
 
         `known` trial rows stand for the band's last row and for the one after it. Otherwise that
         one must be as it was before this step, unless the state ends with the band. `end` is filled
-        for the next band. A native `reader` (see `native.h`) is shown each new line of `ahead`.
-        Returns the squared norms of `x - x_old` and of `x`.
+        for the next band. Returns the squared norms of `x - x_old` and of `x`.
         """
-        count, after = rows.stop - rows.start, known.get(rows.stop)
-        state = self._rows(self._state, slice(rows.start, rows.stop + (after is None)))
-        edges = *(first or (None, None)), known.get(rows.stop - 1), after, *(end or (None, None))
-        depths = self._depths(count)
-        size = self._native.tv_sizes(count, 1, self._state.shape[2])[0]
-        rims = dict(zip(depths, scratch("tv_rims", (len(depths), size), np.uint8), strict=True))
+        slabs = self._slabs(rows)
+        count = max(map(length, slabs))
+        depths = self._depths(count, self._threads(length(rows)) // len(slabs))
+        rim, work = self._native.tv_sizes(count, depths[0][1] + 1, self._state.shape[2])
+        rims = iter(scratch("tv_rims", (len(slabs) * len(depths), rim), np.uint8))
+        fronts = [first, *self._fronts_before([slab.start for slab in slabs[1:]])]
+        afters = [*(front and front.trial for front in fronts[1:]), known.get(rows.stop)]
+        tiles = []
+        for number, (slab, front, after) in enumerate(zip(slabs, fronts, afters, strict=True)):
+            state = self._rows(self._state, slice(slab.start, slab.stop + (after is None)))
+            last, out = (known.get(rows.stop - 1), end) if slab is slabs[-1] else (None, None)
+            edges = *(front or (None, None)), last, after, *(out or (None, None))
+            reader = readers(slab.start - rows.start, number) if readers else None
+            tiles += [((state, length(slab), *z, next(rims)), edges, reader) for z in depths]
 
-        def step(z: tuple[int, int], work: np.ndarray) -> tuple[float, float]:
-            return self._native.tv_step((state, count, *z, rims[z]), edges, work, reader)
+        def step(each: tuple) -> tuple[float, float]:
+            tile, edges, reader = each
+            return self._native.tv_step(tile, edges, scratch("work", (work,)), reader)
 
+        pool = self._pool if len(tiles) > 1 else None
         if len(depths) > 1:
-            self._each_tile(count, lambda z, _: self._native.tv_save_rim(state, count, *z, rims[z]))
-        change, size = zip(*self._each_tile(count, step), strict=True)
+            parallel_map(lambda each: self._native.tv_save_rim(*each[0]), tiles, pool)
+        change, size = zip(*parallel_map(step, tiles, pool), strict=True)
         return sum(change), sum(size)
+
+    def _slabs(self, rows: slice) -> list[slice]:
+        """With more threads than tiles of the usual depth, the rows are cut too.
+
+        That costs three rows a slab, where thinner tiles would cost three slices each.
+        """
+        threads, nz = self._threads(length(rows)), self._state.shape[1]
+        most = max(min(threads * _USUAL_DEPTH // nz, length(rows) // _USUAL_DEPTH), 1)
+        count = max(each for each in range(1, most + 1) if threads % each == 0)
+        return [shifted(part, rows.start) for part in split(length(rows), count)]
+
+    def _fronts_before(self, rows: list[int]) -> list[Front]:
+        """Before any row has taken the step."""
+        alone = copy.copy(self)
+        alone._pool, rooms = None, scratch("tv_fronts", (len(rows), 3, 1, *self._state.shape[1:]))
+
+        def front(number: int) -> Front:
+            row, (own, later, dual) = rows[number], rooms[number]
+            alone.trial(row - 1, None, own)
+            return alone.front(own, alone.trial(row, None, later), dual, None, row - 1)
+
+        return parallel_map(front, range(len(rows)), self._pool)
+
+    def _threads(self, rows: int) -> int:
+        voxels = rows * math.prod(self._state.shape[1:])
+        return max(min(threads_of(self._pool), voxels // _LEAST_VOXELS), 1)
 
     def _rows(self, state: State, rows: slice) -> tuple:
         slope = self._gradient and (self._gradient[0][rows], self._gradient[1][rows])
         return state.lines(rows), slope, self._settings
 
-    def _depths(self, rows: int) -> list[tuple[int, int]]:
+    def _depths(self, rows: int, threads: int) -> list[tuple[int, int]]:
         """Tiles are cut in z for the cache, and thinner only to occupy the threads."""
         _, nz, n = self._state.shape
-        threads = max(min(threads_of(self._pool), rows * nz * n // _LEAST_VOXELS), 1)
         depth = max(_USUAL_DEPTH, _TILE_AREA // n, _USUAL_VOXELS // (rows * n))
         count = math.ceil(nz / depth / threads) * threads
         return [(z.start, z.stop) for z in split(nz, max(min(count, nz // _LEAST_DEPTH), 1))]
 
     def _each_tile(self, rows: int, task: Callable[[tuple[int, int], np.ndarray], Any]) -> list:
-        depths = self._depths(rows)
+        depths = self._depths(rows, self._threads(rows))
         size = self._native.tv_sizes(1, depths[0][1] + 1, self._state.shape[2])[1]
         pool = self._pool if len(depths) > 1 else None
         return parallel_map(lambda z: task(z, scratch("work", (size,))), depths, pool)
