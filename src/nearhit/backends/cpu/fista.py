@@ -34,11 +34,12 @@ from nearhit.engine.store import BandStore
 from nearhit.lamino.operators.ztransform import ZTransform
 from nearhit.lamino.solver.momentum import momentum
 from nearhit.parallel import Stages, threads_of
-from nearhit.spans import length
+from nearhit.spans import batches, length
 
 BEFORE, AFTER = -1, 1
 """The two sides of a domain."""
 
+_SAMPLE_BATCH = 1 << 15  # values; larger temporaries would be fresh memory in every step
 _GOLDEN = 0.6180339887498949
 _FEW_THREADS = 4
 _MOST_KEPT = 0.3
@@ -303,11 +304,13 @@ class Fista:
 
         The first step has none, and is measured from the sample of its `start`.
         """
-        state, sample = band.state, self._sample(band)
-        if start is None:
-            step = state.momentum(sample) / beta
-        else:
-            step = state.volume.floats(sample) - start
-        last = self._last_step[band.rows].astype(np.float64)
-        self._last_step[band.rows] = step
-        return float((step * last).sum()), float((last * last).sum())
+        state, (rows, heights), sums = band.state, self._sample(band), np.zeros(2)
+        for part in batches(len(rows), _SAMPLE_BATCH // state.shape[2]):
+            sample, kept = (rows[part], heights[part]), self._last_step[band.rows][part]
+            last = kept.astype(np.float64)
+            if start is None:
+                np.divide(state.momentum(sample), beta, out=kept)
+            else:
+                np.subtract(state.volume.floats(sample), start[part], out=kept)
+            sums += np.einsum("ij,ij", kept, last), np.einsum("ij,ij", last, last)
+        return float(sums[0]), float(sums[1])
