@@ -6,8 +6,8 @@ import pytest
 
 from nearhit.backends.cpu import tv
 from nearhit.backends.host.state import State, in_memory
-from nearhit.lamino.solver.momentum import momentum
 from nearhit.cache.keys.key import Sketch
+from nearhit.lamino.solver.momentum import momentum
 from tests.engine.states import contents, plain_prox
 from tests.lamino.tv_reference import narrow_gradient, narrow_state, step
 
