@@ -172,7 +172,7 @@ def measure_job(cluster: Cluster, folder: Path) -> None:
     command += [f"--cluster={cluster.spec}", "--lamino-angle=20", "--slices=16"]
     agents = [psutil.Process(m.pids.agent) for m in cluster.members() if not m.cache_only]
     for kills in (0, 1):
-        before, load, threads, victim = read_counts(cluster), etcd_load(cluster), 0, kills
+        before, load, threads, victim = read_counts(cluster), etcd_load(cluster.spec), 0, kills
         line = [*command, "--iterations=15", "--save-every=5"]
         with subprocess.Popen(line, stdout=subprocess.DEVNULL) as process:
             while process.poll() is None:
@@ -189,8 +189,8 @@ def measure_job(cluster: Cluster, folder: Path) -> None:
         title = f"job on {run['nodes']} with {kills} recoveries in {run['seconds']:.1f} s"
         title += f", at most {threads} threads in a worker"
         if not cluster.folder:
-            calls, sent = (etcd_load(cluster) - load) / len(before) / run["seconds"]
-            title += f", {calls:.1f} etcd calls and {sent / 1e3:.1f} KB a node and second"
+            calls, sent = (etcd_load(cluster.spec) - load) / len(before)
+            title += f", {calls:.0f} etcd calls and {sent / 1e3:.1f} KB a node"
         report(title, before, read_counts(cluster))
 
 
@@ -203,15 +203,15 @@ def job_records(cluster: Cluster) -> list[JobRecord]:
     return list(list_jobs(cluster.registry).values())
 
 
-def etcd_load(cluster: Cluster) -> np.ndarray:
+def etcd_load(url: str) -> np.ndarray:
     """The transactions that etcd's members have handled and the bytes they sent, as they count."""
     total = np.zeros(2)
     patterns = (
         r'^grpc_server_handled_total\{.*grpc_method="Txn".*\} (\S+)$',
         r"^etcd_network_client_grpc_sent_bytes_total (\S+)$",
     )
-    members = cluster.spec.removeprefix("etcd://").partition("/")[0].split(",")
-    for member in () if cluster.folder else members:
+    members = url.removeprefix("etcd://").partition("/")[0].split(",")
+    for member in members if url.startswith("etcd://") else ():
         with closing(HTTPConnection(member, timeout=30)) as connection:
             connection.request("GET", "/metrics")
             text = connection.getresponse().read().decode()
@@ -249,12 +249,17 @@ def run(nodes: int, cache_nodes: int, arguments: argparse.Namespace) -> None:
             starting = joined_alone(str(folder / "cluster"), folder, nodes, cache_nodes)
         else:
             starting = launched(folder, nodes, cache_nodes)
-        started = time.monotonic()
+        started, load = time.monotonic(), etcd_load(arguments.etcd)
         with starting as cluster:
             seconds = time.monotonic() - started
             print(f"{nodes} full and {cache_nodes} cache nodes: up in {seconds:.2f} s")
             report("start", {}, read_counts(cluster))
             time.sleep(arguments.settle)
+            if arguments.etcd:
+                calls, sent = (etcd_load(arguments.etcd) - load) / (nodes + cache_nodes)
+                print(
+                    f"  to join and settle: {calls:.0f} etcd calls and {sent / 1e3:.1f} KB a node"
+                )
             measure_idle(cluster, arguments.idle)
             if nodes and arguments.job:
                 measure_job(cluster, folder)
@@ -273,7 +278,9 @@ def main() -> None:
     parser.add_argument("--cache-nodes", type=int, nargs="*", default=[])
     parser.add_argument("--alone", action="store_true", help="each node joins by itself")
     parser.add_argument("--job", action="store_true", help="also run a job on the full nodes")
-    parser.add_argument("--etcd", metavar="URL", help="each node joins this etcd by itself")
+    parser.add_argument(
+        "--etcd", metavar="URL", default="", help="each node joins this etcd by itself"
+    )
     parser.add_argument(
         "--settle", type=float, default=12, help="seconds before idling is measured"
     )
