@@ -350,6 +350,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-dropped-nexus-declarations](bug-dropped-nexus-declarations.md) | Declared exposures, flips, image keys and the sense of rotation were dropped |  |
 | [bug-earlier-machines-kept-saves-unnamed](bug-earlier-machines-kept-saves-unnamed.md) | A job that finished on other machines left a save on the earlier ones, and nothing named it |  |
 | [bug-earlier-releases-jobs-were-misjudged](bug-earlier-releases-jobs-were-misjudged.md) | The command resumed two kinds of spoilt job, and gave up two others for a false reason | Starting afresh for other corrections, by [knowing-a-job-by-its-request](knowing-a-job-by-its-request.md) |
+| [bug-early-batches-of-rows-were-lost](bug-early-batches-of-rows-were-lost.md) | Rows that reached an owner before it had opened its exchange could be lost, and the team then stood still |  |
 | [bug-empty-frames-of-a-compact-sample](bug-empty-frames-of-a-compact-sample.md) | Empty projections were kept if the sample covered under a fifth of the frame |  |
 | [bug-etcd-refused-a-certificate-with-a-login](bug-etcd-refused-a-certificate-with-a-login.md) | An etcd that wanted both a client certificate and a login refused every request |  |
 | [bug-every-tensor-result-was-copied](bug-every-tensor-result-was-copied.md) | A wrapped PyTorch function took 1.10 to 1.17 times as long where reuse didn't pay |  |

@@ -235,3 +235,18 @@ def test_a_call_counts_as_unanswered_only_if_the_peers_machine_does_not_take_it(
         seconds = [time.sleep(0.1) or outbox.unanswered() for _ in range(8)]
         mesh.end("the test is over")
     assert (seconds[-1] > 0.1) != listening
+
+
+def test_a_late_handler_gets_every_message_even_of_the_same_tag():
+    def task(mesh):
+        got = []
+        if mesh.rank:
+            mesh.receive(0, ("last", 0, 0))
+            mesh.on_message("batch", lambda _, __, message: got.extend(message.tolist()))
+        else:
+            for number in range(3):
+                mesh.post(1, ("batch", 0, 0), np.array([number], np.uint8))
+            mesh.post(1, ("last", 0, 0))
+        return got
+
+    assert on_each_rank(2, task)[1] == [0, 1, 2]

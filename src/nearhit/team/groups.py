@@ -12,7 +12,7 @@ from nearhit.errors import NearhitError
 from nearhit.parallel import split
 
 GROUPS_VARIABLE = "NEARHIT_EXCHANGE_GROUPS"
-_MOST_UNGROUPED = 64
+MOST_UNGROUPED = 64
 _MOST_DIRECT = 256
 """A larger team relays everything, so that no node needs a connection to every other."""
 _LEAST_DIRECT_BYTES = 16 << 10
@@ -25,7 +25,7 @@ def group_count(nodes: int) -> int:
         if not (asked.isdecimal() and int(asked)):
             raise NearhitError(f"{GROUPS_VARIABLE} must be a whole number from 1, not {asked!r}")
         return min(int(asked), nodes)
-    return 1 if nodes <= _MOST_UNGROUPED else math.isqrt(nodes)
+    return 1 if nodes <= MOST_UNGROUPED else math.isqrt(nodes)
 
 
 class Groups:
@@ -45,7 +45,7 @@ class Groups:
 
     def should_relay(self, piece_bytes: int) -> bool:
         """Whether layers of which each node holds so many bytes go through the relays."""
-        may_go_direct = _MOST_UNGROUPED < self._size <= _MOST_DIRECT
+        may_go_direct = MOST_UNGROUPED < self._size <= _MOST_DIRECT
         return len(self.all) > 1 and not (may_go_direct and piece_bytes >= _LEAST_DIRECT_BYTES)
 
     def _relay(self, owner: int, group: range) -> int:

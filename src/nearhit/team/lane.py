@@ -39,6 +39,8 @@ class Lane:
         self._error: Callable[[], Exception] | None = None
         self._messages: dict[tuple[int, Tag], Future[np.ndarray]] = {}
         """Those that have arrived or are awaited."""
+        self._repeats: dict[tuple[int, Tag], list[np.ndarray]] = {}
+        """Further ones with the same tag, which wait for their kind's handler."""
         self._expected: dict[tuple[int, Tag], Sequence[np.ndarray]] = {}
         self._handlers: dict[str, Handler] = {}
 
@@ -91,7 +93,8 @@ class Lane:
                 early = {k: f for k, f in self._messages.items() if k[1][0] == kind and f.done()}
             for (peer, tag), future in early.items():
                 self.forget(peer, tag)
-                handler(peer, tag, future.result())
+                for message in future.result(), *self._repeats.pop((peer, tag), ()):
+                    handler(peer, tag, message)
 
     def close(self, error: Callable[[], Exception]) -> None:
         """Every future that isn't done, and every later one, fails with a new `error()`."""
@@ -101,7 +104,7 @@ class Lane:
                 if not future.done():
                     future.set_exception(error())
             # They would keep the epoch's arrays for as long as anything keeps the mesh.
-            self._messages, self._expected, self._handlers = {}, {}, {}
+            self._messages, self._repeats, self._expected, self._handlers = {}, {}, {}, {}
         for outbox in outboxes:
             outbox.close(error)
         self._poller.close()
@@ -141,3 +144,5 @@ class Lane:
             with self._lock:
                 if not future.done():
                     future.set_result(message)
+                elif not self._error:
+                    self._repeats.setdefault((peer, tag), []).append(message)

@@ -4,6 +4,8 @@ A message of rows starts with the range of each of its blocks. Then come the blo
 layer after another.
 """
 
+import math
+import struct
 from collections.abc import Iterator, Sequence
 from concurrent.futures import Future
 from typing import Any, NamedTuple, Protocol
@@ -34,7 +36,7 @@ class Layout(NamedTuple):
 
     @property
     def nbytes(self) -> int:
-        return int(np.prod(self.shape)) * np.dtype(self.dtype).itemsize
+        return math.prod(self.shape) * np.dtype(self.dtype).itemsize
 
 
 class Itinerary(NamedTuple):
@@ -132,9 +134,10 @@ def ranges_of(blocks: Sequence[Block]) -> np.ndarray:
 
 def blocks_in(message: np.ndarray, count: int, layers: int) -> Iterator[Block]:
     """The `count` blocks of a message, as `[layer, byte]`."""
-    ranges, rest = message[: 16 * count].view(np.int64).reshape(-1, 2), message[16 * count :]
-    row_bytes = len(rest) // sum(stop - start for start, stop in ranges.tolist())
-    for start, stop in ranges.tolist():
+    ends, offset = struct.unpack_from(f"{2 * count}q", message.data), 16 * count
+    starts, stops = ends[::2], ends[1::2]
+    row_bytes = (len(message) - offset) // (sum(stops) - sum(starts))
+    for start, stop in zip(starts, stops, strict=True):
         size = (stop - start) * row_bytes
-        yield slice(start, stop), rest[:size].reshape(layers, -1)
-        rest = rest[size:]
+        yield slice(start, stop), message[offset : offset + size].reshape(layers, -1)
+        offset += size

@@ -59,7 +59,7 @@ class Trip:
         self._awaited_rows, self._unworked = source.shape[0], len(self.own)
         relayed = mesh.groups.should_relay(max(source.nbytes, plan.answered.nbytes) // mesh.size)
         self._route: Route = (RelayedRoute if relayed else DirectRoute)(mesh, lateness, plan)
-        self._changed = threading.Condition()
+        self._changed, self._awaits_own_work = threading.Condition(), False
         self._error: BaseException | None = None
 
     @property
@@ -86,7 +86,9 @@ class Trip:
         self._wait_until(lambda: enough(self.arrived))
 
     def wait_for_own_work(self) -> None:
+        self._awaits_own_work = True  # so that other owners' answers don't wake this thread
         self._wait_until(lambda: not self._unworked)
+        self._awaits_own_work = False
 
     def _wait_until(self, condition: Callable[[], Any]) -> None:
         with self._changed:
@@ -105,7 +107,8 @@ class Trip:
             with self._changed:
                 for layer, _ in arrivals.answers:
                     self.arrived[layer] = True
-                self._changed.notify_all()
+                if not self._awaits_own_work:
+                    self._changed.notify_all()
 
     def _keep_rows(self, blocks: Sequence[Block]) -> None:
         for rows, block in blocks:

@@ -25,6 +25,7 @@ from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.native.fft import fast_length
 from nearhit.lamino.operators.planes import Planes, piece_width
 from nearhit.stages.chain import Chain
+from nearhit.team.groups import MOST_UNGROUPED
 from nearhit.team.socket_exchange import LEAST_LANES
 
 _PROCESSES = 150 << 20
@@ -197,6 +198,7 @@ class MemoryNeeds:
         narrow = cached and narrow is not False
         nodes = min(nodes, most_nodes(g))
         rows = math.ceil(g.n / nodes)
+        lanes = LEAST_LANES * (1 + (nodes > MOST_UNGROUPED))  # a node relays as much as it owns
         angles, owned = math.ceil(len(g.angles) / nodes), math.ceil(g.planes / nodes)
         operator, width, bits = Planes(g), piece_width(g.n), 16 if narrow else WHOLE
         plane, kernel = 8 * g.n**2, 4 * math.prod(operator.kernel_shape)
@@ -243,10 +245,10 @@ class MemoryNeeds:
             fixed=_PROCESSES + libraries + decoding + (nodes > 1) * _HALO_BYTES * g.nz * g.n,
             row_thread=_ROW_THREAD,
             plane_thread=(convolving if operator.convolves else gridding + 2 * plane)
-            + LEAST_LANES * g.n * first,
+            + lanes * g.n * first,
             paged_plane=PLANE_SLOTS * (kernel + owed) + (_BAND_BUFFERS + 1) * g.n * first,
             frame_thread=reading,
-            setup_thread=max(filtering, gridding, reading) + (LEAST_LANES + 1) * largest,
+            setup_thread=max(filtering, gridding, reading) + (lanes + 1) * largest,
             plane=largest,
             examining=_examining(g, instrument.aligns)
             + binning.references
