@@ -121,6 +121,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [channels-are-declared](channels-are-declared.md) | A FISTA names its channels with `channels=`, and none is detected |  |
 | [cheap-calls](cheap-calls.md) | One loss budget and one probe schedule decide which calls use the cache |  |
 | [evicting-by-the-cycle](evicting-by-the-cycle.md) | Keep a stable subset, where LRU would keep nothing useful |  |
+| [exact-repeats](exact-repeats.md) | Inputs that repeat within an iteration skip the gates and have their own account, and trials go to the longest waiting |  |
 | [keywords-by-signature](keywords-by-signature.md) | A function gets `location=` and `scale=` by its signature, and an ambiguous call stops |  |
 | [one-pass-for-a-hit](one-pass-for-a-hit.md) | A hit reads its input once and its result once |  |
 | [probing-together](probing-together.md) | Clients in lockstep probe in the same rounds | Its budgets, by [cheap-calls](cheap-calls.md) |
@@ -135,10 +136,10 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | Entry | Summary | Replaced |
 |---|---|---|
 | [hot-shard](hot-shard.md) | Mirror a busy scope's keys in its clients |  |
-| [not-waiting-for-the-network](not-waiting-for-the-network.md) | Measured round trips decide who waits, and requests follow a grid |  |
+| [not-waiting-for-the-network](not-waiting-for-the-network.md) | Measured round trips decide who waits, and requests follow a grid | The grid, by [sharing-in-a-large-cluster](sharing-in-a-large-cluster.md) |
 | [partitioning-one-large-scope](partitioning-one-large-scope.md) | A fixed grid spreads keys over the shards |  |
 | [sharing-a-node-among-jobs](sharing-a-node-among-jobs.md) | Equal quotas, from a referee that may die |  |
-| [sharing-in-a-large-cluster](sharing-in-a-large-cluster.md) | Clients reach nodes directly over a bounded pool, and each job's index lies on a tenth of the nodes |  |
+| [sharing-in-a-large-cluster](sharing-in-a-large-cluster.md) | Clients reach nodes directly over a bounded pool, each job's index lies on a tenth of the nodes, and keys travel ahead |  |
 | [when-a-fetch-pays](when-a-fetch-pays.md) | Ask another node only if that beats recomputing | Its rules, by [not-waiting-for-the-network](not-waiting-for-the-network.md). Prefetching was retired |
 
 ## Saving

@@ -16,8 +16,8 @@ waits up to 1 s for the first quota. Clients without a node keep their own limit
 
 More than 16 such clients still exceeded the limit together. So each now needs one of 16 seats, which are names in the abstract socket
 namespace: the kernel counts them, and frees one however its holder ends. A client without a seat stores nothing until its node
-answers or is declared down. Clients that were counted before the pause keep their quotas, since nobody can tell them otherwise. If
-they had filled the memory, the node can hold up to twice its limit until the pause ends.
+answers or is declared down. Clients that were counted before the pause keep their quotas, since nobody can tell them otherwise.
+That let a full node hold twice its limit, so they now hold the seats that their quotas cover.
 
 **Cost.** `connect` takes 1 s while the node's cache process is paused.
 

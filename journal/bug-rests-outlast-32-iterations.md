@@ -13,4 +13,6 @@ summary: A location where reuse has not paid can rest for far longer than 32 ite
 
 **What failed.** We forced trials past the budget every 32 iterations, on the tests' simulated clocks. Four calls found a lone location's hits (0.63 of the uncached time), but solves without hits took 1.025, 1.07 and 1.24 times as long where a lookup costs 0.2, 0.6 and 2 computations. One call can never hit, and still took up to 1.06. We undid both.
 
+**Since then** trials go to the locations that have waited longest, so none is left out for good: [exact-repeats](exact-repeats.md).
+
 **Test.** `test_every_resting_location_is_tried_again_within_32_iterations`, an expected failure.

@@ -1,6 +1,7 @@
 ---
 topic: The cache across nodes
 summary: Measured round trips decide who waits, and requests follow a grid
+replaced: The grid, by [sharing-in-a-large-cluster](sharing-in-a-large-cluster.md)
 ---
 
 # Not waiting for the network

@@ -24,43 +24,39 @@ from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local
 from nearhit.cluster.resources import parse_size
 
-ORDERS = "in-turn", "shuffled", "named"
 
-
-def measure(cluster: Cluster, order: str, options: argparse.Namespace) -> None:
+def measure(cluster: Cluster, options: argparse.Namespace) -> None:
     random = np.random.default_rng(0)
     inputs = random.standard_normal((options.results, options.size // 4), np.float32)
-    places = [f"chunk {i}" if order == "named" else i for i in range(len(inputs))]
-    turns = range(len(inputs)) if order == "in-turn" else random.permutation(len(inputs))
     names = [member.name for member in cluster.members()]
     with ExitStack() as stack:
 
         def connect(node: str) -> tuple:
-            settings = {"job": f"{options.run}-{order}", "geometry": {}, "tolerance": 0.1}
+            settings = {"job": options.run, "geometry": {}, "tolerance": 0.1}
             cache = nearhit.connect(cluster, node=None if options.only else node, **settings)
             return stack.enter_context(cache), cache.operator("f", solver="unchecked")
 
         if options.only != "look":
             cache, operator = connect(names[1])
-            for place, x in zip(places, inputs, strict=True):
+            for place, x in enumerate(inputs):
                 operator.put(x, 2 * x, location=place)
             assert cache.flush(60), "the results could not be published"
         if options.only == "put":
-            return print(f"{order}: stored", flush=True)
+            return print("stored", flush=True)
         cache, operator = connect(names[-2])
         hits, seconds = 0, []
-        for i in turns:
+        for i in random.permutation(len(inputs)).tolist():
             time.sleep(options.pause)
             began = time.perf_counter()
-            y = operator.lookup(inputs[i], location=places[i])
+            y = operator.lookup(inputs[i], location=i)
             seconds.append(time.perf_counter() - began)
             assert y is None or np.array_equal(y, 2 * inputs[i]), "a hit was wrong"
             hits += y is not None
         store, ms = cache.stats()["store"], 1e3 * np.array(seconds)
     print(
-        f"{len(names)} nodes, {order}: found {hits / len(inputs):.1%},"
+        f"{len(names)} nodes: found {hits / len(inputs):.1%},"
         f" median {np.median(ms):.2f} ms, {np.mean(ms <= 5):.2%} within 5 ms,"
-        f" {store['connections']} connections made, {store.get('links')} open",
+        f" {store['connections']} connections made, {store['links']} open",
         flush=True,
     )
 
@@ -71,7 +67,6 @@ def main() -> None:
     )
     add = parser.add_argument
     add("--nodes", type=int, nargs="+", default=[16, 17, 64])
-    add("--orders", nargs="+", choices=ORDERS, default=ORDERS, help="named locations are text")
     add("--results", type=int, default=3000)
     add("--size", type=parse_size, default="32K")
     add("--pause", type=float, default=0.002, help="seconds between lookups")
@@ -88,8 +83,7 @@ def main() -> None:
                 folder = stack.enter_context(tempfile.TemporaryDirectory())
                 private = local.private(folder, 1, None, 512 << 20, cache_nodes=nodes - 1)
                 cluster = stack.enter_context(private)
-            for order in options.orders:
-                measure(cluster, order, options)
+            measure(cluster, options)
 
 
 if __name__ == "__main__":
