@@ -1,25 +1,16 @@
 """How well a small volume that is fitted under a geometry foretells the views that it wasn't given.
 
 Unlike the views' agreement, this knows where the detector ends, what an arc's mean view holds, and
-how thin the slab is. So it is sharper and far less biased, but takes a hundred times as long.
-
-Layer `j` of the volume crosses the axis at row `j`. Every layer is seen through the same sparse
-matrix, and a view is the sum of their shadows, each a row below the last.
+how thin the slab is. So it is sharper and far less biased, but takes ten times as long.
 """
 
-from __future__ import annotations
-
 import math
-from typing import TYPE_CHECKING
 
 import numpy as np
-from numpy.lib.stride_tricks import sliding_window_view
 
+from nearhit.checks.geometry.layers import Layers
 from nearhit.checks.geometry.sampling import around_the_arc, binned_by
 from nearhit.stages.roll import upright
-
-if TYPE_CHECKING:
-    from scipy import sparse
 
 _COLUMNS, _VIEWS, _VOXELS, _WEIGHTS = 80, 96, 1_000_000, 2_000_000  # the most
 _FEWEST_COLUMNS, _FEWEST_ROWS, _FEWEST_VIEWS = 20, 6, 32
@@ -27,7 +18,6 @@ _FEWEST_LAYERS = 6  # in a thinner slab, spare ones help to mimic sharp edges be
 _REACH_IN_VIEW, _REACH = 0.55, 2.0  # widths from the axis
 _HELD_OUT = 4  # one view in so many
 _STRIPS = 4  # of a view, since a lattice shows in only a few views
-_AT_ONCE = 500_000  # values in the shadows of single layers
 _ITERATIONS, _PATIENCE = 15, 2
 _BLUR = 0.7  # pixels; finer detail is aliased
 _NOISE, _SIGNAL = 2.6, 0.15  # radians a pixel above which all is noise, and the least share of it
@@ -63,8 +53,6 @@ class Refit:
         self._layers = range(first - spare, end + spare)
         self._shape = width // f, height // f
         weights = self._shape[0] * 2 * (2 * self._reach + height // f + end - first)
-        shadows = self._shape[0] * (height // f + len(self._layers)) * len(self._layers)
-        self._at_once = min(max(_AT_ONCE // shadows, 1), _FEWEST_VIEWS // 4)
         count = min(count, _VIEWS, max(_WEIGHTS // weights, _FEWEST_VIEWS))
         self.is_enough = (
             count >= _FEWEST_VIEWS and width // f >= _FEWEST_COLUMNS and height // f >= _FEWEST_ROWS
@@ -86,19 +74,19 @@ class Refit:
         # The mean view holds the detector's flaws, so neither the data nor the model keeps it.
         views -= views[: self._fitted].mean(axis=0)
         across, down = _filters(views)
-        parts = self._matrices(math.sin(tilt), self._binned(axis))
+        layers = Layers(self._shape, self._layers, self._reach, math.sin(tilt), self._binned(axis))
         views = across @ views @ down
         left, held = views[: self._fitted].copy(), views[self._fitted :]
         best = _by_strip(held)
         energy, foretold, idle = best.mean() + 1e-30, np.zeros_like(held), 0
-        direction, before = np.zeros((parts[0].shape[1], len(self._layers)), np.float32), 1.0
+        direction, before = layers.zeros(), 1.0
         for _ in range(_ITERATIONS):  # conjugate gradients
-            gradient = self._adjoint(parts, across @ left @ down)
+            gradient = layers.adjoint(across @ left @ down, self._angles[: self._fitted])
             if not (size := float(np.vdot(gradient, gradient))):
                 break
             direction *= size / before
             direction += gradient
-            shadows = across @ self._forward(parts, direction) @ down
+            shadows = across @ layers.forward(direction, self._angles) @ down
             shadows -= shadows[: self._fitted].mean(axis=0)
             shadows *= size / (np.sum(shadows[: self._fitted] ** 2) + 1e-30)
             left -= shadows[: self._fitted]
@@ -114,54 +102,6 @@ class Refit:
 
     def _binned(self, position: float) -> float:
         return (position + 0.5) / self.factor - 0.5
-
-    def _matrices(self, sin: float, axis: float) -> list[sparse.csr_array]:
-        """From a layer's `[y * x]` to its shadows, `[view * col * row]`, for a few views each."""
-        from scipy import sparse  # slow to import
-
-        (width, height), reach, side = self._shape, self._reach, 2 * self._reach + 1
-        rows = np.arange(height + len(self._layers) - 1) - self._layers[-1]
-        ends = (np.add.outer([-0.5, 0.5], rows) / (sin or 1e-9)).clip(-reach, reach)
-        lengths = ends[1] - ends[0]
-        steps = max(math.ceil(abs(lengths).max()), 1)
-        along = ends[0, :, None] + np.outer(lengths, (np.arange(steps) + 0.5) / steps)
-        points = np.add.outer(np.arange(width) - axis, 1j * along)
-        kept = (abs(points) < reach - 0.01) & (lengths[:, None] != 0)
-        shares = (abs(lengths / abs(lengths).max())[np.nonzero(kept)[1]] / steps).astype(np.float32)
-        starts = np.r_[0, 4 * np.cumsum(kept.sum(axis=2))].astype(np.int32)
-        points, corners = points[kept], np.array([0, 1, side, side + 1], np.int32)
-
-        def view(angle: float) -> sparse.csr_array:
-            turned = (points * np.exp(1j * angle) + complex(reach, reach)).astype(np.complex64)
-            (x, left), (y, low) = np.modf(turned.real), np.modf(turned.imag)
-            weights = np.stack([(1 - y) * (1 - x), (1 - y) * x, y * (1 - x), y * x], axis=1)
-            voxels = np.add.outer((low * side + left).astype(np.int32), corners)
-            arrays = (weights * shares[:, None]).ravel(), voxels.ravel(), starts.copy()
-            matrix = sparse.csr_array(arrays, (len(starts) - 1, side * side))
-            matrix.sum_duplicates()
-            return matrix
-
-        cuts = [*range(self._at_once, self._fitted, self._at_once)]
-        cuts += range(self._fitted, len(self._angles), self._at_once)
-        return [sparse.vstack([*map(view, some)], "csr") for some in np.split(self._angles, cuts)]
-
-    def _forward(self, parts: list[sparse.csr_array], volume: np.ndarray) -> np.ndarray:
-        (width, height), count = self._shape, len(self._layers)
-
-        def views(part: sparse.csr_array) -> np.ndarray:
-            shadows = (part @ volume).reshape(-1, width, height + count - 1, count)
-            return np.einsum("vcrll->vcr", sliding_window_view(shadows, count, axis=2))
-
-        return np.concatenate([*map(views, parts)])
-
-    def _adjoint(self, parts: list[sparse.csr_array], views: np.ndarray) -> np.ndarray:
-        count = len(self._layers)
-        padded = np.pad(views, ((0, 0), (0, 0), (count - 1, count - 1)))
-        spread = sliding_window_view(padded, count, axis=2)[..., ::-1]
-        volume = np.zeros((parts[0].shape[1], count), np.float32)
-        for part, first in zip(parts, range(0, len(views), self._at_once), strict=False):
-            volume += part.T @ spread[first : first + self._at_once].reshape(-1, count)
-        return volume
 
 
 def _by_strip(views: np.ndarray) -> np.ndarray:

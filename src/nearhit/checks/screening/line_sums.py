@@ -5,6 +5,7 @@ from itertools import pairwise, product
 
 import numpy as np
 
+from nearhit.checks.screening import _line_sums
 from nearhit.checks.screening.dead_blocks import Box
 from nearhit.checks.screening.sweep import sweep
 from nearhit.scans.prepare.pixel_values import few_of
@@ -14,7 +15,6 @@ _STRIP, _MOST_SUMS = 16, 1 << 22  # pixels, and figures for the whole scan
 _DARKEST, _BRIGHTEST = 0.03, 30  # transmissions
 _LIT = 0.05  # of the usual response
 _SPOT, _SPOTS = 3, 48  # pixels a side, and spots along a side of the frame
-_PIXELS_AT_ONCE = 1 << 17
 EVERYWHERE = slice(None), slice(None)
 
 
@@ -35,13 +35,19 @@ class LineSums:
         self._gain = np.where(self.usable, 1 / response, 0).astype("f4")
         most = max(1, _MOST_SUMS // (len(scan.angles) * sum(usable.shape)))
         self._strips = [
-            np.linspace(0, size, np.clip(size // _STRIP, 1, most) + 1).astype(int)
+            np.linspace(0, size, np.clip(size // _STRIP, 1, most) + 1).astype("i4")
             for size in usable.shape
         ]
-        self._spots = [np.arange(0, n - _SPOT + 1, max(4, n // _SPOTS)) for n in usable.shape]
+        self._spots = [
+            np.arange(0, n - _SPOT + 1, max(4, n // _SPOTS), dtype="i4") for n in usable.shape
+        ]
         (height, width), (down, across) = usable.shape, self._strips
         self._shapes = [(len(across) - 1, height), (len(down) - 1, width)]
         self._shapes.append((len(self._spots[0]), len(self._spots[1])))
+        self._strip_of = np.repeat(np.arange(len(down) - 1, dtype="i4"), np.diff(down))
+        self._spot_of = np.full(height, len(self._spots[0]), "i4")
+        for row in range(_SPOT):
+            self._spot_of[self._spots[0] + row] = np.arange(len(self._spots[0]))
         self._figures = np.zeros((len(scan.angles), sum(a * b for a, b in self._shapes)), "f4")
         self._seen = np.zeros(len(scan.angles), bool)
 
@@ -77,20 +83,13 @@ class LineSums:
 
     def _measure(self, frames: np.ndarray, band: slice) -> np.ndarray:
         figures = np.zeros((len(frames), self._figures.shape[1]), "f4")
-        (rows, columns, spots), (down, across) = self._parts(figures), self._strips
-        step = max(1, _PIXELS_AT_ONCE // frames[0].size)
-        for some in (slice(start, start + step) for start in range(0, len(frames), step)):
-            logs = self.logs(frames[some], (band, slice(None)))
-            if not self._is_log:
-                logs -= np.log(np.float32(_DARKEST))
-            for strip, (left, right) in enumerate(pairwise(across)):
-                rows[some, strip, band] = logs[:, :, left:right].sum(axis=2)
-            for strip, (top, bottom) in enumerate(pairwise((down - band.start).clip(0))):
-                columns[some, strip] = logs[:, top:bottom].sum(axis=1)
-            for row, column in product(range(_SPOT), repeat=2):
-                at = self._spots[0] + row - band.start
-                own = (at >= 0) & (at < logs.shape[1])
-                spots[some, own] += logs[:, at[own, None], self._spots[1] + column]
+        rows, columns, spots = self._parts(figures)
+        _line_sums.add(
+            frames.view("u2") if frames.dtype == "u2" else np.asarray(frames, "f4").view("f4"),
+            self._dark[band], self._gain[band], self._is_log, (_DARKEST, _BRIGHTEST),
+            self._strip_of[band], self._spot_of[band], self._strips[1], self._spots[1],
+            rows[:, :, band], columns, spots,
+        )  # fmt: skip
         return figures
 
     def strips(self, numbers: np.ndarray) -> Iterator[tuple[np.ndarray, slice, bool]]:

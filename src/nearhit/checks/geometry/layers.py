@@ -1,0 +1,64 @@
+"""The projector of the examination's small solves.
+
+Layer `j` of the volume crosses the axis at row `j`. Rays cross every layer at the same points, and
+a view is the sum of the layers' shadows, each a row below the last.
+"""
+
+import math
+
+import numpy as np
+
+from nearhit.checks.geometry import _layers
+
+_LANES = 16  # layers in a vector
+_VECTOR = 4 * _LANES  # bytes
+
+
+class Layers:
+    """Between these `layers`, within `reach` of the axis, and `[view, col, row]` of this `shape`.
+
+    `sin` is the tilt's. Volumes are `[group, y, x, layer in the group]`, from the last layer down.
+    """
+
+    def __init__(
+        self, shape: tuple[int, int], layers: range, reach: int, sin: float, axis: float
+    ) -> None:
+        (width, height), self._count, self._side = shape, len(layers), 2 * reach + 1
+        self._groups = math.ceil(len(layers) / _LANES)
+        rows = np.arange(height + len(layers) - 1) - layers[-1]
+        self._padded = width, len(rows) + self._groups * _LANES
+        self._detector = slice(len(layers) - 1, len(rows))
+        ends = (np.add.outer([-0.5, 0.5], rows) / (sin or 1e-9)).clip(-reach, reach)
+        lengths = ends[1] - ends[0]
+        steps = max(math.ceil(abs(lengths).max()), 1)
+        along = ends[0, :, None] + np.outer(lengths, (np.arange(steps) + 0.5) / steps)
+        points = np.add.outer(1j * along, np.arange(width) - axis)
+        kept = (abs(points) < reach - 0.01) & (lengths[:, None, None] != 0)
+        (row, _, column), points = np.nonzero(kept), points[kept]
+        shares = abs(lengths / abs(lengths).max())[row] / steps
+        self._points = np.array([points.real, points.imag, shares], np.float32)
+        self._pixels = (column * self._padded[1] + row).astype(np.int32)
+
+    def zeros(self) -> np.ndarray:
+        """An empty volume, whose vectors don't straddle the cache's lines."""
+        shape = self._groups, self._side, self._side, _LANES
+        room = np.zeros(math.prod(shape) + _LANES, np.float32)
+        return room[-room.ctypes.data % _VECTOR // 4 :][: math.prod(shape)].reshape(shape)
+
+    def forward(self, volume: np.ndarray, angles: np.ndarray) -> np.ndarray:
+        views = np.zeros((len(angles), *self._padded), np.float32)
+        self._add(angles, volume, views, backwards=False)
+        return views[..., self._detector]
+
+    def adjoint(self, views: np.ndarray, angles: np.ndarray) -> np.ndarray:
+        volume, padded = self.zeros(), np.zeros((len(angles), *self._padded), np.float32)
+        padded[..., self._detector] = views
+        self._add(angles, volume, padded, backwards=True)
+        volume[-1, ..., self._count - (self._groups - 1) * _LANES :] = 0
+        return volume
+
+    def _add(
+        self, angles: np.ndarray, volume: np.ndarray, padded: np.ndarray, backwards: bool
+    ) -> None:
+        views = padded.reshape(len(angles), -1)
+        _layers.add(self._points, self._pixels, angles, volume, views, backwards)
