@@ -42,6 +42,7 @@ class Patches:
         down, across = min(_GRID[0], rows), max(1, min(_GRID[1], columns // _SMALLEST_PATCH))
         self._starts = np.arange(down) * rows // down, np.arange(across) * columns // across
         self.count = down * across
+        self._counts, self._is_whole = self._sums(self._usable[None]), self._usable.all()
 
     def places(self, chosen: np.ndarray) -> Places:
         rows, columns = np.divmod(np.flatnonzero(chosen), len(self._starts[1]))
@@ -52,13 +53,15 @@ class Patches:
         return self._levels(frames[:, self._rows])
 
     def _levels(self, sampled: np.ndarray) -> np.ndarray:
-        counted = self._usable[None]
+        counted, counts = self._usable[None], self._counts
         if sampled.dtype.kind == "f":
-            counted = counted & np.isfinite(sampled)
+            counts = self._sums(counted := counted & np.isfinite(sampled))
         elif sampled.dtype.itemsize >= 4:  # counters mark an overflow with their largest values
-            counted = counted & (sampled < np.iinfo(sampled.dtype).max - 3)
+            counts = self._sums(counted := counted & (sampled < np.iinfo(sampled.dtype).max - 3))
+        elif self._is_whole:
+            return self._sums(sampled) / counts
         with np.errstate(all="ignore"):
-            return self._sums(np.where(counted, sampled, 0)) / self._sums(counted)
+            return self._sums(np.where(counted, sampled, 0)) / counts
 
     def _sums(self, values: np.ndarray) -> np.ndarray:
         strips = np.add.reduceat(values, self._starts[1], axis=2, dtype=np.float64)

@@ -6,6 +6,7 @@ the projections.
 
 from collections.abc import Iterator
 from functools import cached_property, lru_cache, partial
+from itertools import chain
 from typing import NamedTuple
 
 import numpy as np
@@ -15,6 +16,7 @@ from nearhit.checks.screening.courses import OFFSETS, Course
 from nearhit.checks.screening.dead_blocks import Box
 from nearhit.checks.screening.line_sums import LineSums
 from nearhit.checks.screening.sweep import sweep
+from nearhit.scans.frames import in_threads
 from nearhit.scans.scan import Scan
 
 _LEAST_VIEWS = 8
@@ -92,8 +94,12 @@ class _Search:
 
     def _hints(self) -> list[jumps.Hint]:
         strips = self._sums.strips(self._scan.numbers[self._order])
-        found = [hint for strip in strips for hint in jumps.hints(*strip)]
-        return sorted(found, key=lambda hint: -hint.score)
+
+        def hints(strip: tuple[np.ndarray, slice, bool]) -> list[jumps.Hint]:
+            with np.errstate(all="ignore"):
+                return jumps.hints(*strip)
+
+        return sorted(chain(*in_threads(hints, list(strips))), key=lambda hint: -hint.score)
 
     def _stands_alone(self, box: Box, sound: int, faulty: int) -> bool:
         turn = self._turns[min(sound, faulty)]
