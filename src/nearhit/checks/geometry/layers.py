@@ -17,7 +17,7 @@ _VECTOR = 4 * _LANES  # bytes
 class Layers:
     """Between these `layers`, within `reach` of the axis, and `[view, col, row]` of this `shape`.
 
-    `sin` is the tilt's. Volumes are `[group, y, x, layer in the group]`, from the last layer down.
+    `sin` is the tilt's. Volumes are `[group, y, x, layer in the group]`.
     """
 
     def __init__(

@@ -64,10 +64,9 @@ class SecondLook:
 
     def needs_more_depth(self, given: Where) -> bool:
         """Whether structure lies just beyond a face, where the focus takes it for blur."""
-        [spare] = map(np.array, self._ask([Foretell(*given, *self._scan, _SPARE)]))
-        if not len(spare):
-            return False
-        [own] = self._misfits([given])
+        unknown = [] if given in self._known else [Foretell(*given, *self._scan)]
+        spare, *found = map(np.array, self._ask([Foretell(*given, *self._scan, _SPARE), *unknown]))
+        own = self._known[given] = found[0] if found else self._known[given]
         return _beats(spare, own, _DEPTH_GAIN) and bool(own.mean() - spare.mean() > _BLUR)
 
     def nearby_tilt(self, given: Where, shown: float | None) -> Finding | None:
