@@ -17,6 +17,7 @@ from nearhit.scans.source import ScanSource
 from nearhit.trials import folder as trial_folder
 from nearhit.trials.options import TrialOptions
 from nearhit.trials.search import run_trials
+from nearhit.trials.sharpness import sharpness
 from nearhit.trials.slices import Candidate, TrialSlices, rows_needed
 from tests.scans.making import Made, bead_scan, write_exchange
 
@@ -65,6 +66,29 @@ def test_slices_follow_the_formula(tilt):
             )
         differs = abs(slices.slice(index) - expected * np.cos(tilt)) > 1e-4
         assert differs.sum() <= 2  # a pixel half way between two rows may round either way
+
+
+@pytest.mark.parametrize(("step", "count"), [(0.5, 28), (0.5, 29), (0.5, 270), (1, 15), (0.25, 40)])
+def test_axes_in_a_run_give_the_slices_that_each_gives_alone(step, count):
+    rng = np.random.default_rng(1)
+    candidates = [Candidate(3.5 + step * at, 0.4, 0.02) for at in range(count)]
+    together = TrialSlices(candidates, 2, 30, 150, range(30))
+    filtered, angles = rng.random((9, *together.filtered_shape), "f4"), rng.uniform(0, 7, 9)
+    with ThreadPoolExecutor(2) as pool:
+        together.add(filtered, angles, pool)
+        for index in range(count):
+            alone = TrialSlices([candidates[index], candidates[0]], 2, 30, 150, range(30))
+            alone.add(filtered, angles, pool)
+            np.testing.assert_allclose(together.slice(index), alone.slice(0), atol=2e-4)
+
+
+def test_sharpness_follows_its_formula():
+    image = np.random.default_rng(2).normal(size=(70, 70)).astype("f4") ** 3
+    bell = [1, 4, 6, 4, 1]
+    smooth = scipy.ndimage.convolve(image, np.outer(bell, bell))
+    inside = np.hypot(*(np.mgrid[:70, :70] - 34.5)) <= 33
+    sizes = np.hypot(*np.gradient(smooth))[3:-3, 3:-3][inside[3:-3, 3:-3]]
+    assert sharpness(image, 33) == pytest.approx(sizes.mean() / np.sqrt(sizes).mean() ** 2, 1e-5)
 
 
 def test_uneven_angles_are_weighted_by_their_arcs():

@@ -205,7 +205,8 @@ class _Projections:
         angles = self._scan.angles
         weights = angle_weights(angles, self._turn)
         threads = len(os.sched_getaffinity(0))
-        fitting = max(threads, _BATCH_BYTES // (4 * math.prod(slices.filtered_shape)))
+        room = max(_BATCH_BYTES, slices.nbytes // 4)  # each batch passes over all the slices
+        fitting = max(threads, room // (4 * math.prod(slices.filtered_shape)))
         step = FRAMES_AT_ONCE * math.ceil(min(len(angles), fitting) / FRAMES_AT_ONCE)
         filtered = np.empty((step, *slices.filtered_shape), np.float32)
 

@@ -7,6 +7,8 @@ is how concentrated the gradient `g` is, mean|g| / (mean √|g|)², which doesn'
 
 import numpy as np
 
+from nearhit.trials import _sharpness
+
 _SMALLEST_SCALE = 256  # pixels across; coarser than this, a wrong tilt no longer shows
 _CLEAR_PEAK = 1.02  # of the median score
 
@@ -21,9 +23,8 @@ def sharpness(image: np.ndarray, radius: float) -> float:
         return 1.0
     scores: list[float] = []
     while not scores or len(image) >= _SMALLEST_SCALE:
-        for _ in range(2):
-            image = (image[:-2] + image[2:]) + 2 * image[1:-1]
-            image = (image[:, :-2] + image[:, 2:]) + 2 * image[:, 1:-1]
+        rough, image = image, np.empty(np.subtract(image.shape, 4), np.float32)
+        _sharpness.smooth(np.ascontiguousarray(rough, np.float32), image)
         scores.append(_concentration(image, radius))
         image = image[:-1:2] + image[1::2]
         image, radius = image[:, :-1:2] + image[:, 1::2], radius / 2
@@ -31,12 +32,8 @@ def sharpness(image: np.ndarray, radius: float) -> float:
 
 
 def _concentration(image: np.ndarray, radius: float) -> float:
-    down, across = image[2:, 1:-1] - image[:-2, 1:-1], image[1:-1, 2:] - image[1:-1, :-2]
-    y, x = (np.arange(n, dtype=np.float32) - (n - 1) / 2 for n in down.shape)
-    inside = y[:, None] ** 2 + x**2 <= max(radius, 1) ** 2
-    size = np.sqrt((down * down + across * across)[inside])
-    spread = float(np.sqrt(size).mean()) ** 2
-    return float(size.mean()) / spread if spread else 1.0
+    sizes, roots, count = _sharpness.gradients(image, max(radius, 1))
+    return sizes * count / roots**2 if roots else 1.0
 
 
 def stands_out(scores: np.ndarray) -> bool:

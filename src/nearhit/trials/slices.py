@@ -8,16 +8,16 @@ from itertools import product
 from typing import NamedTuple
 
 import numpy as np
-import scipy.fft
 
-from nearhit.lamino.operators.fbp import ramp
+from nearhit.lamino.operators.ramp import Ramp
 from nearhit.parallel import parallel_map
 from nearhit.trials import _trial_slices
 
 LANES = 16
-_FEWEST_LANES = 4  # fewer axes than this are quicker one by one
-_ROWS_A_TASK = 64
-FRAMES_AT_ONCE = 4
+_MOST_VECTORS, _SPARE_LANES = 8, 2  # in a run
+_FEWEST_LANES = 4  # fewer axes than this in a vector are quicker one by one
+_ROWS_A_TASK = 32
+FRAMES_AT_ONCE = 8
 
 
 class Candidate(NamedTuple):
@@ -27,6 +27,18 @@ class Candidate(NamedTuple):
     tilt: float
     """In radians, like `roll`."""
     roll: float = 0.0
+
+
+class _Run(NamedTuple):
+    """Axes from that of the `first` candidate on, in so many `phases` a pixel."""
+
+    first: Candidate
+    phases: int = 1
+    vectors: int = 1
+    lanes: int = 1
+
+    def shape(self, n: int) -> tuple[int, ...]:
+        return self.phases, self.vectors, n, n, self.lanes
 
 
 def rows_needed(candidates: Sequence[Candidate], z: float, height: int, width: int) -> range:
@@ -50,34 +62,33 @@ class TrialSlices:
     def __init__(
         self, candidates: Sequence[Candidate], z: float, height: int, width: int, rows: range
     ) -> None:
-        self._candidates, self._z, self._width = candidates, z, width
+        self._candidates, self._z = candidates, z
         self._n = width - width % 2
         self._centre_row = height // 2 - rows.start + 1  # filtered frames have a border of zeros
         reach = self._n / math.sqrt(2) + 2 + max(abs(z * math.sin(c.roll)) for c in candidates)
         self._first_column = min(0, math.floor(min(c.axis for c in candidates) - reach))
-        stop = max(width, math.ceil(max(c.axis for c in candidates) + reach)) + LANES + 1
+        stop = max(width, math.ceil(max(c.axis for c in candidates) + reach)) + LANES + _SPARE_LANES
         self.filtered_shape = (len(rows) + 2, stop - self._first_column)
-        self._length = scipy.fft.next_fast_len(max(self.filtered_shape[1], 2 * width), real=True)
-        self._ramp = ramp(self._length)
+        columns = range(self._first_column, stop)
+        self._ramp = Ramp(width, columns, repeats_ends=True)
         self._runs, self._places = _group(candidates)
-        self._sums = [np.zeros((self._n, self._n, depth), np.float32) for _, depth in self._runs]
+        self._sums = [np.zeros(run.shape(self._n), np.float32) for run in self._runs]
+
+    @property
+    def nbytes(self) -> int:
+        return sum(each.nbytes for each in self._sums)
 
     @staticmethod
     def bytes_needed(candidates: Sequence[Candidate], width: int) -> int:
-        return 4 * width**2 * sum(depth for _, depth in _group(candidates)[0])
+        return 4 * sum(math.prod(run.shape(width)) for run in _group(candidates)[0])
 
     def filter(self, frame: np.ndarray, weight: float, out: np.ndarray) -> None:
         """Ramp-filter one frame into `out`, of `filtered_shape`. Thread-safe.
 
         Edge values are carried outwards, which spares a wide sample the bright rim.
         """
-        first = (self._length - out.shape[1]) // 2
-        before = first - self._first_column
-        padded = np.pad(frame, ((0, 0), (before, self._length - self._width - before)), "edge")
-        spectrum = scipy.fft.rfft(padded)
-        spectrum *= self._ramp * np.float32(weight)
         out[0] = out[-1] = 0
-        out[1:-1] = scipy.fft.irfft(spectrum, self._length)[:, first : first + out.shape[1]]
+        self._ramp.filter(frame, weight, out[1:-1])
 
     def add(self, filtered: np.ndarray, angles: np.ndarray, pool: Executor) -> None:
         whole = len(angles) - len(angles) % FRAMES_AT_ONCE
@@ -85,19 +96,21 @@ class TrialSlices:
             filling = (0, -len(angles) % FRAMES_AT_ONCE)
             last = np.pad(filtered[whole:], (filling, (0, 0), (0, 0)))
             self.add(last, np.pad(angles[whole:], filling), pool)
-        maps = [self._maps(candidate, angles[:whole]) for candidate, _ in self._runs]
+        maps = [self._maps(run.first, angles[:whole]) for run in self._runs]
 
         def add_rows(task: tuple[int, int]) -> None:
             y0, run = task
-            rows = self._sums[run][y0 : y0 + _ROWS_A_TASK]
+            rows = self._sums[run][:, :, y0 : y0 + _ROWS_A_TASK]
             _trial_slices.add(filtered[:whole], maps[run], rows, y0)
 
         parallel_map(add_rows, product(range(0, self._n, _ROWS_A_TASK), range(len(maps))), pool)
 
     def slice(self, index: int) -> np.ndarray:
         """Attenuation per pixel `[y, x]` under a candidate."""
-        run, lane = self._places[index]
-        return self._sums[run][:, :, lane] * np.float32(math.cos(self._candidates[index].tilt))
+        run, halves = self._places[index]
+        vector, lane = divmod(halves // 2, LANES)
+        image = self._sums[run][halves % 2, vector, :, :, lane]
+        return image * np.float32(math.cos(self._candidates[index].tilt))
 
     def _maps(self, candidate: Candidate, angles: np.ndarray) -> np.ndarray:
         cos, sin, lean = np.cos(angles), np.sin(angles), math.sin(candidate.tilt)
@@ -110,23 +123,25 @@ class TrialSlices:
         return np.hstack([place.real, place.imag]).astype(np.float32)
 
 
-def _group(
-    candidates: Sequence[Candidate],
-) -> tuple[list[tuple[Candidate, int]], dict[int, tuple[int, int]]]:
-    """Runs of axes a whole pixel apart, as (first, depth), and each candidate's run and lane."""
+def _group(candidates: Sequence[Candidate]) -> tuple[list[_Run], dict[int, tuple[int, int]]]:
+    """The runs, and for each candidate its run and how many half pixels into that it lies."""
     families = defaultdict(list)
     for index in sorted(range(len(candidates)), key=lambda index: candidates[index]):
         axis, *leans = candidates[index]
-        families[round(axis % 1, 6) % 1, *leans].append(index)
-    runs: list[tuple[Candidate, int]] = []
+        families[round(2 * axis % 1, 6) % 1, *leans].append(index)
+    runs: list[_Run] = []
     places: dict[int, tuple[int, int]] = {}
     for family in families.values():
         while family:
-            first = candidates[family[0]]
-            lanes = [round(candidates[index].axis - first.axis) for index in family[:LANES]]
-            lanes = [lane for lane in lanes if lane < LANES]
-            lanes = lanes if len(lanes) >= _FEWEST_LANES else [0]
-            places |= {index: (len(runs), lane) for index, lane in zip(family, lanes, strict=False)}
-            runs.append((first, LANES if len(lanes) > 1 else 1))
-            family = family[len(lanes) :]
+            run = _Run(first := candidates[family[0]])
+            halves = [round(2 * (candidates[index].axis - first.axis)) for index in family]
+            halves = [at for at in halves if at // 2 + _SPARE_LANES < _MOST_VECTORS * LANES]
+            vectors = (halves[-1] // 2 + _SPARE_LANES) // LANES + 1
+            if len(halves) >= _FEWEST_LANES * vectors:
+                run = _Run(first, 1 + any(at % 2 for at in halves), vectors, LANES)
+            else:
+                halves = [0]
+            places |= {index: (len(runs), at) for index, at in zip(family, halves, strict=False)}
+            runs.append(run)
+            family = family[len(halves) :]
     return runs, places

@@ -6,6 +6,7 @@
 #include "lines.h"
 #include "realdft.h"
 #include "linedft.h"
+#include "ramp.h"
 #include "tv.h"
 
 static PyObject *py_lanes(PyObject *self, PyObject *args) { return PyLong_FromLong(LANES); }
@@ -25,4 +26,4 @@ static PyObject *py_most_lanes(PyObject *self, PyObject *args) {
     MODULE(name, METHOD(lanes), METHOD(most_lanes), METHOD(convolve), METHOD(add_to_kernel), \
            METHOD(to_lines), METHOD(from_lines), METHOD(dft_forward), METHOD(dft_adjoint),   \
            METHOD(tv_sizes), METHOD(tv_save_rim), METHOD(tv_trial), METHOD(tv_step),         \
-           METHOD(tv_dual), METHOD(line_dft))
+           METHOD(tv_dual), METHOD(line_dft), METHOD(filter_rows))

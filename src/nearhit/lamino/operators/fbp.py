@@ -10,11 +10,11 @@ measured, and stay zero.
 import math
 
 import numpy as np
-import scipy.fft
 from msgspec.structs import replace
 
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.operators.planes import Planes
+from nearhit.lamino.operators.ramp import Ramp
 from nearhit.lamino.operators.spectra import blur_gains, column_shares
 
 _WIENER = 0.02  # the detector's blur is undone until it leaves about the root of this
@@ -68,15 +68,6 @@ def _without_holes(starts: np.ndarray, gaps: np.ndarray, turn: float) -> np.ndar
     return closed
 
 
-def ramp(length: int) -> np.ndarray:
-    """The sampled ramp's spectrum, which keeps the mean right, under a cosine window."""
-    distance = np.minimum(np.arange(length), length - np.arange(length))
-    kernel = np.where(distance % 2, -1 / (np.pi * np.maximum(distance, 1)) ** 2, 0)
-    kernel[0] = 0.25
-    window = np.cos(np.pi * scipy.fft.rfftfreq(length))
-    return (scipy.fft.rfft(kernel).real * window).astype(np.float32)
-
-
 class Fbp:
     """Turns padded projections into those whose plain backprojection is the volume. Thread-safe."""
 
@@ -92,9 +83,8 @@ class Fbp:
             self._is_paired = has_opposite(angles)
             weights *= 1 if g.tilt else 2 - self._is_paired
             weights *= np.pi / weights.sum()
-        self._weights = (weights * math.cos(g.tilt)).astype(np.float32)[:, None, None]
-        self._length = scipy.fft.next_fast_len(2 * g.padded_width, real=True)
-        self._ramp = ramp(self._length)
+        self._weights = weights * math.cos(g.tilt)
+        self._ramp = Ramp(g.padded_width, range(g.padded_width))
         self._shares = column_shares(g).astype(np.float32) if g.offset_scan else np.float32(1)
 
     def filter(self, padded: np.ndarray, views: slice) -> np.ndarray:
@@ -102,13 +92,12 @@ class Fbp:
         each = padded, self._weights[views], self._is_paired[views], out
         for projection, weight, is_paired, filtered in zip(*each, strict=True):
             shared = projection * self._shares if is_paired else projection
-            spectrum = scipy.fft.rfft(shared, self._length)
-            spectrum *= self._ramp * weight
-            filtered[...] = scipy.fft.irfft(spectrum, self._length)[:, : padded.shape[2]]
+            self._ramp.filter(shared, weight, filtered)
         return out
 
     def clear_corners(self, row: np.ndarray, y: int) -> None:
         """Zero what some views see beyond the padded detector, in the volume's `row[z, x]`."""
         n = self._geometry.n
         if not self._geometry.wide:
-            row[:, np.hypot(np.arange(n) - n // 2, n - 1 - y - n // 2) > n / 2] = 0
+            half = math.isqrt((n // 2) ** 2 - (n - 1 - y - n // 2) ** 2)
+            row[:, : n // 2 - half] = row[:, n // 2 + half + 1 :] = 0
