@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, Any, cast
 import msgspec
 
 from nearhit.cluster import limits
+from nearhit.cluster.cluster_folder import holds_cluster
 from nearhit.cluster.launch.roll_call import RANKS_VARIABLE, place_in_launch
 from nearhit.cluster.launch.stop_signal import StopSignal
 from nearhit.cluster.registry.etcd_url import is_url
@@ -123,6 +124,7 @@ def run(
         if options.restart and together and group.place and not group.place.rank:
             make_room(work_folder(options), source, options, stop)
         while group.place:
+            is_new = together and not holds_cluster(work_folder(options))
             with cluster_for(options, group.place, group.name, stop) as ready:
                 if ready:
                     # Imported only now, so that the workers import NumPy at the same time.
@@ -130,7 +132,7 @@ def run(
 
                     step = partial(
                         drive, ready, source, options,
-                        began=began, stop=stop, has_latecomers=group.has_latecomers,
+                        began=began, stop=stop, has_latecomers=group.has_latecomers, is_new=is_new,
                     )  # fmt: skip
                     with stop.interrupting():
                         if report := do(step, watcher):

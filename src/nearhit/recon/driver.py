@@ -38,8 +38,12 @@ def drive(
     began: float,
     stop: StopSignal,
     has_latecomers: Callable[[], bool],
+    is_new: bool,
 ) -> RunReport | None:
-    """None if the job has been stopped at a save, so that it can take in late tasks."""
+    """None if the job has been stopped at a save, so that it can take in late tasks.
+
+    A cluster that `is_new` has no stored job, which would spare a large scan its screening.
+    """
     laps = Laps(began)
     laps.end("imports")
     check_report(source, options)
@@ -49,8 +53,8 @@ def drive(
         scan = stack.enter_context(open_any(source))
         stamp = ScanStamp(scan)
         new = NewJob(scan, stamp, options, laps)
-        if not scan.is_large:
-            new.begin()  # while the nodes start, and in the same pass as the scan's digest
+        if is_new or not scan.is_large:
+            new.begin()  # while the nodes start, and in the same pass as a small scan's digest
         with new.refusal_first():
             cluster = ready()
             reaching.check_releases(cluster)

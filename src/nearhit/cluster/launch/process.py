@@ -45,12 +45,14 @@ class _Launcher:
 
     def start(self) -> None:
         programs = self._plan.nodes[0].programs
+        gc.disable()  # it would take a seventh of the imports' time
         with suppress(ImportError):  # whichever process needs the module will say so
             pkgutil.resolve_name(programs.state)
             pkgutil.resolve_name(programs.cache)
             if self._plan.preload:
                 pkgutil.resolve_name(programs.worker)
         gc.freeze()  # or each copy's collector would touch, and so copy, every shared page
+        gc.enable()
         for place, node in enumerate(self._plan.nodes):
             child = children.fork(
                 partial(self._be_agent, node, place), tied=self._plan.parent is not None
