@@ -81,6 +81,17 @@ def test_a_faint_sheet_needs_no_thickness(tmp_path):
     assert np.polyfit(truth.ravel(), volume.ravel(), 1)[0] == pytest.approx(1, abs=0.03)
 
 
+@pytest.mark.parametrize(("fields", "is_alone"), [({}, True), (WIDE, False)], ids=str)
+def test_chosen_slices_are_those_of_the_whole_depth(tmp_path, fields, is_alone):
+    _, options = simulated(tmp_path, fields)
+    whole = fbp(tmp_path / "scan.h5", tmp_path / "whole.h5", slices=None, **options)
+    first = len(whole) // 2 + 2
+    options |= {"lamino_start_row": first, "lamino_end_row": first + 3, "out": tmp_path / "v.h5"}
+    report = nearhit.reconstruct(tmp_path / "scan.h5", reconstruction_type="fbp", **options)
+    assert np.ptp(report.parameters["solved_slices"]) == (3 if is_alone else len(whole))
+    assert distance(read(tmp_path / "v.h5"), whole[first : first + 3]) < 0.02
+
+
 def test_the_measured_tooth_agrees_with_algotom(outside_data, tmp_path):
     reconstruction = pytest.importorskip("algotom.rec.reconstruction")
     with h5py.File(outside_data / "tooth.h5") as file:

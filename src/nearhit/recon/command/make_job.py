@@ -56,6 +56,9 @@ def make_job(
     grid, offset_scan = survey.choose_grid(
         found, scan.angles, options.lamino_angle, scan.width, axis, direct
     )
+    gaps = wide_share(scan, preparer)
+    if direct and not (found.grid or gaps):  # only the fill of a margin or a gap needs other slices
+        window, (nz, z_offset) = None, written
     blur = options.detector_blur / source.bin_factor
     geometry = make_geometry(
         *shape, nz, weighting, grid, z_offset, roll or 0.0, offset_scan, direct, blur=blur
@@ -141,7 +144,7 @@ def make_job(
         volumes=expected.solved_volumes,
         out_on_nodes=options.out_on_nodes,
         frame_noise=None if direct else frame_noise(scan, preparer, views, found.noise),
-        gaps=wide_share(scan, preparer),
+        gaps=gaps,
         cropped=scan.unbinned_height < frame_rows,
         off_middle=frame_rows // 2 - source.start_row not in range(scan.unbinned_height),
         decoding=scan.decoding_bytes,
