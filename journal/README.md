@@ -34,10 +34,10 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 |---|---|---|
 | [a-fistas-first-hits](a-fistas-first-hits.md) | A lone chunk stores no results until its path is smooth; trying all chunks early did not pay |  |
 | [capping-the-results-error](capping-the-results-error.md) | A user's FISTA gets a cap on the error in the result, and seldom two hits in a row |  |
-| [closed-loop](closed-loop.md) | Gates that close when the solver's steps wobble |  |
+| [closed-loop](closed-loop.md) | Gates that close when the solver's steps wobble | In `recon`, by [one-rule](one-rule.md) |
 | [key-and-tolerance](key-and-tolerance.md) | A key is a linear sketch, compared by distance |  |
-| [one-rule](one-rule.md) | One rule gives most scans over half their planes as hits, but spoils faint contrast in hidden parts; taken back until it does not |  |
-| [ringing-at-the-cap](ringing-at-the-cap.md) | A ceiling on the error that a hit leaves in the gradient |  |
+| [one-rule](one-rule.md) | In `recon`, errors follow the step and the faintest shade of the scan, and answers lead |  |
+| [ringing-at-the-cap](ringing-at-the-cap.md) | A ceiling on the error that a hit leaves in the gradient | In `recon`, by [one-rule](one-rule.md) |
 | [solvers-we-know-nothing-about](solvers-we-know-nothing-about.md) | Cautious gates, unless a solver is declared and behaves so | Its cost model, by [cheap-calls](cheap-calls.md) |
 | [weak-structure](weak-structure.md) | Measure errors against the structure, not the whole input | Its cap for faint samples, by [ringing-at-the-cap](ringing-at-the-cap.md) |
 | [why-hits-stop-near-two-thirds](why-hits-stop-near-two-thirds.md) | The solver's stability limits hits, so don't chase more |  |
@@ -57,7 +57,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [near-misses](near-misses.md) | A miss travels as a few bits of difference | Its routes, by [one-path](one-path.md) |
 | [one-path](one-path.md) | Two routes over one table, one codec and one exchange |  |
 | [slow-machines](slow-machines.md) | Drop a lasting straggler, and don't move its rows |  |
-| [small-state](small-state.md) | A cached solve keeps 7 bytes a voxel |  |
+| [small-state](small-state.md) | A cached solve keeps 7 bytes a voxel | Its guard, by [one-rule](one-rule.md) |
 
 ## State larger than memory
 
@@ -208,7 +208,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-damaged-third-copy-was-never-mended](bug-a-damaged-third-copy-was-never-mended.md) | A damaged third copy of a save was never mended, yet counted as a copy |  |
 | [bug-a-decay-behind-a-board](bug-a-decay-behind-a-board.md) | A slow change of beam is weighed against the broad part of the misfit, and the beam goes before stripes | The decay on half turns and the lean on arcs, by [bug-a-false-cosine-in-the-fitted-beam](bug-a-false-cosine-in-the-fitted-beam.md) |
 | [bug-a-declared-fista-drifted-beside-bright-parts](bug-a-declared-fista-drifted-beside-bright-parts.md) | A truly declared FISTA drifted by 2 to 4% beside dense markers, and by 15% on a bright background | By [capping-the-results-error](capping-the-results-error.md) |
-| [bug-a-dense-bead-set-the-error-budget](bug-a-dense-bead-set-the-error-budget.md) | One dense bead let the cache change faint features' contrast by up to 130% |  |
+| [bug-a-dense-bead-set-the-error-budget](bug-a-dense-bead-set-the-error-budget.md) | One dense bead let the cache change faint features' contrast by up to 130% | In `recon`, by [one-rule](one-rule.md) |
 | [bug-a-dense-part-spoils-a-wide-untilted-samples-density](bug-a-dense-part-spoils-a-wide-untilted-samples-density.md) | Around a dense pin or core, a light, wide, untilted sample gets a wrong density |  |
 | [bug-a-dense-pin-hid-a-light-samples-reach](bug-a-dense-pin-hid-a-light-samples-reach.md) | Beside a dense pin, an off-centre scan lost the far part of a light sample | Its search for a far part, by [asking-about-arcs](asking-about-arcs.md) |
 | [bug-a-drifting-monitor-hid-behind-a-lean](bug-a-drifting-monitor-hid-behind-a-lean.md) | A monitor's own drift was believed over a full turn |  |
@@ -244,7 +244,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-kept-report-can-name-parts-that-are-gone](bug-a-kept-report-can-name-parts-that-are-gone.md) | A command could succeed and name `--out-on-nodes` parts that the user had moved away |  |
 | [bug-a-kill-while-replacing-a-folder-volume](bug-a-kill-while-replacing-a-folder-volume.md) | A kill while `--overwrite` replaced a TIFF or Zarr volume left nothing at `--out` |  |
 | [bug-a-killed-take-over-left-a-draft](bug-a-killed-take-over-left-a-draft.md) | A kill while `--no-checks` took over a refused solve left a hidden draft for good | The take-over, by [doubtful-volumes](doubtful-volumes.md) |
-| [bug-a-large-dense-part-passed-for-the-bulk](bug-a-large-dense-part-passed-for-the-bulk.md) | A dense part that filled a quarter of the sample passed for its bulk, and spoilt the rest |  |
+| [bug-a-large-dense-part-passed-for-the-bulk](bug-a-large-dense-part-passed-for-the-bulk.md) | A dense part that filled a quarter of the sample passed for its bulk, and spoilt the rest | In `recon`, by [one-rule](one-rule.md) |
 | [bug-a-late-answer-could-follow-a-fresh-start](bug-a-late-answer-could-follow-a-fresh-start.md) | A late answer could have been added to a total that had just started afresh |  |
 | [bug-a-launch-made-third-copies](bug-a-launch-made-third-copies.md) | A launch's first ranks copied the saves of those that had yet to join |  |
 | [bug-a-lean-read-as-a-changing-beam](bug-a-lean-read-as-a-changing-beam.md) | Where a lean and a beam give the same offsets but densities over 2% apart, the run asks; a small drift counts if each quarter of the frame shows it |  |
@@ -284,7 +284,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-resumed-job-kept-an-earlier-caches-errors](bug-a-resumed-job-kept-an-earlier-caches-errors.md) | A resumed 0.2.0 job kept the errors that its cache had made beside a dense bead |  |
 | [bug-a-resumed-job-kept-an-earlier-releases-data-term](bug-a-resumed-job-kept-an-earlier-releases-data-term.md) | A resumed 0.2.0 job kept a data term that this release would make differently |  |
 | [bug-a-resumed-job-skipped-the-new-checks](bug-a-resumed-job-skipped-the-new-checks.md) | A job that 0.2.0 had examined skipped every check that came later | The stop, by [knowing-a-job-by-its-request](knowing-a-job-by-its-request.md) |
-| [bug-a-resumed-job-went-back-into-the-cache](bug-a-resumed-job-went-back-into-the-cache.md) | A job that had left the cache took one rounded step through it after each resume |  |
+| [bug-a-resumed-job-went-back-into-the-cache](bug-a-resumed-job-went-back-into-the-cache.md) | A job that had left the cache took one rounded step through it after each resume | Its fix, by [one-rule](one-rule.md) |
 | [bug-a-roll-invented-the-corners](bug-a-roll-invented-the-corners.md) | Under a roll, pixels that were never measured were invented and fitted as data |  |
 | [bug-a-sagging-beam-taken-for-a-lean](bug-a-sagging-beam-taken-for-a-lean.md) | A beam that sagged, or fell in an S, was taken for a leaning plate | By [fitting-the-beam](fitting-the-beam.md) |
 | [bug-a-sample-that-swings-by-taken-for-the-beam](bug-a-sample-that-swings-by-taken-for-the-beam.md) | A large sample far from the axis was "corrected" as a changing beam | Where no air is in view, by [fitting-the-beam](fitting-the-beam.md) |
@@ -356,7 +356,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-etcd-refused-a-certificate-with-a-login](bug-etcd-refused-a-certificate-with-a-login.md) | An etcd that wanted both a client certificate and a login refused every request |  |
 | [bug-every-tensor-result-was-copied](bug-every-tensor-result-was-copied.md) | A wrapped PyTorch function took 1.10 to 1.17 times as long where reuse didn't pay |  |
 | [bug-failed-save-not-tried-again](bug-failed-save-not-tried-again.md) | A failed save was not tried again until the next was due, so a crash could repeat twice what the manual promises |  |
-| [bug-faint-contrast-had-no-room](bug-faint-contrast-had-no-room.md) | Faint features' contrast came close to its limit, and passed it in small scans |  |
+| [bug-faint-contrast-had-no-room](bug-faint-contrast-had-no-room.md) | Faint features' contrast came close to its limit, and passed it in small scans | Its fix, by [one-rule](one-rule.md) |
 | [bug-fault-tests-skip-the-gates](bug-fault-tests-skip-the-gates.md) | The fault tests ran only unchecked lookups, and the cost rule's tests had been eased. |  |
 | [bug-faults-that-look-like-a-sample](bug-faults-that-look-like-a-sample.md) | Faults of the beam, the exposure or the references give a wrong volume that no screening can find |  |
 | [bug-fewer-nodes-filled-the-disk](bug-fewer-nodes-filled-the-disk.md) | Resuming on fewer nodes kept the others' copies, and could fill a disk that had held the job | The others' copies now go with the first save, by [copies-across-failure-domains](copies-across-failure-domains.md) |
@@ -393,7 +393,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-lookup-waits-while-memory-is-freed](bug-lookup-waits-while-memory-is-freed.md) | A lookup stalled for a second while its client gave memory back |  |
 | [bug-lost-frames-that-screening-missed](bug-lost-frames-that-screening-missed.md) | Screening missed lost frames in interlaced, faint and compressed scans |  |
 | [bug-lost-record-deletes-saves](bug-lost-record-deletes-saves.md) | A restored or missing registry made nodes and commands delete saves |  |
-| [bug-markers-showed-too-late](bug-markers-showed-too-late.md) | Beside many dense markers, `recon` changed unresolved features by 12%, and without a tilt by far more |  |
+| [bug-markers-showed-too-late](bug-markers-showed-too-late.md) | Beside many dense markers, `recon` changed unresolved features by 12%, and without a tilt by far more | Its fix, by [one-rule](one-rule.md) |
 | [bug-measuring-the-step-overran-memory](bug-measuring-the-step-overran-memory.md) | Measuring the step size took two volumes that `--memory` didn't count |  |
 | [bug-membership-flapped-in-an-even-split](bug-membership-flapped-in-an-even-split.md) | In a partition of two nodes against two, the halves kept convicting each other and returning |  |
 | [bug-messages-were-neither-checked-nor-signed](bug-messages-were-neither-checked-nor-signed.md) | Messages between processes had no checksum and no signature, and ranks listened on every interface | Signing between machines, by [encrypted-records](encrypted-records.md) |
@@ -456,9 +456,9 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-small-jobs-paid-for-the-cache](bug-small-jobs-paid-for-the-cache.md) | Small or very noisy jobs took up to 1.14 times as long as with `--no-cache` |  |
 | [bug-small-solves-favoured-steeper-tilts](bug-small-solves-favoured-steeper-tilts.md) | The second look stopped sound scans, and named a tilt that was 1 to 4° too steep |  |
 | [bug-sound-tiffs-refused](bug-sound-tiffs-refused.md) | Sound TIFF scans were refused |  |
-| [bug-spread-noise-passed-for-little-noise](bug-spread-noise-passed-for-little-noise.md) | Behind a scintillator, a noisy scan passed for a clean one, and a faint feature changed by 14% |  |
+| [bug-spread-noise-passed-for-little-noise](bug-spread-noise-passed-for-little-noise.md) | Behind a scintillator, a noisy scan passed for a clean one, and a faint feature changed by 14% | Its cap, by [one-rule](one-rule.md) |
 | [bug-steps-that-differ-by-pixel](bug-steps-that-differ-by-pixel.md) | SIRT and FISTA drifted by 6% and more when their fixed step differed by pixel or by frequency |  |
-| [bug-streaks-hid-crowded-markers](bug-streaks-hid-crowded-markers.md) | In a short solve, or without the floor at zero, crowded markers never counted as a dense part |  |
+| [bug-streaks-hid-crowded-markers](bug-streaks-hid-crowded-markers.md) | In a short solve, or without the floor at zero, crowded markers never counted as a dense part | Its fix, by [one-rule](one-rule.md) |
 | [bug-tests-had-been-weakened](bug-tests-had-been-weakened.md) | Some tests had been weakened until the product passed them |  |
 | [bug-tests-that-raced-a-clock](bug-tests-that-raced-a-clock.md) | Some tests passed only if they won a race |  |
 | [bug-the-checker-missed-a-drain-of-all-nodes](bug-the-checker-missed-a-drain-of-all-nodes.md) | The fault tests never checked that a drain of all nodes saves its last iteration |  |

@@ -1,6 +1,7 @@
 ---
 topic: Bugs
 summary: One dense bead let the cache change faint features' contrast by up to 130%
+replaced: In `recon`, by [one-rule](one-rule.md)
 ---
 
 # One dense bead let the cache change faint features' contrast by up to 130%

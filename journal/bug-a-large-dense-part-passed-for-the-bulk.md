@@ -1,6 +1,7 @@
 ---
 topic: Bugs
 summary: A dense part that filled a quarter of the sample passed for its bulk, and spoilt the rest
+replaced: In `recon`, by [one-rule](one-rule.md)
 ---
 
 # A dense part that filled a quarter of the sample passed for its bulk, and spoilt the rest

@@ -1,6 +1,7 @@
 ---
 topic: Bugs
 summary: A job that had left the cache took one rounded step through it after each resume
+replaced: Its fix, by [one-rule](one-rule.md)
 ---
 
 # A job that had left the cache took one rounded step through it after each resume

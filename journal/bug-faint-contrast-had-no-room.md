@@ -1,6 +1,7 @@
 ---
 topic: Bugs
 summary: Faint features' contrast came close to its limit, and passed it in small scans
+replaced: Its fix, by [one-rule](one-rule.md)
 ---
 
 # Faint features' contrast came close to its limit, and passed it in small scans

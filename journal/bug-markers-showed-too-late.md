@@ -1,6 +1,7 @@
 ---
 topic: Bugs
 summary: Beside many dense markers, `recon` changed unresolved features by 12%, and without a tilt by far more
+replaced: Its fix, by [one-rule](one-rule.md)
 ---
 
 # Beside many dense markers, `recon` changed unresolved features by 12%, and without a tilt by far more

@@ -1,6 +1,7 @@
 ---
 topic: Bugs
 summary: Behind a scintillator, a noisy scan passed for a clean one, and a faint feature changed by 14%
+replaced: Its cap, by [one-rule](one-rule.md)
 ---
 
 # Behind a scintillator, a noisy scan passed for a clean one, and a faint feature changed by 14%

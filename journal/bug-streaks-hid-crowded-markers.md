@@ -1,6 +1,7 @@
 ---
 topic: Bugs
 summary: In a short solve, or without the floor at zero, crowded markers never counted as a dense part
+replaced: Its fix, by [one-rule](one-rule.md)
 ---
 
 # In a short solve, or without the floor at zero, crowded markers never counted as a dense part

@@ -1,6 +1,7 @@
 ---
 topic: When a result may be reused
 summary: Gates that close when the solver's steps wobble
+replaced: In `recon`, by [one-rule](one-rule.md)
 ---
 
 # Keeping a solve on course

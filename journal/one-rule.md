@@ -1,6 +1,6 @@
 ---
 topic: When a result may be reused
-summary: One rule gives most scans over half their planes as hits, but spoils faint contrast in hidden parts; taken back until it does not
+summary: In `recon`, errors follow the step and the faintest shade of the scan, and answers lead
 ---
 
 # One rule for hits and rounding

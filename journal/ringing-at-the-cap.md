@@ -1,6 +1,7 @@
 ---
 topic: When a result may be reused
 summary: A ceiling on the error that a hit leaves in the gradient
+replaced: In `recon`, by [one-rule](one-rule.md)
 ---
 
 # Ringing at the cap, and noisy faint plates

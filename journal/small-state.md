@@ -1,6 +1,7 @@
 ---
 topic: An iteration of `recon`
 summary: A cached solve keeps 7 bytes a voxel
+replaced: Its guard, by [one-rule](one-rule.md)
 ---
 
 # A state of 7 bytes a voxel

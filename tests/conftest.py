@@ -12,8 +12,8 @@ from threadpoolctl import threadpool_limits
 with mock.patch.dict(os.environ, OPENBLAS_NUM_THREADS="2"):
     import scipy.linalg  # noqa: F401
 
+from nearhit.engine.payoff import ALWAYS_CACHE_VARIABLE
 from nearhit.lamino.native import builds
-from nearhit.recon.command.exact_choice import ALWAYS_CACHE_VARIABLE
 from tests import tiers
 
 # A shell starts a background job with Ctrl-C ignored, which the tested commands would inherit.

@@ -18,7 +18,7 @@ from dataclasses import replace
 
 from benchmarks.reuse.jobs import WAYS, through_recon
 from benchmarks.reuse.one_node import latest_answers
-from benchmarks.reuse.samples import Case, head_file
+from benchmarks.reuse.samples import HIDDEN_SAMPLES, Case, head_file
 from benchmarks.reuse.trials import Outcome, Trial, on_each_core
 
 CASES = [
@@ -72,7 +72,7 @@ HARD_CASES = [
     Case("particles", angles=6),
     Case("tissue", angles=4, tilt=0),
     Case("chip", angles=2, tilt=30),
-    # Noise or small dense parts hide how faint these are. They straddle the end of rounding.
+    # Noise or small dense parts hide how faint these are.
     Case("chip", width=3, contrast=0.05, plate=1.25, dose=1e5),
     Case("chip", width=3, contrast=0.13, plate=1.25),
     Case("particles", width=3, contrast=0.1, plate=1.25, dose=1e5),
@@ -100,6 +100,13 @@ HARD_CASES = [
         )
     ),
     *(Case("tissue", tilt=30, contrast=0.33, dose=1e8, substrate=s, angles=48) for s in (20, 50)),
+    # No projection shows how plain or light the part around these features is.
+    *(
+        Case(phantom, contrast=contrast, dose=dose, blur=1, **scan)
+        for phantom in HIDDEN_SAMPLES
+        for contrast, dose in ((0.003, 2e7), (0.02, 2e5))
+        for scan in ({"tilt": 0, "arc": 180}, {})
+    ),
 ]
 ROUTES = ("stacked", "streamed", "latest answers")
 PLAIN_HITS = 0.6

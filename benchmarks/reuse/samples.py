@@ -20,7 +20,7 @@ _MARKERS_ATTENUATION = 2.5
 class Case:
     """A sample, its scan and the settings of its solve."""
 
-    phantom: str = "chip"  # one of `simulate`'s, one of `PLAIN_SAMPLES`, or "head"
+    phantom: str = "chip"  # one of `simulate`'s, `PLAIN_SAMPLES` or `HIDDEN_SAMPLES`, or "head"
     size: int = 128
     tilt: float = 20.0
     weighting: float = survey.DEFAULT_WEIGHTING
@@ -37,6 +37,7 @@ class Case:
     arc: float = 360.0
     slices: int = 0
     voxels: bool = False  # whether it is projected from voxels, and not by tracing rays
+    blur: float = 0.0  # of a scintillator, in pixels
     iterations: int = 80
     nonnegative: bool = True
     seed: int = 0
@@ -100,6 +101,32 @@ PLAIN_SAMPLES = {"matrix": _matrix, "cells": _cells, "grains": _grains, "board":
 """Samples without the texture that fills `simulate`'s phantoms."""
 
 
+HIDDEN_SAMPLES = ("layers", "shell")
+"""Samples whose faintest part lies behind a dense, textured one in every view."""
+
+
+def _hidden(case: Case, disc: phantoms.Phantom) -> phantoms.Phantom:
+    """A square slab with a textured floor, and four features above that.
+
+    `contrast` is that of the features in a plain layer, or the density of a shell's contents.
+    """
+    rng, side, half = np.random.default_rng([case.seed, 4]), 0.65 * disc.radius, disc.thickness / 2
+    box, ball, count = projector.Kind.BOX, projector.Kind.ELLIPSOID, 130
+    centres = np.c_[side * rng.uniform(-0.85, 0.85, (count, 2)), np.full(count, -0.82 * half)]
+    radii, densities = half * rng.uniform(0.08, 0.17, (count, 1)), rng.choice([-0.3, 1.5], count)
+    parts = [projector.shapes(box, [0, 0, 0], [side, side, half], 1)]
+    parts.append(projector.shapes(ball, centres, radii, densities))
+    contrast = case.contrast
+    if case.phantom == "shell":
+        inside = [0.83 * side, 0.83 * side, 0.65 * half]
+        parts.append(projector.shapes(box, [0, 0, 0], inside, contrast - 1))
+        contrast *= phantoms.FAINT_CONTRAST
+    places = 0.4 * side * np.array([(-1, -1), (-1, 1), (1, -1), (1, 1)]) + rng.random((4, 2))
+    faint = np.c_[places, np.full(4, 0.2 * half), np.full(4, math.sqrt(case.size) / 4)]
+    parts.append(projector.shapes(ball, faint[:, :3], faint[:, 3:], contrast))
+    return replace(disc, shapes=np.concatenate(parts), faint=faint)
+
+
 def _balls(
     plate: phantoms.Phantom, rng: np.random.Generator, share: float, density: float
 ) -> np.ndarray:
@@ -146,10 +173,13 @@ def simulator_of(case: Case) -> Simulator:
         arc=case.arc,
         slices=case.slices,
         seed=case.seed,
+        detector_blur=case.blur,
     )
     if case.phantom == "head":
         return Simulator(simulation, _head(case.size))
     phantom = Simulator(simulation).phantom
+    if case.phantom in HIDDEN_SAMPLES:
+        return Simulator(simulation, _hidden(case, phantom))
     shapes = phantom.shapes.copy()
     if case.phantom in PLAIN_SAMPLES:
         shapes[:, projector.DENSITY] /= shapes[0, projector.DENSITY]

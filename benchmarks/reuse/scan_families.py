@@ -20,7 +20,7 @@ from typing import Any
 import numpy as np
 
 from benchmarks.reuse.jobs import Run, through_recon, tooth_through_recon
-from benchmarks.reuse.samples import Case
+from benchmarks.reuse.samples import HIDDEN_SAMPLES, Case
 from benchmarks.reuse.trials import on_each_core
 
 WAYS = ("one machine", "between machines")
@@ -56,7 +56,15 @@ FAMILIES: dict[str, dict[str, Any]] = {
     "high-dose": _ANY | {"dose": _between(1e6, 1e7)},
     "faint-plate": _TEXTURED
     | {"contrast": _between(0.03, 0.15), "plate": 1.25, "width": 3, "dose": _between(1e3, 1e6)},
+    "scintillator": _ANY | {"blur": _between(0.7, 1.5)},
     "untilted": _ANY | {"tilt": 0},
+    "hidden-parts": {
+        "phantom": _one_of(*HIDDEN_SAMPLES),
+        "contrast": _between(0.003, 0.02),
+        "dose": _between(1e6, 3e7),
+        "tilt": _one_of(0, 20),
+        "blur": 1,
+    },
     "markers": _MARKED | {"bright": _between(10, 100)},
     "dense-markers": _MARKED
     | {

@@ -205,34 +205,20 @@ def test_markers_count_although_a_weak_weighting_clears_their_blur_late():
 @pytest.mark.parametrize("phantom", ["chip", "tissue", "particles"])
 def test_an_ordinary_sample_keeps_its_hits_without_the_floor(phantom):
     outcome, tally, _ = Trial(Case(phantom, nonnegative=False)).in_recon()
-    assert outcome.on_course and outcome.hits > 0.4 and not tally.left_cache, outcome
-
-
-def test_a_solve_that_has_left_the_cache_stays_out_of_it_after_a_resume():
-    trial, tally = Trial(Case("tissue", 48, iterations=40)), Tally(left_cache=True)
-    with one_node(trial.problem(), trial.survey, trial.data_term, narrow=False) as engine:
-        engine.make_solves()  # as a worker does before it loads
-        engine.resume(0, tally)
-        assert not engine.run().lookups
-
-
-def test_a_dense_part_that_shows_late_is_recorded_for_a_resume(monkeypatch):
-    monkeypatch.setattr("nearhit.cache.split.planner._SHOWN", 0)
-    _, tally, _ = among_markers(32, 2).in_recon()
-    assert tally.left_cache and not tally.discarded and tally.bypassed
+    assert outcome.on_course and outcome.hits > 0.4 and not tally.discarded, outcome
 
 
 @pytest.mark.parametrize("tilt", [0, 20])
-def test_an_earlier_releases_cached_iterations_are_done_again_without_a_tilt(tilt):
-    """There the markers may have shown only at first, so no state can vouch for them."""
-    trial, tally = Trial(Case("tissue", 64, tilt, iterations=40)), Tally()
+@pytest.mark.parametrize("bright", [0, 10_000])
+def test_an_earlier_releases_cached_iterations_are_done_again_beside_markers(tilt, bright):
+    trial, tally = among_markers(64, 173, tilt=tilt, bright=bright, iterations=40), Tally()
     with one_node(trial.problem(), trial.survey, trial.data_term, narrow=False) as engine:
         for _ in range(20):
             engine.iterate()
         engine.stop()
         engine.resume(20, tally)
         engine.restart_if_harmed()
-    assert tally.discarded == (0 if tilt else 20)
+    assert tally.discarded == (20 if bright else 0)
 
 
 def test_an_ordinary_solve_does_not_start_again():

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from benchmarks.reuse.one_node import latest_answers
+from benchmarks.reuse.scan_families import draw
 from benchmarks.reuse.trials import Case, Trial
 from nearhit.cache.policy.gates import Gates
 from nearhit.cache.split.planner import Planner
@@ -45,17 +46,17 @@ def test_near_misses_keep_the_course_and_the_hits(trial, streamed, tolerance, mo
 
     def noting(planner, *arguments):
         verdict = judge(planner, *arguments)
-        widths.extend(plan.bits.inputs for plan in (verdict.more, planner.early) if plan)
+        for plan in filter(None, (verdict.more, planner.early)):
+            widths.append(len(plan.missed) * np.mean(plan.bits))
         return verdict
 
     monkeypatch.setattr(Planner, "judge", noting)
     outcome, tally, narrow = trial.in_recon(tolerance, streamed=streamed)
     assert outcome.on_course and narrow, outcome
-    # Evening out two planes an owner costs some hits, and so does the lower cap without weighting.
-    assert outcome.hits > (0.4 if streamed else 0.5 if trial.case.weighting else 0.45)
+    # Evening out two planes an owner costs some hits.
+    assert outcome.hits > (0.4 if streamed else 0.46)
     assert len(tally.audits) >= 5
-    bits = np.median(widths)
-    assert bits == 4 if trial.case.weighting == 0 else bits <= 3  # errors fade slowly without it
+    assert not streamed or sum(widths) < 0.12 * 32 * tally.lookups
 
 
 def test_the_latest_answers_that_are_allowed_keep_the_course(trial):
@@ -122,3 +123,40 @@ def test_small_scans_keep_room_in_the_contrast(case):
     """Their noise passes for structure. These were 10 to 19% off."""
     for outcome in Trial(case).on_both_routes():
         assert outcome.contrast < 0.07, outcome
+
+
+MERE_NOISE = pytest.mark.xfail(
+    strict=False, raises=AssertionError, reason="a feature far under the noise, which cancels it"
+)
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        Case("chip", dose=1e6, contrast=0.01, seed=7042),
+        pytest.param(Case("tissue", 96, dose=1e3, contrast=0.01, seed=2912), marks=MERE_NOISE),
+        draw("markers", 128, 5036),
+        Case(
+            "tissue",
+            64,
+            0,
+            contrast=0.33,
+            dose=1e7,
+            bright=1e4,
+            markers=25,
+            marker_radius=0.08,
+            arc=180,
+            seed=2,
+        ),
+    ],
+    ids=["clean and plain", "noisy and plain", "crowded markers", "merged shadows"],
+)
+def test_samples_that_pass_for_even_in_some_respects_keep_their_course(case):
+    """Under looser limits, these were 18 to 40% off in faint contrast."""
+    for outcome in Trial(case).on_both_routes():
+        assert outcome.on_course, outcome
+
+
+def test_an_untilted_solve_that_rings_is_not_taken_for_one_whose_step_is_too_long():
+    _, tally, _ = Trial(Case("tissue", 96, tilt=0, slices=48, seed=1)).in_recon(streamed=True)
+    assert tally.hit_rate > 0.2 and not tally.discarded

@@ -1,11 +1,13 @@
 """The plans of two nodes for made-up inputs, which serve as their own keys."""
 
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
 import pytest
 
 from nearhit.cache.local.codes import WHOLE, Damaged
+from nearhit.cache.split.allowance import Allowance
 from nearhit.cache.split.owners import evened_hits
 from nearhit.cache.split.planner import Planner
 
@@ -36,14 +38,17 @@ class Round(NamedTuple):
     plans: list
 
 
-def planned(inputs, tolerance, early, owners=OWNERS, spoilt=None, damped=True, meddle=None):
-    """The rounds, and one node's report. `spoilt` is an iteration and plane with a large error."""
-    planners = [Planner(PLANES, ITERATIONS, tolerance, 1.0, 1.0, damped, owners) for _ in "ab"]
+def planned(
+    inputs, tolerance, early, owners=OWNERS, spoilt=None, damping=1, faintest=1, meddle=None
+):
+    """The rounds, and one node's audits. `spoilt` is an iteration and plane with a large error."""
+    allowance = Allowance(faintest * SIZE**0.5, damping)
+    planners = [Planner(PLANES, tolerance, 1.0, allowance, owners, True) for _ in "ab"]
     entries, answers, rounds = np.zeros((PLANES, SIZE)), np.zeros((3, PLANES)), []
     for iteration in range(1, ITERATIONS):
         x, planned_early = inputs(iteration).astype(np.float32), planners[0].early
         shares = zip(planners, np.split(x, 2, 1), (answers, 0 * answers), strict=True)
-        total = sum(planner.measure(keys, np.zeros(4), own) for planner, keys, own in shares)
+        total = sum(planner.measure(keys, own) for planner, keys, own in shares)
         totals = total, meddle(iteration, total.copy()) if meddle else total
         verdict, _ = (p.judge(t, iteration, early) for p, t in zip(planners, totals, strict=True))
         plans = [plan for plan in (planned_early, verdict.more) if plan]
@@ -58,7 +63,7 @@ def planned(inputs, tolerance, early, owners=OWNERS, spoilt=None, damped=True, m
         answers = np.array([0.1 * apart, 0.1 * np.linalg.norm(x, axis=1), 0 * apart]) ** 2 * missed
         if spoilt and spoilt[0] == iteration:
             answers[0, spoilt[1]] = answers[1, spoilt[1]]
-    return rounds, planners[0].report()
+    return rounds, planners[0].audits
 
 
 def hit_rate(rounds):
@@ -68,7 +73,7 @@ def hit_rate(rounds):
 @both_routes
 @pytest.mark.parametrize("owners", [None, OWNERS], ids=["shared", "owned"])
 @pytest.mark.parametrize("inputs", [steady, jumping])
-@pytest.mark.parametrize("tolerance", [0.002, 0.004])
+@pytest.mark.parametrize("tolerance", [0.002, 0.003])
 def test_no_plane_is_reused_or_left_late_outside_the_tolerance(tolerance, inputs, owners, early):
     rounds, _ = planned(inputs, tolerance, early, owners)
     used = np.concatenate([each.apart[~each.missed | each.may_be_late] for each in rounds])
@@ -83,26 +88,46 @@ def test_a_wrong_early_plan_is_made_good_and_a_right_one_needs_nothing():
     assert sum(len(each.caught_up) for each in planned(jumping, 0.005, True)[0]) >= 5
 
 
-def test_answers_may_be_late_only_once_the_solve_has_settled_and_never_an_audit():
-    rounds, report = planned(steady, 0.1, True)
+def test_answers_may_be_late_only_once_the_solve_has_settled():
+    rounds, _ = planned(steady, 0.1, True)
     late = np.array([each.may_be_late & each.missed for each in rounds])
     assert not late[:9].any() and late[9:].any()
-    assert not any(late[iteration - 1, plane] for iteration, plane, _ in report["audits"])
     assert not any(each.may_be_late.any() for each in planned(steady, 0.1, False)[0])
 
 
 @both_routes
 @pytest.mark.parametrize("owners", [None, OWNERS], ids=["shared", "owned"])
-def test_hits_are_audited_and_a_large_error_closes_the_gates(owners, early):
-    rounds, report = planned(steady, 0.1, early, owners)
-    assert report["audit_count"] >= 0.008 * hit_rate(rounds) * PLANES * ITERATIONS > 10
-    assert all(rounds[iteration - 1].missed[plane] for iteration, plane, _ in report["audits"])
-    assert not report["audit_alarms"]
-    iteration, plane, _ = report["audits"][3]
-    spoilt, report = planned(steady, 0.1, early, owners, (iteration, plane))
-    after = slice(iteration + 1, iteration + 6)
-    assert report["audit_alarms"] == 1
-    assert hit_rate(spoilt[after]) < 0.1 < 0.6 < hit_rate(rounds[after])
+def test_a_result_that_changed_more_than_foreseen_is_reported_and_soon_computed_again(
+    owners, early
+):
+    plane = PLANES - 1
+    rounds, audits = planned(steady, 0.1, early, owners)
+    assert len(audits) > 10 and max(change for _, change in audits) < 0.02
+    at, following = [n for n in range(20, 40) if rounds[n - 1].missed[plane]][:2]
+    spoilt, audits = planned(steady, 0.1, early, owners, (at, plane))
+    assert dict(audits)[at] == pytest.approx(1)
+    assert following > at + 2 and spoilt[at + early].missed[plane]
+
+
+@both_routes
+def test_an_answer_leads_by_less_than_half_and_only_after_hits(early):
+    rounds, _ = planned(steady, 0.1, early)
+    for before, each in pairwise(rounds):
+        for plan in each.plans:
+            assert np.array_equal(plan.leads > 0, ~before.missed) and plan.leads.max() < 0.5
+
+
+@both_routes
+def test_a_faint_part_takes_the_hits_but_only_makes_the_rounding_finer(early):
+    usual, faint = (planned(steady, 0.1, early, faintest=each)[0] for each in (1, 1e-4))
+    assert hit_rate(faint[10:]) == 0 < 0.5 < hit_rate(usual)
+    for coarse, fine in zip(usual[30].plans[0].bits, faint[30].plans[0].bits, strict=True):
+        assert coarse < fine < WHOLE
+
+
+@both_routes
+def test_a_solve_that_rings_gets_no_hits(early):
+    assert hit_rate(planned(lambda i: steady(i % 2), 0.1, early)[0]) == 0
 
 
 @both_routes
@@ -127,9 +152,9 @@ def test_inputs_beyond_the_range_of_keys_are_never_reused(value, early):
 
 
 @both_routes
-def test_an_undamped_solve_sends_whole_differences_and_often_starts_afresh(early):
-    rounds, _ = planned(steady, 0.1, early, damped=False)
-    assert {plan.bits for each in rounds for plan in each.plans} == {(WHOLE, WHOLE)}
+def test_an_undamped_solve_rounds_finely_and_often_starts_afresh(early):
+    rounds, _ = planned(steady, 0.1, early, damping=0)
+    assert min(min(plan.bits) for each in rounds for plan in each.plans) >= 8
     fresh = [n for n, each in enumerate(rounds) if any(plan.fresh for plan in each.plans)]
     assert fresh == [0, 16, 32, 48] and all(rounds[n].missed.all() for n in fresh)
 
@@ -152,4 +177,4 @@ def test_however_busy_its_owner_a_plane_outside_the_tolerance_is_missed(value):
 
 def test_an_undamped_solve_has_no_late_answers():
     """A fresh start's answer is the whole result."""
-    assert not any(each.may_be_late.any() for each in planned(steady, 0.1, True, damped=False)[0])
+    assert not any(each.may_be_late.any() for each in planned(steady, 0.1, True, damping=0)[0])

@@ -121,7 +121,6 @@ def test_too_little_room_is_refused():
         solve(room_for(0) - 1)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the contrast is measured on the host")
 def test_no_large_array_crosses_the_bus_of_one_card(stand_in):
     moved = []
     solve(
@@ -131,7 +130,6 @@ def test_no_large_array_crosses_the_bus_of_one_card(stand_in):
     assert 0 < moved[3] - moved[2] < 2048 * g.nz + 1024 * g.planes
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the contrast is measured on the host")
 def test_the_cache_spares_the_bus_of_several_cards(stand_in):
     def moved(**changes):
         stand_in.counts.clear()

@@ -14,6 +14,7 @@ from benchmarks.reuse.one_node import latest_answers
 from benchmarks.reuse.trials import Case, Trial
 from nearhit.backends.cpu.misses import Misses, NearMisses
 from nearhit.cache.local.codes import Damaged, Table, pass_rows
+from nearhit.cache.policy.rounding import Bits
 from nearhit.cache.split import planner
 from nearhit.engine import reuse
 from nearhit.lamino.operators.planes import Planes, from_pieces
@@ -96,12 +97,23 @@ def test_odd_sizes(case, nodes, way):
 
 
 @every_way
-def test_a_faint_sample_widens_in_the_middle_of_its_solve(way):
-    trial, widths = trial_of(FAINT), {}
-    volumes, tally, _ = on_team(trial, way, each=lambda s, n: widths.update({n: s.narrow}))
-    assert list(widths.values()) == [True] * 10 + [False] * 11
+def test_a_faint_sample_is_wide_from_the_start(way):
+    trial, widths = trial_of(FAINT), set()
+    volumes = on_team(trial, way, each=lambda engine, _: widths.add(engine.narrow)).volumes
+    assert widths == {False} and outcome_of(trial, volumes[0]).on_course
+
+
+@every_way
+def test_a_narrow_state_that_its_scan_does_not_bear_widens_after_one_step(way):
+    trial, widths = trial_of(USUAL), {}
+
+    def each(engine, iteration):
+        widths[iteration], engine.bears_narrow = engine.narrow, iteration < 9
+
+    volumes, tally, _ = on_team(trial, way, each=each)
+    assert list(widths.values()) == [True] * 10 + [False] * 21
     assert outcome_of(trial, volumes[0]).on_course
-    assert len(tally.hits) == 20 and tally.hits_local == "".join(tally.hits).count("1")
+    assert len(tally.hits) == 30 and tally.hits_local == "".join(tally.hits).count("1")
 
 
 @every_way
@@ -174,11 +186,12 @@ def slow_link(monkeypatch):
 @between_machines
 @pytest.mark.parametrize("slow", [slow_node, slow_link])
 def test_late_answers_are_added_to_every_band_once(way, slow, monkeypatch):
-    """With fine rounding, the total must be the gradient at the inputs that the nodes hold."""
+    """With fine rounding and no lead, the total must be the gradient at the held inputs."""
     trial, g = trial_of(USUAL), trial_of(USUAL).geometry
     total = np.zeros_like(trial.data_term)
     held = np.zeros((g.planes, g.n, 2 * g.n), np.float32)
-    monkeypatch.setattr("nearhit.cache.policy.rounding.bits_for", lambda *_: 16)
+    monkeypatch.setattr("nearhit.cache.policy.rounding.fewest_bits", lambda *_: Bits(16, 16))
+    monkeypatch.setattr("nearhit.cache.split.planner.leads", lambda age: 0 * age)
     monkeypatch.setattr("nearhit.cache.split.planner.MOST_LOAD", np.inf)
     monkeypatch.setattr(reuse, "MOST_LATE", 0.5)
     monkeypatch.setattr(socket_exchange, "Trip", HeldTrip)

@@ -8,7 +8,6 @@ import numpy as np
 import pytest
 
 from benchmarks.reuse.trials import Case, Trial
-from nearhit.cache.keys.contrast import contrast_of_rows, sums_of_norm
 from nearhit.cache.keys.key import Sketch
 from nearhit.engine.backend import Measures, Sums
 from nearhit.engine.iteration import Engine
@@ -88,9 +87,7 @@ class InPlace(Exact):
     def measure(self):
         slices = SKETCH.of_rows(self.ahead, 0)
         keys = self.operator.z.of_row(slices)
-        contrast = contrast_of_rows(self.ahead.__getitem__, self.ahead.shape, 0)
-        contrast += sums_of_norm(np.square(slices, dtype=float).sum())
-        return Measures(keys.reshape(len(keys), -1), contrast, self.answers)
+        return Measures(keys.reshape(len(keys), -1), self.answers)
 
 
 @pytest.mark.parametrize("tolerance", [None, 0.1], ids=["exact", "cached"])

@@ -37,7 +37,8 @@ def test_snapshots_that_shrink_free_their_memory_once_it_is_back():
     assert memory() is None and snapshots.borrow(1 << 12, 0) is None
 
 
-def test_the_data_term_and_the_kernels_go_where_the_wide_budget_has_them():
+def test_the_data_term_and_the_kernels_go_where_the_wide_budget_has_them(monkeypatch):
+    monkeypatch.setattr("nearhit.engine.error_limits.has_room", lambda *_: True)
     trial = Trial(Case("tissue", 48, width=3, contrast=0.01, plate=1.25, dose=1e7, iterations=14))
     budget = budget_of(trial.problem(), 1, 1)
     budget = replace(budget, wide=spent(budget.wide, "offloaded"))
@@ -45,7 +46,7 @@ def test_the_data_term_and_the_kernels_go_where_the_wide_budget_has_them():
     with on_mesh(mesh, hardware, trial.problem(), trial.survey, trial.data_term, budget) as engine:
         backend, store = engine.backend, engine.backend.store
         store.on_widening = told.append
-        engine.run()
+        engine.run(lambda iteration: setattr(engine, "bears_narrow", iteration < 9))
         assert told == [budget.wide]
         assert all(map(store.pager.is_offloaded, [backend.data_term, backend.planes.kernels[0]]))
         assert distance(backend.volumes[0].values, trial.solve_all([1])[0][0]) < 1e-3

@@ -70,12 +70,14 @@ def _write_to_a_bad_spot(name, write, file, buffer, pieces):
             os.posix_fadvise(same.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
-def install(folder, way, damage=(), again=False, unseen=False, slow=False, on_disk="", fail=()):
+def install(
+    folder, way, damage=(), again=False, unseen=False, slow=False, on_disk="", fail=(), widen=None
+):
     """The leader's entries are damaged after each of the steps in `damage`, once the last save is
     committed, and only once unless `again`. The check before a step misses damage that is `unseen`,
     as if that came just after it. If `slow`, its answers come as late as they may. With `on_disk`,
     the damage is done to the offloaded array of that name. The epoch ends before each step in
-    `fail`, likewise once unless `again`."""
+    `fail`, likewise once unless `again`. The state widens after `widen` steps."""
     saving = []
     if unseen:
         Entries.are_sound = lambda self: True
@@ -91,6 +93,8 @@ def install(folder, way, damage=(), again=False, unseen=False, slow=False, on_di
     @around(Engine, "_step")
     def _(step, self, done, *arguments, **options):
         backend, struck = self.backend, Path(folder, f"struck-{done}")
+        if widen and done + 1 >= widen:
+            self.bears_narrow = False
         if self.team.rank == 0:
             with open(Path(folder, "steps"), "a") as file:
                 facts = {"narrow": self.narrow, "convolves": backend.planes.operator.convolves}

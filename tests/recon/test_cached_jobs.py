@@ -7,10 +7,16 @@ import pytest
 
 import nearhit
 from benchmarks.reuse.samples import Case, simulator_of
+from benchmarks.reuse.trials import drifts
 from nearhit.errors import NearhitError
 from nearhit.lamino.simulation.scan_file import write_scan
 from nearhit.recon.worker import idleness
-from nearhit.scans.volumes.drift import DRIFT_LIMIT, SAMPLE_DRIFT_LIMIT, measure_drift
+from nearhit.scans.volumes.drift import (
+    CONTRAST_LIMIT,
+    DRIFT_LIMIT,
+    SAMPLE_DRIFT_LIMIT,
+    measure_drift,
+)
 from tests.recon import hooks
 from tests.recon.jobs import TILT, read, simulate
 
@@ -28,13 +34,19 @@ def assert_on_course(run, exact):
         assert drift.whole < DRIFT_LIMIT / 2 and drift.sample < SAMPLE_DRIFT_LIMIT / 2, drift
 
 
+def assert_contrasts_are_kept(simulator, run, exact):
+    phantom, volumes = simulator.phantom, (read(each.volumes[0]) for each in (run, exact))
+    whole, _, contrast = drifts(*volumes, phantom, phantom.contrasts(simulator.truth()))
+    assert whole < 1e-5 and contrast < CONTRAST_LIMIT
+
+
 @every_way
 def test_late_damage_sends_a_job_back_on_either_side_of_widening(way, tmp_path, monkeypatch):
-    case = Case("tissue", 48, width=3, contrast=0.01, plate=1.25, dose=1e7)
+    case = Case("chip", 48)
     write_scan(simulator := simulator_of(case), tmp_path / "scan.h5")
     job = {"slices": simulator.slices, "rotation_axis": simulator.axis, "save_every": 5}
     exact = solve(tmp_path, "exact.h5", no_cache=True, **job)
-    hooks.use(monkeypatch, tmp_path, way, damage=(7, 13, 17), unseen=True)
+    hooks.use(monkeypatch, tmp_path, way, damage=(7, 13, 17), unseen=True, widen=10)
     run = solve(tmp_path, "cached.h5", **job)
     assert run.resumed_from == [5, 10, 15]
     assert all("did not match its checksum" in each.reason for each in run.recoveries)
@@ -45,18 +57,18 @@ def test_late_damage_sends_a_job_back_on_either_side_of_widening(way, tmp_path, 
 
 
 @every_way
-def test_a_job_starts_again_when_markers_show(way, tmp_path, monkeypatch):
+def test_beside_dense_markers_a_job_rounds_finely_and_repeats_nothing(way, tmp_path, monkeypatch):
     case = Case("tissue", 48, dose=1e7, bright=10_000, markers=25, marker_radius=0.05, seed=4)
     write_scan(simulator := simulator_of(case), tmp_path / "scan.h5")
     job = {"slices": simulator.slices, "rotation_axis": simulator.axis, "save_every": 1}
     exact = solve(tmp_path, "exact.h5", no_cache=True, **job)
     hooks.use(monkeypatch, tmp_path, way)
     run = solve(tmp_path, "cached.h5", **job)
-    assert run.left_cache and 0 < run.discarded == len(run.change) - 24 == len(run.hits) - 24
-    assert measure_drift(read(run.volumes[0]), read(exact.volumes[0])).whole < 1e-7
+    assert run.near_misses and len(run.change) == len(run.hits) == 24
+    assert_contrasts_are_kept(simulator, run, exact)
 
 
-def test_a_job_that_has_left_the_cache_resumes_without_it(tmp_path, monkeypatch):
+def test_such_a_job_is_as_strict_after_it_resumes(tmp_path, monkeypatch):
     """By then all but the markers has sunk to the level of air, so the state looks even."""
     options = {"bright": 10_000, "markers": 25, "marker_radius": 0.08, "arc": 180, "seed": 167}
     case = Case("tissue", 64, 0, contrast=0.33, dose=1e7, **options)
@@ -65,8 +77,8 @@ def test_a_job_that_has_left_the_cache_resumes_without_it(tmp_path, monkeypatch)
     exact = solve(tmp_path, "exact.h5", no_cache=True, **job)
     hooks.use(monkeypatch, tmp_path, "shared", fail=(6, 45))
     run = solve(tmp_path, "cached.h5", **job)
-    assert run.left_cache and run.resumed_from
-    assert measure_drift(read(run.volumes[0]), read(exact.volumes[0])).whole < 1e-7
+    assert run.resumed_from
+    assert_contrasts_are_kept(simulator, run, exact)
 
 
 @pytest.mark.parametrize("way", ["shared", "streamed", "partly offloaded"])

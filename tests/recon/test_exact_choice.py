@@ -6,7 +6,9 @@ import numpy as np
 import pytest
 
 import nearhit
-from nearhit.recon.command.exact_choice import ALWAYS_CACHE_VARIABLE
+from benchmarks.reuse.samples import Case, simulator_of
+from nearhit.engine.payoff import ALWAYS_CACHE_VARIABLE
+from nearhit.lamino.simulation.scan_file import write_scan
 from nearhit.scans.volumes.reading import open_volume
 from tests.recon.jobs import TILT, read, simulate
 
@@ -21,13 +23,18 @@ def solve(folder, name="volume.h5", **options):
     return nearhit.reconstruct(folder / "scan.h5", out=folder / name, **common | options)
 
 
+def write(folder, size, **scan):
+    case = Case(size=size, slices=8, angles=32, markers=6, marker_radius=0.01, **scan)
+    write_scan(simulator_of(case), folder / "scan.h5")
+
+
 def says_so(run):
     return any("solved exactly" in notice for notice in run.notices)
 
 
-@pytest.mark.parametrize(("size", "dose"), [(32, 1e4), (256, 100)], ids=["small", "noisy"])
-def test_a_job_that_cannot_gain_is_solved_exactly_unless_it_has_a_tolerance(size, dose, tmp_path):
-    simulate(tmp_path / "scan.h5", size=size, slices=8, dose=dose, angles=32)
+@pytest.mark.parametrize(("size", "bright"), [(32, 0), (256, 10_000)], ids=["small", "markers"])
+def test_a_job_that_cannot_gain_is_solved_exactly_unless_it_has_a_tolerance(size, bright, tmp_path):
+    write(tmp_path, size, bright=bright)
     run, exact = solve(tmp_path), solve(tmp_path, "exact.h5", no_cache=True)
     assert says_so(run) and not (run.cache or run.lookups or says_so(exact))
     assert np.array_equal(read(run.volumes[0]), read(exact.volumes[0]))
@@ -43,9 +50,13 @@ def test_such_a_volume_is_labelled_as_exact(name, tmp_path):
         assert volume.parameters["tolerance"] is run.parameters["tolerance"] is None
 
 
-@pytest.mark.parametrize(("dose", "memory"), [(1e4, None), (100, "1G")], ids=["usual", "sockets"])
-def test_other_jobs_keep_the_cache(dose, memory, tmp_path):
-    simulate(tmp_path / "scan.h5", size=256, slices=8, dose=dose, angles=32)
+@pytest.mark.parametrize(
+    ("scan", "memory"),
+    [({}, None), ({"dose": 100}, None), ({"bright": 10_000}, "1G")],
+    ids=["usual", "noisy", "markers over sockets"],
+)
+def test_other_jobs_keep_the_cache(scan, memory, tmp_path):
+    write(tmp_path, 256, **scan)
     run = solve(tmp_path, memory=memory)
     assert run.cache and run.lookups and not says_so(run)
 

@@ -81,9 +81,10 @@ def test_the_cache_stays_on_while_state_is_offloaded(
     job = {"iterations": 40, "tv_weight": [1, 0]}
     exact = solve(tmp_path, "exact.h5", no_cache=True, **job)
     limited = solve(tmp_path, "limited.h5", memory=limit, **job)
-    first = "".join(limited.hits)  # the solve without TV has too low a cap on errors for hits
+    first = "".join(limited.hits)
     assert first.count("1") > (0.15 if sockets else 0.17) * len(first) > 0  # early plans find fewer
-    assert limited.near_misses == limited.lookups // 2 - first.count("1")
+    # Only the two fresh starts of the solve without TV travel whole.
+    assert limited.near_misses == limited.lookups - limited.hits_local - 2 * len(limited.hits[0])
     for volume, expected in zip(limited.volumes, exact.volumes, strict=True):
         assert distance(read(volume), read(expected)) < 0.01
 

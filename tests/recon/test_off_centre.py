@@ -53,11 +53,11 @@ def test_a_rough_solve_through_the_cache_keeps_the_drift_low(in_a_plate, tmp_pat
     assert not in_a_plate or (cached.hits_local and not cached.discarded)
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="their blur looks like a light matrix around markers"
-)
-def test_sparse_particles_in_air_get_hits(tmp_path):
-    scan = write(tmp_path / "scan.h5", balls())
+@pytest.mark.parametrize("denser", [1, 3])
+def test_sparse_particles_in_air_get_hits(denser, tmp_path):
+    sample = balls()
+    sample[:, projector.DENSITY] *= denser
+    scan = write(tmp_path / "scan.h5", sample)
     assert solve(scan, rotation_axis=48, slices=20, no_cache=False).hit_rate > 0.2
 
 

@@ -1,9 +1,51 @@
 """The families of scans on which `benchmarks/reuse/scan_families.py` measures reuse."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
 from benchmarks.reuse.samples import PLAIN_SAMPLES, Case, simulator_of
+from benchmarks.reuse.scan_families import FAMILIES, draw
+from benchmarks.reuse.trials import Trial
+
+LEAST_HITS = {
+    "textured": 0.5,
+    "matrix": 0.5,
+    "regular-chip": 0.4,
+    "grains": 0.41,
+    "wide-board": 0.41,
+    "low-dose": 0.45,
+    "high-dose": 0.35,
+    "faint-plate": 0.39,
+    "scintillator": 0.36,
+    "untilted": 0.26,
+    "hidden-parts": 0.25,
+    "markers": 0.38,
+    "dense-markers": 0.15,
+}
+"""At 128 pixels. Larger scans get more."""
+
+
+@pytest.mark.usefixtures("one_blas_thread")
+@pytest.mark.parametrize("family", FAMILIES)
+def test_each_family_keeps_its_course_its_hits_and_its_rounding(family):
+    trial = Trial(draw(family, 128, seed=3 if family == "scintillator" else 2))
+    for streamed in False, True:
+        outcome, tally, _ = trial.in_recon(streamed=streamed)
+        assert outcome.on_course and outcome.hits >= LEAST_HITS[family], outcome
+        assert tally.near_misses + tally.hits_local == tally.lookups and not tally.discarded
+
+
+@pytest.mark.parametrize("dose", [25, 200])
+def test_grains_get_hits_although_noise_could_hide_a_body_around_them(dose):
+    for outcome in Trial(replace(draw("grains", 128, seed=2), dose=dose)).on_both_routes():
+        assert outcome.on_course and outcome.hits > 0.3, outcome
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="their blur passes for a matrix")
+def test_grains_whose_blurs_fill_the_gaps_between_them_get_hits():
+    assert Trial(draw("scintillator", 128, seed=2)).in_recon()[0].hits > 0.25
 
 
 @pytest.mark.parametrize("sample", PLAIN_SAMPLES)

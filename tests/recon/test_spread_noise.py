@@ -5,7 +5,6 @@ import numpy as np
 import pytest
 from scipy.ndimage import gaussian_filter
 
-from nearhit.engine.error_limits import cap_share
 from nearhit.recon.command.make_job import make_job
 from nearhit.recon.job.options import Options
 from nearhit.scans import open_scan
@@ -30,18 +29,13 @@ def job_of(path, photons, spread, flats=4, **reading):
         return make_job(source, scan, options)[1]
 
 
-def share(job):
-    return cap_share(1.0, job.problem.geometry, job.survey)
-
-
 @pytest.mark.parametrize("spread", [0.7, 1.5])
-def test_the_flats_show_the_whole_noise_and_the_cap_follows_it(tmp_path, spread):
-    sharp, blurred = (job_of(tmp_path / f"{each}.h5", 100, each) for each in (0, spread))
-    assert blurred.survey.noise < 0.4 * sharp.survey.noise
-    assert max(share(blurred), share(sharp)) < 0.3
-    assert share(job_of(tmp_path / "bright.h5", 20_000, spread)) == 0.6
+def test_the_flats_show_the_whole_noise(tmp_path, spread):
+    sharp, blurred = (job_of(tmp_path / f"{each}.h5", 100, each).survey for each in (0, spread))
+    assert blurred.noise < 0.4 * sharp.noise
+    assert blurred.whole_noise > 0.4 * sharp.whole_noise
 
 
 @pytest.mark.parametrize("options", [{}, {"binning": 1}, {"flats": 1}])
-def test_independent_pixels_keep_the_whole_cap(tmp_path, options):
-    assert share(job_of(tmp_path / "scan.h5", 20_000, 0, **options)) == 1
+def test_independent_pixels_have_no_spread(tmp_path, options):
+    assert job_of(tmp_path / "scan.h5", 20_000, 0, **options).survey.spread == 1

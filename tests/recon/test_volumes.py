@@ -131,9 +131,10 @@ def test_nodes_of_one_core_have_the_memory_for_differences(tmp_path, monkeypatch
     assert run.near_misses > 0
 
 
-def test_without_tv_misses_travel_whole(scan, tmp_path, monkeypatch):
+def test_without_tv_misses_are_rounded_finely(scan, tmp_path, monkeypatch):
     """Nothing would remove their rounding errors from the missing cone."""
     monkeypatch.setenv(SOCKETS_ONLY_VARIABLE, "1")
-    _, run = solve(scan, tmp_path / "v.h5", tv_weight=0, iterations=20, nodes=2)
-    assert run.lookups > 0
-    assert run.near_misses == 0
+    options = {"tv_weight": 0, "iterations": 20, "nodes": 2}
+    volume, run = solve(scan, tmp_path / "v.h5", **options)
+    exact, _ = solve(scan, tmp_path / "exact.h5", no_cache=True, **options)
+    assert run.near_misses > 0 and distance(volume, exact) < 0.002

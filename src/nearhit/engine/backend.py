@@ -41,7 +41,6 @@ class Measures(NamedTuple):
 
     keys: np.ndarray
     """`[plane, key_size]`: a linear sketch of each plane's coming input."""
-    contrast: np.ndarray
     answers: np.ndarray
 
 

@@ -1,53 +1,98 @@
-"""How much error a solve can bear: whether its state may be narrow, and its share of the cap.
+"""How much error a scan can bear: the allowance for reuse, and the state's width.
 
-`journal/small-state.md` has the measurements.
+All of it is known before the first step. `journal/one-rule.md` has the measurements.
 """
 
 import math
 from collections.abc import Sequence
 
+import numpy as np
+
+from nearhit.cache.split.allowance import Allowance
+from nearhit.engine.problem import Problem
 from nearhit.errors import NearhitError
-from nearhit.lamino.geometry import Geometry
-from nearhit.lamino.solver.survey import DEFAULT_TV_WEIGHT, DEFAULT_WEIGHTING, Survey, noise_gain
+from nearhit.lamino.geometry import Geometry, is_full_turn
+from nearhit.lamino.solver.survey import DEFAULT_TV_WEIGHT, DEFAULT_WEIGHTING, Survey
 
 DAMPING_TV_WEIGHT = 0.3
-"""The least that keeps the noise of coarse rounding out of the missing cone."""
-_LEAST_DAMPING = 3e-4
-"""The same for TV's threshold, as a share of the volume's root mean square. TV follows the noise
-and the bulk of the sample, but rounding follows the norm, which a dense bead can set."""
-_AIR = 1.2
-"""Times the noise that one step adds to a voxel. Empty space stays under this."""
+"""The least that keeps a narrow state's rounding out of the missing cone."""
 _STRONGEST_TV_WEIGHT = 5.0
 """Under stronger TV, a faint feature moves the dual by less than its ten bits can show."""
-_NOISIEST = 0.06
-"""TV grows with the noise too. This is the same limit on its weight times noise over peak."""
-_MOST_REUSED, _MOST_HELD = 0.25, 3.0
-"""Likewise, up to where a long solve bears hits, and up to where the wide dual's 16 bits are fine
-enough for the solve not to follow their rounding."""
-_NOISY, _USUAL_NOISE, _STEEPNESS = 0.04, 0.025, 1.6
-"""Noise over peak: from where the cap falls, as this power of the usual noise over the scan's."""
-_SPREAD_NOISE = 0.6
-"""The share where the detector spreads its noise, against which TV is then weak."""
-_FEW_VIEWS = 16
-_LEVEL, _CLEAR_AT = math.radians(5), 20
-_CLEARED = 40
-_DIM, _DIM_IN_BLUR, _DIM_IN_STREAKS = 0.3, 0.6, 1.0
-_SMALL_GRID = 128
-"""On a narrower one noise can't be told from structure, least of all in a plate that fills it."""
+_STRONGEST_TV = 1.0
+"""TV grows with the noise too. This is the same limit on both, over the faintest shade."""
+_MOST_HELD = 3.0
+"""TV's weight times noise over peak, up to which the wide dual's 16 bits are fine enough for the
+solve not to follow their rounding."""
 _FINEST_TOLERANCE = 0.01
-_FAINTEST = 0.15
-"""The least `share_of_cap` at which the noise of 16 bits is small beside the sample's structure."""
-_BLURRED_STEPS = 10
-"""Until then, any sample is blurred, and so looks faint."""
+_NOISES, _FEWEST_NOISES = 26.0, 0.7
+_FAINTEST, _DENSEST = 1.5, 0.2
+_FAINTEST_IF_WIDE = 0.7  # a body in air has a thin rim, which makes its faintest shade lower
+_CLEANEST = 0.15  # of the most; any less would cost a clean scan its hits
+_LEVEL = math.radians(5)  # a smaller tilt counts as none
+_USUAL_WAVES, _SOFTEST = 7.0, 2.0
+_FEW_VIEWS, _ENOUGH_VIEWS = 0.3, 150  # for each column, and for any detector
+_EVEN_RANGE = 20.0
+"""The most that the densest shade is over the faintest in ordinary samples, such as chips."""
+_NARROW_NOISE, _NARROW_NOISE_IF_LEVEL = 0.002, 0.004
+"""Of the densest shade, with as many views as columns. Under less noise, features can show that are
+finer than 16 bits of a dense wall around them. Without a tilt, no missing cone hides them."""
+_FEW_HITS = 0.006  # a `_detail` that is this share of the densest shade
+
+
+def allowance(problem: Problem, survey: Survey, tv_weight: float) -> Allowance:
+    """For the planes of one solve."""
+    g = problem.geometry
+    longest_ray = 1 / max(math.cos(g.tilt) / g.n, abs(math.sin(g.tilt)) / g.nz)
+    density = _detail(g, survey) / longest_ray
+    in_a_plane = density * math.sqrt(g.n**2 * g.nz * math.cos(g.tilt) / g.planes)
+    is_tilted = abs(g.tilt) >= _LEVEL
+    return Allowance(
+        in_a_plane,
+        damping=min(tv_weight / DEFAULT_TV_WEIGHT, 1.0),
+        rings=not is_tilted or g.weighting < DEFAULT_WEIGHTING,
+        is_blind=is_tilted or _lacks_views(g),
+        softness=_softness(g) if is_tilted else 1.0,
+    )
 
 
 def starts_narrow(tolerance: float | None, tv_weights: Sequence[float]) -> bool:
+    """Whether these settings allow a narrow state, if the scan does."""
     usual = all(DAMPING_TV_WEIGHT <= weight <= _STRONGEST_TV_WEIGHT for weight in tv_weights)
     return usual and tolerance is not None and tolerance >= _FINEST_TOLERANCE
 
 
+def is_even(survey: Survey) -> bool:
+    """Whether the scan shows no part that is far denser than another."""
+    return 0 < survey.shades.densest <= _EVEN_RANGE * survey.shades.faintest
+
+
+def has_room(problem: Problem, survey: Survey) -> bool:
+    """Whether the scan also bears errors that the allowance doesn't govern, as a narrow state's."""
+    g = problem.geometry
+    least = _NARROW_NOISE_IF_LEVEL if abs(g.tilt) < _LEVEL else _NARROW_NOISE
+    return (
+        is_even(survey)
+        and not _lacks_views(g)
+        and g.weighting <= DEFAULT_WEIGHTING
+        and _noise(survey) * math.sqrt(g.width / len(g.angles)) >= least * survey.shades.densest
+        and max(problem.tv_weights) * survey.tv_noise <= _STRONGEST_TV * survey.shades.faintest
+    )
+
+
+def bears_late_answers(problem: Problem, survey: Survey, tv_weight: float) -> bool:
+    """Weak TV and weak weighting both remove errors more slowly."""
+    usual = tv_weight >= DEFAULT_TV_WEIGHT and problem.geometry.weighting >= DEFAULT_WEIGHTING
+    return usual and has_room(problem, survey)
+
+
+def has_few_hits(geometry: Geometry, survey: Survey) -> bool:
+    """Whether a dense part makes the steps far longer than the errors that the rest can bear."""
+    return _detail(geometry, survey) < _FEW_HITS * survey.shades.densest
+
+
 def check_tv_weights(survey: Survey, tv_weights: Sequence[float]) -> None:
-    if (strength := _tv_strength(survey, max(tv_weights))) > _MOST_HELD:
+    strength = max(tv_weights) * survey.tv_noise / (survey.peak or survey.small_peak or math.inf)
+    if strength > _MOST_HELD:
         most = math.floor(max(tv_weights) * _MOST_HELD / strength)
         raise NearhitError(
             f"--tv-weight {max(tv_weights):g} is too strong for the solver's precision on this "
@@ -55,74 +100,33 @@ def check_tv_weights(survey: Survey, tv_weights: Sequence[float]) -> None:
         )
 
 
-def is_too_noisy(survey: Survey, tv_weights: Sequence[float]) -> bool:
-    return max(tv_weights, default=0.0) * survey.noise > _NOISIEST * survey.peak
+def _detail(geometry: Geometry, survey: Survey) -> float:
+    """The attenuation of which errors may be a small share.
 
-
-def must_widen(contrast: float, steps: int, survey: Survey, tv_weights: Sequence[float]) -> bool:
-    """Given the `share_of_cap` that is measured after so many steps.
-
-    The dual's rounding grows with TV's strength, so stronger TV needs more contrast.
+    It follows the noise, since a cleaner scan shows fainter features, even in parts that hide
+    behind others. The faintest shade bounds it, since streaks outweigh the noise in a light part.
+    Missing views cast stronger streaks. What is far under the noise, the scan does not show.
     """
-    strength = max(tv_weights) * survey.noise / (_USUAL_NOISE * survey.peak or math.inf)
-    return steps >= _BLURRED_STEPS and contrast < _FAINTEST * max(strength, 1.0) ** _STEEPNESS
+    share = _FAINTEST_IF_WIDE if geometry.wide else _FAINTEST
+    most = min(share * survey.shades.faintest, _DENSEST * survey.shades.densest)
+    least, noise = _CLEANEST * most, _noise(survey)
+    detail = least if _lacks_views(geometry) else min(max(_NOISES * noise, least), most)
+    return max(detail, _FEWEST_NOISES * noise)
 
 
-def most_damped(tv_threshold: float) -> float:
-    """The largest root mean square of a volume whose rounding this much TV keeps down."""
-    return tv_threshold / _LEAST_DAMPING
+def _softness(geometry: Geometry) -> np.ndarray:
+    """Under a tilt, planes with more waves across the slab are less stiff, and their errors
+    average out over a feature."""
+    waves = np.arange(geometry.planes) * geometry.nz * math.cos(geometry.tilt) / geometry.period
+    return np.minimum(np.sqrt((1 + waves) / _USUAL_WAVES), _SOFTEST)
 
 
-def air_level(geometry: Geometry, survey: Survey, lipschitz: float) -> float:
-    """Voxels up to this are too faint to hold any feature that the scan could show."""
-    return _AIR * survey.noise * noise_gain(geometry) / lipschitz
+def _noise(survey: Survey) -> float:
+    """The lower of two bounds: texture raises the first, and a scintillator's blur the second."""
+    return min(survey.whole_noise, survey.shades.noise * survey.spread**2)
 
 
-def is_level(geometry: Geometry) -> bool:
-    """Then blur clears so soon that a dim part may show only in the first few iterations."""
-    return abs(geometry.tilt) < _LEVEL
-
-
-def clear_at(geometry: Geometry, iterations: int) -> int:
-    """From this iteration a dim part shows that there is a bright one, and is not taken for blur.
-
-    A short solve is judged by its last inputs.
-    """
-    return 0 if is_level(geometry) else min(_CLEAR_AT, iterations - 1)
-
-
-def dimmest(geometry: Geometry, iterations: int, nonnegative: bool) -> float:
-    """The `dim_share` under which there is such a part.
-
-    The bright part's streaks raise it until they clear, which takes the floor at zero, the usual
-    weighting and time.
-    """
-    if not nonnegative or geometry.weighting < DEFAULT_WEIGHTING:
-        return _DIM_IN_STREAKS
-    return _DIM if iterations > _CLEARED else _DIM_IN_BLUR
-
-
-def cap_share(tv_weight: float, geometry: Geometry, survey: Survey) -> float:
-    """The cap on errors suits ordinary scans and settings. Others get this share of it.
-
-    Weak TV, weak weighting and very few views all remove errors more slowly. Strong noise passes
-    for contrast, and so hides how faint the features beneath it are.
-    """
-    if _tv_strength(survey, tv_weight) > _MOST_REUSED:
-        return 0.0
-    weighted = geometry.weighting >= DEFAULT_WEIGHTING
-    usual = weighted and tv_weight >= DEFAULT_TV_WEIGHT and len(geometry.angles) >= _FEW_VIEWS
-    share = 1.0 if usual else 0.6 if tv_weight >= DAMPING_TV_WEIGHT else 0.3 if weighted else 0.2
-    share = min(share, _SPREAD_NOISE) if survey.spread > 1 else share
-    noisy = survey.whole_noise > _NOISY * survey.peak > 0
-    if geometry.n < _SMALL_GRID:
-        if noisy or (geometry.wide and not usual):
-            return 0.0
-        share *= (geometry.n / _SMALL_GRID) ** 2 if geometry.wide else 1.0
-    if noisy:
-        return min(share, (_USUAL_NOISE * survey.peak / survey.whole_noise) ** _STEEPNESS)
-    return share
-
-
-def _tv_strength(survey: Survey, tv_weight: float) -> float:
-    return tv_weight * survey.tv_noise / (survey.peak or survey.small_peak or math.inf)
+def _lacks_views(geometry: Geometry) -> bool:
+    """Whether they are few, or don't face every way within half a turn."""
+    are_few = len(geometry.angles) < min(_FEW_VIEWS * geometry.width, _ENOUGH_VIEWS)
+    return are_few or not is_full_turn([2 * angle for angle in geometry.angles])

@@ -7,7 +7,6 @@ from collections.abc import Callable, Sequence
 import msgspec
 import numpy as np
 
-from nearhit.cache.split.planner import Planner
 from nearhit.engine import error_limits, step_size
 from nearhit.engine.backend import Backend, Step, Sums
 from nearhit.engine.exact import ExactSolve
@@ -22,6 +21,7 @@ from nearhit.team.base import Team
 Refill = Callable[[], None]
 """Fills a part of the data term that was not measured again, from the first solve's volume."""
 
+_TURNS_DESPITE_HITS = 3
 _ROUGH_ITERATIONS = 20
 _ROUGH_SHORTENINGS = (1.0, 0.5, 0.2, 0.05)
 
@@ -44,7 +44,10 @@ class Engine:
         """By default the state is `narrow` if the backend offers that and the scan bears it."""
         self.problem, self.backend, self.team, self._survey = problem, backend, team, survey
         self._weights: Sequence[float] = () if problem.direct else problem.tv_weights
-        self.narrow = (backend.offers_narrow and self._bears_narrow()) if narrow is None else narrow
+        has_room = bool(self._weights) and error_limits.has_room(problem, survey)
+        self.bears_narrow = has_room and not is_doubtful(problem.geometry)
+        """If not, a state that was saved narrow widens after its next step."""
+        self.narrow = (backend.offers_narrow and self.bears_narrow) if narrow is None else narrow
         backend.allocate(len(self._weights), self.narrow)
         self.iteration = 0
         """The iterations so far, discarded ones included."""
@@ -54,7 +57,8 @@ class Engine:
         self._stepping = self.solves
         self._counted = Tally()  # by solves that have been given up
         self._start: np.ndarray | None = None
-        self._is_judged = self._must_restart = self._has_dense_part = False
+        self._turns = 0  # the steps in a row that have turned back
+        self._is_judged = False
 
     @property
     def last_iteration(self) -> int:
@@ -92,8 +96,6 @@ class Engine:
     def resume(self, iteration: int, tally: Tally) -> None:
         """Go on from a state that has been loaded into the backend, given its `figures`."""
         self.iteration, self.tally = iteration, tally
-        if tally.left_cache:
-            self.stop()
 
     def run(self, each: Callable[[int], object] = lambda iteration: None) -> Tally:
         """Iterate to the end, calling `each` after every iteration. Returns the `figures`."""
@@ -116,7 +118,6 @@ class Engine:
         if not np.isfinite(sums).all():
             raise NearhitError(f"the volume stopped being finite in iteration {self.iteration}")
         tally.change.append(math.sqrt(sums[0].change / sums[0].size) if sums[0].size else 0.0)
-        self._check_reuse()
         self._check_step_size(sums, is_first=not done)
         tally.iteration_seconds.append(time.perf_counter() - began)
         return votes
@@ -127,22 +128,11 @@ class Engine:
         self._reset()
 
     def restart_if_harmed(self) -> None:
-        """For a loaded state that was made under looser gates: keep it only if these would do.
-
-        Such errors stay to the end. A dense part shows only in the state. Without a tilt it may
-        have shown only in the first iterations, so no such state passes.
-        """
-        g, tally = self.problem.geometry, self.tally
-        if self.problem.tolerance is None or not (done := self.iteration - tally.discarded):
+        """For a loaded state that was made under looser gates, whose errors stay to the end."""
+        if self.problem.tolerance is None or self.iteration == self.tally.discarded:
             return
-        tally.left_cache = False
-        self._begin(done, done + 1)
-        self._sum(np.zeros(0))
-        tally.left_cache = any(planner.has_dense_part for planner in self._planners)
-        is_sound = not tally.left_cache and not error_limits.is_level(g) and self._bears_hits()
-        is_sound &= tally.shortening is not None or not is_doubtful(g)
-        is_sound &= not (self.narrow and self._must_widen(done))
-        self.stop()
+        is_sound = self.tally.shortening is not None or not is_doubtful(self.problem.geometry)
+        is_sound &= error_limits.is_even(self._survey)
         if not is_sound:
             self._widen()
             self._prepare()
@@ -177,7 +167,7 @@ class Engine:
         problem, norm = self.problem, self.backend.lipschitz
         threshold = tv_threshold(problem.geometry, self._survey, norm, self._weights[number])
         step = Step(1 / norm, threshold, problem.nonnegative)
-        if problem.tolerance is None or self.tally.left_cache:
+        if problem.tolerance is None:
             return ExactSolve(self.backend.exact(number, step))
         return CachedSolve(problem, self._survey, self.backend, self.team, number, step)
 
@@ -191,9 +181,6 @@ class Engine:
             self._sum(np.zeros(0))
         sums = [solve.step(done, shortening, from_zero) for solve in self._stepping]
         self._at = done + 1, iterations
-        if self.tally.left_cache:
-            self._counted.hits.append("0" * self.problem.geometry.planes)
-            self._counted.bypassed += self.problem.geometry.planes * len(sums)
         return np.array(sums)
 
     def _agree(self, mine: np.ndarray, votes: Sequence[float]) -> tuple[list[Sums], np.ndarray]:
@@ -201,9 +188,7 @@ class Engine:
         total = self._sum(np.concatenate([mine.ravel(), votes]))
         sums = [Sums(*each) for each in total[: mine.size].reshape(mine.shape).tolist()]
         done, iterations = self._at
-        self._must_restart = any(planner.must_restart for planner in self._planners)
-        self._has_dense_part = any(planner.has_dense_part for planner in self._planners)
-        if self.narrow and done < iterations and self._must_widen(done):
+        if self.narrow and done < iterations and not self.bears_narrow:
             with self.backend.timer.timed("widen"):
                 self._widen()
         return sums, total[mine.size :]
@@ -220,21 +205,12 @@ class Engine:
         self._is_judged = True
         return others
 
-    def _check_reuse(self) -> None:
-        """Leave the cache once a bright part shows, and restart if it was there from the first."""
-        if self._must_restart:
-            self._prepare()
-            self.restart()
-        if self._has_dense_part:
-            self.stop()
-            self.tally.left_cache = True
-
     def _check_step_size(self, sums: list[Sums], is_first: bool) -> None:
         """Restart with a measured step, if the angles or the summed `sums` call for it."""
         if self.tally.shortening is not None:
             return
         doubtful = is_first and is_doubtful(self.problem.geometry)
-        if doubtful or any(map(step_size.turned_back, sums)):
+        if doubtful or self._step_seems_too_long(sums):
             with self.backend.timer.timed("step size"):
                 self.stop()
                 self._widen()  # only a wide state and its budget have room for whole volumes
@@ -243,12 +219,17 @@ class Engine:
                 self.tally.shortening = step_size.shortening(self.backend.lipschitz, norm, doubtful)
                 self.restart()
 
+    def _step_seems_too_long(self, sums: list[Sums]) -> bool:
+        """A reused result can turn one step back too. That ends the hits, so such a sign passes."""
+        self._turns = self._turns + 1 if any(map(step_size.turned_back, sums)) else 0
+        return self._turns >= (1 if self.problem.tolerance is None else _TURNS_DESPITE_HITS)
+
     def _solve_roughly(self, shortening: float) -> bool:
         """With the first TV weight. False if the step proves too long."""
         self._reset()
         for done in range(_ROUGH_ITERATIONS):
             sums, _ = self._agree(self._step(done, _ROUGH_ITERATIONS, shortening, solves=1), ())
-            if step_size.turned_back(sums[0]):
+            if self._step_seems_too_long(sums):
                 return False
         return True
 
@@ -257,6 +238,7 @@ class Engine:
 
     def _reset(self) -> None:
         self.stop()
+        self._turns = 0
         self.backend.reset(self._start)
 
     def _widen(self) -> None:
@@ -264,24 +246,6 @@ class Engine:
             self.stop()
             self.narrow = False
             self.backend.widen()
-
-    def _bears_hits(self) -> bool:
-        g = self.problem.geometry
-        return all(error_limits.cap_share(weight, g, self._survey) for weight in self._weights)
-
-    def _bears_narrow(self) -> bool:
-        too_noisy = error_limits.is_too_noisy(self._survey, self._weights)
-        return self._bears_hits() and not (too_noisy or is_doubtful(self.problem.geometry))
-
-    def _must_widen(self, done: int) -> bool:
-        planners = self._planners
-        contrast = min((planner.contrast for planner in planners), default=1.0)
-        faint = error_limits.must_widen(contrast, done, self._survey, self._weights)
-        return faint or not all(planner.damped for planner in planners)
-
-    @property
-    def _planners(self) -> list[Planner]:
-        return [solve.planner for solve in self._stepping if isinstance(solve, CachedSolve)]
 
     def _added_to(self, earlier: Tally) -> Tally:
         """`earlier`, with what the cache has done in this engine."""

@@ -4,7 +4,7 @@ import os
 
 from nearhit.engine import error_limits
 from nearhit.lamino.geometry import Geometry
-from nearhit.lamino.solver.survey import DEFAULT_TV_WEIGHT, Survey
+from nearhit.lamino.solver.survey import Survey
 
 ALWAYS_CACHE_VARIABLE = "NEARHIT_ALWAYS_CACHE"
 """For tests, whose small scans stand in for large ones."""
@@ -18,4 +18,4 @@ def reuse_pays(geometry: Geometry, survey: Survey, over_sockets: bool) -> bool:
         return True
     if geometry.n < _LEAST_WIDTH and geometry.n**2 * geometry.nz < _LEAST_VOXELS:
         return False
-    return over_sockets or not error_limits.is_too_noisy(survey, [DEFAULT_TV_WEIGHT])
+    return over_sockets or not error_limits.has_few_hits(geometry, survey)

@@ -38,20 +38,15 @@ class CachedSolve:
     ) -> None:
         g, weight = problem.geometry, problem.tv_weights[number]
         assert problem.tolerance is not None
-        damped = weight >= error_limits.DAMPING_TV_WEIGHT
         self.passes = backend.cached(number, step)
         self.planner = Planner(
             g.planes,
-            problem.iterations,
             problem.tolerance,
             norm=backend.lipschitz * math.cos(g.tilt),
-            cap=error_limits.cap_share(weight, g, survey),
-            damped=damped,
+            allowance=error_limits.allowance(problem, survey, weight),
             owners=self.passes.owners,
-            most_damped=error_limits.most_damped(step.threshold),
-            air=error_limits.air_level(g, survey, backend.lipschitz),
-            clear_at=error_limits.clear_at(g, problem.iterations),
-            dimmest=error_limits.dimmest(g, problem.iterations, problem.nonnegative),
+            bears_late_answers=error_limits.bears_late_answers(problem, survey, weight),
+            bits_are_cheap=self.passes.owners is None and not self.passes.sends_early,
         )
         self._team, self._timer, self._planes = team, backend.timer, g.planes
         self._verdict = Verdict(None, np.zeros(0, bool))
@@ -109,7 +104,7 @@ class CachedSolve:
     @property
     def audits(self) -> list[tuple[int, float]]:
         """As in `Tally`."""
-        return [(done + 1, float(error)) for done, _, error in self.planner.report()["audits"]]
+        return [(done + 1, change) for done, change in self.planner.audits]
 
     def _compute_misses(self) -> list[Plan]:
         """Returns this step's plans, once enough of their answers are here."""

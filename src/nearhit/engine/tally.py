@@ -28,12 +28,12 @@ class Tally(msgspec.Struct):
     shortening: float | None = None
     """The factor on the estimated step, if the solve had to measure the operator's norm."""
     discarded: int = 0
-    """The iterations before the solve started again, for that or for a bright part.
+    """The iterations before the solve started again, as it does for that.
 
     They come on top of those asked for, and are numbered too.
     """
     left_cache: bool = False
-    """Whether it went on without the cache, beside a bright part."""
+    """Whether an earlier release solved a part of it without the cache."""
 
     @property
     def hit_rate(self) -> float:

@@ -15,7 +15,6 @@ from nearhit.backends.cpu.misses import Misses, NearMisses
 from nearhit.backends.cpu.sweep import Band, Gradient
 from nearhit.backends.host.node_planes import NodePlanes
 from nearhit.backends.host.node_rows import NodeRows
-from nearhit.cache.keys.contrast import SUMS, contrast_of_rows, sums_of_norm
 from nearhit.cache.keys.key import Sketch
 from nearhit.cache.local.codes import WHOLE, Codes
 from nearhit.cache.split.planner import Plan
@@ -113,7 +112,6 @@ class Cached:
         self.owners = self._planes.owners if self._planes.is_streaming else None
         self.sends_early = self._local.store.is_on_disk or (self._planes.is_streaming and room > 0)
         self._keys: list[np.ndarray] = []  # of the rows of `ahead`, for each slab and z
-        self._contrast = np.zeros(SUMS)
         self._coming: NearMisses | None = None  # planned early for the coming step
         self._used: list[NearMisses] = []  # by the step between `convolve` and `measure`
         self._overdue: list[NearMisses] = []
@@ -187,8 +185,7 @@ class Cached:
         self._overdue, self._used = [misses for misses in self._used if len(misses.late)], []
         slices = reduce(np.add, self._keys) if self._keys else self._read_keys()
         keys = self._local.z.of_row(slices)
-        contrast = self._contrast + sums_of_norm(np.square(slices, dtype=float).sum())
-        return Measures(keys.reshape(len(keys), -1), contrast, answers)
+        return Measures(keys.reshape(len(keys), -1), answers)
 
     def drain(self) -> None:
         for misses in (*self._overdue, self._coming):
@@ -206,7 +203,6 @@ class Cached:
                 self._coming.begin_stack(self._room // (2 + store.budget.postponed))
                 stacks.release()
         self._keys = []
-        self._contrast = np.zeros(SUMS)
 
     def reader(self, start: int, row: int, slab: int) -> object:
         if slab == len(self._keys):
@@ -216,7 +212,6 @@ class Cached:
     def finished(self, band: Band) -> None:
         if self._coming and self._coming.has_begun:
             _make(self._coming, band)
-        self._add_contrast(band)
 
     def _misses(self, plan: Plan) -> NearMisses:
         return NearMisses(self._local, self._planes, plan, self.entries)
@@ -238,12 +233,6 @@ class Cached:
 
             for part in in_rounds(of_row, range(length(band.rows)), local.pool):
                 keys[...] += part
-            self._add_contrast(band)
 
         self._stepper.fista.each_band(add)
         return keys
-
-    def _add_contrast(self, band: Band) -> None:
-        first = self._local.rows.start + band.rows.start
-        with np.errstate(all="ignore"):
-            self._contrast += contrast_of_rows(band.state.ahead, band.state.shape, first)

@@ -11,7 +11,6 @@ from nearhit.backends.cuda.fista import CardFista, CardNode
 from nearhit.backends.cuda.paged import Paged
 from nearhit.backends.cuda.state import ahead_of
 from nearhit.backends.cuda.sums import CardSums, Checksums
-from nearhit.cache.keys.contrast import contrast_of_rows, sums_of_norm
 from nearhit.cache.policy.rounding import WHOLE, Bits
 from nearhit.cache.split.planner import Plan
 from nearhit.engine.backend import Measures, Sums
@@ -165,16 +164,8 @@ class CardCached:
         return Sums(*self._fista.sums.values().tolist())
 
     def measure(self) -> Measures:
-        slices = self._read_keys() if self._keys is None else self._keys
-        keys, g, rows = self._local.z.of_row(slices), self._local.geometry, self._local.rows
-
-        def lines(index: tuple[np.ndarray, np.ndarray]) -> np.ndarray:
-            return np.array([self._fista.state.read(y, 0)[z] for y, z in enumerate(index[1])])
-
-        with np.errstate(all="ignore"):
-            contrast = contrast_of_rows(lines, (rows.stop - rows.start, g.nz, g.n), rows.start)
-        contrast += sums_of_norm(np.square(slices, dtype=float).sum())
-        return Measures(keys.reshape(len(keys), -1), contrast, self._answers.copy())
+        keys = self._local.z.of_row(self._read_keys() if self._keys is None else self._keys)
+        return Measures(keys.reshape(len(keys), -1), self._answers.copy())
 
     def drain(self) -> None:
         """Nothing is under way but on the card, which reuses memory only in order."""

@@ -41,11 +41,23 @@ def bits_for(
     if pooled:
         distance, allowed = np.array([np.linalg.norm(distance), np.linalg.norm(allowed)])
         allowed = allowed * (1 if damped else _UNDAMPED)
-    return next((b for b in widths if np.all(_LOST / 2**b * distance <= allowed)), WHOLE)
+    return _first_within(widths, distance, allowed)
 
 
-def both_ways(bits: int) -> Bits:
-    return Bits(bits, max(bits, _LEAST_ANSWER))
+def fewest_bits(inputs: float, answers: float, allowed: float) -> Bits:
+    """Those that round differences of these two norms, each to within the `allowed` error.
+
+    Sixteen always do, unless no error is allowed or a norm is not finite.
+    """
+    most = WIDTHS[-2] if allowed > 0 and np.isfinite(inputs + answers) else WHOLE
+    out, back = (min(_first_within(WIDTHS, norm, allowed), most) for norm in (inputs, answers))
+    return Bits(out, max(back, _LEAST_ANSWER))
+
+
+def _first_within(
+    widths: tuple[int, ...], norm: np.ndarray | float, allowed: np.ndarray | float
+) -> int:
+    return next((bits for bits in widths if np.all(_LOST / 2**bits * norm <= allowed)), WHOLE)
 
 
 def has_shrunk(norm: np.ndarray, largest: np.ndarray, pooled: bool) -> np.ndarray:

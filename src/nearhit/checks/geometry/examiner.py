@@ -41,7 +41,7 @@ from nearhit.checks.geometry.sampling import (
 )
 from nearhit.checks.geometry.shadow import Shadow
 from nearhit.checks.geometry.spectra import Spectra
-from nearhit.lamino.solver.survey import SURVEY_FRAMES, survey
+from nearhit.lamino.solver.survey import SURVEY_FRAMES, edges_cut
 from nearhit.parallel import parallel_map
 
 PAIRS = 24_000
@@ -327,7 +327,7 @@ class Examiner:
     def _cut_at(self) -> set[str]:
         """The detector's edges that cut the sample's shadow."""
         some = self._views[:: max(len(self._views) // SURVEY_FRAMES, 1)]
-        return set(survey(some, tilt=1).cut_at)
+        return edges_cut(some)
 
     @cached_property
     def _subtracted(self) -> Spectra:

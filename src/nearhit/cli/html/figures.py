@@ -106,7 +106,7 @@ def hits(run: RunReport) -> bytes:
 
 
 def audits(run: RunReport) -> bytes:
-    axes = _chart(run, "error of a reused result")
+    axes = _chart(run, "change of a reused result")
     errors = [audit[-1] for audit in run.audits]
     axes.plot([audit[0] for audit in run.audits], errors, ".", color=_BLUE)
     _logarithmic(axes, errors)

@@ -169,14 +169,14 @@ def _reuse(run: RunReport) -> _Html:
         parts.append(_figure(figures.hits(run), caption))
     if errors := [audit[-1] for audit in run.audits]:
         caption = (
-            f"Audited errors: {len(errors)} hits were also computed exactly. Their median relative "
-            f"error was {statistics.median(errors):.2g}, and the largest {max(errors):.2g}. "
+            "For each iteration, the most that a reused result had changed when it was computed "
+            f"again. The median was {statistics.median(errors):.2g}, the most {max(errors):.2g}. "
             "Each is relative to its own plane's result, so it can be large for a faint plane. "
             "It is not the volume's drift, which nearhit compare measures."
         )
         parts.append(_figure(figures.audits(run), caption))
     else:
-        parts.append(_tag("p", "No hit was audited."))
+        parts.append(_tag("p", "No reused result was computed again."))
     counts = {
         "Lookups": run.lookups,
         "Hits": run.hits_local + run.hits_remote,

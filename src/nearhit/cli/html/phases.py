@@ -22,7 +22,7 @@ PHASES = {
     "gpu": "Iterating on the GPU",
     "halo": "Waiting for the neighbouring nodes' edge rows",
     "agree": "Waiting for the slowest node after each iteration",
-    "widen": "Giving the state more bits, for a faint sample",
+    "widen": "Giving a saved state more bits",
     "step size": "Measuring a safe step",
     "stage": "Copying the state for a save, which goes on in the background",
     "misfit": "Measuring how well the volume explains the scan",

@@ -16,6 +16,7 @@ from nearhit.lamino.geometry import (
     suits_offset_scan,
 )
 from nearhit.lamino.operators.spectra import column_shares, misfit_weights
+from nearhit.lamino.solver.shades import Shades, measure_shades
 
 DEFAULT_WEIGHTING = 0.5
 DEFAULT_TV_WEIGHT = 1.0
@@ -56,6 +57,8 @@ class Survey(msgspec.Struct, frozen=True):
     """The brightest pixel, if a small sample in air of exactly zero leaves `peak` at zero."""
     spread: float = 1.0
     """The flats' `noise_spread`. TV follows `noise`, and so is weaker by this much."""
+    shades: Shades = Shades()
+    """What reuse and rounding must keep their errors under."""
 
     @property
     def whole_noise(self) -> float:
@@ -107,14 +110,22 @@ def evenly_in_time(views: int) -> list[int]:
 
 def survey(projections: np.ndarray, tilt: float) -> Survey:
     """Look at about SURVEY_FRAMES projections spread over the scan. `tilt` is in degrees."""
-    _, height, width = projections.shape
-    lines = projections[:, :: max(height // _LINES, 1)]
-    peak = float(np.quantile(np.abs(lines), 0.99))
-    noise = _noise_of(np.diff(lines, 2))
+    peak, noise = _peak_and_noise(projections)
     cuts = _views_cut(projections, bool(tilt), peak, noise)
-    grid = wide_grid(width, tilt) if cuts else None
+    grid = wide_grid(projections.shape[2], tilt) if cuts else None
     small_peak = 0.0 if peak else float(np.abs(projections).max())
-    return Survey(grid, noise, peak, tuple(cuts), sum(cuts.values()) == 1, small_peak)
+    is_barely_cut, shades = sum(cuts.values()) == 1, measure_shades(projections)
+    return Survey(grid, noise, peak, tuple(cuts), is_barely_cut, small_peak, shades=shades)
+
+
+def edges_cut(projections: np.ndarray) -> set[str]:
+    """Only the `cut_at` of a tilted scan's survey, which takes less memory."""
+    return set(_views_cut(projections, True, *_peak_and_noise(projections)))
+
+
+def _peak_and_noise(projections: np.ndarray) -> tuple[float, float]:
+    lines = projections[:, :: max(projections.shape[1] // _LINES, 1)]
+    return float(np.quantile(np.abs(lines), 0.99)), _noise_of(np.diff(lines, 2))
 
 
 def _least_matter(peak: float) -> float:

@@ -3,7 +3,6 @@
 from importlib.metadata import version
 
 import msgspec
-import numpy as np
 
 from nearhit.alignment.plan import Plan
 from nearhit.cache.policy.gates import DEFAULT_TOLERANCE
@@ -11,6 +10,7 @@ from nearhit.engine.problem import Problem
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import default_slices, make_geometry
 from nearhit.lamino.solver import survey
+from nearhit.recon.command.few_views import few_views
 from nearhit.recon.command.same_request import named
 from nearhit.recon.job.identity import identity_of, job_id
 from nearhit.recon.job.options import Options, given_column
@@ -19,7 +19,6 @@ from nearhit.recon.job.slab_rows import rows_as_binned
 from nearhit.recon.job.spec import Identity, JobSpec, Request, Settled
 from nearhit.recon.start.gaps import wide_share
 from nearhit.scans.frame_noise import frame_noise
-from nearhit.scans.frames import in_threads
 from nearhit.scans.prepare.noise_spread import noise_spread
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.scan import Scan
@@ -46,7 +45,7 @@ def make_job(
     window = written if rows != (0, -1) and options.lamino_angle and solves_all else None
     nz, z_offset = (depth, 0) if window else written
     preparer = Preparer(source, scan.references())
-    views = _few_views(scan, preparer)
+    views = few_views(scan, preparer)
     found = survey.survey(views, options.lamino_angle)
     if source.normalised is None:
         found = msgspec.structs.replace(found, spread=noise_spread(scan.flats, source.bin_factor))
@@ -150,14 +149,3 @@ def make_job(
         decoding=scan.decoding_bytes,
     )
     return (job := job_id(identity, options)), named(spec, job)
-
-
-def _few_views(scan: Scan, preparer: Preparer) -> np.ndarray:
-    chosen = survey.views_to_survey(scan.angles)
-    sample = np.empty((len(chosen), scan.height, scan.width), np.float32)
-
-    def read(index: int) -> None:
-        sample[chosen.index(index)] = preparer.view(scan, index)
-
-    in_threads(read, chosen)
-    return sample

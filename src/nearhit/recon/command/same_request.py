@@ -13,6 +13,7 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from nearhit.cluster.handle import Cluster
+from nearhit.recon.command.few_views import with_shades
 from nearhit.recon.job import migration
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.home import is_a_copy
@@ -76,7 +77,11 @@ class Asked:
         in_use = record.status == "done" or (record.status == "running" and not is_old)
         if not (in_use or record.saved or Findings(self._registry, record.run).settled.get()):
             return None
-        return self.placed(self._old_job(encoded, record).migrated(record) if is_old else spec, job)
+        if is_old:
+            spec = self._old_job(encoded, record).migrated(record)
+        if not in_use:
+            spec = with_shades(spec, self.scan)
+        return self.placed(spec, job)
 
     def placed(self, spec: JobSpec, job: str) -> JobSpec:
         """With all that a later command may change: where the files lie, and the pixel size."""

@@ -69,7 +69,9 @@ _THREAD_VOXELS = 1 << 18
 _MOST_POSTPONED = 2
 """A third replay costs more time than its bytes save. See journal/band-pipeline.md."""
 _LONG_TRANSFER = 128 << 10
-_USUAL_MISSES, _USUAL_BITS = 0.5, 3
+_WIDE_SLACK = 8 << 20
+"""A large cached solve that is wide from its start was measured just over the other figures."""
+_USUAL_MISSES, _USUAL_BITS = 0.5, 5
 _PHASE_SHARE = 0.4
 """About the most of an offloaded job's room for bands and planes in turn. The rest holds state."""
 _BLOCK_SHARE = 0.12
@@ -221,6 +223,7 @@ class MemoryNeeds:
             + bool(g.wide or gaps or instrument.moves) * _MARGIN_LIBRARIES
         )
         libraries += binning.references
+        libraries += (cached and not narrow) * min(_WIDE_SLACK, rows * g.nz * g.n // 2)
         spectra = g.planes * angles * 8 * g.padded_width
         refilled = 1.0 if instrument.weighs_rays or (gaps and instrument.moves) else gaps
         in_gaps = bool(refilled) * spectra + int(_WITH_SHARES * refilled * angles * frame)

@@ -1,0 +1,80 @@
+"""How much error a plain FISTA solve may have in its results: one rule for hits and rounding.
+
+Each error must stay under two limits. A share of the solver's step keeps the solve stable, and lets
+errors shrink as it settles. A share of the faintest detail that matters keeps them from spoiling
+that, however long a dense part makes the steps. The norm of the input plays no part.
+
+Errors are norms over one location, in the units of its input: the operator's norm counts as 1.
+`journal/one-rule.md` says how the constants were measured.
+"""
+
+import math
+from dataclasses import dataclass
+
+import numpy as np
+
+from nearhit.cache.policy import rounding
+
+_HIT_STEP, _HIT_DETAIL = 0.45, 0.04
+_ROUNDING_STEP, _ROUNDING_DETAIL = 0.11, 0.0009
+_BLIND, _CHEAP = 0.5, 0.25  # factors on those; bits are cheap unless they cross a link or a disk
+_SETTLING = 10  # iterations; a hit's limit falls by half over the first so many
+_LEAST_GAIN = 0.05  # a difference may turn towards stiffer modes before its gain is measured again
+_WHITE_GAIN = 0.18  # that which an input's rounding meets
+_LONGEST_LIFE = 5  # iterations for which one result is used
+_LEAD = 0.85  # of the lag
+_WEAKEST_DAMPING, _RINGING = 0.01, 0.65
+
+
+@dataclass(frozen=True)
+class Allowance:
+    """One solve's side of the rule. `step` is always the root mean square over the locations."""
+
+    detail: float
+    """The norm that an input would have if all of it were as faint as the detail to keep."""
+    damping: float = 1.0
+    """From 0 to 1: how fully a regulariser removes errors that the operator doesn't see."""
+    rings: bool = False
+    """Whether errors in what it does see fade more slowly than usual."""
+    is_blind: bool = False
+    """Whether much of an input is unseen, and so keeps what rounding adds."""
+    softness: np.ndarray | float = 1.0
+    """For each location, a factor on the lasting error that its hits may have."""
+
+    def loads(
+        self, distance: np.ndarray, gain: np.ndarray, age: np.ndarray, iteration: int, step: float
+    ) -> np.ndarray:
+        """The share of the allowed error that each hit would use, `age` iterations after its miss.
+
+        A held result lags by `distance × gain`, and the solver adds that up over the result's life.
+        The lead cancels a steady lag. What lasts comes from the bend that the lag itself gives the
+        path, and so grows with the gain once more, and steeply with age. Early errors partly fade.
+        """
+        gain = np.maximum(gain, _LEAST_GAIN)
+        damping = min(self.damping, _RINGING if self.rings else 1.0)
+        with np.errstate(all="ignore"):
+            lag = distance * gain
+            unsteady = lag * (age + 2) / 3 / (_HIT_STEP * (1 + damping) / 2 * step)
+            lasting = lag * gain * age**3 * (iteration + _SETTLING) / (_HIT_DETAIL * self.detail)
+            loads = np.maximum(unsteady, lasting / self.softness)
+        return np.where((age < _LONGEST_LIFE) & ~np.isnan(loads), loads, np.inf)
+
+    def bits(
+        self, distance: np.ndarray, gain: np.ndarray, step: float, are_cheap: bool
+    ) -> rounding.Bits:
+        """The fewest for misses at these distances from their entries, and for their answers."""
+        allowed = min(_ROUNDING_STEP * step, _ROUNDING_DETAIL * self.detail)
+        allowed *= (_BLIND if self.is_blind else 1.0) * (_CHEAP if are_cheap else 1.0)
+        allowed *= max(self.damping, _WEAKEST_DAMPING) * math.sqrt(len(distance))
+        with np.errstate(all="ignore"):
+            inputs = float(np.linalg.norm(distance * np.maximum(gain, _WHITE_GAIN)))
+            return rounding.fewest_bits(inputs, float(np.linalg.norm(distance * gain)), allowed)
+
+
+def leads(age: np.ndarray) -> np.ndarray:
+    """The share to add in advance to an answer whose change took `age` iterations.
+
+    A result that is held for `k` iterations lags by `(k - 1) / 2` of them on average. If its next
+    life is like its last, the lead makes it right near the middle of that life.
+    """
+    return _LEAD * (age - 1) / (2 * age)

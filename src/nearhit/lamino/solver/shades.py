@@ -1,0 +1,133 @@
+"""The range of attenuations that a few projections show, from the faintest part to the densest.
+
+Errors that are small beside a dense marker can swamp the tissue around it. That tissue may be far
+lighter than one pixel's noise, and show only in the sum of all the rays that miss the markers.
+"""
+
+import math
+
+import msgspec
+import numpy as np
+
+_BLOCKS = 128  # across the detector; pixels are averaged in square blocks
+_SIGMAS, _SIGMAS_OF_SUM = 4.5, 3.5
+_DRIFT = 0.02  # of the densest: air may read this much, since the beam drifts after the flats
+_SOLID = 0.9  # the share of its outline that a solid body's shadow fills
+_LIGHTEST = 0.1  # a quantile of the shadow
+_LEAST_BODY = 0.05  # the share of the detector that a body's shadow covers
+_LARGEST_OF_NINE = 1.5  # normal values, in standard deviations
+_WHOLE_SAMPLE = 0.25  # the same, for one that is taken to stand in air
+_NOISE_ROWS, _PATCH = 16, 4  # a patch is so many pixels of one row, in all views
+_QUIET, _QUIET_BEND = 0.05, 3.7  # a quantile of the patches, and its mean bend under a noise of 1
+_BLUR = 3  # pixels, over which a scintillator spreads the edge of a grain
+_LIGHTEST_BODY = 3e-5  # of the densest: a thin one, whose markers are 10,000 times as dense
+_SPAN = 2.35  # standard deviations
+
+
+class Shades(msgspec.Struct, frozen=True):
+    """Attenuations along one ray. The default stands for a scan of which nothing is known."""
+
+    faintest: float = 0.0
+    """That of the lightest part, or of all the structure in a plate that fills the view."""
+    densest: float = 0.0
+    noise: float = 0.0
+    """One pixel's, if it is independent of its neighbours'. No texture passes for it."""
+
+
+def measure_shades(projections: np.ndarray) -> Shades:
+    """For attenuations `[view, row, column]`."""
+    blocks, pixels = _in_blocks(projections)
+    depths, negative = np.abs(blocks), blocks[blocks < 0]
+    densest = float(np.median(depths.max(axis=(1, 2))))
+    # Only noise takes air below zero. Where there is no air, none is mistaken for matter.
+    noise = -1.4826 * float(np.median(negative)) if len(negative) else 0.0
+    noise = max(noise, _LIGHTEST_BODY * densest / _SIGMAS)
+    in_shadow = depths > max(_DRIFT * densest, noise)
+    outline = _outline(in_shadow)
+    # One marker's shadow is solid too, but small.
+    if outline.mean() > _LEAST_BODY and in_shadow[outline].mean() >= _SOLID:
+        lightest = _lightest_of_a_body(depths, outline, noise)
+    else:
+        lightest = _lightest_among_grains(blocks, pixels, outline, noise, densest)
+    faintest = min(lightest, densest, _SPAN * _structure(blocks))
+    return Shades(faintest, densest, _finest_noise(projections))
+
+
+def _lightest_of_a_body(depths: np.ndarray, outline: np.ndarray, noise: float) -> float:
+    """Within its outline, what is too light to stand out from the noise is a part of it too."""
+    around, air = _largest_around(depths), noise  # so that a dense part's edge is no light one
+    if outline.mean() > _WHOLE_SAMPLE:  # a shade all around it is the beam's drift
+        air = max(noise, _lightest(around[~outline], 0.0))
+    within = np.maximum(around[outline] - _LARGEST_OF_NINE * noise, noise)
+    return min(_lightest(around[depths > _SIGMAS * air]), _lightest(within))
+
+
+def _lightest_among_grains(
+    blocks: np.ndarray, pixels: int, outline: np.ndarray, noise: float, densest: float
+) -> float:
+    """They may be markers in a far lighter body, which shows only in all the rays between them.
+
+    Those rays keep clear of the grains' blur. Where crowding leaves none, the median of the rays
+    that only just miss them still shows it.
+    """
+    around = wider = _largest_around(np.abs(blocks))
+    for _ in range(math.ceil(_BLUR / math.sqrt(pixels))):
+        wider = _largest_around(wider)
+    found, limit = [_lightest(wider[np.abs(blocks) > _SIGMAS * noise])], _SIGMAS * noise
+    for clear, average in (wider <= limit, np.mean), ((around <= limit) & outline, np.median):
+        if not (count := int(clear.sum())):
+            continue
+        level = float(average(blocks[clear]))
+        errors = np.sum(blocks - level, axis=0, where=clear)  # all views share the flat's noise
+        doubt = _SIGMAS_OF_SUM * float(np.linalg.norm(errors)) / count
+        bias = pixels * noise**2  # twice that of a count's logarithm in air
+        if level - bias > max(doubt, _LIGHTEST_BODY * densest):
+            found.append(level)
+    return min(found)
+
+
+def _in_blocks(projections: np.ndarray) -> tuple[np.ndarray, int]:
+    """The blocks' means, with the sign that makes the sample positive, and the pixels in each."""
+    views, height, width = projections.shape
+    across = max(width // _BLOCKS, 1)
+    down = min(across, height)
+    whole = projections[:, : height - height % down, : width - width % across]
+    rows = whole.reshape(views, height // down, down, -1).mean(axis=2)
+    blocks = rows.reshape(views, height // down, -1, across).mean(axis=3, dtype=float)
+    return (blocks if blocks.sum() >= 0 else -blocks), down * across
+
+
+def _largest_around(blocks: np.ndarray) -> np.ndarray:
+    """Of each block and its eight neighbours."""
+    padded = np.pad(blocks, ((0, 0), (1, 1), (1, 1)))
+    rows = np.maximum.reduce([padded[:, :-2], padded[:, 1:-1], padded[:, 2:]])
+    return np.asarray(np.maximum.reduce([rows[..., :-2], rows[..., 1:-1], rows[..., 2:]]))
+
+
+def _outline(in_shadow: np.ndarray) -> np.ndarray:
+    """In each row, the blocks from the first to the last that lie inside the shadow."""
+    inside = ~_largest_around(~in_shadow)
+    from_right = np.logical_or.accumulate(inside[..., ::-1], axis=2)[..., ::-1]
+    return np.asarray(np.logical_or.accumulate(inside, axis=2) & from_right)
+
+
+def _lightest(values: np.ndarray, if_none: float = math.inf) -> float:
+    return float(np.quantile(values, _LIGHTEST)) if len(values) else if_none
+
+
+def _structure(blocks: np.ndarray) -> float:
+    """The standard deviation without the noise: the part that neighbouring blocks share."""
+    centred = blocks - blocks.mean(axis=(1, 2), keepdims=True)
+    return math.sqrt(abs(np.sum(centred[..., 1:] * centred[..., :-1])) / centred.size)
+
+
+def _finest_noise(projections: np.ndarray) -> float:
+    """From second differences along both rows and columns, in the detector's quieter patches."""
+    views, height, width = projections.shape
+    if height < 3 or width < _PATCH + 2:
+        return 0.0
+    rows = np.arange(0, height - 2, max(height // _NOISE_ROWS, 1))
+    lines = projections[:, rows] - 2 * projections[:, rows + 1] + projections[:, rows + 2]
+    bends = np.abs(np.diff(lines, 2))[..., (width - 2) % _PATCH :]
+    patches = bends.reshape(views, -1, _PATCH).mean(axis=(0, 2))
+    return float(np.quantile(patches, _QUIET)) / _QUIET_BEND

@@ -1,0 +1,64 @@
+"""The faintest and the densest shade of made-up projections."""
+
+import numpy as np
+import pytest
+
+from nearhit.lamino.solver.shades import Shades, measure_shades
+
+Y, X = np.mgrid[-48:48, -128:128]
+BODY = np.sqrt(np.maximum(1 - (X / 115) ** 2 - (Y / 42) ** 2, 0))
+
+
+def views(body=0.0, balls=0, photons=1e4):
+    """A body of this attenuation, with balls of 1 that move from view to view."""
+    rng, shadows = np.random.default_rng(0), np.tile(body * BODY, (16, 1, 1))
+    for shadow in shadows:
+        for x, y in rng.uniform([-80, -25], [80, 25], (balls, 2)):
+            shadow += np.sqrt(np.maximum(1 - ((X - x) ** 2 + (Y - y) ** 2) / 8**2, 0))
+    return -np.log(rng.poisson(photons * np.exp(-shadows)) / photons).astype(np.float32)
+
+
+@pytest.mark.parametrize("drift", [0, 0.003, -0.003, 0.01])
+def test_the_air_around_one_body_is_no_faint_part_even_if_the_beam_drifted(drift):
+    shades = measure_shades(views(body=1, photons=1e5) + drift)
+    assert 0.3 < shades.faintest < shades.densest < 1.1
+
+
+@pytest.mark.parametrize("balls", [1, 20])
+@pytest.mark.parametrize("body", [1e-3, 1e-2, 1e-1])
+def test_a_body_around_markers_is_the_faintest_part_even_far_under_the_noise(body, balls):
+    assert 0.03 * body < measure_shades(views(body, balls)).faintest < body
+
+
+@pytest.mark.parametrize("photons", [1e2, 1e3, 1e5, 1e7])
+def test_grains_in_air_have_no_body_around_them(photons):
+    shades = measure_shades(views(balls=20, photons=photons))
+    assert shades.faintest > 0.01 * shades.densest
+
+
+def test_in_a_plate_that_fills_the_view_the_structure_counts_and_the_noise_does_not():
+    shades = measure_shades(1 + views(body=0.01, photons=1e3))
+    assert 0.005 < shades.faintest < 0.02
+
+
+@pytest.mark.parametrize("factor", [-1, 1e-6, 1e6])
+def test_shades_scale_with_the_data(factor):
+    frames = views(body=0.1, balls=5)
+    wanted = abs(factor) * measure_shades(frames).faintest
+    assert measure_shades(factor * frames).faintest == pytest.approx(wanted, rel=1e-3)
+
+
+@pytest.mark.parametrize("shape", [(1, 1, 1), (2, 1, 700), (3, 40, 2)])
+def test_empty_frames_of_any_shape_have_no_shade(shape):
+    assert measure_shades(np.zeros(shape, np.float32)) == Shades()
+
+
+@pytest.mark.parametrize("photons", [1e3, 1e6])
+def test_texture_that_fills_the_view_is_no_noise(photons):
+    frames = views(photons=photons) + 0.1 * np.sin(X / 2) * np.cos(Y / 3)
+    assert measure_shades(frames).noise == pytest.approx(photons**-0.5, rel=0.1)
+
+
+def test_a_light_part_beside_a_large_dense_body_is_no_drift():
+    light = 0.01 * ((X > 60) & (BODY == 0))
+    assert measure_shades(views(body=1, photons=1e7) + light).faintest < 0.02
