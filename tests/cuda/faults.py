@@ -39,6 +39,13 @@ def breaks_once(folder):
         return vote(self, pace)
 
 
+def is_missing_on_one_node(folder):
+    @around(Epoch, "run")
+    def _(run, self):
+        os.environ["STAND_IN_CARDS"] = "0" if self._node.name == "node1" else "1"
+        run(self)
+
+
 def is_broken(folder):
     _break_card()
 

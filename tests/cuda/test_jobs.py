@@ -49,10 +49,17 @@ def test_a_cuda_error_is_a_lost_worker(scan, on_cpu, tmp_path, monkeypatch, stan
     assert report.misfit == pytest.approx(on_cpu.misfit, rel=1e-3)
 
 
+def test_a_node_without_a_card_is_left_out(scan, on_cpu, tmp_path, monkeypatch, stand_in):
+    faults.use(monkeypatch, tmp_path, "is_missing_on_one_node")
+    report = nearhit.reconstruct(scan, out=tmp_path / "v.h5", device="cuda", nodes=3, **OPTIONS)
+    assert report.nodes == 2 and "node1: --device cuda found no" in report.recoveries[0].reason
+    assert distance(read(tmp_path / "v.h5"), read(on_cpu.volumes[0])) < 1e-4
+
+
 @pytest.mark.parametrize("fault", ["is_broken", "always_breaks"])
 def test_a_card_that_always_fails_stops_the_job(scan, tmp_path, monkeypatch, stand_in, fault):
     faults.use(monkeypatch, tmp_path, fault)
-    with pytest.raises(NearhitError, match="GPU 0 failed: cudaErrorECC"):
+    with pytest.raises(NearhitError, match=r"on node node\d, GPU 0 failed: cudaErrorECC"):
         nearhit.reconstruct(scan, out=tmp_path / "v.h5", device="cuda", **OPTIONS)
 
 

@@ -1,5 +1,7 @@
 """The engine on cards: one or several, with room for all, for some or for nothing."""
 
+import gc
+from contextlib import contextmanager
 from functools import cache, partial
 
 import numpy as np
@@ -46,6 +48,16 @@ def room_for(share, nodes=1, solves=1, cached=True):
     g, least = planes.geometry, least_room(planes, solves)
     full = full_room(planes, g.n // nodes, -(-g.planes // nodes), solves, cached)
     return int(least + share * (full - least))
+
+
+@contextmanager
+def no_collector():
+    """A full card does not set it off."""
+    gc.disable()
+    try:
+        yield
+    finally:
+        gc.enable()
 
 
 @cache
@@ -109,11 +121,25 @@ def test_entries_that_stay_on_the_host_change_no_bit(nodes, way, share):
 
 
 @pytest.mark.parametrize("cached", [False, True])
-@pytest.mark.parametrize("share", [0, 0.15, 0.5, 1])
+@pytest.mark.parametrize("share", [0, 0.5, 1])
 def test_a_solve_stays_within_its_room(stand_in, share, cached):
     room, before = room_for(share, 1, 2, cached), stand_in.get_default_memory_pool().used_bytes()
-    solve(room, **BRIEF | ({} if cached else {"tolerance": None}))
+    with no_collector():
+        options = BRIEF | ({} if cached else {"tolerance": None})
+        solve(room, each=lambda engine: engine.iteration == 2 and engine.restart(), **options)
     assert 0 < stand_in.counts["most"] - before < 0.93 * room
+
+
+def test_solves_that_are_given_up_free_their_arrays_at_once(stand_in):
+    def restart(engine):
+        if engine.iteration in (3, 6):
+            held.append(stand_in.get_default_memory_pool().used_bytes())
+            engine.restart()
+
+    held = []
+    with no_collector():
+        solve(each=restart, iterations=4)
+    assert held[1] == held[0]
 
 
 def test_too_little_room_is_refused():

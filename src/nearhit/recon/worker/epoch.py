@@ -14,7 +14,7 @@ import msgspec
 import numpy as np
 import xxhash
 
-from nearhit.backends.choice import backend_for
+from nearhit.backends.choice import backend_for, warm_up
 from nearhit.backends.errors import DeviceFailed, DeviceUnfit
 from nearhit.backends.host.backend import HostBackend
 from nearhit.backends.host.hardware import Hardware
@@ -87,6 +87,7 @@ class Epoch:
         self._cluster, self._job, self._spec, self._changes = cluster, job, spec, changes
         self._record, self._team, self._mesh = record, team, mesh
         self._node = team.members[mesh.rank]
+        self._hosts = [member.host for member in team.members]
         self._leads = mesh.rank == 0
         self._job_records = JobRecords(cluster.registry, job)
         self._orders = self._job_records.orders.peek() or Orders(Settings())
@@ -123,6 +124,7 @@ class Epoch:
                 self._cluster, self._mesh, self._record, self._team
             ):
                 return self._mesh.barrier()
+            warm_up(self._orders.settings.device, self._mesh, self._hosts)
             self._spec = self._examination.run(self._files)
             self._work(time.perf_counter() - began)
 
@@ -186,7 +188,7 @@ class Epoch:
         )
         seed = xxhash.xxh3_64_intdigest(self._job.encode())
         device = self._mesh.share(self._orders.settings.device, str)  # a command may be changing it
-        new_backend = backend_for(device, self._mesh, [member.host for member in members])
+        new_backend = backend_for(device, self._mesh, self._hosts)
         return new_backend(spec.problem.geometry, self._mesh, store, hardware, seed)
 
     def _make_room(self, saver: Saver, wide: Budget) -> None:
@@ -215,6 +217,7 @@ class Epoch:
         if not (leave_out or isinstance(error, RECOVERABLE)):
             # Before the peers notice, so that they don't start another epoch.
             cause = str(error) if isinstance(error, NearhitError) else repr(error)
+            cause = f"on node {node.name}, {cause}" if isinstance(error, DeviceUnfit) else cause
             with suppress(*RECOVERABLE):
                 self._files.tell_failure(cause, self._record.epoch)
             with suppress(*RECOVERABLE):
