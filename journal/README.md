@@ -176,12 +176,12 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [encrypted-records](encrypted-records.md) | Between machines the whole stream travels as AES-GCM records, cached results too |  |
 | [forking-nodes-from-one-launcher](forking-nodes-from-one-launcher.md) | Import once, then fork every node |  |
 | [limits-and-names](limits-and-names.md) | Heed `ulimit`, and take names that are not UTF-8 |  |
-| [many-peers](many-peers.md) | Workers talk over our own mesh, on epoll |  |
+| [many-peers](many-peers.md) | Workers talk over our own mesh, on epoll | Its reading of the roster, by [a-registry-for-a-thousand](a-registry-for-a-thousand.md); its exchange on large teams, by [two-level-exchange](two-level-exchange.md) |
 | [membership-without-heartbeats](membership-without-heartbeats.md) | A row for each node, and neighbours that watch each other |  |
 | [nfs-visibility](nfs-visibility.md) | How to see another machine's new files on NFS |  |
 | [one-small-transport](one-small-transport.md) | Timeouts in the kernel, and a handshake of one round trip |  |
 | [other-pythons-and-compilers](other-pythons-and-compilers.md) | Build with older GCC, clang and conda-forge's Python |  |
-| [two-level-exchange](two-level-exchange.md) | A large team exchanges its planes through relays, in about √N groups |  |
+| [two-level-exchange](two-level-exchange.md) | A large team exchanges its planes through relays in about √N groups, and a save has a tile for each row |  |
 | [which-tasks-work-together](which-tasks-work-together.md) | A roll call finds the tasks that run one command |  |
 
 ## The code and its tests

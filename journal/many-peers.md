@@ -1,6 +1,7 @@
 ---
 topic: Clusters and their machines
 summary: Workers talk over our own mesh, on epoll
+replaced: Its reading of the roster, by [a-registry-for-a-thousand](a-registry-for-a-thousand.md); its exchange on large teams, by [two-level-exchange](two-level-exchange.md)
 ---
 
 # A worker with 255 peers

@@ -32,6 +32,7 @@ from nearhit.parallel import threads_of
 from nearhit.spans import length
 from nearhit.state.offload.rows import Visits
 from nearhit.team.exchange import Spread
+from nearhit.team.groups import MOST_UNGROUPED
 from nearhit.team.socket_exchange import SocketExchange, at
 from nearhit.team.stacks import InMemory, Stack
 from nearhit.team.trip import Layout, Trip
@@ -83,6 +84,7 @@ class Misses:
     def can_stream(self, room: int) -> bool:
         """Within `room` bytes. It is the same on every node."""
         copies = STREAMED_COPIES + self._local.store.budget.postponed
+        copies += self._local.team.size > MOST_UNGROUPED  # one is at the relays
         return self._node.is_streaming and copies * self.size <= room
 
     def stream(self) -> None:

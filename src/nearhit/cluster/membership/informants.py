@@ -20,6 +20,9 @@ _TRIES = 2
 _CONNECT_SECONDS = 1.0
 _ANSWER_SECONDS = 4.0
 """Enough for an agent that must itself pass by silent ones."""
+_FAR_BEHIND = 20
+"""An agent that lacks many rows waits so many times as long. Or when all start together, and so
+are slow, they would all turn to etcd."""
 _SHUNNED_SECONDS = 30.0
 
 
@@ -33,15 +36,16 @@ class Informants:
         self._shunned_until: dict[str, float] = {}  # by life
 
     def ask(
-        self, known: Iterable[Member], request: control.Changes
+        self, known: Iterable[Member], request: control.Changes, lacks_many: bool
     ) -> tuple[int, dict[str, bytes]] | None:
         """The answer of one of the `known` nodes, or None if the registry must be read."""
-        now = awake()
+        now, patience = awake(), _FAR_BEHIND if lacks_many and self.agent else 1
         able = [m for m in known if m.up and self._shunned_until.get(m.life, now) <= now]
+        seconds = patience * _CONNECT_SECONDS
         for member in self._in_order(able)[:_TRIES]:
             try:
-                with Connection.open(member.control, self._secret, _CONNECT_SECONDS) as connection:
-                    connection.settimeout(_ANSWER_SECONDS)
+                with Connection.open(member.control, self._secret, seconds) as connection:
+                    connection.settimeout(patience * _ANSWER_SECONDS)
                     connection.send(request)
                     cursor, rows = connection.receive(tuple[int, dict[str, bytes]])[0]
                     if cursor:

@@ -145,11 +145,12 @@ class Roster:
         if latest <= since:
             return latest, {}
         if nodes > MOST_READ_DIRECTLY:
-            known = self.view.members
+            known, request = self.view.members, Changes(self._cluster, since, latest)
+            lacks_many = nodes - len(known) > FAN_OUT
             if len(known) <= MOST_READ_DIRECTLY:
                 first = map(_decode_member, registry.first_rows("node/", FAN_OUT).values())
                 known = {member.name: member for member in first} | known
-            told = self.informants.ask(known.values(), Changes(self._cluster, since, latest))
+            told = self.informants.ask(known.values(), request, lacks_many)
             # An agent that is further on may be in a history that a restored registry has lost.
             if told and (told[0] == latest or registry.latest(told[0], "node/")[0]):
                 return told
