@@ -43,4 +43,17 @@ On four cores of the Xeon the ratio at 512 was 1.4 to 2, so the pair scales wors
 
 Two guesses were wrong. No large step holds the interpreter's lock. SciPy's FFT gives the same bits as NumPy's in about the same time.
 A third is untested: the grid is twice as fine as the plane, against FINUFFT's 1.25 times, so 32 threads have 2.6 times as much to keep in the shared caches.
-A coarser grid would cost accuracy or taps. Time each step on many cores before building one.
+A coarser grid would cost accuracy or taps.
+
+## A band of the grid, and native rows
+
+[Gridding now holds only a band](fewer-instructions.md), and frames' rows go through the native FFT. Two pairs each, on the same kind of machine:
+
+| Size | Ours | FINUFFT |
+|---|---|---|
+| 128 | 0.060 to 0.075 | 0.160 to 0.213 |
+| 512 | 1.40 to 1.41 | 1.17 to 1.49 |
+| 1024 | 2.96 to 3.01 | 4.96 to 5.26 |
+
+The aim is met at 128 only. At 512 the pair has an eighth of the work of 1024 and takes half the time, so something other than arithmetic holds 32 threads up there.
+We did not find it. Each task's fresh padded frames are the first suspect.
