@@ -116,6 +116,7 @@ def plan(
         ("iterating_memory", needs.iterating_memory, "  for the iterations only"),
         ("least_memory", least, "least --memory"),
         ("saves_disk", saves_disk(needs, copies), "disk for saves"),
+        ("least_saves_disk", saves_disk(needs, 1), "  at least, on one machine"),
         ("scratch_disk", needs.scratch_disk(budget), "disk for offloaded state"),
     ]
     if device == "cuda":

@@ -5,6 +5,7 @@ import os
 import shutil
 from collections import Counter
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import replace
 from typing import NamedTuple
 
@@ -28,6 +29,7 @@ _OF_THE_MACHINE = 0.9
 """The share of a machine's memory that the jobs on its nodes may have between them."""
 _SPARE_WORKER = 64 << 20
 """A job also has a waiting worker on each node that is not in its team."""
+_OUTPUT_DISK = "the disk of --out"
 _MOST_UNSEEN = 4
 """A slab may be this many times as thick as all that the detector can see."""
 
@@ -222,7 +224,7 @@ def disk_use(
         name = f"the disk of {node.data_dir} ({node.name})"
         disks.setdefault(disk_of[node.name], (name, space.free))
     if output := mine.output:
-        disks.setdefault((output.host, output.device), ("the disk of --out", output.free))
+        disks.setdefault((output.host, output.device), (_OUTPUT_DISK, output.free))
     needed, reserved = Counter[tuple[str, int]](), Counter[tuple[str, int]]()
     for holding in holdings:
         total = needed if holding is mine else reserved
@@ -259,9 +261,7 @@ def check_nodes(
         more = f" If the nodes find a roll, it may need {size_text(least)}."
         raise NearhitError(f"{refusal}{more * (least > needs.least_memory)}") from None
     if not resumes:  # or else its own files take up the space
-        check_disks(
-            cluster, Holding(reserve(spec, needs, team, limit, copies), OutputDisk.of(spec)), others
-        )
+        _check_disks(cluster, spec, team, limit, copies, others)
 
 
 def check_any_team_fits(spec: JobSpec, memory: int, nodes: int | None) -> None:
@@ -269,13 +269,64 @@ def check_any_team_fits(spec: JobSpec, memory: int, nodes: int | None) -> None:
     _needs(spec, nodes or most_nodes(spec.problem.geometry), 1).budget(memory, "--memory")
 
 
-def check_disks(cluster: Cluster, mine: Holding, others: Sequence[Holding]) -> None:
-    for disk in disk_use(cluster, solving_nodes(cluster), mine, others):
-        if disk.needed > disk.free + disk.reserved:
-            raise NearhitError(
-                f"this job needs {size_text(disk.needed)} on {disk.name}, "
-                f"which has {size_text(disk.free)} free"
-            )
+def must_share_files(
+    spec: JobSpec, team: list[Member], budget: Budget, copies: int, is_saved: bool
+) -> bool:
+    """For the leader, before its team has used the disk: whether a team on one machine lacks the
+    room for saves of separate `copies`. If the job `is_saved`, one of them has its room already."""
+    if len({node.host for node in team}) > 1:
+        return False
+    needs, folder = needs_of(spec, team), team[0].data_dir
+    needed = len(team) * (saves_disk(needs, copies) + needs.scratch_disk(budget))
+    needed -= len(team) * is_saved * needs.saved
+    try:
+        free, device = shutil.disk_usage(folder).free, os.stat(folder).st_dev
+    except OSError:
+        return False
+    with suppress(OSError):  # the nodes may not see the volume's folder
+        output = OutputDisk.of(spec)
+        needed += _output_bytes(spec) * (not output or output.device == device)
+    return needs.saves and needed > free
+
+
+def _check_disks(
+    cluster: Cluster,
+    spec: JobSpec,
+    team: list[Member],
+    limit: int,
+    copies: int,
+    others: Sequence[Holding],
+) -> None:
+    """Refuse a job that some disk has no room for, and say what would fit."""
+    nodes, output, needs = solving_nodes(cluster), OutputDisk.of(spec), needs_of(spec, team)
+
+    def use(team: list[Member], limit: int, output: OutputDisk | None) -> list[DiskUse]:
+        mine = Holding(reserve(spec, needs_of(spec, team), team, limit, copies), output)
+        return disk_use(cluster, nodes, mine, others)
+
+    def full(disks: list[DiskUse]) -> DiskUse | None:
+        return next((disk for disk in disks if disk.needed > disk.free + disk.reserved), None)
+
+    if not full(use(team, limit, output)):
+        return
+    is_one_disk = len({node.host for node in team}) == 1 == len(use(team, limit, None))
+    copies = 1 if is_one_disk else copies  # see `must_share_files`
+    if not (disk := full(use(team, limit, output))):
+        return
+    ways = [f"Free {size_text(disk.needed - disk.free - disk.reserved)} there"]
+    if not full(use(team, limit, None)):
+        ways.append("put --out on another disk")
+    if disk.name != _OUTPUT_DISK:
+        ways.append("give the nodes a larger one (--work-dir, or a standing node's --data-dir)")
+    alone = team[:1], memory_left(team[:1], nodes)[0]
+    if is_one_disk and needs.saves and fits(spec, team[:1]) and not full(use(*alone, output)):
+        ways.append("pass --nodes 1, which saves nothing")
+    elif not is_one_disk and disk.name != _OUTPUT_DISK:
+        ways.append("use more machines")
+    raise NearhitError(
+        f"this job needs {size_text(disk.needed)} on {disk.name}, which has {size_text(disk.free)} "
+        f"free. {', '.join(ways)}, or raise --binning by 1, which needs about an eighth."
+    )
 
 
 def check_thickness(geometry: Geometry) -> None:

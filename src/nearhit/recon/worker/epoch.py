@@ -36,7 +36,7 @@ from nearhit.recon.job.records import JobRecords, Orders, Progress, Settings
 from nearhit.recon.job.relay import Files
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.queue.admission import Queue, agree_on_budget
-from nearhit.recon.queue.capacity import share_of, team_for
+from nearhit.recon.queue.capacity import must_share_files, share_of, team_for
 from nearhit.recon.start import inherited
 from nearhit.recon.start.data_term import compute_data_term
 from nearhit.recon.start.fresh_memory import touch_snapshot, touch_state
@@ -56,7 +56,7 @@ from nearhit.recon.worker.standstill import Standstill
 from nearhit.recon.worker.team import Team
 from nearhit.state.errors import DiskFailed, Fenced, StateLost
 from nearhit.state.ledger import Ledger
-from nearhit.state.records import JobRecord
+from nearhit.state.records import JobRecord, copies_to_keep
 from nearhit.state.saves.saver import Saver
 from nearhit.team.mesh import Mesh, MeshBroken
 
@@ -137,6 +137,7 @@ class Epoch:
             budget = agree_on_budget(self._cluster, self._job, self._spec, self._team.members, mesh)
             share = share_of(self._spec, self._team.members, self._node)
             stack.enter_context(claiming(self._cluster, self._node, *share))
+            is_short_of_disk = mesh.share(self._leads and self._is_short_of_disk(budget), bool)
             store = stack.enter_context(closing(BandStore(budget, scratch)))
             self._backend = backend = stack.enter_context(closing(self._new_backend(store)))
             backend.timer.seconds["examine"] = examining
@@ -145,6 +146,7 @@ class Epoch:
                 store.pager, budget.snapshot, self._orders.settings.copies,
             )  # fmt: skip
             stack.callback(saver.close)
+            saver.shares_files = is_short_of_disk
             # Again, to unblock every thread before the callbacks above wait for them.
             stack.push(self._end_on_failure)
             store.on_widening = partial(self._make_room, saver)
@@ -176,6 +178,11 @@ class Epoch:
                 self._finish()
             else:
                 self._suspend()
+
+    def _is_short_of_disk(self, budget: Budget) -> bool:
+        record, copies = self._record, copies_to_keep(self._orders.settings.copies, self._record)
+        is_saved = bool(record.saved and record.saved.iteration)
+        return must_share_files(self._spec, self._team.members, budget, copies, is_saved)
 
     def _new_backend(self, store: BandStore) -> HostBackend:
         """Collective."""

@@ -51,6 +51,13 @@ class Data(_Message, frozen=True):
     extents: list[Extent]
 
 
+class Link(_Message, frozen=True):
+    """Take a pack as a hard link to the durable one in another data folder on this machine."""
+
+    pack: PackName
+    data_dir: str
+
+
 class Read(_Message, frozen=True):
     """Answered by `Done` with the bytes, which the reader verifies."""
 
@@ -131,7 +138,7 @@ class Recall(_Message, frozen=True):
     """Answered by `Done` with what the disk holds of all runs of the request's job."""
 
 
-Operation = Put | Read | Restore | Relay | Measure | Recall
+Operation = Put | Link | Read | Restore | Relay | Measure | Recall
 
 
 class Holdings(msgspec.Struct, frozen=True):

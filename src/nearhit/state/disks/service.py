@@ -105,6 +105,8 @@ class StateService:
                 return
             case protocol.Put() as put:
                 _take(connection, put, store, peers.epoch_to_write, buffer)
+            case protocol.Link(pack, data_dir):
+                store.link(pack, PackStore(Path(data_dir), request.run), peers.epoch_to_write)
             case protocol.Restore() as restore:
                 self._restore(connection, restore, store, peers)
         protocol.send(connection, Done())

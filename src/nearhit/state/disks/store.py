@@ -126,6 +126,19 @@ class PackStore:
         return PackReader(self.folder / pack)
 
     def writer(self, pack: str, size: int, epoch: int) -> PackWriter:
+        self._prepare(epoch)
+        partial = self.folder / f"{pack}.{epoch}-{os.urandom(4).hex()}.part"
+        return PackWriter(self.folder / pack, partial, size)
+
+    def link(self, pack: str, holder: "PackStore", epoch: int) -> None:
+        """Hold the same file as that store does, durably. It then lasts while either keeps it."""
+        self._prepare(epoch)
+        os.link(holder.folder / pack, self.folder / pack)
+        with open(self.folder / pack, "rb") as file:
+            os.fsync(file.fileno())  # for its count of links
+        sync_folder(self.folder)
+
+    def _prepare(self, epoch: int) -> None:
         nfs.refresh_way_to(self.folder)
         self.folder.mkdir(parents=True, exist_ok=True)
         if not self.fence(epoch):
@@ -133,8 +146,6 @@ class PackStore:
                 sync_folder(folder)  # the way to the packs must last as long as they do
             self._mark(epoch)
         self._keep_room_for_a_receipt()
-        partial = self.folder / f"{pack}.{epoch}-{os.urandom(4).hex()}.part"
-        return PackWriter(self.folder / pack, partial, size)
 
     def fence(self, epoch: int) -> bool:
         """Refuse `epoch` if a later one has been here, and any earlier one from now on.

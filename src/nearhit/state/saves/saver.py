@@ -27,7 +27,7 @@ from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
 from nearhit.parallel import parallel_map
 from nearhit.state.disks import protocol
-from nearhit.state.disks.peers import CONNECT_SECONDS, FAN_OUT, Peers, cause
+from nearhit.state.disks.peers import CONNECT_SECONDS, FAN_OUT, STALL_SECONDS, Peers, cause
 from nearhit.state.disks.protocol import Disk
 from nearhit.state.disks.store import PackStore, handoff_store, is_pack_of, shared_stores
 from nearhit.state.errors import Fenced, SaveDelayed, StateLost
@@ -108,6 +108,8 @@ class Saver:
         self._team = {member.name for member in team}
         self._avoided: set[str] = set()
         self.copies = copies_to_keep(copies, record)
+        self.shares_files = False
+        """Whether a pack's copies on this machine are to be one file, for lack of room."""
         self._placement = Placement(map(disk_of, team), self.copies)
         self._departed = DepartedNodes(cluster, record.run)
         self._failures: Counter[str] = Counter()
@@ -133,6 +135,8 @@ class Saver:
     @property
     def shortage(self) -> str:
         """Why saves get fewer copies than were asked for, in words for the user."""
+        if self.shares_files:
+            return "the disk has no room for second copies, so the nodes share the files of a save"
         if not LEAST_COPIES <= (made := self._placement.copies) < self.copies:
             return ""
         return (
@@ -354,7 +358,7 @@ class Saver:
                 with self._waiting(f"the disk of {disk.node}"):
                     if disk.id == self._me.id:
                         self._own_disk.keep(staged)
-                    else:
+                    elif not (self._me in holders and self._link(staged, disk)):
                         with self._peers.session(disk) as session:
                             contents = staged.contents(self._peers.check_open)
                             session.put(staged.pack, staged.size, contents)
@@ -374,8 +378,16 @@ class Saver:
         while not self._placement.enough(holders):
             if not self._placement.enough(holders + (chosen := plan())):
                 break
-            parallel_map(write, chosen, FAN_OUT)
+            parallel_map(write, chosen, None if self.shares_files else FAN_OUT)
         holders.sort(key=lambda disk: disk.id != self._me.id)
+
+    def _link(self, staged: Staged, disk: Disk) -> bool:
+        """Whether that disk now shares this node's durable file. Another device can't."""
+        if self.shares_files and disk.host == self._me.host:
+            with suppress(OSError):
+                link = protocol.Link(staged.pack, str(self._store.data_dir))
+                return bool(self._peers.call(disk, link, STALL_SECONDS))
+        return False
 
     def _store_manifest(self, manifest: Manifest) -> Tile:
         encoded = msgspec.json.encode(manifest)

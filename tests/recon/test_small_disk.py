@@ -1,0 +1,66 @@
+"""Jobs on one machine whose disk is short of room for their saves."""
+
+import re
+import shutil
+from pathlib import Path
+
+import pytest
+
+import nearhit
+from nearhit import NearhitError
+from nearhit.lamino.geometry import make_geometry
+from nearhit.recon.job.memory import MemoryNeeds
+from tests.recon.jobs import TILT, distance, read, simulate
+
+SIZE, SLICES = 64, 16
+OUTPUT = 4 * SIZE**2 * SLICES
+OPTIONS = {"lamino_angle": TILT, "slices": SLICES, "no_cache": True, "nodes": 2}
+
+
+@pytest.fixture
+def one_copy(tmp_path):
+    """The bytes that the saves need, if the nodes share their files."""
+    scan = simulate(tmp_path / "scan.h5", size=SIZE, slices=SLICES)
+    geometry = make_geometry(scan.angles, TILT, scan.height, scan.width, slices=SLICES)
+    return MemoryNeeds.of(geometry, 2, 1, cached=False).saves_disk
+
+
+def leave_free(monkeypatch, folder, size, more_code=""):
+    """As the nodes' processes see it."""
+    (folder / "sitecustomize.py").write_text(
+        f"{more_code}\nimport shutil\nusage = shutil.disk_usage\n"
+        f"shutil.disk_usage = lambda path: usage(path)._replace(free={size})\n"
+    )
+    monkeypatch.setenv("PYTHONPATH", str(folder), prepend=":")
+
+
+def test_nodes_share_a_saves_files_and_one_can_lose_them(one_copy, tmp_path, monkeypatch, gate):
+    def interrupt(progress):
+        if progress.saved_iteration and "share the files" in progress.notice:
+            raise KeyboardInterrupt
+
+    def solve(name, **more):
+        job = OPTIONS | {"iterations": 20, "save_every": 10} | more
+        return nearhit.reconstruct(tmp_path / "scan.h5", out=tmp_path / name, **job)
+
+    roomy = solve("roomy.h5", progress=interrupt)
+    leave_free(monkeypatch, tmp_path, OUTPUT + one_copy, gate.code)
+    with gate.shut(15), pytest.raises(KeyboardInterrupt):
+        solve("v.h5", progress=interrupt)
+    nodes = tmp_path / "v.h5.work/nodes"
+    first, second = ({p.name: p for p in nodes.glob(f"node{n}/state/*/*.pack")} for n in "01")
+    assert len(both := first.keys() & second) >= 5
+    assert all(Path.samefile(first[name], second[name]) for name in both)
+    shutil.rmtree(nodes / "node0/state")
+    run = solve("v.h5")
+    assert run.resumed_from[0] >= 10
+    assert distance(read(run.volumes[0]), read(roomy.volumes[0])) < 1e-5
+
+
+def test_a_refusal_says_what_would_fit(one_copy, tmp_path, monkeypatch):
+    leave_free(monkeypatch, tmp_path, OUTPUT + one_copy - 1)
+    with pytest.raises(NearhitError) as refusal:
+        nearhit.reconstruct(tmp_path / "scan.h5", out=tmp_path / "v.h5", **OPTIONS)
+    assert re.search("Free 1 MiB.*--out on another.*--work-dir.*--nodes 1", str(refusal.value))
+    alone = OPTIONS | {"nodes": 1, "iterations": 2}
+    assert nearhit.reconstruct(tmp_path / "scan.h5", out=tmp_path / "v.h5", **alone).volumes
