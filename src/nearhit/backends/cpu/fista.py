@@ -8,8 +8,8 @@ A step is the gradient step, TV and then a `Follower`'s work. The two boundary r
 gradient step first, so that the neighbours' rows arrive while the others take theirs.
 
 A state on disk is passed over once, a band of rows at a time. The bands go through a chain of
-stages, each with a thread of its own: the step, and then its follower. TV is one band behind the
-gradient step, since it needs the next row's.
+stages, each with a thread of its own: the gradient step, TV and the follower. TV is one band behind
+the gradient step, since it needs the next row's.
 
 A step whose planes are small may *postpone* its writes: it leaves the rows on disk as they were,
 and keeps its planes. The next pass then *replays* it, in one more stage, with the same bits. The
@@ -25,7 +25,7 @@ from typing import NamedTuple, Protocol
 
 import numpy as np
 
-from nearhit.backends.cpu.sweep import Band, Gradient, Recipe, Sweep, float_row
+from nearhit.backends.cpu.sweep import Band, Gradient, Recipe, Sweep, float_row, with_next
 from nearhit.backends.cpu.tv import Front
 from nearhit.backends.host.state import State
 from nearhit.engine.backend import Sums
@@ -137,7 +137,7 @@ class Fista:
                 self._descend_edges(sweep, edges, halos)
                 if len(numbers) == 1:
                     sweep.descend(take(0))
-            stages = [*self._replays()]
+            stages = [*self._replays(), sweep.descended]
             stages.append(partial(self._stepped, sweep, this, follower, sums))
             with domain.timed("tv"):
                 self._receive_edges(sweep, edges, halos)
@@ -227,7 +227,7 @@ class Fista:
         """The stages that bring the bands from the disk up to date."""
 
         def stepped(sweep: Sweep, behind: range, bands: Iterator[Band]) -> Iterator[Band]:
-            for band, later in sweep.descended(bands):
+            for band, later in with_next(sweep.descended(bands)):
                 if band.number in behind:
                     sweep.step(band, later if band.number + 1 in behind else None)
                 yield band
@@ -285,7 +285,7 @@ class Fista:
     ) -> Iterator[Band]:
         """The stage of this step's TV. It adds to the `sums`, and keeps the fronts for a replay."""
         beta = sweep.recipe.momentum
-        for band, later in sweep.descended(bands):
+        for band, later in with_next(bands):
             if this.bands and sweep.front and band.number in (this.bands.start, this.bands.stop):
                 this.fronts[band.number] = Front(*map(np.copy, sweep.front))
             start = None if beta else band.state.volume.floats(self._sample(band))

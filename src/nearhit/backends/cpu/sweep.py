@@ -76,14 +76,10 @@ class Sweep:
             self.descent(band)(slice(None))
         return band
 
-    def descended(self, bands: Iterator[Band]) -> Iterator[tuple[Band, Band | None]]:
-        """Each band with the next, once both have taken their gradient step."""
-        band = self.descend(next(bands))
-        for later in map(self.descend, bands):
-            yield band, later
-            band = later
+    def descended(self, bands: Iterator[Band]) -> Iterator[Band]:
+        """The same bands, each after its gradient step."""
+        yield from map(self.descend, bands)
         next(self._planes, None)  # lets it finish
-        yield band, None
 
     def prox(self, band: Band) -> Prox:
         _, size, weight, momentum, nonnegative, dither = self.recipe
@@ -105,6 +101,14 @@ class Sweep:
             self.front = Front(trial, dual)
         rows = slice(0, band.state.shape[0])
         return self.prox(band).step(rows, first, known, self.front, readers)
+
+
+def with_next(bands: Iterator[Band]) -> Iterator[tuple[Band, Band | None]]:
+    band = next(bands)
+    for later in bands:
+        yield band, later
+        band = later
+    yield band, None
 
 
 def float_row(state: State, name: str) -> np.ndarray:

@@ -412,7 +412,7 @@ class MemoryNeeds:
     def _pass(self, band_rows: int, postponed: int, moving: int, blocks: int) -> _Pass:
         """With so many bytes `moving` to and from the disk, and for `blocks` of planes."""
         row = self._row + self.volume // self.rows * (not self.cached)
-        slots = _BANDS_OF_A_STEP * (1 + postponed) + 1
+        slots = _BANDS_OF_A_STEP * (1 + postponed) + 2  # with the gradient step and the follower
         slots += max(moving // (band_rows * row), _LEAST_MOVING)
         replays = postponed * _ROWS_OF_A_REPLAY * self.volume // self.rows
         # A cached step fills one stack, and reads one for itself and each replay.

@@ -6,9 +6,9 @@ import weakref
 from collections.abc import Callable, Sequence
 
 import numpy as np
-import xxhash
 
 from nearhit.cluster.disk.direct import is_direct
+from nearhit.state.offload import _checksums
 from nearhit.state.offload.transfers import MOST_AT_ONCE, Transfer, transfer
 
 DAMAGED = "it gave back other bytes than were written"
@@ -25,7 +25,7 @@ class CheckedFile:
     def __init__(self, descriptor: int) -> None:
         self.descriptor = descriptor
         self.on_damage: Callable[[], None] = fail
-        self._checksums: dict[int, int] = {}  # of each piece that was written, by its offset
+        self._noted: dict[int, int] = {}  # the checksum of each piece, by its offset
         weakref.finalize(self, os.close, descriptor)
 
     def read(self, buffer: memoryview, pieces: Sequence[Transfer]) -> None:
@@ -39,18 +39,16 @@ class CheckedFile:
 
     def note(self, buffer: memoryview, pieces: Sequence[Transfer]) -> None:
         """Take these for what the file will hold from now on."""
-        for offset, at, size in pieces:
-            self._checksums[offset] = xxhash.xxh3_64_intdigest(buffer[at : at + size])
+        offsets = [offset for offset, _, _ in pieces]
+        self._noted.update(zip(offsets, _checksums_of(buffer, pieces), strict=True))
 
     def verify(self, buffer: memoryview, pieces: Sequence[Transfer]) -> None:
-        """Calls `on_damage` unless they are as last noted."""
-        if not all(self._is_sound(offset, buffer[at : at + size]) for offset, at, size in pieces):
-            self.on_damage()
-
-    def _is_sound(self, offset: int, piece: memoryview) -> bool:
-        if offset in self._checksums:
-            return xxhash.xxh3_64_intdigest(piece) == self._checksums[offset]
-        return not np.frombuffer(piece, np.uint8).max()
+        """Calls `on_damage` unless they are as last noted, or zeros if they never were."""
+        for (offset, at, size), found in zip(pieces, _checksums_of(buffer, pieces), strict=True):
+            if (noted := self._noted.get(offset)) == found:
+                continue
+            if noted is not None or np.frombuffer(buffer, np.uint8, size, at).max():
+                return self.on_damage()
 
     def _move(self, buffer: memoryview, pieces: Sequence[Transfer], write: bool) -> None:
         joined = _joined(pieces)
@@ -60,6 +58,11 @@ class CheckedFile:
             if write:
                 os.fdatasync(self.descriptor)
             os.posix_fadvise(self.descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+def _checksums_of(buffer: memoryview, pieces: Sequence[Transfer]) -> list[int]:
+    _checksums.of_pieces(buffer, np.array(pieces, np.int64), sums := np.empty(len(pieces), "u8"))
+    return list(sums.tolist())
 
 
 def _joined(pieces: Sequence[Transfer]) -> list[Transfer]:
