@@ -257,34 +257,46 @@ def _(module):
         stepper, fresh = self._stepper, any(each.plan.fresh for each in self._used)
         if RIG in os.environ and (fresh or not hasattr(stepper, "computed")):
             stepper.computed = -stepper.data_term.astype(float)
-        return step(self, *arguments)
+        stepper.local.adding = arguments[0], getattr(stepper, "computed", None)
+        try:
+            return step(self, *arguments)
+        finally:
+            del stepper.local.adding
 
-    @around(module.Stepper, "results")
-    def _(results, self, used, order):
-        for rows, answers in results(self, used, order):
-            if hasattr(self, "computed"):
-                change = np.empty_like(self.data_term[rows])
-                self.local.z.adjoint(answers, change)
-                self.computed[rows] += change
-            yield rows, answers
+    @around(module, "_results")
+    def _(results, local, used, done, order):
+        stepping, computed = getattr(local, "adding", (None, None))
+        for band, answers in zip(order, results(local, used, done, order), strict=True):
+            if done == stepping and computed is not None:  # or it is a replay
+                change = np.empty(computed[local.cuts[band]].shape, np.float32)
+                local.z.adjoint(answers, change)
+                computed[local.cuts[band]] += change
+            yield answers
 
 
 @on_import("nearhit.engine.reuse")
 def _(module):
+    def checksum(total):
+        return zlib.crc32(total.tobytes())
+
+    def is_off(entries, stepper):
+        error = abs(_values_of(entries.gradient_rows, entries.gradient) - stepper.computed).max()
+        return not error <= 1e-3 * abs(stepper.data_term).max()
+
     @around(module.CachedSolve, "step")
     def _(step, self, *arguments, **options):
         """Hits add nothing to the total of the results, so it must be as the last step left it,
-        and still be the sum of what was computed."""
+        and still be the sum of what was computed, whenever its rows on disk are up to date."""
         if RIG not in os.environ:  # the checksums suit only small jobs
             return step(self, *arguments, **options)
         entries, stepper = self.passes.entries, self.passes._stepper
         total, recorded = entries.gradient_rows, vars(self).get("recorded")
         reach("reuse", total)
-        changed = int(zlib.crc32(total) != recorded)
+        caught_up = vars(self).get("was_behind") and not stepper.fista._postponed  # for a save
+        changed = int(is_off(entries, stepper) if caught_up else checksum(total) != recorded)
         sums = step(self, *arguments, **options)
-        self.recorded = zlib.crc32(total)
-        error = abs(_values_of(total, entries.gradient) - stepper.computed).max()
-        changed |= int(not error <= 1e-3 * abs(stepper.data_term).max())
+        self.recorded, self.was_behind = checksum(total), bool(stepper.fista._postponed)
+        changed |= not self.was_behind and is_off(entries, stepper)
         if recorded is not None:
             note("reuse", misfits=[changed] * int(self.planner.hits[-1].sum()))
         return sums
