@@ -1,8 +1,8 @@
 """A small real-space model of the whole illuminated sample, seen by the detector as it really is.
 
-A view is two linear steps. The slices are resampled on a grid that turns with the beam (sparse,
-different for each angle). Each column of that grid is then summed along the tilted rays (one
-dense matrix for every angle). Volumes are [y * x, z], so both steps are matrix products.
+A view is two linear steps. The slices are resampled on a grid that turns with the beam. Each column
+of that grid is then summed along the tilted rays, by one matrix for every angle. Volumes are
+[y * x, z].
 """
 
 from __future__ import annotations
@@ -11,18 +11,16 @@ import math
 import operator
 from concurrent.futures import Executor
 from dataclasses import dataclass
-from functools import reduce
-from typing import TYPE_CHECKING
+from functools import cached_property, reduce
 
 import numpy as np
 
 from nearhit.errors import NearhitError
+from nearhit.lamino.solver import _coarse
 from nearhit.lamino.solver.momentum import momentum
 from nearhit.parallel import parallel_map
 
-if TYPE_CHECKING:
-    from scipy import sparse
-
+_LANES = 16  # layers in a vector
 _VIEWS_PER_TASK = 12
 _RADII = 64
 _WIDENING = 1.2  # of each outer cell over the one before
@@ -97,38 +95,56 @@ class Projector:
         landing = np.add.outer(along, depth.centres * math.cos(tilt))
         share = rows.overlap(landing, depth.size * math.cos(tilt)).mean(axis=2)
         length = np.repeat(self.widths, depth.count)[:, None] / math.cos(tilt)
-        self._rays = np.ascontiguousarray(share.reshape(rows.count, -1).T * length, np.float32)
+        rays = np.ascontiguousarray(share.reshape(rows.count, -1).T * length, np.float32)
+        self._rays = rays.reshape(len(self.centres), depth.count, rows.count)
+        self._diagonals = _diagonals(self._rays)
 
-    def turn(self, angles: np.ndarray) -> sparse.csr_array:
-        """Bilinear resampling from [y * x] to [angle * col * along the beam]."""
-        from scipy import sparse  # slow to import, and only wide samples need it
-
+    def turn(self, angles: np.ndarray) -> np.ndarray:
+        """`[x or y, angle * col, along the beam]`: the turned grid, in cells. It is -1 outside."""
         n = len(self.centres)
         beam = np.add.outer(self.cols.centres, 1j * self.centres)
-        points = np.multiply.outer(np.exp(1j * angles), beam).ravel()
-        x, y = (
-            np.interp(part, self.centres, np.arange(n), -1, -1).astype(np.float32)
-            for part in (points.real, points.imag)
-        )
-        inside = (np.minimum(x, y) >= 0) & (np.maximum(x, y) < n - 1)
-        (x, left), (y, low) = np.modf(x[inside]), np.modf(y[inside])
-        weights = np.stack([(1 - y) * (1 - x), (1 - y) * x, y * (1 - x), y * x], axis=1)
-        voxels = np.add.outer((low * n + left).astype(np.int32), np.array([0, 1, n, n + 1], "i4"))
-        starts = np.concatenate([[0], 4 * np.cumsum(inside)]).astype(np.int32)
-        return sparse.csr_array((weights.ravel(), voxels.ravel(), starts), (len(points), n * n))
+        points = np.multiply.outer(np.exp(1j * angles), beam).reshape(-1, n)
+        turn = np.empty((2, *points.shape), np.float32)
+        for out, part in zip(turn, (points.real, points.imag), strict=True):
+            out[...] = np.interp(part, self.centres, np.arange(n), -1, -1)
+        return turn
 
-    def forward(self, turn: sparse.csr_array, volume: np.ndarray) -> np.ndarray:
-        views = (turn @ volume).reshape(-1, len(self._rays)) @ self._rays
+    def forward(self, turn: np.ndarray, volume: np.ndarray) -> np.ndarray:
+        views = np.zeros((turn.shape[1], self.rows.count), np.float32)
+        _coarse.trace(self._diagonals, turn, np.ascontiguousarray(volume, "f4"), views, False)
         return views.reshape(-1, self.cols.count, self.rows.count)
 
-    def by_layer(self, turn: sparse.csr_array, image: np.ndarray) -> np.ndarray:
+    def by_layer(self, turn: np.ndarray, image: np.ndarray) -> np.ndarray:
         """`[layer, pixel]`: the views of `image[y * x]` in each layer alone."""
-        rays = self._rays.reshape(len(self.centres), self.depth.count, -1).swapaxes(0, 1)
-        return ((turn @ image).reshape(-1, len(self.centres)) @ rays).reshape(len(rays), -1)
+        turned = np.zeros(turn.shape[1:], np.float32)
+        _coarse.trace(self._unsummed, turn, np.asarray(image, "f4")[:, None], turned, False)
+        return (turned @ self._rays.swapaxes(0, 1)).reshape(self.depth.count, -1)
 
-    def adjoint(self, turn: sparse.csr_array, views: np.ndarray) -> np.ndarray:
-        spread = views.reshape(-1, self.rows.count) @ self._rays.T
-        return turn.T @ spread.reshape(-1, self.depth.count)
+    def adjoint(self, turn: np.ndarray, views: np.ndarray) -> np.ndarray:
+        volume = np.empty((len(self.centres) ** 2, self.depth.count), np.float32)
+        columns = np.ascontiguousarray(views, "f4").reshape(-1, self.rows.count)
+        _coarse.trace(self._diagonals, turn, volume, columns, True)
+        return volume
+
+    @cached_property
+    def _unsummed(self) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+        """The `_diagonals` that give each cell of one layer a row of its own."""
+        return _diagonals(np.eye(len(self.centres), dtype=np.float32)[:, None])
+
+
+def _diagonals(rays: np.ndarray) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+    """Those of `rays[cell, layer, row]` that aren't zero, for each group of layers and each cell.
+
+    Gives where each cell's begin, the row of each one's last lane, and their values.
+    """
+    cells, layers, rows = rays.shape
+    skewed = np.zeros((math.ceil(layers / _LANES), cells, rows + _LANES - 1, _LANES), np.float32)
+    for layer in range(layers):
+        group, lane = divmod(layer, _LANES)
+        skewed[group, :, _LANES - 1 - lane :, lane][:, :rows] = rays[:, layer]
+    kept = skewed.any(axis=3)
+    starts = np.r_[0, np.cumsum(np.sum(kept, axis=2))]
+    return starts.astype(np.int32), np.nonzero(kept)[2].astype(np.int32), skewed[kept]
 
 
 def fit(

@@ -164,7 +164,8 @@ def _bridge(
 ) -> tuple[np.ndarray, np.ndarray]:
     """NaN pixels interpolated along their rows, and the length of each one's gap."""
     width, pixels = frame.shape[1], frame.ravel()
-    good, places = np.flatnonzero(~np.isnan(pixels)), rows * width + columns
+    missing, places = np.pad(np.isnan(pixels), 1), rows * width + columns
+    good = np.flatnonzero(~missing[1:-1] & (missing[:-2] | missing[2:]))  # only the gaps' rims
     after = np.searchsorted(good, places)
     left, right = good[np.maximum(after - 1, 0)], good[np.minimum(after, len(good) - 1)]
     has_left = (left // width == rows) & (left < places)
