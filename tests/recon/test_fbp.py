@@ -81,14 +81,14 @@ def test_a_faint_sheet_needs_no_thickness(tmp_path):
     assert np.polyfit(truth.ravel(), volume.ravel(), 1)[0] == pytest.approx(1, abs=0.03)
 
 
-@pytest.mark.parametrize(("fields", "is_alone"), [({}, True), (WIDE, False)], ids=str)
-def test_chosen_slices_are_those_of_the_whole_depth(tmp_path, fields, is_alone):
+@pytest.mark.parametrize("fields", [{}, WIDE, WIDE | {"tilt": -35, "axis": 26.0}], ids=str)
+def test_chosen_slices_are_those_of_the_whole_depth(tmp_path, fields):
     _, options = simulated(tmp_path, fields)
     whole = fbp(tmp_path / "scan.h5", tmp_path / "whole.h5", slices=None, **options)
     first = len(whole) // 2 + 2
     options |= {"lamino_start_row": first, "lamino_end_row": first + 3, "out": tmp_path / "v.h5"}
     report = nearhit.reconstruct(tmp_path / "scan.h5", reconstruction_type="fbp", **options)
-    assert np.ptp(report.parameters["solved_slices"]) == (3 if is_alone else len(whole))
+    assert np.ptp(report.parameters["solved_slices"]) == 3
     assert distance(read(tmp_path / "v.h5"), whole[first : first + 3]) < 0.02
 
 

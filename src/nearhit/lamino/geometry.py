@@ -69,6 +69,8 @@ class Geometry(msgspec.Struct, frozen=True):
     """The standard deviation, in pixels, of the Gaussian by which the detector blurs each view."""
     far_side: bool = False
     """Whether the output of part of a turn reaches as far from the axis as the far edge does."""
+    is_part: bool = False
+    """Whether the slab is cut out of the whole depth, which the coarse fills then model."""
 
     @property
     def planes(self) -> int:

@@ -10,8 +10,9 @@ from concurrent.futures import Executor
 from typing import NamedTuple, Protocol
 
 import numpy as np
+from msgspec.structs import replace
 
-from nearhit.lamino.geometry import Geometry, field_width
+from nearhit.lamino.geometry import Geometry, default_slices, field_width
 from nearhit.lamino.solver.beam_fit import KnownBeam, ViewMeans, fit_means
 from nearhit.lamino.solver.coarse import Cells, Projector, best_radius, fit
 from nearhit.parallel import parallel_map
@@ -112,12 +113,14 @@ def solve_coarse(
     `missing` marks the detector's pixels that measured nothing. With the known `beam` of some
     views, that of the others is fitted first.
     """
-    g = geometry
+    g, row_offset = geometry, geometry.row_offset
+    if g.is_part:
+        g = replace(g, nz=default_slices(g.height, math.degrees(g.tilt)), z_offset=0)
     u = np.arange(g.width) - g.axis
     v = np.arange(g.height) - g.centre_row
     cell, layer, reach, far = _extent(g, effort)
     cols = _Axis(u, g.column_offset, g.padded_width, cell, effort.fade * cell)
-    rows = _Axis(v, g.row_offset, g.padded_height, layer, effort.fade * cell)
+    rows = _Axis(v, row_offset, g.padded_height, layer, effort.fade * cell)
     lateral = Cells.covering(-reach, reach, cell)
     depth = Cells.covering(-(g.nz // 2) - 0.5, g.nz - g.nz // 2 - 0.5, layer)
 

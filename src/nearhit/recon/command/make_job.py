@@ -55,19 +55,19 @@ def make_job(
     grid, offset_scan = survey.choose_grid(
         found, scan.angles, options.lamino_angle, scan.width, axis, direct
     )
-    gaps = wide_share(scan, preparer)
-    if direct and not (found.grid or gaps):  # only the fill of a margin or a gap needs other slices
+    if is_part := bool(direct and window):  # its slices don't depend on one another
         window, (nz, z_offset) = None, written
     blur = options.detector_blur / source.bin_factor
     geometry = make_geometry(
         *shape, nz, weighting, grid, z_offset, roll or 0.0, offset_scan, direct, blur=blur
     )
+    geometry = msgspec.structs.replace(geometry, is_part=is_part)
     if options.align:
         Plan(scan.angles, scan.height, scan.width)  # refuses too small a scan
     is_open = options.slices is None and (window or rows == (0, -1))
     slab = None if is_open else (nz, z_offset)
     given = None if column is None else axis, roll
-    if window and is_open and found.is_wide and not direct:
+    if window and is_open and found.is_wide:
         slab = window  # only the user can say where such a sample's faces are
     columns = scan.column(0), scan.column(1)
     request = Request(
@@ -143,7 +143,7 @@ def make_job(
         volumes=expected.solved_volumes,
         out_on_nodes=options.out_on_nodes,
         frame_noise=None if direct else frame_noise(scan, preparer, views, found.noise),
-        gaps=gaps,
+        gaps=wide_share(scan, preparer),
         cropped=scan.unbinned_height < frame_rows,
         off_middle=frame_rows // 2 - source.start_row not in range(scan.unbinned_height),
         decoding=scan.decoding_bytes,

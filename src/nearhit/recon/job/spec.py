@@ -129,10 +129,11 @@ class JobSpec(msgspec.Struct, frozen=True):
 
     def _choose_geometry(self, settled: Settled) -> Geometry:
         g, tilt = self.problem.geometry, self.request.tilt
-        return solved_geometry(
+        chosen = solved_geometry(
             self.survey, g.angles, tilt, (g.height, g.width), settled.axis, settled.slab,
             g.weighting, settled.roll, self.problem.direct, g.blur,
         )  # fmt: skip
+        return replace(chosen, is_part=g.is_part)
 
     @property
     def shifts(self) -> ShiftTable:
