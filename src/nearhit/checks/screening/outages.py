@@ -164,14 +164,17 @@ class _Search:
     def frozen(self) -> Iterator[Outage]:
         counts = self._sums.repeats(self._scan.numbers)
         turned = np.diff(self._scan.angles) != 0  # a frame that is stored twice does no harm
-        if not (counts := counts * turned).any():
+        counts = counts * turned
+        rises = np.argsort(-np.diff(counts, prepend=0), kind="stable")[: self._misses // 4]
+        suspects = rises[counts[rises] > 0].tolist()
+        # A few sums repeat by chance in any scan.
+        if not any(repeats.share_a_tile(*self._frames.read(at, at + 2)) for at in suspects):
             return
         usual = np.flatnonzero(turned)[np.argsort(counts[turned], kind="stable")[turned.sum() // 8]]
         if not repeats.is_noisy(*(pair := self._frames.read(usual, usual + 2))):
             return
         boxes: list[Box] = []
-        rises = np.argsort(-np.diff(counts, prepend=0), kind="stable")[: self._misses // 4]
-        for at in rises[counts[rises] > 0].tolist():
+        for at in suspects:
             one, other = self._frames.read(at, at + 2)
             lit = (self._sums.logs(one) > jumps.DENSE - 1) & (one != self._sums.flat)
             found = repeats.frozen(one, other, self._sums.usable & ~self._died & lit)

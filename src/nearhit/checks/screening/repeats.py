@@ -16,7 +16,8 @@ def _full(marks: np.ndarray, tile: tuple[int, int]) -> np.ndarray:
     """Which tiles are wholly marked."""
     rows, columns = (size // side for size, side in zip(marks.shape, tile, strict=True))
     cut = marks[: rows * tile[0], : columns * tile[1]]
-    return np.asarray(cut.reshape(rows, tile[0], columns, tile[1]).all(axis=(1, 3)))
+    down = np.asarray(cut.reshape(rows, tile[0], columns, tile[1]).all(axis=1))
+    return np.asarray(down.all(axis=2))
 
 
 def _change(one: np.ndarray, other: np.ndarray) -> tuple[np.ndarray, np.ndarray, float]:
@@ -53,6 +54,12 @@ def is_noisy(one: np.ndarray, other: np.ndarray) -> bool:
     if bends.shape[1] < 2 or not np.median(np.abs(bends)) > rounding:
         return False
     return bool(np.mean(bends[:, 1:] * bends[:, :-1] < 0) > 0.4)
+
+
+def share_a_tile(one: np.ndarray, other: np.ndarray) -> bool:
+    """Without that, nothing is `frozen` in them."""
+    same = one == other
+    return any(_full(same, tile).any() for tile in _TILES)
 
 
 def frozen(one: np.ndarray, other: np.ndarray, free: np.ndarray) -> list[Box]:

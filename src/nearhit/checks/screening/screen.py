@@ -391,6 +391,8 @@ class _Screening:
     def _visit(self, start: int, frames: np.ndarray) -> None:
         if self._sums:
             self._sums.visit(start, frames)
+        if start + len(frames) == len(indices := self._part.projections.indices):
+            self._pixels.frames[int(indices[-1])] = frames[-1].copy()  # `died_in` needs the last
         start += int(self._chosen.argmax())
         self._levels[start : start + len(frames)] = self._patches.levels(frames)
         self._seen[start : start + len(frames)] = True
