@@ -66,6 +66,7 @@ where this estimate favours that. The first two rows are why a private cluster u
   So damage shows after the step, and costs a return to the last save.
 - **Any depth.** A period that is no FFT length takes a chirp-z transform in the same kernel.
 - **One thread makes all of cuFFT's calls.** CuPy's source showed that it keeps a plan and its work area for each thread: 2 GB for 16 threads at 2048².
+- **A preview waits for the card once a band.** Once a row, each of up to 512 rows would have waited for a whole iteration's queue.
 - **A CUDA error ends the worker.** At first that was all. The cause was then lost with the process, and a card that always failed was still being
   retried after 120 s. The error now goes into the registry, and the third without a save stops the job.
 

@@ -3,6 +3,7 @@
 import gc
 from contextlib import contextmanager
 from functools import cache, partial
+from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -228,8 +229,20 @@ def test_a_step_that_must_be_measured_is_the_cpus():
 def test_a_preview_sees_the_rows_wherever_they_are():
     def compare(engine):
         backend, heights = engine.backend, np.array([3, 5])
-        seen = [backend.peek(row, heights) for row in (5, 26)]
+        seen = list(backend.peek([5, 26], heights))
         assert np.any(seen) and 0 < backend.node.placement.shares["state"] < 0.8
         assert np.array_equal(seen, backend.volumes[0].values[[5, 26]][:, heights])
 
     solve(room_for(0.4, cached=False), each=compare, tolerance=None, iterations=2)
+
+
+def test_a_preview_waits_for_the_cards_queue_once_a_band(stand_in):
+    """Each wait lasts up to an iteration."""
+
+    def look(engine):
+        backend, wait = engine.backend, stand_in.Stream.wait_event
+        with patch.object(stand_in.Stream, "wait_event", autospec=True, side_effect=wait) as waits:
+            rows = list(backend.peek(list(range(32)), np.array([3])))
+        assert waits.call_count == len(backend.node.cuts) < len(rows)
+
+    solve(each=look, iterations=1)

@@ -4,7 +4,7 @@ The host's arrays are where saves, loads and the output meet the state, and wher
 that the card has no room for. The card's bands are copied there only when somebody asks.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from functools import partial
 
 import numpy as np
@@ -106,9 +106,10 @@ class CudaBackend(HostBackend):
     def note_load(self) -> None:
         self._states, self._data_term, self._host_is_zero = {}, None, False
 
-    def peek(self, row: int, heights: np.ndarray) -> np.ndarray:
-        state = self._states.get(0)
-        return state.read(row, VOLUME)[heights] if state else super().peek(row, heights)
+    def peek(self, rows: list[int], heights: np.ndarray) -> Iterator[np.ndarray]:
+        if state := self._states.get(0):
+            return (row[heights] for row in state.read(rows, VOLUME))
+        return super().peek(rows, heights)
 
     def gridder(self, operator: Planes) -> CardGridder:
         return CardGridder(self._card, operator)

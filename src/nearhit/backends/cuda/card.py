@@ -105,9 +105,10 @@ class Card:
                 memory.copy_from_host_async(pinned.ctypes.data, pinned.nbytes, stream)
                 stream.synchronize()
 
-    def download(self, array: Array, out: np.ndarray) -> None:
+    def download(self, array: Array, out: np.ndarray, is_ready: bool = False) -> None:
+        """If an earlier copy has waited until the array `is_ready`, this one need not."""
         with self._in_use():
-            for memory, piece, pinned, stream in self._pieces(array, out):
+            for memory, piece, pinned, stream in self._pieces(array, out, is_ready):
                 memory.copy_to_host_async(pinned.ctypes.data, pinned.nbytes, stream)
                 stream.synchronize()
                 piece[...] = pinned
@@ -166,14 +167,15 @@ class Card:
     def _pinned(self, size: int) -> np.ndarray:
         return np.frombuffer(self._cupy.cuda.alloc_pinned_memory(size), np.uint8, size)
 
-    def _pieces(self, array: Array, values: np.ndarray) -> Iterator[tuple]:
+    def _pieces(self, array: Array, values: np.ndarray, is_ready: bool = False) -> Iterator[tuple]:
         """Each piece's place on the card, its values, a pinned array like those, and a stream."""
         assert array.nbytes == values.nbytes
         own, done = self._own, 0
         if not hasattr(own, "stream"):
             own.pinned = self._pinned(_PINNED_BYTES)
             own.stream = self._cupy.cuda.Stream(non_blocking=True)
-        own.stream.wait_event(self._stream.record())
+        if not is_ready:
+            own.stream.wait_event(self._stream.record())
         for piece in _cut(values):
             pinned = own.pinned[: piece.nbytes].view(piece.dtype).reshape(piece.shape)
             yield array.data + done, piece, pinned, own.stream

@@ -77,7 +77,7 @@ class CardFista:
             return descended[wanted]
 
         if halos.has_after:
-            halos.send(1, rows_of(last)[-2], state.read(node.cuts[-1].stop - 2, DUAL))
+            halos.send(1, rows_of(last)[-2], *state.read([node.cuts[-1].stop - 2], DUAL))
         if halos.has_before:
             halos.send(-1, state.inner(rows_of(0))[0])
         rows_of(max(state.resident - 1, 0))

@@ -1,6 +1,6 @@
 """Arrays of which the card holds as much as it has room for, and the host the rest."""
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Executor
 from functools import partial
 from itertools import accumulate, chain, pairwise, zip_longest
@@ -110,16 +110,21 @@ class Paged:
             self.flush(self._copies(self._card.download, band, array, parts=parts))
         self._fetched |= parts
 
-    def read(self, item: int, part: int) -> np.ndarray:
-        """A copy of one part of an item, from wherever it is. For any thread."""
-        band = next(band for band, cut in enumerate(self.cuts) if item < cut.stop)
-        home = self._homes[part][item - self._first]
-        if band >= self.resident:
-            with self._store.pager.using([home]):
-                return home.copy()
-        place, out = self._place(band, self._bands[band], item, part), np.empty_like(home)
-        self._card.download(place, out)
-        return out
+    def read(self, items: list[int], part: int) -> Iterator[np.ndarray]:
+        """Copies of one part of these rising items, which no kernel may change in place.
+
+        It is for any thread, and waits for the card's queue only once for each band.
+        """
+        for band, cut in enumerate(self.cuts):
+            array = self._bands[band] if band < self.resident else None
+            for number, item in enumerate(i for i in items if cut.start <= i < cut.stop):
+                out = np.empty_like(home := self._homes[part][item - self._first])
+                if array is None:
+                    with self._store.pager.using([home]):
+                        out[...] = home
+                else:
+                    self._card.download(self._place(band, array, item, part), out, number > 0)
+                yield out
 
     def _shape(self, band: int) -> tuple[int, int]:
         return length(self.cuts[band]) + sum(self._margins), self._item_bytes

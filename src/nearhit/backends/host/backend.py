@@ -1,7 +1,7 @@
 """What every backend offers to the set-up, the saves, the previews and the output."""
 
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
 from typing import Protocol
 
@@ -100,11 +100,13 @@ class HostBackend(Backend):
     def note_load(self) -> None:
         """The caller has overwritten `arrays` or the data term."""
 
-    def peek(self, row: int, heights: np.ndarray) -> np.ndarray:
-        """Some lines of the first volume's row, for any thread. A step may be changing them."""
-        volume = self.states[0].volume
-        with self.store.pager.using([volume.values[row]]):
-            return volume.floats((row, heights))
+    def peek(self, rows: list[int], heights: np.ndarray) -> Iterator[np.ndarray]:
+        """Some lines of the first volume's rows, for any thread. A step may be changing them."""
+        for row in rows:
+            volume = self.states[0].volume
+            with self.store.pager.using([volume.values[row]]):
+                lines = volume.floats((row, heights))
+            yield lines
 
     def gridder(self, operator: Planes) -> Gridder:
         """What does that operator's work in the set-up."""

@@ -66,12 +66,11 @@ class Previews:
         middle, xs = chosen[len(chosen) // 2], slice(chosen.start, chosen.stop, step)
         heights = np.append(np.arange(0, g.nz, math.ceil(g.nz / _MOST_PIXELS)), g.nz // 2)
         across_z, across_y, across_x = [], b"", []
-        for y in chosen:
-            if mine.start <= y < mine.stop:
-                lines = backend.peek(y - mine.start, heights)
-                across_z.append(lines[-1, xs].tobytes())
-                across_x.append(lines[:-1, middle].tobytes())
-                across_y = lines[:-1, xs].tobytes() if y == middle else across_y
+        rows = [y - mine.start for y in chosen if mine.start <= y < mine.stop]
+        for row, lines in zip(rows, backend.peek(rows, heights), strict=True):
+            across_z.append(lines[-1, xs].tobytes())
+            across_x.append(lines[:-1, middle].tobytes())
+            across_y = lines[:-1, xs].tobytes() if mine.start + row == middle else across_y
         return Piece(
             request, progress.epoch, progress.nodes, iteration, (g.nz, size), step,
             b"".join(across_z), across_y, b"".join(across_x),
