@@ -71,7 +71,7 @@ def time_iterations(backend) -> None:
     passes = backend.release()
     passes = backend.cached(0, step)
     passes.convolve(Plan(every, Bits(32, 32), np.zeros(g.planes), fresh=True))
-    report("two thirds hit", with_hits, 12 * volume + planes + (missed + 4 * planes) / 3)
+    report("two thirds hit", with_hits, 12 * volume + planes + (missed + 2 * planes) / 3)
 
 
 if __name__ == "__main__":

@@ -27,8 +27,13 @@ The first four moved to the card. The price is that frames, spectra and planes c
 
 On one card a hit leaves its result in place, so nothing is rounded. The prototype needed no memory for that. But answers now lead, and a lead needs the
 last result without its lead, which is a second array of planes: 97 GiB in place of 77. It also gives the planner each answer's true norm.
-A miss then moves 15.5 planes' worth of bytes and not 11.5, so by count two thirds of hits gain 1.5 times, and no longer 1.7. Fusing that pass into the
-convolution's last would give back about half. It is left until it can be timed.
+An exact plane moves 11.5 times its size. Counted in bytes at 2048²×512, the cache gains:
+
+| The last result is kept | A miss moves | At 67% hits | At 45% | It breaks even at |
+|---|---|---|---|---|
+| Not at all, without leads | 11.5 | 1.7 | 1.36 | 4% |
+| By a pass of its own | 15.5 | 1.5 | 1.17 | 29% |
+| **By the convolution's last pass** | 13.5 | 1.6 | 1.26 | 18% |
 
 The planner takes 3 ms. So plans are made an iteration early, as over sockets, and the card begins them before the host waits for the step's sums.
 

@@ -143,7 +143,7 @@ def test_without_a_card_the_error_names_the_cause(monkeypatch, stand_in):
         ("tv_step", "step of TV"),
         ("columns", "convolution"),
         ("add_parts", "key"),
-        ("keep_results", "small solve"),
+        ("rows_back_keeping", "small solve"),
         ("answer_plane", "small solve"),
     ],
 )

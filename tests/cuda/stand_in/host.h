@@ -13,6 +13,7 @@
 
 #define KERNEL(threads, blocks) static void
 #define INLINE static inline
+#define METHOD
 struct alignas(8) float2 { float x, y; };
 struct alignas(16) float4 { float x, y, z, w; };
 static struct { unsigned x, y, z; } threadIdx, blockIdx, gridDim;

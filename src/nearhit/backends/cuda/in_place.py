@@ -8,11 +8,9 @@ from collections.abc import Iterator
 import numpy as np
 
 from nearhit.backends.cuda.card import Array
-from nearhit.backends.cuda.codec import Codec
 from nearhit.backends.cuda.fista import CardNode
 from nearhit.backends.cuda.paged import Paged
 from nearhit.backends.cuda.passes import CardPlan, Entries
-from nearhit.backends.cuda.programs import blocks_for
 from nearhit.backends.cuda.state import ahead_of
 
 
@@ -25,7 +23,6 @@ class InPlace:
         self._node, self._entries, g = node, entries, node.local.geometry
         self._planes = node.card.empty((g.n, g.planes, g.n), np.complex64)
         if entries:
-            self._keep = Codec(node.card, g).keep
             self._exact, self._checks = entries.of_owned("a plane's last result", node.local.pool)
 
     def compute(self, state: Paged, plan: CardPlan) -> None:
@@ -36,16 +33,19 @@ class InPlace:
             span = slice(*np.searchsorted(missed, [batch.start, batch.stop]).tolist())
             if len(chosen := missed[span]):
                 node.local.team.check()
-                node.normal.of_batch(self._planes, number, chosen, plan.wanted[span])
-                if entries := self._entries:
-                    exact = self._exact.take(number, () if plan.fresh else chosen)
-                    grid = blocks_for(node.local.geometry.n**2, len(chosen)), len(chosen)
-                    arrays = self._planes, plan.wanted[span], exact, batch.start, plan.card_leads
-                    sums = self._checks, entries.result_checks.array, entries.squares.array
-                    self._keep(grid, *arrays, plan.fresh, *sums)
-                    self._exact.give(number, exact, chosen)
+                self._compute_batch(number, chosen, plan.wanted[span], plan)
         if self._entries:
             self._exact.flush()
 
     def results(self, order: list[int]) -> Iterator[Array]:
         return (self._planes[self._node.cuts[band]] for band in order)
+
+    def _compute_batch(self, batch: int, chosen: np.ndarray, wanted: Array, plan: CardPlan) -> None:
+        normal, entries = self._node.normal, self._entries
+        if not entries:
+            return normal.of_batch(self._planes, batch, chosen, wanted)
+        exact = self._exact.take(batch, () if plan.fresh else chosen)
+        sums = self._checks, entries.result_checks.array, entries.squares.array
+        keeping = exact, normal.batches[batch].start, plan.card_leads, plan.fresh, *sums
+        normal.of_batch(self._planes, batch, chosen, wanted, keeping)
+        self._exact.give(batch, exact, chosen)

@@ -2,6 +2,7 @@
 #ifdef __CUDACC__
 #define KERNEL(threads, blocks) extern "C" __global__ void __launch_bounds__(threads, blocks)
 #define INLINE __device__ __forceinline__
+#define METHOD INLINE
 extern __shared__ float4 shared_memory[];
 
 /* Every thread of the block must call it. */

@@ -5,28 +5,17 @@
  * entries count as zeros.
  */
 
-/* `planes` are new results, and `exact` the last ones. Each result then leads by a share of its change. */
-KERNEL(256, 4) keep_results(cf *__restrict__ planes, const int *wanted, cf *__restrict__ exact, int first,
-                            const float *leads, int fresh, unsigned *checks, unsigned *result_checks,
-                            double *squares) {
+/* For results that no convolution has made. */
+KERNEL(256, 4) keep_results(cf *__restrict__ planes, const int *wanted, KEEPING) {
     const int plane = wanted[blockIdx.y];
-    const float lead = leads[plane];
+    Keeper keeper = {leads[plane], fresh != 0};
     exact += (idx)(plane - first) * WIDTH * WIDTH;
-    unsigned read = 0, written = 0, led = 0;
-    float changes = 0, sizes = 0;
     _Pragma("unroll 4") EACH_ITEM(i, WIDTH * WIDTH) {
         const unsigned y = (unsigned)i / WIDTH, x = (unsigned)i % WIDTH;
         cf &result = planes[((idx)y * PLANES + plane) * WIDTH + x];
-        const cf value = result, old = fresh ? cf{0, 0} : exact[i];
-        const cf ahead = lead ? value + (value - old) * lead : value;
-        exact[i] = value;
-        if (lead) result = ahead;
-        read += check_of(old, x), written += check_of(value, x), led += check_of(ahead, x);
-        changes += squared(value - old), sizes += squared(value);
+        result = keeper.keep(result, exact[i], x);
     }
-    add_up(checks, 2 * plane, read), add_up(checks, 2 * plane + 1, written);
-    add_up(result_checks, 2 * plane + 1, led);
-    add_up(squares, 2 * plane, (double)changes), add_up(squares, 2 * plane + 1, (double)sizes);
+    keeper.finish(plane, checks, result_checks, squares);
 }
 
 /* Codes are [wanted plane, row, piece], as `_codes.c` has them. Eight lanes share a piece of 64
