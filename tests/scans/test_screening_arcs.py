@@ -8,7 +8,7 @@ from nearhit.errors import NearhitError
 from nearhit.scans import open_scan
 from nearhit.scans.source import ScanSource
 from tests.scans.arcs import BEAMS, TIME, errors, offset, wide_scan
-from tests.scans.making import write_exchange
+from tests.scans.making import Made, write_exchange
 from tests.scans.screened import (
     COUNT,
     DARK,
@@ -121,6 +121,32 @@ def test_a_sample_that_slips_is_not_taken_for_a_wrong_order(tmp_path):
     made, _ = wide_scan(360)
     made.frames[50:] = np.roll(made.frames[50:], 5, axis=2)
     assert not mends_of(write_exchange(tmp_path / "s.h5", made)).left_out
+
+
+def marker_scan(radius, row):
+    """One small marker in air. Row 5.5 is between two rows of patches."""
+    degrees, rng = np.arange(120) * 3.0, np.random.default_rng(3)
+    rows, columns = np.ogrid[:HEIGHT, :384]
+    across = 192 + radius * np.cos(np.radians(degrees + 1))[:, None, None]
+    truth = 2 * np.exp(-((columns - across) ** 2 + (rows - row) ** 2) / 2)
+    frames = rng.poisson(OPEN * np.exp(-truth)).astype("u2")
+    flats = rng.poisson(OPEN, frames[:6].shape).astype("u2")
+    return Made(frames, flats, np.zeros_like(flats), degrees, truth)
+
+
+@pytest.mark.parametrize("row", [3, 5.5])
+@pytest.mark.parametrize("radius", [70, 95, 120])
+def test_a_small_marker_is_not_taken_for_a_wrong_order(tmp_path, radius, row):
+    assert not mends_of(write_exchange(tmp_path / "s.h5", marker_scan(radius, row))).left_out
+
+
+@pytest.mark.parametrize("row", [3, 5.5])
+@pytest.mark.parametrize("radius", [70, 95])
+def test_a_small_marker_can_show_a_wrong_order(tmp_path, radius, row):
+    made = marker_scan(radius, row)
+    made.frames = made.frames[np.r_[:20, 50:80, 20:50, 80:120]]
+    with pytest.raises(NearhitError, match=r"projection (19|20|49|50|79|80) is unlike"):
+        mends_of(write_exchange(tmp_path / "s.h5", made))
 
 
 @pytest.mark.parametrize("folder", ["proj", "run/frames"])

@@ -18,6 +18,7 @@ _JUMP = 3  # times the longest of those steps
 _FAR = 0.4  # of the usual distance between any two views
 _CONTINUES = 1.5  # times the longest step
 _RARE = 0.15  # of the views: if more look like one, it could go on anywhere
+_ROWS_CROSSED = 2  # of patches, by one small marker
 
 
 def check_order(
@@ -82,7 +83,8 @@ def _find_seam(attenuation: np.ndarray, angles: np.ndarray) -> Views | None:
             continue
         near = np.r_[at - _AROUND : at, at + 1 : at + 1 + _AROUND]
         usual = max(steps[near].max(), np.median(steps))
-        if steps[at] < _JUMP * usual or turns[at] > _CONTINUES * turns[near].max():
+        jump = _without_a_crossing(views[at + 1] - views[at])
+        if jump < _JUMP * usual or turns[at] > _CONTINUES * turns[near].max():
             continue
         for own, other in ((at, at + 1), (at + 1, at)):
             apart = np.linalg.norm(views - views[own], axis=1)
@@ -93,3 +95,17 @@ def _find_seam(attenuation: np.ndarray, angles: np.ndarray) -> Views | None:
                 match = np.where(distant, apart, np.inf).argmin()
                 return int(order[own]), int(order[other]), int(order[match])
     return None
+
+
+def _without_a_crossing(change: np.ndarray) -> float:
+    """The length of a step, less what a small marker may have taken from one patch to the next.
+
+    Such a marker changes nothing while it is inside a patch, so its crossing looks like a jump.
+    """
+    rest = change.copy()
+    for _ in range(_ROWS_CROSSED):
+        left, right = rest[:-1], rest[1:]
+        moved = np.minimum(np.abs(left), np.abs(right)) * (left * right < 0)
+        pair = rest[moved.argmax() :][:2]
+        pair -= np.sign(pair) * moved.max()
+    return float(np.linalg.norm(rest))
