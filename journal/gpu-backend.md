@@ -41,14 +41,15 @@ With several cards, planes go through the host's stacks and the team's exchange,
 own codes, bit for bit, so rounding spares the bus too. Copying between cards directly would be far faster within a machine. It was not built, since no part
 of it could have been tested.
 
-On 22 scans of 96 pixels from 11 families, one card's hits were within -2 to +5 points of the CPU's, and two cards' within -1 to +2.
-Against the CPU's exact volume, the worst drift was 0.09%, or 0.24% over the sample, and contrast changed by at most 2.1%.
+On 24 scans of 96 pixels from 12 families, one card's hits were within -2 to +5 points of the CPU's, and two cards' within -3 to +4. Most had 30 to 50%.
+Against the CPU's exact volume, the worst drift was 0.03%, or 0.24% over the sample, and contrast changed by at most 1.6%.
+The two with dense markers had 3 and 4%, which is under the break-even. No rule sends such scans to the exact solve, since only times can set one.
 
 ## A card that is too small
 
 The prototype's state was a ring of rows, which TV moved along. That can't be paged. Here each band is an array of its own, with three rows of margin
 that TV works out again. So one loop serves resident bands, bands on the host or its disk, and neighbouring nodes, and the bits are the same in each case.
-Halos are 34 bytes a voxel of a row, where the CPU sends 8.
+Bands on the host's disk are read by all threads through the pager, without the pipeline's reading ahead. Halos are 34 bytes a voxel of a row, where the CPU sends 8.
 
 Arrays get room in the order of how often a byte would cross the bus. Estimated GB over the bus in an iteration, for each card of 139 GiB:
 
@@ -83,6 +84,7 @@ Each call was held against CuPy's source. Only the refusal for a missing driver 
 
 | Check | Result |
 |---|---|
+| 256²×64 through the command, 80 iterations with `--no-cache`, against the CPU | 8.5e-5 apart |
 | Five steps on 60 random geometries and amounts of memory, against the CPU | All within 1e-4 |
 | Each of the ten barriers removed in turn | Caught all ten times |
 | Eight of the fault scenarios in `tests/faults`, with their commands changed to `--device cuda` | No promise broken |
