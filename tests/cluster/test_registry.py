@@ -272,3 +272,10 @@ def test_a_swap_loses_to_a_deletion_that_overtakes_it(tmp_path, monkeypatch):
     monkeypatch.setattr(folder, "claim", lambda *paths: registry.delete("key") or claim(*paths))
     assert not registry.swap("key", 1, b"second")
     assert registry.get("key") is None
+
+
+def test_a_long_report_is_stored_compressed_well_below_etcds_default_limit(etcd, tmp_path):
+    url, report = f"{etcd.url}/{tmp_path.name}", b"0110" * 50_000
+    LargeValueRegistry(url, SECRET).post("report", report)
+    assert LargeValueRegistry(url, SECRET).peek("report") == report
+    assert len(EtcdRegistry(url, SECRET).peek("report")) < 10_000

@@ -15,6 +15,7 @@ from nearhit.cluster.registry.base import Record
 from nearhit.cluster.registry.etcd import EtcdRegistry
 from nearhit.errors import NearhitError
 
+_MOST_PLAIN = 64 << 10
 _MOST = 1 << 20
 _MARK = b"\0nearhit large value\0"
 _PARTS = "parts/"
@@ -59,7 +60,7 @@ class LargeValueRegistry(EtcdRegistry):
         super().delete(_PARTS + prefix)
 
     def _write(self, key: str, table: str, value: bytes, write: Callable[[bytes], bool]) -> bool:
-        if len(value) <= _MOST and not value.startswith(_MARK):
+        if len(value) <= _MOST_PLAIN and not value.startswith(_MARK):
             return write(value)
         replaced = _large(self._read(table, key))
         large = _Large(compressed := zlib.compress(value, 1))
