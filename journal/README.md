@@ -294,6 +294,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-series-of-scans-under-mpirun-stalled](bug-a-series-of-scans-under-mpirun-stalled.md) | A series of scans under mpirun, with one work folder, stalled for 120 s and failed |  |
 | [bug-a-silent-link-to-the-command-or-etcd-hung-the-job](bug-a-silent-link-to-the-command-or-etcd-hung-the-job.md) | One silent link to the command or to etcd hung a job, and a wait that the leader didn't share blocked the queue |  |
 | [bug-a-slow-command-was-taken-for-a-lost-one](bug-a-slow-command-was-taken-for-a-lost-one.md) | A paused command failed its job, and a slow disk or link to it cost healthy nodes |  |
+| [bug-a-slow-disk-deleted-a-restored-copy](bug-a-slow-disk-deleted-a-restored-copy.md) | A disk deletes only the packs that a commit names, so a slow one spares copies that were restored meanwhile |  |
 | [bug-a-small-marker-taken-for-a-seam](bug-a-small-marker-taken-for-a-seam.md) | A sound scan with one or two small dense markers was stopped for the order of its frames |  |
 | [bug-a-small-obstruction-was-solved-as-sample](bug-a-small-obstruction-was-solved-as-sample.md) | Something that covered a few percent of the frame for some views was solved as sample |  |
 | [bug-a-small-sample-got-a-false-roll](bug-a-small-sample-got-a-false-roll.md) | Noise in the air beside a small sample gave a false roll over an untilted half turn | What was still open, by [asking-about-arcs](asking-about-arcs.md) |

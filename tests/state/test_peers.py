@@ -1,8 +1,11 @@
+import shutil
+
 import pytest
 
 from nearhit.cluster.membership.member import Member
 from nearhit.state.disks import protocol
 from nearhit.state.disks.peers import Peers
+from nearhit.state.disks.store import PackStore
 from nearhit.state.errors import SaveDelayed
 from nearhit.state.saves.placement import disk_of
 
@@ -35,3 +38,20 @@ def test_a_branch_hears_only_of_its_own_disks_packs(monkeypatch):
     peers.broadcast(protocol.Collect(1, {disk.id: ["old"] for disk in disks}, None, 0), disks)
     peers.broadcast(protocol.List({disk.id: {} for disk in disks}), disks)
     assert len(heard) > 2 and all(heard)
+
+
+def test_a_slow_collection_spares_a_copy_that_was_restored_meanwhile(rig, monkeypatch):
+    savers = rig.new_epoch()
+    data = rig.secure(savers, 0, "data")
+    pack, keep_receipt = data[0].pack, PackStore.keep_receipt
+    source = rig.store(rig.holders(pack)[0]).folder / pack
+    (slow,) = rig.nodes.keys() - rig.holders(pack)
+
+    def stall(store, receipt):
+        if store.folder == rig.store(slow).folder:
+            shutil.copy(source, store.folder)
+        return keep_receipt(store, receipt)
+
+    monkeypatch.setattr(PackStore, "keep_receipt", stall)
+    rig.save(savers, 1, data)
+    assert slow in rig.holders(pack)

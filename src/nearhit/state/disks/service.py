@@ -127,8 +127,8 @@ class StateService:
                 store.fence(peers.epoch)
             match relay.operation:
                 case protocol.Collect(iteration, unneeded, receipt, spared):
-                    keep = set(store.packs()).difference(unneeded.get(self._disk, ()))
-                    store.collect(peers.epoch_to_write, iteration, keep, receipt, spared)
+                    named, epoch = set(unneeded.get(self._disk, ())), peers.epoch_to_write
+                    store.collect(epoch, iteration, lambda pack: pack not in named, receipt, spared)
                 case protocol.KeepReceipt(receipt):
                     store.keep_receipt(receipt)
                 case protocol.Sweep(finished=True):

@@ -14,7 +14,7 @@ import os
 import re
 import shutil
 import threading
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -194,21 +194,21 @@ class PackStore:
         self,
         epoch: int,
         iteration: int,
-        keep: Collection[str],
+        is_needed: Callable[[str], bool],
         receipt: SealedReceipt,
         spared_epochs: int = 0,
     ) -> None:
-        """Delete what is older than that epoch and iteration, except the packs of the last save.
+        """Delete what is older than that epoch and iteration, unless the last save may need it.
 
-        Those are `keep`. No whole pack goes until this disk holds that save's `receipt`, so the
-        newest receipt always names a save that exists. Any later save is built from this one and
-        from newer packs, so the order and the lateness of these calls don't matter.
+        No whole pack goes until this disk holds that save's `receipt`, so the newest receipt always
+        names a save that exists. Any later save is built from this one and from newer packs, so the
+        order and the lateness of these calls don't matter.
         The packs of epochs up to `spared_epochs` stay too.
         """
 
         def superseded(match: re.Match[str]) -> bool:
             pack = match[0].partition(".")[0] + ".pack"
-            return (int(match[1]), int(match[2])) < (epoch, iteration) and pack not in keep
+            return (int(match[1]), int(match[2])) < (epoch, iteration) and not is_needed(pack)
 
         partial = self._matching(_PARTIAL_NAME)
         self._delete([m[0] for m in partial if superseded(m) or int(m[3]) < epoch])

@@ -411,7 +411,7 @@ class Saver:
         keep, spared = frozenset(contents.pack for contents in packs), self.record.set_aside_epochs
 
         def collect(store: PackStore) -> None:
-            store.collect(self._epoch, iteration, keep, receipt, spared)
+            store.collect(self._epoch, iteration, lambda pack: pack in keep, receipt, spared)
 
         with suppress(OSError, Fenced, SaveDelayed):
             unneeded = (listed or self._copies()).other_packs(keep)
