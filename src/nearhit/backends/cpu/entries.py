@@ -38,7 +38,8 @@ class Entries:
         self.held = Table(g.planes, self.width, bits)
         shape, block = (g.planes, rows, self.held.row_bytes), local.store.budget.held_block
         self.held_rows = pager.banded("held", shape, np.uint8, local.cuts, None, block)
-        each = g.n, owed.owed_bytes(self.width)
+        self.owed_bits = bits // 2
+        each = g.n, owed.owed_bytes(self.width, self.owed_bits)
         self.owed = planes.exchange.table("owed", owners, each, np.uint8)
         self.met_damage = False
         """Whether this node has, in any entry, since the last fresh start."""

@@ -239,7 +239,9 @@ class NearMisses(Misses):
         with self._locks[plane % len(self._locks)]:
             kept = owing, entries.notes[plane]
             try:
-                squares = owed.answer(operate, difference, reply, *kept, self.plan.fresh, lead)
+                squares = owed.answer(
+                    operate, difference, reply, *kept, self.plan.fresh, lead, entries.owed_bits
+                )
                 self.squares[:, plane] = squares
             except Damaged:  # the answer lacks only what an earlier one's rounding lost
                 entries.met_damage = True

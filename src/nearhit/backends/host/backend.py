@@ -130,6 +130,7 @@ class HostBackend(Backend):
         self.planes.use_threads(threads)
 
     def allocate(self, solves: int, narrow: bool) -> None:
+        self.planes.narrow_kernels = narrow
         if not narrow:
             self._take_wide_budget()
         self.data_term = self._new_data_term()
@@ -150,7 +151,8 @@ class HostBackend(Backend):
         self.planes.stacks.release()
 
     def widen(self) -> None:
-        room = self.store.budget.data
+        room, self.planes.narrow_kernels, self._is_prepared = self.store.budget.data, False, False
+        self.planes.drop_kernels()
         self._take_wide_budget()
         if self.store.budget.data < min(room, self.data_term.nbytes):
             held, self.data_term = self.data_term, self._new_data_term()
@@ -187,10 +189,8 @@ class HostBackend(Backend):
 
     def _take_wide_budget(self) -> None:
         """If the store has one to go over to. Nothing may be using the bands."""
-        if (narrow := self.store.budget).wide:
+        if self.store.budget.wide:
             self.store.widen()
-            if self.store.budget.kernels < narrow.kernels:  # they are made again, for the disk
-                self.planes.drop_kernels()
             if self.local.pool is not self.planes.pool:
                 self.local.pool.shutdown()
             self._is_prepared = False

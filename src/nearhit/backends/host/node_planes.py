@@ -6,6 +6,7 @@ from nearhit.backends.host.hardware import Hardware
 from nearhit.backends.host.node_rows import NodeRows
 from nearhit.backends.host.plane_stacks import PlaneStacks
 from nearhit.lamino.operators.planes import Planes
+from nearhit.lamino.scratch import scratch
 from nearhit.parallel import PhasedPool
 from nearhit.team.choice import open_exchange
 from nearhit.team.socket_exchange import SocketExchange
@@ -30,6 +31,8 @@ class NodePlanes:
         self.owners = local.partition.owner_of(np.arange(local.geometry.planes))
         self.kernels: dict[int, np.ndarray] = {}
         self._has_kernels = False
+        self.narrow_kernels = False
+        """Whether the next kernels are to have 16 bits, as a narrow state's do."""
 
     def use_threads(self, threads: int) -> None:
         """Give the same number on every node."""
@@ -50,14 +53,20 @@ class NodePlanes:
 
     def new_kernels(self) -> None:
         """Collective. The caller must call `make_kernel` for each plane."""
-        shape = self.operator.kernel_shape
-        self.kernels = self.exchange.table("kernels", self.owners, shape, np.float32)
+        operator, narrow = self.operator, self.narrow_kernels
+        shape = operator.narrow_kernel_shape if narrow else operator.kernel_shape
+        self.kernels = self.exchange.table("kernels", self.owners, shape, "i2" if narrow else "f4")
         self._has_kernels = True
 
     def make_kernel(self, plane: int) -> None:
         self._local.team.check()
-        with self._local.store.pager.using([self.kernels[plane]]):
-            self.operator.kernel(plane, self.kernels[plane])
+        operator, kernel = self.operator, self.kernels[plane]
+        with self._local.store.pager.using([kernel]):
+            if self.narrow_kernels:
+                operator.kernel(plane, whole := scratch("kernel", operator.kernel_shape))
+                operator.narrow(whole, kernel)
+            else:
+                operator.kernel(plane, kernel)
 
     def make_kernels(self) -> None:
         """Collective. Unless they have been made."""

@@ -171,7 +171,7 @@ class Planes:
 
     def convolve(self, kernel: np.ndarray, plane: object, rough: bool) -> None:
         """`apply` on a plane upside down, or from one port to another. Only if it `convolves`."""
-        release("grid", "quadrant")  # set-up is over
+        release("grid", "quadrant", "kernel")  # set-up is over
         work, rough = plane_work(self.geometry.n, self._fft), rough and self._is_large
         narrow = kernel.dtype == np.int16
         self._native.convolve(self._convolution, plane, work, kernel, *self._columns, rough, narrow)

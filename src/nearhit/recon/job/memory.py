@@ -54,7 +54,7 @@ _REFITTING, _MOST_REFITTING = 20, 40 << 20
 """What a small solve takes beside that copy: so many more of them, up to so many bytes."""
 
 # A thread's scratch, in planes.
-_CONVOLVING, _ROUGHLY, _GRIDDING = 2.2, 1.3, 1.7
+_CONVOLVING, _ROUGHLY, _GRIDDING = 2.2, 1.3, 2.2
 
 _WINDOWS = WINDOWS_AHEAD + 5
 """In the set-up: those being read, and others in use or being written."""
@@ -204,7 +204,8 @@ class MemoryNeeds:
         angles, owned = math.ceil(len(g.angles) / nodes), math.ceil(g.planes / nodes)
         operator, width, bits = Planes(g), piece_width(g.n), 16 if narrow else WHOLE
         plane, kernel = 8 * g.n**2, 4 * math.prod(operator.kernel_shape)
-        owed = cached * g.n * owed_bytes(width)
+        kernel = 2 * math.prod(operator.narrow_kernel_shape) if narrow else kernel
+        owed = cached * g.n * owed_bytes(width, bits // 2)
         spectrum = 8 * len(g.angles) * g.padded_width
         frame = 4 * max(g.height, g.padded_height) * max(g.width, g.padded_width)
         largest = max(plane, spectrum, frame)
