@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 from functools import cache
+from weakref import WeakKeyDictionary
 
 import numpy as np
 import pytest
@@ -9,6 +10,8 @@ import pytest
 from benchmarks.reuse.trials import Case, Trial
 from nearhit.backends.cpu.fista import Fista
 from nearhit.engine import reuse
+from nearhit.recon.job.memory import MemoryNeeds
+from nearhit.state.offload.pager import Pager
 from nearhit.state.offload.rows import RowPipeline
 from tests.engine import team
 from tests.recon.hooks import spent
@@ -36,7 +39,7 @@ def solve(monkeypatch, nodes, narrow, way="offloaded", saves=(), **budget):
 
     monkeypatch.setattr(team, "spent", changed)
     monkeypatch.setattr(reuse, "MOST_LATE", 0)  # or the bits would depend on timing
-    monkeypatch.setattr("nearhit.backends.cpu.fista._MOST_KEPT", 100)
+    monkeypatch.setattr("nearhit.backends.cpu.fista.MOST_KEPT", 100)
     return team.on_team(trial(), way, nodes, each, narrow).volumes, saved
 
 
@@ -66,6 +69,7 @@ def test_replays_change_no_bit_of_a_volume_or_a_save(nodes, narrow, way, rows_ke
 
 def test_they_save_most_writes_of_the_state(monkeypatch):
     def writes(postponed):
+        trial()  # whose own exact solve must not count
         written.clear()
         solve(monkeypatch, 1, True, postponed=postponed)
         return sum(written)
@@ -77,3 +81,22 @@ def test_they_save_most_writes_of_the_state(monkeypatch):
     written, give = [], RowPipeline.give
     monkeypatch.setattr(RowPipeline, "give", noting)
     assert writes(2) < 0.45 * writes(0)
+
+
+@pytest.mark.parametrize("band_rows", [1, 5])
+def test_the_plan_has_disk_for_the_stacks_that_every_solve_keeps(band_rows, monkeypatch):
+    def noting(pager, name, size):
+        files[file := open_file(pager, name, size)] = size
+        peaks.append(sum(files.values()))
+        return file
+
+    def thin(budget, way):
+        budget = replace(spent(budget, way), band_rows=band_rows, held_block=0, stack_block=0)
+        planned.append(MemoryNeeds.of(trial().geometry, 1, 1, solves=3).scratch_disk(budget))
+        return budget
+
+    files, peaks, planned, open_file = WeakKeyDictionary(), [], [], Pager._open
+    monkeypatch.setattr(Pager, "_open", noting)
+    monkeypatch.setattr(team, "spent", thin)
+    team.on_team(trial(), "offloaded", 1, tv_weights=(0.5, 1, 2))
+    assert planned[0] / 3 < max(peaks) <= planned[0]

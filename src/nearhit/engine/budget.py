@@ -8,6 +8,8 @@ BATCH_BYTES = 4 << 20
 STREAMED_COPIES = 4.2
 """Of streamed planes: on their way, arriving, at their owner and answered, and the last answers."""
 WINDOWS_AHEAD = 2
+MOST_KEPT = 0.3
+"""Postponed steps' planes, which each pass reads again, as a share of the bytes not written."""
 PLANE_SLOTS = 2
 """For each thread, the planes whose kernels and owed results are in use or on their way."""
 
@@ -42,6 +44,8 @@ class Budget:
     """The most of the cache's held inputs to move at a time, unless that is less than a band."""
     stack_block: int = 0
     """The same for a stack of an iteration's planes."""
+    group: int = 0
+    """The most of such a stack to exchange at a time, unless that is less than a plane a thread."""
     rows_kept: int = _ANY
     """The most rows in memory of a state or its total. Only the others' writes can wait."""
     postponed: int = 0

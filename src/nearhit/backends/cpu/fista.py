@@ -12,7 +12,7 @@ stages, each with a thread of its own: the gradient step, TV and the follower. T
 the gradient step, since it needs the next row's.
 
 A step whose planes are small may *postpone* its writes: it leaves the rows on disk as they were,
-and keeps its planes. The next pass then *replays* it, in one more stage, with the same bits. The
+and keeps its planes. The next pass then *replays* it, in two more stages, with the same bits. The
 rows in memory and those beside a neighbour are always up to date, so a replay needs no other node.
 """
 
@@ -29,6 +29,7 @@ from nearhit.backends.cpu.sweep import Band, Gradient, Recipe, Sweep, float_row,
 from nearhit.backends.cpu.tv import Front
 from nearhit.backends.host.state import State
 from nearhit.engine.backend import Sums
+from nearhit.engine.budget import MOST_KEPT
 from nearhit.engine.step_size import sampled_heights
 from nearhit.engine.store import BandStore
 from nearhit.lamino.operators.ztransform import ZTransform
@@ -42,8 +43,6 @@ BEFORE, AFTER = -1, 1
 _SAMPLE_BATCH = 1 << 15  # values; larger temporaries would be fresh memory in every step
 _GOLDEN = 0.6180339887498949
 _FEW_THREADS = 4
-_MOST_KEPT = 0.3
-"""Postponed steps' planes, which each pass reads again, as a share of the bytes not written."""
 
 Stage = Callable[[Iterator[Band]], Iterator[Band]]
 
@@ -207,7 +206,7 @@ class Fista:
             return range(0)
         arrays = [*self.state.arrays.values(), total]
         kept = sum(each.recipe.gradient.kept_bytes or 0 for each in self._postponed)
-        is_large = kept + gradient.kept_bytes > _MOST_KEPT * sum(a.nbytes for a in arrays)
+        is_large = kept + gradient.kept_bytes > MOST_KEPT * sum(a.nbytes for a in arrays)
         if is_large or len(self._postponed) >= store.budget.postponed:
             return range(0)
         first_row = max(int(BEFORE in sides), *map(store.pager.rows_in_memory, arrays))
@@ -227,7 +226,7 @@ class Fista:
         """The stages that bring the bands from the disk up to date."""
 
         def stepped(sweep: Sweep, behind: range, bands: Iterator[Band]) -> Iterator[Band]:
-            for band, later in with_next(sweep.descended(bands)):
+            for band, later in with_next(bands):
                 if band.number in behind:
                     sweep.step(band, later if band.number + 1 in behind else None)
                 yield band
@@ -237,6 +236,7 @@ class Fista:
             sweep.front = fronts.get(behind.start)
             if behind.stop in fronts:
                 sweep.known[self.domain.cuts[behind.stop].start] = fronts[behind.stop].trial
+            yield sweep.descended
             yield partial(stepped, sweep, behind)
 
     def _descend_edges(self, sweep: Sweep, edges: dict[int, Band], halos: Halos | None) -> None:

@@ -58,7 +58,7 @@ class PlaneStacks:
         row = math.prod(tail) * np.dtype(dtype).itemsize
         size = layers * max(map(length, spans)) * row
         budget = self._local.store.budget
-        block = (budget.window or 0) if room is None else budget.stack_block
+        sizes = (budget.window or 0,) if room is None else (budget.stack_block, budget.group)
         room = size * (not self._local.store.is_on_disk) if room is None else room
         fits = size <= room
         form = layers, tail, dtype, fits
@@ -69,7 +69,7 @@ class PlaneStacks:
             else:
                 self._memory = None
                 kept = room * self._local.store.is_on_disk  # else its wide bands fill the room
-                stack = self._on_disk("planes", layers, spans, cuts, tail, dtype, kept, block)
+                stack = self._on_disk("planes", layers, spans, cuts, tail, dtype, kept, *sizes)
                 self._last = form, stack
         return self._last[1]
 
@@ -132,11 +132,13 @@ class PlaneStacks:
         dtype: DTypeLike,
         resident: int,
         block: int,
+        group: int = 0,
     ) -> OnDisk:
         """Its room has one layer or more for each thread of each node."""
         layer = spans[-1].stop * math.prod(tail) * np.dtype(dtype).itemsize
         threads = getattr(self.exchange, "threads", 1)
-        each = max((self._local.store.budget.window or 0) // 2 // layer // threads, 1) * threads
+        group = max(group, (self._local.store.budget.window or 0) // 2)
+        each = max(group // layer // threads, 1) * threads
         room = self.exchange.spread(each * self._team.size, spans, tail, dtype)
         shape = layers, cuts[-1].stop if cuts else 0, *tail
         array = self._pager.banded(name, shape, dtype, cuts, resident, block)

@@ -13,6 +13,7 @@ from nearhit.cache.split.owed import owed_bytes
 from nearhit.checks.geometry.sampling import Sampling, is_arc
 from nearhit.engine.budget import (
     BATCH_BYTES,
+    MOST_KEPT,
     PLANE_SLOTS,
     STREAMED_COPIES,
     WINDOWS_AHEAD,
@@ -25,6 +26,7 @@ from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.native.fft import fast_length
 from nearhit.lamino.operators.planes import Planes, piece_width
 from nearhit.stages.chain import Chain
+from nearhit.state.packs import PAGE
 from nearhit.team.groups import MOST_UNGROUPED
 from nearhit.team.socket_exchange import LEAST_LANES
 
@@ -60,9 +62,9 @@ _WINDOWS = WINDOWS_AHEAD + 5
 """In the set-up: those being read, and others in use or being written."""
 _BAND_BUFFERS = 3
 """Blocks of an array of planes: one being read, one in use and one being written."""
-_BANDS_OF_A_STEP, _ROWS_OF_A_REPLAY = 2, 8
+_BANDS_OF_A_STEP, _ROWS_OF_A_REPLAY = 3, 8
 """What its stages hold: bands of the state, and TV's fronts as rows of floats."""
-_MOVING, _LEAST_MOVING = 40 << 20, 2
+_MOVING, _LEAST_MOVING = 30 << 20, 2
 """The bytes that keep a disk busy, and the fewest bands that are on their way."""
 _THREAD_VOXELS = 1 << 18
 """A band has so many for each thread, so that handing it on is a small part of its time."""
@@ -134,6 +136,7 @@ class MemoryNeeds:
     rows: int
     layers: int
     """The number of planes."""
+    solves: int
     volume: int
     """As floats, like the data term."""
     planes: int
@@ -231,6 +234,7 @@ class MemoryNeeds:
         return cls(
             rows=rows,
             layers=g.planes,
+            solves=solves,
             volume=4 * rows * g.nz * g.n,
             planes=8 * g.planes * rows * g.n,
             solver=solves * rows * state.row_bytes(g.nz, g.n, narrow),
@@ -330,7 +334,21 @@ class MemoryNeeds:
     def scratch_disk(self, budget: Budget) -> int:
         if budget.arrays is None:
             return max(self.volume - budget.data, 0)
-        passing = max(self.spectra + self.frames + self.planes, self.kernels + self.planes)
+
+        def padding(size: int, block: int) -> int:
+            """Each plane's part of each block ends in a page of its own."""
+            band = max(budget.band_rows, 1)
+            bands = max(block * self.rows // size // band, 1)
+            return PAGE * self.layers * (math.ceil(self.rows / (bands * band)) + 1)
+
+        stacks = self.planes + padding(self.planes, budget.stack_block)
+        if self.cached:  # each solve reads one stack, fills one, and keeps those of its replays
+            held = self.held // self.solves
+            padded = (2 + budget.postponed) * padding(held, budget.stack_block)
+            padded += padding(held, budget.held_block)
+            kept = bool(budget.postponed) * int(MOST_KEPT * (self.solver + self.totals))
+            stacks = max(stacks, 2 * self.held + kept + self.solves * padded)
+        passing = max(self.spectra + self.frames + self.planes, self.kernels + stacks)
         return int(_PADDING * (self._changing + self.volume + self.fill + passing))
 
     def budget(self, limit: int, whose: str) -> Budget:
@@ -413,7 +431,7 @@ class MemoryNeeds:
     def _pass(self, band_rows: int, postponed: int, moving: int, blocks: int) -> _Pass:
         """With so many bytes `moving` to and from the disk, and for `blocks` of planes."""
         row = self._row + self.volume // self.rows * (not self.cached)
-        slots = _BANDS_OF_A_STEP * (1 + postponed) + 2  # with the gradient step and the follower
+        slots = _BANDS_OF_A_STEP * (1 + postponed) + 1  # for the follower
         slots += max(moving // (band_rows * row), _LEAST_MOVING)
         replays = postponed * _ROWS_OF_A_REPLAY * self.volume // self.rows
         # A cached step fills one stack, and reads one for itself and each replay.
@@ -488,6 +506,7 @@ class MemoryNeeds:
             slots=passing.slots,
             held_block=passing.held_block,
             stack_block=passing.stack_block,
+            group=(phase - planes * self.paged_plane) // (_BAND_BUFFERS + 2),
             rows_kept=arrays // self._row if self.cached else self.rows,
             postponed=passing.postponed,
             kernels=kernels,

@@ -260,7 +260,8 @@ class Pager:
             if file is not None:
                 os.close(file)
             raise DiskFailed(
-                f"{self._folder} can't take {size >> 20} MiB for {name}: {error.strerror}"
+                f"{self._folder} can't take {size >> 20} MiB for {name}: {error.strerror}. "
+                "Free some room there, or allow more --memory."
             ) from None
         return CheckedFile(file)
 
