@@ -31,6 +31,10 @@ that a restore has lost. After two agents have failed it, a process reads etcd i
 It costs time on one machine: 1,000 nodes were up after 103 s, at the lowest priority, against 43 s on another day. Each node still gets every row, now from Python.
 The busiest agent took 1,800 connections meanwhile, against a mean of 20. Afterwards 25 killed nodes were found in 3 s, and 24 paused ones in 7 s.
 
+**A newcomer also reads the verdicts** on those first 16, in two more calls than were counted above. At first it took them all to be up. With 80 nodes, of which
+the first 16 hung and had been found dead, a node then took 42 s to join, and `connect` warned that the registry didn't answer. Now it asks none that is known to be gone.
+While all 16 are, newcomers read etcd. One that hangs and has yet to be found dead still costs a newcomer 20 s.
+
 An etcd watch was not built: it would still send every row to every node. A registry in a folder is still read whole by each node, from its summaries.
 
 ## Elections and spares

@@ -7,6 +7,7 @@ import pytest
 
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.membership import control, roster
+from nearhit.cluster.membership.informants import FAN_OUT
 from nearhit.cluster.membership.member import Member
 from nearhit.cluster.registry.etcd import EtcdRegistry
 from nearhit.wire.server import Server
@@ -74,6 +75,19 @@ def test_without_any_agent_the_rows_come_from_etcd(etcd, tmp_path, join):
         node.server.close()
     nodes[0].cluster.registry.publish(roster.found_dead(node.member for node in nodes[:-1]))
     assert [m for m in nodes[-1].cluster.members() if m.up] == [nodes[-1].member]
+
+
+def test_a_newcomer_asks_no_agent_that_is_known_to_be_gone(etcd, tmp_path, join):
+    """If they hang, as a lost rack's do, each would cost it a long wait."""
+    nodes = join(url := f"{etcd.url}/{tmp_path.name}")
+    gone, asked = nodes[:FAN_OUT], []
+    for node in gone:
+        node.roster.answer = lambda request: asked.append(request) or (0, {})
+    members = [node.member for node in gone]
+    opened(url).registry.publish(roster.found_dead(members[::2]) | roster.stopped(members[1::2]))
+    for newcomer in (opened(url), nodes[-1].cluster):
+        assert sum(member.up for member in newcomer.members()) == NODES - FAN_OUT
+    assert not asked
 
 
 def test_an_agent_of_another_cluster_tells_nothing(etcd, tmp_path):

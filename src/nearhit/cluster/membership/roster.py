@@ -148,8 +148,7 @@ class Roster:
             known, request = self.view.members, Changes(self._cluster, since, latest)
             lacks_many = nodes - len(known) > FAN_OUT
             if len(known) <= MOST_READ_DIRECTLY:
-                first = map(_decode_member, registry.first_rows("node/", FAN_OUT).values())
-                known = {member.name: member for member in first} | known
+                known = _first_nodes_up(registry) | known
             told = self.informants.ask(known.values(), request, lacks_many)
             # An agent that is further on may be in a history that a restored registry has lost.
             if told and (told[0] == latest or registry.latest(told[0], "node/")[0]):
@@ -173,6 +172,13 @@ class Roster:
         }
         jobs = frozenset(job for job, state in self._marks["job"].items() if state)
         self.view = View(members, jobs, stopped_lives)
+
+
+def _first_nodes_up(registry: RosterSummary) -> dict[str, Member]:
+    """Those of the first few nodes that have been neither found dead nor stopped."""
+    nodes, *marks = (registry.first_rows(kind, FAN_OUT) for kind in ("node/", "down/", "stop/"))
+    ended = {life.decode() for rows in marks for life in rows.values()}
+    return {m.name: m for m in map(_decode_member, nodes.values()) if m.life not in ended}
 
 
 @cache
