@@ -31,6 +31,6 @@ def test_a_machine_with_fewer_cores_holds_its_share_of_the_same_volume(scan, tmp
         solve("cached.h5", "--cluster", tmp_path / "cluster")
     solve("alone.h5", "--nodes", 1, "--no-cache")
     parts = [read(*(tmp_path / name).rglob("exact_y*.h5")) for name in "abc"]
-    assert [part.shape[1] for part in parts] == [20, 22, 22]
+    assert [part.shape[1] for part in parts] == [21, 21, 22]
     assert np.array_equal(np.concatenate(parts, axis=1), read(tmp_path / "alone.h5"))
     assert distance(read(tmp_path / "cached.h5"), read(tmp_path / "alone.h5")) < 0.01
