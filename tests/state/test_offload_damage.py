@@ -138,3 +138,15 @@ def test_a_flipped_bit_in_rows_is_found_whoever_wrote_them(pager, tmp_path, writ
     flip_a_bit(tmp_path, 5 * ROW + 3)
     with pytest.raises(DiskFailed, match="other bytes"):
         add(reader, 0)
+
+
+@pytest.mark.parametrize("reader", ["pipeline", "in place"])
+def test_damage_is_found_though_another_reader_has_cached_the_page(pager, tmp_path, reader):
+    array = pager.array("x", (ROWS, ROW), "f4", rows=0)
+    flip_a_bit(tmp_path, 100_000)
+    [mapped] = pager._mappings.values()
+    with open(f"/proc/self/fd/{mapped.file.descriptor}", "rb") as file:
+        file.read(1)
+    use = pager.pipeline([[array]], 1) if reader == "pipeline" else pager.using([array])
+    with pytest.raises(DiskFailed, match="other bytes"), use as pipeline:
+        pipeline.take(0)

@@ -113,7 +113,11 @@ def plan(
     rows = [
         ("state", needs.state, "solver state"),
         ("memory", full, "memory for full speed"),
-        ("iterating_memory", needs.iterating_memory, "  for the iterations only"),
+        (
+            "iterating_memory",
+            max(needs.iterating_memory, needs.least_memory),
+            "  for the iterations only",
+        ),
         ("least_memory", least, "least --memory"),
         ("saves_disk", saves_disk(needs, copies), "disk for saves"),
         ("least_saves_disk", saves_disk(needs, 1), "  at least, on one machine"),

@@ -318,6 +318,8 @@ def _check_disks(
         ways.append("put --out on another disk")
     if disk.name != _OUTPUT_DISK:
         ways.append("give the nodes a larger one (--work-dir, or a standing node's --data-dir)")
+    if team[0].memory and not full(use(team, needs.useful_memory, output)):
+        ways.append(f"allow --memory {size_text(needs.useful_memory)}")
     alone = team[:1], memory_left(team[:1], nodes)[0]
     if is_one_disk and needs.saves and fits(spec, team[:1]) and not full(use(*alone, output)):
         ways.append("pass --nodes 1, which saves nothing")

@@ -5,6 +5,7 @@ import mmap
 import os
 from collections.abc import Callable
 from concurrent.futures import Future
+from contextlib import suppress
 from itertools import pairwise
 
 import numpy as np
@@ -30,7 +31,6 @@ def _bind(name: str, result: type, *arguments: type) -> Callable[..., int]:
 _int, _long = ctypes.c_int, ctypes.c_ssize_t
 _mmap = _bind("mmap", _long, _long, _long, _int, _int, _int, _long)
 _madvise = _bind("madvise", _int, _long, _long, _int)
-_mincore = _bind("mincore", _int, _long, _long, _long)
 _sync_file_range = _bind("sync_file_range", _int, _int, _long, _long, _int)
 
 
@@ -108,13 +108,17 @@ class Mapping:
         os.posix_fadvise(self.file.descriptor, start, stop - start, os.POSIX_FADV_DONTNEED)
 
     def pages_in(self, start: int, stop: int) -> list[int]:
-        """Those of which any part is in memory, where somebody may have changed it."""
-        pages = []
-        for at in range(start, stop := min(stop, self.size), _LOOK_AT_ONCE):
-            size = min(_LOOK_AT_ONCE, stop - at)
-            found = np.zeros((-(-size // HUGE_PAGE), HUGE_PAGE // mmap.PAGESIZE), np.uint8)
-            _check(_mincore(self.address + at, size, found.ctypes.data))
-            pages += (at // HUGE_PAGE + np.flatnonzero((found & 1).any(1))).tolist()
+        """Those that this process has touched since they were out, and so may have changed.
+
+        That a page is in the page cache says nothing, since any reader of the file puts it there.
+        """
+        pages: list[int] = []
+        with suppress(OSError), open("/proc/self/pagemap", "rb", 0) as table:
+            for at in range(start, stop := min(stop, self.size), _LOOK_AT_ONCE):
+                count = -(-min(_LOOK_AT_ONCE, stop - at) // mmap.PAGESIZE)
+                table.seek(8 * ((self.address + at) // mmap.PAGESIZE))
+                mapped = np.flatnonzero(np.frombuffer(table.read(8 * count), np.int64) < 0)
+                pages += sorted({*((at + mapped * mmap.PAGESIZE) // HUGE_PAGE).tolist()})
         return pages
 
     @property

@@ -260,8 +260,8 @@ class Pager:
             if file is not None:
                 os.close(file)
             raise DiskFailed(
-                f"{self._folder} can't take {size >> 20} MiB for {name}: {error.strerror}. "
-                "Free some room there, or allow more --memory."
+                f"{self._folder} can't take {-(-size >> 20)} MiB for {name}: {error.strerror}. "
+                "Free some room there or allow more --memory, and run the command again to resume."
             ) from None
         return CheckedFile(file)
 
