@@ -67,7 +67,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [band-pipeline](band-pipeline.md) | Iterations use rings of buffers and direct I/O, and replay steps in place of writing them |  |
 | [entries-on-disk](entries-on-disk.md) | A separate table for entries on disk | Wholly, by [one-path](one-path.md) |
 | [entries-on-other-nodes](entries-on-other-nodes.md) | Cache-only nodes hold copies for an offloaded job | Wholly, by [one-path](one-path.md) |
-| [offloading-the-small-state](offloading-the-small-state.md) | One pass over the state, which also makes the next misses |  |
+| [offloading-the-small-state](offloading-the-small-state.md) | One pass over the state, which also makes the next misses | Its paging, by [band-pipeline](band-pipeline.md) |
 | [offloading](offloading.md) | Page the state in bands of rows, by direct I/O | Its routes, by [one-path](one-path.md) |
 | [saves-on-one-small-disk](saves-on-one-small-disk.md) | Where one machine's disk lacks the room for two copies of a save, its nodes share the files |  |
 

@@ -1,6 +1,7 @@
 ---
 topic: State larger than memory
 summary: One pass over the state, which also makes the next misses
+replaced: Its paging, by [band-pipeline](band-pipeline.md)
 ---
 
 # Offloading the small state
