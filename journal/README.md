@@ -78,9 +78,12 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [demo](demo.md) | A flat scan, sized to the machine |  |
 | [digest-on-the-nodes](digest-on-the-nodes.md) | The nodes digest the scan, and the command doesn't read it all |  |
 | [doubtful-volumes](doubtful-volumes.md) | A doubted volume is written under another name, and a misfit near 1 beyond the flats' noise is a doubt |  |
+| [fbp-and-try](fbp-and-try.md) | A native ramp filter, only the chosen slices in `fbp`, and one read of each column for all of a trial's axes |  |
 | [fencing-the-output](fencing-the-output.md) | Each epoch writes a volume of its own |  |
+| [reading-the-scan-once](reading-the-scan-once.md) | The command still screens the whole scan; a pass on the nodes was tried, and is not built |  |
 | [set-up-between-machines](set-up-between-machines.md) | Overlap the set-up's work with its sending |  |
 | [solving-on-a-guess](solving-on-a-guess.md) | Start to solve while the scan is examined, and smaller savings | The guess, by [one-path](one-path.md) |
+| [the-checks-own-loops](the-checks-own-loops.md) | Screening's pass and the small solves are native, in place of overlapping them with other work |  |
 | [the-commands-link](the-commands-link.md) | Frames and voxels pass the command packed, and are written directly |  |
 | [writing-by-offset](writing-by-offset.md) | Each node writes its rows into one file | Its way of writing large volumes, by [the-commands-link](the-commands-link.md) |
 | [zarr-pyramid](zarr-pyramid.md) | Coarse levels that don't depend on the number of nodes |  |
