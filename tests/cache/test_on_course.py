@@ -1,5 +1,7 @@
 """Promise 5 on the real solver. `benchmarks/reuse/drift.py` has many more and larger scans."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
@@ -136,6 +138,9 @@ MERE_NOISE = pytest.mark.xfail(
         Case("chip", dose=1e6, contrast=0.01, seed=7042),
         pytest.param(Case("tissue", 96, dose=1e3, contrast=0.01, seed=2912), marks=MERE_NOISE),
         draw("markers", 128, 5036),
+        draw("dense-markers", 128, 9004),
+        draw("dense-markers", 128, 20128),
+        replace(draw("dense-markers", 128, 9228), arc=360, angles=96, dose=5e4),
         Case(
             "tissue",
             64,
@@ -149,7 +154,14 @@ MERE_NOISE = pytest.mark.xfail(
             seed=2,
         ),
     ],
-    ids=["clean and plain", "noisy and plain", "crowded markers", "merged shadows"],
+    ids=[
+        "clean and plain",
+        "noisy and plain",
+        "crowded markers",
+        "short arc",
+        "no floor",
+        "merged shadows",
+    ],
 )
 def test_samples_that_pass_for_even_in_some_respects_keep_their_course(case):
     """Under looser limits, these were 18 to 40% off in faint contrast."""

@@ -62,3 +62,14 @@ def test_texture_that_fills_the_view_is_no_noise(photons):
 def test_a_light_part_beside_a_large_dense_body_is_no_drift():
     light = 0.01 * ((X > 60) & (BODY == 0))
     assert measure_shades(views(body=1, photons=1e7) + light).faintest < 0.02
+
+
+@pytest.mark.parametrize("photons", [1e4, 1e6])
+def test_a_fading_beam_neither_feigns_a_body_around_grains_nor_hides_one(photons):
+    fading = np.linspace(0, 0.01, 16, dtype=np.float32)[:, None, None]
+    assert measure_shades(views(0, 20, photons) + fading).faintest > 0.1
+    assert measure_shades(views(0.003, 20, photons) + fading).faintest < 0.003
+
+
+def test_a_steady_shade_all_around_grains_may_be_a_light_plate():
+    assert measure_shades(views(0, 20) + 0.003).faintest < 0.004

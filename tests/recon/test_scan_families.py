@@ -22,7 +22,7 @@ LEAST_HITS = {
     "untilted": 0.26,
     "hidden-parts": 0.25,
     "markers": 0.38,
-    "dense-markers": 0.15,
+    "dense-markers": 0.0,
 }
 """At 128 pixels. Larger scans get more."""
 

@@ -24,11 +24,13 @@ _MOST_HELD = 3.0
 """TV's weight times noise over peak, up to which the wide dual's 16 bits are fine enough for the
 solve not to follow their rounding."""
 _FINEST_TOLERANCE = 0.01
-_NOISES, _FEWEST_NOISES = 26.0, 0.7
+_NOISES, _FEWEST_NOISES = 26.0, 1.2
 _FAINTEST, _DENSEST = 1.5, 0.2
+"""The most `_detail`: of the faintest shade, and of the densest."""
 _FAINTEST_IF_WIDE = 0.7  # a body in air has a thin rim, which makes its faintest shade lower
 _CLEANEST = 0.15  # of the most; any less would cost a clean scan its hits
 _LEVEL = math.radians(5)  # a smaller tilt counts as none
+_UNWEIGHTED = 0.25
 _USUAL_WAVES, _SOFTEST = 7.0, 2.0
 _FEW_VIEWS, _ENOUGH_VIEWS = 0.3, 150  # for each column, and for any detector
 _EVEN_RANGE = 20.0
@@ -36,14 +38,14 @@ _EVEN_RANGE = 20.0
 _NARROW_NOISE, _NARROW_NOISE_IF_LEVEL = 0.002, 0.004
 """Of the densest shade, with as many views as columns. Under less noise, features can show that are
 finer than 16 bits of a dense wall around them. Without a tilt, no missing cone hides them."""
-_FEW_HITS = 0.006  # a `_detail` that is this share of the densest shade
+_FEW_HITS = 0.008  # a `_detail` that is this share of the densest shade
 
 
 def allowance(problem: Problem, survey: Survey, tv_weight: float) -> Allowance:
     """For the planes of one solve."""
     g = problem.geometry
     longest_ray = 1 / max(math.cos(g.tilt) / g.n, abs(math.sin(g.tilt)) / g.nz)
-    density = _detail(g, survey) / longest_ray
+    density = _detail(g, survey, _has_streaks(problem, survey)) / longest_ray
     in_a_plane = density * math.sqrt(g.n**2 * g.nz * math.cos(g.tilt) / g.planes)
     is_tilted = abs(g.tilt) >= _LEVEL
     return Allowance(
@@ -51,7 +53,7 @@ def allowance(problem: Problem, survey: Survey, tv_weight: float) -> Allowance:
         damping=min(tv_weight / DEFAULT_TV_WEIGHT, 1.0),
         rings=not is_tilted or g.weighting < DEFAULT_WEIGHTING,
         is_blind=is_tilted or _lacks_views(g),
-        softness=_softness(g) if is_tilted else 1.0,
+        softness=_share_for_hits(g, survey) * (_softness(g) if is_tilted else 1.0),
     )
 
 
@@ -61,9 +63,9 @@ def starts_narrow(tolerance: float | None, tv_weights: Sequence[float]) -> bool:
     return usual and tolerance is not None and tolerance >= _FINEST_TOLERANCE
 
 
-def is_even(survey: Survey) -> bool:
+def is_even(survey: Survey, share: float = 1.0) -> bool:
     """Whether the scan shows no part that is far denser than another."""
-    return 0 < survey.shades.densest <= _EVEN_RANGE * survey.shades.faintest
+    return 0 < survey.shades.densest <= share * _EVEN_RANGE * survey.shades.faintest
 
 
 def has_room(problem: Problem, survey: Survey) -> bool:
@@ -72,7 +74,7 @@ def has_room(problem: Problem, survey: Survey) -> bool:
     least = _NARROW_NOISE_IF_LEVEL if abs(g.tilt) < _LEVEL else _NARROW_NOISE
     return (
         is_even(survey)
-        and not _lacks_views(g)
+        and not _has_streaks(problem, survey)
         and g.weighting <= DEFAULT_WEIGHTING
         and _noise(survey) * math.sqrt(g.width / len(g.angles)) >= least * survey.shades.densest
         and max(problem.tv_weights) * survey.tv_noise <= _STRONGEST_TV * survey.shades.faintest
@@ -87,7 +89,8 @@ def bears_late_answers(problem: Problem, survey: Survey, tv_weight: float) -> bo
 
 def has_few_hits(geometry: Geometry, survey: Survey) -> bool:
     """Whether a dense part makes the steps far longer than the errors that the rest can bear."""
-    return _detail(geometry, survey) < _FEW_HITS * survey.shades.densest
+    detail = _detail(geometry, survey, _lacks_views(geometry))
+    return _share_for_hits(geometry, survey) * detail < _FEW_HITS * survey.shades.densest
 
 
 def check_tv_weights(survey: Survey, tv_weights: Sequence[float]) -> None:
@@ -100,18 +103,34 @@ def check_tv_weights(survey: Survey, tv_weights: Sequence[float]) -> None:
         )
 
 
-def _detail(geometry: Geometry, survey: Survey) -> float:
+def _detail(geometry: Geometry, survey: Survey, has_streaks: bool) -> float:
     """The attenuation of which errors may be a small share.
 
     It follows the noise, since a cleaner scan shows fainter features, even in parts that hide
     behind others. The faintest shade bounds it, since streaks outweigh the noise in a light part.
-    Missing views cast stronger streaks. What is far under the noise, the scan does not show.
+    What is far under the noise, the scan does not show.
     """
-    share = _FAINTEST_IF_WIDE if geometry.wide else _FAINTEST
-    most = min(share * survey.shades.faintest, _DENSEST * survey.shades.densest)
-    least, noise = _CLEANEST * most, _noise(survey)
-    detail = least if _lacks_views(geometry) else min(max(_NOISES * noise, least), most)
-    return max(detail, _FEWEST_NOISES * noise)
+    noise, densest = _noise(survey), survey.shades.densest
+    faintest = max(survey.shades.faintest, _FEWEST_NOISES * noise)
+    most = min((_FAINTEST_IF_WIDE if geometry.wide else _FAINTEST) * faintest, _DENSEST * densest)
+    least = _CLEANEST * most
+    return least if has_streaks else min(max(_NOISES * noise, least), most)
+
+
+def _share_for_hits(geometry: Geometry, survey: Survey) -> float:
+    """Of the detail. Unlike rounding, hits move the streaks of dense markers as a whole.
+
+    In a very noisy scan, light grains pass for a body around such markers. Without a tilt, a weak
+    weighting lets errors ring on.
+    """
+    if not (densest := survey.shades.densest):
+        return 1.0
+    evenness = _EVEN_RANGE * survey.shades.faintest / densest
+    evenness = max(evenness, (_EVEN_RANGE * _noise(survey) / densest) ** 2)
+    share = 1.0 if geometry.wide else min(evenness, 1.0)
+    if abs(geometry.tilt) < _LEVEL:
+        share *= float(np.interp(geometry.weighting, [0, DEFAULT_WEIGHTING], [_UNWEIGHTED, 1]))
+    return share
 
 
 def _softness(geometry: Geometry) -> np.ndarray:
@@ -124,6 +143,11 @@ def _softness(geometry: Geometry) -> np.ndarray:
 def _noise(survey: Survey) -> float:
     """The lower of two bounds: texture raises the first, and a scintillator's blur the second."""
     return min(survey.whole_noise, survey.shades.noise * survey.spread**2)
+
+
+def _has_streaks(problem: Problem, survey: Survey) -> bool:
+    """Missing views cast them. So do dense parts, if no floor at zero clears them."""
+    return _lacks_views(problem.geometry) or not (problem.nonnegative or is_even(survey, 0.5))
 
 
 def _lacks_views(geometry: Geometry) -> bool:

@@ -21,6 +21,8 @@ _NOISE_ROWS, _PATCH = 16, 4  # a patch is so many pixels of one row, in all view
 _QUIET, _QUIET_BEND = 0.05, 3.7  # a quantile of the patches, and its mean bend under a noise of 1
 _BLUR = 3  # pixels, over which a scintillator spreads the edge of a grain
 _LIGHTEST_BODY = 3e-5  # of the densest: a thin one, whose markers are 10,000 times as dense
+_RIM, _ALIKE, _MOST_CHANGE = 2, 1.5, 0.1  # blocks; times the sides' difference; an attenuation
+_LIGHT = 0.03  # of the densest: a lighter shade between grains may be a body around them
 _SPAN = 2.35  # standard deviations
 
 
@@ -37,6 +39,7 @@ class Shades(msgspec.Struct, frozen=True):
 def measure_shades(projections: np.ndarray) -> Shades:
     """For attenuations `[view, row, column]`."""
     blocks, pixels = _in_blocks(projections)
+    blocks -= _beam_changes(blocks)[:, None, None]
     depths, negative = np.abs(blocks), blocks[blocks < 0]
     densest = float(np.median(depths.max(axis=(1, 2))))
     # Only noise takes air below zero. Where there is no air, none is mistaken for matter.
@@ -51,6 +54,19 @@ def measure_shades(projections: np.ndarray) -> Shades:
         lightest = _lightest_among_grains(blocks, pixels, outline, noise, densest)
     faintest = min(lightest, densest, _SPAN * _structure(blocks))
     return Shades(faintest, densest, _finest_noise(projections))
+
+
+def _beam_changes(blocks: np.ndarray) -> np.ndarray:
+    """What an unsteady beam adds to each view. A shade that all views share may be a light plate.
+
+    The beam changes both sides of the detector alike, while a sample's corner shades only one.
+    """
+    rims = np.stack([blocks[..., :_RIM], blocks[..., -_RIM:]]).reshape(2, len(blocks), -1)
+    left, right = np.median(rims, axis=2)
+    air, doubt = (left + right) / 2, (left - right).std()
+    if air.std() <= _ALIKE * doubt or np.ptp(air) > _MOST_CHANGE:
+        return np.zeros(len(blocks))
+    return np.asarray(air - max(air.min() - np.ptp(air) / 2, 0.0) + doubt)
 
 
 def _lightest_of_a_body(depths: np.ndarray, outline: np.ndarray, noise: float) -> float:
@@ -74,7 +90,8 @@ def _lightest_among_grains(
     for _ in range(math.ceil(_BLUR / math.sqrt(pixels))):
         wider = _largest_around(wider)
     found, limit = [_lightest(wider[np.abs(blocks) > _SIGMAS * noise])], _SIGMAS * noise
-    for clear, average in (wider <= limit, np.mean), ((around <= limit) & outline, np.median):
+    between = (around <= max(limit, _LIGHT * densest)) & outline
+    for clear, average in (wider <= limit, np.mean), (between, np.median):
         if not (count := int(clear.sum())):
             continue
         level = float(average(blocks[clear]))
@@ -124,10 +141,11 @@ def _structure(blocks: np.ndarray) -> float:
 def _finest_noise(projections: np.ndarray) -> float:
     """From second differences along both rows and columns, in the detector's quieter patches."""
     views, height, width = projections.shape
-    if height < 3 or width < _PATCH + 2:
+    if width < _PATCH + 2:
         return 0.0
     rows = np.arange(0, height - 2, max(height // _NOISE_ROWS, 1))
     lines = projections[:, rows] - 2 * projections[:, rows + 1] + projections[:, rows + 2]
+    lines = lines if len(rows) else math.sqrt(6) * projections
     bends = np.abs(np.diff(lines, 2))[..., (width - 2) % _PATCH :]
     patches = bends.reshape(views, -1, _PATCH).mean(axis=(0, 2))
     return float(np.quantile(patches, _QUIET)) / _QUIET_BEND
