@@ -159,12 +159,13 @@ MERE_NOISE = pytest.mark.xfail(
         "noisy and plain",
         "crowded markers",
         "short arc",
+        "dense markers",
         "no floor",
         "merged shadows",
     ],
 )
 def test_samples_that_pass_for_even_in_some_respects_keep_their_course(case):
-    """Under looser limits, these were 18 to 40% off in faint contrast."""
+    """Under looser limits, these were 14 to 80% off in faint contrast."""
     for outcome in Trial(case).on_both_routes():
         assert outcome.on_course, outcome
 
