@@ -36,7 +36,8 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [capping-the-results-error](capping-the-results-error.md) | A user's FISTA gets a cap on the error in the result, and seldom two hits in a row |  |
 | [closed-loop](closed-loop.md) | Gates that close when the solver's steps wobble | In `recon`, by [one-rule](one-rule.md) |
 | [key-and-tolerance](key-and-tolerance.md) | A key is a linear sketch, compared by distance |  |
-| [one-rule](one-rule.md) | In `recon`, errors follow the step and the faintest shade of the scan, and answers lead |  |
+| [one-rule-first-try](one-rule-first-try.md) | A first rule gave most scans over half their planes as hits, but spoilt faint contrast in hidden parts | By [one-rule](one-rule.md) |
+| [one-rule](one-rule.md) | One rule weighs a hit's lasting error by its gain and age, so that ordinary scans hit and hidden parts keep their contrast |  |
 | [ringing-at-the-cap](ringing-at-the-cap.md) | A ceiling on the error that a hit leaves in the gradient | In `recon`, by [one-rule](one-rule.md) |
 | [solvers-we-know-nothing-about](solvers-we-know-nothing-about.md) | Cautious gates, unless a solver is declared and behaves so | Its cost model, by [cheap-calls](cheap-calls.md) |
 | [weak-structure](weak-structure.md) | Measure errors against the structure, not the whole input | Its cap for faint samples, by [ringing-at-the-cap](ringing-at-the-cap.md) |

@@ -140,6 +140,8 @@ MERE_NOISE = pytest.mark.xfail(
         draw("markers", 128, 5036),
         draw("dense-markers", 128, 9004),
         draw("dense-markers", 128, 20128),
+        draw("dense-markers", 128, 40092),
+        pytest.param(draw("dense-markers", 128, 40119), marks=MERE_NOISE),
         replace(draw("dense-markers", 128, 9228), arc=360, angles=96, dose=5e4),
         Case(
             "tissue",
@@ -160,12 +162,14 @@ MERE_NOISE = pytest.mark.xfail(
         "crowded markers",
         "short arc",
         "dense markers",
+        "one marker without a tilt",
+        "markers that pass for one body",
         "no floor",
         "merged shadows",
     ],
 )
 def test_samples_that_pass_for_even_in_some_respects_keep_their_course(case):
-    """Under looser limits, these were 14 to 80% off in faint contrast."""
+    """Under looser limits, these were 12 to 80% off in faint contrast."""
     for outcome in Trial(case).on_both_routes():
         assert outcome.on_course, outcome
 

@@ -35,6 +35,7 @@ _USUAL_WAVES, _SOFTEST = 7.0, 2.0
 _FEW_VIEWS, _ENOUGH_VIEWS = 0.3, 150  # for each column, and for any detector
 _EVEN_RANGE = 20.0
 """The most that the densest shade is over the faintest in ordinary samples, such as chips."""
+_LEVEL_RANGE = 12.0  # level rays are longer, so a dense part stands out less in them
 _NARROW_NOISE, _NARROW_NOISE_IF_LEVEL = 0.002, 0.004
 """Of the densest shade, with as many views as columns. Under less noise, features can show that are
 finer than 16 bits of a dense wall around them. Without a tilt, no missing cone hides them."""
@@ -125,10 +126,11 @@ def _share_for_hits(geometry: Geometry, survey: Survey) -> float:
     """
     if not (densest := survey.shades.densest):
         return 1.0
-    evenness = _EVEN_RANGE * survey.shades.faintest / densest
+    is_level = abs(geometry.tilt) < _LEVEL
+    evenness = (_LEVEL_RANGE if is_level else _EVEN_RANGE) * survey.shades.faintest / densest
     evenness = max(evenness, (_EVEN_RANGE * _noise(survey) / densest) ** 2)
     share = 1.0 if geometry.wide else min(evenness, 1.0)
-    if abs(geometry.tilt) < _LEVEL:
+    if is_level:
         share *= float(np.interp(geometry.weighting, [0, DEFAULT_WEIGHTING], [_UNWEIGHTED, 1]))
     return share
 
@@ -147,7 +149,7 @@ def _noise(survey: Survey) -> float:
 
 def _has_streaks(problem: Problem, survey: Survey) -> bool:
     """Missing views cast them. So do dense parts, if no floor at zero clears them."""
-    return _lacks_views(problem.geometry) or not (problem.nonnegative or is_even(survey, 0.5))
+    return _lacks_views(problem.geometry) or not (problem.nonnegative or is_even(survey, 0.8))
 
 
 def _lacks_views(geometry: Geometry) -> bool:
