@@ -43,12 +43,24 @@ tilted ones by 30%, likewise. The rule uses `gain² × age³`. The first rule's 
 ## What the limit follows
 
 The failures that were left nearly all had over 200,000 photons, while ordinary scans had a hundredfold margin. So the limit follows the noise, between two bounds
-that follow the faintest shade. The lower bound is 0.15 of the upper, since half as much again costs a clean scan about 6 points of hits.
+that follow the faintest shade. The lower bound is 0.15 of the upper, since halving it costs a clean scan about 6 points of hits.
 
 - **Texture passed for noise** in wide, clean scans, by up to 57 times. Second differences along both axes cut that to 7. Crowded markers also needed the quietest twentieth of the detector.
-- **A body that the scan can't show is now taken not to be there.** That gives grains their hits at low doses. The limit is also never under 0.7 of the noise, as light grains can pass for such a body.
+- **A body that the scan can't show is now taken not to be there.** That gives grains their hits at low doses. The faintest shade also counts as at least the noise, as light grains can pass for such a body.
 - **The narrow state is not innocent.** With no hits and 16-bit codes it changed the shell's contrast by 27%. So clean scans start wide. An independent test then found
   10 to 24% inside untilted tubes from 1,500 views or more, which is why that choice counts the views.
+
+Fresh seeds and that test then added these:
+
+| Failure | Contrast | Remedy |
+|---|---|---|
+| Markers of 1,000 to 10,000 times, with 10 to 30% of hits | 10 to 20% | The hits' limit falls with the square of the faintest shade. Rounding alone changed the one that was traced by under 1% |
+| Untilted markers of 300 times, without the floor at zero | 14% | They count as streaked, and a marker counts for more without a tilt |
+| Crowded markers, which left no ray clear of their blur | 15% | The median of the light rays between them |
+| Untilted tubes under `--weighting 0` | 11 to 40% | A quarter of the limit |
+| Grains under a beam that faded by 0.5% | No hits | What both sides of a view gain alike is taken off |
+
+The first remedy also takes the hits of grains in a wide halo, and of some scans under a strong phase filter. Their soft edges look like a light body.
 
 ## Rounding
 
@@ -66,7 +78,7 @@ Where no link or disk carries them, codes get two more, which also wins up to 2 
 
 ## What is left
 
-- **Features that the scan doesn't show.** Contrast still moves by up to about 1/10,000 of the main body's density. That was 10 to 40% of some features under far larger
+- **Features that the scan doesn't show.** Contrast still moves by up to about 1/10,000 of the main body's density. That was 10 to 100% of some features under far larger
   noise or streaks, where those happened to cancel. In one such scan the other features measured −28, −8 and 9 times their true contrast, with or without being there.
   Only giving up the hits of every plain or clean scan would end that.
 - **Clean scans** get 40 to 50% of hits and send over 12% of the bytes, since they can't be told from those with hidden parts.
