@@ -177,3 +177,10 @@ def test_samples_that_pass_for_even_in_some_respects_keep_their_course(case):
 def test_an_untilted_solve_that_rings_is_not_taken_for_one_whose_step_is_too_long():
     _, tally, _ = Trial(Case("tissue", 96, tilt=0, slices=48, seed=1)).in_recon(streamed=True)
     assert tally.hit_rate > 0.2 and not tally.discarded
+
+
+def test_with_neither_tilt_nor_weighting_streamed_errors_stay_far_smaller():
+    """Inside a tube, a drift of 0.02% was enough to change faint features by 30%."""
+    trial = Trial(Case("tissue", 64, tilt=0, weighting=0, dose=1e7))
+    outcome = trial.in_recon(streamed=True)[0]
+    assert outcome.drift < 5e-5, outcome

@@ -30,7 +30,7 @@ _FAINTEST, _DENSEST = 1.5, 0.2
 _FAINTEST_IF_WIDE = 0.7  # a body in air has a thin rim, which makes its faintest shade lower
 _CLEANEST = 0.15  # of the most; any less would cost a clean scan its hits
 _LEVEL = math.radians(5)  # a smaller tilt counts as none
-_UNWEIGHTED = 0.25
+_UNWEIGHTED = 0.04  # of the detail, with neither a tilt nor a weighting
 _USUAL_WAVES, _SOFTEST = 7.0, 2.0
 _FEW_VIEWS, _ENOUGH_VIEWS = 0.3, 150  # for each column, and for any detector
 _EVEN_RANGE = 20.0
@@ -109,30 +109,30 @@ def _detail(geometry: Geometry, survey: Survey, has_streaks: bool) -> float:
 
     It follows the noise, since a cleaner scan shows fainter features, even in parts that hide
     behind others. The faintest shade bounds it, since streaks outweigh the noise in a light part.
-    What is far under the noise, the scan does not show.
+    What is far under the noise, the scan does not show. Without a tilt, a weak weighting lets
+    errors ring on, whether hits or rounding made them.
     """
     noise, densest = _noise(survey), survey.shades.densest
     faintest = max(survey.shades.faintest, _FEWEST_NOISES * noise)
     most = min((_FAINTEST_IF_WIDE if geometry.wide else _FAINTEST) * faintest, _DENSEST * densest)
     least = _CLEANEST * most
-    return least if has_streaks else min(max(_NOISES * noise, least), most)
+    detail = least if has_streaks else min(max(_NOISES * noise, least), most)
+    if abs(geometry.tilt) < _LEVEL:
+        detail *= float(np.interp(geometry.weighting, [0, DEFAULT_WEIGHTING], [_UNWEIGHTED, 1]))
+    return detail
 
 
 def _share_for_hits(geometry: Geometry, survey: Survey) -> float:
     """Of the detail. Unlike rounding, hits move the streaks of dense markers as a whole.
 
-    In a very noisy scan, light grains pass for a body around such markers. Without a tilt, a weak
-    weighting lets errors ring on.
+    In a very noisy scan, light grains pass for a body around such markers.
     """
     if not (densest := survey.shades.densest):
         return 1.0
     is_level = abs(geometry.tilt) < _LEVEL
     evenness = (_LEVEL_RANGE if is_level else _EVEN_RANGE) * survey.shades.faintest / densest
     evenness = max(evenness, (_EVEN_RANGE * _noise(survey) / densest) ** 2)
-    share = 1.0 if geometry.wide else min(evenness, 1.0)
-    if is_level:
-        share *= float(np.interp(geometry.weighting, [0, DEFAULT_WEIGHTING], [_UNWEIGHTED, 1]))
-    return share
+    return 1.0 if geometry.wide else min(evenness, 1.0)
 
 
 def _softness(geometry: Geometry) -> np.ndarray:
