@@ -48,6 +48,8 @@ A run of under 15 axes now takes 1.6 times as long in this loop. The filter more
 |---|---|---|
 | `try` | 37.3, 29.1, 33.3 | 20.9, 16.9, 19.9 |
 | `fbp` | 28.4, 31.0, 34.8 | 44.8, 18.8, 14.7 |
+| `try` on 32 cores of an AMD EPYC | 20.1, 11.4, 10.1 | 7.5, 7.2, 6.0 |
+| `fbp` there, of which screening gains 4 s | 11.3, 10.8, 8.9 | 4.2, 4.5, 3.5 |
 
 In the first new `fbp`, writing took 9 s and 19 s more passed after the report, while other work loaded the disk.
 What is left of `try` is two thirds backprojection. Of `fbp`, a third is gridding and a fifth the transforms.

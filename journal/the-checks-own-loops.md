@@ -35,6 +35,24 @@ These were not timed by themselves. The figure is the work that they shorten or 
 - A large scan is screened while a new cluster starts, since that can have no stored job (a wait of 0.5 s).
 - A gap is bridged from a list of its rim, and not of all good pixels (4 s of threads' time at 512).
 
+## Whole jobs
+
+Seconds on 32 cores of an AMD EPYC, with the two commits in turn. Only in the last round did the host leave the cores alone.
+
+| | 3bf9bc0 | 2c9f517 |
+|---|---|---|
+| 384²×64 | 10.5, 7.7, 6.6 | 7.7, 4.5, 3.7 |
+| Its screening | 2.7, 1.8, 1.8 | 0.5, 0.4, 0.3 |
+| Its examination | 2.3, 1.4, 1.4 | 0.9, 0.7, 0.6 |
+| Screening at 1024 | 5.5, 5.2, 4.8 | 0.8, 0.9, 0.7 |
+| 512²×128 | 11.0, 10.0, 9.1 | 10.6, 7.0, 5.6 |
+| The same with a 2% gap | 22.8, 23.1, 20.2 | 16.1, 16.5, 14.1 |
+| The gap's coarse solve | 8.1, 8.3, 7.7 | 5.9, 5.9, 5.4 |
+
+The totals include faster iterations. **A gap still more than doubles the job.** Its coarse solve gained 1.4 times here, against 3.3
+on the Xeon with AVX-512 on which it was written. The cause is not known. One suspect is the code that GCC makes of `_coarse.c`'s
+vectors of 16 floats, if that processor has only AVX2.
+
 ## The decisions
 
 The old and the new loops ran side by side. The examination gave the same verdict in 210 of 210 runs: 70 fresh
@@ -54,4 +72,4 @@ only if a pair shares a tile, and the pass keeps the last frame.
 | Searching for outages beside the judging of the beam | At most 0.3 s, and only for scans that need no mend |
 | Collecting garbage less often in the command | It saved 0.09 s of 0.66 s of imports. But a cycle that holds frames would wait thirty times as long. The launcher does import with the collector off |
 | Sharing the gap's solve among the nodes | It needs a sum of 1 MB in each of 60 steps, and the fill would depend on the number of nodes |
-| Shorter rough solves behind a gap | Their 40 iterations, beside the job's 80, are most of what a gap still costs. Fewer would change the volume, and we did not measure by how much |
+| Shorter rough solves behind a gap | Their 40 iterations, beside the job's 80, take 1.6 s of the 8.5 s that a gap still costs. Fewer would change the volume, and we did not measure by how much |
