@@ -58,6 +58,7 @@ Fresh seeds and that test then added these:
 | Untilted markers of 300 times, without the floor at zero | 14% | They count as streaked, and a marker counts for more without a tilt |
 | Crowded markers, which left no ray clear of their blur | 15% | The median of the light rays between them |
 | Untilted tubes under `--weighting 0` | 11 to 40% | A 25th of the detail, for hits and rounding: 3% over sockets, with 17% of hits and 36% of the bytes. There a quarter for hits alone left 31%, and an eighth for both 11% |
+| Untilted markers whose shadows merge into one body, from 32 views | 64% | On such scans a light shade around a body counts too. A blurred edge then takes their hits as well |
 | Grains under a beam that faded by 0.5% | No hits | What both sides of a view gain alike is taken off |
 
 The first remedy also takes the hits of grains in a wide halo, and of some scans under a strong phase filter. Their soft edges look like a light body.

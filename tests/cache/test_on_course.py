@@ -61,6 +61,11 @@ def test_near_misses_keep_the_course_and_the_hits(trial, streamed, tolerance, mo
     assert not streamed or sum(widths) < 0.12 * 32 * tally.lookups
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="so small a scan gets 48%")
+def test_half_the_planes_of_a_small_scan_hit_in_recon():
+    assert Trial(Case("tissue", 64)).in_recon()[0].hits > 0.5
+
+
 def test_the_latest_answers_that_are_allowed_keep_the_course(trial):
     with latest_answers():
         outcome, tally, _ = trial.in_recon(streamed=True)
@@ -141,7 +146,7 @@ MERE_NOISE = pytest.mark.xfail(
         draw("dense-markers", 128, 9004),
         draw("dense-markers", 128, 20128),
         draw("dense-markers", 128, 40092),
-        pytest.param(draw("dense-markers", 128, 40119), marks=MERE_NOISE),
+        draw("dense-markers", 128, 40119),
         replace(draw("dense-markers", 128, 9228), arc=360, angles=96, dose=5e4),
         Case(
             "tissue",

@@ -73,3 +73,11 @@ def test_a_fading_beam_neither_feigns_a_body_around_grains_nor_hides_one(photons
 
 def test_a_steady_shade_all_around_grains_may_be_a_light_plate():
     assert measure_shades(views(0, 20) + 0.003).faintest < 0.004
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it passes for a light body")
+def test_the_tail_that_a_strong_phase_filter_leaves_in_air_is_no_faint_part():
+    frames = views(balls=3, photons=2e4)
+    squares = np.fft.fftfreq(96)[:, None] ** 2 + np.fft.rfftfreq(256) ** 2
+    shades = measure_shades(np.fft.irfft2(np.fft.rfft2(frames) / (1 + 1200 * squares)))
+    assert shades.faintest > 0.05 * shades.densest

@@ -12,7 +12,6 @@ from nearhit.errors import NearhitError
 from nearhit.lamino.simulation.scan_file import write_scan
 from nearhit.recon.worker import idleness
 from nearhit.scans.volumes.drift import (
-    CONTRAST_LIMIT,
     DRIFT_LIMIT,
     SAMPLE_DRIFT_LIMIT,
     measure_drift,
@@ -37,7 +36,7 @@ def assert_on_course(run, exact):
 def assert_contrasts_are_kept(simulator, run, exact):
     phantom, volumes = simulator.phantom, (read(each.volumes[0]) for each in (run, exact))
     whole, _, contrast = drifts(*volumes, phantom, phantom.contrasts(simulator.truth()))
-    assert whole < 1e-5 and contrast < CONTRAST_LIMIT
+    assert whole < 1e-5 and contrast < 0.02
 
 
 @every_way

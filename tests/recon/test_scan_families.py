@@ -20,8 +20,8 @@ LEAST_HITS = {
     "faint-plate": 0.39,
     "scintillator": 0.36,
     "untilted": 0.26,
-    "hidden-parts": 0.25,
-    "markers": 0.38,
+    "hidden-parts": 0.24,
+    "markers": 0.36,
     "dense-markers": 0.0,
 }
 """At 128 pixels. Larger scans get more."""

@@ -7,6 +7,7 @@ import math
 from collections.abc import Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
 from nearhit.cache.split.allowance import Allowance
 from nearhit.engine.problem import Problem
@@ -45,6 +46,10 @@ _FEW_HITS = 0.008  # a `_detail` that is this share of the densest shade
 def allowance(problem: Problem, survey: Survey, tv_weight: float) -> Allowance:
     """For the planes of one solve."""
     g = problem.geometry
+    if abs(g.tilt) < _LEVEL and _lacks_views(g):  # markers overlap most, and streak the most
+        survey = replace(
+            survey, shades=replace(survey.shades, faintest=survey.shades.faintest_around)
+        )
     longest_ray = 1 / max(math.cos(g.tilt) / g.n, abs(math.sin(g.tilt)) / g.nz)
     density = _detail(g, survey, _has_streaks(problem, survey)) / longest_ray
     in_a_plane = density * math.sqrt(g.n**2 * g.nz * math.cos(g.tilt) / g.planes)

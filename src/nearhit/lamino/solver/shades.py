@@ -34,6 +34,9 @@ class Shades(msgspec.Struct, frozen=True):
     densest: float = 0.0
     noise: float = 0.0
     """One pixel's, if it is independent of its neighbours'. No texture passes for it."""
+    faintest_around: float = 0.0
+    """`faintest`, or a lighter shade around the shadow. That is usually a flaw of the beam, but
+    may be a body whose markers' shadows have merged."""
 
 
 def measure_shades(projections: np.ndarray) -> Shades:
@@ -53,7 +56,8 @@ def measure_shades(projections: np.ndarray) -> Shades:
     else:
         lightest = _lightest_among_grains(blocks, pixels, outline, noise, densest)
     faintest = min(lightest, densest, _SPAN * _structure(blocks))
-    return Shades(faintest, densest, _finest_noise(projections))
+    around = _lightest_among_grains(blocks, pixels, ~outline, noise, densest)
+    return Shades(faintest, densest, _finest_noise(projections), min(faintest, around))
 
 
 def _beam_changes(blocks: np.ndarray) -> np.ndarray:
