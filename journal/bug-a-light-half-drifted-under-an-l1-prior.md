@@ -65,7 +65,28 @@ while over a quarter of the values that are not zero have the rarer sign and the
 The cost falls on unbounded solves beside a dense part or hazy air: the halves go from 18% of hits to about 2%.
 
 On fresh seeds, none of 112 such solves of 80 to 300 iterations ended over 0.6% off, through `wrap` or with blends. Of 266 other convex solves, two with a bound at zero and a dense half
-ended 2.1 and 2.2% off over the light part, against a limit of 2%. Both are still open. The released gates left the second 6.9% off, but the first, of 600 unannounced iterations, only 0.6%.
+ended 2.1 and 2.2% off over the light part, against a limit of 2%. The released gates left the second 6.9% off, but the first, of 600 unannounced iterations, only 0.6%.
 Taking such a solve to last three times as long as it has run left it at 1.8%, but took `test_wrap.py` under its floor. Also open is one wavelet solve of an earlier set, which ends 1.03% off with three hits that the old cap allows too.
 
-**Test.** `tests/cache/test_light_half.py`.
+## A bounded solve of unknown length
+
+The first of those two was one of a kind: 5 of 57 fresh bounded halves of 600 unannounced iterations ended over 2% off, and the worst 4.3%. The rule for long solves needs an announced length,
+so it never applied. And the harm is done by iteration 80, while the bound holds the light part at zero and `dim_share` is near 1. The cap on the input's distance had refused those early hits.
+
+| Without `iterations=` | That solve | Over 2%, of the 7 worst in 30 others | Hits on `test_families.py`'s problems (floor: 22%) |
+|---|---|---|---|
+| Before | 2.06% | 3 | 22.8% |
+| Take the length so far | 2.06% | 4 | |
+| Three times that | 1.8% | 4 | |
+| Both caps beside over 30% zeros | 0 | 0 | 14.6% |
+| The same, without also lowering the input's cap for those zeros | 0.6% | 0 | 21.6% |
+| That, beside over 50% | 0.7% | 0 | 21.9% |
+| **Beside over 52%** | 0.9% | 0 | 22.1% |
+| Beside over 55% | 1.1% | 0 | 22.3% |
+
+So the floor on hits set the limit. Unannounced discs go from 36% of hits to 23%, and small problems from 28% to 27%. Announced solves are unchanged.
+Of the other 27 halves, limits on either side of the chosen one left only the worst off course, at 2.3 to 2.5%. It has 12 views, and is still open.
+
+Also open is the wavelet prior. About 1 in 10 such solves gets one to five hits under both caps, which leave it up to 1.2% off after 300 iterations, and 3.7% after 600.
+
+**Tests.** `tests/cache/test_light_half.py` and `test_bright_parts.py`.

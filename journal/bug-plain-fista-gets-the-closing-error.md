@@ -42,6 +42,8 @@ Still open: the same stop after a hit or a rounded miss. All seven have an opera
 
 A test of clients, run by a model, found this too: without `iterations=`, a FISTA that evaluates its answer after the loop gets the error. That last input is `x` without momentum, exactly as in a solver that restarts and then stops, and such a solver can be 30% off. The calls are the same, so the error stays, and names the remedy: announce the iterations. `test_a_restart_that_ends_a_solve_makes_the_calls_of_a_last_evaluation` shows two such solvers whose calls are equal bit for bit, one true and one off course.
 
-Under the cap on the result's error, that trade had turned. The error hit 22 of 30 true solves that evaluate their answer. It also hit 29 of 200 falsely declared solves with restarts and a stopping rule, but all 29 were on course. So these calls now get a warning, and the error only if `next_iteration` follows them, which shows that they were inside the loop. One of the 200 ends off course in silence either way.
+Under the cap on the result's error, that trade seemed to have turned. The error hit 22 of 30 true solves that evaluate their answer. It also hit 29 of 200 falsely declared solves with restarts and a stopping rule, but all 29 were on course. So for a while these calls got a warning, and the error only if `next_iteration` followed them. One of the 200 ended off course in silence either way.
+
+That was a mistake. Our usual restarting solver tests the gradient, which hits hardly disturb. One that restarts when its objective or residual rises is tripped by its first hit, and the short step then meets its stopping rule. Of 240 solves with these three tests, 51 got only the warning, and 27 of those were off course, by up to 22%. So the error is back, and none of the 240 ends off course without it. A solve that announces its length may still call once more, now also with several locations and no `next_iteration`.
 
 Tests: `test_plain_fista_on_a_few_unknowns_gets_no_closing_error` and those around it.

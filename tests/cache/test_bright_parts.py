@@ -140,9 +140,12 @@ def test_a_dim_part_that_a_large_bright_one_pushes_against_the_bound_keeps_its_c
         ("wrap", Setting("half", 8, 96, 45, iterations=600, seed=104)),
         ("wrap", Setting("plate", 4, 96, 24, 90, bound="box", iterations=400, seed=29)),
         ("split", Setting("half", 3, 96, 12, 180, True, "box", 2500, 1, 56)),
+        ("wrap", Setting("half", 219, 64, 24, bound="box", iterations=600, seed=8017)),
+        ("wrap", Setting("half", 390, 48, 12, bound="box", iterations=600, seed=20010)),
+        ("blend", Setting("half", 203, 64, 12, bound="positive", iterations=600, seed=20025)),
         pytest.param(
             "wrap",
-            Setting("half", 219, 64, 24, bound="box", iterations=600, seed=8017),
+            Setting("half", 340, 48, 12, bound="positive", iterations=600, seed=30007),
             marks=AS_AIR,
         ),
     ],

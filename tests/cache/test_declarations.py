@@ -407,33 +407,49 @@ def test_fista_of_short_steps_that_returns_to_its_iterate_ends_on_course_or_in_a
             assert drift(x, solve(normal, data)) < 0.01
 
 
+def denoised_fista(p, apply):
+    x = ahead = np.zeros_like(p.data_term)
+    for i in range(300):
+        new = ahead - apply(ahead) + p.data_term
+        denoised = median_filter(new.reshape(p.n, p.n), 3).ravel()
+        new = np.maximum(new + 0.1 * (denoised - new), 0)
+        x, ahead = new, new + np.float32(i / (i + 3)) * (new - x)
+    return x
+
+
 @pytest.mark.parametrize("steps_aside", [False, True])
 def test_fista_with_a_denoiser_ends_on_course_or_in_an_error(steps_aside, monkeypatch):
     if steps_aside:
         step_aside(monkeypatch, 60)
-
-    def solve(p, apply):
-        x = ahead = np.zeros_like(p.data_term)
-        for i in range(300):
-            new = ahead - apply(ahead) + p.data_term
-            denoised = median_filter(new.reshape(p.n, p.n), 3).ravel()
-            new = np.maximum(new + 0.1 * (denoised - new), 0)
-            x, ahead = new, new + np.float32(i / (i + 3)) * (new - x)
-        return x
 
     drifts = [0.0]
     for seed in range(6):
         p = problem("blur", seed)
         with suppress(nearhit.NearhitError):
             with connect(iterations=300) as cache:
-                x = solve(p, as_plain_fista(cache, "wrap", p.normal))
-            drifts.append(drift(x, solve(p, p.normal)))
+                x = denoised_fista(p, as_plain_fista(cache, "wrap", p.normal))
+            drifts.append(drift(x, denoised_fista(p, p.normal)))
     assert max(drifts) < 0.01, drifts
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it drifts without being noticed")
+def test_fista_with_a_denoiser_through_a_split_operator_ends_on_course_or_in_an_error():
+    p = problem("blur", 9001)
+    with suppress(nearhit.NearhitError):
+        with connect() as cache:
+            split = as_plain_fista(
+                cache, "split", lambda x, _: p.normal(x.ravel()).reshape(x.shape).astype("f")
+            )
+            x = denoised_fista(p, lambda x: split(x.reshape(1, p.n, p.n).astype("f")).ravel())
+        assert drift(x, denoised_fista(p, p.normal)) < 0.01
+
+
+UNTOLD = pytest.mark.xfail(strict=True, raises=nearhit.NearhitError, reason="a restart's calls")
 
 
 @pytest.mark.parametrize("way", WAYS)
 @pytest.mark.parametrize(("marked", "calls"), [(True, 1), (True, 2), (False, 1)])
-@pytest.mark.parametrize("iterations", [80, None])
+@pytest.mark.parametrize("iterations", [80, pytest.param(None, marks=UNTOLD)])
 def test_plain_fista_may_evaluate_its_answer_after_the_last_iteration(
     iterations, marked, calls, way
 ):
@@ -445,22 +461,48 @@ def test_plain_fista_may_evaluate_its_answer_after_the_last_iteration(
 
 
 @pytest.mark.parametrize("way", WAYS)
-def test_a_last_input_without_momentum_is_blamed_only_within_a_marked_iteration(way, caplog):
-    def solve(within):
-        with connect() as cache:
-            apply = through(cache, way, "plain-fista")
-            apply(accelerate(apply, cache.next_iteration))
-            if within:
-                cache.next_iteration()
+@pytest.mark.parametrize("marks", ["none", "all", "all but the last"])
+def test_a_last_input_without_momentum_gets_the_error_unless_the_length_is_known(way, marks):
+    cache = connect()
+    apply = through(cache, way, "plain-fista")
+    apply(accelerate(apply, cache.next_iteration if marks != "none" else lambda: None))
+    if marks == "all":
+        cache.next_iteration()
+    with pytest.raises(nearhit.NearhitError, match=r"restarted and stopped.*`iterations`"):
+        cache.close()
 
-    solve(within=False)
-    assert "taken for a call after the last iteration" in caplog.text
-    with pytest.raises(nearhit.NearhitError, match="restarted and stopped"):
-        solve(within=True)
+
+@pytest.mark.parametrize("marked", [False, True])
+@pytest.mark.parametrize("kind", ["blur", "tomography"])
+def test_a_solver_that_restarts_when_its_objective_rises_ends_on_course_or_in_an_error(
+    kind, marked
+):
+    """A hit seems to raise the objective, and the restart's short step meets the stopping rule."""
+    p = problem(kind, 900)
+
+    def solve(normal, tick):
+        x = ahead = np.zeros_like(p.data_term)
+        since, objective = 0, np.inf
+        for _ in range(300):
+            result = normal(ahead)
+            last, x = x, np.maximum(ahead - result + p.data_term, 0)
+            before, objective = objective, ahead @ (result / 2 - p.data_term)
+            since = 0 if objective > before else since + 1
+            ahead = x + since / (since + 3) * (x - last)
+            if drift(last, x) < 1e-3:
+                break
+            tick()
+        return x
+
+    with suppress(nearhit.NearhitError):
+        with connect() as cache:
+            tick = cache.next_iteration if marked else lambda: None
+            x = solve(as_plain_fista(cache, "wrap", p.normal), tick)
+        assert drift(x, solve(p.normal, lambda: None)) < 0.01
 
 
 def test_a_restart_that_ends_a_solve_makes_the_calls_of_a_last_evaluation():
-    """Why a call after the loop gets a warning without `iterations`: a twin of it is harmed.
+    """Why a call after the loop gets the error without `iterations`: a twin of it is harmed.
 
     The usual gates make a harmed twin too rare for a test to find, so these are wider.
     """

@@ -123,7 +123,7 @@ def test_a_restart_is_noticed_or_does_no_harm(family, told, caplog):
         measure(Setting(family, *each, 0.1, told, told), "plain-fista") for each in problems
     ]
     assert all(each.refused or each.on_course for each in outcomes)
-    assert ("solver restarts" if told else "restarted and stopped") in caplog.text
+    assert "solver restarts" in caplog.text if told else any(each.refused for each in outcomes)
 
 
 @pytest.mark.parametrize("told", [True, False])

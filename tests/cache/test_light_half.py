@@ -15,6 +15,54 @@ def cached(cache, way, normal):
     return lambda x: split(x[None])[0]
 
 
+@pytest.fixture(autouse=True)
+def patient(monkeypatch):
+    for module in ("operator_entries", "reader", "split.results"):
+        monkeypatch.setattr(f"nearhit.cache.{module}.DEADLINE", 60.0)
+
+
+def soft(values, threshold):
+    return values - np.clip(values, -threshold, threshold)
+
+
+def soft_on_wavelets(values, threshold):
+    haar = np.float32([[1, 1], [1, -1]]) / np.float32(2**0.5)
+
+    def transform(blocks):
+        return np.einsum("aibjck,ip,jq,kr->apbqcr", blocks, haar, haar, haar, optimize=True)
+
+    coefficients = transform(values.reshape(6, 2, 20, 2, 20, 2))
+    return transform(soft(coefficients, threshold)).reshape(values.shape)
+
+
+def drift(way, iterations, told, strength, rng, prox=soft, edge=0, ratio=100):
+    """Over the light part, which ends at this `edge`."""
+    projector = nearhit.Projector(nearhit.Geometry(np.arange(48) * 7.5, 50, (41, 41), 12))
+    z, y, x = np.ogrid[-1:1:12j, -1:1:40j, -1:1:40j]
+    density = np.where(x > edge, ratio, 1) * ((x**2 + y**2 < 0.7) & (abs(z) < 0.7))
+    truth = density * (gaussian_filter(rng.normal(size=density.shape), 1.3) > 0)
+    strongest = np.ones(projector.volume_shape)
+    for _ in range(10):
+        strongest = projector.normal(strongest / np.linalg.norm(strongest))
+    step = 0.97 / np.linalg.norm(strongest)
+    data, threshold = projector.adjoint(projector.forward(truth)), strength * float(truth.mean())
+
+    def solve(normal):
+        volume, ahead, t = 0 * data, 0 * data, 1
+        for _ in range(iterations):
+            moved, later = ahead - step * (normal(ahead) - data), (1 + (1 + 4 * t * t) ** 0.5) / 2
+            last, volume = volume, prox(moved, threshold)
+            ahead, t = volume + (t - 1) / later * (volume - last), later
+        return volume[truth == 1]
+
+    with nearhit.connect(
+        None, job="j", geometry={}, tolerance=0.1, iterations=told, cost_rule=False
+    ) as cache:
+        found = solve(cached(cache, way, projector.normal))
+    exact = solve(projector.normal)
+    return np.linalg.norm(found - exact) / np.linalg.norm(exact)
+
+
 @pytest.mark.parametrize(
     ("way", "iterations", "told", "strength", "seeds"),
     [
@@ -26,37 +74,13 @@ def cached(cache, way, normal):
     ],
 )
 def test_a_light_half_keeps_its_course_under_a_soft_threshold(
-    monkeypatch, way, iterations, told, strength, seeds
+    way, iterations, told, strength, seeds
 ):
-    monkeypatch.setattr("nearhit.cache.operator_entries.DEADLINE", 60.0)
-    monkeypatch.setattr("nearhit.cache.reader.DEADLINE", 60.0)
-    monkeypatch.setattr("nearhit.cache.split.results.DEADLINE", 60.0)
-    projector = nearhit.Projector(nearhit.Geometry(np.arange(48) * 7.5, 50, (41, 41), 12))
-    z, y, x = np.ogrid[-1:1:12j, -1:1:40j, -1:1:40j]
-    density = np.where(x > 0, 100, 1) * ((x**2 + y**2 < 0.7) & (abs(z) < 0.7))
-    strongest = np.ones(projector.volume_shape)
-    for _ in range(10):
-        strongest = projector.normal(strongest / np.linalg.norm(strongest))
-    step = 0.97 / np.linalg.norm(strongest)
-
-    def solve(normal, truth):
-        data, threshold = (
-            projector.adjoint(projector.forward(truth)),
-            strength * float(truth.mean()),
-        )
-        volume, ahead, t = 0 * data, 0 * data, 1
-        for _ in range(iterations):
-            moved, later = ahead - step * (normal(ahead) - data), (1 + (1 + 4 * t * t) ** 0.5) / 2
-            last, volume = volume, moved - np.clip(moved, -threshold, threshold)
-            ahead, t = volume + (t - 1) / later * (volume - last), later
-        return volume[truth == 1]
-
     for seed in seeds:
-        noise = np.random.default_rng(seed).normal(size=density.shape)
-        truth = density * (gaussian_filter(noise, 1.3) > 0)
-        with nearhit.connect(
-            None, job="j", geometry={}, tolerance=0.1, iterations=told, cost_rule=False
-        ) as cache:
-            found = solve(cached(cache, way, projector.normal), truth)
-        exact = solve(projector.normal, truth)
-        assert np.linalg.norm(found - exact) / np.linalg.norm(exact) < 0.01
+        assert drift(way, iterations, told, strength, np.random.default_rng(seed)) < 0.01
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both caps allow a few hits")
+def test_a_light_part_keeps_its_course_under_a_wavelet_prior():
+    rng = np.random.default_rng(0)
+    assert drift("blend", 600, None, 2e-4, rng, soft_on_wavelets, edge=-0.2, ratio=300) < 0.01

@@ -161,14 +161,14 @@ def test_a_solver_that_stops_as_it_restarts_is_noticed_on_closing():
 
 
 @pytest.mark.parametrize(
-    ("family", "told", "blend", "warning"),
+    ("family", "told", "blend", "sign"),
     [
-        ("FISTA with restarts", False, None, "restarted and stopped"),
+        ("FISTA with restarts", False, None, "error"),
         ("FISTA with restarts", False, False, None),
-        ("FISTA with restarts, never stopping", True, False, "solver restarts"),
+        ("FISTA with restarts, never stopping", True, False, "warning"),
     ],
 )
-def test_a_restart_is_noticed_or_does_no_harm(family, told, blend, warning, caplog):
+def test_a_restart_is_noticed_or_does_no_harm(family, told, blend, sign, caplog):
     """Which problems restart after a hit depends on the gates."""
     problems = [(kind, seed) for kind in ("tomography", "ramp-weighted") for seed in range(2, 8)]
     outcomes = [
@@ -176,7 +176,8 @@ def test_a_restart_is_noticed_or_does_no_harm(family, told, blend, warning, capl
         for each in problems
     ]
     assert all(each.refused or each.on_course for each in outcomes)
-    assert warning is None or warning in caplog.text
+    assert sign != "error" or any(each.refused for each in outcomes)
+    assert sign != "warning" or "solver restarts" in caplog.text
 
 
 @pytest.mark.parametrize("told", [True, False])

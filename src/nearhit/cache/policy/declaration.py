@@ -7,7 +7,6 @@ wider gates wait for evidence. Others behave as FISTA does until a stale result 
 their step or stop. That can't be undone, so it is reported when the solve ends.
 """
 
-import logging
 import math
 from collections import deque
 from collections.abc import Callable
@@ -28,8 +27,6 @@ from nearhit.cache.policy.motion import (
 from nearhit.cache.policy.solver_path import SolverPath
 from nearhit.errors import NearhitError
 
-log = logging.getLogger("nearhit.cache")
-
 PLAIN_FISTA, FIXED_STEP, UNCHECKED = "plain-fista", "fixed-step", "unchecked"
 _CHOICES = (
     f"solver={FIXED_STEP!r} for ISTA, SIRT, primal-dual or ADMM without momentum or a branch on a "
@@ -45,10 +42,9 @@ NO_CHANNELS = (
 )
 HAS_MOMENTUM = "its solver has momentum that was not declared, so only identical inputs hit"
 RUNS_UP = "where its solver gathers speed as under momentum, only identical inputs hit"
-_EVALUATED = (
-    "the operator %s: its last input had no momentum, and is taken for a call after the last "
-    "iteration, as for the misfit. To confirm that, give `connect` the number of `iterations`. If "
-    "the solver restarted and stopped instead, its answer may be off: solve again without `solver=`"
+_IF_EVALUATED = (
+    ". A call after the last iteration, as for the misfit, looks the same: if that is all it did, "
+    "give `connect` the number of `iterations`"
 )
 
 _WEAK, _STRONGEST = 0.5, 0.75  # of the operator's norm
@@ -321,27 +317,17 @@ class DeclarationCheck:
                 del self._retreats[path]
                 self._searched |= not has_met_bounds(path.motions)
 
-    def finish(self, name: str, done: int | None, marked: bool, further_calls: bool) -> None:
-        """Raise if a false declaration may have sent the solve off course.
-
-        `further_calls` says whether any came after the last mark. A call after the loop has the
-        very input that a restart has, so only one that a mark followed is blamed.
-        """
-        harm = self._harm(done, marked)
-        may_be_early = done is None or not self._iterations
-        if not harm and may_be_early and self._shown(_stopped_in_a_restart):
-            if marked and not further_calls:
-                harm = "restarted and stopped"
-            else:
-                log.warning(_EVALUATED, name)
-        if harm:
+    def finish(self, name: str, done: int | None, marked: bool) -> None:
+        """Raise if a false declaration may have sent the solve off course."""
+        if harm := self.harm(done, marked):
+            hint = "" if self._iterations else _IF_EVALUATED
             raise NearhitError(
                 f"the operator {name} is declared with solver={PLAIN_FISTA!r}, but "
                 f"the solver {harm}, which plain FISTA never does. Reused results may have caused "
-                "that, so its answer may be far off: solve again without `solver=`"
+                f"that, so its answer may be far off: solve again without `solver=`{hint}"
             )
 
-    def _harm(self, done: int | None, marked: bool) -> str | None:
+    def harm(self, done: int | None, marked: bool) -> str | None:
         """What stale results may have made the solver do, now that it has `done` iterations.
 
         Unless they were `marked`, each call has counted as one.
@@ -356,6 +342,9 @@ class DeclarationCheck:
             return f"stopped after {done} of {self._iterations} iterations"
         if self._never_settles:
             return "kept swinging, as under a denoiser or another prior that is not convex"
+        may_be_early = done is None or not self._iterations
+        if may_be_early and self._shown(_stopped_in_a_restart):
+            return "restarted and stopped"
         return None
 
     def _shown(self, by: Callable[[SolverPath], bool]) -> bool:

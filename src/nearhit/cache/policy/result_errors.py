@@ -20,6 +20,7 @@ from nearhit.cache.policy.solver_path import SolverPath
 
 _EMPTY = 0.3  # of the values: if more are zero, a bound may be holding a light part there
 _BESIDE_EMPTY = 0.4  # of the cap, that such an input then gets at the most
+_MOSTLY_EMPTY = 0.52  # of the values. Any less would cost ordinary solves too many hits
 _UNBLENDED = 0.4  # of the cap: one entry always lags the same way, so its errors add up
 _FAINT = 0.4  # a share under this is steepened
 _LEAST_GAIN = 0.05  # one miss can show far less than the next hit has
@@ -45,6 +46,11 @@ def share_beside_zeros(levels: np.ndarray, ramp: float = 1e-9) -> float:
     return 1 - (1 - _BESIDE_EMPTY) * min(max(empty_share(levels) - _EMPTY, 0.0) / ramp, 1.0)
 
 
+def is_mostly_at_a_bound(levels: np.ndarray) -> bool:
+    """Whether most values are zero, and the others have one sign."""
+    return empty_share(levels) > _MOSTLY_EMPTY and rarer_sign_share(levels) <= _BOTH_SIGNS
+
+
 def _steepened(share: float) -> float:
     """Streaks and blur pass for structure, so a small share overstates what is there."""
     return min(share, share * share / _FAINT)
@@ -53,13 +59,13 @@ def _steepened(share: float) -> float:
 class Structure:
     """Follows how much of the cap the inputs at one place can bear."""
 
-    __slots__ = ("_count", "_dim", "_dim_total", "_has_both_signs", "share")
+    __slots__ = ("_count", "_dim", "_dim_total", "_has_both_signs", "_is_mostly_empty", "share")
 
     def __init__(self) -> None:
         self.share = 0.0
         self._dim = 1.0  # the inputs' mean `dim_share`
         self._count, self._dim_total = 0, 0.0
-        self._has_both_signs = False
+        self._has_both_signs = self._is_mostly_empty = False
 
     def measure(self, sums: np.ndarray) -> None:
         """Take in an input's sums of `contrast`.
@@ -72,6 +78,7 @@ class Structure:
         self._count, self._dim_total = self._count + 1, self._dim_total + dim
         self._dim = self._dim_total / self._count
         self._has_both_signs = rarer_sign_share(levels) > _BOTH_SIGNS
+        self._is_mostly_empty = empty_share(levels) > _MOSTLY_EMPTY
         self.share = min(
             _steepened(share_for_lasting_errors(sums)),
             bulk_share(levels) ** 2,
@@ -83,8 +90,12 @@ class Structure:
 
         They are 0 if not known. Values that swing through zero are the most sensitive, as a soft
         threshold catches them or lets them pass. Under a bound at zero, that takes a long solve.
+        One of unknown length may be long, and its first hits do the harm, while the bound still
+        hides the dim part among the zeros.
         `journal/bug-a-light-half-drifted-under-an-l1-prior.md` has the measurements.
         """
+        if self._is_mostly_empty and not iterations:
+            return True
         if self._has_both_signs:
             return self._dim < _DIM_AT_MOST
         limit = min(_DIM_PER_ITERATION * iterations, _DIM_AT_MOST)

@@ -37,6 +37,7 @@ from nearhit.cache.policy.gates import CAUTIOUS, Fit, Gates
 from nearhit.cache.policy.result_errors import (
     ResultErrors,
     Structure,
+    is_mostly_at_a_bound,
     is_shrinking,
     share_beside_zeros,
 )
@@ -224,15 +225,18 @@ class ReusePolicy:
         # Momentum carries an error on for about as long as it has run.
         return share * _FULL_CAP_AT / iteration
 
-    def share_of_cap(self, sums: np.ndarray) -> float:
-        """For an input with these sums of `contrast`.
+    def share_of_cap(self, sums: np.ndarray, blends: bool = True) -> float:
+        """For an input with these sums of `contrast`, from a caller that `blends` or doesn't.
 
         Where nothing damps streaks and noise, they pass for structure and raise the share. And only
         momentum has been seen to spoil a dim part beside a large bright one.
         """
         contrast, levels = share_for_contrast(sums), levels_in(sums)
         if not self.gates.forgets:
-            dim = dim_share(levels) ** 1.5 * share_beside_zeros(levels, _ZEROS_RAMP)
+            dim = dim_share(levels) ** 1.5
+            # A blend that gets this cap only for its zeros doesn't pay for them a second time.
+            if not (blends and not self._iterations and is_mostly_at_a_bound(levels)):
+                dim *= share_beside_zeros(levels, _ZEROS_RAMP)
             contrast = min(contrast**2, share_for_lasting_errors(sums), dim)
         return min(contrast, bulk_share(levels))
 

@@ -86,4 +86,4 @@ class SolverWatch:
         check, self.check = self.check, None
         if check:
             done = self._iterations + bool(self._calls) if self._iterations else None
-            check.finish(name, done, marked and bool(self._iterations), bool(self._calls))
+            check.finish(name, done, marked and bool(self._iterations))

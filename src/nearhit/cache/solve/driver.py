@@ -231,9 +231,10 @@ class Driver:
         counted = admission.told or len(admission.places) == 1  # or else rounds are an estimate
         check, self._check = self._check, None
         if check:
-            further_calls = bool(admission.calls)
-            done = admission.iteration + further_calls if counted else None
-            check.finish(self._declared.name, done, admission.told, further_calls)
+            done = admission.iteration + bool(admission.calls)
+            if announced := len(self._context.iterations or ()):
+                counted |= done == announced + 1  # all of them, and a call after the loop
+            check.finish(self._declared.name, done if counted else None, admission.told)
 
     def report(self) -> dict[str, Any]:
         with self._lock:

@@ -338,7 +338,7 @@ class SplitOperator:
         fit = fit_blends(gram, radius, linear=solve.results.blends)
         if not self._gated:
             return self._without_gates(solve, fit, changed)
-        solve.contrast = solve.policy.share_of_cap(contrast)
+        solve.contrast = solve.policy.share_of_cap(contrast, solve.results.blends)
         faintness: Each = 1.0
         of_locations: Each = 1.0
         if channels.size:
