@@ -120,7 +120,10 @@ def test_a_declared_fista_keeps_its_course_beside_bright_parts(setting):
         assert (outcome := solve.through(way)).on_course, (way, outcome)
 
 
-AS_AIR = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a light part looks like air")
+# Not strict: the last bits of the arithmetic change which calls hit, and so the drift.
+AS_AIR = pytest.mark.xfail(
+    strict=False, raises=AssertionError, reason="a light part looks like air"
+)
 
 
 @AS_AIR

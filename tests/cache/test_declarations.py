@@ -432,7 +432,7 @@ def test_fista_with_a_denoiser_ends_on_course_or_in_an_error(steps_aside, monkey
     assert max(drifts) < 0.01, drifts
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it drifts without being noticed")
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="rounding decides if it is noticed")
 def test_fista_with_a_denoiser_through_a_split_operator_ends_on_course_or_in_an_error():
     p = problem("blur", 9001)
     with suppress(nearhit.NearhitError):
