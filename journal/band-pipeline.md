@@ -60,6 +60,14 @@ At 21 bytes this disk needs 1.3 s an iteration, and so do four cores, so half th
 - **The exchange of a stack on disk** took 0.93 s for 0.3 s of convolutions on each core: it waits after each group, and copies 11,000 pieces. Groups are now twice as large.
   Overlapping them, and sending from the ring without copies, is the next thing to try.
 
+The second thread and the larger groups are untimed: their one run, at 3.9 s an iteration, waited 244 s for its host's cores.
+
+## A tenth of the state
+
+Six iterations finished under `--memory 280M`, but the worker peaked at 262 MiB. With 53 MiB for the agent and the cache process, that is 12% over the limit.
+Keeping 40 MiB back gave 253 and cost small jobs a thread, so it was dropped. We suspect the first iterations' 16-bit stacks, which the plan counts at 8 bits,
+and the padding of one-row blocks. This is open.
+
 ## Wrong guesses
 
 - We took bytes for the bottleneck, as they were on a disk of 3.2 GB/s. At 5 GB/s for eight cores, a replay costs as much time as its writes. It should pay where
