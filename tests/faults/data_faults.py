@@ -71,7 +71,7 @@ def flip_tiles(rig, chance, who):
 def flip_wire(rig, chance, what):
     """In the state store's traffic, while saving and then while recovering.
 
-    `what` is `tile`, `message`, or a field of a message: its `epoch`, or the packs to `keep`.
+    `what` is `tile`, `message`, or a field of a message: its `epoch`, or the `unneeded` packs.
     """
     with_a_save(rig)
     for recovering in (False, True):

@@ -101,7 +101,7 @@ CATALOGUE = [
     *_CRASHES,
     ("flip_cache_wire",),
     *(("lose_both_copies", how) for how in ("away", "damaged")),
-    *(("flip_wire", field) for field in ("epoch", "keep")),
+    *(("flip_wire", field) for field in ("epoch", "unneeded")),
     *_both(("stalled_first_save",)),
     ("kill_workers",),
 ]

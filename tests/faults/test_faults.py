@@ -64,7 +64,7 @@ SHORT = {
     "one link silent": Scenario((("silent_link",),), venue="machines", sockets=True, clients=0),
     "outvoted by a muted leader": Scenario((("outvoted",),), venue="machines", clients=0),
     "nodes return": Scenario((("regrow",),), clients=0),
-    "flipped messages": Scenario((("flip_wire", "epoch"), ("flip_wire", "keep")), clients=0),
+    "flipped messages": Scenario((("flip_wire", "epoch"), ("flip_wire", "unneeded")), clients=0),
     "stalled disk": Scenario((("stalled_first_save", "member"),), save_every=None, clients=0),
     "both copies damaged": Scenario((("lose_both_copies", "damaged"),), clients=0),
     "rack lost": Scenario((("lose_rack",),), nodes=4, racks=2, clients=0),

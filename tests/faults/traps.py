@@ -29,7 +29,10 @@ from tests.faults.recorder import around, existing, on_import
 STARVED_SECONDS = 12
 """Longer than both a worker and a spare wait for a silent leader."""
 _EXPONENT = 1 << 29  # of a float32
-_FIELDS = {"epoch": rb"\xa5epoch(?=[\x01-\x3f])", "keep": rb"(?s)\xa4keep(?:\xdc..|.).\d+-\d+-"}
+_FIELDS = {
+    "epoch": rb"\xa5epoch(?=[\x01-\x3f])",
+    "unneeded": rb"(?s)\xa8unneeded.*?(?:\xdc..|[\x91-\x9f]).\d+-\d+-",
+}
 """What precedes a number or a pack's name in MessagePack."""
 
 
