@@ -66,7 +66,7 @@ The cost falls on unbounded solves beside a dense part or hazy air: the halves g
 
 On fresh seeds, none of 112 such solves of 80 to 300 iterations ended over 0.6% off, through `wrap` or with blends. Of 266 other convex solves, two with a bound at zero and a dense half
 ended 2.1 and 2.2% off over the light part, against a limit of 2%. The released gates left the second 6.9% off, but the first, of 600 unannounced iterations, only 0.6%.
-Taking such a solve to last three times as long as it has run left it at 1.8%, but took `test_wrap.py` under its floor. Also open is one wavelet solve of an earlier set, which ends 1.03% off with three hits that the old cap allows too.
+Taking such a solve to last three times as long as it has run left it at 1.8%, but took `test_wrap.py` under its floor. One wavelet solve of an earlier set ended 1.03% off with three hits that the old cap allows too.
 
 ## A bounded solve of unknown length
 
@@ -87,6 +87,9 @@ so it never applied. And the harm is done by iteration 80, while the bound holds
 So the floor on hits set the limit. Unannounced discs go from 36% of hits to 23%, and small problems from 28% to 27%. Announced solves are unchanged.
 Of the other 27 halves, limits on either side of the chosen one left only the worst off course, at 2.3 to 2.5%. It has 12 views, and is still open.
 
-Also open is the wavelet prior. About 1 in 10 such solves gets one to five hits under both caps, which leave it up to 1.2% off after 300 iterations, and 3.7% after 600.
+## The wavelet prior
+
+About 1 in 10 such solves got one to five hits under both caps, which left it up to 1.2% off after 300 iterations, and 3.7% after 600. So a dim part with both signs now gets no blend at all.
+That cost no hits on six solves each of discs, laminography, small problems, plain samples, markers, halves and foam.
 
 **Tests.** `tests/cache/test_light_half.py` and `test_bright_parts.py`.

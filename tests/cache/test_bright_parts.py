@@ -19,6 +19,7 @@ TEXTURE = np.random.default_rng(0).random((48, 16, 64), np.float32)
 @pytest.fixture(autouse=True)
 def patient(monkeypatch):
     """On a busy machine late hits would become misses, and change the course."""
+    monkeypatch.setattr("nearhit.cache.operator_entries.DEADLINE", 10.0)
     monkeypatch.setattr("nearhit.cache.reader.DEADLINE", 10.0)
     monkeypatch.setattr("nearhit.cache.split.results.DEADLINE", 10.0)
 

@@ -80,7 +80,6 @@ def test_a_light_half_keeps_its_course_under_a_soft_threshold(
         assert drift(way, iterations, told, strength, np.random.default_rng(seed)) < 0.01
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both caps allow a few hits")
 def test_a_light_part_keeps_its_course_under_a_wavelet_prior():
     rng = np.random.default_rng(0)
     assert drift("blend", 600, None, 2e-4, rng, soft_on_wavelets, edge=-0.2, ratio=300) < 0.01

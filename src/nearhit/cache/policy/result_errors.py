@@ -84,6 +84,8 @@ class Structure:
             bulk_share(levels) ** 2,
             _steepened(max(dim, self._dim)) * share_beside_zeros(levels),
         )
+        if self._has_both_signs and self._dim < _DIM_AT_MOST:
+            self.share = 0.0  # under an L1 prior, even one hit can spoil such a part
 
     def is_fragile(self, iterations: int) -> bool:
         """Whether a prior may amplify the least error over a dim part, in so many `iterations`.
