@@ -1,5 +1,6 @@
 """Less than a full turn can show a false axis or roll, so the user is asked about what it shows."""
 
+import re
 import subprocess
 from types import SimpleNamespace
 
@@ -67,6 +68,14 @@ def small(seed):
     return SimpleNamespace(attenuation=lambda: frames, degrees=degrees, tilt=0, axis=66.3)
 
 
+ASKS = "less than a full turn can mislead"
+# Rounding changes the photon counts that 116271 draws, and its false axis stands out in only some
+# draws (a clarity of 6.3 to 6.8, where 6.5 is needed). Either stop must ask for the axis.
+ASKS_FOR_THE_AXIS = (
+    rf"({ASKS}\. Pass|doesn't show where its rotation axis is, so pass) --rotation-axis "
+)
+
+
 @pytest.mark.parametrize(
     ("make", "seed", "axis"),
     [(opaque, 247, "auto"), (small, 23, "auto"), (small, 108, "auto"),
@@ -80,7 +89,7 @@ def test_an_arc_that_misleads_is_never_solved_with_what_it_shows(tmp_path, make,
     try:
         found = used(path, **given, rotation_axis=axis)
     except NearhitError as stop:
-        assert "less than a full turn can mislead" in str(stop)
+        assert re.search(ASKS_FOR_THE_AXIS if seed == 116271 else ASKS, str(stop))
     else:
         assert found == (pytest.approx(scan.axis, abs=0.6), 0)
 
