@@ -1,5 +1,6 @@
 import errno
 import os
+import tracemalloc
 
 import numpy as np
 import pytest
@@ -40,6 +41,22 @@ def test_what_is_written_along_one_axis_is_read_along_the_other(tmp_path, budget
         for view, band in zip(array.bands(read=True, write=False), BANDS, strict=True):
             np.testing.assert_array_equal(view, expected[:, band])
     assert not list(tmp_path.iterdir())
+
+
+def test_the_checksums_of_thin_bands_take_little_memory(tmp_path):
+    """The least memory gives the thinnest bands, and so the most pieces."""
+    layers, rows = 128, 64
+    bands = [slice(row, row + 1) for row in range(rows)]
+    with Pager(tmp_path, 0) as pager:
+        tracemalloc.start()
+        try:
+            array = pager.banded("a", (layers, rows, 8), np.uint8, bands)
+            for view in array.bands(read=False, write=True):
+                view[...] = 1
+            held = tracemalloc.get_traced_memory()[0]
+        finally:
+            tracemalloc.stop()
+    assert held < 32 * layers * rows
 
 
 def test_a_refused_or_short_transfer_is_an_error(tmp_path):

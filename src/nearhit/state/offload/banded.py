@@ -15,7 +15,7 @@ import numpy as np
 from numpy.typing import DTypeLike
 
 from nearhit.spans import length, shifted
-from nearhit.state.offload.checked_file import CheckedFile
+from nearhit.state.offload.checked_file import BlockChecksums, CheckedFile
 from nearhit.state.offload.pipeline import TASK_BYTES, Disk, Part, Pipeline
 from nearhit.state.offload.transfers import Transfer
 from nearhit.state.packs import aligned_buffer, whole_pages
@@ -62,6 +62,8 @@ class Banded:
         self.memory = aligned_buffer(max(self.resident, 1))
         on_disk = self._starts[-1] - self.resident
         self._file = open_file(on_disk) if on_disk else None
+        if self._file:
+            self._file.checksums = BlockChecksums(self._pitches[self._kept :], shape[0], TASK_BYTES)
 
     def forgive(self, on_damage: Callable[[], None]) -> None:
         """Call this, instead of failing, before damage is used."""

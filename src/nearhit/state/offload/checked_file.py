@@ -19,13 +19,50 @@ def fail() -> None:
     raise OSError(errno.EIO, DAMAGED)
 
 
+class Checksums:
+    """Of a file's pieces, by their offsets. One that was never noted is 0."""
+
+    def __init__(self) -> None:
+        self._sums: dict[int, int] = {}
+
+    def note(self, offsets: list[int], sums: list[int]) -> None:
+        self._sums.update(zip(offsets, sums, strict=True))
+
+    def of(self, offsets: list[int]) -> list[int]:
+        return [self._sums.get(offset, 0) for offset in offsets]
+
+
+class BlockChecksums:
+    """The same in 8 bytes a piece, not over 100, for a file of very many.
+
+    It is a row of blocks. Each has so many `layers` of its pitch, cut into pieces of the `longest`.
+    """
+
+    def __init__(self, pitches: Sequence[int], layers: int, longest: int) -> None:
+        self._pitches, self._longest = np.array(pitches), longest
+        self._starts = layers * (np.cumsum(self._pitches) - self._pitches)
+        self._sums = np.zeros((len(pitches), layers, -(-max(pitches) // longest)), np.uint64)
+
+    def note(self, offsets: list[int], sums: list[int]) -> None:
+        self._sums[self._places(offsets)] = np.array(sums, np.uint64)
+
+    def of(self, offsets: list[int]) -> list[int]:
+        return list(self._sums[self._places(offsets)].tolist())
+
+    def _places(self, offsets: list[int]) -> tuple[np.ndarray, ...]:
+        at = np.array(offsets, np.int64)
+        blocks = np.searchsorted(self._starts, at, "right") - 1
+        layers, within = np.divmod(at - self._starts[blocks], self._pitches[blocks])
+        return blocks, layers, within // self._longest
+
+
 class CheckedFile:
     """Takes over an open file of zeros. Its users must always cut it into the same pieces."""
 
     def __init__(self, descriptor: int) -> None:
         self.descriptor = descriptor
         self.on_damage: Callable[[], None] = fail
-        self._noted: dict[int, int] = {}  # the checksum of each piece, by its offset
+        self.checksums: Checksums | BlockChecksums = Checksums()
         weakref.finalize(self, os.close, descriptor)
 
     def read(self, buffer: memoryview, pieces: Sequence[Transfer]) -> None:
@@ -39,15 +76,13 @@ class CheckedFile:
 
     def note(self, buffer: memoryview, pieces: Sequence[Transfer]) -> None:
         """Take these for what the file will hold from now on."""
-        offsets = [offset for offset, _, _ in pieces]
-        self._noted.update(zip(offsets, _checksums_of(buffer, pieces), strict=True))
+        self.checksums.note([offset for offset, _, _ in pieces], _checksums_of(buffer, pieces))
 
     def verify(self, buffer: memoryview, pieces: Sequence[Transfer]) -> None:
         """Calls `on_damage` unless they are as last noted, or zeros if they never were."""
-        for (offset, at, size), found in zip(pieces, _checksums_of(buffer, pieces), strict=True):
-            if (noted := self._noted.get(offset)) == found:
-                continue
-            if noted is not None or np.frombuffer(buffer, np.uint8, size, at).max():
+        sums = self.checksums.of([offset for offset, _, _ in pieces]), _checksums_of(buffer, pieces)
+        for (_, at, size), noted, found in zip(pieces, *sums, strict=True):
+            if noted != found and (noted or np.frombuffer(buffer, np.uint8, size, at).max()):
                 return self.on_damage()
 
     def _move(self, buffer: memoryview, pieces: Sequence[Transfer], write: bool) -> None:
