@@ -344,6 +344,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-cancel-leaves-local-saves](bug-cancel-leaves-local-saves.md) | `jobs cancel` left a launcher job's saves on the local disks |  |
 | [bug-changed-scan-blocks-its-command](bug-changed-scan-blocks-its-command.md) | A scan that changed under a job without its command blocked that command |  |
 | [bug-checked-command-gets-an-unchecked-job](bug-checked-command-gets-an-unchecked-job.md) | A command with the checks on resumed, joined or collected a `--no-checks` job |  |
+| [bug-checksums-past-the-memory-limit](bug-checksums-past-the-memory-limit.md) | Checksums of thin bands took a job 12% past --memory, so they now lie in an array |  |
 | [bug-client-of-a-dead-node-kept-a-sixteenth](bug-client-of-a-dead-node-kept-a-sixteenth.md) | A client that connected just after its node had died kept a sixteenth of its memory for good |  |
 | [bug-closing-after-mpi-ended-aborted](bug-closing-after-mpi-ended-aborted.md) | Closing a cache with a split operator after `MPI.Finalize()` aborted the program |  |
 | [bug-closing-raises-with-mpi4py-3](bug-closing-raises-with-mpi4py-3.md) | With mpi4py 3.1, closing a cache that had a split operator raised `AttributeError`. |  |

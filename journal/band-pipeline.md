@@ -65,8 +65,7 @@ The second thread and the larger groups are untimed: their one run, at 3.9 s an 
 ## A tenth of the state
 
 Six iterations finished under `--memory 280M`, but the worker peaked at 262 MiB. With 53 MiB for the agent and the cache process, that is 12% over the limit.
-Keeping 40 MiB back gave 253 and cost small jobs a thread, so it was dropped. We suspect the first iterations' 16-bit stacks, which the plan counts at 8 bits,
-and the padding of one-row blocks. This is open.
+Keeping 40 MiB back gave 253 and cost small jobs a thread, so it was dropped. The main cause was [the checksums of one-row blocks](bug-checksums-past-the-memory-limit.md).
 
 ## Wrong guesses
 

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from nearhit.state.offload import transfers
+from nearhit.state.offload.checked_file import BlockChecksums
 from nearhit.state.offload.pager import Pager
 from nearhit.state.packs import PAGE, aligned_buffer
 
@@ -57,6 +58,13 @@ def test_the_checksums_of_thin_bands_take_little_memory(tmp_path):
         finally:
             tracemalloc.stop()
     assert held < 32 * layers * rows
+
+
+def test_each_piece_of_a_long_layer_has_its_own_checksum():
+    checksums = BlockChecksums(pitches=[5, 1, 4], layers=2, longest=2)
+    offsets = [0, 2, 4, 5, 7, 9, 10, 11, 12, 14, 16, 18]
+    checksums.note(offsets[1:], sums := [2**64 - offset for offset in offsets[1:]])
+    assert checksums.of(offsets) == [0, *sums]
 
 
 def test_a_refused_or_short_transfer_is_an_error(tmp_path):
