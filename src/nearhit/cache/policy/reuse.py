@@ -144,7 +144,11 @@ class ReusePolicy:
         """
         iteration = self._iterations.start + done
         path.count_smooth_steps(travel)
-        self._check_declaration(path, done, travel, fit, again, searching)
+        restarted = self._check_declaration(path, done, travel, fit, again, searching)
+        # A structure that allows no hit must not hide a false declaration.
+        is_hidden = again and done >= _OPENING and structure is not None and not structure.share
+        if self._gates_of(path).lag and (path.has_reused or is_hidden):
+            self._doubt_if(path, again, restarted and done >= _OPENING)
         each, gates = path.each, self._gates_of(path)
         free, single, blend, cap, rounding = self._allowances(
             path, iteration, travel, size, pace, share
@@ -283,7 +287,8 @@ class ReusePolicy:
 
     def _check_declaration(
         self, path: SolverPath, done: int, travel: Each, fit: Fit, again: bool, searching: bool
-    ) -> None:
+    ) -> bool:
+        """Returns whether the solver has just restarted."""
         last, path.step = path.step, self._pooled(path, travel[0])
         if self._check:
             size = float(path.each.mean(fit.norm))
@@ -294,9 +299,10 @@ class ReusePolicy:
             path.cautious |= searching
         else:  # a step of zero is the first after the path was interrupted
             restarted = path.each.any((path.step > 0) & (path.step < _RESTART * last))
-        if not (self._gates_of(path).lag and path.has_reused):
-            return
-        if again or (restarted and done >= _OPENING):
+        return bool(restarted)
+
+    def _doubt_if(self, path: SolverPath, again: bool, restarted: bool) -> None:
+        if again or restarted:
             path.cautious = True
             does = "calls it more than once in an iteration" if again else "restarts"
             self.doubt = f"it is declared to be in plain FISTA, but the solver {does}"
