@@ -84,3 +84,5 @@ Where no link or disk carries them, codes get two more, which also wins up to 2 
   Only giving up the hits of every plain or clean scan would end that.
 - **Clean scans** get 40 to 50% of hits and send over 12% of the bytes, since they can't be told from those with hidden parts.
 - **Bits for each plane.** The lowest tenth of the planes has most of the rounding's error, so more bits there and fewer elsewhere should be several times as good. A plan has one layout for all.
+- **Beside markers of 10,000 times, contrast is at the edge of single precision.** A job that resumed twice drifted by 2e-6 in every run, while its contrasts changed by 1.0 to 2.8%.
+  Sending planes whole wherever 16 bits fall short of the allowance left 0.3 to 2.2%, so that was not kept. Its test holds the drift to 1e-5, and contrast only to the promised 10%.
