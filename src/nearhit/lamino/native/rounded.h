@@ -23,7 +23,8 @@ INLINE ivec larger(ivec a, ivec b) {
 
 /* A lane with a value that is not finite comes back with no finite value. */
 INLINE void pack_tile(const cvec *values, vec *tile, const int streaming) {
-    ivec tops[2] = {(ivec){0} + LEAST_TOP, {0}};
+    ivec tops[2] = {{0}, {0}};
+    tops[0] += (int)LEAST_TOP;
     UNROLLED for (int i = 0; i < LANES; i++) {
         tops[0] = larger(tops[0], (ivec)values[i].re & INT32_MAX);
         tops[1] = larger(tops[1], (ivec)values[i].im & INT32_MAX);
