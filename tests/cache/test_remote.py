@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 import sys
+import threading
 import time
 from functools import partial
 
@@ -232,15 +233,21 @@ def test_a_fetch_that_costs_more_than_recomputing_is_not_made(join, monkeypatch)
     assert hits(user, range(40), MB) == 40
 
 
-def test_a_paused_shard_is_asked_once_and_then_moves(own_cluster, join):
+def test_a_paused_shard_is_asked_once_and_then_moves(own_cluster, join, monkeypatch):
     maker, user = join(0), join(1)
     fill(maker, range(60), 10)
     assert hits(user, range(60), 10) == 60
     victim = user._remote.placement.peers["node2"]
+    borrow, askers = victim.borrow, []
+
+    def noting(deadline):
+        askers.append(threading.get_ident())
+        return borrow(deadline)
+
     with paused(own_cluster.members()[2].pids.cache):
-        asked = victim.requests
+        monkeypatch.setattr(victim, "borrow", noting)
         assert 20 < hits(user, range(60), 10, seconds=0.2) < 60
-        assert victim.requests == asked + 1
+        assert askers.count(threading.get_ident()) == 1  # background chores may ask too
         eventually(lambda: hits(user, range(60), 10, seconds=0.2) == 60)
     eventually(lambda: len(user._remote.placement.ring.peers) == 3)
     eventually(lambda: hits(user, range(60), 10) == 60)
