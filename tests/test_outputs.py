@@ -45,6 +45,8 @@ def files(tmp_path_factory):
         made.copy("exchange", file)
     Image.new("L", (4, 4)).save(at / "photograph", "png")
     tifffile.imwrite(at / "frame", np.zeros((4, 4), "u2"))
+    (at / "parameter file").write_text(outputs.CONFIG_MARK)
+    (at / "own parameters").write_text("slices = 8")
     (at / "recipe").write_text('{"size": 64}')
     (at / "page").write_text("<!doctype html>\n<title>Beamtime</title>")
     (at / "link").symlink_to("raw scan")

@@ -25,11 +25,13 @@ TRUTH_MARK = "nearhit's true volume"
 """The `description` of a simulated sample's voxels."""
 SHIFTS_MARK = "# nearhit: how far the image of each view has moved, in unbinned pixels"
 """The first line of a list of shifts."""
+CONFIG_MARK = "# nearhit: the options of a run, for --config"
+"""The first line of a parameter file that a run has written."""
 _MOST_JSON_BYTES = 256 << 20
 _HEAD_BYTES = 1 << 14
 
 Kind = Literal[
-    "report", "report page", "picture", "trial record", "trial slice",
+    "report", "report page", "picture", "trial record", "trial slice", "parameter file",
     "h5 volume", "volume description", "simulated scan", "true volume", "list of shifts",
 ]  # fmt: skip
 
@@ -173,6 +175,7 @@ _TESTS: dict[Kind, Callable[[BinaryIO], bool]] = {
     "picture": _starts(b"\x89PNG", b"Software\0nearhit"),
     "trial record": lambda file: _json(file).keys() >= {"option", "suggestion", "trials"},
     "list of shifts": _starts(SHIFTS_MARK.encode()),
+    "parameter file": _starts(CONFIG_MARK.encode()),
     "trial slice": _is_trial_slice,
     "volume description": _is_volume_description,
     "h5 volume": lambda file: _hdf5(file) == "h5 volume",

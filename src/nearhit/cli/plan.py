@@ -1,10 +1,11 @@
 """`nearhit plan`: the memory and disk that a job needs, from its scan or that scan's shape."""
 
 import json
-from typing import TYPE_CHECKING, Annotated, Literal
+from typing import TYPE_CHECKING, Annotated, Any, Literal
 
 from typer import Option
 
+from nearhit.cli.options.config import with_config
 from nearhit.cli.options.scan import with_scan_options
 from nearhit.errors import NearhitError
 from nearhit.recon.job.options import MOST_BLUR, check_roll, given_column, parse_axis
@@ -17,6 +18,14 @@ if TYPE_CHECKING:
 _MOST = 1 << 16
 
 
+def _from_recon(found: dict[str, Any]) -> dict[str, Any]:
+    """Of a parameter file's TV weights only their number counts."""
+    if isinstance(weights := found.pop("tv_weight", None), tuple):
+        found.setdefault("tv_weights", len(weights))
+    return found
+
+
+@with_config(_from_recon)
 @with_scan_options
 def plan(
     lamino_angle: Annotated[float, Option(metavar="DEG", help="Tilt; 0 is plain tomography.")],

@@ -5,13 +5,14 @@ import time
 from typing import Annotated, Any, Literal
 
 import psutil
+from msgspec.structs import asdict
 from typer import Option
 
+from nearhit.cli.options.config import PANEL, with_config
 from nearhit.cli.options.scan import INSTRUMENT, with_scan_options
 from nearhit.cli.trials import with_trials
 from nearhit.cluster.launch import stop_signal
-from nearhit.errors import NearhitError
-from nearhit.recon.job.options import parse_axis
+from nearhit.recon.job.options import parse_axis, parse_weights
 from nearhit.scans.slab import parse_slices
 from nearhit.scans.source import ScanSource
 
@@ -37,6 +38,7 @@ _TYPES = (
 )
 
 
+@with_config()
 @with_scan_options
 @with_trials
 def recon(
@@ -138,11 +140,15 @@ def recon(
     restart: Annotated[
         bool, _option(_NODES, "Delete this job's saved state and start afresh.", "--restart")
     ] = False,
+    write_config: Annotated[
+        str | None, _option(PANEL, "Write the file that repeats this run.", metavar="FILE.toml")
+    ] = None,
 ) -> None:
     """Reconstruct a scan. Run the same command again to resume it."""
     given = {name: value for name, value in locals().items() if value is not None}
     del given["source"]
-    given |= {"tv_weight": _weights(tv_weight), "slices": parse_slices(slices)}
+    given.pop("write_config", None)
+    given |= {"tv_weight": parse_weights(tv_weight), "slices": parse_slices(slices)}
     given["rotation_axis"] = parse_axis(rotation_axis)
     began = time.monotonic() - _age()
     stop_signal.hold_again()
@@ -150,8 +156,11 @@ def recon(
     from nearhit.cli.lossy import lossy
     from nearhit.cli.progress import progress_bar, summary
     from nearhit.recon.api import parse_options, run
+    from nearhit.recon.job import config
 
     options = parse_options(given)
+    if write_config:
+        config.write(write_config, asdict(source) | asdict(options))
     if options.cluster:
         stop_signal.release()
     noticed: set[str] = set()
@@ -160,13 +169,6 @@ def recon(
     if result:
         print(summary(result, noticed), file=lossy(sys.stdout), flush=True)
         result.raise_doubts()
-
-
-def _weights(text: str) -> list[float]:
-    try:
-        return [float(weight) for weight in text.split(",")]
-    except ValueError:
-        raise NearhitError(f"--tv-weight takes numbers such as 0.5,1,2, not {text!r}") from None
 
 
 def _age() -> float:

@@ -4,6 +4,8 @@ import os
 import sys
 from typing import Any
 
+from msgspec.structs import asdict
+
 from nearhit.cli.options.scan import Command, extend, options_from
 from nearhit.cluster.launch import stop_signal
 from nearhit.recon.command.task_group import task_group
@@ -40,6 +42,11 @@ def with_trials(command: Command) -> Command:
             given["slices"] = parse_slices(given["slices"])
             given["rotation_axis"] = given_column(parse_axis(given["rotation_axis"]))
             options = TrialOptions(**{name: given[name] for name in TrialOptions.__struct_fields__})
+            if given["write_config"]:
+                from nearhit.recon.job import config
+
+                used = asdict(given["source"]) | asdict(options) | {"out": given["out"]}
+                config.write(given["write_config"], used)
             with task_group(given["source"], options, given["out"], together=False) as group:
                 if group.place:
                     _try(given["source"], options, given["out"])

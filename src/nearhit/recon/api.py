@@ -10,6 +10,7 @@ from operator import call
 from typing import TYPE_CHECKING, Any, cast
 
 import msgspec
+from msgspec.structs import asdict
 
 from nearhit.cluster import limits
 from nearhit.cluster.cluster_folder import holds_cluster
@@ -23,8 +24,9 @@ from nearhit.recon.command.background_call import Watcher
 from nearhit.recon.command.choose_cluster import awaits_hand_off, cluster_for, work_folder
 from nearhit.recon.command.full_disk import make_room
 from nearhit.recon.command.task_group import task_group
+from nearhit.recon.job import config as parameter_files
 from nearhit.recon.job.modes import check_modes
-from nearhit.recon.job.options import Options
+from nearhit.recon.job.options import PATH_OPTIONS, SIZE_OPTIONS, Options
 from nearhit.recon.job.records import Progress
 from nearhit.recon.job.run_report import RunReport
 from nearhit.scans.source import FILE_FIELDS, ScanSource, as_path
@@ -34,10 +36,12 @@ if TYPE_CHECKING:
 
 
 def reconstruct(
-    scan: "str | os.PathLike[str] | ArrayLike",
+    scan: "str | os.PathLike[str] | ArrayLike | None" = None,
     *,
-    lamino_angle: float,
-    out: str | os.PathLike[str],
+    lamino_angle: float | None = None,
+    out: str | os.PathLike[str] | None = None,
+    config: str | os.PathLike[str] | None = None,
+    write_config: str | os.PathLike[str] | None = None,
     progress: Callable[[Progress], None] | None = None,
     angles: "ArrayLike | None" = None,
     flats: "ArrayLike | None" = None,
@@ -53,11 +57,15 @@ def reconstruct(
 
     `scan` is a path, or frames `[angle, row, col]`. With frames, give the `angles` in degrees, and
     either `flats` and `darks` or `normalised`.
+
+    `config` names a parameter file, over which the arguments win. It may also give `scan`,
+    `lamino_angle` and `out`, which are required. `write_config` saves a file that repeats the run.
     """
     began = time.monotonic()
     if progress is not None and not callable(progress):
         raise NearhitError(f"progress must be a function, not {type(progress).__name__}")
-    options |= {"lamino_angle": lamino_angle, "out": out}
+    options = with_config(config, options, path=scan, lamino_angle=lamino_angle, out=out)
+    scan = options["path"]
     arrays = {"angles": angles, "flats": flats, "darks": darks}
     if not (hasattr(scan, "shape") or isinstance(scan, list | tuple)) or isinstance(scan, str):
         for name in (name for name, array in arrays.items() if array is not None):
@@ -65,7 +73,9 @@ def reconstruct(
                 f"`{name}` goes with a scan that is an array. With a file, name other files by "
                 "angles_file, flat_file_name and dark_file_name"
             )
-        report = _from_file(options | {"path": scan}, progress, began)
+        report = _from_file(options, progress, began, write_config)
+    elif write_config:
+        raise NearhitError("a parameter file can't hold arrays; leave out write_config")
     elif place_in_launch():
         raise NearhitError(
             "the tasks of srun or mpirun can't share a scan that is an array. Save it, and pass "
@@ -83,18 +93,38 @@ def reconstruct(
     return report
 
 
+def with_config(
+    config: str | os.PathLike[str] | None, options: dict[str, Any], **required: Any
+) -> dict[str, Any]:
+    """A call's options on top of its parameter file's. One of them must give the `required`."""
+    found = {} if config is None else parameter_files.read(config)
+    found |= options | {name: value for name, value in required.items() if value is not None}
+    if missing := ["scan" if name == "path" else name for name in required if name not in found]:
+        raise NearhitError(f"give {' and '.join(missing)}, in the call or in its config file")
+    return found
+
+
+def parse_request(given: dict[str, Any]) -> tuple[ScanSource, Options]:
+    """Check the keywords of a call, with its scan as `path`, and make their paths absolute."""
+    names = given.keys() & ScanSource.__struct_fields__
+    source = ScanSource(**{name: _plain(name, given[name]) for name in names}).checked()
+    options = parse_options({name: given[name] for name in given if name not in names})
+    check_modes(asdict(source) | asdict(options))
+    return source, _anchored(options)
+
+
 def _from_file(
-    options: dict[str, Any], progress: Callable[[Progress], None] | None, began: float
+    given: dict[str, Any],
+    progress: Callable[[Progress], None] | None,
+    began: float,
+    write_config: str | os.PathLike[str] | None = None,
 ) -> RunReport | None:
-    names = options.keys() & ScanSource.__struct_fields__
-    source = ScanSource(**{name: _plain(name, options.pop(name)) for name in names})
     with limits.heeding():
-        source, parsed = source.checked(), parse_options(options)
-        check_modes(msgspec.structs.asdict(source) | msgspec.structs.asdict(parsed))
+        source, options = parse_request(given)
+        if write_config:
+            parameter_files.write(write_config, asdict(source) | asdict(options))
         try:
-            return run(
-                source, _anchored(parsed), progress or (lambda _: None), began, background_call.run
-            )
+            return run(source, options, progress or (lambda _: None), began, background_call.run)
         except background_call.DiskStalled as error:
             raise NearhitError(str(error)) from None
 
@@ -162,7 +192,7 @@ def _check_paths(source: ScanSource, options: Options) -> None:
 def _anchored(options: Options) -> Options:
     """With absolute paths, since the program may change its folder while the job runs."""
     paths = {}
-    for name in ("out", "report", "work_dir", "cluster"):
+    for name in PATH_OPTIONS:
         if (given := getattr(options, name)) and not is_url(given):
             path = os.path.expanduser(given)
             paths[name] = path if os.path.isabs(path) else os.path.join(os.getcwd(), path)
@@ -193,6 +223,6 @@ def _plain(name: str, value: Any) -> Any:
         return [each.tolist() if hasattr(each, "tolist") else each for each in value]
     if name == "tv_weight" and isinstance(value, int | float):
         return (value,)
-    if name in ("memory", "cache_memory") and isinstance(value, str):
+    if name in SIZE_OPTIONS and isinstance(value, str):
         return parse_size(value)
     return value

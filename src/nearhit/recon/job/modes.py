@@ -45,6 +45,7 @@ _ITERATING = ("iterations", "tolerance", "save_every", "copies")
 _SEARCHES = tuple(
     f"{what}_search_{how}" for what in ("center", "lamino", "roll") for how in ("width", "step")
 )
+TRIAL_OPTIONS = (*_SEARCHES, "nsino")
 _MODES = (
     _Mode(
         lambda given: given["path"].lower().endswith(".json"),
@@ -67,7 +68,7 @@ _MODES = (
         (*_ITERATING, "weighting"),
     ),
     _Mode(lambda given: given.get("no_cache"), "--no-cache reuses nothing", idle=("tolerance",)),
-    _Mode(_type_is("full", "fbp"), "this is no trial", idle=(*_SEARCHES, "nsino")),
+    _Mode(_type_is("full", "fbp"), "this is no trial", idle=TRIAL_OPTIONS),
     _Mode(
         _type_is("try", "try_lamino", "try_roll"),
         "a trial backprojects slices on this machine, and writes them as TIFF",

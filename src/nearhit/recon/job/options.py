@@ -13,6 +13,10 @@ MOST_WEIGHTS = 16
 MOST_ITERATIONS = 10_000
 MOST_ROLL = 45.0
 MOST_BLUR = 20.0
+PATH_OPTIONS = ("out", "report", "work_dir", "cluster")
+SIZE_OPTIONS = ("memory", "cache_memory")
+PRIVATE_OPTIONS = (*SIZE_OPTIONS, "work_dir", "interface")
+"""Those that describe a private cluster."""
 
 
 def check_roll(roll: float) -> None:
@@ -28,6 +32,13 @@ def parse_axis(text: str | None) -> float | Literal["auto"] | None:
         return None if text is None else "auto" if text == "auto" else float(text)
     except ValueError:
         raise NearhitError(f"--rotation-axis takes a column or `auto`, not {text!r}") from None
+
+
+def parse_weights(text: str) -> list[float]:
+    try:
+        return [float(weight) for weight in text.split(",")]
+    except ValueError:
+        raise NearhitError(f"--tv-weight takes numbers such as 0.5,1,2, not {text!r}") from None
 
 
 def given_column(axis: float | Literal["auto"] | None) -> float | None:
@@ -96,7 +107,7 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
             raise NearhitError(
                 "--out-on-nodes needs --cluster: a private cluster's folders are removed"
             )
-        for name in ("memory", "cache_memory", "work_dir", "interface"):
+        for name in PRIVATE_OPTIONS:
             if self.cluster and getattr(self, name) is not None:
                 raise NearhitError(
                     f"--{name.replace('_', '-')} is for a private cluster; "

@@ -1,0 +1,96 @@
+"""`--config`: a parameter file gives the defaults of a command's options."""
+
+import inspect
+import sys
+from collections.abc import Callable
+from typing import Any, get_args
+
+import typer
+
+from nearhit.cli.options.scan import Command, extend, parameter
+from nearhit.cluster.registry.etcd_url import move_login_to_environment
+from nearhit.recon.job.options import PRIVATE_OPTIONS
+from nearhit.scans.source import ScanSource
+
+PANEL = "Parameter files"
+_HELP = (
+    "Take options from this file. The command line wins, and undoes a flag with its opposite, "
+    "such as --no-align or --cache."
+)
+_ANGLES = ("angles_file", "angles_path", "angle_step")
+_DISPLACED = {
+    "shape": ScanSource.__struct_fields__,
+    "path": ("shape",),
+    "cluster": PRIVATE_OPTIONS,
+    "angles_file": _ANGLES,
+    "angles_path": (*_ANGLES, "angles_column"),
+    "angle_step": (*_ANGLES, "angles_column", "skip_angles"),
+}
+"""For an option on the command line, those of the file that can't go with it and so give way."""
+_OF_PHASE = ("retrieve_phase_delta_beta", "energy", "propagation_distance")
+
+Adapt = Callable[[dict[str, Any]], dict[str, Any]]
+
+
+def with_config(adapt: Adapt = dict) -> Callable[[Command], Command]:
+    """Give a command `--config`, and each of its flags an opposite. `adapt` edits what is read."""
+    return lambda command: _extended(command, adapt)
+
+
+def _extended(command: Command, adapt: Adapt) -> Command:
+    own = inspect.signature(command).parameters
+    kinds = {name: get_args(each.annotation)[0] for name, each in own.items()}
+    flags = {name: get_args(own[name].annotation)[1].default for name in own if kinds[name] is bool}
+    long_names = {flags.get(name, name).lstrip("-").replace("-", "_"): name for name in own}
+
+    def load(context: typer.Context, path: str | None) -> None:
+        if path is None:
+            return
+        from nearhit.recon.job import config
+
+        found = adapt(config.read(path, {key: kinds[name] for key, name in long_names.items()}))
+        if others := ", ".join(config.key_of(key) for key in found if key not in long_names):
+            print(f"note: `{context.info_name}` doesn't use {path}'s {others}", file=sys.stderr)
+        context.default_map = {
+            name: _as_typed(found[key], kinds[name])
+            for key, name in long_names.items()
+            if key in found
+        }
+
+    def run(context: typer.Context, config: None, **given: Any) -> None:
+        origins = {name: getattr(context.get_parameter_source(name), "name", "") for name in given}
+        typed = [name for name in given if origins[name] == "COMMANDLINE"]
+        displaced = [other for name in typed for other in _DISPLACED.get(name, ())]
+        if "retrieve_phase_method" in typed and given["retrieve_phase_method"] == "none":
+            displaced += _OF_PHASE
+        for name, flag in flags.items():
+            if given.pop(f"not_{name}"):
+                if name in typed:
+                    context.fail(f"Pass only one of {flag} and {_opposite(flag)}.")
+                displaced.append(name)
+        given |= {n: own[n].default for n in displaced if origins.get(n) == "DEFAULT_MAP"}
+        command(**given)
+
+    option = typer.Option(
+        metavar="FILE.toml", help=_HELP, rich_help_panel=PANEL, is_eager=True, callback=load
+    )
+    added = [
+        inspect.Parameter("context", inspect.Parameter.KEYWORD_ONLY, annotation=typer.Context),
+        parameter("config", str | None, option, None),
+    ]
+    for name, flag in flags.items():
+        opposite = typer.Option(_opposite(flag), hidden=True)
+        added.append(parameter(f"not_{name}", bool, opposite, False))
+    return extend(command, run, added)
+
+
+def _opposite(flag: str) -> str:
+    return flag.replace("--no-", "--") if flag.startswith("--no-") else flag.replace("--", "--no-")
+
+
+def _as_typed(value: Any, kind: Any) -> Any:
+    """Some options, such as `--slices N|all`, are text that the command reads itself."""
+    if str not in (kind, *get_args(kind)):
+        return value
+    text = ",".join(map(str, value)) if isinstance(value, tuple) else str(value)
+    return move_login_to_environment(text)
