@@ -98,6 +98,11 @@ def test_it_also_wins_over_options_that_cannot_go_with_it(asked, text, words):
     assert asked(f"--config c.toml {words}") == expected
 
 
+def test_options_of_trials_and_batches_are_passed_over(asked):
+    Path("c.toml").write_text(BASE + "nsino = 0.2\nout-dir = 'volumes'")
+    assert asked("--config c.toml") == asked(config="c.toml")
+
+
 def test_a_file_from_windows_reads_like_a_clean_one(asked):
     Path("clean.toml").write_text(BASE)
     Path("c.toml").write_text(f"# 1 µm\n\n{BASE}", encoding="utf-8-sig", newline="\r\n")

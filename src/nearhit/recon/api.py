@@ -25,7 +25,7 @@ from nearhit.recon.command.choose_cluster import awaits_hand_off, cluster_for, w
 from nearhit.recon.command.full_disk import make_room
 from nearhit.recon.command.task_group import task_group
 from nearhit.recon.job import config as parameter_files
-from nearhit.recon.job.modes import check_modes
+from nearhit.recon.job.modes import TRIAL_OPTIONS, check_modes
 from nearhit.recon.job.options import PATH_OPTIONS, SIZE_OPTIONS, Options
 from nearhit.recon.job.records import Progress
 from nearhit.recon.job.run_report import RunReport
@@ -98,6 +98,8 @@ def with_config(
 ) -> dict[str, Any]:
     """A call's options on top of its parameter file's. One of them must give the `required`."""
     found = {} if config is None else parameter_files.read(config)
+    passed_over = {*TRIAL_OPTIONS, "path", "out", "out_dir"} - required.keys()
+    found = {name: value for name, value in found.items() if name not in passed_over}
     found |= options | {name: value for name, value in required.items() if value is not None}
     if missing := ["scan" if name == "path" else name for name in required if name not in found]:
         raise NearhitError(f"give {' and '.join(missing)}, in the call or in its config file")

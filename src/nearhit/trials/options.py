@@ -1,15 +1,14 @@
 """Which candidates a geometry trial tries. Light to import."""
 
 import math
-from typing import Literal, NamedTuple
+from typing import NamedTuple
 
 import msgspec
 
 from nearhit.errors import NearhitError
+from nearhit.recon.job.modes import TrialType
 from nearhit.recon.job.options import MOST_ROLL, check_roll
 from nearhit.scans.slab import Slices
-
-TrialType = Literal["try", "try_lamino", "try_roll"]
 
 MOST_CANDIDATES = 2001
 FINEST_STEP = 0.01

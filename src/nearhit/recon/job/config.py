@@ -16,7 +16,7 @@ from nearhit import outputs
 from nearhit.cluster.registry.etcd_url import is_url, split_login
 from nearhit.cluster.resources import parse_size
 from nearhit.errors import NearhitError, refusing_other_encodings
-from nearhit.recon.job.modes import TRIAL_OPTIONS
+from nearhit.recon.job.modes import TRIAL_OPTIONS, TrialType
 from nearhit.recon.job.options import PATH_OPTIONS, SIZE_OPTIONS, Options, parse_weights
 from nearhit.scans.source import FILE_FIELDS, ScanSource, as_path
 
@@ -39,7 +39,7 @@ def read(file: str | os.PathLike[str], more: Mapping[str, Any] | None = None) ->
     """
     path = os.path.expanduser(as_path("config", file))
     kinds = {**(more or {}), **_kinds()}
-    names = {key_of(name): name for name in kinds}
+    names = {key_of(name): name for name in kinds if name != "write_config"}
     found: dict[str, Any] = {}
     for key, value in _load(path).items():
         try:
@@ -85,6 +85,7 @@ def _fields() -> list[msgspec.structs.FieldInfo]:
 def _kinds() -> dict[str, Any]:
     kinds = {field.name: field.type for field in _fields()}
     kinds |= dict.fromkeys(TRIAL_OPTIONS, float) | dict.fromkeys(SIZE_OPTIONS, str | int)
+    kinds["reconstruction_type"] |= TrialType
     return kinds | {"tv_weight": float | tuple[float, ...], "out_dir": str}
 
 

@@ -7,10 +7,11 @@ this: a stored job may hold such an option, and its nodes must still be able to 
 import os
 from collections.abc import Callable, Mapping
 from contextlib import suppress
-from typing import Any, NamedTuple
+from typing import Any, Literal, NamedTuple
 
 from nearhit.errors import NearhitError
 
+TrialType = Literal["try", "try_lamino", "try_roll"]
 Given = Mapping[str, Any]
 """Options by their names with underscores, and the scan as `path`."""
 
