@@ -49,6 +49,13 @@ def test_a_cuda_error_is_a_lost_worker(scan, on_cpu, tmp_path, monkeypatch, stan
     assert report.misfit == pytest.approx(on_cpu.misfit, rel=1e-3)
 
 
+def test_a_card_starts_from_a_volume(scan, on_cpu, tmp_path):
+    options = OPTIONS | {"initial": on_cpu.volumes[0], "iterations": 3}
+    for device in ("cpu", "cuda"):
+        nearhit.reconstruct(scan, out=tmp_path / f"{device}.h5", device=device, **options)
+    assert distance(read(tmp_path / "cuda.h5"), read(tmp_path / "cpu.h5")) < 1e-4
+
+
 def test_a_node_without_a_card_is_left_out(scan, on_cpu, tmp_path, monkeypatch, stand_in):
     faults.use(monkeypatch, tmp_path, "is_missing_on_one_node")
     report = nearhit.reconstruct(scan, out=tmp_path / "v.h5", device="cuda", nodes=3, **OPTIONS)

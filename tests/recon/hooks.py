@@ -101,7 +101,8 @@ def install(
                 print(json.dumps({"done": done, **facts}), file=file)
             if done in fail and (again or not struck.exists()):
                 struck.touch()
-                saving[0].wait()
+                if saving:
+                    saving[0].wait()
                 raise Damaged("a test ended the epoch")
             if done in damage and (again or not struck.exists()):
                 struck.touch()

@@ -18,6 +18,7 @@ from nearhit.recon.command.make_job import make_job
 from nearhit.recon.command.same_request import Asked
 from nearhit.recon.job import identity
 from nearhit.recon.job.findings import Findings
+from nearhit.recon.job.initial import given_initial
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.spec import JobSpec, Settled
 from nearhit.scans import open_scan
@@ -67,6 +68,7 @@ OTHER_JOB = {
     "align": ({}, {"align": True}),
     "detector_blur": ({}, {"detector_blur": 0.5}),
     "ray_weights": ({}, {"ray_weights": "counts"}),
+    "initial": ({"initial": "zeros.h5"}, {"initial": "ones.h5"}),
     "lamino_angle": ({}, {"lamino_angle": TILT + 1}),
     "out": ({}, {"out": "../v"}),
     "reconstruction_type": ({}, {"reconstruction_type": "fbp"}),
@@ -118,6 +120,9 @@ def files(tmp_path_factory):
                 for key, values in datasets.items():
                     file[f"{group}/{key}"] = values
                 file[f"{group}/theta"].attrs["units"] = "degrees"
+    for name, level in {"zeros.h5": 0, "ones.h5": 1, "more ones.h5": 1}.items():
+        with h5py.File(folder / name, "w") as file:
+            file["exchange/data"] = np.full((8, 32, 32), level, np.float32)
     np.savetxt(folder / "angles.txt", np.stack([theta, theta + 1], 1))
     np.savetxt(folder / "long.txt", 7.5 * np.arange(len(theta) + 1))
     for name, shift in {"left.txt": -1, "copy.txt": -1, "right.txt": 1}.items():
@@ -143,7 +148,9 @@ class Command:
         self.opened = files.enter_context(open_scan(source))
         self.cluster, self.options = cluster, Options(**given)
         self.scan = screen(self.opened, checks=False)
-        self.job, self.spec = make_job(self.scan.source, self.scan, self.options)
+        start = files.enter_context(given_initial(self.opened, self.options))
+        asked = identity.identity_of(self.scan, self.options, start and start[0])
+        self.job, self.spec = make_job(self.scan.source, self.scan, self.options, asked)
 
     @property
     def asked(self):
@@ -191,6 +198,11 @@ def test_shifts_count_by_their_values_and_the_pixel_size_once_it_changes_the_fil
     job = command(shifts_file="left.txt").store()
     assert command(shifts_file="copy.txt").find() == job != command().find()
     assert command(**PHASE).store() != command(**PHASE | {"pixel_size": 2.0}).find()
+
+
+def test_an_initial_volume_counts_by_its_content(command):
+    job = command(initial="ones.h5").store()
+    assert command(initial="more ones.h5").find() == job != command().find()
 
 
 def with_a_new_field(kind):

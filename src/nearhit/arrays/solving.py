@@ -29,6 +29,7 @@ from nearhit.engine.problem import Problem
 from nearhit.engine.store import BandStore
 from nearhit.errors import NearhitError
 from nearhit.lamino import geometry as model
+from nearhit.lamino.solver.placing import OnGrid, Place
 from nearhit.lamino.solver.survey import DEFAULT_TV_WEIGHT, DEFAULT_WEIGHTING
 from nearhit.parallel import parallel_map
 from nearhit.recon.job.memory import Instrument, MemoryNeeds, size_text
@@ -112,11 +113,9 @@ def _volume_shape(g: model.Geometry) -> tuple[int, int, int]:
     return g.nz, length(g.crop), length(g.crop)
 
 
-def _on_grid(g: model.Geometry, initial: ArrayLike) -> np.ndarray:
-    """As the solver's rows. A wide sample goes on beyond the result, so its rim is continued."""
-    rows = finite_stack("initial", initial, _volume_shape(g), "[z, y, x]").swapaxes(0, 1)
-    rim = g.crop.start, g.n - g.crop.stop
-    return np.pad(rows, (rim, (0, 0), rim), "edge") if any(rim) else rows
+def _on_grid(g: model.Geometry, initial: ArrayLike) -> OnGrid:
+    volume = finite_stack("initial", initial, _volume_shape(g), "[z, y, x]")
+    return OnGrid(g, Place.centred(g.nz, length(g.crop)), volume.__getitem__)
 
 
 def _result(backend: HostBackend) -> np.ndarray:

@@ -77,6 +77,10 @@ def recon(
     reconstruction_type: Annotated[
         Literal["full", "fbp", "try", "try_lamino", "try_roll"], _option(_SOLVER, _TYPES)
     ] = "full",
+    initial: Annotated[
+        str | None,
+        _option(_SOLVER, "Start from this volume, which may be binned.", metavar="VOLUME"),
+    ] = None,
     iterations: Annotated[int, _option(_SOLVER, "How many iterations to run.")] = 80,
     tv_weight: Annotated[
         str,

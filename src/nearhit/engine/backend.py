@@ -14,6 +14,17 @@ from nearhit.cache.split.planner import Plan
 from nearhit.engine.phases import PhaseTimer
 
 
+class Start(Protocol):
+    """A volume to begin with."""
+
+    @property
+    def read_per_voxel(self) -> float:
+        """How many values it reads to make one, and so has in memory."""
+
+    def __call__(self, rows: slice, slices: slice, /) -> np.ndarray:
+        """Those rows and slices of the whole grid, as floats `[y, z, x]`. For any thread."""
+
+
 class Step(NamedTuple):
     """The constants of one solve's FISTA step."""
 
@@ -123,8 +134,8 @@ class Backend(Protocol):
     def widen(self) -> None:
         """Turn the narrow states into wide ones. There may be no passes."""
 
-    def reset(self, start: np.ndarray | None) -> None:
-        """Set every state to zero, or every wide one to `start`, this node's rows of a volume."""
+    def reset(self, start: Start | None) -> None:
+        """Set every state to zero, or to this node's rows of `start`."""
 
     def measure_norm(self) -> float:
         """The normal operator's true norm. This may overwrite the states, which must be wide."""

@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 
 from nearhit.engine import error_limits, step_size
-from nearhit.engine.backend import Backend, Step, Sums
+from nearhit.engine.backend import Backend, Start, Step, Sums
 from nearhit.engine.exact import ExactSolve
 from nearhit.engine.problem import Problem
 from nearhit.engine.reuse import CachedSolve
@@ -56,7 +56,7 @@ class Engine:
         self.solves: list[ExactSolve | CachedSolve] = []
         self._stepping = self.solves
         self._counted = Tally()  # by solves that have been given up
-        self._start: np.ndarray | None = None
+        self._start: Start | None = None
         self._turns = 0  # the steps in a row that have turned back
         self._is_judged = False
 
@@ -87,11 +87,11 @@ class Engine:
         self._reset()
         self._counted = Tally()
 
-    def start_from(self, rows: np.ndarray) -> None:
-        """Begin with this node's `[y, z, x]` rows of a volume, now and after any restart."""
-        self._widen()
-        self._start = rows
-        self._reset()
+    def start_from(self, start: Start) -> None:
+        """Begin with this volume, unless iterations have been loaded, and after any restart."""
+        self._start = start
+        if not self.iteration:
+            self._reset()
 
     def resume(self, iteration: int, tally: Tally) -> None:
         """Go on from a state that has been loaded into the backend, given its `figures`."""

@@ -187,7 +187,7 @@ def _for_own_gpus(options: Options, ranks: int) -> Options:
 def _check_paths(source: ScanSource, options: Options) -> None:
     for file in source.files:
         os.path.realpath(file)  # a disk that has stalled already shows here
-    places = filter(None, (options.out, options.work_dir, options.cluster))
+    places = filter(None, (options.out, options.work_dir, options.cluster, options.initial))
     check_recordable(*source.files, *(os.path.realpath(at) for at in places if not is_url(at)))
 
 

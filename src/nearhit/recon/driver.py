@@ -20,6 +20,7 @@ from nearhit.recon.command.run import Run
 from nearhit.recon.command.same_request import Asked
 from nearhit.recon.command.serving import Relay, ServedScan
 from nearhit.recon.command.watching import StallWatch
+from nearhit.recon.job.initial import given_initial
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.records import Progress
 from nearhit.recon.job.run_report import RunReport
@@ -52,7 +53,9 @@ def drive(
         stalls = stack.enter_context(StallWatch(source.path, options, watcher))
         scan = stack.enter_context(open_any(source))
         stamp = ScanStamp(scan)
-        new = NewJob(scan, stamp, options, laps)
+        start = stack.enter_context(given_initial(scan, options))
+        initial = start[0] if start else None
+        new = NewJob(scan, stamp, options, laps, initial)
         if is_new or not scan.is_large:
             new.begin()  # while the nodes start, and in the same pass as a small scan's digest
         with new.refusal_first():
@@ -60,7 +63,7 @@ def drive(
             reaching.check_releases(cluster)
             laps.end("nodes")
             with stamp.unchanged():
-                asked = Asked(cluster, scan, options, new.identity)
+                asked = Asked(cluster, scan, options, new.identity, initial)
                 found = find_run(cluster, asked, new, options.restart)
         job, spec, run = found.job, found.spec, Run(cluster, found, options)
         mends = spec.source.mends or Mends()
@@ -75,7 +78,7 @@ def drive(
             notices += [*spec.notices, *exact_choice.notices(spec, options)]
             notices += new.objections_to(spec)
             run.check_room(nodes)
-            relay = Relay(job, spec, ServedScan(scan, stamp))
+            relay = Relay(job, spec, ServedScan(scan, stamp, start[1] if start else None))
             stalls.follow(watch := stack.enter_context(run.serving(relay, watcher)))
             run.submit(watch, aliases.alias_of(asked, spec))
             laps.end("submit")

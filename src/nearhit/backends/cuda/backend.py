@@ -29,7 +29,7 @@ from nearhit.backends.cuda.state import MARGINS, PARTS, VOLUME, StateKernels
 from nearhit.backends.host.backend import HostBackend
 from nearhit.backends.host.hardware import Hardware
 from nearhit.backends.host.state import Volume
-from nearhit.engine.backend import Step
+from nearhit.engine.backend import Start, Step
 from nearhit.engine.problem import Problem
 from nearhit.engine.store import BandStore
 from nearhit.lamino.geometry import Geometry
@@ -142,7 +142,7 @@ class CudaBackend(HostBackend):
         super().release()
         self._data_term = self._exact_route = None
 
-    def reset(self, start: np.ndarray | None) -> None:
+    def reset(self, start: Start | None) -> None:
         self._states = {}
         if start is not None or not self._host_is_zero:  # untouched zeros take no memory
             super().reset(start)

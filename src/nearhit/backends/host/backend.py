@@ -13,7 +13,7 @@ from nearhit.backends.host.node_planes import NodePlanes
 from nearhit.backends.host.node_rows import NodeRows
 from nearhit.backends.host.state import State, Volume
 from nearhit.cache.local.codes import Codes
-from nearhit.engine.backend import Backend
+from nearhit.engine.backend import Backend, Start
 from nearhit.engine.partition import Partition
 from nearhit.engine.phases import PhaseTimer
 from nearhit.engine.problem import Problem
@@ -22,8 +22,10 @@ from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.operators.planes import Planes
 from nearhit.lamino.operators.spectra import to_spectra
 from nearhit.parallel import PhasedPool, bind_thread, parallel_map
-from nearhit.spans import length
+from nearhit.spans import batches, length, shifted
 from nearhit.team.base import Team
+
+_START_BLOCK = 1 << 18  # voxels, of which a thread holds a few copies
 
 
 class Gridder(Protocol):
@@ -160,16 +162,35 @@ class HostBackend(Backend):
             del held
         self.states = [self._widened(state, number) for number, state in enumerate(self.states)]
 
-    def reset(self, start: np.ndarray | None) -> None:
+    def reset(self, start: Start | None) -> None:
         def clear(*parts: np.ndarray) -> None:
             for part in parts:
                 part[...] = 0
 
         self.local.each_tile(clear, None, list(self.arrays().values()))
         if start is not None:
+            with self.timer.timed("initial"):
+                self._copy_in(start)
+
+    def _copy_in(self, start: Start) -> None:
+        """In blocks of many rows and few slices, since files hold a volume slice by slice."""
+        local, (_, nz, n) = self.local, self._shape
+        lines = int(_START_BLOCK / start.read_per_voxel) // n
+
+        def copy(block: tuple[slice, slice]) -> None:
+            local.check()
+            values = start(shifted(block[0], local.rows.start), block[1])
             for state in self.states:
-                for volume in state.floats:
-                    self.local.each_tile(np.copyto, None, [volume, start])
+                state.begin_at(block, values)
+
+        arrays = list(self.arrays().values())
+        for cut in local.stream(local.cuts, lambda cut: [array[cut] for array in arrays]):
+            blocks = [
+                (shifted(rows, cut.start), slices)
+                for rows in batches(length(cut), lines // 2)
+                for slices in batches(nz, lines // length(rows))
+            ]
+            parallel_map(copy, blocks, local.pool)
 
     def _new_data_term(self) -> np.ndarray:
         return self.store.array("data", self._shape, np.float32)

@@ -21,6 +21,7 @@ NARROW = "narrow"
 """Starts the name of a narrow state's one array."""
 _RUN = 64  # narrow lines are padded to a multiple of this, as in `lines.h`
 _WIDE_DUAL, _NARROW_DUAL = 32767, 510  # the stored length of a dual vector of length 1
+_NARROW_VOLUME, _LEAST_UNIT = 32767, 1e-35
 
 
 def row_bytes(nz: int, n: int, narrow: bool) -> int:
@@ -100,6 +101,16 @@ class State:
         if self.narrow:
             return self._momentum.floats(lines)
         return self.ahead(lines) - self.volume.values[lines]
+
+    def begin_at(self, lines: tuple[slice, slice], values: np.ndarray) -> None:
+        """Give these rows and slices of a state of zeros their volume."""
+        if self.volume.units is None:
+            for volume in self.floats:
+                volume[lines] = values
+            return
+        units = np.abs(values).max(axis=2) / np.float32(_NARROW_VOLUME)
+        self.volume.units[lines] = units
+        self.volume.values[lines] = np.rint(values / np.maximum(units, _LEAST_UNIT)[..., None])
 
     def widen(self, narrow: "State", row: int) -> None:
         """Give a row of this wide state the values of a narrow one."""

@@ -14,6 +14,7 @@ PHASES = {
     "backproject": "Backprojecting the data, once",
     "kernels": "Preparing each plane's transform",
     "load": "Loading the last save",
+    "initial": "Reading the volume to start from",
     "cache": "Deciding what to reuse",
     "forward": "Turning the volume into the planes that missed",
     "planes": "Transforming those planes, and exchanging them between nodes",

@@ -15,14 +15,13 @@ from nearhit.recon.command.same_request import named
 from nearhit.recon.job.identity import identity_of, job_id
 from nearhit.recon.job.options import Options, given_column
 from nearhit.recon.job.scan_stamp import ScanStamp
-from nearhit.recon.job.slab_rows import rows_as_binned
+from nearhit.recon.job.slab_rows import written_slab
 from nearhit.recon.job.spec import Identity, JobSpec, Request, Settled
 from nearhit.recon.start.gaps import wide_share
 from nearhit.scans.frame_noise import frame_noise
 from nearhit.scans.prepare.noise_spread import noise_spread
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.scan import Scan
-from nearhit.scans.slab import choose_slab
 from nearhit.scans.source import ScanSource
 from nearhit.scans.volumes.spec import VolumeSpec, format_for
 
@@ -38,8 +37,7 @@ def make_job(
     make_geometry(*shape, slices=1)  # refuses a bad tilt before any frame is read
     depth = default_slices(scan.height, options.lamino_angle)
     rows = options.lamino_start_row, options.lamino_end_row
-    binned_rows = rows_as_binned(scan, options.lamino_angle, *rows)
-    written = choose_slab(depth, source.bin_factor, options.slices, *binned_rows)
+    written = written_slab(scan, options)
     # Under a tilt every ray crosses the whole sample, so a part of it can't be solved alone.
     solves_all = options.slices == "all" or not (options.no_checks or options.slices)
     window = written if rows != (0, -1) and options.lamino_angle and solves_all else None
@@ -117,6 +115,8 @@ def make_job(
     for name in ("align", "detector_blur", "ray_weights"):
         if name in identity.options:
             parameters[name] = getattr(options, name)
+    if options.initial:
+        parameters["initial"] = identity.options["initial"]
     if direct:
         parameters["reconstruction_type"] = "fbp"
     size = geometry.crop.stop - geometry.crop.start

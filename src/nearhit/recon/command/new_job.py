@@ -16,7 +16,7 @@ from nearhit.recon.command.make_job import make_job
 from nearhit.recon.job.identity import identity_of
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.scan_stamp import ScanStamp
-from nearhit.recon.job.spec import Identity, JobSpec
+from nearhit.recon.job.spec import Identity, Initial, JobSpec
 from nearhit.recon.queue.capacity import (
     check_thickness,
 )
@@ -40,9 +40,16 @@ class Laps:
 class NewJob:
     """The job that follows from today's screening. A command that finds a stored one needs none."""
 
-    def __init__(self, scan: Scan, stamp: ScanStamp, options: Options, laps: Laps) -> None:
+    def __init__(
+        self,
+        scan: Scan,
+        stamp: ScanStamp,
+        options: Options,
+        laps: Laps,
+        initial: Initial | None = None,
+    ) -> None:
         self._scan, self._stamp, self._options, self._laps = scan, stamp, options, laps
-        self._screened = scan
+        self._screened, self._initial = scan, initial
         self._refusal: NearhitError | None = None
         self._identity: Identity | None = None
         self._spec: JobSpec | None = None
@@ -70,7 +77,7 @@ class NewJob:
 
     @property
     def identity(self) -> Identity:
-        self._identity = self._identity or identity_of(self._scan, self._options)
+        self._identity = self._identity or identity_of(self._scan, self._options, self._initial)
         return self._identity
 
     def spec_for(self, nodes: list[Member]) -> JobSpec:

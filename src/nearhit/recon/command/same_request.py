@@ -21,7 +21,7 @@ from nearhit.recon.job.identity import job_id, outputs
 from nearhit.recon.job.migration import OldJob, read_spec
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.scan_stamp import ScanStamp
-from nearhit.recon.job.spec import FORMAT, Identity, JobSpec
+from nearhit.recon.job.spec import FORMAT, Identity, Initial, JobSpec
 from nearhit.scans.content import content
 from nearhit.scans.mends import Mends
 from nearhit.scans.scan import Scan
@@ -40,8 +40,15 @@ def named(spec: JobSpec, job: str) -> JobSpec:
 class Asked:
     """What one command asks for. `scan` is as it was opened, without corrections."""
 
-    def __init__(self, cluster: Cluster, scan: Scan, options: Options, identity: Identity) -> None:
-        self._cluster, self._registry = cluster, cluster.registry
+    def __init__(
+        self,
+        cluster: Cluster,
+        scan: Scan,
+        options: Options,
+        identity: Identity,
+        initial: Initial | None = None,
+    ) -> None:
+        self._cluster, self._registry, self._initial = cluster, cluster.registry, initial
         self.scan, self._options, self._identity = scan, options, identity
         self._stamp, self._home = ScanStamp(scan).text, str(cluster.folder or "")
         self.job = job_id(identity, options)
@@ -95,7 +102,7 @@ class Asked:
             )
         spec = replace(spec, source=source, scan_stamp=self._stamp, identity=self._identity)
         spec = replace(spec, home=self._home, decoding=self.scan.decoding_bytes)
-        return named(replace(spec, volumes=tuple(volumes)), job)
+        return named(replace(spec, volumes=tuple(volumes), initial=self._initial), job)
 
     def is_for_rewritten_files(self, job: str, record: JobRecord) -> bool:
         """Whether this very command made the job, from files that changed before it read them."""
@@ -143,6 +150,8 @@ class Asked:
         """Apart from the two options that `_compare` names to the user."""
         theirs, ours = stored.identity, self._identity
         apart = dict.fromkeys(("no_checks", "out_on_nodes"))
+        if stored.initial and self._initial and self._initial.run == record.run:
+            apart["initial"] = None  # that run has put its result in the place of its start
         if (
             theirs.options | apart != ours.options | apart
             or theirs.scan.items() - ours.scan.items()

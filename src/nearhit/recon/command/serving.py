@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from nearhit.cluster.resources import machine_cores
 from nearhit.errors import NearhitError
 from nearhit.recon.job import relay_messages as asked
+from nearhit.recon.job.initial import InitialFile
 from nearhit.recon.job.packing import pack, unpack
 from nearhit.recon.job.records import Progress
 from nearhit.recon.job.run_report import RunReport
@@ -29,6 +30,7 @@ _BEAT_SECONDS = 1.0
 class ServedScan(NamedTuple):
     scan: Scan
     stamp: ScanStamp
+    initial: InitialFile | None = None
 
 
 class Relay:
@@ -44,7 +46,7 @@ class Relay:
         served: ServedScan | None = None,
         moved: dict[str, VolumeSpec] | None = None,
     ) -> None:
-        self._job, self._served = job, served
+        self._job, self._served, self._initial = job, served, spec.initial
         self._outputs = (moved or {}) | {volume.path: volume for volume in spec.volumes}
         # Every thread of every node may ask at once, and each request has its own working memory.
         self._working = threading.BoundedSemaphore(2 * machine_cores())
@@ -83,6 +85,10 @@ class Relay:
             case asked.Read(start, stop):
                 with self._working:
                     return pack([self._files.scan.read_raw(start, stop)])
+            case asked.ReadInitial(content, (z, y, x)):
+                with self._working:
+                    box = slice(*z), slice(*y), slice(*x)
+                    return pack([self._initial_file(content).read(box)])
             case asked.RenewStamp():
                 return self._files.stamp.renew(self._files.scan).encode()
             case asked.CheckScan(stamp):
@@ -115,6 +121,14 @@ class Relay:
         if not self._served:
             raise NearhitError(f"job {self._job} needs its scan; run its recon command again")
         return self._served
+
+    def _initial_file(self, content: str) -> InitialFile:
+        file = self._served.initial if self._served else None
+        if not (file and self._initial and self._initial.content == content):
+            raise NearhitError(
+                f"job {self._job} needs its --initial volume; run its recon command again"
+            )
+        return file
 
     def _own(self, draft: Draft) -> Draft:
         return replace(draft, spec=self._placed(draft.spec))

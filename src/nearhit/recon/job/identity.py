@@ -17,7 +17,7 @@ from nearhit.checks.instrument import given_shifts, phase_filter
 from nearhit.lamino.solver.survey import DEFAULT_WEIGHTING
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.scan_stamp import ScanStamp
-from nearhit.recon.job.spec import Identity, digest
+from nearhit.recon.job.spec import Identity, Initial, digest
 from nearhit.scans.content import added, content_part
 from nearhit.scans.frames import in_threads
 from nearhit.scans.mends import Mends
@@ -48,6 +48,7 @@ IN_IDENTITY: dict[str, Any] = {
     "align": False,
     "detector_blur": 0.0,
     "ray_weights": "none",
+    "initial": None,
 }
 """Options that count by their value. Each is left out at the value given here, which means what
 happened before the option existed. Never change such a value, even if the default changes."""
@@ -71,11 +72,14 @@ _IDLE_IN_FBP = ("iterations", "tv_weight", "allow_negative", "no_cache", "tolera
 _SAMPLED_FRAMES = 16
 
 
-def identity_of(scan: Scan, options: Options) -> Identity:
+def identity_of(scan: Scan, options: Options, initial: Initial | None = None) -> Identity:
     """Any corrections that `scan` has are ignored. A small scan is read through, if not yet."""
     raw = scan.mended(Mends()) if scan.source.mends else scan
     files = digest(ScanStamp(raw).text, frame_choice(raw.source)) if raw.is_large else ""
     given = asdict(raw.source) | asdict(options) | _by_effect(raw)
+    if options.initial:
+        assert initial, "`given_initial` makes it"
+        given["initial"] = initial.content
     return Identity(canonical(given), scan_digests(raw), files)
 
 

@@ -65,7 +65,7 @@ _MODES = (
     _Mode(
         _type_is("fbp"),
         "--reconstruction-type fbp has no solver and no TV",
-        ("tv_weight", "ray_weights"),
+        ("tv_weight", "ray_weights", "initial"),
         (*_ITERATING, "weighting"),
     ),
     _Mode(lambda given: given.get("no_cache"), "--no-cache reuses nothing", idle=("tolerance",)),
@@ -83,7 +83,7 @@ _MODES = (
     _Mode(
         _type_is("try", "try_lamino", "try_roll"),
         "a trial has no solver",
-        idle=("detector_blur", "ray_weights", "device"),
+        idle=("detector_blur", "ray_weights", "device", "initial"),
     ),
 )
 _NEUTRAL = {

@@ -13,7 +13,7 @@ MOST_WEIGHTS = 16
 MOST_ITERATIONS = 10_000
 MOST_ROLL = 45.0
 MOST_BLUR = 20.0
-PATH_OPTIONS = ("out", "report", "work_dir", "cluster")
+PATH_OPTIONS = ("out", "report", "work_dir", "cluster", "initial")
 SIZE_OPTIONS = ("memory", "cache_memory")
 PRIVATE_OPTIONS = (*SIZE_OPTIONS, "work_dir", "interface")
 """Those that describe a private cluster."""
@@ -57,6 +57,7 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     slices: Slices | None = None
     lamino_start_row: int = 0
     lamino_end_row: int = -1
+    initial: str | None = None
     iterations: int = 80
     tv_weight: tuple[float, ...] = (1.0,)
     weighting: float | None = None
@@ -85,6 +86,8 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     def __post_init__(self) -> None:
         if not 1 <= self.iterations <= MOST_ITERATIONS:
             raise NearhitError(f"--iterations must be 1 to {MOST_ITERATIONS}: {self.iterations}")
+        if self.initial == "":
+            raise NearhitError("--initial is empty; name a volume, or leave it out")
         check_roll(self.rotation_axis_roll or 0)
         if not 0 <= self.detector_blur <= MOST_BLUR:
             raise NearhitError(

@@ -18,16 +18,18 @@ from nearhit.cluster.membership.member import Member
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.cluster.resources import machine_cores, machine_memory
 from nearhit.errors import NearhitError
+from nearhit.lamino.solver.placing import Box
 from nearhit.parallel import split
 from nearhit.recon.job import relay_messages as asked
 from nearhit.recon.job.commands import Commands
 from nearhit.recon.job.fetched_frames import FetchedFrames
+from nearhit.recon.job.initial import open_initial
 from nearhit.recon.job.migration import read_spec
-from nearhit.recon.job.packing import pack
+from nearhit.recon.job.packing import pack, unpack
 from nearhit.recon.job.records import JobRecords, Orders, Progress
 from nearhit.recon.job.run_report import RunReport
 from nearhit.recon.job.scan_stamp import ScanStamp
-from nearhit.recon.job.spec import JobSpec
+from nearhit.recon.job.spec import Initial, JobSpec
 from nearhit.recon.job.synthetic import open_any
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.prepare.references import References
@@ -189,6 +191,23 @@ class Files:
                 yield scan, valid
             else:
                 yield None, valid
+
+    @contextmanager
+    def initial(self, wanted: Initial) -> Iterator[Callable[[Box], np.ndarray]]:
+        """What reads the volume that was submitted: here, as long as this node sees it so."""
+
+        def read(box: Box) -> np.ndarray:
+            if own and own.stamp == wanted.stamp:
+                with suppress(NearhitError):
+                    return own.read(box)
+            request = asked.ReadInitial(wanted.content, [(each.start, each.stop) for each in box])
+            return unpack(self._commands.ask(request).content)[0]
+
+        with ExitStack() as stack:
+            own = None
+            with suppress(NearhitError):
+                own = stack.enter_context(open_initial(wanted.path))
+            yield read
 
     def _start_fetching(self, stamp: str) -> FetchedFrames:
         """This node's own projections, if no limit on its memory needs every byte."""

@@ -22,6 +22,11 @@ class Read(msgspec.Struct, tag=True):
     stop: int
 
 
+class ReadInitial(msgspec.Struct, tag=True):
+    content: str
+    box: list[tuple[int, int]]
+
+
 class RenewStamp(msgspec.Struct, tag=True):
     pass
 
@@ -86,5 +91,5 @@ class Answer(msgspec.Struct):
 
 Request = (
     Ping | GetReferences | Read | RenewStamp | CheckScan | Announce | Failing
-    | Begin | CheckDraft | Write | Commit | Finish
+    | Begin | CheckDraft | Write | Commit | Finish | ReadInitial
 )  # fmt: skip

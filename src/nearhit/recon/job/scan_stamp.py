@@ -20,7 +20,7 @@ class ScanStamp:
     """The inode, size and date of every file that an open scan reads, as they are now."""
 
     def __init__(self, scan: Scan) -> None:
-        self._found = {path: _status(path) for path in scan.paths()}
+        self._found = {path: file_status(path) for path in scan.paths()}
         # Equal on machines that see the same files. Any copy of a recipe gives the same frames.
         recipe = is_recipe(scan.source) and Path(scan.source.path).read_bytes()
         self.text = digest(recipe or [*self._found.values()])
@@ -53,7 +53,9 @@ class ScanStamp:
 
     def _changed(self) -> str | None:
         """A file that has gone is no change: it is either still open, or fails when it is read."""
-        changed = (path for path, was in self._found.items() if _status(path) not in (was, None))
+        changed = (
+            path for path, was in self._found.items() if file_status(path) not in (was, None)
+        )
         return next(changed, None)
 
     @contextmanager
@@ -67,7 +69,7 @@ class ScanStamp:
         self.check()
 
 
-def _status(path: str) -> _Status:
+def file_status(path: str) -> _Status:
     try:
         # Opening a file makes an NFS client ask the server, rather than trust what it remembers.
         file = os.open(path, os.O_RDONLY)

@@ -3,7 +3,16 @@
 import math
 
 from nearhit.lamino.geometry import default_slices
+from nearhit.recon.job.options import Options
 from nearhit.scans.scan import Scan
+from nearhit.scans.slab import choose_slab
+
+
+def written_slab(scan: Scan, options: Options) -> tuple[int, int]:
+    """The `nz` and `z_offset` of the slices that are written."""
+    tilt, rows = options.lamino_angle, (options.lamino_start_row, options.lamino_end_row)
+    depth, binned = default_slices(scan.height, tilt), rows_as_binned(scan, tilt, *rows)
+    return choose_slab(depth, scan.source.bin_factor, options.slices, *binned)
 
 
 def rows_as_binned(scan: Scan, tilt: float, start: int, end: int) -> tuple[int, int]:

@@ -12,6 +12,7 @@ from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.solver.beam_fit import KnownBeam
 from nearhit.lamino.solver.grid import solved_geometry
+from nearhit.lamino.solver.placing import Place
 from nearhit.lamino.solver.survey import Survey
 from nearhit.scans.mends import Mends, ShiftTable
 from nearhit.scans.prepare.preparer import chain_for
@@ -48,6 +49,19 @@ class Identity(msgspec.Struct, frozen=True):
     """Digests of what the files hold, before any correction."""
     files: str = ""
     """Only for a large scan: its files' stamp, which stands in for most of the projections."""
+
+
+class Initial(msgspec.Struct, frozen=True):
+    """The volume that a job starts from."""
+
+    path: str
+    content: str
+    """A digest of its voxels and of where they lie, by which it counts in the job's identity."""
+    stamp: str
+    """Of its files, when they had that content."""
+    place: Place
+    run: str
+    """The one that wrote it, if that is known."""
 
 
 class Request(msgspec.Struct, frozen=True):
@@ -114,6 +128,7 @@ class JobSpec(msgspec.Struct, frozen=True):
     """The scan's `decoding_bytes`."""
     flips: tuple[bool, bool] = (False, False)
     """Those of the scan's layout, with which its shifts can be listed without the scan."""
+    initial: Initial | None = None
 
     def settle(self, settled: Settled | None) -> "JobSpec":
         """The same job with this geometry. `volumes` stay as the command staged them."""

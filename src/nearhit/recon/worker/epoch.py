@@ -28,6 +28,7 @@ from nearhit.engine.iteration import Engine, Refill
 from nearhit.engine.store import BandStore
 from nearhit.engine.tally import Tally
 from nearhit.errors import NearhitError
+from nearhit.lamino.solver.placing import OnGrid
 from nearhit.libc import keep_freed_arrays, return_freed_arrays
 from nearhit.parallel import parallel_map
 from nearhit.recon.job.commands import WAITING
@@ -173,6 +174,9 @@ class Epoch:
                 return self._finish()
             self._engine.sharpen(refills)
             del refills  # they hold a volume
+            if initial := self._spec.initial:
+                read = stack.enter_context(self._files.initial(initial))
+                self._engine.start_from(OnGrid(problem.geometry, initial.place, read))
             stack.enter_context(touch_snapshot(backend, saver))
             if self._solve():
                 self._finish()

@@ -22,6 +22,7 @@ class Volume:
         self.pixel_size: float | None = description.get("pixel_size_um")
         self.parameters: dict[str, Any] = description.get("parameters", {})
         self.run: str | None = description.get("run")
+        self.paths = stack.paths
         self._stack = stack
         self._files = files
 
@@ -100,6 +101,7 @@ def _open_zarr(path: Path) -> tuple[Stack, dict[str, Any]]:
 class _ZarrStack(Stack):
     def __init__(self, path: Path, shape: tuple[int, int, int]) -> None:
         self.name, self.shape, self.dtype = str(path), shape, np.dtype("<f4")
+        self.paths = [str(slice_file(path, "zarr", z)) for z in range(shape[0])]
 
     def read_into(self, out: np.ndarray, first: int, first_row: int) -> None:
         for z, frame in enumerate(out, first):

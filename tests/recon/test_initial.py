@@ -1,0 +1,169 @@
+"""Jobs that start from a volume."""
+
+import json
+import shutil
+
+import h5py
+import numpy as np
+import pytest
+from scipy.ndimage import center_of_mass
+
+import nearhit
+from nearhit.lamino.geometry import make_geometry
+from nearhit.lamino.solver.placing import OnGrid, Place
+from nearhit.recon.job.initial import given_initial, open_initial
+from nearhit.recon.job.options import Options
+from nearhit.scans import open_scan
+from nearhit.scans.source import ScanSource
+from nearhit.scans.volumes.reading import open_volume
+from tests.recon import hooks
+from tests.recon.interrupted import finish, first_save
+from tests.recon.jobs import TILT, distance, read, start_recon, wait_for
+
+WARM = {"iterations": 6, "no_cache": True}
+BLIND_NODES = """
+from nearhit.recon.job import relay
+relay.open_initial = lambda path, opened=relay.open_initial: opened(path + ".elsewhere")
+"""
+
+
+def solve(scan, out, **options):
+    report = nearhit.reconstruct(scan, out=out, **{"lamino_angle": TILT, "slices": 16} | options)
+    with open_volume(report.volumes[0]) as volume:
+        return volume.read(), report
+
+
+@pytest.fixture(scope="module")
+def first(scan, tmp_path_factory):
+    solve(scan, path := tmp_path_factory.mktemp("first") / "v.h5", iterations=20, no_cache=True)
+    return path
+
+
+@pytest.fixture(scope="module")
+def warm(scan, first):
+    return solve(scan, first.with_name("warm.h5"), initial=first, nodes=1, **WARM)[0]
+
+
+def test_a_few_warm_iterations_replace_many_cold_ones(scan, first, warm, tmp_path):
+    end, _ = solve(scan, tmp_path / "end.h5", no_cache=True)
+    assert distance(warm, end) < distance(read(first), end)
+
+
+@pytest.mark.parametrize("name", ["v.tiff", "v.zarr"])
+def test_each_format_may_be_replaced_by_its_own_result(scan, warm, tmp_path, name):
+    solve(scan, out := tmp_path / name, iterations=20, no_cache=True)
+    again, _ = solve(scan, out, initial=out, overwrite=True, nodes=3, **WARM)
+    assert np.array_equal(again, warm)
+
+
+@pytest.mark.parametrize(("way", "step"), [("shared", 0), ("offloaded", 1)])
+def test_a_recovery_before_the_first_saved_state_starts_from_it_again(
+    scan, first, warm, tmp_path, monkeypatch, way, step
+):
+    """The nodes don't see the file, so the command serves it."""
+    hooks.use(monkeypatch, tmp_path, way, fail=[step])
+    with open(tmp_path / "sitecustomize.py", "a") as file:
+        file.write(BLIND_NODES)
+    volume, report = solve(scan, tmp_path / "v.h5", initial=first, **WARM)
+    assert report.resumed_from == [0] and np.array_equal(volume, warm)
+
+
+@pytest.mark.parametrize("way", ["shared", "offloaded streamed"])
+def test_a_cached_sweep_stays_on_course(scan, first, warm, tmp_path, monkeypatch, way):
+    hooks.use(monkeypatch, tmp_path, way)
+    _, report = solve(scan, tmp_path / "v.h5", initial=first, iterations=6, tv_weight=[2, 1])
+    assert report.cache and hooks.steps(tmp_path)[-1]["narrow"]
+    assert distance(read(report.volumes[1]), warm) < 0.005
+
+
+def test_a_job_in_place_resumes_unless_its_volume_has_changed(scan, first, warm, tmp_path, gate):
+    shutil.copy(first, out := tmp_path / "v.h5")
+    words = "--initial", out, "--overwrite", "--iterations", 6, "--no-cache", "--save-every", 1
+    with gate.shut(3):
+        process = start_recon(scan, out, *words)
+        wait_for(lambda: first_save(tmp_path / "v.h5.work"), "a save of the state")
+        process.terminate()
+        process.communicate(timeout=100)
+    assert out.read_bytes() == first.read_bytes()
+
+    def resumes():
+        finish(start_recon(scan, out, *words, "--report", tmp_path / "run.json"))
+        return bool(json.loads((tmp_path / "run.json").read_text())["resumed_from"])
+
+    with h5py.File(out, "a") as file:
+        file["exchange/data"][3, 4, 5] += 1
+    assert not resumes()
+    shutil.copy(first, out)
+    assert resumes() and np.array_equal(read(out), warm)
+
+
+@pytest.mark.parametrize(
+    ("theirs", "ours"),
+    [
+        ({"binning": 1, "slices": 12}, {}),
+        ({"slices": "all", "lamino_start_row": 21, "lamino_end_row": 41}, {"binning": 1}),
+        ({"binning": 1, "start_row": 6, "flip": "up-down", "slices": 20}, {"flip": "up-down"}),
+    ],
+)
+def test_a_volume_on_other_voxels_lands_where_the_sample_is(tmp_path, theirs, ours):
+    g = nearhit.Geometry(np.arange(0, 360, 4), TILT, (51, 64), 24)
+    z, y, x = np.ogrid[:24, :64, :64]
+    ball = np.exp(-((z - 14) ** 2 + (y - 25) ** 2 + (x - 40) ** 2) / 12, dtype="f4") / 50
+    frames = nearhit.Projector(g).forward(ball)
+    with h5py.File(scan := tmp_path / "scan.h5", "w") as file:
+        file["exchange/data"] = frames[:, ::-1] if "flip" in ours else frames
+    usual = {"normalised": "attenuation", "angle_step": 4.0, "angle_units": "degrees"}
+    fbp = usual | {"reconstruction_type": "fbp", "rotation_axis": 32, "no_checks": True}
+    solve(scan, start := tmp_path / "start.h5", **fbp | theirs)
+    wanted, _ = solve(scan, tmp_path / "v.h5", **fbp | ours | {"slices": 24})
+    options = Options(lamino_angle=TILT, out="v.h5", slices=24, initial=str(start))
+    with (
+        open_scan(ScanSource(str(scan), **usual | ours)) as opened,
+        given_initial(opened, options) as (initial, file),
+    ):
+        grid = make_geometry(opened.angles, TILT, opened.height, opened.width, slices=24)
+        found = OnGrid(grid, initial.place, file.read)(slice(None), slice(None)).swapaxes(0, 1)
+    assert center_of_mass(found**4) == pytest.approx(center_of_mass(wanted**4), abs=0.1)
+    assert found.max() == pytest.approx(wanted.max(), rel=0.4)
+
+
+def test_a_wide_samples_rim_is_continued_and_any_other_is_zero():
+    place, ones = Place.centred(2, 8), np.ones((2, 8, 8), np.float32)
+    for grid, total in (None, 2 * 8 * 8), (20, 2 * 20 * 20):
+        g = make_geometry([0.0], TILT, 16, 16, slices=6, grid=grid)
+        assert OnGrid(g, place, ones.__getitem__)(slice(None), slice(None)).sum() == total
+
+
+def test_a_file_that_changes_is_read_no_further(first, tmp_path):
+    shutil.copy2(first, path := tmp_path / "v.h5")
+    with open_initial(str(path)) as file, pytest.raises(nearhit.NearhitError, match="has changed"):
+        path.write_bytes(first.read_bytes())
+        file.read((slice(0, 1),) * 3)
+
+
+@pytest.mark.parametrize(
+    ("values", "labels", "words"),
+    [
+        (None, None, "--initial must name a volume"),
+        (np.zeros((16, 64, 60)), None, "must have this volume's 16×64×64"),
+        (np.full((16, 64, 64), np.nan), None, "slice 0 .* not finite"),
+        (np.zeros((4, 20, 20)), {"z_offset": 0}, "no volume of this scan"),
+        (np.zeros((4, 64, 64)), {"z_offset": 12}, "none of the slices"),
+        (np.zeros((4, 64, 64)), {"z_offset": "top"}, "damaged parameters"),
+    ],
+)
+def test_a_volume_that_cannot_be_used_is_refused(scan, tmp_path, values, labels, words):
+    with h5py.File(path := tmp_path / "start.h5", "w") as file:
+        if values is not None:
+            file["exchange/data"] = values
+        if labels:
+            file["process/parameters"] = json.dumps(labels)
+    with pytest.raises(nearhit.NearhitError, match=words):
+        solve(scan, tmp_path / "v.h5", initial=path)
+
+
+def test_a_backprojection_refuses_it_and_so_does_its_own_place(scan, first, tmp_path):
+    with pytest.raises(nearhit.NearhitError, match="leave out --initial"):
+        solve(scan, tmp_path / "v.h5", initial=first, reconstruction_type="fbp")
+    with pytest.raises(nearhit.NearhitError, match="pass --overwrite"):
+        solve(scan, first, initial=first)
