@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
-# run.sh COMMAND...: the timeline of the last job that the command runs, without steps under 8 ms.
+# run.sh COMMAND...: the timeline of a command, without steps under LEAST seconds (0.02).
 export TIMELINE=$(mktemp) PYTHONPATH=$(dirname "$(realpath "$0")")
 "$@"
-sort -n "$TIMELINE" | awk '$4 == "start" {began[$3] = $1} $4 == "drive" {zero = began[$3]} {line[NR] = $0}
-  END {for (i = 1; i <= NR; i++) {$0 = line[i]
-    if ($1 >= zero && ($2 >= 0.008 || $4 == "exit")) printf "%.2f %.2f %s%s\n", $1 - zero, $2, $4, $5}}'
+echo "$(date +%s.%N) 0 0 gone" >>"$TIMELINE"
+sort -k1,1n -k2,2nr "$TIMELINE" |
+  awk 'NR == 1 {zero = $1} {printf "%.2f %.2f %d %s\n", $1 - zero, $2, $3 % 100, $4}'
 rm "$TIMELINE"

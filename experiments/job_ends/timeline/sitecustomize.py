@@ -1,70 +1,61 @@
-"""When each step of a job begins and ends, in the command, the launcher and the first worker.
+"""When each step of a job begins and ends, in the command, the launcher and the leading worker.
 
     experiments/job_ends/timeline/run.sh nearhit recon ...
 
-Each line has the seconds since the command started, the seconds taken, and the step.
+Each line has the seconds since the command started, the seconds taken, the process and the step.
 """
 
 import atexit
 import functools
 import importlib.machinery
 import os
+import threading
 import time
+import types
 
-STEPS = {
-    "cli.main": "main",
-    "cluster.launch.local": "Launch.__init__ Launch.wait_until_ready Launch.dismiss remove",
-    "cluster.launch.process": "_Launcher.start",
-    "recon.driver": "drive screen make_job _Run.check_room _Run.submit _Run.clean_up",
-    "recon.command.watching": "Watch.until_done",
-    "recon.queue.endings": "discard release forget_old_jobs",
-    "recon.worker.elector": "Elector.next_epoch",
-    "recon.worker.listener": "Listener.open_mesh",
-    "recon.worker.examination": "Examination.run",
-    "recon.worker.epoch": "connect agree_on_budget Workspace Saver Solver Normal Epoch.run "
-    "Epoch._start Epoch._solve Epoch._save Epoch._finish",
-    "recon.worker.main": "serve",
-    "recon.worker.finishing": "write_and_measure Finishing._record_done",
-    "recon.start.data_term": "_spectra",
-    "recon.solve.output": "measure_misfit _Rows.write",
-    "recon.job.relay": "Files.preparer Files.latest_spec Files.begin Files.finish",
-}
-ROLE = {"rank": ""}
+LEAST = float(os.environ.get("LEAST", 0.02))
+UNTIMED = ("nearhit.cli", "nearhit.parallel", "nearhit.waits", "nearhit.wire", "nearhit.cache")
+NOT_INSIDE = ("Epoch._solve", "Engine.sharpen", "Watch._wait", "Agent._loop")
+state = types.SimpleNamespace(depth=0, hidden=0)
 
 
 def note(began, name):
-    if not ROLE["rank"]:
-        with open(os.environ["TIMELINE"], "a") as file:
-            file.write(f"{began % 1000:.3f} {time.time() - began:6.3f} {os.getpid()} {name}\n")
+    with open(os.environ["TIMELINE"], "a") as file:
+        indent = "." * state.depth
+        file.write(f"{began:.3f} {time.time() - began:.3f} {os.getpid()} {indent}{name}\n")
 
 
 def timed(call, name):
-    @functools.wraps(call, updated=())
+    @functools.wraps(call)
     def wrapper(*arguments, **more):
-        if name == "Elector.next_epoch":
-            ROLE["rank"] = not arguments[0]._name.endswith("0")
-        began = time.time()
+        if name == "Epoch.run":
+            state.hidden, state.depth = arguments[0]._mesh.rank, 0
+        if state.hidden or threading.current_thread() is not threading.main_thread():
+            return call(*arguments, **more)
+        began, hides = time.time(), name in NOT_INSIDE
+        state.depth, state.hidden = state.depth + 1, hides
         try:
             return call(*arguments, **more)
         finally:
-            note(began, name)
+            state.depth, state.hidden = state.depth - 1, state.hidden - hides
+            if time.time() - began >= LEAST:
+                note(began, name)
 
     return wrapper
 
 
 def run_module(self, module, run=importlib.machinery.SourceFileLoader.exec_module):
-    began = time.time()
+    began, name = time.time(), module.__name__
     run(self, module)
-    name = module.__name__
-    if time.time() - began > 0.04 and name.endswith(
-        ("main", "driver", "api", "opening", "service")
-    ):
-        note(began, f"import {name}")
-    for step in STEPS.get(name.removeprefix("nearhit."), "").split():
-        *path, last = step.split(".")
-        owner = functools.reduce(getattr, path, module)
-        if hasattr(owner, last):
-            setattr(owner, last, timed(getattr(owner, last), step))
+    if time.time() - began > 3 * LEAST and not state.hidden:
+        note(began, f"import:{name}")
+    if not name.startswith("nearhit.") or name.startswith(UNTIMED):
+        return
+    own = [each for each in vars(module).values() if getattr(each, "__module__", "") == name]
+    for owner in [module, *(each for each in own if isinstance(each, type))]:
+        for key, call in list(vars(owner).items()):
+            if isinstance(call, types.FunctionType) and call.__module__ == name:
+                setattr(owner, key, timed(call, call.__qualname__))
 
 
 if "TIMELINE" in os.environ:
