@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from nearhit import waits
 from nearhit.checks.screening.screen import screen
+from nearhit.checks.screening.sweep import Readers, read_here
 from nearhit.errors import NearhitError
 from nearhit.scans.mends import Mends
 from nearhit.scans.read.layout import Quantity
@@ -26,6 +27,7 @@ def corrected(
     fingerprint: bool = True,
     aligns: bool = False,
     tilt: float | None = None,
+    readers: Readers = read_here,
 ) -> Scan:
     """The scan after `screen`, with its shifts and its phase filter among its mends.
 
@@ -33,7 +35,7 @@ def corrected(
     """
     length, declared = phase_filter(scan)
     given_shifts(scan)  # a mistake in the file need not wait for the screening
-    scan = screen(scan, checks, fingerprint, tilt)
+    scan = screen(scan, checks, fingerprint, tilt, readers)
     mends = scan.source.mends or Mends()
     notes = [f"took {value} from {origin}" for value, origin in declared]
     if (shifts := given_shifts(scan)) is None:

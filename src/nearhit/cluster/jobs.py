@@ -8,9 +8,10 @@ from nearhit.cluster.handle import Cluster
 from nearhit.cluster.membership import control, roster
 from nearhit.cluster.membership.member import Member
 from nearhit.cluster.membership.roster import Copy
+from nearhit.wire import Address
 
 
-class Assignment(msgspec.Struct, frozen=True):
+class Assignment(msgspec.Struct, frozen=True, tag=True):
     """The line of JSON that a worker reads from its standard input."""
 
     cluster: str
@@ -18,6 +19,14 @@ class Assignment(msgspec.Struct, frozen=True):
     job: str
     host: str  # to listen on; peers reach the worker at `node.agent[0]`
     roster: Copy = Copy()
+
+
+class Invitation(msgspec.Struct, frozen=True, tag=True):
+    """A line that may come before that: a command has work that prepares its job."""
+
+    cluster: str
+    node: Member
+    command: Address
 
 
 def activate(cluster: Cluster, job: str) -> None:

@@ -156,7 +156,7 @@ def run(
         if options.restart and together and group.place and not group.place.rank:
             make_room(work_folder(options), source, options, stop)
         while group.place:
-            is_new = together and not holds_cluster(work_folder(options))
+            is_new = together and group.place.size == 1 and not holds_cluster(work_folder(options))
             with cluster_for(options, group.place, group.name, stop) as ready:
                 if ready:
                     # Imported only now, so that the workers import NumPy at the same time.

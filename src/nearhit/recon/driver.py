@@ -2,7 +2,7 @@
 
 import time
 from collections.abc import Callable
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from pathlib import Path
 
 import msgspec
@@ -13,6 +13,7 @@ from nearhit.cluster.launch.stop_signal import StopSignal
 from nearhit.errors import NearhitError
 from nearhit.recon.command import aliases, conflicts, exact_choice, found_shifts, reaching
 from nearhit.recon.command.background_call import Watcher
+from nearhit.recon.command.early_reading import EarlyReading
 from nearhit.recon.command.finding import find_run
 from nearhit.recon.command.new_job import Laps, NewJob
 from nearhit.recon.command.report_place import check_report
@@ -43,7 +44,8 @@ def drive(
 ) -> RunReport | None:
     """None if the job has been stopped at a save, so that it can take in late tasks.
 
-    A cluster that `is_new` has no stored job, which would spare a large scan its screening.
+    A cluster that `is_new` is starting on this machine alone. It has no stored job, which would
+    spare a large scan its screening, and no node that could help with that.
     """
     laps = Laps(began)
     laps.end("imports")
@@ -62,6 +64,9 @@ def drive(
             cluster = ready()
             reaching.check_releases(cluster)
             laps.end("nodes")
+            if scan.is_large:
+                early = EarlyReading(cluster, scan, stamp.text, options.nodes)
+                new.early_reading = stack.enter_context(closing(early))
             with stamp.unchanged():
                 asked = Asked(cluster, scan, options, new.identity, initial)
                 found = find_run(cluster, asked, new, options.restart)

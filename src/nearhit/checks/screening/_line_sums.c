@@ -49,7 +49,7 @@ FOR_EACH_CPU static void add_row(const Layout *layout, const void *pixels,
             columns[x] += line[x] = brightness((line[x] - dark[x]) * gain[x], darkest, brightest);
     for (idx strip = 0; strip < layout->strips; strip++) {
         const idx left = layout->edges[strip], right = layout->edges[strip + 1];
-        float sum = 0;
+        double sum = 0; /* so that the width of the vectors changes no bit */
 #pragma omp simd reduction(+ : sum)
         for (idx x = left; x < right; x++) sum += line[x];
         pieces[strip * stride] = sum;

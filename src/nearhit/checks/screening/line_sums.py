@@ -1,13 +1,27 @@
 """Sums over short pieces of every row and column of every projection, which hint at outages."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from functools import cached_property, partial
 from itertools import pairwise, product
 
 import numpy as np
+import xxhash
 
 from nearhit.checks.screening import _line_sums
 from nearhit.checks.screening.dead_blocks import Box
-from nearhit.checks.screening.sweep import sweep
+from nearhit.checks.screening.levels import Patches, together
+from nearhit.checks.screening.sweep import (
+    Figures,
+    Piece,
+    Readers,
+    Sweep,
+    SweepKind,
+    SweepOrder,
+    in_bands,
+    joined,
+    packed_marks,
+    read_here,
+)
 from nearhit.scans.prepare.pixel_values import few_of
 from nearhit.scans.scan import Scan
 
@@ -21,7 +35,8 @@ EVERYWHERE = slice(None), slice(None)
 class LineSums:
     """Threads may show it different frames. `usable` is False in the gaps that are known."""
 
-    def __init__(self, scan: Scan, usable: np.ndarray) -> None:
+    def __init__(self, scan: Scan, usable: np.ndarray, readers: Readers = read_here) -> None:
+        self.readers, self._not_in_gaps = readers, usable
         self._frames, self._numbers = scan.projections, scan.numbers
         self._is_log = scan.source.normalised == "attenuation"
         self._dark = np.zeros(usable.shape, "f4")
@@ -65,16 +80,43 @@ class LineSums:
             np.fmax(logs, _DARKEST, out=logs)
         return np.log(np.clip(logs, _DARKEST, _BRIGHTEST, out=logs), out=logs)
 
+    @cached_property
+    def proof(self) -> bytes:
+        """A digest of a made-up frame's sums. Frozen pixels show only by sums that are equal."""
+        shades = np.arange(self._frames.frame_shape[1], dtype="f4") % 61 / 64
+        return xxhash.xxh3_128_digest(self._of_whole((self.flat * shades)[None]).data)
+
+    def order(self, kind: SweepKind) -> SweepOrder:
+        return SweepOrder(kind, packed_marks(self._not_in_gaps), self.proof)
+
     def visit(self, start: int, frames: np.ndarray) -> None:
-        with np.errstate(all="ignore"):
-            sums = self._measure(frames, slice(0, frames.shape[1]))
-        self._figures[start : start + len(frames)] = sums
-        self._seen[start : start + len(frames)] = True
+        self.keep(start, self._of_whole(frames))
+
+    def keep(self, start: int, figures: np.ndarray) -> None:
+        self._figures[start : start + len(figures)] = figures
+        self._seen[start : start + len(figures)] = True
 
     def finish(self) -> None:
         """Read the projections, unless all were shown."""
         if not self._seen.all():
-            self._figures, self._seen[:] = sweep(self._frames, self._measure), True
+            self.keep(0, *joined(self.readers(self.sweep(), partial(self.order, "sums"))))
+
+    def sweep(self) -> Sweep:
+        """Gives the figures to `keep`."""
+        return in_bands(self._frames, self._measure)
+
+    def sweep_with(self, patches: Patches, read: Callable[..., np.ndarray] | None = None) -> Sweep:
+        """Gives those patches' levels too. `read` stands in for the projections' own."""
+
+        def measure(piece: Piece) -> Figures:
+            frames = (read or self._frames.read)(*piece)
+            return [self._of_whole(frames), patches.levels(frames)]
+
+        return Sweep(together(self._frames), measure)
+
+    def _of_whole(self, frames: np.ndarray) -> np.ndarray:
+        with np.errstate(all="ignore"):
+            return self._measure(frames, slice(0, frames.shape[1]))
 
     def _parts(self, figures: np.ndarray) -> list[np.ndarray]:
         """`[frame, strip, row]`, `[frame, strip, column]` and `[frame, spot's row, its column]`."""

@@ -10,13 +10,22 @@ from itertools import chain
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from nearhit.checks.screening import jumps, repeats
 from nearhit.checks.screening.courses import OFFSETS, Course
 from nearhit.checks.screening.dead_blocks import Box
 from nearhit.checks.screening.line_sums import LineSums
-from nearhit.checks.screening.sweep import sweep
+from nearhit.checks.screening.sweep import (
+    Sweep,
+    SweepKind,
+    SweepOrder,
+    in_bands,
+    joined,
+    packed_marks,
+)
 from nearhit.scans.frames import in_threads
+from nearhit.scans.mends import Mends
 from nearhit.scans.scan import Scan
 
 _LEAST_VIEWS = 8
@@ -38,7 +47,7 @@ def find(scan: Scan, sums: LineSums, died: np.ndarray) -> list[Outage]:
     """`sums` are those of at least the scan's projections. `died` marks what is known already."""
     if len(scan.angles) < _LEAST_VIEWS:
         return []
-    search = _Search(scan, sums, died)
+    search = Search(scan, sums, died)
     return [*search.frozen(), *search.jumping()]
 
 
@@ -62,7 +71,7 @@ def what_to_give_up(
     return pixels, views
 
 
-class _Search:
+class Search:
     """Views are counted in the order of their angles, in which the sample changes least."""
 
     def __init__(self, scan: Scan, sums: LineSums, died: np.ndarray) -> None:
@@ -132,24 +141,8 @@ class _Search:
     def jumping(self) -> Iterator[Outage]:
         if not (suspects := list(self._suspects())):
             return
-        borders = [jumps.sides(j.box, self._shape, out) for j, *_ in suspects for out in OFFSETS]
-
-        lines = [
-            (number, at, sign, self._pixels(line))
-            for number, sides in enumerate(borders)
-            for at, side in enumerate(sides)
-            for sign, line in ((1, side.inner), (-1, side.outer))
-        ]
-
-        def measure(frames: np.ndarray, band: slice) -> np.ndarray:
-            steps = np.zeros((len(frames), len(borders), 4), "f4")
-            for number, side, sign, pixels in lines:
-                rows, columns = pixels[:, (band.start <= pixels[0]) & (pixels[0] < band.stop)]
-                logs = self._sums.logs(frames[:, rows - band.start, columns], (rows, columns))
-                steps[:, number, side] += sign * logs.sum(axis=1)
-            return steps.reshape(len(frames), -1)
-
-        sums = sweep(self._frames, measure).reshape(-1, len(suspects), len(OFFSETS), 4)
+        sums = self._measure("steps", [jump.box for jump, *_ in suspects])
+        sums = sums.reshape(-1, len(suspects), len(OFFSETS), 4)
         usual = np.median(self._turns[self._turns > 0]) if self._turns.any() else 0
         for number, (jump, sound, first) in enumerate(suspects):
             course = Course(jump, self._shape, sums[self._order, number])
@@ -179,13 +172,57 @@ class _Search:
             lit = (self._sums.logs(one) > jumps.DENSE - 1) & (one != self._sums.flat)
             found = repeats.frozen(one, other, self._sums.usable & ~self._died & lit)
             boxes += [box for box in found if box not in boxes]
+        if not boxes:
+            return
 
         live = self._sums.usable & ~self._died
-
         outside = live & (self._sums.logs(pair[0]) > jumps.DENSE)
         for box in boxes:
             outside[box] &= not (pair[0][box] == pair[1][box]).all()
-        plain = bool(boxes) and repeats.is_plainly_noisy(pair[0], pair[1], outside)
+        plain = repeats.is_plainly_noisy(pair[0], pair[1], outside)
+
+        for box, repeated in zip(boxes, self._measure("repeats", boxes).T, strict=True):
+            shares = repeated / live[box].sum()
+            if plain or repeats.is_all_or_nothing(shares[1:][turned]):
+                yield Outage(box, (shares == 1) & np.r_[False, turned])
+
+    def sweep(self, kind: SweepKind, boxes: list[Box]) -> Sweep:
+        return self._steps(boxes) if kind == "steps" else self._repeats(boxes)
+
+    def _measure(self, kind: SweepKind, boxes: list[Box]) -> np.ndarray:
+        def order() -> SweepOrder:
+            return replace(
+                self._sums.order(kind),
+                left_out=(self._scan.source.mends or Mends()).left_out,
+                died=packed_marks(self._died),
+                boxes=[[int(n) for side in box for n in (side.start, side.stop)] for box in boxes],
+            )
+
+        return joined(self._sums.readers(self.sweep(kind, boxes), order))[0]
+
+    def _steps(self, boxes: list[Box]) -> Sweep:
+        """The sums of the steps across each box's sides, at each of the `OFFSETS`."""
+        borders = [jumps.sides(box, self._shape, out) for box in boxes for out in OFFSETS]
+        lines = [
+            (number, at, sign, self._pixels(line))
+            for number, sides in enumerate(borders)
+            for at, side in enumerate(sides)
+            for sign, line in ((1, side.inner), (-1, side.outer))
+        ]
+
+        def measure(frames: np.ndarray, band: slice) -> np.ndarray:
+            steps = np.zeros((len(frames), len(borders), 4), "f4")
+            for number, side, sign, pixels in lines:
+                rows, columns = pixels[:, (band.start <= pixels[0]) & (pixels[0] < band.stop)]
+                logs = self._sums.logs(frames[:, rows - band.start, columns], (rows, columns))
+                steps[:, number, side] += sign * logs.sum(axis=1)
+            return steps.reshape(len(frames), -1)
+
+        return in_bands(self._frames, measure)
+
+    def _repeats(self, boxes: list[Box]) -> Sweep:
+        """How many live pixels of each box are as in the frame before."""
+        live = self._sums.usable & ~self._died
 
         def same(frames: np.ndarray, band: slice) -> np.ndarray:
             counts = np.zeros((len(frames), len(boxes)))
@@ -195,12 +232,7 @@ class _Search:
                 counts[1:, number] = ((part[1:] == part[:-1]) & live[own]).sum(axis=(1, 2))
             return counts
 
-        for box, repeated in zip(
-            boxes, sweep(self._frames, same, 1).T if boxes else (), strict=True
-        ):
-            shares = repeated / live[box].sum()
-            if plain or repeats.is_all_or_nothing(shares[1:][turned]):
-                yield Outage(box, (shares == 1) & np.r_[False, turned])
+        return in_bands(self._frames, same, 1)
 
 
 def _within(box: Box, band: slice) -> tuple[Box, Box]:

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from copy import copy
 from dataclasses import replace
-from functools import cache
+from functools import cache, partial
 from typing import Literal
 
 import msgspec
@@ -33,7 +33,7 @@ from nearhit.checks.screening import (
     unused_darks,
 )
 from nearhit.checks.screening.blank_darks import never_filled
-from nearhit.checks.screening.levels import Patches, cheap_band, together
+from nearhit.checks.screening.levels import Patches, cheap_band
 from nearhit.checks.screening.line_sums import LineSums
 from nearhit.checks.screening.pixels import (
     check_saturation,
@@ -41,8 +41,9 @@ from nearhit.checks.screening.pixels import (
     look_at_pixels,
     opaque_pixels,
 )
+from nearhit.checks.screening.sweep import Readers, read_here
 from nearhit.errors import NearhitError
-from nearhit.scans.frames import Frames, in_threads
+from nearhit.scans.frames import Frames
 from nearhit.scans.mends import LeftOut, Mends, numbered
 from nearhit.scans.prepare.fixed_pattern import light_in_darks
 from nearhit.scans.prepare.pixel_values import few_of
@@ -82,13 +83,18 @@ _FRINGE_ROWS = 8  # so few may lie wholly in a bright phase fringe
 
 
 def screen(
-    scan: Scan, checks: bool = True, fingerprint: bool = True, tilt: float | None = None
+    scan: Scan,
+    checks: bool = True,
+    fingerprint: bool = True,
+    tilt: float | None = None,
+    readers: Readers = read_here,
 ) -> Scan:
     """The scan with its mends, which `source.mends` lists. It is open for as long as `scan`.
 
     Without `checks`, only what the files declare can raise an error. With `fingerprint`, every
     frame is seen, and unless the scan is large its fingerprint is taken and kept. Only for a job's
-    `tilt`, in degrees, is a beam that no air shows left to the nodes' fit.
+    `tilt`, in degrees, is a beam that no air shows left to the nodes' fit. `readers` make the
+    passes over every pixel.
     """
     if scan.layout.format == "recipe":
         return scan
@@ -98,7 +104,7 @@ def screen(
         if scan.is_large:  # most scans need no mend, and then their mean flat and dark stand
             beside.submit(scan.references)
         may_fit = covered.may_fit(scan.source, tilt)
-        screening = _Screening(scan, checks, fingerprint, may_fit)
+        screening = _Screening(scan, checks, fingerprint, may_fit, readers=readers)
         failure = None
         try:
             mended = screening.mend()
@@ -158,6 +164,7 @@ class _Screening:
         may_fit: bool,
         died: np.ndarray | bool = False,
         spoilt: dict[int, str] | None = None,
+        readers: Readers = read_here,
     ) -> None:
         """`died` marks pixels that fail for a while. `spoilt` says why to leave projections out."""
         self._spoilt = spoilt or {}
@@ -178,8 +185,8 @@ class _Screening:
         self._pixels = look_at_pixels(scan, checks, self._small, died)
         self._notes += self._pixels.notes
         usable, self._dark_light = self._pixels.usable, 0.0
-        first = not (np.any(died) or spoilt)
-        self._sums = LineSums(scan, usable) if first and (for_a_job or self._small) else None
+        needs_sums = not (np.any(died) or spoilt) and (for_a_job or self._small)
+        self._sums = LineSums(scan, usable, readers) if needs_sums else None
         rows_read = self._band or scan.projections.rows
         self._patches = Patches(
             usable[rows_read.start - scan.projections.rows.start :][: len(rows_read)]
@@ -241,8 +248,7 @@ class _Screening:
         if self._for_a_job and not scan.is_large:
             scan.fingerprint(None if self._band else self._visit)
         if self._sums and not (self._band or self._seen.any()):
-            batches = together(scan.projections)
-            in_threads(lambda at: self._visit(at[0], scan.projections.read(*at)), batches)
+            self._see_every_pixel(self._sums)
         self._see(self._chosen & (not scan.projections.stack.has_stored_digest))
         first = np.zeros(len(self._chosen), bool)
         first[self._chosen] = self._first_look()
@@ -388,14 +394,31 @@ class _Screening:
             in_air = chosen_range.has_air(self._attenuation(self._beam)[sound])
             dark_current.check(scan.darks, scan.flats, projections, lightest, in_air)
 
+    def _see_every_pixel(self, sums: LineSums) -> None:
+        def read(start: int, stop: int) -> np.ndarray:
+            self._keep_if_last(start, frames := self._part.projections.read(start, stop))
+            return frames
+
+        sweep = sums.sweep_with(self._patches, read)
+        measured = sums.readers(sweep, partial(sums.order, "levels and sums"))
+        for (start, _), (figures, levels) in zip(sweep.pieces, measured, strict=True):
+            sums.keep(start, figures)
+            self._keep_levels(start, levels)
+
     def _visit(self, start: int, frames: np.ndarray) -> None:
         if self._sums:
             self._sums.visit(start, frames)
+        self._keep_if_last(start, frames)
+        self._keep_levels(start, self._patches.levels(frames))
+
+    def _keep_if_last(self, start: int, frames: np.ndarray) -> None:
         if start + len(frames) == len(indices := self._part.projections.indices):
-            self._pixels.frames[int(indices[-1])] = frames[-1].copy()  # `died_in` needs the last
+            self._pixels.frames[int(indices[-1])] = frames[-1].copy()  # for `died_in`
+
+    def _keep_levels(self, start: int, levels: np.ndarray) -> None:
         start += int(self._chosen.argmax())
-        self._levels[start : start + len(frames)] = self._patches.levels(frames)
-        self._seen[start : start + len(frames)] = True
+        self._levels[start : start + len(levels)] = levels
+        self._seen[start : start + len(levels)] = True
 
     def _measure(self, frames: Frames) -> np.ndarray:
         return self._patches.measure(replace(frames, rows=self._band) if self._band else frames)

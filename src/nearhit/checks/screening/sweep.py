@@ -1,21 +1,64 @@
-"""One pass over every pixel of the projections, in pieces that are decoded together."""
+"""One pass over every pixel of the projections, in pieces that other machines may take over."""
 
+import zlib
 from collections.abc import Callable
 from dataclasses import replace
+from itertools import pairwise
+from typing import Literal, NamedTuple
 
+import msgspec
 import numpy as np
 
 from nearhit.scans.frames import BATCH_BYTES, Frames, in_threads
+from nearhit.scans.mends import Block, LeftOut
 
 _LEAST_FRAMES = 8
 _MOST_BYTES = 32 << 20
 _ALIGNED = 16  # rows
 
+SweepKind = Literal["levels and sums", "sums", "steps", "repeats"]
+Piece = tuple[int, int]
+"""A range of the projections."""
+Figures = list[np.ndarray]
+"""Each is `[frame, figure]`."""
 
-def sweep(
+
+class Sweep(NamedTuple):
+    """The pieces of a pass, and what reads and measures one, on any thread."""
+
+    pieces: list[Piece]
+    measure: Callable[[Piece], Figures]
+
+
+class SweepOrder(msgspec.Struct, frozen=True):
+    """What another process that has the scan open needs to make the same `Sweep`."""
+
+    kind: SweepKind
+    usable: bytes
+    """From `packed_marks`, like `died`."""
+    proof: bytes
+    """`LineSums.proof`."""
+    left_out: tuple[LeftOut, ...] = ()
+    died: bytes = b""
+    boxes: tuple[Block, ...] = ()
+
+
+Readers = Callable[[Sweep, Callable[[], SweepOrder]], list[Figures]]
+"""Measures every piece. It is also given the means to describe the sweep to others."""
+
+
+def read_here(sweep: Sweep, _: Callable[[], SweepOrder]) -> list[Figures]:
+    return in_threads(sweep.measure, sweep.pieces)
+
+
+def joined(parts: list[Figures]) -> Figures:
+    return [np.concatenate(each) for each in zip(*parts, strict=True)]
+
+
+def in_bands(
     frames: Frames, measure: Callable[[np.ndarray, slice], np.ndarray], before: int = 0
-) -> np.ndarray:
-    """`[frame, figure]`: the sum of what `measure` gives for each band of rows of some frames.
+) -> Sweep:
+    """Sums what `measure` gives for each band of rows of some frames that are decoded together.
 
     It also gets as many frames from `before` them, if there are any, and their figures are dropped.
     """
@@ -26,8 +69,8 @@ def sweep(
     rows = -(-max(_ALIGNED, _MOST_BYTES // (count * line)) // rows) * rows
     edges = np.flatnonzero(np.diff(frames.indices // count, prepend=-1, append=-2)).tolist()
 
-    def piece(at: int) -> np.ndarray:
-        start, stop = edges[at : at + 2]
+    def measure_piece(piece: Piece) -> Figures:
+        start, stop = piece
         extra = min(start, before)
         total = np.zeros((), "f4")
         for top in range(0, height, rows):
@@ -35,6 +78,15 @@ def sweep(
             values = replace(frames, rows=frames.rows[band]).read(start - extra, stop)
             with np.errstate(all="ignore"):
                 total = total + measure(values, band)[extra:]
-        return total
+        return [total]
 
-    return np.concatenate(in_threads(piece, list(range(len(edges) - 1))))
+    return Sweep(list(pairwise(edges)), measure_piece)
+
+
+def packed_marks(marks: np.ndarray) -> bytes:
+    return zlib.compress(np.packbits(marks).data, 1)
+
+
+def unpacked_marks(packed: bytes, shape: tuple[int, int]) -> np.ndarray:
+    bits = np.frombuffer(zlib.decompress(packed), np.uint8)
+    return np.unpackbits(bits, count=shape[0] * shape[1]).view(bool).reshape(shape)

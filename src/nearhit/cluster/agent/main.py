@@ -8,6 +8,7 @@ import signal
 import socket
 import threading
 import time
+from collections import deque
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -20,7 +21,7 @@ from nearhit.cluster.agent.presence import Presence
 from nearhit.cluster.agent.workers import Workers
 from nearhit.cluster.data_folder import DataFolder
 from nearhit.cluster.handle import Cluster
-from nearhit.cluster.jobs import Assignment
+from nearhit.cluster.jobs import Assignment, Invitation
 from nearhit.cluster.membership import control, roster
 from nearhit.cluster.membership.member import Member, Pids
 from nearhit.cluster.options import NodeOptions
@@ -56,6 +57,7 @@ class Agent:
         self._host = machine_identity()
         self._machine_memory = machine_memory()
         self._requests = 0
+        self._inviting = deque[Address](maxlen=1)
         self._draining = self._stopping = self._has_relabelled = False
         self._folder = self._take_folder()
         self._alarm, self._bell = socket.socketpair()
@@ -109,6 +111,9 @@ class Agent:
                 drain.start()
             self._tend_disk()
             due = min(self._cache.tend(), self._tend_workers(self._cluster.roster.view.jobs))
+            if self._inviting:
+                node, command = self._presence.member, self._inviting.pop()
+                self._workers.invite(Invitation(self._cluster.spec, node, command))
             for descriptor, _ in events.poll(1000 * min(_TICK, max(0, due - time.monotonic()))):
                 if descriptor == self._alarm.fileno():
                     self._alarm.recv(4096)
@@ -217,6 +222,10 @@ class Agent:
                     connection.send(self._workers.is_paused(job))
                 case control.Changes():
                     connection.send(self._cluster.roster.answer(request))
+                case control.Invite(command):
+                    self._inviting.append(command)
+                    self._ring()
+                    connection.send(True)
 
     def _accept_scrape(self) -> None:
         def answer() -> None:

@@ -18,7 +18,7 @@ import msgspec
 
 from nearhit.cluster.agent import children
 from nearhit.cluster.handle import NODE_VARIABLE
-from nearhit.cluster.jobs import Assignment
+from nearhit.cluster.jobs import Assignment, Invitation
 from nearhit.cluster.membership.control import WorkerHealth
 from nearhit.cluster.options import NodeOptions
 
@@ -84,6 +84,12 @@ class Workers:
             self._standby.child.poll()
         dues = [job.backoff.due for job in self._jobs.values() if job.worker is None]
         return min(dues, default=float("inf"))
+
+    def invite(self, invitation: Invitation) -> None:
+        """Pass it to the worker that stands by, unless the node has work."""
+        if self._standby and not self._jobs:
+            with suppress(BrokenPipeError):
+                os.write(self._standby.stdin.fileno(), msgspec.json.encode(invitation) + b"\n")
 
     def health(self) -> dict[str, WorkerHealth]:
         return {

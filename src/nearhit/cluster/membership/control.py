@@ -57,7 +57,13 @@ class Changes(msgspec.Struct, tag=True):
     until: int
 
 
-Request = Ping | Wake | Check | Probe | Runnable | Paused | Changes
+class Invite(msgspec.Struct, tag=True):
+    """If no job is active, have the waiting worker call this command. Answered with True."""
+
+    command: Address
+
+
+Request = Ping | Wake | Check | Probe | Runnable | Paused | Changes | Invite
 
 
 class WorkerHealth(msgspec.Struct, frozen=True):

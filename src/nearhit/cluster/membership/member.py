@@ -42,3 +42,7 @@ class Member(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     def encrypts(self) -> bool:
         """Whether calls to it can come from another address, and so be encrypted."""
         return self.agent[0] not in ("", LOOPBACK, "::1", "localhost")
+
+    def rank_order(self) -> tuple[str, int, str]:
+        """What a new team is sorted by."""
+        return self.host, len(self.name), self.name

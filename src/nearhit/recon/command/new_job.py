@@ -2,16 +2,18 @@
 
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 
 from msgspec.structs import replace
 
 from nearhit.checks.instrument import corrected
+from nearhit.checks.screening.sweep import read_here
 from nearhit.cluster.membership.member import Member
 from nearhit.errors import NearhitError
 from nearhit.recon.command import (
     exact_choice,
 )
+from nearhit.recon.command.early_reading import EarlyReading
 from nearhit.recon.command.make_job import make_job
 from nearhit.recon.job.identity import identity_of
 from nearhit.recon.job.options import Options
@@ -53,6 +55,7 @@ class NewJob:
         self._refusal: NearhitError | None = None
         self._identity: Identity | None = None
         self._spec: JobSpec | None = None
+        self.early_reading: EarlyReading | None = None
 
     def begin(self) -> None:
         """Make it before it is known to be needed. So a refusal waits too."""
@@ -103,12 +106,14 @@ class NewJob:
         return self._screened if is_alike else self._scan.mended(mends)
 
     def _make(self) -> JobSpec:
-        with self._stamp.unchanged():
+        reading = self.early_reading.screening() if self.early_reading else nullcontext(read_here)
+        with self._stamp.unchanged(), reading as readers:
             self._screened = scan = corrected(
                 self._scan,
                 checks=not self._options.no_checks,
                 aligns=self._options.align,
                 tilt=self._options.lamino_angle,
+                readers=readers,
             )
             self._laps.end("screen")
             _, spec = make_job(scan.source, scan, self._options, self.identity)

@@ -18,14 +18,22 @@ class FetchedFrames:
 
     The link then stays busy while the nodes examine the scan and set up. Once `room` bytes are
     taken, other frames are fetched whenever they are read.
-    `stamp` is the scan's, at which the command is to vouch for them all.
+    `stamp` is the scan's, at which the command is to vouch for them all. `early` frames have
+    come already.
     """
 
     def __init__(
-        self, commands: Commands, stamp: str, batches: list[range], room: int, threads: int
+        self,
+        commands: Commands,
+        stamp: str,
+        batches: list[range],
+        room: int,
+        threads: int,
+        early: dict[int, np.ndarray] | None = None,
     ) -> None:
         self._commands, self.stamp, self._batches, self._room = commands, stamp, batches, room
         self._kept: dict[range, Future[np.ndarray]] = {}
+        self._early = early or {}
         self._lock = threading.Lock()
         for _ in range(threads if room else 0):
             threading.Thread(target=self._read_ahead, name="fetch", daemon=True).start()
@@ -47,7 +55,7 @@ class FetchedFrames:
 
     def close(self) -> None:
         with self._lock:
-            self._room, self._kept = 0, {}
+            self._room, self._kept, self._early = 0, {}, {}
 
     def _read_ahead(self) -> None:
         for batch in self._batches:
@@ -60,7 +68,7 @@ class FetchedFrames:
                 return self._kept.get(batch)
             kept = self._kept[batch] = Future()
         try:
-            kept.set_result(frames := self._fetch(batch.start, batch.stop))
+            kept.set_result(frames := self._obtain(batch))
         except Exception as error:  # whoever reads the batch raises it
             kept.set_exception(error)
             with self._lock:
@@ -69,6 +77,14 @@ class FetchedFrames:
             with self._lock:
                 self._room -= frames.nbytes
         return kept
+
+    def _obtain(self, batch: range) -> np.ndarray:
+        held = self._early
+        if not (frames := {at: held.pop(at) for at in batch if at in held}):
+            return self._fetch(batch.start, batch.stop)
+        if missing := [at for at in batch if at not in frames]:
+            frames.update(enumerate(self._fetch(missing[0], missing[-1] + 1), missing[0]))
+        return np.stack([frames[at] for at in batch])
 
     def _fetch(self, start: int, stop: int) -> np.ndarray:
         return unpack(self._commands.ask(asked.Read(start, stop)).content)[0]

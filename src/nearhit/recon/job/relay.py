@@ -16,12 +16,12 @@ import numpy as np
 from nearhit import waits
 from nearhit.cluster.membership.member import Member
 from nearhit.cluster.registry.base import RegistryUnavailable
-from nearhit.cluster.resources import machine_cores, machine_memory
 from nearhit.errors import NearhitError
 from nearhit.lamino.solver.placing import Box
 from nearhit.parallel import split
 from nearhit.recon.job import relay_messages as asked
 from nearhit.recon.job.commands import Commands
+from nearhit.recon.job.early_frames import EarlyFrames, room_for_frames
 from nearhit.recon.job.fetched_frames import FetchedFrames
 from nearhit.recon.job.initial import open_initial
 from nearhit.recon.job.migration import read_spec
@@ -47,8 +47,6 @@ _CONNECTIONS = 16
 """To the command, from all nodes together, unless there are more nodes."""
 _FETCHED_PIXELS = 1 << 20
 """In one request."""
-_FETCHED_SHARE = 1 / 16
-"""Of its memory, what a node may fill with frames. Jobs reserve only nine tenths of a machine's."""
 
 
 class FrameSource(Protocol):
@@ -88,8 +86,9 @@ class Files:
         secret: bytes,
         mesh: Mesh,
         node: Member,
+        early: EarlyFrames | None = None,
     ) -> None:
-        self._cores, self._has_room = node.cores, not node.memory
+        self._node, self._early = node, early
         self._fetched: FetchedFrames | None = None
         self._spec, self._job_records, self._mesh = spec, job_records, mesh
         self._commands = Commands(job_records, secret, mesh)
@@ -215,9 +214,9 @@ class Files:
         mine = range(len(g.angles))[split(len(g.angles), mesh.size)[mesh.rank]]
         pixels = g.height * g.width * self._spec.source.bin_factor**2
         cuts = [mine[each] for each in batches(len(mine), _FETCHED_PIXELS // pixels)]
-        share = _FETCHED_SHARE * min(self._cores / machine_cores(), 1)
-        room = int(share * machine_memory()) if self._has_room else 0
-        return FetchedFrames(self._commands, stamp, cuts, room, self._connections)
+        early = self._early.take(self._spec.source, stamp) if self._early else None
+        room = room_for_frames(self._node)
+        return FetchedFrames(self._commands, stamp, cuts, room, self._connections, early)
 
     def _drop_frames(self) -> None:
         if self._fetched:
@@ -227,7 +226,7 @@ class Files:
     @property
     def _connections(self) -> int:
         """How many this node should keep busy with the command."""
-        return min(math.ceil(_CONNECTIONS / self._mesh.size), self._cores)
+        return min(math.ceil(_CONNECTIONS / self._mesh.size), self._node.cores)
 
     def announce(self, progress: Progress) -> None:
         """Post it, or tell the commands themselves if the registry takes no writes."""

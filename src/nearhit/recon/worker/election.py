@@ -365,7 +365,7 @@ class Election:
             if not self._fits(rest):
                 break
             found.pop()
-        found.sort(key=lambda w: (w.node.host, len(w.node.name), w.node.name))
+        found.sort(key=lambda w: w.node.rank_order())
         if len(found) != len(ranks):
             return found
         veterans = {ranks[w.node.name]: w for w in found if w.node.name in ranks}

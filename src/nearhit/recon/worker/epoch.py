@@ -32,6 +32,7 @@ from nearhit.lamino.solver.placing import OnGrid
 from nearhit.libc import keep_freed_arrays, return_freed_arrays
 from nearhit.parallel import parallel_map
 from nearhit.recon.job.commands import WAITING
+from nearhit.recon.job.early_frames import EarlyFrames
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.records import JobRecords, Orders, Progress, Settings
 from nearhit.recon.job.relay import Files
@@ -83,7 +84,7 @@ class Epoch:
 
     def __init__(
         self, cluster: Cluster, job: str, spec: JobSpec, record: JobRecord, team: Team, mesh: Mesh,
-        changes: Changes,
+        changes: Changes, early: EarlyFrames | None = None,
     ) -> None:  # fmt: skip
         self._cluster, self._job, self._spec, self._changes = cluster, job, spec, changes
         self._record, self._team, self._mesh = record, team, mesh
@@ -93,7 +94,7 @@ class Epoch:
         self._job_records = JobRecords(cluster.registry, job)
         self._orders = self._job_records.orders.peek() or Orders(Settings())
         self._ledger = Ledger(cluster.registry, job)
-        self._files = Files(spec, self._job_records, cluster.secret, mesh, self._node)
+        self._files = Files(spec, self._job_records, cluster.secret, mesh, self._node, early)
         self._findings = Findings(cluster.registry, record.run)
         self._examination = Examination(cluster, job, spec, self._findings, team.members, mesh)
         self._progress = Progress(job, spec.problem.iterations, nodes=mesh.size, epoch=record.epoch)

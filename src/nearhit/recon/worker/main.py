@@ -31,6 +31,7 @@ from nearhit.recon.job.records import JobRecords
 from nearhit.recon.queue.admission import Queue
 from nearhit.recon.worker import worker_log
 from nearhit.recon.worker.disk_wait import STALL_SECONDS, DiskWaits
+from nearhit.recon.worker.early_reading import EarlyReading
 from nearhit.recon.worker.elector import Elector, Unseated
 from nearhit.recon.worker.epoch import RECOVERABLE, Epoch
 from nearhit.recon.worker.listener import Listener
@@ -52,7 +53,7 @@ BETWEEN_STEPS = 120.0
 _AFTER_THE_LEADER = 0.5, 2.0
 
 
-def serve(assignment: jobs.Assignment) -> None:
+def serve(assignment: jobs.Assignment, early: EarlyReading | None = None) -> None:
     cluster, job, node = Cluster.open(assignment.cluster), assignment.job, assignment.node
     limit_heaps(node.cores + 1)
     gc.freeze()  # so that collecting an epoch's remains is quick
@@ -64,6 +65,9 @@ def serve(assignment: jobs.Assignment) -> None:
         jobs.switch(cluster, off=[job])  # even if it is off: this node's agent has not heard so
         return
     spec = read_spec(ledger.spec())
+    if early and not early.is_for(spec):
+        _end_reading(early)
+    frames = early.frames if early else None
     listener = Listener(assignment.host, node.agent[0], cluster.secret)
     job_records = JobRecords(cluster.registry, job)
     elector = Elector(cluster, job, node.name, listener, spec)
@@ -82,7 +86,7 @@ def serve(assignment: jobs.Assignment) -> None:
                 listener.open_mesh(record.epoch, mesh, team.endpoints)
                 if team.recoveries:
                     _free_last_epoch()  # again, as some of its threads may have ended only now
-                Epoch(cluster, job, spec, record, team, mesh, changes).run()
+                Epoch(cluster, job, spec, record, team, mesh, changes, frames).run()
         except (*RECOVERABLE, NearhitError) as error:
             if isinstance(error, StateLost) and lost == record.saved:
                 # Every node was reachable twice running, so the copies themselves are damaged.
@@ -199,6 +203,22 @@ def _start_afresh(reason: str) -> None:
     worker_log.end_process(1, with_stacks=True)
 
 
+def _end_reading(early: EarlyReading) -> None:
+    if not early.end():
+        _start_afresh("a scan that this worker was helping to screen does not answer")
+
+
+def _stand_by() -> None:
+    early = None
+    for line in sys.stdin:
+        asked = msgspec.json.decode(line, type=jobs.Assignment | jobs.Invitation)
+        if isinstance(asked, jobs.Assignment):
+            return serve(asked, early)
+        if early:
+            _end_reading(early)
+        early = EarlyReading(asked)
+
+
 def main() -> None:
     worker_log.start()
     # A thread that returns from native code or a socket should not wait long for the interpreter.
@@ -206,8 +226,7 @@ def main() -> None:
     most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))  # two connections for each peer
     try:
-        if line := sys.stdin.readline():
-            serve(msgspec.json.decode(line, type=jobs.Assignment))
+        _stand_by()
     except Unseated as error:
         _start_afresh(str(error))
     except Exception:

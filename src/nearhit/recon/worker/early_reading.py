@@ -1,0 +1,83 @@
+"""An idle worker's help with a scan that is being screened. See `recon.command.early_reading`."""
+
+import threading
+from contextlib import ExitStack, closing, suppress
+from functools import partial
+
+from nearhit.checks.screening.ordered_sweeps import sweep_for
+from nearhit.checks.screening.sweep import Piece, Sweep
+from nearhit.cluster.handle import Cluster
+from nearhit.cluster.jobs import Invitation
+from nearhit.errors import NearhitError
+from nearhit.libc import limit_heaps, trim_heaps
+from nearhit.parallel import parallel_map
+from nearhit.recon.job.early_frames import EarlyFrames, Measure, Offer, Reply, room_for_frames
+from nearhit.recon.job.packing import pack, unpack
+from nearhit.recon.job.scan_stamp import ScanStamp
+from nearhit.recon.job.spec import JobSpec
+from nearhit.recon.job.synthetic import open_any
+from nearhit.scans.scan import Scan
+from nearhit.wire import WireError
+from nearhit.wire.connection import Connection
+
+_ENDING_SECONDS = 3.0
+_LONGEST_WAIT = 600.0  # seconds for which frames are kept for a command that has fallen silent
+
+
+class EarlyReading:
+    """Serves one invitation on its own thread. A failure only leaves the command more to do."""
+
+    def __init__(self, invitation: Invitation) -> None:
+        self._invitation, self.frames = invitation, EarlyFrames()
+        limit_heaps(invitation.node.cores + 1)
+        self._thread = threading.Thread(target=self._run, name="early reading", daemon=True)
+        self._thread.start()
+
+    def is_for(self, spec: JobSpec) -> bool:
+        return bool((offer := self.frames.offer) and offer.is_of(spec.source, spec.scan_stamp))
+
+    def end(self) -> bool:
+        """False if it is stuck in the scan, where it may hold a lock that other scans need."""
+        self.frames.close()
+        if not self.frames.offer:  # it may be trying to connect, and will go no further
+            return True
+        self._thread.join(_ENDING_SECONDS)
+        return not self._thread.is_alive()
+
+    def _run(self) -> None:
+        invitation, node = self._invitation, self._invitation.node
+        with suppress(WireError, NearhitError), closing(self.frames), ExitStack() as stack:
+            secret = Cluster.open(invitation.cluster).secret
+            link = stack.enter_context(Connection.open(invitation.command, secret))
+            self.frames.fed_by(link.close)
+            link.send(node.name)
+            self.frames.offer = offer = link.receive(Offer)[0]
+            link.settimeout(_LONGEST_WAIT)
+            scan = _own_copy(offer, stack)
+            link.send(Reply(bool(scan), room_for_frames(node)))
+            if scan:
+                self._measure(link, scan)
+            else:
+                self._keep(link)
+        trim_heaps()
+
+    def _measure(self, link: Connection, scan: Scan) -> None:
+        def answer(sweep: Sweep, piece: Piece) -> None:
+            link.send(piece, pack(sweep.measure(piece)))
+
+        while sweep := sweep_for((request := link.receive(Measure)[0]).order, scan):
+            parallel_map(partial(answer, sweep), request.pieces, self._invitation.node.cores)
+
+    def _keep(self, link: Connection) -> None:
+        while True:
+            first, _ = link.receive(int)
+            self.frames.add(first, unpack(link.receive_bytes())[0])
+            link.send(True)
+
+
+def _own_copy(offer: Offer, stack: ExitStack) -> Scan | None:
+    with suppress(NearhitError):
+        scan = stack.enter_context(open_any(offer.source))
+        if ScanStamp(scan).text == offer.stamp:
+            return scan
+    return None
