@@ -14,6 +14,7 @@ _HOMES = {
     "find_geometry": "nearhit.trials.search",
     "find_shifts": "nearhit.arrays.instrument",
     "reconstruct": "nearhit.recon.api",
+    "reconstruct_batch": "nearhit.recon.batch.api",
     "solve": "nearhit.arrays.solving",
 }
 

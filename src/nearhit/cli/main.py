@@ -8,6 +8,7 @@ from typing import Annotated
 import typer
 
 from nearhit.cli import jobs
+from nearhit.cli.batch import batch
 from nearhit.cli.cluster import cluster_app
 from nearhit.cli.compare import compare
 from nearhit.cli.demo import demo
@@ -44,6 +45,7 @@ def _root(
 
 app.command()(demo)
 app.command()(recon)
+app.command()(batch)
 app.add_typer(jobs.app, name="jobs")
 app.command()(simulate)
 app.command()(info)

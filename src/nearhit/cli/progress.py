@@ -4,7 +4,7 @@ import shlex
 import sys
 import time
 from collections.abc import Callable, Container, Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 
 from nearhit.cli.stuck import ending_if_stuck
 from nearhit.recon.job.records import STUCK, Progress
@@ -40,7 +40,6 @@ def progress_bar(
             print(f"note: {progress.notice}", file=sys.stderr)
         show(progress)
 
-    display = _bar if sys.stderr.isatty() else _lines
     try:
         with ending_if_stuck(lambda: stuck), display(label) as show:
             yield watch
@@ -59,8 +58,15 @@ def _interrupted(job: str, cluster: str | None) -> str:
     )
 
 
+def display(
+    label: str, transient: bool = False
+) -> AbstractContextManager[Callable[[Progress], None]]:
+    """Only the bar or the lines. A `transient` bar is cleared at the end."""
+    return _bar(label, transient) if sys.stderr.isatty() else _lines(label)
+
+
 @contextmanager
-def _bar(label: str) -> Iterator[Callable[[Progress], None]]:
+def _bar(label: str, transient: bool) -> Iterator[Callable[[Progress], None]]:
     from rich import progress as rich
     from rich.console import Console
 
@@ -71,7 +77,7 @@ def _bar(label: str) -> Iterator[Callable[[Progress], None]]:
         rich.TextColumn("{task.fields[figures]}", markup=False),
         rich.TimeRemainingColumn(),
     )
-    with rich.Progress(*columns, console=Console(stderr=True)) as bar:
+    with rich.Progress(*columns, console=Console(stderr=True), transient=transient) as bar:
         task = bar.add_task(f"{label}starting", total=None, figures="")
         yield lambda progress: bar.update(
             task,

@@ -2,6 +2,7 @@
 
 import sys
 import time
+from collections.abc import Callable
 from typing import Annotated, Any, Literal
 
 import psutil
@@ -152,8 +153,7 @@ def recon(
     given = {name: value for name, value in locals().items() if value is not None}
     del given["source"]
     given.pop("write_config", None)
-    given |= {"tv_weight": parse_weights(tv_weight), "slices": parse_slices(slices)}
-    given["rotation_axis"] = parse_axis(rotation_axis)
+    given = as_keywords(given)
     began = time.monotonic() - _age()
     stop_signal.hold_again()
 
@@ -173,6 +173,13 @@ def recon(
     if result:
         print(summary(result, noticed), file=lossy(sys.stdout), flush=True)
         result.raise_doubts()
+
+
+def as_keywords(typed: dict[str, Any]) -> dict[str, Any]:
+    """Options as `reconstruct` takes them, where the command line has text."""
+    readers: dict[str, Callable[[str], object]]
+    readers = {"tv_weight": parse_weights, "slices": parse_slices, "rotation_axis": parse_axis}
+    return typed | {name: read(typed[name]) for name, read in readers.items() if name in typed}
 
 
 def _age() -> float:

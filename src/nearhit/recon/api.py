@@ -3,7 +3,7 @@
 import difflib
 import os
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import nullcontext
 from functools import partial
 from operator import call
@@ -33,6 +33,8 @@ from nearhit.scans.source import FILE_FIELDS, ScanSource, as_path
 
 if TYPE_CHECKING:
     from numpy.typing import ArrayLike
+
+    from nearhit.recon.driver import AwaitTurn
 
 
 def reconstruct(
@@ -64,7 +66,9 @@ def reconstruct(
     began = time.monotonic()
     if progress is not None and not callable(progress):
         raise NearhitError(f"progress must be a function, not {type(progress).__name__}")
-    options = with_config(config, options, path=scan, lamino_angle=lamino_angle, out=out)
+    options = with_config(
+        config, options, parameter_files.BATCH_KINDS, path=scan, lamino_angle=lamino_angle, out=out
+    )
     scan = options["path"]
     arrays = {"angles": angles, "flats": flats, "darks": darks}
     if not (hasattr(scan, "shape") or isinstance(scan, list | tuple)) or isinstance(scan, str):
@@ -94,11 +98,17 @@ def reconstruct(
 
 
 def with_config(
-    config: str | os.PathLike[str] | None, options: dict[str, Any], **required: Any
+    config: str | os.PathLike[str] | None,
+    options: dict[str, Any],
+    unused: Iterable[str],
+    **required: Any,
 ) -> dict[str, Any]:
-    """A call's options on top of its parameter file's. One of them must give the `required`."""
+    """A call's options on top of its parameter file's, less the file's that are `unused` here.
+
+    One of the two must give the `required`.
+    """
     found = {} if config is None else parameter_files.read(config)
-    passed_over = {*TRIAL_OPTIONS, "path", "out", "out_dir"} - required.keys()
+    passed_over = (*TRIAL_OPTIONS, *unused)
     found = {name: value for name, value in found.items() if name not in passed_over}
     found |= options | {name: value for name, value in required.items() if value is not None}
     if missing := ["scan" if name == "path" else name for name in required if name not in found]:
@@ -111,7 +121,6 @@ def parse_request(given: dict[str, Any]) -> tuple[ScanSource, Options]:
     names = given.keys() & ScanSource.__struct_fields__
     source = ScanSource(**{name: _plain(name, given[name]) for name in names}).checked()
     options = parse_options({name: given[name] for name in given if name not in names})
-    check_modes(asdict(source) | asdict(options))
     return source, _anchored(options)
 
 
@@ -123,6 +132,7 @@ def _from_file(
 ) -> RunReport | None:
     with limits.heeding():
         source, options = parse_request(given)
+        check_modes(asdict(source) | asdict(options))
         if write_config:
             parameter_files.write(write_config, asdict(source) | asdict(options))
         try:
@@ -137,6 +147,7 @@ def run(
     watcher: Watcher,
     began: float,
     do: Callable[[Callable[[Watcher], Any], Watcher], Any] = call,
+    await_turn: "AwaitTurn" = lambda *_: False,
 ) -> RunReport | None:
     """Tasks that come late are taken in by stopping at a save, and resuming with them.
 
@@ -165,6 +176,7 @@ def run(
                     step = partial(
                         drive, ready, source, options,
                         began=began, stop=stop, has_latecomers=group.has_latecomers, is_new=is_new,
+                        await_turn=await_turn,
                     )  # fmt: skip
                     with stop.interrupting():
                         if report := do(step, watcher):

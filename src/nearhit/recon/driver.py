@@ -14,7 +14,7 @@ from nearhit.errors import NearhitError
 from nearhit.recon.command import aliases, conflicts, exact_choice, found_shifts, reaching
 from nearhit.recon.command.background_call import Watcher
 from nearhit.recon.command.early_reading import EarlyReading
-from nearhit.recon.command.finding import find_run
+from nearhit.recon.command.finding import Found, find_run
 from nearhit.recon.command.new_job import Laps, NewJob
 from nearhit.recon.command.report_place import check_report
 from nearhit.recon.command.run import Run
@@ -31,6 +31,9 @@ from nearhit.recon.job.synthetic import open_any
 from nearhit.scans.mends import Mends
 from nearhit.scans.source import ScanSource
 
+AwaitTurn = Callable[[Cluster, Found], bool]
+"""Holds a screened job back until its batch has room for it. True if it may have waited."""
+
 
 def drive(
     ready: Callable[[], Cluster],
@@ -41,6 +44,7 @@ def drive(
     stop: StopSignal,
     has_latecomers: Callable[[], bool],
     is_new: bool,
+    await_turn: AwaitTurn,
 ) -> RunReport | None:
     """None if the job has been stopped at a save, so that it can take in late tasks.
 
@@ -70,6 +74,10 @@ def drive(
             with stamp.unchanged():
                 asked = Asked(cluster, scan, options, new.identity, initial)
                 found = find_run(cluster, asked, new, options.restart)
+                laps.end("submit")
+                while await_turn(cluster, found):
+                    began += laps.skip()
+                    found = find_run(cluster, asked, new, options.restart)
         job, spec, run = found.job, found.spec, Run(cluster, found, options)
         mends = spec.source.mends or Mends()
         scan = new.scan_with(mends)

@@ -90,7 +90,7 @@ def _opposite(flag: str) -> str:
 
 def _as_typed(value: Any, kind: Any) -> Any:
     """Some options, such as `--slices N|all`, are text that the command reads itself."""
-    if str not in (kind, *get_args(kind)):
+    if kind not in (str, str | None):
         return value
     text = ",".join(map(str, value)) if isinstance(value, tuple) else str(value)
     return move_login_to_environment(text)

@@ -87,6 +87,10 @@ def extend(
     return run
 
 
+def scan_options() -> list[inspect.Parameter]:
+    return [each for panel in _HELP for each in options_from(ScanSource, panel, _HELP[panel])]
+
+
 def with_scan_options(command: Command) -> Command:
     """Turn a command's `source: ScanSource` parameter into the SCAN argument and its options.
 
@@ -100,8 +104,7 @@ def with_scan_options(command: Command) -> Command:
     added = [
         parameter("path", str | None, scan, None) if optional else parameter("path", str, scan)
     ]
-    for panel, helps in _HELP.items():
-        added += options_from(ScanSource, panel, helps)
+    added += scan_options()
 
     def run(**given: Any) -> None:
         fields = {each.name: given.pop(each.name) for each in added}

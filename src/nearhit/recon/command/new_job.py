@@ -38,6 +38,11 @@ class Laps:
         self.seconds[phase] = self.seconds.get(phase, 0.0) + now - self._since
         self._since = now
 
+    def skip(self) -> float:
+        """Leave the seconds since the last phase uncounted, and return them."""
+        before, self._since = self._since, time.monotonic()
+        return self._since - before
+
 
 class NewJob:
     """The job that follows from today's screening. A command that finds a stored one needs none."""

@@ -6,7 +6,7 @@ Their names and types are those of `Options` and `ScanSource`, so a new option n
 import difflib
 import os
 import tomllib
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any, Literal, get_args, get_origin
 
@@ -20,7 +20,8 @@ from nearhit.recon.job.modes import TRIAL_OPTIONS, TrialType
 from nearhit.recon.job.options import PATH_OPTIONS, SIZE_OPTIONS, Options, parse_weights
 from nearhit.scans.source import FILE_FIELDS, ScanSource, as_path
 
-_PATHS = (*FILE_FIELDS, *PATH_OPTIONS, "out_dir")
+BATCH_KINDS = {"scans": list[str], "out_dir": str, "at_once": int}
+_PATHS = (*FILE_FIELDS, *PATH_OPTIONS, "scans", "out_dir")
 _NEVER_WRITTEN = ("mends", "overwrite", "restart")
 """A file that is used again must not delete a volume or a save unasked."""
 _MOST_CHARACTERS = 1 << 20
@@ -41,17 +42,21 @@ def read(file: str | os.PathLike[str], more: Mapping[str, Any] | None = None) ->
     kinds = {**(more or {}), **_kinds()}
     names = {key_of(name): name for name in kinds if name != "write_config"}
     found: dict[str, Any] = {}
+
+    def anchored(name: str, given: str) -> str:
+        if not given or "\0" in given:
+            raise NearhitError(f"`{key_of(name)}` names no file; give a path or remove the line")
+        return os.path.join(_folder(path) or os.getcwd(), os.path.expanduser(given))
+
     for key, value in _load(path).items():
         try:
             if not (name := names.get(key.replace("_", "-"))):
                 raise NearhitError(_unknown(key, value, list(names)))
             if name in found:
                 raise NearhitError(f"`{key_of(name)}` is given twice")
-            found[name] = _checked(name, value, kinds[name])
+            found[name] = _each_path(name, _checked(name, value, kinds[name]), anchored)
         except NearhitError as error:
             raise NearhitError(f"{path}: {error}") from None
-        if name in _PATHS and not (name == "cluster" and is_url(value)):
-            found[name] = os.path.join(_folder(path) or os.getcwd(), os.path.expanduser(value))
     return found
 
 
@@ -62,15 +67,18 @@ def write(file: str | os.PathLike[str], given: Mapping[str, Any]) -> None:
     path = os.path.expanduser(as_path("write_config", file))
     defaults = {field.name: field.default for field in _fields()}
     table = {}
+
+    def relative(name: str, other: str) -> str:
+        if os.path.realpath(other := os.path.expanduser(other)) == os.path.realpath(path):
+            raise NearhitError(f"{path} is also the `{key_of(name)}`; change --write-config")
+        return _seen_from(_folder(path), other)
+
     for name, value in given.items():
         if name in _NEVER_WRITTEN or value in (None, defaults.get(name)):
             continue
         if name == "cluster" and is_url(value):
             value, _ = split_login(value)
-        elif name in _PATHS:
-            if os.path.realpath(value := os.path.expanduser(value)) == os.path.realpath(path):
-                raise NearhitError(f"{path} is also the `{key_of(name)}`; change --write-config")
-            value = _seen_from(_folder(path), value)
+        value = _each_path(name, value, relative)
         table[key_of(name)] = value[0] if name == "tv_weight" and len(value) == 1 else value
     with refusing_other_encodings():
         content = f"{outputs.CONFIG_MARK}\n{tomli_w.dumps(table)}".encode()
@@ -86,7 +94,14 @@ def _kinds() -> dict[str, Any]:
     kinds = {field.name: field.type for field in _fields()}
     kinds |= dict.fromkeys(TRIAL_OPTIONS, float) | dict.fromkeys(SIZE_OPTIONS, str | int)
     kinds["reconstruction_type"] |= TrialType
-    return kinds | {"tv_weight": float | tuple[float, ...], "out_dir": str}
+    return kinds | {"tv_weight": float | tuple[float, ...]} | BATCH_KINDS
+
+
+def _each_path(name: str, value: Any, change: Callable[[str, str], str]) -> Any:
+    """An option's value, with `change(name, path)` in place of any paths that it holds."""
+    if name not in _PATHS or (name == "cluster" and is_url(value)):
+        return value
+    return [change(name, path) for path in value] if name == "scans" else change(name, value)
 
 
 def _load(path: str) -> dict[str, Any]:
@@ -121,13 +136,10 @@ def _checked(name: str, value: Any, kind: Any) -> Any:
     if name in SIZE_OPTIONS and isinstance(value, str):
         parse_size(value)
     try:
-        converted = msgspec.convert(value, kind)
+        return msgspec.convert(value, kind)
     except msgspec.ValidationError:
         takes, shown = " or ".join(_in_words(kind)), msgspec.json.encode(value).decode()
         raise NearhitError(f"`{key_of(name)}` takes {takes}, not {shown[:80]}") from None
-    if name in _PATHS and (not value or "\0" in value):
-        raise NearhitError(f"`{key_of(name)}` names no file; give a path or remove the line")
-    return converted
 
 
 def _in_words(kind: Any) -> list[str]:

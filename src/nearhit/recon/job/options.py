@@ -17,6 +17,10 @@ PATH_OPTIONS = ("out", "report", "work_dir", "cluster", "initial")
 SIZE_OPTIONS = ("memory", "cache_memory")
 PRIVATE_OPTIONS = (*SIZE_OPTIONS, "work_dir", "interface")
 """Those that describe a private cluster."""
+ONE_SCAN_OPTIONS = ("out", "report", "out_on_nodes")
+"""Those that a batch doesn't have."""
+AT_ONCE = 3
+"""How many small scans a batch solves at a time, by default."""
 
 
 def check_roll(roll: float) -> None:

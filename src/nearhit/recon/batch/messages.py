@@ -1,0 +1,56 @@
+"""What a batch and its lanes tell each other, as lines of JSON."""
+
+from typing import Literal
+
+import msgspec
+
+from nearhit.recon.job.options import Options
+from nearhit.recon.job.records import Progress
+from nearhit.recon.job.run_report import RunReport
+from nearhit.scans.source import ScanSource
+
+State = Literal["done", "skipped", "doubtful", "failed", "stopped", "not begun"]
+
+
+class Task(msgspec.Struct):
+    """One scan for a lane."""
+
+    source: ScanSource
+    options: Options
+
+
+class Ready(msgspec.Struct, tag=True):
+    """The scan has been screened. The lane waits for an empty line before it submits the job."""
+
+    room: int
+    """How many jobs of this size may run at once."""
+
+
+class Running(msgspec.Struct, tag=True):
+    progress: Progress
+
+
+class Outcome(msgspec.Struct):
+    """What became of one scan of a batch."""
+
+    scan: str
+    state: State
+    """`skipped` means that an earlier run has made the volumes."""
+    volumes: list[str] = msgspec.field(default_factory=list)
+    problem: str = ""
+    """The error, or the reason for a doubt."""
+    report: RunReport | None = None
+
+    @property
+    def ok(self) -> bool:
+        """Whether the volumes are there, and no check doubts them."""
+        return self.state in ("done", "skipped")
+
+
+class Ended(msgspec.Struct, tag=True):
+    outcome: Outcome
+    is_last: bool = False
+    """Whether the lane is unfit for another scan, and exits."""
+
+
+FromLane = Ready | Running | Ended

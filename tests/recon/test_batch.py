@@ -1,0 +1,221 @@
+"""`nearhit batch` and `reconstruct_batch`, on real jobs."""
+
+import os
+import shutil
+import signal
+import subprocess
+from contextlib import contextmanager
+from pathlib import Path
+
+import numpy as np
+import psutil
+import pytest
+
+import nearhit
+from nearhit.cluster.handle import Cluster
+from nearhit.cluster.launch import local
+from nearhit.state.ledger import list_jobs
+from tests.recon.gate import Gate
+from tests.recon.jobs import TILT, command, read, simulate, wait_for
+
+OPTIONS = {"lamino_angle": TILT, "slices": 8, "iterations": 12, "nodes": 2}
+
+
+@pytest.fixture(scope="module")
+def made(tmp_path_factory):
+    """A folder with two scans of one name and a third, and their volumes from one batch."""
+    folder = tmp_path_factory.mktemp("made")
+    scans = [folder / name for name in ("a/scan.h5", "b/scan.h5", "a/other.h5")]
+    for seed, scan in enumerate(scans):
+        scan.parent.mkdir(exist_ok=True)
+        simulate(scan, size=32, seed=seed)
+    return folder, nearhit.reconstruct_batch(scans, out_dir=folder / "out", **OPTIONS)
+
+
+@pytest.fixture
+def scans(made, tmp_path, monkeypatch):
+    """Their paths, from within a copy of that folder."""
+    monkeypatch.chdir(shutil.copytree(made[0], tmp_path / "copy"))
+    return ["a/scan.h5", "b/scan.h5", "a/other.h5"]
+
+
+@pytest.fixture
+def gate(tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text((gate := Gate(tmp_path)).code)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    return gate
+
+
+def batch(scans, out_dir="out", **options):
+    return nearhit.reconstruct_batch(scans, out_dir=out_dir, **OPTIONS | options)
+
+
+def states(outcomes):
+    return [outcome.state for outcome in outcomes]
+
+
+@contextmanager
+def started(*words, **variables):
+    options = [f"--{name.replace('_', '-')}={value}" for name, value in OPTIONS.items()]
+    pipes = dict.fromkeys(("stdout", "stderr"), subprocess.PIPE)
+    line, env = command("batch", *options, *words), os.environ | variables
+    with subprocess.Popen(line, text=True, env=env, **pipes) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def has_a_save(folder):
+    return any(Path(folder).glob("nodes/*")) and any(
+        record.saved for record in list_jobs(Cluster.open(folder).registry).values()
+    )
+
+
+def test_the_volumes_are_those_of_recon(made):
+    _, outcomes = made
+    assert [Path(each.volumes[0]).name for each in outcomes] == [
+        "a_scan.h5",
+        "b_scan.h5",
+        "other.h5",
+    ]
+    assert states(outcomes) == ["done"] * 3
+    for each in outcomes[1:]:
+        volume = read(out := each.volumes[0])
+        report = nearhit.reconstruct(each.scan, out=out, overwrite=True, **OPTIONS)
+        assert (report.job, report.hits) == (each.report.job, each.report.hits) and report.cache
+        np.testing.assert_array_equal(read(out), volume)
+
+
+def test_a_rerun_skips_only_what_is_finished_and_unchanged(scans):
+    old = read("out/b_scan.h5")
+    simulate(Path("new.h5"), size=32, seed=9)
+    shutil.copystat("b/scan.h5", "new.h5")
+    shutil.copy2("new.h5", "b/scan.h5")
+    os.remove("out/other.h5")
+    assert states(outcomes := batch(scans)) == ["skipped", "failed", "done"]
+    assert "pass --overwrite" in outcomes[1].problem and outcomes[0].report.misfit
+    np.testing.assert_array_equal(read("out/b_scan.h5"), old)
+    assert states(batch(scans, overwrite=True, nodes=3)) == ["skipped", "done", "skipped"]
+    assert (read("out/b_scan.h5") != old).any()
+
+
+@pytest.mark.parametrize("other", [{"tv_weight": 2}, {"end_proj": 30}, {"pixel_size": 2.0}])
+def test_a_volume_of_other_options_is_neither_skipped_nor_replaced(scans, other):
+    (outcome,) = batch(scans[:1], **other)
+    assert outcome.state == "failed" and "a_scan.h5 was made with other options" in outcome.problem
+
+
+def test_only_both_restart_and_overwrite_solve_a_finished_scan_again(scans):
+    assert states(batch(scans[:1], restart=True)) == ["skipped"]
+    assert states(batch(scans[:1], restart=True, overwrite=True)) == ["done"]
+
+
+def test_a_sweep_in_folders_is_skipped_only_if_whole(scans):
+    sweep = {"out_dir": "new", "tv_weight": [1, 2], "save_format": "tiff", "work_dir": "work/w"}
+    (first,), (again,) = batch(scans[:1], **sweep), batch(scans[:1], **sweep)
+    assert (again.state, again.volumes) == ("skipped", first.volumes) and not os.listdir("work/w")
+    os.remove("new/scan_tv2.0.tiff/recon_00007.tiff")
+    assert "already exists" in batch(scans[:1], **sweep)[0].problem
+
+
+def test_bad_and_doubtful_scans_stop_no_other(scans):
+    Path("bad.h5").write_text("no scan")
+    DOUBTFUL
+    words = "bad.h5", "doubted.h5", "absent.h5", scans[2], "--out-dir=new", "--write-config=c.toml"
+    for line, state in ((words, "done"), (["--config=c.toml"], "skipped")):
+        with started(*line) as process:
+            table, log = process.communicate()
+        assert [row.split()[:3] for row in table.splitlines()[1:5]] == [
+            ["bad.h5", "failed"],
+            ["doubted.h5", "doubtful", "doubted.doubtful.h5"],
+            ["absent.h5", "failed"],
+            ["a/other.h5", state, "other.h5"],
+        ]
+        assert "bad.h5: cannot read" in table and "doubted.h5: the volume is doubtful" in table
+        assert process.returncode == 1 and "error: no sound volume for 3 of 4 scans" in log
+
+
+def test_a_crash_takes_one_scan_and_limited_nodes_never_run_side_by_side(scans, gate):
+    clusters = []
+
+    def watch(scan, progress):
+        clusters.append(sum(p.name() == "nearhit-launch" for p in own_processes()))
+        if scan.endswith("a/scan.h5") and progress.saved_iteration:
+            for lane in (p for p in psutil.Process().children() if p.name() == "nearhit-lane"):
+                lane.kill()
+        if scan.endswith("b/scan.h5"):
+            gate.open()
+
+    def own_processes():
+        return [each for lane in psutil.Process().children() for each in lane.children()]
+
+    with gate.shut(6):
+        outcomes = batch(scans, "new", memory="600M", save_every=2, progress=watch)
+    assert states(outcomes) == ["failed", "done", "done"] and "Killed" in outcomes[0].problem
+    assert max(clusters) == 1
+    assert nearhit.reconstruct(scans[0], out="new/a_scan.h5", **OPTIONS).resumed_from
+
+
+@pytest.mark.parametrize("name, status", [("SIGTERM", 1), ("SIGINT", 130), ("SIGKILL", -9)])
+def test_a_signal_ends_every_process_and_a_rerun_resumes(scans, gate, name, status):
+    with gate.shut(6), started(*scans, "--out-dir=new", "--at-once=1", "--save-every=2") as process:
+        wait_for(lambda: has_a_save("new/a_scan.h5.work"), "a save")
+        wait_for(lambda: os.path.exists("new/b_scan.h5.work/nodes"), "the next scan's nodes")
+        family = psutil.Process(process.pid).children(recursive=True)
+        process.send_signal(signal.Signals[name])
+        table, log = process.communicate()
+        wait_for(lambda: not any(map(is_alive, family)), "the end of every process")
+    assert process.returncode == status and "Traceback" not in log
+    assert name == "SIGKILL" or "1 stopped, 2 not begun" in table
+    assert ("saved; run the command again" in table) == (name == "SIGTERM")
+    outcomes = batch(scans[:2], "new")
+    assert states(outcomes) == ["done"] * 2 and outcomes[0].report.resumed_from
+    assert not list(Path("new").glob("*.work"))
+
+
+def is_alive(process):
+    try:
+        return process.status() != psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return False
+
+
+def test_on_a_cluster_a_job_goes_on_and_a_rerun_collects_it(scans, gate):
+    with local.private("cluster", 2):
+        with (
+            gate.shut(6),
+            started(scans[0], "--out-dir=new", "--cluster=cluster", "--save-every=2") as process,
+        ):
+            wait_for(lambda: has_a_save("cluster"), "a save")
+            process.terminate()
+            assert "its job goes on in the cluster" in process.communicate()[0]
+        wait_for(Path("new/scan.h5").exists, "the volume")
+        assert states(batch(scans, "new", cluster="cluster")) == ["done"] * 3
+        assert states(again := batch(scans, "new", cluster="cluster")) == ["skipped"] * 3
+    assert all(outcome.report.nodes == 2 for outcome in again)
+
+
+def test_a_launchers_tasks_solve_each_scan_together(scans):
+    words, launch = (*scans[:2], "--out-dir=new"), {"PMI_SIZE": "2", "NEARHIT_RANKS": "all"}
+    with started(*words, PMI_RANK="0", **launch) as first:
+        with started(*words, PMI_RANK="1", **launch) as second:
+            assert "2 done" in first.communicate()[0] and not second.communicate()[0]
+        assert first.returncode == second.returncode == 0
+
+
+@pytest.mark.parametrize(
+    "options, message",
+    [
+        ({"scans": "a/scan.h5"}, "must be a list of paths"),
+        ({"scans": []}, "has no scans"),
+        ({"out_dir": "a"}, "holds the scan scan.h5"),
+        ({"out_dir": "a/scan.h5/x"}, "cannot use --out-dir"),
+        ({"out_on_nodes": True}, "leave out `out_on_nodes`"),
+        ({"at_once": 0}, "--at-once must be"),
+        ({"iteration": 5}, "try `iterations`"),
+    ],
+)
+def test_a_mistake_that_concerns_every_scan_is_refused_at_once(scans, options, message):
+    with pytest.raises(nearhit.NearhitError, match=message):
+        batch(**{"scans": scans} | options)
