@@ -42,7 +42,7 @@ def make_scans(folder, count, samples, size):
         if scan.exists():
             continue
         if seed < samples:
-            write_scan(Simulator(Simulation("chip", size=size, tilt=TILT, seed=seed)), scan)
+            write_scan(Simulator(Simulation(phantom="chip", size=size, tilt=TILT, seed=seed)), scan)
         else:
             shutil.copy(scans[seed % samples], scan)
     return scans

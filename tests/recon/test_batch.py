@@ -7,6 +7,7 @@ import subprocess
 from contextlib import contextmanager
 from pathlib import Path
 
+import h5py
 import numpy as np
 import psutil
 import pytest
@@ -14,7 +15,9 @@ import pytest
 import nearhit
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local
+from nearhit.lamino.simulation import projector
 from nearhit.state.ledger import list_jobs
+from tests.recon.fringes import plate, spots
 from tests.recon.gate import Gate
 from tests.recon.jobs import TILT, command, read, simulate, wait_for
 
@@ -121,9 +124,18 @@ def test_a_sweep_in_folders_is_skipped_only_if_whole(scans):
 
 def test_bad_and_doubtful_scans_stop_no_other(scans):
     Path("bad.h5").write_text("no scan")
-    DOUBTFUL
+    degrees, sample = np.arange(120) * 3.0, np.r_[plate(), spots([0.03, -0.03])]
+    frames = projector.project(sample, np.radians(degrees), np.radians(TILT), 56, 64, 32.0)
+    with h5py.File("doubted.h5", "w") as file:  # the floor at zero empties its plain layers
+        counts = np.random.default_rng(0).poisson
+        file["exchange/data"] = counts(2e4 * np.exp(-frames))
+        file["exchange/data_white"] = counts(2e4, (40, 56, 64))
+        file["exchange/data_dark"], file["exchange/theta"] = np.zeros((2, 56, 64)), degrees
     words = "bad.h5", "doubted.h5", "absent.h5", scans[2], "--out-dir=new", "--write-config=c.toml"
-    for line, state in ((words, "done"), (["--config=c.toml"], "skipped")):
+    for line, state in (
+        ([*words, "--slices=16", "--iterations=80"], "done"),
+        (["--config=c.toml", "--slices=16", "--iterations=80"], "skipped"),
+    ):
         with started(*line) as process:
             table, log = process.communicate()
         assert [row.split()[:3] for row in table.splitlines()[1:5]] == [
