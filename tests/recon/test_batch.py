@@ -22,6 +22,11 @@ from tests.recon.gate import Gate
 from tests.recon.jobs import TILT, command, read, simulate, wait_for
 
 OPTIONS = {"lamino_angle": TILT, "slices": 8, "iterations": 12, "nodes": 2}
+SMALL_DISK = """
+import shutil
+usage = shutil.disk_usage
+shutil.disk_usage = lambda path: usage(path)._replace(free=3 << 20)
+"""
 
 
 @pytest.fixture(scope="module")
@@ -146,6 +151,23 @@ def test_bad_and_doubtful_scans_stop_no_other(scans):
         ]
         assert "bad.h5: cannot read" in table and "doubted.h5: the volume is doubtful" in table
         assert process.returncode == 1 and "error: no sound volume for 3 of 4 scans" in log
+
+
+@pytest.mark.parametrize("is_short", [False, True])
+def test_jobs_overlap_only_if_the_disk_has_room_for_all(scans, gate, tmp_path, is_short):
+    if is_short:
+        (tmp_path / "sitecustomize.py").write_text(SMALL_DISK)
+    begun = set()
+
+    def watch(scan, progress):
+        if begun and scan not in begun:
+            assert os.path.exists("new/a_scan.json") == is_short
+            gate.open()
+        begun.add(scan)
+
+    with gate.shut(6):
+        assert states(batch(scans[:2], "new", progress=watch)) == ["done"] * 2
+    assert len(begun) == 2
 
 
 def test_a_crash_takes_one_scan_and_limited_nodes_never_run_side_by_side(scans, gate):

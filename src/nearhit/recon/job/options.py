@@ -19,7 +19,7 @@ PRIVATE_OPTIONS = (*SIZE_OPTIONS, "work_dir", "interface")
 """Those that describe a private cluster."""
 ONE_SCAN_OPTIONS = ("out", "report", "out_on_nodes")
 """Those that a batch doesn't have."""
-AT_ONCE = 3
+AT_ONCE = 4
 """How many small scans a batch solves at a time, by default."""
 
 
