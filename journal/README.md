@@ -76,6 +76,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 
 | Entry | Summary | Replaced |
 |---|---|---|
+| [batch](batch.md) | A batch overlaps whole jobs, each on nodes of its own, and keeps no workers or kernels |  |
 | [demo](demo.md) | A flat scan, sized to the machine |  |
 | [digest-on-the-nodes](digest-on-the-nodes.md) | The nodes digest the scan, and the command doesn't read it all |  |
 | [doubtful-volumes](doubtful-volumes.md) | A doubted volume is written under another name, and a misfit near 1 beyond the flats' noise is a doubt |  |

@@ -51,7 +51,12 @@ def test_every_option_of_recon_is_a_key():
     options = typer.main.get_command(app).commands["recon"].params
     flags = {each.opts[0] for each in options if each.opts[0][0] == "-" and not each.hidden}
     keys = {f"--{config.key_of(name)}" for name in config._kinds()}
-    assert flags - {"--config", "--write-config"} == keys - {"--scan", "--out-dir"}
+    assert flags - {"--config", "--write-config"} == keys - {
+        "--scan",
+        "--scans",
+        "--out-dir",
+        "--at-once",
+    }
 
 
 @pytest.mark.parametrize(

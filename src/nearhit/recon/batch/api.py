@@ -2,7 +2,6 @@
 
 import os
 from collections.abc import Callable, Iterable
-from numbers import Integral
 from pathlib import Path
 from typing import Any
 
@@ -61,7 +60,7 @@ class Batch:
     ) -> None:
         for name in options.keys() & _OF_ONE_SCAN:
             raise NearhitError(f"leave out `{name}`: a batch writes all of its outputs to out_dir")
-        if not (isinstance(at_once, Integral) and 1 <= at_once <= _MOST_AT_ONCE):
+        if at_once not in range(1, _MOST_AT_ONCE + 1):
             raise NearhitError(f"--at-once must be 1 to {_MOST_AT_ONCE}, not {at_once!r}")
         self._at_once = int(at_once)
         self.folder = Path(os.path.realpath(os.path.expanduser(as_path("out_dir", out_dir))))

@@ -14,6 +14,7 @@ from nearhit.recon.batch.folder import OutputFolder
 from nearhit.recon.batch.messages import Outcome
 from nearhit.recon.command.choose_cluster import work_folder
 from nearhit.recon.job.identity import identity_of, job_id, outputs
+from nearhit.recon.job.initial import given_initial
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.records import JobRecords
 from nearhit.recon.job.run_report import DoubtfulVolume, RunReport
@@ -44,8 +45,8 @@ def earlier_outcome(source: ScanSource, options: Options) -> Outcome | None:
     found = [_volumes(VolumeSpec(path, kind, (0, 0, 0))) for path, kind in outputs(options)]
     if not any(found) or (options.restart and options.overwrite):
         return None
-    with open_any(source) as scan:
-        identity = identity_of(scan, options)
+    with open_any(source) as scan, given_initial(scan, options) as start:
+        identity = identity_of(scan, options, start[0] if start else None)
     job, folder = job_id(identity, options), OutputFolder(Path(options.out).parent)
 
     def is_asked_for(volume: _Volume) -> bool:
