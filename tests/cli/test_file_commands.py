@@ -8,6 +8,7 @@ from html.parser import HTMLParser
 import h5py
 import pytest
 
+from tests.recon import known_geometries
 from tests.recon.jobs import TILT, command, simulate
 
 HOSTILE = "<img src=x onerror=document.title='run'>&lt;\"$x^$"
@@ -89,7 +90,7 @@ def page_of(figures, folder):
     return Page((folder / "run.html").read_text())
 
 
-@pytest.mark.parametrize("name, images", [("cached", 7), ("exact", 6)])
+@pytest.mark.parametrize("name, images", [("cached", 10), ("exact", 9)])
 def test_the_report_is_self_contained(folder, tmp_path, name, images):
     figures = json.loads((folder / f"{name}.json").read_text())
     page = page_of(figures, tmp_path)
@@ -97,6 +98,17 @@ def test_the_report_is_self_contained(folder, tmp_path, name, images):
     assert all(image["src"].startswith("data:image/png;base64,") for image in page.images)
     assert not page.tags & {"script", "link", "a"}
     assert ", ".join(map(str, figures["saved"])) in page.text
+
+
+def test_a_sweep_stands_side_by_side_and_the_sample_comes_before_the_cache(tmp_path):
+    scan = known_geometries.write(tmp_path / "scan.h5", known_geometries.balls())
+    options = {"slices": 24, "iterations": 10, "report": tmp_path / "run.json"}
+    known_geometries.solve(scan, tv_weight=[0.5, 2], **options)
+    page = page_of(json.loads(options["report"].read_text()), tmp_path)
+    titles = "TV weight 0.5", "TV weight 2", "Depth profile", "Each view's residual", "Reuse"
+    assert sorted(titles, key=page.text.index) == list(titles)
+    captions = [image["alt"] for image in page.images]
+    assert captions[:4] == captions[4:8]
 
 
 def test_the_report_shows_late_answers_and_idle_cores(folder, tmp_path):

@@ -1,12 +1,14 @@
 """The reported misfit concerns the rows that were solved."""
 
+import h5py
 import numpy as np
 import pytest
 
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.simulation import projector
 from nearhit.lamino.solver.misfit import Probe
-from tests.recon.known_geometries import balls, solve, write
+from nearhit.lamino.solver.view_lines import ViewLines
+from tests.recon.known_geometries import TURN, balls, solve, write
 
 
 @pytest.mark.parametrize("rows", [(28, 36), (3, 4)])
@@ -25,3 +27,27 @@ def test_pixels_that_were_kept_from_all_rows_are_not_taken_for_the_solved_ones()
     np.testing.assert_array_equal(whole.from_bytes(samples.tobytes()), samples)
     np.testing.assert_array_equal(part.from_bytes(part.to_bytes(samples)), samples)
     assert part.from_bytes(samples.tobytes()) is None
+
+
+@pytest.mark.parametrize("tilt", [0, 25])
+def test_each_view_has_the_residual_of_its_noise_unless_it_has_moved(tmp_path, tilt):
+    scan = write(tmp_path / "scan.h5", balls(count=8), tilt)
+    with h5py.File(scan, "r+") as file:
+        frames = file["exchange/data"]
+        frames[...] += np.random.default_rng(2).normal(0, 0.02, frames.shape)
+        frames[77] = np.roll(frames[77], 4, axis=1)
+    options = {"slices": 24} if tilt else {}
+    report = solve(scan, tilt, rotation_axis=48, no_checks=True, **options)
+    angles, residuals = np.transpose(report.residuals)
+    np.testing.assert_allclose(angles, TURN)
+    assert np.median(residuals) == pytest.approx(np.hypot(0.02, 0.007), rel=0.1)
+    assert residuals[77] > 1.2 * np.delete(residuals, 77).max()
+
+
+@pytest.mark.parametrize("views", [1, 3000, 20_000])
+def test_the_lines_of_any_number_of_views_fit_in_the_registry(views):
+    lines = ViewLines(make_geometry(np.arange(views), 20, 40, 64, slices=8))
+    values = np.zeros(lines.shape, np.complex64)
+    assert len(kept := lines.to_bytes(values)) < 600_000
+    assert lines.residuals(kept, values) == [0.0] * views * (views <= 16_384)
+    assert lines.residuals(b"", values) == []

@@ -14,7 +14,7 @@ from nearhit.state.ledger import list_jobs
 from tests.recon.jobs import TILT, command, distance, read, start_recon, wait_for
 
 
-def test_a_preview_shows_the_central_slices_and_the_job_goes_on(scan, tmp_path):
+def test_a_preview_shows_the_central_or_the_chosen_slices_and_the_job_goes_on(scan, tmp_path):
     options = {"lamino_angle": TILT, "slices": 16, "iterations": 300, "no_cache": True}
     nearhit.reconstruct(scan, out=tmp_path / "whole.h5", nodes=1, **options)
     volume = read(tmp_path / "whole.h5")
@@ -26,7 +26,11 @@ def test_a_preview_shows_the_central_slices_and_the_job_goes_on(scan, tmp_path):
             posted = JobRecords(cluster.registry, job).progress
             wait_for(lambda: (now := posted.peek()) and now.iteration >= 300, "300 iterations")
             first = preview.fetch_preview(cluster, job)
+            chosen = preview.fetch_preview(cluster, job, (5, 20, 41))
+            with pytest.raises(nearhit.NearhitError, match="--z must be from 0 to 15"):
+                preview.fetch_preview(cluster, job, (16, None, None))
             line = command("jobs", "preview", cluster.spec, job, "--out", tmp_path / "p.png")
+            line += ["--z", "3"]
             said = subprocess.check_output(line, text=True)
             with pytest.raises(nearhit.NearhitError, match="has no job"):
                 preview.fetch_preview(cluster, "0" * 16)
@@ -37,6 +41,7 @@ def test_a_preview_shows_the_central_slices_and_the_job_goes_on(scan, tmp_path):
             recon.communicate()
     expected = volume[8], volume[:, 32], volume[:, :, 32]
     assert max(map(distance, first.slices, expected)) < 0.1
+    assert max(map(distance, chosen.slices, (volume[5], volume[:, 20], volume[:, :, 41]))) < 0.1
     assert 300 <= first.iteration < int(said.split()[-1])
     assert imread(tmp_path / "p.png").std() > 0.1
 

@@ -12,6 +12,9 @@ app = typer.Typer(no_args_is_help=True, help="List, preview, collect and cancel 
 _Place = Annotated[
     str, typer.Argument(metavar="DIR|URL", help="A cluster, or the work folder of a private one.")
 ]
+_Through = Annotated[
+    int | None, typer.Option(min=0, help="Counted in the solved slab.", show_default="the middle")
+]
 _Job = Annotated[str, typer.Argument(help="The job's id.")]
 
 
@@ -49,8 +52,11 @@ def preview(
     cluster: _Place,
     job: _Job,
     out: Annotated[Path, typer.Option(metavar="PICTURE.png", help="The picture to write.")],
+    z: _Through = None,
+    y: _Through = None,
+    x: _Through = None,
 ) -> None:
-    """Draw three central slices of a running job."""
+    """Draw three slices of a running job, through one voxel."""
     from nearhit import outputs
     from nearhit.cli.html.figures import draw_preview
     from nearhit.cluster.handle import Cluster
@@ -59,7 +65,7 @@ def preview(
     if out.suffix.lower() != ".png":
         raise NearhitError(f"--out must name a .png file, not {out}")
     outputs.check(out, "picture", "--out")
-    fetched = fetch_preview(Cluster.open(cluster), job)
+    fetched = fetch_preview(Cluster.open(cluster), job, (z, y, x))
     outputs.write(out, draw_preview(fetched), "picture", "--out")
     print(f"wrote {out}, after iteration {fetched.iteration}")
 

@@ -84,7 +84,7 @@ def drive(
         stop.defer()
         if (report := found.report) is None:
             nodes = run.nodes()
-            run.check_thickness_is_known(asked.faulty_jobs())
+            run.check_thickness_is_known(scan, asked.faulty_jobs())
             run.check_tv_weights()
             run.check_outputs(source.files)
             notices = conflicts.check_conflicts(cluster, asked, spec, job, options.restart)

@@ -17,6 +17,7 @@ from nearhit.lamino.operators import spectra
 from nearhit.lamino.solver import margin
 from nearhit.lamino.solver.beam_fit import KnownBeam, ViewMeans
 from nearhit.lamino.solver.misfit import Probe
+from nearhit.lamino.solver.view_lines import ViewLines
 from nearhit.parallel import parallel_map, threads_of
 from nearhit.spans import batches, length, shifted
 from nearhit.team.stacks import Stack
@@ -61,8 +62,8 @@ class DataTerm:
         views: Views,
         clean: Callable[[np.ndarray], None] | None = None,
         beam: KnownBeam | None = None,
-    ) -> np.ndarray:
-        """Make the views' spectra, and return this node's share of the samples for the misfit.
+    ) -> tuple[np.ndarray, np.ndarray]:
+        """Make the views' spectra. Returns this node's share of a `Probe` and of `ViewLines`.
 
         `clean` first changes the `[angle, column]` sinogram of each detector row, in place. With
         the known `beam` of some views, a wide sample's is fitted, and `fitted_beam` then set.
@@ -82,6 +83,8 @@ class DataTerm:
         self._route = route = self._choose_route(cuts)
         probe, to_spectra = Probe(g), backend.spectra_maker()
         samples = np.zeros((len(probe.views), 2, *probe.shape[1:]), np.float32)
+        lines = ViewLines(g)
+        values = np.zeros(lines.shape, np.complex64)
 
         def transform(batch: slice, *parts: np.ndarray) -> None:
             span = shifted(batch, mine.start)
@@ -95,11 +98,13 @@ class DataTerm:
             for number, view in enumerate(probe.views):
                 if 0 <= (index := view - span.start) < len(frames):
                     samples[number] = probe.sample(frames[index], out[:, index])
+            for number, plane in enumerate(lines.planes):
+                values[number, span] = lines.sample(out[plane])
 
         passes = [*([cleaned] if cleaned else []), route.bands()]
         for cut, *bands in zip(cuts, *passes, strict=True):
             self._each_batch(views, transform, cut, bands)
-        return samples
+        return samples, values
 
     def backproject(self) -> list[Refill]:
         """Fill this node's rows. Returns the refills that `Engine.sharpen` is to make."""

@@ -9,6 +9,7 @@ from nearhit.backends.host.state import Volume
 from nearhit.cache.local.codes import WHOLE, Codes, code_bytes, slots_of
 from nearhit.lamino.operators.planes import Planes, piece_width
 from nearhit.lamino.solver.misfit import Probe
+from nearhit.lamino.solver.view_lines import ViewLines
 from nearhit.team.stacks import InMemory
 
 _BITS, _STRONG = (16, 8), 8
@@ -17,20 +18,27 @@ _LEAST_ROUNDED = 128
 _FLOOR_ROWS = 16
 
 
-def project_columns(backend: HostBackend, probe: Probe, volume: Volume) -> np.ndarray:
+def project_columns(
+    backend: HostBackend, probe: Probe, lines: ViewLines, volume: Volume
+) -> tuple[np.ndarray, np.ndarray]:
     """Collective. The `[plane, view, column]` of the volume's spectra that the probe looks at,
-    as its `with_slopes` gives them."""
+    as its `with_slopes` gives them, and the values of the `lines`."""
     g = backend.geometry
     projector, width = backend.projector(Planes(probe.geometry)), piece_width(g.n)
     views, _, count = probe.shape
     columns = np.zeros((g.planes, views, 2 * count), np.complex64)
+    project_all = backend.projector(backend.planes.operator)
+    values = np.zeros(lines.shape, np.complex64)
 
     def transform(chosen: np.ndarray, bits: int, codes: np.ndarray, *rows: np.ndarray) -> None:
         port = Codes(codes, width, bits, slots_of(chosen, g.planes)).writer()
         backend.local.z.forward(Volume(*rows).floats(slice(None)), chosen, port)
 
     def project(bits: int, plane: int, codes: np.ndarray, _: np.ndarray) -> None:
-        columns[plane] = probe.with_slopes(projector(plane, Codes(codes[None], width, bits)))
+        coded = Codes(codes[None], width, bits)
+        columns[plane] = probe.with_slopes(projector(plane, coded))
+        if plane in lines.planes:
+            values[lines.planes.index(plane)] = lines.sample(project_all(plane, coded))
 
     backend.use_threads(backend.store.budget.threads.misfit)
     parts = np.split(np.arange(g.planes), [1 + g.planes // _STRONG])
@@ -41,7 +49,8 @@ def project_columns(backend: HostBackend, probe: Probe, volume: Volume) -> np.nd
         backend.local.each_tile(partial(transform, chosen, bits), stack, volume.arrays, write=True)
         target = backend.planes.stacks.nothing(stack) if isinstance(stack, InMemory) else stack
         backend.planes.stacks.each_plane(stack, partial(project, bits), target, chosen)
-    return backend.team.allreduce(columns.view(np.float32)).view(np.complex64)
+    columns, values = (backend.team.allreduce(each.view(np.float32)) for each in (columns, values))
+    return columns.view(np.complex64), values.view(np.complex64)
 
 
 def share_of_zeros(backend: HostBackend, volume: Volume) -> np.ndarray:

@@ -79,41 +79,66 @@ class Focus:
         roll: float,
         pivot: complex,
         beyond: bool = False,
+        fade: int = 2,
     ) -> None:
         """`pivot` is the column of the axis, plus i times the row in which that is measured.
 
         Tilted rays also cross depths that meet the axis above or below the frame. With `beyond`,
-        rows are added for those, equally many at each end.
+        rows are added for those, equally many at each end. A higher `fade` widens a layer a little,
+        and weakens its tails.
         """
         self._moving, self._still, self._sin = moving, still, math.sin(tilt)
         self._turns, self._shares = unit(-angles), _shares(angles)
-        self._lean = np.complex64(np.exp(1j * roll))
+        self._lean, self._fade = np.complex64(np.exp(1j * roll)), fade
         self._origin = pivot - complex(moving.width // 2, moving.height // 2)
         aside = moving.width / 2 + abs(self._origin.real)
         reach = math.ceil(min(aside, moving.width) * abs(self._sin)) if beyond else 0
         self._rows = np.arange(-reach, moving.height + reach) - moving.height // 2
-        self._length = fast_length(3 * len(self._rows))
+        self._length = fast_length(3 * (fade - 1) * len(self._rows))
         rings = range(math.ceil(FEWEST_CYCLES), int(_HIGHEST * moving.width / (2 * np.pi)))
-        self._rings = [ring + 0.5 for ring in rings[: _RINGS_BEYOND if beyond else None]]
+        self.rings = [ring + 0.5 for ring in rings[: _RINGS_BEYOND if beyond else None]]
+        """The lateral frequencies that are used, in cycles across a view."""
 
     def energy(self, low: float, high: float, part: int, parts: int) -> Energy:
         """One of `parts` shares of the sums, for a slab between these rows from the pivot's."""
         nearest = np.clip(round((low + high) / 2), self._rows[0], self._rows[-1])
         held = ((self._rows >= low) & (self._rows <= high)) | (self._rows == nearest)
         sums = np.zeros((len(Energy._fields), len(held)))
-        for cycles in self._rings[part::parts]:
+        for cycles in self.rings[part::parts]:
             sums += self._ring(cycles, held)
         return Energy(*sums)
 
     def strength(self) -> float:
         """The energy of the strongest depth, in standard deviations of noise."""
         energy, variance = np.zeros(len(self._rows)), 1e-60
-        for cycles in self._rings:
+        for cycles in self.rings:
             if worth := self._weight(cycles):
                 squares, alone = self._squares(cycles)
                 energy += worth * (squares.sum(axis=0) - alone.sum())
                 variance += worth**2 * 2 * (alone @ alone)
         return float(energy.max() / math.sqrt(variance))
+
+    def ring_energy(self, cycles: float) -> np.ndarray:
+        """One ring's energy at each row, with that of the noise."""
+        return np.asarray(self._squares(cycles)[0].sum(axis=0))
+
+    def rim_energy(self, cycles: float) -> np.ndarray:
+        """The same for what stands still. It is complex, and its imaginary part is all noise."""
+        return self._rim(self._every_sample(cycles))
+
+    def _rim(self, at: "_Samples") -> np.ndarray:
+        """A round rim stands still, as the detector's flaws do.
+
+        But only the rim is the same in the two halves of a turn that measure each frequency.
+        """
+        assert self._still
+        still, half = self._read(self._still, 0, at), at.frequency.real < 0
+        one, other = (self._by_depth(at, still * each) for each in (half, ~half))
+        return np.asarray(4 * np.mean(one * other.conj(), axis=0)[self._rows])
+
+    def _every_sample(self, cycles: float) -> "_Samples":
+        radius = 2 * np.pi * cycles / self._moving.width
+        return self._samples(radius, _DIRECTIONS * math.ceil(np.pi * cycles / _DIRECTIONS))
 
     def _ring(self, cycles: float, held: np.ndarray) -> np.ndarray | float:
         radius = 2 * np.pi * cycles / self._moving.width
@@ -132,11 +157,7 @@ class Focus:
         shares = squares[:, held].sum(axis=1) + 1e-30
         blur = (shares @ blurs / shares.sum())[apart]
         if self._still:
-            # A round rim stands still, as the detector's flaws do. But only the rim is the same in
-            # the two halves of a turn that measure each frequency.
-            still = self._read(self._still, 0, few)
-            one, other = (self._by_depth(few, still * half) for half in halves)
-            both = 4 * len(alone) * np.mean(one * other.conj(), axis=0)[self._rows]
+            both = len(alone) * self._rim(few)
             energy += both.real
             variance += (_PER_MEDIAN * np.median(abs(both.imag))) ** 2
         judged = blur.max(axis=1) < _BLURRED
@@ -147,8 +168,7 @@ class Focus:
 
     def _squares(self, cycles: float) -> tuple[np.ndarray, np.ndarray]:
         """A ring's `[sector, row]` squared sums, and what the views add to them one by one."""
-        radius = 2 * np.pi * cycles / self._moving.width
-        every = self._samples(radius, _DIRECTIONS * math.ceil(np.pi * cycles / _DIRECTIONS))
+        every = self._every_sample(cycles)
         values = self._read(self._moving, every.view, every)
         alone = np.bincount(every.direction, abs(values) ** 2, every.directions)
         sums = (self._by_depth(sector, values[at]) for sector, at in every.sectors())
@@ -176,6 +196,7 @@ class Focus:
         ku, kv = turned.real[direction, view], turned.imag[direction, view] / np.float32(self._sin)
         # Weights that fall smoothly towards the missing cone keep a layer's blur short.
         weight = (ku * np.cos(kv * np.float32(np.pi / 2 / HIGHEST_DOWN)) / np.float32(radius)) ** 2
+        weight *= abs(ku / np.float32(radius)) ** (self._fade - 2)
         return _Samples(direction, view, ku + 1j * kv, weight * self._shares[view], directions)
 
     def _read(self, spectra: Spectra, views: np.ndarray | int, at: "_Samples") -> np.ndarray:

@@ -1,6 +1,7 @@
 """The pictures on a run's page, and a running job's preview, as PNG."""
 
 import io
+from collections.abc import Iterable
 
 import numpy as np
 from matplotlib.axes import Axes
@@ -12,45 +13,56 @@ from matplotlib.ticker import MaxNLocator, NullFormatter, StrMethodFormatter
 from nearhit.outputs import PICTURE_MARK
 from nearhit.recon.job.preview import Preview
 from nearhit.recon.job.run_report import RunReport
-from nearhit.scans.volumes.reading import Volume
 
 _BLUE, _GREEN, _RED, _GREY = "#1f5fa8", "#2a8a57", "#c2402a", "#e6e8eb"
-_MOST_PIXELS = 1024
+_FEW = 50
 
 
-def slices(volume: Volume) -> tuple[list[tuple[str, bytes]], tuple[float, float]]:
-    """Three slices through the sample and one cut across them, with their one grey scale."""
-    depth, height, width = volume.shape
-    step = -(-width // _MOST_PIXELS)
-    cut = np.nan_to_num(volume[:, height // 2 : height // 2 + 1][:, 0])
-    mass = np.cumsum(np.abs(cut).sum(axis=1, dtype=np.float64) + 1e-30)
-    chosen = np.unique(np.searchsorted(mass, mass[-1] * np.array([0.2, 0.5, 0.8]))).tolist()
-    images = {f"z = {z}": volume[z : z + 1, ::step, ::step][0] for z in chosen}
-    images[f"y = {height // 2}, with z from 0 at the top to {depth - 1}"] = cut[::step, ::step]
-    values = np.concatenate([np.nan_to_num(image).ravel() for image in images.values()])
+def grey_scale(images: Iterable[np.ndarray]) -> tuple[float, float]:
+    """The values of black and white."""
+    values = np.concatenate([np.nan_to_num(image).ravel() for image in images])
     low, high = np.quantile(values, [0.001, 0.999]).tolist()
-    pictures = []
-    for caption, image in images.items():
-        file = io.BytesIO()
-        imsave(file, image, vmin=low, vmax=high, cmap="gray", format="png")
-        pictures.append((caption, file.getvalue()))
-    return pictures, (low, high)
+    return low, high
+
+
+def grey(image: np.ndarray, low: float, high: float) -> bytes:
+    imsave(file := io.BytesIO(), image, vmin=low, vmax=high, cmap="gray", format="png")
+    return file.getvalue()
 
 
 def draw_preview(preview: Preview) -> bytes:
     depth, width = preview.shape
-    values = np.concatenate([np.nan_to_num(image).ravel() for image in preview.slices])
-    low, high = np.quantile(values, [0.001, 0.999]).tolist()
+    low, high = grey_scale(preview.slices)
     figure = Figure(figsize=(15, 5), layout="constrained")
     panels = figure.subplots(1, 3)
-    for axes, image, names in zip(panels, preview.slices, ("zyx", "yzx", "xzy"), strict=True):
+    shown = zip(panels, preview.slices, preview.through, ("zyx", "yzx", "xzy"), strict=True)
+    for axes, image, at, names in shown:
         extent = (0, width, width if names[1] == "y" else depth, 0)
         drawn = axes.imshow(image, "gray", vmin=low, vmax=high, extent=extent)
-        axes.set(title=f"middle of {names[0]}", ylabel=names[1], xlabel=names[2])
+        axes.set(title=f"{names[0]} = {at}", ylabel=names[1], xlabel=names[2])
     figure.colorbar(drawn, ax=panels, shrink=0.8, label="attenuation per pixel")
     figure.suptitle(f"The solved slab after iteration {preview.iteration}")
     figure.savefig(file := io.BytesIO(), format="png", dpi=120, metadata=PICTURE_MARK)
     return file.getvalue()
+
+
+def by_depth(profiles: dict[str, np.ndarray], label: str) -> bytes:
+    axes = _axes("slice (z)", label)
+    for name, values in profiles.items():
+        axes.plot(values, label=name, marker="." if len(values) < _FEW else "")
+    axes.set_ylim(bottom=min(0, *(values.min() for values in profiles.values())))
+    if len(profiles) > 1:
+        for text in axes.legend(frameon=False).get_texts():
+            text.set_parse_math(False)
+    return _png(axes)
+
+
+def residuals(run: RunReport) -> bytes:
+    axes = _axes("angle in degrees", "RMS residual of a pixel")
+    angles, values = np.transpose(run.residuals)
+    axes.plot(angles, values, ".", color=_BLUE, markersize=3)
+    axes.set_ylim(0, 1.1 * values.max() or 1)
+    return _png(axes)
 
 
 def convergence(run: RunReport) -> bytes:
@@ -114,8 +126,14 @@ def audits(run: RunReport) -> bytes:
 
 
 def _chart(run: RunReport, label: str) -> Axes:
+    axes = _axes("iteration", label)
+    axes.set_xlim(0, run.iterations + 1)
+    return axes
+
+
+def _axes(across: str, up: str) -> Axes:
     axes = Figure(figsize=(5.6, 3.2), dpi=160, layout="constrained").subplots()
-    axes.set(xlabel="iteration", ylabel=label, xlim=(0, run.iterations + 1), axisbelow=True)
+    axes.set(xlabel=across, ylabel=up, axisbelow=True)
     axes.xaxis.set_major_locator(MaxNLocator(integer=True, steps=[1, 2, 5, 10]))
     axes.spines[["top", "right"]].set_visible(False)
     axes.grid(color=_GREY)

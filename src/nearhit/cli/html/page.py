@@ -8,10 +8,12 @@ from pathlib import Path
 
 from nearhit.cli.html import figures
 from nearhit.cli.html.phases import PHASES
+from nearhit.cli.html.sample import CUTS, Sample, look_at
 from nearhit.errors import NearhitError
 from nearhit.recon.job.run_report import RunReport
 from nearhit.scans.volumes.reading import Volume, open_volume
 
+_WORST = 5
 _POLICY = "default-src 'none'; img-src data:; style-src 'unsafe-inline'"
 _STYLE = """
 body { font: 16px/1.45 system-ui, sans-serif; color: #1d2329; background: #fff;
@@ -20,7 +22,9 @@ h2 { margin-top: 2.2rem; border-bottom: 1px solid #d8dce0 }
 h3 { font-size: 1rem; margin-bottom: .4rem }
 .row { display: grid; gap: 1.2rem; grid-template-columns: repeat(auto-fit, minmax(var(--w), 1fr)) }
 .cards { --w: 10rem } .slices { --w: 15rem } .pair { --w: min(24rem, 100%); align-items: start }
+.pair > :only-child { max-width: 35rem }
 .cards p { background: #f1f4f7; border-radius: .4rem; padding: .7rem 1rem; margin: 0 }
+.cards { margin-bottom: 1rem } .sweep figure { margin-bottom: .8rem }
 .cards b { display: block; font-size: 1.6rem }
 figure { margin: 0 } figure img { width: 100%; display: block }
 .slices img, .cut img { image-rendering: pixelated; max-height: 30rem; object-fit: contain;
@@ -68,6 +72,7 @@ def _listed(values: Iterable[object]) -> str:
 def render(run: RunReport, folder: Path) -> str:
     """`folder` holds the report, and is searched for volumes that have moved with it."""
     title = f"Reconstruction of {Path(run.scan).name or 'a scan'}"
+    samples, missing = _look_at_volumes(run, folder)
     body = _tag(
         "body",
         _tag("h1", title),
@@ -77,9 +82,11 @@ def render(run: RunReport, folder: Path) -> str:
             for why in dict.fromkeys(run.doubts.values())
         ),
         *(_tag("p", notice, class_="notice") for notice in run.notices),
-        _section("Slices", *(_volume(Path(path), folder, run.job) for path in run.volumes)),
-        *((_convergence(run), _reuse(run), _saves(run)) if run.iterations else ()),
+        _section("Slices", *missing, *_slices(samples)),
+        *((_depth(list(samples.values())),) if samples else ()),
+        *((_views(run),) if run.residuals else ()),
         *((_shifts(run),) if run.shifts else ()),
+        *((_convergence(run), _reuse(run), _saves(run)) if run.iterations else ()),
         _time(run),
         _details(run),
     )
@@ -96,11 +103,12 @@ def _cards(run: RunReport) -> _Html:
     cards = [(f"{run.seconds:.1f} s", f"for {work}")]
     if run.misfit is not None:
         cards.append((f"{run.misfit:.3g}", "misfit: the share of the data left unexplained"))
-    if run.cache:
-        cards.append((f"{run.hit_rate:.0%}", "of planes were reused"))
-    if run.near_misses:
-        cards.append((f"{run.near_miss_rate:.0%}", "were near misses, sent as small differences"))
-    cards += [(str(len(run.saved)), "saves"), (str(len(run.resumed_from)), "resumes")]
+    if run.noise_misfit is not None:
+        cards.append((f"{run.noise_misfit:.3g}", "is the misfit that noise alone would give"))
+    return _row_of_cards(cards)
+
+
+def _row_of_cards(cards: list[tuple[str, str]]) -> _Html:
     return _tag(
         "div", *(_tag("p", _tag("b", big), text) for big, text in cards), class_="row cards"
     )
@@ -114,29 +122,74 @@ def _open_own(path: Path, job: str) -> Volume:
         raise NearhitError(f"{path} now holds the volume of another run")
 
 
-def _volume(path: Path, folder: Path, job: str) -> _Html:
+def _find_own(path: Path, folder: Path, job: str) -> Volume:
     """The volume may have been moved, along with the report, to `folder`."""
     try:
+        return _open_own(path, job)
+    except NearhitError:
+        if not (moved := folder / path.name).exists():
+            raise
+        return _open_own(moved, job)
+
+
+def _look_at_volumes(run: RunReport, folder: Path) -> tuple[dict[str, Sample], list[_Html]]:
+    """The same parts of each volume, by its path, and a notice for each that can't be read."""
+    samples: dict[str, Sample] = {}
+    missing, heights = [], None
+    for path in run.volumes:
         try:
-            volume = _open_own(path, job)
-        except NearhitError:
-            if not (moved := folder / path.name).exists():
-                raise
-            volume = _open_own(moved, job)
-        with volume:
-            pictures, (low, high) = figures.slices(volume)
-    except NearhitError as error:
-        return _tag("p", f"No slices can be shown: {error}", class_="notice")
-    *slices, cut = (_figure(png, caption) for caption, png in pictures)
-    size = f" of {volume.pixel_size:g} µm" if volume.pixel_size else ""
-    note = f"{' × '.join(map(str, volume.shape))} voxels{size} (z, y, x). "
-    note += f"Black is {low:.3g} and white {high:.3g}, in attenuation per pixel."
-    return _tag(
-        "div",
-        _tag("h3", path),
-        _tag("p", note, class_="aside"),
-        _tag("div", *slices, class_="row slices"),
-        _tag("div", cut, class_="cut"),
+            with _find_own(Path(path), folder, run.job) as volume:
+                samples[path] = look_at(volume, heights)
+            heights = samples[path].heights
+        except NearhitError as error:
+            missing.append(_tag("p", f"No slices can be shown: {error}", class_="notice"))
+    return samples, missing
+
+
+def _slices(samples: dict[str, Sample]) -> list[_Html]:
+    """A sweep's volumes stand side by side, in one grey scale."""
+    if not samples:
+        return []
+    scale = figures.grey_scale(image for each in samples.values() for image in each.slices.values())
+    note = f"{next(iter(samples.values())).size}. "
+    note += "Black is {:.3g} and white {:.3g}, in attenuation per pixel.".format(*scale)
+    is_sweep, parts = len({each.name for each in samples.values()}) > 1, []
+    for path, sample in samples.items():
+        *slices, cut = (_figure(figures.grey(x, *scale), at) for at, x in sample.slices.items())
+        if is_sweep:
+            content = _tag("h3", sample.name), *slices, cut, _tag("p", path, class_="aside")
+        else:
+            row = _tag("div", *slices, class_="row slices")
+            content = _tag("h3", path), row, _tag("div", cut, class_="cut")
+        parts.append(_tag("div", *content))
+    layout = "row slices sweep" if is_sweep else ""
+    return [_tag("p", note, class_="aside"), _tag("div", *parts, class_=layout)]
+
+
+def _depth(samples: list[Sample]) -> _Html:
+    where = f"in {CUTS} cuts through the middle half of the volume"
+    density = figures.by_depth({s.name: s.density for s in samples}, "mean attenuation per pixel")
+    contrast = figures.by_depth({s.name: s.contrast for s in samples}, "step between voxels (RMS)")
+    return _section(
+        "Depth profile",
+        _pair(
+            _figure(density, f"Each slice's density, {where}."),
+            _figure(contrast, "Each slice's fine structure there. Plain layers have only noise."),
+        ),
+    )
+
+
+def _views(run: RunReport) -> _Html:
+    usual = statistics.median(rms for _, rms in run.residuals)
+    caption = (
+        "How far each view lies from the volume's projection, in attenuation, estimated from a "
+        "sample of it. A view far above its neighbours may have moved or had another beam."
+    )
+    worst = sorted(run.residuals, key=lambda view: -view[1])[:_WORST]
+    rows = [("The median view", f"{usual:.3g}")]
+    rows += [(f"Among the worst: {angle:g}°", f"{rms:.3g}") for angle, rms in worst]
+    return _section(
+        "Each view's residual", _pair(_figure(figures.residuals(run), caption), _table(rows))
     )
 
 
@@ -184,7 +237,15 @@ def _reuse(run: RunReport) -> _Html:
         "Misses whose answer was applied an iteration late": run.late_answers,
         "Not looked up": run.bypassed,
     }
-    return _section("Reuse", _pair(*parts), _table((k, f"{n:,}") for k, n in counts.items()))
+    cards = [(f"{run.hit_rate:.0%}", "of planes were reused")]
+    if run.near_misses:
+        cards.append((f"{run.near_miss_rate:.0%}", "were near misses, sent as small differences"))
+    return _section(
+        "Reuse",
+        _row_of_cards(cards),
+        _pair(*parts),
+        _table((k, f"{n:,}") for k, n in counts.items()),
+    )
 
 
 def _saves(run: RunReport) -> _Html:

@@ -25,13 +25,13 @@ class Probe:
     def __init__(self, geometry: Geometry) -> None:
         g = geometry
         order = np.argsort(np.mod(g.angles, 2 * np.pi), kind="stable")
-        self.views: list[int] = order[_spread(len(order), _VIEWS)].tolist()
+        self.views: list[int] = order[spread(len(order), _VIEWS)].tolist()
         self.geometry = msgspec.structs.replace(g, angles=tuple(g.angles[i] for i in self.views))
         """The scan with only those views."""
         solved = np.arange(g.height)
         if not g.tilt:  # the other rows have nothing to do with the volume
             solved = solved[max(-g.row_offset, 0) : g.padded_height - g.row_offset]
-        self._rows, self._columns = solved[_spread(len(solved), _LINES)], _spread(g.width, _LINES)
+        self._rows, self._columns = solved[spread(len(solved), _LINES)], spread(g.width, _LINES)
         self._label = b"" if len(solved) == g.height else solved[:1].astype("<i4").tobytes()
         self.shape = (len(self.views), len(self._rows), len(self._columns))
         rows, columns = self._rows + g.row_offset, self._columns + g.column_offset
@@ -90,6 +90,7 @@ class Probe:
         return float(np.linalg.norm(self.residual(samples, columns))) / data if data else 0.0
 
 
-def _spread(total: int, most: int) -> np.ndarray:
+def spread(total: int, most: int) -> np.ndarray:
+    """Up to `most` evenly spaced indices."""
     count = min(total, most)
     return (2 * np.arange(count) + 1) * total // (2 * count)

@@ -32,6 +32,7 @@ from nearhit.recon.queue.capacity import (
     check_nodes,
     solving_nodes,
 )
+from nearhit.scans.scan import Scan
 from nearhit.scans.volumes import staging
 from nearhit.scans.volumes.target import target_of
 from nearhit.state.errors import UnknownJob
@@ -92,13 +93,15 @@ class Run:
                         f"{node}:{held.parts[0]} already exists; pass --overwrite to replace it"
                     )
 
-    def check_thickness_is_known(self, faulty_jobs: dict[str, str]) -> None:
+    def check_thickness_is_known(self, scan: Scan, faulty_jobs: dict[str, str]) -> None:
         try:
             self.as_solved().check_thickness_is_known()
         except NearhitError as error:
+            from nearhit.recon.command.slab_hint import slab_hint  # only a stop needs its imports
+
             faulty = faulty_jobs.items()
             why = "".join(f". Job {job}, with {why}, can't be resumed" for job, why in faulty)
-            raise NearhitError(f"{error}{why}") from None
+            raise NearhitError(f"{error}{why}. {slab_hint(scan, self.spec)}") from None
 
     def as_solved(self) -> JobSpec:
         """With the geometry that the nodes have settled, if the job goes on from there."""

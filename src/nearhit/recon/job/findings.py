@@ -70,6 +70,8 @@ class Findings:
         """What the checks hold against an inherited geometry. Empty if it has passed them."""
         self.samples = _Finding(registry, finding_key(run, "samples"), bytes)
         """The pixels for the misfit, so that the end of the job need not read the scan."""
+        self.lines = _Finding(registry, finding_key(run, "lines"), bytes)
+        """The same for each view's residual. No save keeps a copy of these."""
         self.beam = _Finding(registry, finding_key(run, "beam"), str)
         """For the user, if the nodes have fitted a changing beam."""
         self.content = _Finding(registry, finding_key(run, "content"), bytes)

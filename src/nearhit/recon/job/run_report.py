@@ -36,6 +36,8 @@ class RunReport(Tally):
     """An estimate of |projection of the volume - data| / |data| (first TV weight)."""
     noise_misfit: float | None = None
     """The misfit that the scan's noise alone would give."""
+    residuals: list[tuple[float, float]] = []
+    """Each solved view's angle in degrees, and an estimate of its RMS residual (first weight)."""
     saved: list[int] = []
     resumed_from: list[int] = []
     recoveries: list[Recovery] = []

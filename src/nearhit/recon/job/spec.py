@@ -180,8 +180,7 @@ class JobSpec(msgspec.Struct, frozen=True):
                 f"the sample is {why}, so the scan doesn't show its thickness, which its density "
                 "depends on. Pass the thickness in pixels of the volume as --slices N (with "
                 "--lamino-start-row and --lamino-end-row, if it is not centred), or --slices all "
-                "for the whole depth, in which a flat sample reads too low. "
-                "--reconstruction-type fbp shows in which slices the structure lies"
+                "for the whole depth, in which a flat sample reads too low"
             )
 
     @property

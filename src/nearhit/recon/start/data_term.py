@@ -11,6 +11,7 @@ from nearhit.checks.geometry.roll import corners_to_fill
 from nearhit.engine.iteration import Refill
 from nearhit.lamino.solver import margin
 from nearhit.lamino.solver.misfit import Probe
+from nearhit.lamino.solver.view_lines import ViewLines
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.relay import Files, FrameSource
 from nearhit.recon.job.spec import JobSpec
@@ -138,14 +139,18 @@ def compute_data_term(
             projections = _Projections(backend, spec, frames, preparer)
             projections.solve_for_gaps()
             data_term = DataTerm(backend, spec.problem.direct, projections.to_refill())
-            samples = data_term.transform(projections, None if method == "none" else clean, beam)
+            samples, lines = data_term.transform(
+                projections, None if method == "none" else clean, beam
+            )
         samples = team.allreduce(samples)
+        lines = team.allreduce(lines.view(np.float32)).view(np.complex64)
         if spec.identity.files:
             content = team.allreduce(added(projections.content))
             if team.rank == 0:
                 findings.content.keep(content.tobytes())
         if team.rank == 0:  # an earlier release may have read the scan differently
             findings.samples.renew(Probe(g).to_bytes(samples))
+            findings.lines.renew(ViewLines(g).to_bytes(lines))
             if beam:
                 findings.beam.renew(data_term.fitted_beam.notice if data_term.fitted_beam else "")
     return sum(projections.repaired.values()), data_term.backproject()

@@ -147,6 +147,7 @@ class Finishing:
             shifts=list(spec.shifts),
             misfit=measured[0].misfit,
             noise_misfit=measured[0].noise_misfit,
+            residuals=list(measured[0].residuals),
             parameters=dict(spec.solved_volumes[0].parameters),
             phases=dict(self.backend.timer.seconds),
             peak_memory=max(peak for peak, _, _ in usage),

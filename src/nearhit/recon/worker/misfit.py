@@ -1,5 +1,6 @@
 """How well the finished volumes explain the scan, and whether to doubt them."""
 
+import math
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -12,6 +13,7 @@ from nearhit.checks.geometry.shaking import shaking_notice
 from nearhit.checks.geometry.unexplained import check_explained
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.lamino.solver.misfit import Probe
+from nearhit.lamino.solver.view_lines import ViewLines
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.spec import JobSpec
 
@@ -23,6 +25,7 @@ class Measured(NamedTuple):
     noise_misfit: float | None = None
     doubt: str = ""
     notice: str = ""
+    residuals: tuple[tuple[float, float], ...] = ()
 
 
 def measure_volumes(backend: HostBackend, spec: JobSpec, findings: Findings) -> list[Measured]:
@@ -38,11 +41,13 @@ def measure_volumes(backend: HostBackend, spec: JobSpec, findings: Findings) -> 
 def _measure(backend: HostBackend, spec: JobSpec, findings: Findings, number: int) -> Measured:
     """A job whose registry was lost may have no pixels to compare with, and gets no figures."""
     probe, volume, samples = Probe(backend.geometry), backend.volumes[number], None
+    lines, kept = ViewLines(backend.geometry), None
     with backend.timer.timed("misfit"):
-        columns = project_columns(backend, probe, volume)
+        columns, values = project_columns(backend, probe, lines, volume)
         zeros = share_of_zeros(backend, volume) if _floor_can_move_mass(spec) else None
     with suppress(RegistryUnavailable):  # any that exist are in the leader's memory
         samples = None if backend.team.rank else probe.from_bytes(findings.samples.get() or b"")
+        kept = None if backend.team.rank else findings.lines.get()
     if samples is None:
         return Measured()
     misfit, survey, doubt, notice = probe.misfit(samples, columns), spec.survey, "", ""
@@ -52,14 +57,16 @@ def _measure(backend: HostBackend, spec: JobSpec, findings: Findings, number: in
     if not (notice or spec.request.aligns):
         fit = probe.residual(samples, columns), probe.slopes(columns)
         notice = shaking_notice(*fit, spec.source.bin_factor)
+    by_view = zip(backend.geometry.angles, lines.residuals(kept or b"", values), strict=False)
+    residuals = tuple((round(math.degrees(at), 3), float(f"{rms:.3g}")) for at, rms in by_view)
     size = float(np.sqrt(np.square(samples[:, 0], dtype="f8").mean()))
     if spec.frame_noise is None or not size:
-        return Measured(misfit, None, doubt, notice)
+        return Measured(misfit, None, doubt, notice, residuals)
     noise_misfit, problem = spec.frame_noise / size, spec.problem
     if spec.request.checks:
         solve = problem.iterations, problem.tv_weights[number]
         doubt = doubt or check_explained(misfit, noise_misfit, *solve)
-    return Measured(misfit, noise_misfit, doubt, notice)
+    return Measured(misfit, noise_misfit, doubt, notice, residuals)
 
 
 def _floor_can_move_mass(spec: JobSpec) -> bool:

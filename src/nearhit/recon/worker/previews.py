@@ -11,7 +11,7 @@ import numpy as np
 
 from nearhit.backends.host.backend import HostBackend
 from nearhit.cluster.registry.base import Registry
-from nearhit.recon.job.preview import Piece, PreviewRecords
+from nearhit.recon.job.preview import Piece, PreviewRecords, Request
 from nearhit.recon.job.records import Progress
 from nearhit.team.mesh import Mesh
 
@@ -41,9 +41,9 @@ class Previews:
     def look(self) -> None:
         """The leader's: take up a new request. After an iteration, every node has a volume."""
         ready = self._shown and self._progress.iteration
-        if ready and (request := self._records.request.peek() or 0) > self._passed_on:
-            self._passed_on = request
-            self._begin(request)
+        if ready and (request := self._records.request.peek()) and request.number > self._passed_on:
+            self._passed_on = request.number
+            self._begin(request.number)
 
     def _begin(self, request: int) -> None:
         threading.Thread(target=self._answer, args=(request,), name="preview", daemon=True).start()
@@ -53,25 +53,30 @@ class Previews:
             for peer in self._mesh.children:
                 self._mesh.post(peer, (_ASKED, request, 0))
             with self._lock:
-                if shown := self._shown:
-                    self._records.piece(self._mesh.rank).post(self._cut(request, shown))
+                if (shown := self._shown) and (latest := self._records.request.peek()):
+                    self._records.piece(self._mesh.rank).post(self._cut(latest, shown))
         except Exception as error:  # whatever goes wrong, the solve is not to be disturbed
             log.warning("no preview: %r", error)
 
-    def _cut(self, request: int, backend: HostBackend) -> Piece:
+    def _cut(self, request: Request, backend: HostBackend) -> Piece:
         g, mine, progress = backend.geometry, backend.local.rows, self._progress
         iteration, size = progress.iteration, g.crop.stop - g.crop.start
         step = math.ceil(size / _MOST_PIXELS)
         chosen = range(g.crop.start, g.crop.stop, step)
-        middle, xs = chosen[len(chosen) // 2], slice(chosen.start, chosen.stop, step)
-        heights = np.append(np.arange(0, g.nz, math.ceil(g.nz / _MOST_PIXELS)), g.nz // 2)
+        z, y, x = (
+            count // 2 if at is None else min(max(at, 0), count - 1)
+            for at, count in zip(request.wanted, (g.nz, size, size), strict=True)
+        )
+        xs, cut = slice(chosen.start, chosen.stop, step), chosen.start + y
+        heights = np.append(np.arange(0, g.nz, math.ceil(g.nz / _MOST_PIXELS)), z)
         across_z, across_y, across_x = [], b"", []
-        rows = [y - mine.start for y in chosen if mine.start <= y < mine.stop]
+        rows = [row - mine.start for row in sorted({*chosen, cut}) if mine.start <= row < mine.stop]
         for row, lines in zip(rows, backend.peek(rows, heights), strict=True):
-            across_z.append(lines[-1, xs].tobytes())
-            across_x.append(lines[:-1, middle].tobytes())
-            across_y = lines[:-1, xs].tobytes() if mine.start + row == middle else across_y
+            if mine.start + row in chosen:
+                across_z.append(lines[-1, xs].tobytes())
+                across_x.append(lines[:-1, chosen.start + x].tobytes())
+            across_y = lines[:-1, xs].tobytes() if mine.start + row == cut else across_y
         return Piece(
-            request, progress.epoch, progress.nodes, iteration, (g.nz, size), step,
+            request, (z, y, x), progress.epoch, progress.nodes, iteration, (g.nz, size), step,
             b"".join(across_z), across_y, b"".join(across_x),
         )  # fmt: skip
