@@ -1,0 +1,32 @@
+---
+topic: Checking the geometry
+summary: The stop for a missing thickness names the outermost shoulders of the fine structure's energy by depth
+---
+# Suggesting the slab
+
+A tilted job stops until it is given a thickness, and reading one took a backprojection and a viewer. The stop now names a range. The command finds it by itself, from the
+examination's small copy with up to 512 views, so no job is stored and no volume is written.
+
+The scans were `benchmarks.layered_scans` 0 to 47 at 192 pixels (38 tilted). Their faintest layers hold 0.1 to 0.3% of the strongest's energy.
+
+| Tried | Result |
+|---|---|
+| `Focus`'s energy less what each view adds alone, over a threshold | The floor is -1 to -20% of the peak, since evenly spaced views cancel one another. By eye, the faint layer was lost in most scans, and ghosts of few views reached 25 to 100% of the peak |
+| Plain energy over its 20% quantile, a weight that fades with the third power, and only rings whose ghosts fall outside the frame | Layers of 0.1% stand clear on a logarithmic plot. But so do the tails of strong layers, for 20 slices, so no threshold gives the faces |
+| The outermost shoulder: tails curve upwards all along, and only structure bulges | 30 of 38 within a tenth, nearly all of those within 3% |
+| Keeping the mean view, for a round rim | Mends 2 discs, and spoils 4 scans, 3 of them with ring artefacts |
+| The rim from the product of the two half turns, as `Focus` has it | Changes none of the 38, but finds a plain disc around a thin layer at a usual dose. Kept |
+| Testing the bulge at half the blur too | A layer one blur from a stronger one had been lost: 6 slices were named of 36, and now about 28 |
+
+The limits were fixed before seeds 1000 to 1119 were run; the manual has those figures. What is missed is under the noise of a whole slice's energy: one faint grain, or
+tissue of 0.3% contrast. A map of local contrast might find single grains, but needs a whole backprojection. Misses are nearly always too thin, which is why the hint never chooses.
+
+A sample that is under 32 rows thick in the copy is measured again in a crop of the frames with less binning. The crop may lack a layer, so it can move a face by only two rows of the copy.
+
+The chart is text in the error. A picture would be a file that the user did not ask for, on a machine that often has no viewer.
+
+## Each view's residual
+
+The misfit's probe has 13 views, since each of its pixels needs every plane. Projecting every plane into every view would cost as much as the data term, and comparing on the
+report's page would need the scan, with all its corrections, and the part of a wide sample that is not written. So 8 planes stand for ranges of row frequencies, at up to 32 columns
+of every view. Their data is one value in the registry, of at most 512 KB, and the volume's side takes 8 planes' projections. On white noise the median is within 10% of the truth.
