@@ -15,7 +15,7 @@ from nearhit.checks.geometry.sampling import usual_step
 from nearhit.checks.geometry.spectra import HIGHEST_DOWN, Spectra
 from nearhit.parallel import parallel_map
 
-_FAINTEST, _FAINTEST_RIM = 6e-4, 0.02
+_FAINTEST, _FAINTEST_RIM = 9e-4, 0.02
 """Of the strongest depth's energy. The method's own ripples stay under these."""
 
 _BAND = 0.35  # the lowest frequency that is used, over the highest: lower ones blur in depth
