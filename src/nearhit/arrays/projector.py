@@ -21,10 +21,13 @@ from nearhit.lamino.native.fft import Fft
 from nearhit.lamino.operators import spectra
 from nearhit.lamino.operators.planes import Planes
 from nearhit.lamino.operators.ztransform import ZTransform
+from nearhit.lamino.scratch import scratch
 from nearhit.parallel import parallel_map, split
+from nearhit.spans import length
 
 _GUARD = 4  # pixels between the detector and the shadow's next periodic copy
 _PIXELS_PER_TASK = 1 << 18
+_PAGE, _SKEW = 1024, 144  # floats; so the same pixels of all planes fall in different cache sets
 
 
 class Projector(LinearOperator):
@@ -65,7 +68,8 @@ class Projector(LinearOperator):
             lines[p].put(self._aliased[p], 0)
 
         def finish(views: slice) -> None:
-            spectra.unpad(g, spectra.from_spectra(g, lines[:, views]), frames[views])
+            padded = spectra.from_spectra(g, lines[:, views], self._padded(views))
+            spectra.unpad(g, padded, frames[views])
 
         with self._working() as (pool, planes, lines):
             self._z.forward(self._rows_of(volume, pool), self._every_plane, planes, pool)
@@ -80,7 +84,8 @@ class Projector(LinearOperator):
         g = self._model
 
         def begin(views: slice) -> None:
-            spectra.to_spectra(g, spectra.pad(g, stack[views]), lines[:, views])
+            padded = spectra.pad(g, stack[views], self._padded(views))
+            spectra.to_spectra(g, padded, lines[:, views])
 
         def backproject(p: int) -> None:
             lines[p].put(self._aliased[p], 0)
@@ -136,10 +141,16 @@ class Projector(LinearOperator):
         g = self._model
         self._workers = workers = shared_workers()  # they last while a projector refers to them
         shapes = (g.n, 2, g.n), (len(g.angles), 2 * g.padded_width)
-        with workers.borrow(g.planes * max(map(math.prod, shapes))) as memory:
+        size = max(map(math.prod, shapes))
+        with workers.borrow(g.planes * (size + -size % _PAGE + _SKEW)) as memory:
             each = memory.reshape(g.planes, -1)
             planes, lines = (each[:, : math.prod(s)].reshape(-1, *s) for s in shapes)
             yield workers.pool, planes, lines.view(np.complex64)
+
+    def _padded(self, views: slice) -> np.ndarray:
+        """This thread's room for their frames. Threads would queue for fresh pages."""
+        g = self._model
+        return scratch("padded", (length(views), g.padded_height, g.padded_width))
 
     def _rows_of(self, volume: ArrayLike, pool: Executor) -> np.ndarray:
         return finite_stack("volume", volume, self.volume_shape, "[z, y, x]", pool).swapaxes(0, 1)

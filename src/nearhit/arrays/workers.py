@@ -6,20 +6,24 @@ First touching a page costs more than using it, and each thread has scratch of s
 
 import os
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from weakref import WeakValueDictionary
 
 import numpy as np
 
 from nearhit.cluster.resources import machine_cores
+from nearhit.lamino.scratch import aligned_bytes
+from nearhit.parallel import PhasedPool
 
 
 class Workers:
-    """A thread for each core, and one array to work in. Thread-safe."""
+    """A thread on each core, and one array to work in. Thread-safe.
+
+    Left free, the threads may all be woken on a few cores (journal/projector.md).
+    """
 
     def __init__(self) -> None:
-        self.pool = ThreadPoolExecutor(machine_cores(), "projector")
+        self.pool = PhasedPool(machine_cores(), "projector", sorted(os.sched_getaffinity(0)))
         self._spare: dict[int, np.ndarray] = {}  # at most one, by its size
 
     @contextmanager
@@ -28,7 +32,7 @@ class Workers:
         memory = self._spare.pop(size, None)
         self._spare.clear()
         if memory is None:
-            memory = np.empty(size, np.float32)
+            memory = aligned_bytes(4 * size).view(np.float32)
         yield memory
         self._spare = {size: memory}
 

@@ -10,14 +10,18 @@ _ALIGNMENT = 64
 _held = threading.local()
 
 
+def aligned_bytes(size: int) -> np.ndarray:
+    """Uninitialised, from the start of a cache line."""
+    memory = np.empty(size + _ALIGNMENT, np.uint8)
+    return memory[-memory.ctypes.data % _ALIGNMENT :][:size]
+
+
 def scratch(name: str, shape: tuple[int, ...], dtype: DTypeLike = np.float32) -> np.ndarray:
     """An aligned, uninitialised array, valid until this thread asks for the same `name` again."""
     size = math.prod(shape) * np.dtype(dtype).itemsize
     memory = getattr(_held, name, None)
     if memory is None or len(memory) < size:
-        memory = np.empty(size + _ALIGNMENT, np.uint8)
-        memory = memory[-memory.ctypes.data % _ALIGNMENT :]
-        setattr(_held, name, memory)
+        setattr(_held, name, memory := aligned_bytes(size))
     return memory[:size].view(dtype).reshape(shape)
 
 

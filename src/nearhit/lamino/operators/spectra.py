@@ -95,12 +95,15 @@ def overlap(geometry: Geometry) -> tuple[tuple[slice, slice], tuple[slice, slice
     return (rows[0], columns[0]), (rows[1], columns[1])
 
 
-def pad(geometry: Geometry, projections: np.ndarray) -> np.ndarray:
+def pad(geometry: Geometry, projections: np.ndarray, out: np.ndarray | None = None) -> np.ndarray:
     """Place `[angle, row, col]` projections on the padded detector, with zeros around them."""
     real, placed = overlap(geometry)
-    padded = np.zeros((len(projections), geometry.padded_height, geometry.padded_width), np.float32)
-    padded[:, *placed] = projections[:, *real]
-    return padded
+    if out is None:
+        out = np.zeros((len(projections), geometry.padded_height, geometry.padded_width), "f4")
+    else:
+        out.view(np.uint8)[...] = 0  # as bytes, it is a memset
+    out[:, *placed] = projections[:, *real]
+    return out
 
 
 def unpad(geometry: Geometry, padded: np.ndarray, out: np.ndarray | None = None) -> np.ndarray:
@@ -124,12 +127,15 @@ def to_spectra(geometry: Geometry, padded: np.ndarray, out: np.ndarray | None = 
     return out
 
 
-def from_spectra(geometry: Geometry, spectra: np.ndarray) -> np.ndarray:
+def from_spectra(
+    geometry: Geometry, spectra: np.ndarray, out: np.ndarray | None = None
+) -> np.ndarray:
     """Padded projections from their spectra: the adjoint of `to_spectra`."""
     down, across = _transforms(geometry)
     if spectra.dtype != np.complex64 or spectra.strides[2] != spectra.itemsize:
         spectra = np.ascontiguousarray(spectra, np.complex64)
-    padded = np.empty((spectra.shape[1], geometry.padded_height, geometry.padded_width), np.float32)
+    shape = spectra.shape[1], geometry.padded_height, geometry.padded_width
+    padded = np.empty(shape, np.float32) if out is None else out
     for views, parts in _batches(geometry, len(padded)):
         across.adjoint(spectra[:, views], parts)
         down.adjoint(parts, padded[views])
