@@ -1,12 +1,13 @@
 import os
 import threading
 import time
+import weakref
 from concurrent.futures import CancelledError, ThreadPoolExecutor
 
 import pytest
 
 from nearhit.backends.host.binding import own_cores
-from nearhit.parallel import PhasedPool, in_runs, parallel_map
+from nearhit.parallel import PhasedPool, in_runs, parallel_map, with_help
 
 
 @pytest.fixture(params=["pool", "number", "none"])
@@ -91,3 +92,26 @@ def test_only_a_large_job_that_fills_its_cores_shares_them_out():
     assert [own_cores([3, 2], rank, allowed, large) for rank in (0, 1)] == [[2, 4, 5], [7, 9]]
     assert not own_cores([2, 2], 0, allowed, large) and not own_cores([3, 3], 0, allowed, large)
     assert not own_cores([3, 2], 0, allowed, 64 * 64 * 16)
+
+
+def test_idle_threads_help_with_work():
+    together = threading.Barrier(3, timeout=30)
+    with ThreadPoolExecutor(4) as pool:
+        with_help(lambda: together.wait(), pool, 3)
+    assert not together.broken and not together.n_waiting
+
+
+def test_work_waits_for_no_busy_helper_and_is_not_kept_by_it():
+    free, calls = threading.Event(), []
+
+    def work():
+        calls.append(threading.get_ident())
+
+    with ThreadPoolExecutor(2) as pool:
+        for _ in range(2):
+            pool.submit(free.wait, 30)
+        with_help(work, pool, 2)
+        work = weakref.ref(work)
+        is_freed = work() is None
+        free.set()
+    assert is_freed and calls == [threading.get_ident()]

@@ -5,6 +5,7 @@ for. So nothing still touches the caller's arrays when the first error is raised
 """
 
 import os
+import weakref
 from collections import defaultdict
 from collections.abc import Callable, Collection, Generator, Iterable, Iterator, Sequence
 from concurrent.futures import Executor, Future, ThreadPoolExecutor, wait
@@ -153,6 +154,23 @@ def in_runs(work: Callable[[slice], object], count: int, pool: Executor | None) 
         work(slice(0, count))
     else:
         _run(work, split(count, runs), pool, here=0 if getattr(pool, "is_bound", False) else 1)
+
+
+def with_help(work: Callable[[], object], pool: Executor | None, threads: int) -> None:
+    """Call `work`, which so many `threads` can share, here and on the pool's that fall idle first.
+
+    The caller may be one of the pool's threads, since it waits only for those that have begun.
+    """
+    helpers: list[Future[object]] = []
+    lent = weakref.proxy(work)  # or a cancelled call would keep its arrays while it is in the queue
+    try:
+        while pool and len(helpers) + 1 < min(threads, threads_of(pool)):
+            helpers.append(pool.submit(lent))
+        work()
+    finally:
+        wait(begun := [each for each in helpers if not each.cancel()])
+    for each in begun:
+        each.result()
 
 
 def _run(

@@ -1,11 +1,13 @@
 """Every vector width that this processor runs, against the defining sums."""
 
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import numpy as np
 import pytest
 
 from nearhit.cache.local.codes import WHOLE, Codes, Table, code_bytes, pass_rows, slots_of
+from nearhit.cache.split import owed
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.native.fft import Fft
 from nearhit.lamino.operators import spectra
@@ -13,6 +15,7 @@ from nearhit.lamino.operators.linedft import LineDft
 from nearhit.lamino.operators.planes import Planes, from_pieces, piece_width, to_pieces
 from nearhit.lamino.operators.ztransform import ZTransform
 from nearhit.lamino.scratch import scratch
+from nearhit.parallel import parallel_map
 from tests.lamino.tv_reference import narrow_state
 
 pytestmark = pytest.mark.usefixtures("each_width")
@@ -226,6 +229,26 @@ def test_a_rough_convolution_between_ports_follows_the_exact_one(n):
     operator.convolve(kernel, (codes.reader(), codes.writer()), rough=True)
     operator.apply(kernel, volume)
     assert_close(decoded(codes)[0], volume, 1e-4)
+
+
+@pytest.mark.parametrize("n", [392, 590])
+def test_threads_that_share_a_plane_give_the_bits_of_one(n):
+    geometry, volume, _ = rounded_case(n, slices=2)
+    operator, codes = Planes(geometry), one_of(new_codes(geometry, WHOLE, np.array([0])), 0)
+    operator.kernel(1, kernel := np.empty(operator.kernel_shape, np.float32))
+    to_pieces(volume, codes.array[0].view(np.float32))
+
+    def outcome(pool):
+        reply = one_of(new_codes(geometry, 6, np.array([0])), 0)
+        kept = np.zeros((n, owed.owed_bytes(codes.width)), "u1"), np.zeros(owed.notes_shape(n))
+        convolve = partial(operator.convolve, kernel, rough=True, pool=pool)
+        owed.answer(lambda *ports: convolve(ports), codes, reply, *kept, True)
+        operator.apply(kernel, whole := volume.copy(), pool=pool)
+        return [each.tobytes() for each in (whole, reply.array, *kept)]
+
+    with ThreadPoolExecutor(3) as pool:
+        assert parallel_map(outcome, [pool] * 4, pool) == [outcome(None)] * 4
+        assert outcome(pool) == outcome(None)
 
 
 @pytest.mark.parametrize("kept_bits", [16, WHOLE])

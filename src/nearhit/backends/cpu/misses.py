@@ -159,7 +159,7 @@ class Misses:
         self, plane: int, source: np.ndarray, target: np.ndarray, tables: list[np.ndarray]
     ) -> None:
         """`tables` are the plane's kernel and, with the cache, what its owner owes."""
-        self._node.operator.apply(tables[0], source)
+        self._node.operator.apply(tables[0], source, pool=self._node.pool)
 
 
 class NearMisses(Misses):
@@ -224,7 +224,7 @@ class NearMisses(Misses):
         operator, entries, (kernel, owing) = self._node.operator, self._entries, tables
 
         def convolve(difference: Port, reply: Port) -> None:
-            operator.convolve(kernel, (difference, reply), rough=entries.narrow)
+            operator.convolve(kernel, (difference, reply), entries.narrow, self._node.pool)
 
         def apply(pieces: np.ndarray) -> None:
             operator.apply(kernel, whole := from_pieces(pieces))

@@ -129,7 +129,7 @@ class Update:
         """For one place: `codes = round(kept + (1 + lead) values)`, and `kept += values - codes`.
 
         It adds the values' squares to `figures[0]`, and a signed sample of one value in `PIECE` to
-        `figures[1 + row]`.
+        `figures[1 + row]`. With a set of `figures` for each piece of a row, threads may share it.
         """
         return codes._port(_ANSWER, self._arguments(kept, (0, 0)), figures, None, lead)
 

@@ -37,6 +37,7 @@ typedef struct Coder {
     Where origin;             /* of this port's arrays in the whole table */
     const struct Coder *also; /* more codes, for OPEN to add */
     Pieces codes, kept;
+    Py_ssize_t figures_apart; /* if each piece of a row has its own */
     PyObject *held;
     Py_buffer views[ARRAYS];
 } Coder;
@@ -187,7 +188,7 @@ INLINE int update(const Coder *c, Where at, float *restrict given, const int act
     const uint32_t place = mixed_place(c, at), version = c->version;
     load_kept(bits && is_sound(c, at, kept, bits) ? kept : zeros, old, bits ? bits : WHOLE);
     if (action == ANSWER) {
-        double *figures = c->views[FIGURES].buf;
+        double *figures = (double *)c->views[FIGURES].buf + at.piece * c->figures_apart;
         const float sample = given[(at.row * 37u + at.piece * 59u) % PIECE], lead = c->lead;
         figures[0] += sum_of_squares(given), figures[1 + at.row] += mix(at.piece) & 1 ? sample : -sample;
         EACH_VALUE old[i] += given[i], values[i] = old[i] + lead * given[i];
@@ -262,7 +263,7 @@ static int holds(const Py_buffer *view, const Port *port, size_t bytes) {
 static int is_usable(const Coder *c) {
     const Py_buffer *v = c->views;
     const Port *p = &c->port;
-    int usable = c->action != ANSWER || v[FIGURES].len == 8 * (1 + p->rows);
+    int usable = c->action != ANSWER || v[FIGURES].len == 8 * (1 + p->rows) * (c->figures_apart ? p->pieces : 1);
     if (c->action != ADD) {
         usable &= 1ull << c->bits % 64 & 0x10001157Cull && holds(v + CODES, p, code_bytes(c->bits));
         usable &= v[SLOTS].len == 4 * p->places;
@@ -291,6 +292,7 @@ static PyObject *port(PyObject *self, PyObject *args) {
         c->port.pass = c->action == OPEN ? pass_open : c->action == SEND ? pass_send
                        : c->action == ANSWER ? pass_answer : pass_add;
         c->port.touches = touches;
+        c->figures_apart = c->views[FIGURES].ndim == 2 ? 1 + c->port.rows : 0;
     }
     if (made && is_usable(c)) {
         c->codes = pieces_of(c->views + CODES, code_bytes(c->bits));

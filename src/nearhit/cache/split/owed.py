@@ -48,7 +48,9 @@ def answer(
     """
     notes[1 : None if fresh else 2] = 0
     update = Table(1, reply.width, bits, notes.view(np.uint32)[:1]).update(fresh=fresh)
-    operate(difference.reader(), update.answerer(owed[None], reply, notes[1:], lead))
+    figures = np.zeros((-(-reply.width // PIECE), len(notes) - 1))
+    operate(difference.reader(), update.answerer(owed[None], reply, figures, lead))
+    notes[1:] += figures.sum(0)
     update.check("what an owner had still to answer")
     return float(notes[1]), PIECE * float(notes[2:] @ notes[2:])
 

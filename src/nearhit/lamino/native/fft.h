@@ -21,25 +21,24 @@ typedef struct {
 typedef struct {
     const float **chunks;
     idx count;
-    const float **next, **end;
-    idx rate;
+    const float **next;
+    idx butterflies, credit;
 } Upcoming;
 
 INLINE void expect(Upcoming *u, const float *from, idx floats) {
     for (idx i = 0; i < floats; i += 32) u->chunks[u->count++] = from + i;
 }
 
-/* Spreads the requests over so many butterflies. */
-INLINE void pace(Upcoming *u, idx butterflies) {
-    u->next = u->chunks, u->end = u->chunks + u->count, u->rate = 1 + u->count / butterflies;
+/* Spreads the requests evenly over so many butterflies. No more than that may follow. */
+INLINE void pace(Upcoming *u, idx butterflies) { u->next = u->chunks, u->butterflies = butterflies, u->credit = 0; }
+
+/* For one butterfly. A loop keeps the `credit` in a register. */
+INLINE void request_some(Upcoming *u, idx *credit) {
+    for (*credit -= u->count; *credit < 0; *credit += u->butterflies) prefetch(*u->next++, 32);
 }
 
-INLINE void request_some(Upcoming *u) {
-    if (u->next == u->end) return;
-    const float **next = u->next, **stop = MIN(next + u->rate, u->end);
-    do prefetch(*next++, 32);
-    while (next != stop);
-    u->next = stop;
+INLINE void request_the_rest(Upcoming *u) {
+    while (u->next != u->chunks + u->count) prefetch(*u->next++, 32);
 }
 
 INLINE cvec add(cvec a, cvec b) { return (cvec){a.re + b.re, a.im + b.im}; }
@@ -122,46 +121,66 @@ INLINE void dft(cvec *x, const int radix) {
     else small_dft(x, radix);
 }
 
-/* The kinds of a pass. HALF has no samples after `half_length`. ODD is for the odd frequencies of a
- * transform that is padded to twice the length, and its inverse adds to the samples. */
-typedef enum { PLAIN, HALF, ODD } Kind;
+/* The kinds of a pass. The first two work in place, and HALF has no samples after `half_length`. The others
+ * are for the frequencies of a transform that is padded to twice the length. ODD's inverse adds to the samples. */
+typedef enum { PLAIN, HALF, EVEN, ODD } Kind;
 
 static idx half_length(const Fft *fft) { return fft->length / fft->radices[0] * ((fft->radices[0] + 1) / 2); }
 
 typedef struct {
-    cvec *samples, *parts; /* the two sides of the pass, which may be the same memory */
-    idx span;              /* the length of each part */
+    cvec *parts;
+    idx span, count; /* the distance between parts, and the butterflies to make */
     const float *twiddles;
     Upcoming *upcoming;
+    cvec *samples; /* of EVEN and ODD, which may be the parts' memory */
+    idx sample_span;
 } Pass;
 
-/* Keeps a compiler from giving every address of a butterfly a register of its own. */
-#define STEP(pointer, by) ({ pointer += by; __asm__("" : "+r"(pointer)); })
+/* Keeps a compiler from giving every address of a loop a register of its own. */
+#define OPAQUE(value) __asm__("" : "+r"(value))
+#define STEP(pointer, by) ({ pointer += by; OPAQUE(pointer); })
+
+/* Where the values of a butterfly are: a pointer for every four, and their offsets in bytes. */
+typedef struct {
+    char *fours[3];
+    idx offsets[4];
+} Legs;
+
+INLINE Legs legs_of(cvec *first, idx span) {
+    Legs l = {{(char *)first, (char *)(first + 4 * span), (char *)(first + 8 * span)}};
+    UNROLLED for (int k = 1; k < 4; k++) STEP(l.offsets[k], k * span * sizeof(cvec));
+    return l;
+}
+
+#define LEG(legs, k) (*(cvec *)((legs).fours[(k) / 4] + (legs).offsets[(k) % 4]))
 
 INLINE void butterflies(const Pass p, const int radix, const int inverse, const Kind kind) {
     const int present = kind == HALF ? (radix + 1) / 2 : radix;
-    const float *w = p.twiddles;
-    for (idx j = 0; j < p.span; j++, w += 2 * radix) {
-        cvec x[12], *from = (inverse ? p.parts : p.samples) + j, *to = (inverse ? p.samples : p.parts) + j;
-        request_some(p.upcoming);
-        UNROLLED for (int k = 0; k < radix; k++, STEP(from, p.span))
-            if (inverse) x[k] = k || kind == ODD ? times(swapped(*from), w + 2 * k) : swapped(*from);
+    Legs sides[2] = {legs_of(p.parts, p.span), legs_of(p.samples, p.sample_span)};
+    const Legs *from = sides + (kind >= EVEN && !inverse), *to = sides + (kind >= EVEN && inverse);
+    idx credit = p.upcoming->credit;
+    for (const float *w = p.twiddles, *end = w + 2 * radix * p.count; w < end; w += 2 * radix) {
+        cvec x[12];
+        request_some(p.upcoming, &credit);
+        UNROLLED for (int k = 0; k < radix; k++)
+            if (inverse) x[k] = k || kind == ODD ? times(swapped(LEG(*from, k)), w + 2 * k) : swapped(LEG(*from, k));
             else if (k >= present) x[k] = (cvec){{0}, {0}};
-            else x[k] = kind == ODD ? turned(*from, k, 2 * radix) : *from;
+            else x[k] = kind == ODD ? turned(LEG(*from, k), k, 2 * radix) : LEG(*from, k);
         dft(x, radix);
-        UNROLLED for (int k = 0; k < radix; k++, STEP(to, p.span))
-            if (!inverse) *to = k || kind == ODD ? times(x[k], w + 2 * k) : x[k];
-            else if (kind == ODD) *to = add(*to, swapped(turned(x[k], k, 2 * radix)));
-            else if (k < present) *to = swapped(x[k]);
+        UNROLLED for (int k = 0; k < radix; k++)
+            if (!inverse) LEG(*to, k) = k || kind == ODD ? times(x[k], w + 2 * k) : x[k];
+            else if (kind == ODD) LEG(*to, k) = add(LEG(*to, k), swapped(turned(x[k], k, 2 * radix)));
+            else if (k < present) LEG(*to, k) = swapped(x[k]);
+        UNROLLED for (int i = 0; i < 6; i++) STEP(sides[i / 3].fours[i % 3], sizeof(cvec));
     }
+    p.upcoming->credit = credit;
 }
 
 #define EACH_RADIX(f) f(2) f(3) f(4) f(5) f(6) f(7) f(8) f(9) f(10) f(12)
-#define DEFINE_PASS(r)                                                                  \
-    NOT_INLINED void pass##r(const Pass *p, int inverse, Kind kind) {                   \
-        if (kind == PLAIN) inverse ? butterflies(*p, r, 1, PLAIN) : butterflies(*p, r, 0, PLAIN); \
-        else if (kind == ODD) inverse ? butterflies(*p, r, 1, ODD) : butterflies(*p, r, 0, ODD);  \
-        else inverse ? butterflies(*p, r, 1, HALF) : butterflies(*p, r, 0, HALF);       \
+#define KIND(r, kind) case kind: return inverse ? butterflies(*p, r, 1, kind) : butterflies(*p, r, 0, kind);
+#define DEFINE_PASS(r)                                                           \
+    NOT_INLINED void pass##r(const Pass *p, int inverse, Kind kind) {            \
+        switch (kind) { KIND(r, PLAIN) KIND(r, HALF) KIND(r, EVEN) KIND(r, ODD) } \
     }
 EACH_RADIX(DEFINE_PASS)
 #define NAME_PASS(r) [r] = pass##r,
@@ -178,9 +197,10 @@ typedef struct {
 } Task;
 
 INLINE void innermost(cvec *data, idx start, idx stop, const Task task, const Mode mode, const int radix) {
+    idx credit = task.upcoming->credit;
     for (idx j = start; j < stop; j += radix) {
         cvec x[16];
-        request_some(task.upcoming);
+        request_some(task.upcoming, &credit);
         UNROLLED for (int k = 0; k < radix; k++) x[k] = data[j + k];
         if (mode != INVERSE) dft(x, radix);
         UNROLLED for (int k = 0; k < radix; k++) {
@@ -194,6 +214,7 @@ INLINE void innermost(cvec *data, idx start, idx stop, const Task task, const Mo
         if (mode != FORWARD) dft(x, radix);
         UNROLLED for (int k = 0; k < radix; k++) data[j + k] = mode == FORWARD ? x[k] : swapped(x[k]);
     }
+    task.upcoming->credit = credit;
 }
 
 NOT_INLINED void last_pass(cvec *data, idx start, idx stop, const Task *task, int radix) {
@@ -210,32 +231,48 @@ static void transform_parts(const Fft *fft, const Task *task, cvec *data, idx st
     if (level + 1 == fft->levels) return last_pass(data, start, start + length, task, radix);
     const uint32_t each = (uint32_t)length / fft->radices[level - 1], span = each / radix;
     for (idx part = start; part < start + length; part += each) {
-        Pass pass = {data + part, data + part, span, twiddles, task->upcoming};
+        Pass pass = {data + part, span, span, twiddles, task->upcoming};
         if (task->mode != INVERSE) passes[radix](&pass, 0, PLAIN);
         transform_parts(fft, task, data, part, each, twiddles + 2 * each, level + 1);
         if (task->mode != FORWARD) passes[radix](&pass, 1, PLAIN);
     }
 }
 
-static void first_pass(const Fft *fft, const Task *task, cvec *samples, cvec *parts, int inverse, Kind kind) {
-    const float *twiddles = fft->twiddles + (kind == ODD ? 0 : 2 * fft->length);
-    Pass pass = {samples, parts, (uint32_t)fft->length / fft->radices[0], twiddles, task->upcoming};
-    if (task->mode != (inverse ? FORWARD : INVERSE)) passes[fft->radices[0]](&pass, inverse, kind);
+static idx first_span(const Fft *fft) { return (uint32_t)fft->length / fft->radices[0]; }
+
+static void after_first_pass(const Fft *fft, const Task *task, cvec *panel, idx start, idx length) {
+    transform_parts(fft, task, panel, start, length, fft->twiddles + 4 * fft->length, 1);
 }
 
-/* Transforms between `samples` and `panel`, which may be the same. The inverse is not normalised. */
-static void transform(const Fft *fft, Task task, cvec *samples, cvec *panel, Kind kind) {
-    first_pass(fft, &task, samples, panel, 0, kind);
-    transform_parts(fft, &task, panel, 0, fft->length, fft->twiddles + 4 * fft->length, 1);
-    first_pass(fft, &task, samples, panel, 1, kind);
+/* Transforms a panel in place. The inverse is not normalised. */
+static void transform(const Fft *fft, Task task, cvec *panel, Kind kind) {
+    const Pass pass = {panel, first_span(fft), first_span(fft), fft->twiddles + 2 * fft->length, task.upcoming};
+    if (task.mode != INVERSE) passes[fft->radices[0]](&pass, 0, kind);
+    after_first_pass(fft, &task, panel, 0, fft->length);
+    if (task.mode != FORWARD) passes[fft->radices[0]](&pass, 1, kind);
 }
 
-/* The same, padded with zeros to twice the length: the even frequencies, and then the odd. */
+/* The first pass of a transform that is padded with zeros to twice the length, from butterfly `first` on.
+ * The parts of the odd frequencies follow those of the even. */
+static void padded_pass(const Fft *fft, Pass pass, idx first, int inverse) {
+    const int radix = fft->radices[0];
+    cvec *parts = pass.parts + first;
+    for (int turn = 0; turn < 2; turn++) {
+        const int is_odd = turn == inverse;
+        pass.parts = parts + is_odd * radix * pass.span;
+        pass.twiddles = fft->twiddles + 2 * (radix * first + !is_odd * fft->length);
+        passes[radix](&pass, inverse, is_odd ? ODD : EVEN);
+    }
+}
+
+/* All of such a transform, between `samples` and `panel`, which may be the same. */
 static void transform_padded(const Fft *fft, Task task, cvec *samples, cvec *panel) {
-    first_pass(fft, &task, samples, panel + fft->length, 0, ODD);
-    transform_parts(fft, &task, panel, fft->length, fft->length, fft->twiddles + 4 * fft->length, 1);
-    transform(fft, task, samples, panel, PLAIN);
-    first_pass(fft, &task, samples, panel + fft->length, 1, ODD);
+    const idx span = first_span(fft);
+    const Pass pass = {panel, span, span, NULL, task.upcoming, samples, span};
+    if (task.mode != INVERSE) padded_pass(fft, pass, 0, 0);
+    after_first_pass(fft, &task, panel, 0, fft->length);
+    after_first_pass(fft, &task, panel, fft->length, fft->length);
+    if (task.mode != FORWARD) padded_pass(fft, pass, 0, 1);
 }
 
 /* Of one transform. */

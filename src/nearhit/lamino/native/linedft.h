@@ -51,7 +51,7 @@ static void transform_lines(const LineDft *d, float *const samples[LANES], float
     mode == FORWARD ? move_samples(*d, samples, FORWARD) : move_frequencies(*d, spectra, INVERSE);
     for (idx x = 0; x < d->n && d->gains && mode == FORWARD; x++) d->panel[x] = times(d->panel[x], d->before + 2 * x);
     memset(d->panel + d->n, 0, (d->fft.length + LANES - d->n) * sizeof(cvec));
-    transform(&d->fft, (Task){d->gains ? FILTER_COMPLEX : mode, &(Upcoming){0}, d->gains}, d->panel, d->panel, PLAIN);
+    transform(&d->fft, (Task){d->gains ? FILTER_COMPLEX : mode, &(Upcoming){0}, d->gains}, d->panel, PLAIN);
     for (idx x = 0; x < d->n && d->gains && mode == INVERSE; x++)
         d->panel[x] = times_conjugate(d->panel[x], d->before + 2 * x);
     mode == FORWARD ? move_frequencies(*d, spectra, FORWARD) : move_samples(*d, samples, INVERSE);

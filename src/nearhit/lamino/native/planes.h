@@ -8,6 +8,7 @@
  * A plane may be a pair of ports. A piece is then the real and the imaginary parts of 64 columns.
  */
 enum { STRIP_GROUP = 64 / LANES, PANEL_GAP = 3, ROWS_AHEAD = 8 };
+enum { BLOCK_GROUP = 8 }; /* in one task */
 enum { LARGE = 384 }; /* the least width of planes that are streamed past the caches */
 
 typedef struct {
@@ -140,47 +141,75 @@ INLINE void pass_row(const Plane *p, idx y, idx first, const Mode mode) {
     if (mode == INVERSE) port->pass(port, here, (float *)piece);
 }
 
-/* Between the plane and the work array. FORWARD makes only the first `blocks`. */
-INLINE void along_y(const Plane *plane, const Mode mode, idx blocks) {
+/* Between the plane and the work array, for the group of strips from `first` on. FORWARD makes only the first `blocks`. */
+INLINE void along_y(const Plane *plane, const Mode mode, idx first, idx blocks) {
     const Plane copy = *plane, *p = &copy; /* which the stores below cannot alias */
     const int streaming = p->plane && p->n >= LARGE && is_aligned(p->plane, 16);
-    for (idx first = 0; first < p->strips; first += STRIP_GROUP) {
-        for (idx s = first; s < first + STRIP_GROUP && mode == INVERSE; s++)
-            if (s < p->strips) strip_inverse(plane, s);
-            else memset(strip_samples(p, s), 0, p->m * sizeof(cvec));
-        for (idx y = 0; y < p->n; y++)
-            if (p->plane) move_row(p, y, first, mode, streaming);
-            else pass_row(p, y, first, mode);
-        for (idx s = first; s < MIN(first + STRIP_GROUP, p->strips) && mode == FORWARD; s++)
-            strip_forward(plane, s, blocks);
-    }
+    for (idx s = first; s < first + STRIP_GROUP && mode == INVERSE; s++)
+        if (s < p->strips) strip_inverse(plane, s);
+        else memset(strip_samples(p, s), 0, p->m * sizeof(cvec));
+    for (idx y = 0; y < p->n; y++)
+        if (p->plane) move_row(p, y, first, mode, streaming);
+        else pass_row(p, y, first, mode);
+    for (idx s = first; s < MIN(first + STRIP_GROUP, p->strips) && mode == FORWARD; s++)
+        strip_forward(plane, s, blocks);
     finish_streams();
 }
 
-NOT_INLINED void forward_along_y(const Plane *p, idx blocks) { along_y(p, FORWARD, blocks); }
-NOT_INLINED void inverse_along_y(const Plane *p) { along_y(p, INVERSE, p->blocks); }
+NOT_INLINED void group_forward(const Plane *p, idx first, idx blocks) { along_y(p, FORWARD, first, blocks); }
+NOT_INLINED void group_inverse(const Plane *p, idx first) { along_y(p, INVERSE, first, p->blocks); }
+
+static void forward_along_y(const Plane *p, idx blocks) {
+    for (idx first = 0; first < p->strips; first += STRIP_GROUP) group_forward(p, first, blocks);
+}
+
+static void inverse_along_y(const Plane *p) {
+    for (idx first = 0; first < p->strips; first += STRIP_GROUP) group_inverse(p, first);
+}
+
+INLINE void load_tile(const vec *tile, cvec *to, int rounded) {
+    const vec unit = tile[0];
+    if (rounded) UNROLLED for (int i = 0; i < LANES; i++) {
+        cvec counts = unpacked(tile[1 + i]);
+        to[i] = (cvec){counts.re * unit, counts.im * unit};
+    }
+    else UNROLLED for (int i = 0; i < LANES; i++) to[i] = (cvec){tile[i], tile[LANES + i]};
+}
+
+INLINE void store_tile(const cvec *from, vec *tile, int rounded, int streaming) {
+    if (rounded) pack_tile(from, tile, 0);
+    else UNROLLED for (int i = 0; i < LANES; i++) put(tile + i, from[i].re, streaming), put(tile + LANES + i, from[i].im, streaming);
+}
 
 /* From a block's tiles to the samples in the panel. */
 NOT_INLINED void load_block(const Plane *plane, idx block) {
     const Plane p = *plane;
-    const vec *tile = tile_at(&p, 0, block);
-    for (cvec *to = p.panel + p.start, *end = to + p.n; to < end; to += LANES, tile += p.pitch) {
-        const vec unit = tile[0];
-        if (p.rounded) UNROLLED for (int i = 0; i < LANES; i++) {
-            cvec counts = unpacked(tile[1 + i]);
-            to[i] = (cvec){counts.re * unit, counts.im * unit};
-        }
-        else UNROLLED for (int i = 0; i < LANES; i++) to[i] = (cvec){tile[i], tile[LANES + i]};
-    }
+    for (idx s = 0; s < p.strips; s++) load_tile(tile_at(&p, s, block), p.panel + p.start + s * LANES, p.rounded);
 }
 
 NOT_INLINED void store_block(const Plane *plane, idx block, int streaming) {
     const Plane p = *plane;
-    vec *tile = tile_at(&p, 0, block);
     memset(p.panel + p.start + p.n, 0, (p.strips * LANES - p.n) * sizeof(cvec));
-    for (cvec *from = p.panel + p.start, *end = from + p.n; from < end; from += LANES, tile += p.pitch) {
-        if (p.rounded) pack_tile(from, tile, 0);
-        else UNROLLED for (int i = 0; i < LANES; i++) put(tile + i, from[i].re, streaming), put(tile + LANES + i, from[i].im, streaming);
+    for (idx s = 0; s < p.strips; s++) store_tile(p.panel + p.start + s * LANES, tile_at(&p, s, block), p.rounded, streaming);
+}
+
+/* The first pass between a block's tiles and the panel, a tile of each part at a time, so that the
+ * samples stay in the nearest cache. Its span must be whole tiles. */
+NOT_INLINED void pass_block(const Plane *plane, idx block, int inverse) {
+    const Plane p = *plane;
+    const idx span = first_span(&p.fft);
+    cvec samples[12 * LANES];
+    const Pass pass = {p.panel, span, LANES, NULL, p.upcoming, samples, LANES};
+    for (idx first = 0; first < span; first += LANES) {
+        if (inverse) padded_pass(&p.fft, pass, first, 1);
+        cvec *part = samples;
+        for (idx x = first; x < p.m; x += span, part += LANES) {
+            vec *tile = tile_at(&p, (size_t)x / LANES, block);
+            if (!inverse && x < p.n) load_tile(tile, part, p.rounded);
+            for (idx i = MAX(p.n - x, 0); i < LANES; i++) part[i] = (cvec){{0}, {0}};
+            if (inverse && x < p.n) store_tile(part, tile, p.rounded, 0);
+        }
+        if (!inverse) padded_pass(&p.fft, pass, first, 0);
     }
 }
 
@@ -230,57 +259,110 @@ static const float *widen_gains(const Plane *p, const int16_t *roots, idx column
 }
 
 static void filter_block(const Plane *p, idx block, const float *gains, const int32_t *columns) {
-    load_block(p, block);
-    transform_panel(p, (Task){FILTER_LANES, NULL, gains, columns}, p->panel);
-    store_block(p, block, 0);
+    const Task task = {FILTER_LANES, p->upcoming, gains, columns};
+    if (first_span(&p->fft) % LANES) {
+        load_block(p, block);
+        transform_panel(p, task, p->panel);
+        return store_block(p, block, 0);
+    }
+    pace(p->upcoming, 2 * count_butterflies(&p->fft, task.mode));
+    pass_block(p, block, 0);
+    for (idx start = 0; start < 2 * p->m; start += p->m) after_first_pass(&p->fft, &task, p->panel, start, p->m);
+    pass_block(p, block, 1);
+    p->upcoming->count = 0;
 }
 
 /* A kernel is [block, column, lane]. An even one holds only the first half of the blocks. */
-static PyObject *with_kernel(PyObject *args, int making) {
-    PyObject *tables, *plane, *work, *kernel, *columns, *opposite;
-    int rough = 0, narrow = 0;
-    if (!PyArg_ParseTuple(args, making ? "O!OOOOO" : "O!OOOOOpp", &PyTuple_Type, &tables, &plane, &work,
-                          &kernel, &columns, &opposite, &rough, &narrow))
+typedef struct {
+    Py_buffer *gains;
+    const int32_t *columns, *negated; /* of each position's gain, and of its negative's */
+    idx stored, width;
+    int narrow;
+} Kernel;
+
+static Kernel take_kernel(Arrays *a, const Plane *p, PyObject *kernel, PyObject *columns[2], int access, int narrow) {
+    Kernel k = {TAKE(a, kernel, access, narrow ? "h" : "f", 2, ANY, ANY, LANES), .narrow = narrow};
+    k.stored = k.gains->shape[0], k.width = k.gains->shape[1] - narrow;
+    k.columns = take_indices(a, columns[0], 2 * p->m, k.width)->buf;
+    k.negated = take_indices(a, columns[1], 2 * p->m, k.width)->buf;
+    require(a, k.width <= 2 * p->m && (k.stored == p->blocks || k.stored == p->blocks / 2 + 1), "kernel");
+    return k;
+}
+
+/* Both blocks that have the gains of this one. */
+static void filter_pair(const Plane *p, const Kernel *k, idx b) {
+    const float *gains = k->narrow ? widen_gains(p, at(k->gains, b, 0), k->width) : at(k->gains, b, 0);
+    if (b && p->blocks - b >= k->stored) {
+        expect_block(p, b);
+        filter_block(p, p->blocks - b, gains, k->negated);
+    }
+    if (b + 1 < k->stored) {
+        expect_block(p, p->blocks - b - 1 >= k->stored ? p->blocks - b - 1 : b + 1);
+        expect(p->upcoming, at(k->gains, b + 1, 0), k->width * LANES >> k->narrow);
+    }
+    filter_block(p, b, gains, k->columns);
+}
+
+/* A convolution has three rounds of tasks: along y, along x, and back. Any thread may join at any time. */
+enum { DRAWN, DONE, COUNTERS };
+
+static void take_tasks(const Plane *p, const Kernel *k, int64_t counters[COUNTERS]) {
+    const idx groups = (p->strips + STRIP_GROUP - 1) / STRIP_GROUP;
+    const idx back = groups + (k->stored + BLOCK_GROUP - 1) / BLOCK_GROUP;
+    for (size_t task; (task = __atomic_fetch_add(counters + DRAWN, 1, __ATOMIC_RELAXED)) < (size_t)(back + groups);) {
+        const idx earlier = (idx)task < groups ? 0 : (idx)task < back ? groups : back, i = task - earlier;
+        while (__atomic_load_n(counters + DONE, __ATOMIC_ACQUIRE) < earlier) nanosleep(&(struct timespec){0, 20000}, NULL);
+        if (!earlier) group_forward(p, i * STRIP_GROUP, p->blocks);
+        else if (earlier == back) group_inverse(p, i * STRIP_GROUP);
+        else for (idx b = i * BLOCK_GROUP; b < MIN((i + 1) * BLOCK_GROUP, k->stored); b++) filter_pair(p, k, b);
+        __atomic_fetch_add(counters + DONE, 1, __ATOMIC_RELEASE);
+    }
+}
+
+/* The threads that share a plane give the same `tiles`, which is the `work` of one, and the same `counters`. */
+static PyObject *py_convolve(PyObject *self, PyObject *args) {
+    PyObject *tables, *plane, *work, *kernel, *columns[2], *tiles, *counters;
+    int rough, narrow;
+    if (!PyArg_ParseTuple(args, "O!OOO(OO)pp(OO)", &PyTuple_Type, &tables, &plane, &work, &kernel, columns,
+                          columns + 1, &rough, &narrow, &tiles, &counters))
         return NULL;
     Arrays a = {0};
     Plane p = take_plane(&a, tables, plane, work, rough);
-    Py_buffer *gains = TAKE(&a, kernel, making ? WRITE : READ, narrow ? "h" : "f", 2, ANY, ANY, LANES);
-    const idx stored = gains->shape[0], width = gains->shape[1] - narrow;
-    const int32_t *column = take_indices(&a, columns, 2 * p.m, width)->buf;
-    const int32_t *negated = take_indices(&a, opposite, 2 * p.m, width)->buf;
-    require(&a, width <= 2 * p.m && (stored == p.blocks || stored == p.blocks / 2 + 1), "kernel");
+    const Kernel k = take_kernel(&a, &p, kernel, columns, READ, narrow);
+    p.work = take_work(&a, tiles, p.strips * p.pitch * LANES);
+    int64_t *counts = TAKE(&a, counters, WRITE, "q", 1, COUNTERS)->buf;
     if (a.failed) return finish(&a);
 
     PyThreadState *thread = PyEval_SaveThread();
-    arrange_blocks(&p, stored);
-    forward_along_y(&p, making ? stored : p.blocks);
-    for (idx b = 0; b < stored && making; b++) {
-        load_block(&p, b);
-        expect_block(&p, b + 1);
-        expect(p.upcoming, at(gains, b, 0), width * LANES);
-        transform_panel(&p, (Task){FORWARD}, p.panel);
-        float *block = at(gains, b, 0);
-        for (idx j = 0; j < 2 * p.m; j++) {
-            float *gain = block + (idx)column[j] * LANES;
-            store(gain, load(gain) + p.panel[j].re);
-        }
-    }
-    for (idx b = 0; b < stored && !making; b++) {
-        const float *block = narrow ? widen_gains(&p, at(gains, b, 0), width) : at(gains, b, 0);
-        if (b && p.blocks - b >= stored) {
-            expect_block(&p, b);
-            filter_block(&p, p.blocks - b, block, negated);
-        }
-        if (b + 1 < stored) {
-            expect_block(&p, p.blocks - b - 1 >= stored ? p.blocks - b - 1 : b + 1);
-            expect(p.upcoming, at(gains, b + 1, 0), width * LANES >> narrow);
-        }
-        filter_block(&p, b, block, column);
-    }
-    if (!making) inverse_along_y(&p);
+    arrange_blocks(&p, k.stored);
+    take_tasks(&p, &k, counts);
     PyEval_RestoreThread(thread);
     return finish(&a);
 }
 
-static PyObject *py_convolve(PyObject *self, PyObject *args) { return with_kernel(args, 0); }
-static PyObject *py_add_to_kernel(PyObject *self, PyObject *args) { return with_kernel(args, 1); }
+static PyObject *py_add_to_kernel(PyObject *self, PyObject *args) {
+    PyObject *tables, *plane, *work, *kernel, *columns[2];
+    if (!PyArg_ParseTuple(args, "O!OOOOO", &PyTuple_Type, &tables, &plane, &work, &kernel, columns, columns + 1))
+        return NULL;
+    Arrays a = {0};
+    Plane p = take_plane(&a, tables, plane, work, 0);
+    const Kernel k = take_kernel(&a, &p, kernel, columns, WRITE, 0);
+    if (a.failed) return finish(&a);
+
+    PyThreadState *thread = PyEval_SaveThread();
+    arrange_blocks(&p, k.stored);
+    forward_along_y(&p, k.stored);
+    for (idx b = 0; b < k.stored; b++) {
+        float *block = at(k.gains, b, 0);
+        load_block(&p, b);
+        expect_block(&p, b + 1);
+        expect(p.upcoming, block, k.width * LANES);
+        transform_panel(&p, (Task){FORWARD}, p.panel);
+        for (idx j = 0; j < 2 * p.m; j++) {
+            float *gain = block + (idx)k.columns[j] * LANES;
+            store(gain, load(gain) + p.panel[j].re);
+        }
+    }
+    PyEval_RestoreThread(thread);
+    return finish(&a);
+}

@@ -38,7 +38,7 @@ static PyObject *py_filter_rows(PyObject *self, PyObject *args) {
     for (idx first = 0; first < from->shape[0]; first += 2 * LANES) {
         move_rows(panel, from, first, weight, FORWARD);
         for (idx x = n; x < fft.length; x++) panel[x] = repeated < 0 ? (cvec){0} : panel[x < n + repeated ? n - 1 : 0];
-        transform(&fft, (Task){FILTER_COMPLEX, &(Upcoming){0}, filter}, panel, panel, PLAIN);
+        transform(&fft, (Task){FILTER_COMPLEX, &(Upcoming){0}, filter}, panel, PLAIN);
         move_rows(panel, to, first, 1, INVERSE);
     }
     PyEval_RestoreThread(thread);

@@ -117,9 +117,9 @@ NOT_INLINED void transform_panels(const Dft *z, idx width, Mode mode, Upcoming u
         if (mode == FORWARD) memset(panel + z->nz, 0, zeros * sizeof(cvec));
         for (const int32_t *at = z->unused, *end = at + z->unused_count; at < end; at++)
             panel[*at].re = panel[*at].im = (vec){0};
-        if (z->used_count) transform(&z->fft, task, panel, panel, kind);
+        if (z->used_count) transform(&z->fft, task, panel, kind);
     }
-    while (upcoming.next != upcoming.end) request_some(&upcoming);
+    request_the_rest(&upcoming);
 }
 
 INLINE void load_slices(const Dft z, idx y, idx first, const idx width, const int narrow) {

@@ -25,6 +25,7 @@ opposite, weighting the data alone joins each pair into one whole view, and the 
 """
 
 import math
+from concurrent.futures import Executor
 from functools import cached_property
 from typing import Any
 
@@ -44,11 +45,13 @@ from nearhit.lamino.operators.spectra import (
     row_frequencies,
 )
 from nearhit.lamino.scratch import release, scratch
+from nearhit.parallel import with_help
 
 _SYMMETRY_PIXELS = 2e-3  # how far a point n pixels from the axis may be from its mirror image
 _JOIN = 0.5  # the same, for views that are joined
 _RUN = 64  # the columns in a port's piece
 _LEAST_ROUGH = 256  # a narrower plane stays in the processor's caches, so rounding gains nothing
+_WIDTH_PER_THREAD = 192  # of a plane that several share
 _OFFSET_NORM = 2  # the most that a column of an offset scan counts
 
 
@@ -161,20 +164,35 @@ class Planes:
         rows = frequency % blocks * columns * lanes + frequency // blocks
         return rows[:, None] + lanes * np.array(self._columns)[:, positions][negated.astype(int)]
 
-    def apply(self, kernel: np.ndarray, plane: np.ndarray, rough: bool = False) -> None:
-        """Replace `plane` by `backproject(project(plane))`, if `rough` perhaps only to 16 bits."""
+    def apply(
+        self,
+        kernel: np.ndarray,
+        plane: np.ndarray,
+        rough: bool = False,
+        pool: Executor | None = None,
+    ) -> None:
+        """Replace `plane` by `backproject(project(plane))`, if `rough` perhaps only to 16 bits.
+
+        Threads of the `pool` help as they fall idle. The result has the same bits.
+        """
         if self.convolves:
-            self.convolve(kernel, plane[::-1], rough)
+            self.convolve(kernel, plane[::-1], rough, pool)
         else:
             p = int(kernel.flat[0])
             self.backproject(p, self.project(p, plane), plane)
 
-    def convolve(self, kernel: np.ndarray, plane: object, rough: bool) -> None:
+    def convolve(
+        self, kernel: np.ndarray, plane: object, rough: bool, pool: Executor | None = None
+    ) -> None:
         """`apply` on a plane upside down, or from one port to another. Only if it `convolves`."""
-        release("grid", "quadrant", "kernel")  # set-up is over
-        work, rough = plane_work(self.geometry.n, self._fft), rough and self._is_large
-        narrow = kernel.dtype == np.int16
-        self._native.convolve(self._convolution, plane, work, kernel, *self._columns, rough, narrow)
+        n, forms = self.geometry.n, (rough and self._is_large, kernel.dtype == np.int16)
+        shared = self._work(), np.zeros(2, np.longlong)
+
+        def take_tasks() -> None:
+            tables, work = self._convolution, self._work()
+            self._native.convolve(tables, plane, work, kernel, self._columns, *forms, shared)
+
+        with_help(take_tasks, pool, n // _WIDTH_PER_THREAD)
 
     def backproject(self, p: int, spectrum: np.ndarray, out: np.ndarray) -> None:
         """Weight plane `p`'s `[angle, column]` spectrum and apply the adjoint of `project`."""
@@ -198,6 +216,10 @@ class Planes:
         before = shares if self.convolves else np.sqrt(shares)
         after = np.ones_like(shares) if self.convolves else before
         return [phases.conj(), before, misfit_weights(g).astype(np.float32), after, phases]
+
+    def _work(self) -> np.ndarray:
+        release("grid", "quadrant", "kernel")  # set-up is over
+        return plane_work(self.geometry.n, self._fft)
 
     def _weigh_by_column(self, spectrum: np.ndarray) -> np.ndarray:
         from scipy import fft  # slow to import, but several times as fast as NumPy's on many rows
