@@ -112,7 +112,7 @@ class Focus:
         """The energy of the strongest depth, in standard deviations of noise."""
         energy, variance = np.zeros(len(self._rows)), 1e-60
         for cycles in self.rings:
-            if worth := self._weight(cycles):
+            if worth := self.ring_weight(cycles):
                 squares, alone = self._squares(cycles)
                 energy += worth * (squares.sum(axis=0) - alone.sum())
                 variance += worth**2 * 2 * (alone @ alone)
@@ -148,7 +148,7 @@ class Focus:
         blurs = np.add(*(abs(self._by_depth(few, few.weight * half)) for half in halves)) ** 2
         blurs /= blurs[:, :1] + 1e-30
         apart = np.subtract.outer(self._rows, self._rows[held])
-        worth = self._weight(cycles)
+        worth = self.ring_weight(cycles)
         if not worth or (blurs.min(axis=0)[apart].max(axis=1) > _BLURRED).all():
             return 0.0
         squares, alone = self._squares(cycles)
@@ -174,7 +174,7 @@ class Focus:
         sums = (self._by_depth(sector, values[at]) for sector, at in every.sectors())
         return np.array([(abs(each[:, self._rows]) ** 2).sum(axis=0) for each in sums]), alone
 
-    def _weight(self, cycles: float) -> float:
+    def ring_weight(self, cycles: float) -> float:
         """Evens out the rings that stand above the noise.
 
         The window spreads a lattice's peak over the rings just inside it, at false depths. Those

@@ -82,7 +82,7 @@ def depth_profiles(
     focus = Focus(Spectra(views, mean, pool), still, angles, *where, fade=3)
     # At higher frequencies, the gaps between the views put a layer's ghosts within the frame.
     most = width * sin / (height * (usual_step(angles) or np.pi))
-    cycles = np.array([ring for ring in focus.rings if ring < most])
+    cycles = np.array([ring for ring in focus.rings if ring < most and focus.ring_weight(ring)])
     if not len(cycles):
         return []
     cycles = cycles[cycles > _BAND * cycles[-1]]
