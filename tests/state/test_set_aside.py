@@ -1,7 +1,10 @@
 """A job that starts again keeps the save that was out of reach, and uses it if that still pays."""
 
+import msgspec
 import pytest
 
+from nearhit.recon.job.run_report import Recovery
+from nearhit.recon.worker.team import Team
 from nearhit.state.saves.recall import Recall
 from tests.state.rig import JOB
 
@@ -48,10 +51,11 @@ def test_a_save_that_was_committed_meanwhile_is_not_set_aside(rig):
     assert rig.resume()[1].iteration == 2
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="going back clears the team's record")
-def test_going_back_keeps_the_team_record_that_lists_the_recoveries(started_again):
-    rig = started_again
-    assert rig.ledger.read().team
+def test_going_back_keeps_the_recoveries_so_far(started_again):
+    rig, recoveries = started_again, [Recovery(0, "away", set_aside=10), Recovery(0, "came", True)]
+    rig.ledger.raise_epoch(rig.ledger.read(), msgspec.msgpack.encode(Team([], [], recoveries)))
     for name in AWAY:
         rig.start(name)
-    assert caught_up(rig).team
+    team = Team.of(record := caught_up(rig))
+    assert record.saves == [10]
+    assert team.recoveries == recoveries and not team.is_drained

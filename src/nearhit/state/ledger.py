@@ -146,7 +146,7 @@ class Ledger:
             else:
                 return record
             later = max(record.epoch, receipt.saved.epoch, epoch) + 1
-            return replace(record, epoch=later, team=b"", saved=receipt.saved, saves=receipt.saves)
+            return replace(record.without_team(later), saved=receipt.saved, saves=receipt.saves)
 
         found = JobRecord(run, status="failed", message=why)
         for name, value in receipt.findings.items():
@@ -169,7 +169,7 @@ class Ledger:
                 return record
             saved = replace(aside.saved, epoch=record.epoch + 1)
             record = replace(record, set_aside=None, set_aside_epochs=0)
-            return replace(record, epoch=saved.epoch, team=b"", saved=saved, saves=aside.saves)
+            return replace(record.without_team(saved.epoch), saved=saved, saves=aside.saves)
 
         return self._change(go_back)
 
@@ -178,7 +178,7 @@ class Ledger:
 
         def skip(record: JobRecord) -> JobRecord:
             is_behind = record.run == run and record.needs_state and record.epoch < epoch
-            return replace(record, epoch=epoch, team=b"") if is_behind else record
+            return record.without_team(epoch) if is_behind else record
 
         return self._change(skip)
 
@@ -204,7 +204,9 @@ class Ledger:
                     return record
                 record = _without_its_save(record)
             stored = team if isinstance(team, bytes) else team(record)
-            return replace(record, epoch=record.epoch + 1, team=stored, raised_by=token)
+            return replace(
+                record, epoch=record.epoch + 1, team=stored, former_team=b"", raised_by=token
+            )
 
         record = self._change(advance)
         if record.raised_by != token:

@@ -107,6 +107,12 @@ class JobRecord(msgspec.Struct, frozen=True):
     """The furthest save that the run has gone on without, because it stayed out of reach."""
     set_aside_epochs: int = 0
     """The saves of epochs up to this are set aside: no disk deletes them before the run ends."""
+    former_team: bytes = b""
+    """The last team, while the epoch has none. It lists the recoveries so far."""
+
+    def without_team(self, epoch: int) -> "JobRecord":
+        former = self.team or self.former_team
+        return msgspec.structs.replace(self, epoch=epoch, team=b"", former_team=former)
 
     @property
     def needs_state(self) -> bool:

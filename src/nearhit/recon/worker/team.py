@@ -24,17 +24,21 @@ class Team(msgspec.Struct):
     failures: Failures = Failures()
     groups: int = 1
     """In how many the team exchanges its planes. The proposer decides, so that all agree."""
+    is_disbanded: bool = False
+    """Whether it lost its members because the job's record went over to another save."""
 
     @classmethod
     def of(cls, record: JobRecord) -> "Team":
-        if not record.team:
+        if not (stored := record.team or record.former_team):
             return cls([], [], [])
-        return msgspec.msgpack.decode(record.team, type=cls)
+        team = msgspec.msgpack.decode(stored, type=cls)
+        return team if record.team else cls([], [], team.recoveries, is_disbanded=True)
 
     @property
     def is_drained(self) -> bool:
         """Whether the job waits for nodes, having let go more than it can do without."""
-        return not self.members and bool(self.recoveries) and self.recoveries[-1].planned
+        is_empty = not (self.members or self.is_disbanded)
+        return is_empty and bool(self.recoveries) and self.recoveries[-1].planned
 
     @property
     def failures_since_save(self) -> int:
