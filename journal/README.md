@@ -24,6 +24,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [projector](projector.md) | The public projector runs the solver's operators at the shortest periods that keep copies off the detector |  |
 | [rival-solvers](rival-solvers.md) | FISTA, after a race with uncached solvers |  |
 | [samples-wider-than-the-detector](samples-wider-than-the-detector.md) | A slightly wider grid, with a margin from a coarse solve |  |
+| [solving-a-region](solving-a-region.md) | A region is solved inside one job, after a coarse solve whose voxels are at most three fine ones wide |  |
 | [step-size](step-size.md) | Estimate the operator's norm, and measure it only when in doubt |  |
 | [tv-and-momentum](tv-and-momentum.md) | One dual step of TV an iteration |  |
 | [weighting-and-tv-weight](weighting-and-tv-weight.md) | The default weights of the misfit and of TV |  |

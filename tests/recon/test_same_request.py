@@ -69,6 +69,7 @@ OTHER_JOB = {
     "detector_blur": ({}, {"detector_blur": 0.5}),
     "ray_weights": ({}, {"ray_weights": "counts"}),
     "initial": ({"initial": "zeros.h5"}, {"initial": "ones.h5"}),
+    "region": ({"region": "0:8,4:12"}, {"region": "4:12,0:8"}),
     "lamino_angle": ({}, {"lamino_angle": TILT + 1}),
     "out": ({}, {"out": "../v"}),
     "reconstruction_type": ({}, {"reconstruction_type": "fbp"}),

@@ -8,7 +8,7 @@ from typer import Option
 from nearhit.cli.options.config import with_config
 from nearhit.cli.options.scan import with_scan_options
 from nearhit.errors import NearhitError
-from nearhit.recon.job.options import MOST_BLUR, check_roll, given_column, parse_axis
+from nearhit.recon.job.options import MOST_BLUR, check_roll, given_column, parse_axis, parse_region
 from nearhit.scans.slab import parse_slices
 from nearhit.scans.source import ScanSource
 
@@ -45,6 +45,7 @@ def plan(
     slices: Annotated[
         str, Option(metavar="N|all", help="Thickness of the volume, as for recon.")
     ] = "all",
+    region: Annotated[str | None, Option(metavar="X0:X1,Y0:Y1", help="As for recon.")] = None,
     memory: Annotated[
         str | None, Option(metavar="SIZE", help="Show how the job runs within this limit.")
     ] = None,
@@ -77,7 +78,9 @@ def plan(
     from nearhit.cluster.resources import default_nodes, machine_cores, parse_size, share_cores
     from nearhit.lamino.geometry import Geometry, is_off_centre_arc, make_geometry
     from nearhit.lamino.solver.survey import Survey, choose_grid, wide_grid
+    from nearhit.lamino.solver.zoom import MOST_NODES, Region, plan_zoom
     from nearhit.recon.job.memory import Instrument, MemoryNeeds, size_text
+    from nearhit.recon.job.region_memory import needs_with_zoom
     from nearhit.recon.queue.capacity import check_copies, corner_share, saves_disk, with_disks
     from nearhit.scans.prepare.preparer import chain_for
 
@@ -91,7 +94,8 @@ def plan(
     check_copies(copies, disks)
     cut = Survey(wide_grid(width, lamino_angle), 0, 0, ("left", "right"))
     chain, factor = chain_for(source or ScanSource("")), source.bin_factor if source else 1
-    instrument = Instrument(chain, align or bool(chain.moves), align, ray_weights == "counts")
+    part = None if region is None else Region(*parse_region(region))
+    nodes = min(nodes, MOST_NODES) if part else nodes
 
     def plan_for(axis: float, any_roll: bool = False) -> tuple[Geometry, MemoryNeeds]:
         grid, offset = choose_grid(
@@ -104,12 +108,16 @@ def plan(
         )  # fmt: skip
         if geometry.planes > _MOST:
             raise NearhitError(f"a tilt of {lamino_angle:g}° needs more than {_MOST} planes")
-        job = tv_weights, not no_cache, stripes
         filled = gaps + corner_share(geometry, any_roll)
-        needs = MemoryNeeds.of(
-            geometry, nodes, cores, *job, None, filled, factor, decoding, instrument
-        )
-        needs = with_disks(needs, disks)
+        zoom = plan_zoom(geometry, part) if part else None
+        moves = bool(align or chain.moves or zoom)
+        instrument = Instrument(chain, moves, align, ray_weights == "counts")
+        job = not no_cache, stripes, None, filled, factor, decoding, instrument
+
+        def needs_of(solved: Geometry, solves: int) -> MemoryNeeds:
+            return MemoryNeeds.of(solved, nodes, cores, solves, *job)
+
+        needs = with_disks(needs_with_zoom(needs_of, geometry, tv_weights, zoom, nodes), disks)
         return geometry, needs.with_encryption() if may_span_machines else needs
 
     geometry, needs = plan_for(width / 2 if axis is None else axis)
@@ -118,7 +126,11 @@ def plan(
     least = max(plan_for(each, rotation_axis_roll is None)[1].least_memory for each in axes)
     full = max(needs.memory, needs.least_memory)  # a small job needs the most before its solve
     budget = needs.budget(parse_size(memory) if memory else full, "--memory")
-    side = geometry.crop.stop - geometry.crop.start
+    area = (geometry.crop.stop - geometry.crop.start) ** 2
+    if part:
+        part.check(geometry)
+        area, zoom = (part.x1 - part.x0) * (part.y1 - part.y0), plan_zoom(geometry, part)
+        geometry = zoom.fine if zoom else geometry
     rows = [
         ("state", needs.state, "solver state"),
         ("memory", full, "memory for full speed"),
@@ -140,7 +152,7 @@ def plan(
         room = full_room(operator, needs.rows, owned, tv_weights, not no_cache)
         rows.append(("gpu_memory", room, "GPU memory for full speed"))
         rows.append(("least_gpu_memory", least_room(operator, tv_weights), "least GPU memory"))
-    output = tv_weights * 4 * side**2 * geometry.nz
+    output = tv_weights * 4 * area * geometry.nz
     if as_json:
         facts: dict[str, object] = {"grid": [geometry.nz, geometry.n, geometry.n], "output": output}
         facts |= {"cores": budget.threads.rows, "cache": needs.cached}

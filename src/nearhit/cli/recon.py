@@ -62,6 +62,10 @@ def recon(
     ] = None,
     lamino_start_row: Annotated[int, _option(_VOLUME, "The slab's first unbinned slice.")] = 0,
     lamino_end_row: Annotated[int, _option(_VOLUME, "The slice after its last; -1: all.")] = -1,
+    region: Annotated[
+        str | None,
+        _option(_VOLUME, "Solve only these voxels of every slice.", metavar="X0:X1,Y0:Y1"),
+    ] = None,
     save_format: Annotated[
         Literal["h5", "tiff", "zarr"] | None,
         _option(_VOLUME, "The volume's format.", show_default="from --out"),

@@ -63,6 +63,8 @@ class Budget:
     """Whether the state and the kernels may be in memory during the set-up."""
     wide: "Budget | None" = None
     """If this one is for a narrow state: the one to go over to, should that have to widen."""
+    coarse: "Budget | None" = None
+    """If this one is for a region: that of the coarse solve before it."""
 
     @classmethod
     def unlimited(cls, cores: int, narrow: bool) -> "Budget":

@@ -3,6 +3,7 @@
 In a filtered backprojection they are filtered first, and the data term is the volume.
 """
 
+import math
 from collections.abc import Callable
 from typing import Protocol
 
@@ -52,6 +53,8 @@ class DataTerm:
     ) -> None:
         self._backend, self._distrusted, self._fbp = backend, distrusted, None
         self.fitted_beam: ViewMeans | None = None
+        self._margin: margin.Coarse | None = None
+        self._detector = backend.geometry.height, backend.geometry.width  # of frames as read
         if direct:
             from nearhit.lamino.operators.fbp import Fbp  # SciPy is slow to import
 
@@ -69,15 +72,15 @@ class DataTerm:
         the known `beam` of some views, a wide sample's is fitted, and `fitted_beam` then set.
         """
         backend, fbp = self._backend, self._fbp
-        g, mine, coarse = backend.geometry, backend.local.angles, None
+        g, mine = backend.geometry, backend.local.angles
         if g.wide:
             with backend.timer.timed("margin"):
-                coarse = margin.solve_coarse(
+                self._margin = margin.solve_coarse(
                     g, views, mine, backend.team, backend.planes.pool, beam=beam
                 )
-            self.fitted_beam = coarse.steady
+            self.fitted_beam = self._margin.steady
 
-        each = 8 * g.planes * g.padded_width + bool(clean) * 4 * g.height * g.width
+        each = 8 * g.planes * g.padded_width + bool(clean) * 4 * math.prod(self._detector)
         cuts = backend.store.windows(length(mine), each)
         cleaned = self._cleaned(views, clean, cuts).bands(read=True, write=False) if clean else None
         self._route = route = self._choose_route(cuts)
@@ -92,7 +95,7 @@ class DataTerm:
             frames = views.upright(frames, span)
             if self.fitted_beam and not cleaned:
                 self.fitted_beam.restore(frames, g.angles[span])
-            padded = margin.fill(g, coarse, frames, span) if coarse else spectra.pad(g, frames)
+            padded = self._pad(frames, span)
             with route.filling(batch, parts[-1]) as out:
                 to_spectra(fbp.filter(padded, span) if fbp else padded, out)
             for number, view in enumerate(probe.views):
@@ -108,16 +111,22 @@ class DataTerm:
 
     def backproject(self) -> list[Refill]:
         """Fill this node's rows. Returns the refills that `Engine.sharpen` is to make."""
-        backend, local = self._backend, self._backend.local
+        backend, local, route = self._backend, self._backend.local, self._route
+        del self._route  # it holds the spectra
         with backend.timer.timed("backproject"):
-            planes = self._route.backproject()
+            planes = route.backproject()
             local.each_tile(local.z.adjoint, planes, [backend.data_term], write=False)
             if not self._fbp:
-                return refills_for(backend, self._route.spectra, self._distrusted)
+                return refills_for(backend, route.spectra, self._distrusted)
             for y, row in enumerate(backend.data_term, local.rows.start):
                 with backend.store.pager.using([row]):
                     self._fbp.clear_corners(row, y)
         return []
+
+    def _pad(self, frames: np.ndarray, span: slice) -> np.ndarray:
+        """Upright frames as the shadow of what lies in the grid, on the padded detector."""
+        g, coarse = self._backend.geometry, self._margin
+        return margin.fill(g, coarse, frames, span) if coarse else spectra.pad(g, frames)
 
     def _choose_route(self, cuts: list[slice]) -> StackedSpectra | StreamedSpectra:
         backend, fbp = self._backend, self._fbp
@@ -136,8 +145,8 @@ class DataTerm:
     ) -> Stack:
         """This node's projections as `[row, angle, column]`, after `clean`."""
         g, stacks = self._backend.geometry, self._backend.planes.stacks
-        angles = self._backend.local.partition.angles
-        held = stacks.new("projections", g.height, angles, cuts, (g.width,), np.float32)
+        angles, (height, width) = self._backend.local.partition.angles, self._detector
+        held = stacks.new("projections", height, angles, cuts, (width,), np.float32)
 
         def store(batch: slice, out: np.ndarray) -> None:
             frames, span = views.read(batch), shifted(batch, self._backend.local.angles.start)

@@ -48,7 +48,7 @@ def refills_for(
     return refills
 
 
-def _planes_of_volume(backend: HostBackend) -> Stack:
+def planes_of_volume(backend: HostBackend) -> Stack:
     """Those of the first solve."""
     local, every = backend.local, np.arange(backend.geometry.planes)
 
@@ -59,6 +59,27 @@ def _planes_of_volume(backend: HostBackend) -> Stack:
     planes = backend.planes.stacks.planes()
     local.each_tile(transform, planes, backend.volumes[0].arrays, write=True)
     return planes
+
+
+def each_view(
+    backend: HostBackend,
+    detector: Stack,
+    task: Callable[[int, np.ndarray], object],
+    arrays: list[np.ndarray],
+    write: bool = False,
+) -> None:
+    """Give `task` the number and spectra of each of this node's views, with its rows of `arrays`
+    in memory."""
+    done = 0
+
+    def run(item: tuple[int, np.ndarray]) -> None:
+        backend.team.check()
+        task(*item)
+
+    for band in detector.bands(read=True, write=write):
+        with backend.store.pager.using([array[done : done + band.shape[1]] for array in arrays]):
+            parallel_map(run, list(enumerate(_views(band), done)), backend.planes.pool)
+        done += band.shape[1]
 
 
 class _Margin:
@@ -75,7 +96,7 @@ class _Margin:
 
     def refill(self) -> None:
         """Collective. Fill with the shadow of the first solve's volume."""
-        backend, planes = self._backend, _planes_of_volume(self._backend)
+        backend, planes = self._backend, planes_of_volume(self._backend)
 
         def through_margin(plane: int, content: np.ndarray, _: np.ndarray) -> None:
             self._backproject(plane, self._gridder.project(plane, content), content)
@@ -116,7 +137,7 @@ class _OnDetector:
 
     def refill(self) -> None:
         """Collective. Fill with the shadow of the first solve's volume."""
-        backend, planes = self._backend, _planes_of_volume(self._backend)
+        backend, planes = self._backend, planes_of_volume(self._backend)
 
         def project(plane: int, content: np.ndarray, out: np.ndarray) -> None:
             out[...] = self._gridder.project(plane, content)
@@ -137,17 +158,7 @@ class _OnDetector:
         backend.local.each_tile(add, planes, [backend.data_term], write=False)
 
     def _each_view(self, task: Callable[[int, np.ndarray], object], write: bool) -> None:
-        backend, done = self._backend, 0
-
-        def run(item: tuple[int, np.ndarray]) -> None:
-            backend.team.check()
-            task(*item)
-
-        for band in self._detector.bands(read=True, write=write):
-            views = slice(done, done + band.shape[1])
-            with backend.store.pager.using([self._filled[views], self._shares[views]]):
-                parallel_map(run, list(enumerate(_views(band), done)), backend.planes.pool)
-            done += band.shape[1]
+        each_view(self._backend, self._detector, task, [self._filled, self._shares], write)
 
     def _exchanged(self, angle: int, view: np.ndarray) -> np.ndarray:
         """Take what this view has in those pixels as their fill. Returns the change."""

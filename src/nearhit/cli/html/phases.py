@@ -8,6 +8,7 @@ PHASES = {
     "submit": "The command: checking the room for the job, and storing it",
     "team": "The command: waiting in the queue, and for the workers to form a team",
     "examine": "Checking the scan, and finding the axis and its roll",
+    "coarse": "Solving the whole sample coarsely, to remove what lies around the region",
     "read": "Reading and correcting the projections",
     "stripes": "Removing stripes",
     "margin": "Estimating what the detector did not see",

@@ -72,13 +72,20 @@ class OnGrid:
     """A volume as an engine's `Start`. `read` gives a `Box` of it as floats. For any thread.
 
     The grid is zero where the volume does not reach. But a sample that is wider than the detector
-    goes on sideways, so there the volume's rim is continued.
+    goes on sideways, as does one of which the grid `is_a_part`. There the rim is continued.
     """
 
-    def __init__(self, geometry: Geometry, place: Place, read: Callable[[Box], np.ndarray]) -> None:
+    def __init__(
+        self,
+        geometry: Geometry,
+        place: Place,
+        read: Callable[[Box], np.ndarray],
+        is_a_part: bool = False,
+    ) -> None:
         grid, self._read = Place.of_grid(geometry), read
         self.read_per_voxel = max(place.voxel**-3, 1)
-        z, y, x = (_taps(place, grid, axis, axis > 0 and geometry.wide) for axis in range(3))
+        goes_on = geometry.wide or is_a_part
+        z, y, x = (_taps(place, grid, axis, axis > 0 and goes_on) for axis in range(3))
         self._taps = z._replace(weights=z.weights / place.voxel), y, x  # values are per voxel
 
     def __call__(self, rows: slice, slices: slice) -> np.ndarray:

@@ -10,10 +10,11 @@ from nearhit.engine.problem import Problem
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import default_slices, make_geometry
 from nearhit.lamino.solver import survey
+from nearhit.lamino.solver.zoom import Region
 from nearhit.recon.command.few_views import few_views
 from nearhit.recon.command.same_request import named
 from nearhit.recon.job.identity import identity_of, job_id
-from nearhit.recon.job.options import Options, given_column
+from nearhit.recon.job.options import Options, given_column, parse_region
 from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.job.slab_rows import written_slab
 from nearhit.recon.job.spec import Identity, JobSpec, Request, Settled
@@ -78,6 +79,7 @@ def make_job(
         aligns=options.align,
         weighs_rays=options.ray_weights == "counts",
         accepts_axis=options.rotation_axis == "auto",
+        region=Region(*parse_region(options.region)) if options.region else None,
     )
     # Such a scan doesn't show each slice's level, and a floor at zero can then erase a faint layer.
     has_no_level = options.slices == "all" and options.lamino_angle and found.is_wide
@@ -137,6 +139,9 @@ def make_job(
     frame_rows = scan.layout.projections.stack.shape[1]
     # Labelled so, the volumes need no remaking if the nodes settle on these defaults.
     expected = spec.settle(Settled(axis, roll or 0.0, slab or (nz, z_offset)))
+    # An axis that is found near the edge can double the volume's width.
+    if request.region and (column is not None or max(request.region) > 2 * scan.width):
+        request.region.check(expected.problem.geometry)
     spec = msgspec.structs.replace(
         spec,
         problem=expected.problem,

@@ -11,7 +11,6 @@ from nearhit.cluster.launch import local_disks
 from nearhit.cluster.membership.member import Member
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.engine.error_limits import check_tv_weights
-from nearhit.engine.partition import most_nodes
 from nearhit.errors import NearhitError
 from nearhit.recon.command import conflicts, reaching
 from nearhit.recon.command.background_call import Watcher
@@ -52,7 +51,7 @@ class Run:
         self._seen, self._resumed = found.record, found.resumed
         self._job_records = JobRecords(cluster.registry, self.job)
         self._ledger = self._job_records.ledger
-        most = most_nodes(self.spec.problem.geometry)
+        most = self.spec.most_nodes
         self._most_nodes = min(options.nodes or most, most)
         self._run, self._has_prepared = "", False
 

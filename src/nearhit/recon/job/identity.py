@@ -15,7 +15,7 @@ from msgspec.structs import asdict
 from nearhit.cache.policy.gates import DEFAULT_TOLERANCE
 from nearhit.checks.instrument import given_shifts, phase_filter
 from nearhit.lamino.solver.survey import DEFAULT_WEIGHTING
-from nearhit.recon.job.options import Options
+from nearhit.recon.job.options import Options, parse_region
 from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.job.spec import Identity, Initial, digest
 from nearhit.scans.content import added, content_part
@@ -49,6 +49,7 @@ IN_IDENTITY: dict[str, Any] = {
     "detector_blur": 0.0,
     "ray_weights": "none",
     "initial": None,
+    "region": None,
 }
 """Options that count by their value. Each is left out at the value given here, which means what
 happened before the option existed. Never change such a value, even if the default changes."""
@@ -77,6 +78,8 @@ def identity_of(scan: Scan, options: Options, initial: Initial | None = None) ->
     raw = scan.mended(Mends()) if scan.source.mends else scan
     files = digest(ScanStamp(raw).text, frame_choice(raw.source)) if raw.is_large else ""
     given = asdict(raw.source) | asdict(options) | _by_effect(raw)
+    if options.region:
+        given["region"] = parse_region(options.region)
     if options.initial:
         assert initial, "`given_initial` makes it"
         given["initial"] = initial.content

@@ -1,6 +1,7 @@
 """What a user asks of a reconstruction. Light to import, since the nodes start before NumPy."""
 
 import math
+import re
 from pathlib import Path
 from typing import Literal
 
@@ -45,6 +46,18 @@ def parse_weights(text: str) -> list[float]:
         raise NearhitError(f"--tv-weight takes numbers such as 0.5,1,2, not {text!r}") from None
 
 
+def parse_region(text: str) -> tuple[int, int, int, int]:
+    """X0, X1, Y0 and Y1."""
+    number = r"\s*([0-9]{1,9})\s*"
+    if found := re.fullmatch(f"{number}:{number},{number}:{number}", text):
+        x0, x1, y0, y1 = map(int, found.groups())
+        if x0 < x1 and y0 < y1:
+            return x0, x1, y0, y1
+    raise NearhitError(
+        f"--region takes two rising ranges X0:X1,Y0:Y1, such as 100:356,0:256, not {text!r}"
+    )
+
+
 def given_column(axis: float | Literal["auto"] | None) -> float | None:
     """None if the axis is to be found."""
     return None if axis == "auto" else axis
@@ -61,6 +74,7 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     slices: Slices | None = None
     lamino_start_row: int = 0
     lamino_end_row: int = -1
+    region: str | None = None
     initial: str | None = None
     iterations: int = 80
     tv_weight: tuple[float, ...] = (1.0,)
@@ -90,6 +104,8 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     def __post_init__(self) -> None:
         if not 1 <= self.iterations <= MOST_ITERATIONS:
             raise NearhitError(f"--iterations must be 1 to {MOST_ITERATIONS}: {self.iterations}")
+        if self.region is not None:
+            parse_region(self.region)
         if self.initial == "":
             raise NearhitError("--initial is empty; name a volume, or leave it out")
         check_roll(self.rotation_axis_roll or 0)

@@ -1,23 +1,28 @@
 """Everything that the workers need to know about a job."""
 
 import math
+from collections.abc import Callable
 from typing import Any
 
 import msgspec
+import numpy as np
 import xxhash
 from msgspec.structs import replace
 
+from nearhit.engine.partition import most_nodes
 from nearhit.engine.problem import Problem
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.solver.beam_fit import KnownBeam
 from nearhit.lamino.solver.grid import solved_geometry
-from nearhit.lamino.solver.placing import Place
+from nearhit.lamino.solver.placing import Box, OnGrid, Place
 from nearhit.lamino.solver.survey import Survey
+from nearhit.lamino.solver.zoom import MOST_NODES, Region, Zoom, plan_zoom
 from nearhit.scans.mends import Mends, ShiftTable
 from nearhit.scans.prepare.preparer import chain_for
 from nearhit.scans.source import LEAST_FITTED_TILT, ScanSource
 from nearhit.scans.volumes.writing import VolumeSpec
+from nearhit.spans import length
 from nearhit.stages.chain import Chain
 
 FORMAT = 3
@@ -39,6 +44,8 @@ class Settled(msgspec.Struct, frozen=True):
     """What `JobSpec.settle` chose, without its angles. The saves fit no other."""
     shifts: ShiftTable = ()
     """Under `--align`, those that the nodes found, on top of any that were given."""
+    zoom: Zoom | None = None
+    """The same as `grid` for a region's two solves, unless the whole volume is solved."""
 
 
 class Identity(msgspec.Struct, frozen=True):
@@ -82,6 +89,7 @@ class Request(msgspec.Struct, frozen=True):
     weighs_rays: bool = False
     accepts_axis: bool = False
     """Whether an axis that is found on less than a full turn may be used."""
+    region: Region | None = None
 
     def column(self, axis: float) -> float:
         """A prepared column as a value of `--rotation-axis`."""
@@ -136,11 +144,43 @@ class JobSpec(msgspec.Struct, frozen=True):
             return self
         angles = self.problem.geometry.angles
         geometry = replace(settled.grid or self._choose_geometry(settled), angles=angles)
-        return replace(
-            self,
-            problem=replace(self.problem, geometry=geometry),
-            settled=replace(settled, grid=replace(geometry, angles=())),
-        )
+        spec = replace(self, problem=replace(self.problem, geometry=geometry))
+        zoom = settled.zoom if settled.grid else spec.zoom and spec.zoom.with_angles(())
+        return replace(spec, settled=replace(settled, grid=replace(geometry, angles=()), zoom=zoom))
+
+    @property
+    def zoom(self) -> Zoom | None:
+        """How its region is solved. A backprojection's is cut from the whole, and so exact."""
+        g, region = self.problem.geometry, self.request.region
+        if self.settled:
+            return self.settled.zoom and self.settled.zoom.with_angles(g.angles)
+        return plan_zoom(g, region) if region and not self.problem.direct else None
+
+    @property
+    def solved(self) -> Problem:
+        """The one that is iterated and saved. `problem` has the whole scan's geometry."""
+        return replace(self.problem, geometry=zoom.fine) if (zoom := self.zoom) else self.problem
+
+    @property
+    def crop(self) -> tuple[slice, slice]:
+        """The y and x of the `solved` grid that are written."""
+        g, region, zoom = self.problem.geometry, self.request.region, self.zoom
+        if not region:
+            return g.crop, g.crop
+        return region.on_grid(g, zoom.top, zoom.left) if zoom else region.on_grid(g)
+
+    @property
+    def most_nodes(self) -> int:
+        """It holds for any geometry that the nodes may settle on."""
+        most = most_nodes(self.problem.geometry)
+        return min(most, MOST_NODES) if self.request.region else most
+
+    def start(self, place: Place, read: Callable[[Box], np.ndarray]) -> OnGrid:
+        """A volume that lies at `place`, on the `solved` grid."""
+        if not (zoom := self.zoom):
+            return OnGrid(self.problem.geometry, place, read)
+        (z, down, across), (x, y) = place.first, zoom.centre(self.problem.geometry)
+        return OnGrid(zoom.fine, replace(place, first=(z, down + y, across - x)), read, True)
 
     def _choose_geometry(self, settled: Settled) -> Geometry:
         g, tilt = self.problem.geometry, self.request.tilt
@@ -215,14 +255,17 @@ class JobSpec(msgspec.Struct, frozen=True):
             return self.volumes
         g, depth = self.problem.geometry, self.volumes[0].shape[0]
         first, kept = self._first_solved, self.written_slices
-        size = g.crop.stop - g.crop.start
-        used = {
+        rows, columns = map(length, self.crop)
+        used: dict[str, Any] = {
             "rotation_axis": self.request.column(g.axis),
             "rotation_axis_roll": self.settled.roll,
             "solved_slices": [first, first + g.nz],
             "grid": g.n,
             "tolerance": self.problem.tolerance,
         }
+        if region := self.request.region:
+            used |= {"first_x": region.x0, "first_y": region.y0, "full_width": length(g.crop)}
+            used |= {"region": str(region), "coarse_voxel": self.zoom and self.zoom.factor}
         if self.settled.axis_assumed:
             used["rotation_axis_assumed"] = True
         if self.density_notice:
@@ -230,7 +273,7 @@ class JobSpec(msgspec.Struct, frozen=True):
         return tuple(
             replace(
                 volume,
-                shape=(depth, size, size),
+                shape=(depth, rows, columns),
                 parameters=volume.parameters | used,
                 slab=(first + kept.start, first + kept.stop) if kept else (0, 1),
             )

@@ -16,10 +16,10 @@ from nearhit.cluster.handle import Cluster, Member
 from nearhit.cluster.resources import machine_identity, machine_memory
 from nearhit.engine.budget import Budget
 from nearhit.engine.error_limits import starts_narrow
-from nearhit.engine.partition import most_nodes
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import Geometry
 from nearhit.recon.job.memory import Instrument, MemoryNeeds, size_text
+from nearhit.recon.job.region_memory import needs_with_zoom
 from nearhit.recon.job.spec import JobSpec
 from nearhit.scans.volumes.target import target_of
 from nearhit.state.records import LEAST_COPIES
@@ -136,20 +136,26 @@ def corner_share(geometry: Geometry, any_roll: bool = False) -> float:
 
 
 def _needs(spec: JobSpec, nodes: int, cores: int, any_roll: bool = False) -> MemoryNeeds:
-    asked = spec.request
-    return MemoryNeeds.of(
-        spec.problem.geometry,
-        nodes,
-        cores,
-        0 if spec.problem.direct else len(spec.problem.tv_weights),
-        spec.problem.tolerance is not None,
-        spec.source.remove_stripe_method != "none",
-        starts_narrow(spec.problem.tolerance, spec.problem.tv_weights),
-        spec.gaps + corner_share(spec.problem.geometry, any_roll),
-        spec.source.bin_factor,
-        spec.decoding,
-        Instrument(spec.chain, asked.aligns or bool(spec.shifts), asked.aligns, asked.weighs_rays),
-    )
+    asked, problem, zoom = spec.request, spec.problem, spec.zoom
+    moves = bool(asked.aligns or spec.shifts or zoom)
+
+    def needs_of(geometry: Geometry, solves: int) -> MemoryNeeds:
+        return MemoryNeeds.of(
+            geometry,
+            nodes,
+            cores,
+            solves,
+            problem.tolerance is not None,
+            spec.source.remove_stripe_method != "none",
+            starts_narrow(problem.tolerance, problem.tv_weights),
+            spec.gaps + corner_share(problem.geometry, any_roll),
+            spec.source.bin_factor,
+            spec.decoding,
+            Instrument(spec.chain, moves, asked.aligns, asked.weighs_rays),
+        )
+
+    solves = 0 if problem.direct else len(problem.tv_weights)
+    return needs_with_zoom(needs_of, problem.geometry, solves, zoom, nodes)
 
 
 def memory_left(
@@ -266,7 +272,7 @@ def check_nodes(
 
 def check_any_team_fits(spec: JobSpec, memory: int, nodes: int | None) -> None:
     """Before the nodes are known. The most of them, with a core each, need the least."""
-    _needs(spec, nodes or most_nodes(spec.problem.geometry), 1).budget(memory, "--memory")
+    _needs(spec, nodes or spec.most_nodes, 1).budget(memory, "--memory")
 
 
 def must_share_files(

@@ -1,12 +1,14 @@
 """From a job's raw frames to its data term."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
 
 import numpy as np
 
 from nearhit.backends.host.backend import HostBackend
 from nearhit.backends.host.data_term import DataTerm
 from nearhit.backends.host.refill import Distrust
+from nearhit.backends.host.zooming import FineTerm, Shadows
 from nearhit.checks.geometry.roll import corners_to_fill
 from nearhit.engine.iteration import Refill
 from nearhit.lamino.solver import margin
@@ -31,7 +33,7 @@ class _Projections:
     ) -> None:
         self._backend, self._frames, self._preparer = backend, frames, preparer
         self.angles = backend.local.angles
-        self._spec, g = spec, backend.geometry
+        self._spec, self._geometry = spec, (g := spec.problem.geometry)
         self.raw_pixels = g.height * g.width * spec.source.bin_factor**2
         self._chain = spec.chain
         self.repaired: dict[int, int] = {}
@@ -40,7 +42,7 @@ class _Projections:
 
     def to_refill(self) -> Distrust | None:
         """Starved rays, and gaps for which the small solve is too coarse to have the last word."""
-        spec, g = self._spec, self._backend.geometry
+        spec, g = self._spec, self._geometry
         gaps = self._gaps[0] if self._gaps and self._gaps[0].needs_refill else None
 
         def shares(view: int, frame: np.ndarray) -> np.ndarray:
@@ -54,7 +56,7 @@ class _Projections:
 
     def solve_for_gaps(self) -> None:
         """Collective. From now on, wide gaps are filled from what other views saw."""
-        backend, g = self._backend, self._backend.geometry
+        backend, g = self._backend, self._geometry
         corners = corners_to_fill(g)
         gaps = Gaps(self._missing([0]), corners)
         if gaps.has_blocks:  # the shadow of something opaque may be one, until it moves
@@ -70,7 +72,7 @@ class _Projections:
 
     def _missing(self, views: Iterable[int]) -> np.ndarray:
         """Collective. The pixels that measured nothing in any of these views."""
-        g = self._backend.geometry
+        g = self._geometry
         measured = np.zeros((g.height, g.width), np.uint8)
         for view in views:
             if self.angles.start <= view < self.angles.stop:
@@ -82,7 +84,7 @@ class _Projections:
 
     def _sample(self) -> np.ndarray:
         """Collective. The pixels that show the sample in some view."""
-        backend, g = self._backend, self._backend.geometry
+        backend, g = self._backend, self._geometry
         if self._gaps:
             return sample_in_solve(g, self._gaps[1])
         total = np.zeros((g.height, g.width), np.float32)
@@ -97,7 +99,7 @@ class _Projections:
 
     def upright(self, frames: np.ndarray, span: slice) -> np.ndarray:
         """These frames, of this `span` of all the angles, without their shifts and roll."""
-        g = self._backend.geometry
+        g = self._geometry
         frames = self._chain.place(frames, span.start)
         if self._gaps:
             self._gaps[0].fill_corners(g, self._chain, self._gaps[1], frames, span)
@@ -116,32 +118,53 @@ class _Projections:
         prepared, repaired = self._preparer.prepare(raw, span.start)
         if self._gaps:
             gaps, coarse = self._gaps
-            gaps.fill(self._backend.geometry, self._chain, coarse, prepared, span)
+            gaps.fill(self._geometry, self._chain, coarse, prepared, span)
         return prepared, repaired
 
 
-def compute_data_term(
-    backend: HostBackend, spec: JobSpec, files: Files, findings: Findings
-) -> tuple[int, list[Refill]]:
-    """Collective. Fills the backend's rows.
-
-    Returns how many of this node's pixels were repaired, and the refills that are still to be made.
-    """
-    g, team, method = backend.geometry, backend.team, spec.source.remove_stripe_method
-    beam = spec.known_beam
-
-    def clean(sinogram: np.ndarray) -> None:
-        remove_stripes(method, sinogram[:, None], np.array(g.angles))
-
+@contextmanager
+def reading(
+    backend: HostBackend, spec: JobSpec, files: Files, last_use: bool
+) -> Iterator[_Projections]:
+    """Collective. This node's projections, with their gaps filled."""
     with backend.timer.timed("read"):
-        preparer = files.preparer(last_use=True)
+        preparer = files.preparer(last_use)
         with files.frames() as frames:
             projections = _Projections(backend, spec, frames, preparer)
             projections.solve_for_gaps()
-            data_term = DataTerm(backend, spec.problem.direct, projections.to_refill())
-            samples, lines = data_term.transform(
-                projections, None if method == "none" else clean, beam
-            )
+            yield projections
+
+
+def stripe_filter(spec: JobSpec) -> Callable[[np.ndarray], None] | None:
+    """What cleans one row's sinogram, if the job removes stripes."""
+    method, angles = spec.source.remove_stripe_method, np.array(spec.problem.geometry.angles)
+
+    def clean(sinogram: np.ndarray) -> None:
+        remove_stripes(method, sinogram[:, None], angles)
+
+    return None if method == "none" else clean
+
+
+def compute_data_term(
+    backend: HostBackend,
+    spec: JobSpec,
+    files: Files,
+    findings: Findings,
+    shadows: Shadows | None = None,
+) -> tuple[int, list[Refill]]:
+    """Collective. Fills the backend's rows: those of a region, if there are coarse `shadows`.
+
+    Returns how many of this node's pixels were repaired, and the refills that are still to be made.
+    """
+    g, team, beam = backend.geometry, backend.team, spec.known_beam
+    with backend.timer.timed("read"):
+        with reading(backend, spec, files, last_use=True) as projections:
+            distrusted = projections.to_refill()
+            fine = shadows and FineTerm(backend, projections, distrusted, shadows)
+            data_term = fine or DataTerm(backend, spec.problem.direct, distrusted)
+            views = fine.views if fine else projections
+            samples, lines = data_term.transform(views, stripe_filter(spec), beam)
+            refills = fine.backproject() if fine else []  # its weights come from the frames
         samples = team.allreduce(samples)
         lines = team.allreduce(lines.view(np.float32)).view(np.complex64)
         if spec.identity.files:
@@ -152,5 +175,6 @@ def compute_data_term(
             findings.samples.renew(Probe(g).to_bytes(samples))
             findings.lines.renew(ViewLines(g).to_bytes(lines))
             if beam:
-                findings.beam.renew(data_term.fitted_beam.notice if data_term.fitted_beam else "")
-    return sum(projections.repaired.values()), data_term.backproject()
+                fitted = (shadows or data_term).fitted_beam
+                findings.beam.renew(fitted.notice if fitted else "")
+    return sum(projections.repaired.values()), refills if fine else data_term.backproject()

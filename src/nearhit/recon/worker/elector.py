@@ -14,7 +14,6 @@ from nearhit.clock import awake
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.membership.member import Member
 from nearhit.cluster.registry.base import RegistryUnavailable
-from nearhit.engine.partition import most_nodes
 from nearhit.recon.job.findings import as_solved
 from nearhit.recon.job.records import JobRecords, Progress
 from nearhit.recon.job.spec import JobSpec
@@ -55,7 +54,7 @@ class Elector:
     ) -> None:
         self._cluster, self._job, self._listener = cluster, job, listener
         self._name, self._iterations = name, spec.problem.iterations
-        self._most = most_nodes(spec.problem.geometry)
+        self._most = spec.most_nodes
         self._spec, self._ledger = spec, Ledger(cluster.registry, job)
         self._job_records = JobRecords(cluster.registry, job)
         self._canvasser = Canvasser(listener, self._job_records, cluster.secret, job)

@@ -19,16 +19,19 @@ from nearhit.backends.errors import DeviceFailed, DeviceUnfit
 from nearhit.backends.host.backend import HostBackend
 from nearhit.backends.host.hardware import Hardware
 from nearhit.backends.host.state import NARROW
+from nearhit.backends.host.zooming import Shadows
 from nearhit.cache.local.codes import Damaged
 from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.engine.budget import Budget
 from nearhit.engine.iteration import Engine, Refill
+from nearhit.engine.partition import Partition
 from nearhit.engine.store import BandStore
 from nearhit.engine.tally import Tally
 from nearhit.errors import NearhitError
-from nearhit.lamino.solver.placing import OnGrid
+from nearhit.lamino.geometry import Geometry
+from nearhit.lamino.solver.exterior import Exterior
 from nearhit.libc import keep_freed_arrays, return_freed_arrays
 from nearhit.parallel import parallel_map
 from nearhit.recon.job.commands import WAITING
@@ -40,6 +43,7 @@ from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.queue.admission import Queue, agree_on_budget
 from nearhit.recon.queue.capacity import must_share_files, share_of, team_for
 from nearhit.recon.start import inherited
+from nearhit.recon.start.coarse_solve import cast_shadows
 from nearhit.recon.start.data_term import compute_data_term
 from nearhit.recon.start.fresh_memory import touch_snapshot, touch_state
 from nearhit.recon.worker import device_errors, outside, unrecorded
@@ -131,7 +135,7 @@ class Epoch:
             self._work(time.perf_counter() - began)
 
     def _work(self, examining: float) -> None:
-        mesh, problem = self._mesh, self._spec.problem
+        mesh, problem = self._mesh, self._spec.solved
         with ExitStack() as stack:
             stack.push(self._end_on_failure)
             scratch = Path(self._node.data_dir) / "scratch" / self._job
@@ -141,8 +145,15 @@ class Epoch:
             stack.enter_context(claiming(self._cluster, self._node, *share))
             is_short_of_disk = mesh.share(self._leads and self._is_short_of_disk(budget), bool)
             store = stack.enter_context(closing(BandStore(budget, scratch)))
-            self._backend = backend = stack.enter_context(closing(self._new_backend(store)))
-            backend.timer.seconds["examine"] = examining
+            phases = {"examine": examining}
+            self._shadows = (
+                None if self._record.saved else self._cast_shadows(store, scratch, phases)
+            )
+            backend = self._new_backend(problem.geometry, store)
+            self._backend = stack.enter_context(closing(backend))
+            backend.timer.seconds.update(phases)
+            if self._shadows:
+                mesh.barrier()  # or a quick node's planes might reach the coarse solve's exchange
             saver = Saver(
                 self._cluster, self._job, self._record.epoch, self._node, self._team.members,
                 store.pager, budget.snapshot, self._orders.settings.copies,
@@ -177,7 +188,7 @@ class Epoch:
             del refills  # they hold a volume
             if initial := self._spec.initial:
                 read = stack.enter_context(self._files.initial(initial))
-                self._engine.start_from(OnGrid(problem.geometry, initial.place, read))
+                self._engine.start_from(self._spec.start(initial.place, read))
             stack.enter_context(touch_snapshot(backend, saver))
             if self._solve():
                 self._finish()
@@ -189,9 +200,28 @@ class Epoch:
         is_saved = bool(record.saved and record.saved.iteration)
         return must_share_files(self._spec, self._team.members, budget, copies, is_saved)
 
-    def _new_backend(self, store: BandStore) -> HostBackend:
+    def _cast_shadows(
+        self, store: BandStore, scratch: Path, phases: dict[str, float]
+    ) -> Shadows | None:
+        """Collective. A region's coarse solve, whose shadows are kept in the region's `store`."""
+        spec, mesh, budget, began = self._spec, self._mesh, store.budget, time.perf_counter()
+        if not (spec.zoom and budget.coarse):
+            return None
+        angles = Partition.of(spec.zoom.fine, mesh.size).angles[mesh.rank]
+        on_disk = any((each.wide or each).window for each in (budget, budget.coarse))
+        shadows = Shadows(Exterior(spec.problem.geometry, spec.zoom), angles, store, on_disk)
+        with ExitStack() as stack:
+            own = stack.enter_context(closing(BandStore(budget.coarse, scratch)))
+            backend = stack.enter_context(closing(self._new_backend(spec.zoom.coarse, own)))
+            stack.push(self._end_on_failure)
+            self._progress.state = "reading"
+            cast_shadows(backend, spec, self._files, shadows)
+        phases["coarse"] = time.perf_counter() - began
+        return shadows
+
+    def _new_backend(self, geometry: Geometry, store: BandStore) -> HostBackend:
         """Collective."""
-        members, spec = self._team.members, self._spec
+        members = self._team.members
         hardware = Hardware(
             [member.cores for member in members],
             one_host=len({member.host for member in members}) == 1,
@@ -201,7 +231,7 @@ class Epoch:
         seed = xxhash.xxh3_64_intdigest(self._job.encode())
         device = self._mesh.share(self._orders.settings.device, str)  # a command may be changing it
         new_backend = backend_for(device, self._mesh, self._hosts)
-        return new_backend(spec.problem.geometry, self._mesh, store, hardware, seed)
+        return new_backend(geometry, self._mesh, store, hardware, seed)
 
     def _make_room(self, saver: Saver, wide: Budget) -> None:
         if self._started:
@@ -265,8 +295,9 @@ class Epoch:
     def _read(self) -> list[Refill]:
         self._progress.state = "reading"
         repaired, refills = compute_data_term(
-            self._backend, self._spec, self._files, self._findings
+            self._backend, self._spec, self._files, self._findings, self._shadows
         )
+        self._shadows = None
         self._engine.tally.repaired_pixels = int(self._mesh.allreduce(np.array([repaired]))[0])
         return refills
 

@@ -90,7 +90,7 @@ class _Rows:
 
     def __init__(self, backend: HostBackend, spec: JobSpec, solved: Volume) -> None:
         self._backend, self._solved, self._slices = backend, solved, spec.written_slices
-        held, crop = backend.local.rows, backend.geometry.crop
+        held, (crop, self._columns) = backend.local.rows, spec.crop
         first = max(held.start, crop.start)
         self._kept = slice(first, max(first, min(held.stop, crop.stop)))
         self.place = shifted(self._kept, -crop.start)
@@ -133,11 +133,11 @@ class _Rows:
         )
         with backend.store.pager.using([values] if scales is None else [values, scales]):
             if not z:
-                yield np.zeros(values[:, :1, backend.geometry.crop].shape, np.float32), None
+                yield np.zeros(values[:, :1, self._columns].shape, np.float32), None
                 return
             z_kept = slice(z.start, z.stop)
             yield (
-                values[:, z_kept, backend.geometry.crop],
+                values[:, z_kept, self._columns],
                 None if scales is None else scales[:, z_kept],
             )
 
@@ -192,12 +192,12 @@ def _name_parts(node: Member, drafts: list[Draft]) -> None:
 
 
 def _part(volume: VolumeSpec, rows: slice, folder: Path, run: str) -> VolumeSpec:
-    name = Path(volume.path)
+    name, first = Path(volume.path), volume.parameters.get("first_y", 0)
     part = msgspec.structs.replace(
         volume,
         path=str(folder / name.with_stem(f"{name.stem}_y{rows.start:05d}").name),
         shape=(volume.shape[0], length(rows), volume.shape[2]),
-        parameters=volume.parameters | {"first_y": rows.start},
+        parameters=volume.parameters | {"first_y": first + rows.start},
     )
     is_own = staging.is_published(part, run)  # by an epoch that ended just afterwards
     return msgspec.structs.replace(part, overwrite=volume.overwrite or is_own)

@@ -105,7 +105,9 @@ def check_room(
     cluster: Cluster, job: str, asked: JobSpec, solved: JobSpec, team: list[Member]
 ) -> None:
     """An axis that is found near the edge widens the grid that the command checked."""
-    if solved.problem.geometry.n > asked.problem.geometry.n:
+    if region := asked.request.region:
+        region.check(solved.problem.geometry)
+    if solved.problem.geometry.n > asked.problem.geometry.n or (asked.zoom and not solved.zoom):
         # It has checked its own disk, which the nodes may not see.
         solved = replace(solved, volumes=solved.solved_volumes if solved.out_on_nodes else ())
         orders, others = (

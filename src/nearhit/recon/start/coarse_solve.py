@@ -1,0 +1,39 @@
+"""The first of a region's two solves. It needs no save, since the data term holds its effect."""
+
+import math
+from statistics import median
+
+from msgspec.structs import replace
+
+from nearhit.backends.host.backend import HostBackend
+from nearhit.backends.host.zooming import CoarseTerm, Shadows
+from nearhit.engine.iteration import Engine
+from nearhit.engine.problem import Problem
+from nearhit.recon.job.relay import Files
+from nearhit.recon.job.spec import JobSpec
+from nearhit.recon.start.data_term import reading, stripe_filter
+
+_FROM_ZERO = 80
+"""The fewest iterations if the region starts from a volume, and so needs fewer itself."""
+
+
+def cast_shadows(backend: HostBackend, spec: JobSpec, files: Files, shadows: Shadows) -> None:
+    """Collective. Solve the whole sample on this backend's coarse grid, and fill `shadows`."""
+    engine = Engine(backend.suited(_problem(spec)), spec.survey, backend, backend.team)
+    with reading(backend, spec, files, last_use=False) as views:
+        term = CoarseTerm(backend, views, views.to_refill(), shadows)
+        term.transform(term.views, stripe_filter(spec), spec.known_beam)
+        refills = term.backproject()
+    engine.sharpen(refills)
+    del refills  # they hold a volume
+    engine.run()
+    term.cast()
+
+
+def _problem(spec: JobSpec) -> Problem:
+    """With the weight that gives TV the same share of the objective as on the whole fine grid."""
+    whole, zoom = spec.problem, spec.zoom
+    assert zoom
+    weight = median(whole.tv_weights) / math.pow(zoom.factor, 1 - zoom.coarse.weighting)
+    iterations = max(whole.iterations, _FROM_ZERO if spec.initial else 0)
+    return replace(whole, geometry=zoom.coarse, tv_weights=(weight,), iterations=iterations)

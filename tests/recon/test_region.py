@@ -1,0 +1,141 @@
+"""Jobs that solve a region of the volume."""
+
+import json
+import subprocess
+
+import numpy as np
+import pytest
+
+import nearhit
+from nearhit.scans.volumes.reading import open_volume
+from tests.recon import hooks
+from tests.recon.jobs import TILT, command, distance, simulate
+
+SCAN = {"size": 256, "slices": 16, "angles": 200, "height": 60, "sample_width": 1.6}
+REGION, PART = "91:155,70:118", np.s_[:, 70:118, 91:155]
+SHORT = {"region": REGION, "iterations": 8, "no_cache": True}
+
+
+def solve(scan, out, **options):
+    report = nearhit.reconstruct(scan, out=out, **{"lamino_angle": TILT, "slices": 16} | options)
+    with open_volume(report.volumes[0]) as volume:
+        return volume.read(), report
+
+
+@pytest.fixture(scope="module")
+def wide(tmp_path_factory):
+    simulate(path := tmp_path_factory.mktemp("wide") / "scan.h5", **SCAN)
+    return path
+
+
+@pytest.fixture(scope="module")
+def whole(wide):
+    return solve(wide, wide.with_name("whole.h5"), iterations=40)[0]
+
+
+@pytest.fixture(scope="module")
+def short(wide):
+    return solve(wide, wide.with_name("short.h5"), nodes=1, **SHORT)[0]
+
+
+def test_a_sweep_of_a_region_is_close_to_the_whole_volume_and_says_where_it_lies(
+    wide, whole, tmp_path
+):
+    options = {"region": REGION, "iterations": 40, "tv_weight": [1, 0.5, 2]}
+    volume, report = solve(wide, tmp_path / "v.zarr", **options)
+    assert distance(volume, whole[PART]) < 0.05 and not report.notices
+    where = {"first_x": 91, "first_y": 70, "full_width": 256, "coarse_voxel": 2}
+    with open_volume(report.volumes[2]) as last:
+        assert last.parameters.items() >= where.items() and last.shape == (16, 48, 64)
+    exact, _ = solve(wide, tmp_path / "e.h5", **options | {"tv_weight": 1, "no_cache": True})
+    assert report.hit_rate > 0.1 and distance(volume, exact) < 0.01
+
+
+@pytest.mark.parametrize(
+    ("way", "options"), [("offloaded", {}), ("streamed", {"save_every": 2}), ("shared", {})]
+)
+def test_an_exact_region_is_the_same_on_any_nodes_and_after_a_failed_coarse_solve(
+    wide, short, tmp_path, monkeypatch, way, options
+):
+    hooks.use(monkeypatch, tmp_path, way, fail=[3])
+    volume, report = solve(wide, tmp_path / "v.h5", nodes=3, **SHORT | options)
+    assert report.resumed_from == [0] and np.array_equal(volume, short)
+
+
+def test_a_resumed_region_needs_no_second_coarse_solve(wide, short, tmp_path, monkeypatch):
+    hooks.use(monkeypatch, tmp_path, "shared")
+    with open(tmp_path / "sitecustomize.py", "a") as file:
+        file.write(STOP_ONCE.format(mark=str(tmp_path / "stopped")))
+    with pytest.raises(nearhit.NearhitError, match="a test stopped it"):
+        solve(wide, tmp_path / "v.h5", save_every=2, **SHORT)
+    (tmp_path / "steps").unlink()
+    volume, report = solve(wide, tmp_path / "v.h5", nodes=3, **SHORT)
+    assert [step["done"] for step in hooks.steps(tmp_path)] == [4, 5, 6, 7]
+    assert np.array_equal(volume, short) and report.misfit
+
+
+STOP_ONCE = """
+import os
+from nearhit.errors import NearhitError
+from nearhit.recon.worker.saving import Saving
+from tests.faults.recorder import around
+
+@around(Saving, "decide")
+def _(decide, self, iteration, urgent):
+    if iteration == 5 and not os.path.exists({mark!r}):
+        os.mkdir({mark!r})
+        self.wait_until_idle()
+        raise NearhitError("a test stopped it")
+    return decide(self, iteration, urgent)
+"""
+
+
+def test_a_region_starts_from_the_whole_volume_and_another_from_it(wide, whole, tmp_path):
+    options = {"iterations": 1, "initial": wide.with_name("whole.h5")}
+    volume, _ = solve(wide, first := tmp_path / "v.h5", region="60:180,50:170", **options)
+    assert distance(volume, whole[:, 50:170, 60:180]) < 0.03
+    volume, _ = solve(wide, tmp_path / "w.h5", region=REGION, iterations=1, initial=first)
+    assert distance(volume, whole[PART]) < 0.05
+
+
+def test_a_region_follows_the_options_for_the_instrument(tmp_path):
+    faults = {"jitter": 1.5, "detector_blur": 0.8, "sample_width": 0.7, "height": 84}
+    simulator = simulate(scan := tmp_path / "scan.h5", **SCAN | faults | {"axis": 130.3})
+    np.savetxt(shifts := tmp_path / "shifts.txt", simulator.shifts)
+    options = {"shifts_file": shifts, "detector_blur": 0.8, "ray_weights": "counts"}
+    options |= {"remove_stripe_method": "ti", "iterations": 20}
+    whole, _ = solve(scan, tmp_path / "whole.h5", **options)
+    volume, report = solve(scan, tmp_path / "v.h5", region=REGION, **options)
+    assert report.parameters["coarse_voxel"] and distance(volume, whole[PART]) < 0.05
+
+
+@pytest.mark.parametrize("options", [{"reconstruction_type": "fbp"}, {"no_cache": True}])
+def test_a_backprojection_and_a_small_scan_are_cropped_exactly(scan, tmp_path, options):
+    whole, _ = solve(scan, tmp_path / "whole.h5", **options)
+    volume, report = solve(scan, tmp_path / "v.tiff", region="3:20, 41:64", **options)
+    assert np.array_equal(volume, whole[:, 41:, 3:20]) and not report.parameters["coarse_voxel"]
+
+
+@pytest.mark.parametrize(
+    ("options", "words"),
+    [
+        ({"region": "8:8,0:4"}, "two rising ranges"),
+        ({"region": "-1:8,0:4"}, "two rising ranges"),
+        ({"region": ""}, "two rising ranges"),
+        ({"region": "0:65,0:4"}, "within 0:64"),
+        ({"region": "0:8,0:33", "binning": 1, "slices": 8, "rotation_axis": 32}, "within 0:32"),
+    ],
+)
+def test_a_region_that_is_none_is_refused(scan, tmp_path, options, words):
+    with pytest.raises(nearhit.NearhitError, match=words):
+        solve(scan, tmp_path / "v.h5", **options)
+
+
+def test_the_plan_of_a_region_is_a_small_part_of_the_whole_one():
+    words = "plan", "--shape", 1500, 1200, 2560, "--lamino-angle", 20, "--slices", 600, "--json"
+    whole, part = (
+        json.loads(subprocess.check_output(command(*words, "--nodes", 2, *more)))
+        for more in ([], ["--region", "0:640,700:1340"])
+    )
+    assert 16 * part["output"] == whole["output"] and part["grid"] == [600, 800, 800]
+    assert 4 * part["memory"] < whole["memory"]
