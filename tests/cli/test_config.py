@@ -100,7 +100,9 @@ def test_the_command_line_wins(asked):
 def test_it_also_wins_over_options_that_cannot_go_with_it(asked, text, words):
     Path("c.toml").write_text(BASE + text)
     expected = asked(f"scan.h5 --lamino-angle 20 --out v.h5 {words}")
-    assert asked(f"--config c.toml {words}") == expected
+    name, value = words[2:].replace("-", "_").split()
+    keyword = {name: int(value) if value.isdigit() else value}
+    assert asked(f"--config c.toml {words}") == asked(config="c.toml", **keyword) == expected
 
 
 def test_options_of_trials_and_batches_are_passed_over(asked):

@@ -22,6 +22,11 @@ from tests.recon.gate import Gate
 from tests.recon.jobs import TILT, command, read, simulate, wait_for
 
 OPTIONS = {"lamino_angle": TILT, "slices": 8, "iterations": 12, "nodes": 2}
+DIES_BEFORE_THE_REPORT = """
+import os
+from nearhit import outputs
+outputs.write = lambda *_: os._exit(1)
+"""
 SMALL_DISK = """
 import shutil
 usage = shutil.disk_usage
@@ -108,10 +113,16 @@ def test_a_rerun_skips_only_what_is_finished_and_unchanged(scans):
     assert (read("out/b_scan.h5") != old).any()
 
 
-@pytest.mark.parametrize("other", [{"tv_weight": 2}, {"end_proj": 30}, {"pixel_size": 2.0}])
+@pytest.mark.parametrize(
+    "other", [{"tv_weight": 2}, {"end_proj": 30}, {"pixel_size": 2.0}, {"initial": "out/other.h5"}]
+)
 def test_a_volume_of_other_options_is_neither_skipped_nor_replaced(scans, other):
     (outcome,) = batch(scans[:1], **other)
     assert outcome.state == "failed" and "a_scan.h5 was made with other options" in outcome.problem
+
+
+def test_a_pattern_may_match_a_scan_twice_and_the_batchs_own_outputs(scans):
+    assert states(batch([*Path().glob("*/*.h5"), "out", "b/../a/scan.h5"])) == ["skipped"] * 3
 
 
 def test_only_both_restart_and_overwrite_solve_a_finished_scan_again(scans):
@@ -206,6 +217,16 @@ def test_a_signal_ends_every_process_and_a_rerun_resumes(scans, gate, name, stat
     outcomes = batch(scans[:2], "new")
     assert states(outcomes) == ["done"] * 2 and outcomes[0].report.resumed_from
     assert not list(Path("new").glob("*.work"))
+
+
+def test_a_rerun_tidies_up_after_a_crash_that_left_a_whole_volume(scans, gate, tmp_path):
+    (site := tmp_path / "sitecustomize.py").write_text(DIES_BEFORE_THE_REPORT)
+    assert states(batch(scans[:1], "new")) == ["failed"]
+    site.unlink()
+    written = os.stat("new/scan.h5").st_mtime_ns
+    assert states(batch(scans[:1], "new")) == ["done"]
+    assert sorted(os.listdir("new")) == [".nearhit-batch", "scan.h5", "scan.json"]
+    assert os.stat("new/scan.h5").st_mtime_ns == written
 
 
 def is_alive(process):

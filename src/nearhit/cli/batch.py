@@ -36,7 +36,7 @@ def _with_options_of_recon(command: Command) -> Command:
 @with_config()
 @_with_options_of_recon
 def batch(
-    scans: Annotated[list[str], typer.Argument(metavar="SCAN...", help=_SCANS)],
+    scans: Annotated[list[str], typer.Argument(metavar="SCAN", help=_SCANS)],
     out_dir: Annotated[
         str, typer.Option(metavar="DIR", help="The folder for each scan's volume and figures.")
     ],

@@ -108,7 +108,7 @@ def with_config(
     One of the two must give the `required`.
     """
     found = {} if config is None else parameter_files.read(config)
-    passed_over = (*TRIAL_OPTIONS, *unused)
+    passed_over = (*TRIAL_OPTIONS, *unused, *parameter_files.displaced_by(options))
     found = {name: value for name, value in found.items() if name not in passed_over}
     found |= options | {name: value for name, value in required.items() if value is not None}
     if missing := ["scan" if name == "path" else name for name in required if name not in found]:

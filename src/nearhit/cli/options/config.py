@@ -9,25 +9,13 @@ import typer
 
 from nearhit.cli.options.scan import Command, extend, parameter
 from nearhit.cluster.registry.etcd_url import move_login_to_environment
-from nearhit.recon.job.options import PRIVATE_OPTIONS
-from nearhit.scans.source import ScanSource
+from nearhit.recon.job import config as parameter_files
 
 PANEL = "Parameter files"
 _HELP = (
     "Take options from this file. The command line wins, and undoes a flag with its opposite, "
     "such as --no-align or --cache."
 )
-_ANGLES = ("angles_file", "angles_path", "angle_step")
-_DISPLACED = {
-    "shape": ScanSource.__struct_fields__,
-    "path": ("shape",),
-    "cluster": PRIVATE_OPTIONS,
-    "angles_file": _ANGLES,
-    "angles_path": (*_ANGLES, "angles_column"),
-    "angle_step": (*_ANGLES, "angles_column", "skip_angles"),
-}
-"""For an option on the command line, those of the file that can't go with it and so give way."""
-_OF_PHASE = ("retrieve_phase_delta_beta", "energy", "propagation_distance")
 
 Adapt = Callable[[dict[str, Any]], dict[str, Any]]
 
@@ -46,10 +34,8 @@ def _extended(command: Command, adapt: Adapt) -> Command:
     def load(context: typer.Context, path: str | None) -> None:
         if path is None:
             return
-        from nearhit.recon.job import config
-
-        found = adapt(config.read(path, {key: kinds[name] for key, name in long_names.items()}))
-        if others := ", ".join(config.key_of(key) for key in found if key not in long_names):
+        found = adapt(parameter_files.read(path, {k: kinds[n] for k, n in long_names.items()}))
+        if others := ", ".join(parameter_files.key_of(k) for k in found if k not in long_names):
             print(f"note: `{context.info_name}` doesn't use {path}'s {others}", file=sys.stderr)
         context.default_map = {
             name: _as_typed(found[key], kinds[name])
@@ -59,10 +45,8 @@ def _extended(command: Command, adapt: Adapt) -> Command:
 
     def run(context: typer.Context, config: None, **given: Any) -> None:
         origins = {name: getattr(context.get_parameter_source(name), "name", "") for name in given}
-        typed = [name for name in given if origins[name] == "COMMANDLINE"]
-        displaced = [other for name in typed for other in _DISPLACED.get(name, ())]
-        if "retrieve_phase_method" in typed and given["retrieve_phase_method"] == "none":
-            displaced += _OF_PHASE
+        typed = {name: given[name] for name in given if origins[name] == "COMMANDLINE"}
+        displaced = parameter_files.displaced_by(typed)
         for name, flag in flags.items():
             if given.pop(f"not_{name}"):
                 if name in typed:

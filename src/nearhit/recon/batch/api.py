@@ -106,12 +106,12 @@ class Batch:
 
 
 def _scan_paths(scans: Iterable[str | os.PathLike[str]], folder: Path) -> list[Path]:
-    """Each scan once. A pattern such as `data/*` may match the output folder too."""
+    """Each scan once, however its folder was spelt."""
     if isinstance(scans, str | bytes | os.PathLike) or not isinstance(scans, Iterable):
         raise NearhitError("scans must be a list of paths, such as sorted(glob.glob('*.h5'))")
     given = (Path(os.path.abspath(os.path.expanduser(as_path("path", scan)))) for scan in scans)
     paths = dict.fromkeys(Path(os.path.realpath(path.parent), path.name) for path in given)
-    if not (found := [path for path in paths if os.path.realpath(path) != str(folder)]):
+    if not (found := OutputFolder(folder).without_outputs(list(paths))):
         raise NearhitError("the batch has no scans")
     for path in (path for path in found if path.parent == folder):
         raise NearhitError(

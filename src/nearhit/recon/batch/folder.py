@@ -51,6 +51,14 @@ class OutputFolder:
                     self._write("names.json", msgspec.json.encode(owners | claimed))
         return names
 
+    def without_outputs(self, paths: list[Path]) -> list[Path]:
+        """On a rerun, a pattern such as `data/*/*.h5` may match this folder or its volumes too."""
+        with self._explained():
+            names = self._read_owners() if self._records.is_dir() else {}
+        starts = tuple(f"{self.path / name}{mark}" for name in names for mark in (".", "_tv"))
+        others = (path for path in paths if os.path.realpath(path) != str(self.path))
+        return [path for path in others if not str(path).startswith(starts)]
+
     def note_request(self, job: str, request: str) -> None:
         if self.request_of(job) != request:
             with self._explained():

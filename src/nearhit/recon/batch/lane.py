@@ -4,6 +4,7 @@ A scan that crashes a library, or whose disk stalls, therefore takes no other wi
 starts it as `python -m nearhit.recon.batch.lane PARENT`, and talks to it over its standard streams.
 """
 
+import gc
 import os
 import select
 import signal
@@ -19,6 +20,7 @@ from nearhit.cluster import limits
 from nearhit.cluster.agent import children
 from nearhit.cluster.handle import Cluster
 from nearhit.errors import NearhitError, refusing_other_encodings
+from nearhit.libc import trim_heaps
 from nearhit.recon import api
 from nearhit.recon.batch import finished
 from nearhit.recon.batch.messages import Ended, FromLane, Outcome, Ready, Running, Task
@@ -103,6 +105,8 @@ def main() -> None:
             batch.tell(ended := _ending(msgspec.json.decode(line, type=Task), batch))
             if ended.is_last:
                 break
+            gc.collect()  # an idle lane should hold no frames
+            trim_heaps()
     os._exit(0)  # a thread may have been left waiting for a disk
 
 

@@ -23,7 +23,7 @@ class Ready(msgspec.Struct, tag=True):
     """The scan has been screened. The lane waits for an empty line before it submits the job."""
 
     room: int
-    """How many jobs of this size may run at once."""
+    """How many jobs of this size may run at once. With 0, no other scan may even be prepared."""
 
 
 class Running(msgspec.Struct, tag=True):

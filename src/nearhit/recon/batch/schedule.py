@@ -15,12 +15,13 @@ from contextlib import suppress
 import msgspec
 
 from nearhit.cluster.agent import children
-from nearhit.cluster.launch.roll_call import place_in_launch
 from nearhit.cluster.launch.stop_signal import StopSignal
 from nearhit.errors import NearhitError
 from nearhit.recon.batch.messages import Ended, FromLane, Outcome, Ready, Running, Task
 from nearhit.recon.job.records import Progress
 
+_MOST_AHEAD = 2
+"""Scans that are prepared before their turn."""
 _LOOK = 0.1
 _ENDING_SECONDS = 60.0
 
@@ -105,19 +106,18 @@ class Schedule:
         self._progress, self._ended = progress, ended
         self._busy: list[_Lane] = []
         self._idle: list[_Lane] = []
-        self._ahead = 1
-        self._is_stopping = False
-        self._is_in_launch = bool(place_in_launch())
+        self._room = 0
+        self._signal, self._is_cut_short = StopSignal(), False
 
     def run(self) -> None:
         """After SIGTERM the jobs save, and it raises. Ctrl-C ends them as it does `recon`."""
-        with StopSignal().caught() as stop:
+        with self._signal.caught() as stop:
             try:
                 while (self._tasks or self._busy) and not stop.received:
                     self._give_turns()
                     self._begin_tasks()
                     self._listen()
-                if self._tasks or self._busy:
+                if stop.received:
                     self._stop()
             finally:
                 self._close()
@@ -125,15 +125,17 @@ class Schedule:
     def _give_turns(self) -> None:
         most = self._at_once
         for count, lane in enumerate(self._busy, 1):
-            if count > (most := min(most, lane.room or 0)):
+            if lane.room is None or count > max(most := min(most, lane.room), 1):
                 return
             if not lane.has_turn:
                 lane.give_turn()
 
     def _begin_tasks(self) -> None:
-        while self._tasks and sum(not lane.has_turn for lane in self._busy) < self._ahead:
-            # Waiting nodes take memory too, and a launcher's tasks must come to a scan together.
-            if self._busy and (self._tasks[0].options.memory or self._is_in_launch):
+        rooms = (lane.room for lane in self._busy if lane.room is not None)
+        self._room = min(rooms, default=self._room)
+        ahead = min(self._room, self._at_once, _MOST_AHEAD)
+        while self._tasks:
+            if self._busy and sum(not lane.has_turn for lane in self._busy) >= ahead:
                 return
             lane = self._idle.pop() if self._idle else _Lane()
             if lane.process.poll() is not None:
@@ -153,7 +155,7 @@ class Schedule:
                     case Running(progress):
                         self._progress(lane.task.source.path, progress)
                     case Ready(room):
-                        lane.room, self._ahead = room, min(room, self._at_once, 2)
+                        lane.room = room
                     case Ended(outcome, is_last):
                         self._end_task(lane, outcome, is_last)
 
@@ -163,17 +165,18 @@ class Schedule:
             lane.close()
         else:
             self._idle.append(lane)
-        if self._is_stopping and outcome.state == "failed" and (is_last or not lane.has_turn):
+        if self._signal.received and outcome.state == "failed" and (is_last or not lane.has_turn):
             outcome = lane.stopped()
+        self._is_cut_short |= outcome.state in ("stopped", "not begun")
         self._ended(outcome)
 
     def _stop(self) -> None:
-        self._is_stopping = True
         for lane in self._busy:
             lane.process.terminate()
         while self._busy:
             self._listen()
-        raise NearhitError("the batch was told to stop; run it again to go on")
+        if self._tasks or self._is_cut_short:
+            raise NearhitError("the batch was told to stop; run it again to go on")
 
     def _close(self) -> None:
         for lane in self._busy:

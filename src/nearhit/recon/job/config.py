@@ -5,7 +5,6 @@ Their names and types are those of `Options` and `ScanSource`, so a new option n
 
 import difflib
 import os
-import tomllib
 from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any, Literal, get_args, get_origin
@@ -17,13 +16,30 @@ from nearhit.cluster.registry.etcd_url import is_url, split_login
 from nearhit.cluster.resources import parse_size
 from nearhit.errors import NearhitError, refusing_other_encodings
 from nearhit.recon.job.modes import TRIAL_OPTIONS, TrialType
-from nearhit.recon.job.options import PATH_OPTIONS, SIZE_OPTIONS, Options, parse_weights
+from nearhit.recon.job.options import (
+    PATH_OPTIONS,
+    PRIVATE_OPTIONS,
+    SIZE_OPTIONS,
+    Options,
+    parse_weights,
+)
 from nearhit.scans.source import FILE_FIELDS, ScanSource, as_path
 
 BATCH_KINDS = {"scans": list[str], "out_dir": str, "at_once": int}
 _PATHS = (*FILE_FIELDS, *PATH_OPTIONS, "scans", "out_dir")
 _NEVER_WRITTEN = ("mends", "overwrite", "restart")
 """A file that is used again must not delete a volume or a save unasked."""
+_ANGLES = ("angles_file", "angles_path", "angle_step")
+_DISPLACED = {
+    "shape": ScanSource.__struct_fields__,
+    "path": ("shape",),
+    "cluster": PRIVATE_OPTIONS,
+    "angles_file": _ANGLES,
+    "angles_path": (*_ANGLES, "angles_column"),
+    "angle_step": (*_ANGLES, "angles_column", "skip_angles"),
+}
+"""For an option that is given, those of the file that can't go with it and so give way."""
+_OF_PHASE = ("retrieve_phase_delta_beta", "energy", "propagation_distance")
 _MOST_CHARACTERS = 1 << 20
 _WORDS = {bool: "true or false", int: "a whole number", float: "a number", str: "text in quotes"}
 
@@ -58,6 +74,12 @@ def read(file: str | os.PathLike[str], more: Mapping[str, Any] | None = None) ->
         except NearhitError as error:
             raise NearhitError(f"{path}: {error}") from None
     return found
+
+
+def displaced_by(given: Mapping[str, Any]) -> list[str]:
+    """The options of a file that give way to those of a command line or a call."""
+    names = [n for name in given if given[name] is not None for n in _DISPLACED.get(name, ())]
+    return [*names, *_OF_PHASE] if given.get("retrieve_phase_method") == "none" else names
 
 
 def write(file: str | os.PathLike[str], given: Mapping[str, Any]) -> None:
@@ -105,6 +127,8 @@ def _each_path(name: str, value: Any, change: Callable[[str, str], str]) -> Any:
 
 
 def _load(path: str) -> dict[str, Any]:
+    import tomllib
+
     try:
         with open(path, encoding="utf-8-sig") as file:
             if len(text := file.read(_MOST_CHARACTERS + 1)) > _MOST_CHARACTERS:
