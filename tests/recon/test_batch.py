@@ -255,7 +255,7 @@ def test_a_launchers_tasks_solve_each_scan_together(scans):
     words, launch = (*scans[:2], "--out-dir=new"), {"PMI_SIZE": "2", "NEARHIT_RANKS": "all"}
     with started(*words, PMI_RANK="0", **launch) as first:
         with started(*words, PMI_RANK="1", **launch) as second:
-            assert "2 done" in first.communicate()[0] and not second.communicate()[0]
+            assert "2 done" in first.communicate()[0] and second.communicate() == ("", "")
         assert first.returncode == second.returncode == 0
 
 

@@ -72,8 +72,8 @@ def batch(
         with closing(BatchDisplay(work.names)) as display:
             work.run(display.show_progress, display.show_outcome)
     finally:
-        # Of the tasks of srun or mpirun, only one gets the figures.
-        if all(each.report or each.state != "done" for each in work.outcomes):
+        states = {each.state for each in work.outcomes}
+        if leads := "done" in states or "helped" not in states:  # among a launcher's tasks
             print(table(work.outcomes, work.folder), file=lossy(sys.stdout), flush=True)
-    if lacking := sum(not each.ok for each in work.outcomes):
+    if leads and (lacking := sum(not each.ok for each in work.outcomes)):
         raise NearhitError(f"no sound volume for {lacking} of {len(work.outcomes)} scans")

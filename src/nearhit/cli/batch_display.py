@@ -35,12 +35,12 @@ class BatchDisplay:
     def show_outcome(self, outcome: Outcome) -> None:
         if outcome.scan == self._followed:
             self.close()
-        if outcome.state == "not begun":
+        self._ended += outcome.state != "not begun"
+        if outcome.state in ("not begun", "helped"):
             return
         if outcome.report and outcome.state != "skipped":
             for notice in outcome.report.notices:
                 self._note(outcome.scan, notice)
-        self._ended += 1
         line = f"[{self._ended}/{len(self._names)}] {self._names[outcome.scan]}: {outcome.state}"
         print(line + f": {outcome.problem}" * bool(outcome.problem), file=sys.stderr, flush=True)
 

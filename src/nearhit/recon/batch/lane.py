@@ -71,7 +71,7 @@ def _reconstruct(task: Task, batch: _Batch) -> Outcome:
     if earlier := background_call.run(lambda _: finished.earlier_outcome(source, options), watch):
         return earlier
     if not (report := api.run(source, options, watch, began, background_call.run, await_turn)):
-        return Outcome(source.path, "done")  # another task of srun or mpirun has the figures
+        return Outcome(source.path, "helped")
     if report.doubts:
         return Outcome(source.path, "doubtful", report.volumes, str(DoubtfulVolume(report)), report)
     return Outcome(source.path, "done", report.volumes, report=report)

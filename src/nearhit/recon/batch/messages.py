@@ -9,7 +9,7 @@ from nearhit.recon.job.records import Progress
 from nearhit.recon.job.run_report import RunReport
 from nearhit.scans.source import ScanSource
 
-State = Literal["done", "skipped", "doubtful", "failed", "stopped", "not begun"]
+State = Literal["done", "skipped", "doubtful", "failed", "stopped", "not begun", "helped"]
 
 
 class Task(msgspec.Struct):
@@ -35,7 +35,8 @@ class Outcome(msgspec.Struct):
 
     scan: str
     state: State
-    """`skipped` means that an earlier run has made the volumes."""
+    """`skipped` means that an earlier run has made the volumes. Under `srun` or `mpirun`, `helped`
+    means that another task led the job, and only that one knows how it went."""
     volumes: list[str] = msgspec.field(default_factory=list)
     problem: str = ""
     """The error, or the reason for a doubt."""
