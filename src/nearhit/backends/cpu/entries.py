@@ -7,6 +7,7 @@ plane the node also holds the input that its result is for. See `cache/split/owe
 
 import weakref
 from collections.abc import Callable
+from concurrent.futures import Executor, Future
 from functools import partial
 
 import numpy as np
@@ -47,20 +48,30 @@ class Entries:
         pager.forgive(self.owed.values(), note)
         self._pager = pager
         self._pool = None if planes.is_streaming else local.pool  # which streamed planes keep busy
+        self._check: list[Future[bool]] | None = None
+
+    def begin_check(self, pool: Executor) -> None:
+        """Leave the reading for the next `are_sound` to the pool's threads that fall idle first."""
+        self._check = [pool.submit(self._is_sound, rows) for rows in self._parts(pool)]
 
     def are_sound(self) -> bool:
         """As far as this node knows. It reads the total's rows in memory.
 
         Those on disk are verified only as the step reads them, like the state's.
         """
-        total = self.gradient_rows
+        begun, self._check = self._check, None
+        if begun is None:
+            found = parallel_map(self._is_sound, self._parts(self._pool), self._pool)
+        else:
+            found = [each.result() for each in begun]
+        return all(found) and not self.met_damage
 
-        def of_rows(rows: slice) -> bool:
-            return self.gradient.is_sound(total[rows], rows.start)
+    def _parts(self, pool: Executor | None) -> list[slice]:
+        count = self._pager.rows_in_memory(self.gradient_rows)
+        return split(count, min(count, threads_of(pool))) if count else []
 
-        count = self._pager.rows_in_memory(total)
-        parts = split(count, min(count, threads_of(self._pool))) if count else []
-        return all(parallel_map(of_rows, parts, self._pool)) and not self.met_damage
+    def _is_sound(self, rows: slice) -> bool:
+        return self.gradient.is_sound(self.gradient_rows[rows], rows.start)
 
     def _noting(self) -> Callable[[], None]:
         """The arrays keep this, so it must not keep them."""

@@ -12,6 +12,7 @@ The planes that are computed for an iteration take one of two routes:
 
 import threading
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from functools import partial
 from itertools import repeat
 from typing import Any
@@ -181,6 +182,8 @@ class NearMisses(Misses):
         self._added_by: dict[tuple[int, int], np.ndarray] = {}  # each step, to each band
         self.squares = np.zeros((2, local.geometry.planes))
         """Of each answer that this node has made, and of its result."""
+        self.when_busy: list[Callable[[], None]] = []
+        """Each plane that this node begins to work on calls one of these, while they last."""
 
     @property
     def late(self) -> np.ndarray:
@@ -222,6 +225,8 @@ class NearMisses(Misses):
         self, plane: int, source: np.ndarray, target: np.ndarray, tables: list[np.ndarray]
     ) -> None:
         operator, entries, (kernel, owing) = self._node.operator, self._entries, tables
+        with suppress(IndexError):
+            self.when_busy.pop()()
 
         def convolve(difference: Port, reply: Port) -> None:
             operator.convolve(kernel, (difference, reply), entries.narrow, self._node.pool)

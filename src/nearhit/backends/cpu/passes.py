@@ -131,6 +131,8 @@ class Cached:
             if early and not early.trip:
                 self._planes.stacks.release()  # or this stack would take the place of that one
             self._used.insert(0, self._misses(more))
+            if self._has_total and not self.sends_early:
+                self._used[0].when_busy.append(partial(self.entries.begin_check, self._planes.pool))
             self._stepper.compute(self._used[0])
 
     def are_sound(self) -> bool:
