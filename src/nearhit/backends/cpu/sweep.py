@@ -9,6 +9,7 @@ import numpy as np
 from nearhit.backends.cpu.tv import Front, Prox, Readers
 from nearhit.backends.host.state import State
 from nearhit.cache.local.codes import narrow_values
+from nearhit.lamino.operators.realdft import Descent
 from nearhit.lamino.operators.ztransform import ZTransform
 from nearhit.lamino.scratch import scratch
 
@@ -60,26 +61,32 @@ class Sweep:
         """Before the band whose TV step is next."""
         self.known: dict[int, np.ndarray] = {}
         """Rows of TV's trial volume that come from elsewhere."""
+        self._deferred: Descent | None = None
 
-    def descent(self, band: Band) -> Callable[[slice], None]:
-        """The next band's gradient step, to be called for each range of its rows."""
+    def defer(self, band: Band) -> Descent:
+        """The only band's gradient step. Rows that are not given it sooner take it in `step`."""
+        self._deferred = self._deferred or self._descent(band)
+        return self._deferred
+
+    def _descent(self, band: Band) -> Descent:
         planes, adder = next(self._planes), self.recipe.gradient.adder
         self._to_descend.remove(band.number)
         total = adder(band.total, band.rows.start) if adder and band.total is not None else None
         data = None if self.recipe.gradient.data_term is None else band.data_term
         lines, size = band.state.lines(slice(None)), self.recipe.size
-        return lambda only: self._z.descend(planes, data, lines, size, total, self._pool, only)
+        return self._z.descent(planes, data, lines, size, total)
 
     def descend(self, band: Band) -> Band:
         """The next band's whole gradient step, unless it has taken that."""
         if band.number in self._to_descend:
-            self.descent(band)(slice(None))
+            self._descent(band).take(slice(None), self._pool)
         return band
 
     def descended(self, bands: Iterator[Band]) -> Iterator[Band]:
         """The same bands, each after its gradient step."""
         yield from map(self.descend, bands)
-        next(self._planes, None)  # lets it finish
+        if not self._deferred:
+            next(self._planes, None)  # lets it finish
 
     def prox(self, band: Band) -> Prox:
         _, size, weight, momentum, nonnegative, dither = self.recipe
@@ -100,7 +107,10 @@ class Sweep:
             known[rows.stop - rows.start] = self.prox(later).trial(0, band.state, trial)
             self.front = Front(trial, dual)
         rows = slice(0, band.state.shape[0])
-        return self.prox(band).step(rows, first, known, self.front, readers)
+        sums = self.prox(band).step(rows, first, known, self.front, readers, self._deferred)
+        if self._deferred:
+            next(self._planes, None)
+        return sums
 
 
 def with_next(bands: Iterator[Band]) -> Iterator[tuple[Band, Band | None]]:

@@ -12,9 +12,12 @@
 
 typedef Py_ssize_t idx;
 
+/* For a thread that waits for another's task, which has begun. */
+static inline void nap(void) { nanosleep(&(struct timespec){0, 20000}, NULL); }
+
 /* The arrays of one call. After a failure `take` does nothing, so one check covers them all. */
 typedef struct {
-    Py_buffer views[20];
+    Py_buffer views[32];
     int count, failed;
 } Arrays;
 

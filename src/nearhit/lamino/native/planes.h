@@ -311,7 +311,7 @@ static void take_tasks(const Plane *p, const Kernel *k, int64_t counters[COUNTER
     const idx back = groups + (k->stored + BLOCK_GROUP - 1) / BLOCK_GROUP;
     for (size_t task; (task = __atomic_fetch_add(counters + DRAWN, 1, __ATOMIC_RELAXED)) < (size_t)(back + groups);) {
         const idx earlier = (idx)task < groups ? 0 : (idx)task < back ? groups : back, i = task - earlier;
-        while (__atomic_load_n(counters + DONE, __ATOMIC_ACQUIRE) < earlier) nanosleep(&(struct timespec){0, 20000}, NULL);
+        while (__atomic_load_n(counters + DONE, __ATOMIC_ACQUIRE) < earlier) nap();
         if (!earlier) group_forward(p, i * STRIP_GROUP, p->blocks);
         else if (earlier == back) group_inverse(p, i * STRIP_GROUP);
         else for (idx b = i * BLOCK_GROUP; b < MIN((i + 1) * BLOCK_GROUP, k->stored); b++) filter_pair(p, k, b);

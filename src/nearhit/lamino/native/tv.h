@@ -2,7 +2,11 @@
  *
  * A tile is some depths z of a band of rows. The stages run as a wavefront along y, so every line of
  * the state is read from memory once and written once. A tile needs the old state of a rim of lines
- * above and below it, which its neighbours overwrite: `tv_save_rim` copies that first.
+ * above and below it, which its neighbours overwrite, so that is copied first.
+ *
+ * Each thread takes its tiles through a few rows at a time. Whichever comes to a row first *prepares* it
+ * for all: it takes the row's gradient step, if that is still due, and copies its rims. So fast threads
+ * relieve slow ones, and the z transform's arithmetic overlaps TV's waiting for memory.
  *
  * The wavefront is one row of the trial volume u, and the new dual along y of the row before it. A
  * band can be given the wavefront to start from, and can leave one for the next.
@@ -30,31 +34,32 @@ typedef struct {
 } Tile;
 
 static idx line_floats(idx n) { return narrow_length(n) + 16; }
-static idx line_bytes(idx n) { return 14 * narrow_length(n) + 64; }
-static idx rim_bytes(idx rows, idx n) { return SIDES * rows * line_bytes(n); }
+static idx line_bytes(idx n, int narrow) { return (narrow ? 7 : 14) * narrow_length(n) + 64; }
+static idx rim_bytes(idx rows, idx n, int narrow) { return SIDES * rows * line_bytes(n, narrow); }
 static idx work_floats(idx depth, idx n) { return (2 * (depth + 2) + 6) * line_floats(n); }
 
 /* Where the state of a line before this step is. */
 static Line old_line(const Tile *t, idx y, idx z) {
     if (y >= t->rows || (z >= t->z0 && z < t->z1)) return line_at(&t->s.lines, y, z);
     idx slot = y * SIDES + (z < t->z0 ? z - t->z0 : z - t->z1) + BEFORE, n = narrow_length(t->s.lines.n);
-    char *line = t->rim + slot * line_bytes(n);
-    return (Line){line, line + 4 * n, line + 8 * n, (float *)(line + 14 * n)};
+    char *dual = t->rim + slot * line_bytes(n, t->s.lines.narrow);
+    if (t->s.lines.narrow) return (Line){dual + 6 * n, dual + 4 * n, dual, (float *)(dual + 7 * n)};
+    return (Line){dual + 10 * n, dual + 6 * n, dual};
 }
 
-static void save_rim(const Tile *t) {
+static void save_rim(const Tile *t, idx y) {
     const Lines *l = &t->s.lines;
     idx n = l->narrow ? narrow_length(l->n) : l->n;
-    for (idx y = 0; y < t->rows; y++)
-        for (idx z = MAX(t->z0 - BEFORE, 0); z < MIN(t->z1 + AFTER, l->nz); z++) {
-            if (z >= t->z0 && z < t->z1) continue;
-            Line from = line_at(l, y, z), to = old_line(t, y, z);
-            memcpy(to.dual, from.dual, (l->narrow ? 4 : 6) * n);
-            if (z == t->z0 - BEFORE) continue; /* only a divergence reads this far */
-            memcpy(to.ahead, from.ahead, (l->narrow ? 1 : 4) * n);
-            memcpy(to.x, from.x, (l->narrow ? 2 : 4) * n);
-            if (l->narrow) memcpy(to.units, from.units, 2 * sizeof(float));
-        }
+    for (int side = -BEFORE; side < AFTER; side++) {
+        const idx z = side + (side < 0 ? t->z0 : t->z1);
+        if (z < 0 || z >= l->nz) continue;
+        Line from = line_at(l, y, z), to = old_line(t, y, z);
+        memcpy(to.dual, from.dual, (l->narrow ? 4 : 6) * n);
+        if (side == -BEFORE) continue; /* only a divergence reads this far */
+        memcpy(to.ahead, from.ahead, (l->narrow ? 1 : 4) * n);
+        memcpy(to.x, from.x, (l->narrow ? 2 : 4) * n);
+        if (l->narrow) memcpy(to.units, from.units, 2 * sizeof(float));
+    }
 }
 
 INLINE Slope slope_at(const State *s, idx y, idx z) {
@@ -282,19 +287,20 @@ INLINE void copy_u(float *u, const Py_buffer *row, idx z, idx n) {
 /* Float rows [1, z, x], any of which may be missing. LAST is the band's own last row of u. */
 enum { FIRST_U, FIRST_PY, LAST_U, NEXT_U, END_U, END_PY, EDGES };
 
-static void step_tile(const Tile *t, Py_buffer *edges[EDGES], float *work, const Reader *reader,
-                      double sums[2]) {
+/* Takes the wavefront from row `start` to `stop`. It reads those rows, and changes the one before each. */
+static void step_tile(const Tile *t, idx start, idx stop, Py_buffer *edges[EDGES], float *work,
+                      const Reader *reader, double sums[2]) {
     const State *s = &t->s;
     idx n = s->lines.n, nz = s->lines.nz, pitch = line_floats(n);
     idx y_end = t->rows + (edges[NEXT_U] || s->lines.count > t->rows);
     idx z_first = MAX(t->z0 - 1, 0), depth = MIN(t->z1 + 1, nz) - z_first;
-    memset(work, 0, work_floats(t->z1 - t->z0, n) * sizeof(float));
+    if (!start) memset(work, 0, work_floats(t->z1 - t->z0, n) * sizeof(float));
     /* u is a ring of one line more than a row has: the new line takes the place of a used one. */
     float *zero = work, *pz = work + 2 * pitch, *fresh = pz + pitch, *py = fresh + 2 * pitch;
     float *ring = py + depth * pitch;
-    for (idx k = 0; k < depth && edges[FIRST_PY]; k++) copy_u(py + k * pitch, edges[FIRST_PY], z_first + k, n);
+    for (idx k = 0; k < depth && !start && edges[FIRST_PY]; k++) copy_u(py + k * pitch, edges[FIRST_PY], z_first + k, n);
 #define RING_LINE(back) (ring + (turn + depth + 1 - (back)) % (depth + 1) * pitch)
-    for (idx y = 0, turn = 0; y <= t->rows; y++) {
+    for (idx y = start, turn = start * depth; y < stop; y++) {
         Py_buffer *given = y == t->rows ? edges[NEXT_U] : y == t->rows - 1 ? edges[LAST_U] : NULL;
         if (!y && edges[FIRST_U]) given = edges[FIRST_U];
         memset(pz, 0, pitch * sizeof(float));
@@ -318,6 +324,40 @@ static void step_tile(const Tile *t, Py_buffer *edges[EDGES], float *work, const
                 memcpy(at(edges[END_PY], 0, z), front.py, n * sizeof(float));
             }
         }
+    }
+}
+
+/* The tiles of some rows, which threads share. */
+typedef struct {
+    Tile whole;
+    const int32_t *bounds; /* in z */
+    Py_buffer *rims;
+    int32_t *drawn, *stages; /* how many rows threads have begun to prepare, and how far each is */
+    Dft z;
+    Descent descent;
+    idx first_row; /* among those of `z` */
+} Slab;
+
+enum { DUE, DESCENDED, PREPARED };
+
+static Tile tile_of(const Slab *slab, idx number) {
+    return (Tile){slab->whole.s, at(slab->rims, number, 0), slab->whole.rows, slab->bounds[number], slab->bounds[number + 1]};
+}
+
+/* While another thread is at work on the `wanted` row, this one goes on to later rows. */
+static void prepare(const Slab *slab, idx wanted) {
+    for (int are_drawn = 0; __atomic_load_n(slab->stages + wanted, __ATOMIC_ACQUIRE) != PREPARED;) {
+        const uint32_t y = __atomic_fetch_add(slab->drawn, !are_drawn, __ATOMIC_RELAXED);
+        if ((are_drawn = y >= slab->whole.rows)) {
+            nap();
+            continue;
+        }
+        if (slab->stages[y] == DUE && slab->z.work) descend_row(slab->z, slab->descent, slab->first_row + y);
+        for (idx number = 0; number < slab->rims->shape[0]; number++) {
+            const Tile t = tile_of(slab, number);
+            save_rim(&t, y);
+        }
+        __atomic_store_n(slab->stages + y, PREPARED, __ATOMIC_RELEASE);
     }
 }
 
@@ -346,36 +386,40 @@ static Py_buffer *take_row(Arrays *a, const State *s, PyObject *row) {
     return row == Py_None ? NULL : TAKE(a, row, WRITE, "f", 1, 1, s->lines.nz, s->lines.n);
 }
 
-/* Reads (state, rows, z0, z1, rim). */
+/* Reads (state, rows, z0, z1). */
 static Tile take_tile(Arrays *a, PyObject *description) {
-    PyObject *state = NULL, *rim = NULL;
+    PyObject *state = NULL;
     Tile t = {0};
-    a->failed = !PyArg_ParseTuple(description, "OnnnO", &state, &t.rows, &t.z0, &t.z1, &rim);
+    a->failed = !PyArg_ParseTuple(description, "Onnn", &state, &t.rows, &t.z0, &t.z1);
     t.s = take_state(a, state);
     require(a, 0 < t.rows && t.rows <= t.s.lines.count, "tile");
     require(a, 0 <= t.z0 && t.z0 < t.z1 && t.z1 <= t.s.lines.nz, "tile");
-    if (rim == Py_None) return t;
-    Py_buffer *space = TAKE(a, rim, WRITE, "B", 1, ANY);
-    t.rim = space->buf;
-    require(a, space->len >= rim_bytes(t.rows, t.s.lines.n), "rim");
     return t;
+}
+
+/* Reads (a tile of all depths, bounds, rims, `drawn` and then the stages, first row), and a descent or None. */
+static Slab take_slab(Arrays *a, PyObject *description, PyObject *descent) {
+    PyObject *whole, *bounds, *rims, *progress;
+    Slab slab = {0};
+    a->failed = !PyArg_ParseTuple(description, "OOOOn", &whole, &bounds, &rims, &progress, &slab.first_row);
+    if (a->failed) return slab;
+    const Tile t = slab.whole = take_tile(a, whole);
+    slab.rims = TAKE(a, rims, WRITE, "B", 1, ANY, ANY);
+    require(a, slab.rims->shape[1] >= rim_bytes(t.rows, t.s.lines.n, t.s.lines.narrow), "rims");
+    slab.bounds = take_indices(a, bounds, slab.rims->shape[0] + 1, t.s.lines.nz + 1)->buf;
+    for (idx i = 0; i < slab.rims->shape[0] && !a->failed; i++) require(a, slab.bounds[i] < slab.bounds[i + 1], "bounds");
+    slab.drawn = TAKE(a, progress, WRITE, "i", 1, 1 + t.rows)->buf, slab.stages = slab.drawn + 1;
+    if (descent == Py_None) return slab;
+    slab.z = take_descent(a, descent, &slab.descent);
+    require(a, slab.first_row >= 0 && slab.first_row + t.rows <= slab.z.rows.count, "descent");
+    return slab;
 }
 
 static PyObject *py_tv_sizes(PyObject *self, PyObject *args) {
     idx rows, depth, n;
-    if (!PyArg_ParseTuple(args, "nnn", &rows, &depth, &n)) return NULL;
-    return Py_BuildValue("nn", rim_bytes(rows, n), work_floats(depth, n));
-}
-
-static PyObject *py_tv_save_rim(PyObject *self, PyObject *args) {
-    Arrays a = {0};
-    Tile t = take_tile(&a, args);
-    require(&a, t.rim != NULL, "rim");
-    if (a.failed) return finish(&a);
-    PyThreadState *thread = PyEval_SaveThread();
-    save_rim(&t);
-    PyEval_RestoreThread(thread);
-    return finish(&a);
+    int narrow = 0;
+    if (!PyArg_ParseTuple(args, "nnn|p", &rows, &depth, &n, &narrow)) return NULL;
+    return Py_BuildValue("nn", rim_bytes(rows, n, narrow), work_floats(depth, n));
 }
 
 /* Writes u for a tile's first row, given the dual of the row before it, if there is one. */
@@ -429,22 +473,34 @@ static PyObject *py_tv_dual(PyObject *self, PyObject *args) {
     return finish(&a);
 }
 
+/* One thread's share of a slab: the tiles from `first` on, one for each row of `work`, in turns of so many rows. */
 static PyObject *py_tv_step(PyObject *self, PyObject *args) {
-    PyObject *tile, *e[EDGES], *work;
+    PyObject *description, *descent, *e[EDGES], *work;
     Reader *reader;
-    if (!PyArg_ParseTuple(args, "O(OOOOOO)OO&", &tile, e, e + 1, e + 2, e + 3, e + 4, e + 5, &work,
-                          take_reader, &reader))
+    idx first, turn;
+    if (!PyArg_ParseTuple(args, "O(OOOOOO)O&OnOn", &description, e, e + 1, e + 2, e + 3, e + 4, e + 5,
+                          take_reader, &reader, &descent, &first, &work, &turn))
         return NULL;
     Arrays a = {0};
-    Tile t = take_tile(&a, tile);
-    Py_buffer *edges[EDGES];
-    for (int i = 0; i < EDGES; i++) edges[i] = take_row(&a, &t.s, e[i]);
-    float *space = take_work(&a, work, work_floats(t.z1 - t.z0, t.s.lines.n));
-    require(&a, t.rim != NULL, "rim");
+    const Slab slab = take_slab(&a, description, descent);
+    if (a.failed) return finish(&a);
+    Py_buffer *edges[EDGES], *spaces = TAKE(&a, work, WRITE, "f", 1, ANY, ANY);
+    for (int i = 0; i < EDGES; i++) edges[i] = take_row(&a, &slab.whole.s, e[i]);
+    const idx count = spaces->shape[0], rows = slab.whole.rows;
+    require(&a, turn > 0 && first >= 0 && first + count <= slab.rims->shape[0], "share");
+    for (idx i = first; i < first + count && !a.failed; i++)
+        require(&a, spaces->shape[1] >= work_floats(slab.bounds[i + 1] - slab.bounds[i], slab.whole.s.lines.n), "work");
     if (a.failed) return finish(&a);
     double sums[2] = {0, 0};
     PyThreadState *thread = PyEval_SaveThread();
-    step_tile(&t, edges, space, reader, sums);
+    for (idx start = 0, stop; start < rows; start = stop) {
+        stop = start + turn < rows ? start + turn : rows + 1;
+        for (idx y = start; y < MIN(stop, rows); y++) prepare(&slab, y);
+        for (idx i = 0; i < count; i++) {
+            const Tile t = tile_of(&slab, first + i);
+            step_tile(&t, start, stop, edges, at(spaces, i, 0), reader, sums);
+        }
+    }
     PyEval_RestoreThread(thread);
     Py_DECREF(finish(&a));
     return Py_BuildValue("dd", sums[0], sums[1]);
