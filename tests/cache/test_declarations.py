@@ -432,15 +432,15 @@ def test_fista_with_a_denoiser_ends_on_course_or_in_an_error(steps_aside, monkey
     assert max(drifts) < 0.01, drifts
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="rounding decides if it is noticed")
-def test_fista_with_a_denoiser_through_a_split_operator_ends_on_course_or_in_an_error():
+@pytest.mark.parametrize("way", ["wrap", "split"])
+def test_fista_with_a_denoiser_that_swings_only_late_ends_on_course_or_in_an_error(way):
     p = problem("blur", 9001)
     with suppress(nearhit.NearhitError):
         with connect() as cache:
-            split = as_plain_fista(
-                cache, "split", lambda x, _: p.normal(x.ravel()).reshape(x.shape).astype("f")
+            apply = as_plain_fista(
+                cache, way, lambda x, _: p.normal(x.ravel()).reshape(x.shape).astype("f")
             )
-            x = denoised_fista(p, lambda x: split(x.reshape(1, p.n, p.n).astype("f")).ravel())
+            x = denoised_fista(p, lambda x: apply(x.reshape(1, p.n, p.n).astype("f")).ravel())
         assert drift(x, denoised_fista(p, p.normal)) < 0.01
 
 

@@ -72,6 +72,10 @@ _MOTIONS = 3  # that are kept, with the one that led to them
 # of this have a finite sum, and it is under 0.05 from about iteration 30.
 _UNSETTLED, _RESTLESS = 0.08, 0.03
 _SETTLED_BY, _LONG_UNSETTLED = 30, 40  # the iteration, and calls
+# It also falls on the whole. So many times its lowest mean ends hits, and so many show a false
+# declaration, if it still gets there after these calls without a hit.
+_RISING, _RISEN, _EXACT_CALLS = 1.7, 2.2, 12
+_TURNING_MEMORY, _MEASURED_BY = 0.93, 55  # from call to call; the iteration of the first true mean
 _FULL_SIZE = 0.7  # of the largest input
 _OUTWARD, _STILL = 0.5, 0.01  # the growth of the norm: of a step, and of its fastest
 _SLOWING = 0.6  # of the last step; FISTA slows down before it turns back, and a search does not
@@ -295,17 +299,24 @@ class DeclarationCheck:
         self._largest = max(self._largest, size)
         # A solve that sheds a start of noise turns as much, but shrinks as it does.
         is_due = iteration > _SETTLED_BY and size > _FULL_SIZE * self._largest
-        turns = is_due and self._turns_by(path, iteration, _UNSETTLED)
+        turning, rise = self._turning(path, iteration), 0.0
+        if is_due:
+            path.turning = turning + _TURNING_MEMORY * (path.turning - turning)
+        if is_due and iteration > _MEASURED_BY:
+            path.least_turning = min(path.least_turning, path.turning)
+            rise = path.turning / max(path.least_turning, _RESTLESS / _RISING)
+        turns = is_due and (turning > _UNSETTLED or rise > _RISING)
         path.unsettled = path.unsettled + 1 if turns else max(path.unsettled - 1, 0)
         inexact = path.has_reused or self.rounded
-        self._never_settles |= inexact and path.unsettled >= _LONG_UNSETTLED
+        needed = _EXACT_CALLS if rise > _RISEN else _LONG_UNSETTLED
+        self._never_settles |= inexact and path.unsettled >= needed
 
     def is_restless(self, path: SolverPath, iteration: int) -> bool:
-        return not self._never_settles and self._turns_by(path, iteration, _RESTLESS)
+        return not self._never_settles and self._turning(path, iteration) > _RESTLESS
 
-    def _turns_by(self, path: SolverPath, iteration: int, share: float) -> bool:
+    def _turning(self, path: SolverPath, iteration: int) -> float:
         turn = math.sqrt(path.motions[-1].turn) if path.motions else 0.0
-        return iteration * turn / math.sqrt(path.locations) > share * self._largest
+        return iteration * turn / math.sqrt(path.locations) / max(self._largest, 1e-150)
 
     def _follow_retreat(self, path: SolverPath, begins: bool) -> None:
         """FISTA too takes a step straight back, where values meet a bound. Two more steps tell."""

@@ -20,6 +20,7 @@ _STRAIGHT_BACK = 0.99  # a cosine
 _LEAST_BACK = 0.02  # a smaller return is no trial, and one nearly in full is another sequence
 # Numbers of a key that carry a step. Each value of an input adds to four, and many give about 170.
 _FEW = 80
+_FIRST_TURNING = 0.05  # about what a convex solve shows when it is first measured
 _NARROW_MEMORY = 0.9  # it must outlast the eight steps that a restart takes to show
 
 
@@ -34,7 +35,7 @@ class PathState(msgspec.Struct, array_like=True):
 
     vectors: tuple[bytes, bytes, bytes, bytes]  # of float32; empty where none is known
     counts: tuple[int, int]
-    numbers: Annotated[tuple[float, ...], msgspec.Meta(min_length=13, max_length=13)]
+    numbers: Annotated[tuple[float, ...], msgspec.Meta(min_length=15, max_length=15)]
     flags: tuple[bool, bool, bool, bool]
     recent: list[tuple[float, bool]]
     speeds: list[float]
@@ -60,6 +61,8 @@ _NUMBERS = (
     "first_step",
     "first_norm",
     "unsettled",
+    "turning",
+    "least_turning",
 )
 _FLAGS = "reused", "has_reused", "cautious", "searching"
 
@@ -97,6 +100,8 @@ class SolverPath:
         self.norm = self.first_norm = 0.0  # of the last inputs, and of the first, fading
         self.first_step = 0.0  # if it was seen to set out from zero
         self.unsettled = 0.0  # calls in which it turned too much, less those since that did not
+        # A fading mean of its turns times the iteration, as a share of the input, and the lowest.
+        self.turning, self.least_turning = _FIRST_TURNING, math.inf
         self.has_reused = False  # under the gates for FISTA
         self.searching = False  # whether its solver has been seen to search along a line
         self.cautious = False  # whether its solver has shown that it is not the one declared
