@@ -26,10 +26,10 @@ def decisions(gates, linear, locations):
     random = np.random.default_rng(4)
     base, first, second = random.standard_normal((3, 64))
     policy, path = ReusePolicy(gates, range(400)), SolverPath(locations)
-    stored, made = np.zeros((gates.depth, 64)), []
+    stored, made = np.zeros((gates.depth, 64), np.float32), []
     shaped = (lambda value: value) if locations is None else (lambda value: np.array([value]))
     for done in range(400):
-        key = base + 0.97**done * first + 0.95**done * second
+        key = np.float32(base + 0.97**done * first + 0.95**done * second)
         fit = fit_blends(inner_products(shaped(key), shaped(stored)), 0.5, linear)
         decision = policy.decide(path, done, path.follow(shaped(key)), fit.norm, fit)
         made.append((bool(np.any(decision.reuse)), bool(np.any(decision.audited))))

@@ -80,3 +80,12 @@ def test_the_digest_notices_the_last_bit_of_any_value(dtype, size):
         changed[place] = x[place] + 1 if dtype == "i8" else np.nextafter(x[place].real, 0)
         digests.add(sketch.digest(changed))
     assert len(digests) == 1 + len(places)
+
+
+@pytest.mark.parametrize("dtype", "fFdD")
+@pytest.mark.parametrize("size", [1, 127, 2048, 2049, 100_003])
+def test_the_digest_from_the_keys_pass_is_that_of_a_pass_of_its_own(dtype, size):
+    sketch, x = Sketch(3), (1 + np.random.default_rng(size).random(size)).astype(dtype)
+    both = sketch.encode(x, 0.1, None, True)
+    assert both.digest == sketch.digest(x)
+    assert np.array_equal(both.key, sketch.of_rows(x.view(x.real.dtype)[None, None], 0)[0])

@@ -1,5 +1,4 @@
 /* The hot loops of deciding: an input's key and digest, and inner products. */
-#include "checksum.h"
 #include "dot.h"
 #include "fold.h"
 
@@ -29,7 +28,7 @@ static PyObject *fold(PyObject *self, PyObject *args) {
                 &sketch, (char *)data.buf + y * data.strides[0] + m * data.strides[1],
                 Py_MIN(rows, data.shape[0] - y), data.strides[0], data.shape[2],
                 data.itemsize, (first_line + y) * segments,
-                (float *)keys.buf + m * sketch.folds * WIDTH);
+                (float *)keys.buf + m * sketch.folds * WIDTH, NULL);
     if (thread) PyEval_RestoreThread(thread);
     return PyFloat_FromDouble(squares);
 }
@@ -46,6 +45,25 @@ static PyObject *digest(PyObject *self, PyObject *args) {
     return PyLong_FromUnsignedLongLong(checksum_end(&checksum, data.len));
 }
 
+static PyObject *fold_whole(PyObject *self, PyObject *args) {
+    Py_buffer BORROWED(data), BORROWED(signs), BORROWED(key);
+    unsigned long long seed;
+    int item, with_digest;
+    if (!PyArg_ParseTuple(args, "y*iy*Kw*p", &data, &item, &signs, &seed, &key, &with_digest))
+        return NULL;
+    Sketch sketch = {signs.buf, seed, key.len / (WIDTH * sizeof(float))};
+    if ((item != 4 && item != 8) || signs.len != SIGN_BYTES || sketch.folds > MAX_FOLDS)
+        return PyErr_Format(PyExc_ValueError, "fold_whole needs floats and a key");
+    Checksum checksum;
+    checksum_start(&checksum, seed);
+    memset(key.buf, 0, key.len);
+    PyThreadState *thread = data.len > BRIEF ? PyEval_SaveThread() : NULL;
+    double squares = fold_lines(&sketch, data.buf, 1, 0, data.len / item, item, 0, key.buf,
+                                with_digest ? &checksum : NULL);
+    if (thread) PyEval_RestoreThread(thread);
+    return Py_BuildValue("dK", sqrt(squares), (unsigned long long)checksum_end(&checksum, data.len));
+}
+
 /* Another module's loop can have lines folded while they are in the CPU's cache. It gets a capsule
  * that points at a function, which is to be called with the same pointer. */
 #define NAME "nearhit.line_reader"
@@ -60,7 +78,7 @@ static void fold_line(const Folder *f, Py_ssize_t y, Py_ssize_t m, const float *
     Py_ssize_t size = f->sketch.folds * WIDTH, segments = (n + WIDTH - 1) / WIDTH;
     if ((m + 1) * size * (Py_ssize_t)sizeof(float) <= f->keys.len)
         fold_lines(&f->sketch, (const char *)line, 1, 0, n, sizeof(float),
-                   (f->first_row + y) * segments, (float *)f->keys.buf + m * size);
+                   (f->first_row + y) * segments, (float *)f->keys.buf + m * size, NULL);
 }
 
 static void release(PyObject *capsule) {
@@ -99,4 +117,4 @@ static PyObject *product(PyObject *self, PyObject *args) {
                                       : dot(a.buf, b.buf, size / sizeof(float)));
 }
 
-MODULE(_key, METHOD(fold), METHOD(digest), METHOD(folder), METHOD(product))
+MODULE(_key, METHOD(fold), METHOD(fold_whole), METHOD(digest), METHOD(folder), METHOD(product))

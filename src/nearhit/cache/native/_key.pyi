@@ -5,6 +5,11 @@ def fold(
 ) -> float:
     """Add the folds of `lines[:, m]` to `keys[m]`, and return the sum of all squares."""
 
+def fold_whole(
+    data: np.ndarray, item: int, signs: np.ndarray, seed: int, key: np.ndarray, with_digest: bool, /
+) -> tuple[float, int]:
+    """Set `key` from contiguous floats of `item` bytes. Returns their norm, and their `digest`."""
+
 def digest(data: np.ndarray, seed: int, /) -> int:
     """The checksum of a contiguous array's bytes."""
 

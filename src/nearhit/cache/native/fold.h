@@ -1,5 +1,5 @@
 /* Folding values into a key. `key.py` describes the method. */
-#include "native.h"
+#include "checksum.h"
 
 enum {
     WIDTH = 128,    /* buckets of one fold, and values of one segment */
@@ -50,7 +50,7 @@ INLINE void fold_batch(const Sketch *sketch, Batch *batch, float *key, const cha
         for (int s = 0; s < batch->count; s++) {
             uint8_t turn = batch->turns[s] >> 8 * (part / WIDTH);
             const Vector *values = (Vector *)(batch->values[s] + (turn + (unsigned)part) % WIDTH);
-            for (int b = 0; b < pace; b += 64, wanted += 64) __builtin_prefetch(wanted);
+            for (int b = 0; b < pace; b += 64, wanted += 64) __builtin_prefetch(wanted, 0, 2);
             UNROLLED for (int v = 0; v < HALF / VECTOR; v++)
                 sum[v] += flips[turn / WIDTH] * values[v];
         }
@@ -60,10 +60,11 @@ INLINE void fold_batch(const Sketch *sketch, Batch *batch, float *key, const cha
 }
 
 /* Adds `lines` lines of `length` values to a key, and returns the sum of their squares. Each line
- * starts a new segment, and `segment` numbers the first within the whole input. */
+ * starts a new segment, and `segment` numbers the first within the whole input.
+ * A `digest` takes in a lone line's bytes, each batch while it is still in the nearest cache. */
 ALSO_FOR("fma") static double fold_lines(const Sketch *sketch, const char *data, Py_ssize_t lines,
                                          Py_ssize_t stride, Py_ssize_t length, Py_ssize_t item,
-                                         uint64_t segment, float *key) {
+                                         uint64_t segment, float *key, Checksum *digest) {
     Batch batch;
     _Alignas(64) float converted[WIDTH];
     Vector squares = {0};
@@ -88,6 +89,10 @@ ALSO_FOR("fma") static double fold_lines(const Sketch *sketch, const char *data,
             }
             gather(sketch, &batch, values, segment++, &squares);
             if (batch.count < BATCH && (line + 1 < lines || start + WIDTH < length)) continue;
+            if (digest) {
+                size_t earlier = (batch.count - 1) * WIDTH * item;
+                consume(digest, source - earlier, earlier + taken * item, VERIFY, 0, NULL, NULL, 0);
+            }
             if (!streaming)
                 fold_batch(sketch, &batch, key, NULL, 0);
             else if (item == 4)

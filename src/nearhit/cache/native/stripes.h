@@ -13,7 +13,7 @@ TARGET static void NAME(Checksum *checksum, const char *from, size_t size, Actio
     struct { words mask[PARTS], step[PARTS], sum[PARTS], products[PARTS]; } lanes; /* in registers */
     memcpy(&lanes, checksum, sizeof lanes);
     for (size_t stripe = 0; stripe < size; stripe += STRIPE) {
-        __builtin_prefetch(from + stripe + 2048);
+        __builtin_prefetch(from + stripe + 4096, 0, 2); /* the second cache awaits more lines at once */
         UNROLLED for (int part = 0; part < PARTS; part++) {
             size_t at = stripe + part * BYTES;
             words value = *(const volatile words *)(from + at), masked = value ^ lanes.mask[part];

@@ -6,10 +6,13 @@ on arrays of one element would cost more than reading the result.
 """
 
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
+from operator import itemgetter
 from typing import Any, TypeAlias
 
 import numpy as np
+
+from nearhit.cache.native import _vectors
 
 Each: TypeAlias = Any
 """An array with a row for each location, or what would be its only row."""
@@ -41,22 +44,29 @@ class Many:
         """Their mean, for each."""
         return np.full(len(values), values.mean())
 
-    def squares(self, vectors: np.ndarray) -> Each:
-        return np.einsum("pk,pk->p", vectors, vectors)
+    def rows(self, by_location: list[list[float]]) -> Each:
+        """A row for each of the figures that every location has."""
+        return np.array(by_location).T.copy()
 
-    def rows(self, rows: Iterable[Each]) -> Each:
-        return np.array(list(rows), float)
+    def columns(self, by_entry: Sequence[Each]) -> Each:
+        """Indexed by location and entry."""
+        return np.array(by_entry).T
 
-    def table(self, matrices: np.ndarray) -> Each:
+    def least_squares(self, gram: Each, used: list[Each], ridge: Each) -> tuple[Each, Each]:
+        """Each entry's weight in a fit by the `used` ones, and the square that the fit explains."""
+        mask, cross, among = self.columns(used), gram[:, 0, 1:], gram[:, 1:, 1:]
+        system = np.where(mask[:, :, None] & mask[:, None], among, 0.0)
+        system += np.multiply.outer(ridge, np.eye(len(used)))
+        weights = np.linalg.solve(system, np.where(mask, cross, 0.0)[..., None])[..., 0]
+        return weights.T, (weights * (2 * cross - (among @ weights[..., None])[..., 0])).sum(-1)
+
+    def table(self, matrices: Each) -> Each:
         """Indexed by row and column."""
         return np.moveaxis(matrices, 0, -1)
 
     def smallest(self, choices: Sequence[Each]) -> tuple[Each, Each]:
         """Which of the choices is, and its value."""
         return np.argmin(choices, 0), np.min(choices, 0)
-
-    def chosen(self, vectors: np.ndarray, choice: Each) -> np.ndarray:
-        return vectors[np.arange(len(vectors)), choice]
 
     def at(self, values: Each, places: Each) -> Each:
         return values[places]
@@ -70,7 +80,9 @@ class One(Many):
     """The same for a single location. NaN, infinity and zero behave as in NumPy."""
 
     sqrt, isfinite = math.sqrt, math.isfinite
-    any, rows = bool, tuple  # type: ignore[assignment]
+    any, rows = bool, itemgetter(0)  # type: ignore[assignment]
+    table = columns = list  # type: ignore[assignment]
+    least_squares = _vectors.least_squares  # type: ignore[assignment]
     total = mean = least = most = pooled = float  # type: ignore[assignment]
 
     def maximum(self, a: float, b: float) -> float:
@@ -91,17 +103,8 @@ class One(Many):
     def ratio(self, a: Each, b: Each) -> Each:
         return a / b if b else a * math.copysign(math.inf, b)
 
-    def squares(self, vectors: np.ndarray) -> Each:
-        return float(vectors.dot(vectors))
-
-    def table(self, matrices: np.ndarray) -> Each:
-        return matrices.tolist()
-
     def smallest(self, choices: Sequence[Each]) -> tuple[Each, Each]:
         return choices.index(least := min(choices)), least
-
-    def chosen(self, vectors: np.ndarray, choice: Each) -> np.ndarray:
-        return vectors[choice]
 
     def at(self, values: Each, places: Each) -> Each:
         return values

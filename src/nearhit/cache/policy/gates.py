@@ -18,6 +18,7 @@ from typing import NamedTuple
 import numpy as np
 
 from nearhit.cache.keys.key import ROUNDING
+from nearhit.cache.native._vectors import squares_of_sums
 from nearhit.cache.policy.each import MANY, ONE, Each, Many
 
 DEFAULT_TOLERANCE = 0.1
@@ -28,8 +29,8 @@ WEIGHT_LIMIT = 20.0
 class Fit(NamedTuple):
     """The best blend of stored entries for each location. For one alone, numbers stand for rows."""
 
-    used: np.ndarray  # [locations, depth] entries that passed the tolerance gate
-    weights: np.ndarray  # [locations, depth] zero where not used
+    used: Each  # [locations, depth] entries that passed the tolerance gate
+    weights: Each  # [locations, depth] zero where not used
     residual: np.ndarray  # [locations] infinite where there is no blend
     norm: np.ndarray  # [locations] of the input's key
     nearest: np.ndarray  # [locations] which entry is nearest to the input
@@ -91,12 +92,14 @@ def inner_products(keys: np.ndarray, stored: np.ndarray) -> np.ndarray:
         return np.vecdot(both[..., None, :], both[..., None, :, :])
 
 
-def fit_blends(gram: np.ndarray, radius: float, linear: bool) -> Fit:
+def fit_blends(gram: Each, radius: float, linear: bool) -> Fit:
     """Fit each key by its stored keys, given their `inner_products`. A zero key is no entry.
 
     The result of an operator that is not linear can't be blended: it gets the nearest entry.
     """
-    each = ONE if gram.ndim == 2 else MANY
+    if isinstance(gram, np.ndarray) and gram.ndim == 2:
+        gram = gram.tolist()
+    each = ONE if isinstance(gram, list) else MANY
     table = each.table(gram)
     own, depth = table[0][0], len(table) - 1
     apart = [
@@ -105,41 +108,34 @@ def fit_blends(gram: np.ndarray, radius: float, linear: bool) -> Fit:
     ]
     nearest, distance = each.smallest(apart)
     norm, near = each.sqrt(own), distance <= radius
-    alone = np.array([(nearest == i) & near for i in range(depth)]).T
-    residual = each.where(near, distance, np.inf)
-    single = Fit(alone, alone.astype(float), residual, norm, nearest, distance)
-    if not linear:
-        return single
-
-    used = np.array([length <= radius for length in apart]).T
-    cross, among = gram[..., 0, 1:], gram[..., 1:, 1:]
-    # The ridge is the size of the keys' rounding. It also gives unused entries a weight of zero.
-    largest = np.where(used, among.diagonal(0, -2, -1), 0.0).max(-1)  # the input itself may be zero
-    ridge = np.multiply.outer(1e-13 * np.maximum(own, largest) + 1e-100, np.eye(depth))
-    system = np.where(used[..., None] & used[..., None, :], among, 0.0) + ridge
-    weights = np.linalg.solve(system, np.where(used, cross, 0.0)[..., None])[..., 0]
-    explained = (weights * (2 * cross - (among @ weights[..., None])[..., 0])).sum(-1)
-    blend = (np.abs(weights).sum(-1) < WEIGHT_LIMIT) & near & (distance > ROUNDING * norm)
-    return Fit(
-        each.where(blend[..., None], used, alone),
-        each.where(blend[..., None], weights, single.weights),
-        each.where(blend, each.sqrt(abs(own - explained)), residual),
-        norm,
-        nearest,
-        distance,
-        blend & (used.sum(-1) > 1),
-    )
+    alone = [(nearest == i) & near for i in range(depth)]
+    used, weights, residual = alone, [1.0 * is_it for is_it in alone], distance
+    several = False
+    if linear:
+        close, largest = [length <= radius for length in apart], own  # which may be zero
+        for i, is_close in enumerate(close, 1):
+            largest = each.maximum(largest, each.where(is_close, table[i][i], 0.0))
+        # The ridge is the size of the keys' rounding. It also gives unused entries no weight.
+        fitted, explained = each.least_squares(gram, close, 1e-13 * largest + 1e-100)
+        blend = (sum(map(abs, fitted)) < WEIGHT_LIMIT) & near & (distance > ROUNDING * norm)
+        used, weights = each.where(blend, close, used), each.where(blend, fitted, weights)
+        residual = each.where(blend, each.sqrt(abs(own - explained)), residual)
+        several = blend & (sum(close) > 1)
+    residual = each.where(near, residual, np.inf)
+    used, weights = each.columns(used), each.columns(weights)
+    return Fit(used, weights, residual, norm, nearest, distance, several)
 
 
-def compare_results(
-    exact: np.ndarray, stored: np.ndarray, weights: np.ndarray, nearest: Each
-) -> Each:
+def compare_results(exact: np.ndarray, stored: Each, weights: Each, nearest: Each) -> Each:
     """What computed results show, from their keys `exact[p]` and those of entries, `stored[p, i]`.
 
     Returns three rows of squares, which add up over the parts of a result: the error of the blend
     with `weights[p, i]`, the distance from the result of the entry `nearest[p]`, and the size.
     """
-    each = ONE if exact.ndim == 1 else MANY
-    blends = (weights[..., None, :] @ stored)[..., 0, :]
-    vectors = np.array([exact - blends, exact - each.chosen(stored, nearest), exact])
-    return each.rows(map(each.squares, vectors))
+    if exact.ndim == 1:
+        none, chosen = [0.0] * len(weights), [0.0] * len(weights)
+        chosen[nearest] = 1.0
+        return squares_of_sums([exact, *stored], [[-1.0, *weights], [-1.0, *chosen], [1.0, *none]])
+    blends = (weights[:, None] @ stored)[:, 0]
+    vectors = np.array([exact - blends, exact - stored[np.arange(len(stored)), nearest], exact])
+    return np.einsum("vpk,vpk->vp", vectors, vectors).astype(float)

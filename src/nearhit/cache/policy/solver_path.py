@@ -8,6 +8,7 @@ from typing import Annotated, Any
 import msgspec
 import numpy as np
 
+from nearhit.cache.native import _vectors
 from nearhit.cache.policy.each import MANY, ONE, Each
 from nearhit.cache.policy.gates import CAUTIOUS
 from nearhit.cache.policy.motion import Motion
@@ -16,6 +17,7 @@ _MEMORY = 0.75  # of the heading, from one call to the next
 _SMOOTH_STEPS = 6  # in a row; inner loops and quasi-Newton methods take a few by chance
 _UNMISTAKABLE = 0.05  # a bend so slight that one step is enough
 _OBTUSE = 1.2  # at 1, two steps are at right angles
+_SIDES = [[-1.0, 1.0, 0.0], [0.0, -1.0, 1.0], [-1.0, 0.0, 1.0]]  # of a triangle of keys
 _STRAIGHT_BACK = 0.99  # a cosine
 _LEAST_BACK = 0.02  # a smaller return is no trial, and one nearly in full is another sequence
 # Numbers of a key that carry a step. Each value of an input adds to four, and many give about 170.
@@ -24,16 +26,11 @@ _FIRST_TURNING = 0.05  # about what a convex solve shows when it is first measur
 _NARROW_MEMORY = 0.9  # it must outlast the eight steps that a restart takes to show
 
 
-def moments_of(step: np.ndarray) -> np.ndarray:
-    """The sums of the second and fourth powers of a change in whole keys."""
-    squares = np.square(step.ravel(), dtype=float)
-    return np.array([squares.sum(), squares.dot(squares)])
-
-
 class PathState(msgspec.Struct, array_like=True):
     """A `SolverPath` of one location, as it travels to another client."""
 
-    vectors: tuple[bytes, bytes, bytes, bytes]  # of float32; empty where none is known
+    last: bytes  # these two are of float32, and empty where they are not known
+    vectors: bytes
     counts: tuple[int, int]
     numbers: Annotated[tuple[float, ...], msgspec.Meta(min_length=15, max_length=15)]
     flags: tuple[bool, bool, bool, bool]
@@ -42,10 +39,9 @@ class PathState(msgspec.Struct, array_like=True):
     motions: list[Motion]
 
     def fits(self, key: np.ndarray) -> bool:
-        return all(len(each) in (0, key.nbytes) for each in self.vectors)
+        return len(self.last) in (0, key.nbytes) and len(self.vectors) in (0, 3 * key.nbytes)
 
 
-_VECTORS = "last", "change", "_heading", "_momentum"
 _COUNTS = "seen_steps", "_smooth_steps"
 _NUMBERS = (
     "step",
@@ -76,9 +72,9 @@ class SolverPath:
         self.locations = locations = locations or 1
         self.last: np.ndarray | None = None  # the keys of the last inputs
         self.change: np.ndarray | None = None  # the step that led there
-        self._heading: np.ndarray | None = None  # a fading mean of the steps' directions
+        # That step; the heading, which is a fading mean of the steps' directions; and the momentum.
         # FISTA's input is about `x + momentum`, so its momentum is a fading mean of its steps.
-        self._momentum: np.ndarray | float = 0.0
+        self._vectors: np.ndarray | None = None
         self.seen_steps = 0  # in a row, each of one call
         # The rest is the policy's record of these locations.
         self.step = each.full(locations, 0.0)
@@ -113,26 +109,19 @@ class SolverPath:
         of it that continues the recent heading, its difference from the step before, the momentum
         that FISTA would now have, and the step's difference from that.
         """
-        each, squares = self.each, self.each.squares
+        each, before = self.each, self._vectors
         last, self.last = self.last, keys
         self.seen_steps = self.seen_steps + 1 if last is not None and calls == 1 else 0
         if last is None:
-            return each.rows([each.full(self.locations, 0.0)] * 5)
-        with np.errstate(all="ignore"):
-            change = (keys - last) / calls
-            steps = squares(change)
-            direction = (change.T / (each.sqrt(steps) + 1e-30)).T
-            if self._heading is None or self.change is None:
-                self._heading, turns = direction, steps
-            else:
-                self._heading = direction + _MEMORY * (self._heading - direction)
-                # How the path bent on the way is not known after calls that weren't seen.
-                turns = squares(change - self.change) if calls == 1 else steps
-            self.change = change
-            self._momentum = momentum = (self._momentum + change) / 2
-            ahead = steps * squares(self._heading)
-            rows = steps, ahead, turns, squares(momentum), squares(change - momentum)
-            return each.rows(rows)
+            return each.rows([[0.0] * 5] * self.locations)
+        after, memory = np.empty((3, *keys.shape), keys.dtype), _MEMORY
+        if before is None:
+            before, memory = np.zeros_like(after), 0.0
+        squares = _vectors.follow(keys, last, before, after, keys.shape[-1], calls, memory)
+        self._vectors, self.change = after, after[0]
+        for own in squares if calls > 1 else ():
+            own[2] = own[0]  # how the path bent on the way is not known
+        return each.rows(squares)
 
     @property
     def is_smooth(self) -> bool:
@@ -154,16 +143,15 @@ class SolverPath:
         else:  # a step across unseen calls gets the benefit of the doubt
             self._smooth_steps += _SMOOTH_STEPS if turn < _UNMISTAKABLE * step else 1
 
-    def count_spread(self, moments: np.ndarray) -> None:
-        """Take in the latest step's `moments_of`, summed over the parts of an input."""
-        squares, fourths = moments.tolist()
+    def count_spread(self, moments: Iterable[float]) -> None:
+        """Take in the latest step's `moments`, summed over the parts of an input."""
+        squares, fourths = map(float, moments)
         is_narrow = squares * squares < _FEW * fourths
         self.narrowness = is_narrow + _NARROW_MEMORY * (self.narrowness - is_narrow)
 
     def interrupt(self) -> None:
         """Forget the path, as the solver goes on unseen."""
-        self.last = self.change = self._heading = None
-        self._momentum = 0.0
+        self.last = self.change = self._vectors = None
 
     def last_two(self) -> list[np.ndarray]:
         """The keys of the last two inputs, as far as they are known."""
@@ -176,7 +164,8 @@ class SolverPath:
             return tuple([kind(getattr(self, name)) for name in names])
 
         return PathState(
-            each(lambda v: v.tobytes() if isinstance(v, np.ndarray) else b"", _VECTORS),
+            b"" if self.last is None else self.last.tobytes(),
+            b"" if self._vectors is None else self._vectors.tobytes(),
             each(int, _COUNTS),
             each(float, _NUMBERS),
             each(bool, _FLAGS),
@@ -186,10 +175,15 @@ class SolverPath:
         )
 
     def restore(self, state: PathState) -> None:
-        vectors = [np.frombuffer(each, np.float32) if each else None for each in state.vectors]
-        values = *vectors, *state.counts, *state.numbers, *state.flags
-        vars(self).update(zip(_VECTORS + _COUNTS + _NUMBERS + _FLAGS, values, strict=True))
-        self._momentum = 0.0 if vectors[-1] is None else vectors[-1]
+        self.interrupt()
+        if state.last:
+            self.last = np.frombuffer(state.last, np.float32)
+        if state.vectors:
+            self._vectors = np.frombuffer(state.vectors, np.float32).reshape(3, -1)
+            self.change = self._vectors[0]
+        values = *state.counts, *state.numbers, *state.flags
+        for name, value in zip(_COUNTS + _NUMBERS + _FLAGS, values, strict=True):
+            setattr(self, name, value)
         self.recent, self.speeds, self.motions = state.recent, state.speeds, state.motions
 
 
@@ -212,20 +206,21 @@ class LineSearchWatch:
         self._keys.clear()
         self._keys.extend(keys)
 
-    def measure(self, key: np.ndarray) -> np.ndarray:
-        """Take in the next key. Returns inner products that add up over the parts of an input."""
-        products = np.zeros(3)
+    def measure(self, key: np.ndarray) -> list[float]:
+        """Take in the next key. Returns squares that add up over the parts of an input.
+
+        They are those of the last step, of this one, and of both together.
+        """
+        squares = [0.0] * 3
         if not self._keys:  # a solver that starts from zero need not transform it
             self._keys.append(np.zeros_like(key))
         elif len(self._keys) == 2 and not self.seen:
-            with np.errstate(all="ignore"):
-                trial, back = self._keys[1] - self._keys[0], self._keys[1] - key
-                products[:] = trial.dot(trial), back.dot(back), trial.dot(back)
+            squares = _vectors.squares_of_sums([*self._keys, key], _SIDES)
         self._keys.append(key)
-        return products
+        return squares
 
-    def judge(self, products: np.ndarray) -> None:
-        trial, back, both = products.tolist()
-        there, returned = trial**0.5, back**0.5
+    def judge(self, squares: Iterable[float]) -> None:
+        trial, back, across = map(float, squares)
+        there, returned, both = trial**0.5, back**0.5, (trial + back - across) / 2
         partly = _LEAST_BACK * there < returned < (1 - _LEAST_BACK) * there
         self.seen |= partly and both > _STRAIGHT_BACK * there * returned

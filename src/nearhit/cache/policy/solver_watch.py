@@ -2,12 +2,13 @@
 
 import numpy as np
 
+from nearhit.cache.native._vectors import moments
 from nearhit.cache.policy.declaration import PATIENCE, REACTION, DeclarationCheck
 from nearhit.cache.policy.gates import CAUTIOUS, Gates
 from nearhit.cache.policy.momentum import MomentumWatch
 from nearhit.cache.policy.result_errors import Structure, is_shrinking
 from nearhit.cache.policy.reuse import Decision
-from nearhit.cache.policy.solver_path import LineSearchWatch, moments_of
+from nearhit.cache.policy.solver_path import LineSearchWatch
 
 _MOST_DIFFERENCES = 12
 _FAINT, _BLURRED = 0.15, 10
@@ -62,10 +63,10 @@ class SolverWatch:
         return due
 
     def moments(self, keys: np.ndarray) -> np.ndarray:
-        """This node's share of `moments_of` the step to these keys."""
+        """This node's share of the `moments` of the step to these keys."""
         last, self._keys = self._keys, keys
         with np.errstate(all="ignore"):
-            return np.zeros(2) if last is None or not self.check else moments_of(keys - last)
+            return np.array((0.0, 0.0) if last is None or not self.check else moments(keys - last))
 
     def count_call(self) -> None:
         self._calls += 1

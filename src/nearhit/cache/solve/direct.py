@@ -47,7 +47,7 @@ class Direct:
         deadline = deadline_for(started)
         near: list[Entry] = []
         if x := Input.of(request, self._entries):
-            key, _, radius, _ = x.encoded
+            key, radius = x.encoded.key, x.encoded.radius
             near = self._store.find(x.scope, key, radius, self._wanted, deadline, self._usage)
         entry = self._choose(near, request.arrays)
         if entry and (out := self._entries.read(entry, deadline, copy)) is not None:

@@ -64,7 +64,7 @@ class Input:
         if len(request.arrays) == 1:
             (x,), identity = request.arrays, request.identity
             keyed = x if x.flags.c_contiguous else in_memory_order(x)
-            encoded = encoded or sketch.encode(keyed, tolerance, request.scale)
+            encoded = encoded or sketch.encode(keyed, tolerance, request.scale, True)
         else:
             x, encoded, scaling = _encode_together(request, sketch, tolerance)
             keyed, identity = x, (*request.identity, scaling)
@@ -74,9 +74,9 @@ class Input:
         return cls(request, scope, encoded, keyed, sketch)
 
     def digest(self) -> bytes:
-        """Of its bytes when this was first called. Most hits never need it."""
+        """Of its bytes when it was keyed, or at the latest when this was first called."""
         if not self._digest:
-            self._digest = self.digest_of(self.request.arrays)
+            self._digest = self.encoded.digest or self.digest_of(self.request.arrays)
         return self._digest
 
     @property

@@ -8,6 +8,7 @@ import numpy as np
 
 from nearhit.cache.keys import channels
 from nearhit.cache.keys.contrast import contrast_of_array
+from nearhit.cache.native._vectors import moments
 from nearhit.cache.operator_entries import Declaration
 from nearhit.cache.policy.declaration import (
     FIXED_STEP,
@@ -21,7 +22,7 @@ from nearhit.cache.policy.each import Each
 from nearhit.cache.policy.gates import CAUTIOUS
 from nearhit.cache.policy.reuse import Decision, ReusePolicy
 from nearhit.cache.policy.slow_drift import steps_of_lag
-from nearhit.cache.policy.solver_path import SolverPath, moments_of
+from nearhit.cache.policy.solver_path import SolverPath
 from nearhit.cache.solve.admission import Admission
 from nearhit.cache.solve.inputs import Input
 from nearhit.cache.solve.locations import Location, Offer
@@ -72,7 +73,7 @@ class Judge:
 
     def decide(self, place: Location, x: Input, offer: Offer) -> Miss:
         """The call as a miss. If its decision is to reuse, a good read turns it into a hit."""
-        admission, policy, (key, norm, radius, exact) = self._admission, self._policy, x.encoded
+        admission, policy, (key, norm, radius, exact, _) = self._admission, self._policy, x.encoded
         was_drifting = place.drifting is not None
         path, travel, again = self._follow(place, x)
         step, turn = math.sqrt(travel[0]), math.sqrt(travel[2])
@@ -190,7 +191,7 @@ class Judge:
         travel = path.follow(key, max(now - sequence.round, unseen + 1))
         sequence.round, sequence.unseen = now, place.bypassed
         if self._declared.gates.lag and path.change is not None:
-            path.count_spread(moments_of(path.change))
+            path.count_spread(moments(path.change))
         if path.change is not None and not x.encoded.exact and math.isfinite(travel[0]):
             place.squared_step = travel[0]
         admission.squared_steps += place.squared_step

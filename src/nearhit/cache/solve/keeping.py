@@ -127,8 +127,7 @@ class Keeper:
     ) -> None:
         # Results that were put before the solve began have no key, and teach nothing.
         unknown = _NAN * len(key)
-        keys = b"".join(metadata.result_key or unknown for metadata in offer.described) or unknown
-        stored = np.frombuffer(keys, np.float32).reshape(-1, len(key))
+        stored = [metadata.result_key or unknown for metadata in offer.described] or [unknown]
         squares = compare_results(key, stored, offer.fit.weights, offer.fit.nearest)
         if offer.audit_key is not None:
             squares = [distance(key, offer.audit_key) ** 2, *squares[1:]]

@@ -35,7 +35,7 @@ class Offer(NamedTuple):
 
     @property
     def used(self) -> list[Entry]:
-        return list(compress(self.entries, self.fit.used.tolist()))
+        return list(compress(self.entries, self.fit.used))
 
 
 @dataclass(slots=True)

@@ -11,7 +11,7 @@ from nearhit.cache.keys.key import Encoded
 from nearhit.cache.local.entry import Entry
 from nearhit.cache.local.index import within
 from nearhit.cache.local.metadata import Metadata, read_metadata
-from nearhit.cache.native._key import product
+from nearhit.cache.native._vectors import gram
 from nearhit.cache.operator_entries import OperatorEntries
 from nearhit.cache.policy import energy
 from nearhit.cache.policy.each import Each
@@ -26,8 +26,8 @@ _MOST_REPEATS = round(1 / AUDIT_SHARE)  # of an exact answer, before the policy 
 _MOST_ANSWERS = 4096  # of one location in one round
 _FREE_ANSWERS, _ANSWER = 2, 8 << 10  # those that a location's charge covers; each other's bytes
 # The fits of no entry, and of one whose input is the same.
-_NO_FIT = fit_blends(np.zeros((2, 2)), 0.0, linear=False)
-EXACT_FIT = fit_blends(np.ones((2, 2)), 0.0, linear=False)
+_NO_FIT = fit_blends([[0.0, 0.0]] * 2, 0.0, linear=False)
+EXACT_FIT = fit_blends([[1.0, 1.0]] * 2, 0.0, linear=False)
 NO_OFFER = Offer([], [], _NO_FIT, False)
 
 
@@ -102,7 +102,7 @@ class Offers:
 
     def find(self, place: Location, x: Input, deadline: float, reach: Reach) -> Offer:
         """Among the location's own entries if any is near, and otherwise as far as `reach`."""
-        store, usage, (key, _, radius, exact) = self._store, self._entries.usage, x.encoded
+        store, usage, (key, _, radius, exact, _) = self._store, self._entries.usage, x.encoded
         earlier = []
         if self._per_location and place.round < 0 and not place.entries:
             # Its results will replace any that were put before the solve began.
@@ -134,9 +134,8 @@ class Offers:
             and described[0].dtype in _BLENDABLE
             and len({(each.dtype, each.shape, each.form) for each in described}) == 1
         )
-        keys = [key_bytes, *[entry.key_bytes for entry in entries]]
-        gram = np.array([[product(one, other) for other in keys] for one in keys])
-        return Offer(entries, described, fit_blends(gram, radius, blendable), False)
+        products = gram([key_bytes, *[entry.key_bytes for entry in entries]])
+        return Offer(entries, described, fit_blends(products, radius, blendable), False)
 
     def identical(self, x: Input, deadline: float) -> Offer:
         """An entry for this very input, here or wherever it pays to look."""
@@ -150,9 +149,9 @@ class Offers:
         """The offer's result as it is stored, verified as it is copied or blended."""
         if offer.identical:
             return self._entries.read(offer.entries[0], deadline, copy)
-        used = offer.fit.used.tolist()
+        used = offer.fit.used
         entries, described = list(compress(offer.entries, used)), offer.described[0]
-        weights = list(compress(offer.fit.weights.tolist(), used))
+        weights = list(compress(offer.fit.weights, used))
         products = [(each.input_digest, each.products) for each in compress(offer.described, used)]
         if offer.corrects:
             given = values.arranged(x.request.arrays, described.form)
@@ -173,7 +172,7 @@ class Offers:
         """The offer, saying whether a hit on it would now be corrected."""
         if offer.identical or not (self._blends and offer.entries and place.corrects_energy):
             return offer
-        used = compress(offer.described, offer.fit.used.tolist())
+        used = compress(offer.described, offer.fit.used)
         return offer._replace(corrects=any(each.products for each in used))
 
     def for_audit(self, x: Input, offer: Offer, deadline: float) -> Offer:
@@ -194,4 +193,4 @@ def _is_input_of(x: Input, metadata: Metadata) -> bool:
 
 
 def _length(x: np.ndarray) -> Each:
-    return math.sqrt(energy.product(x, x))
+    return math.sqrt(gram([x])[0][0])

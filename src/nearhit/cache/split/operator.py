@@ -313,7 +313,7 @@ class SplitOperator:
             inner_products(keys, solve.results.keys),
             solve.path.follow(2 * keys[:, ::4]),  # a sample of each key is enough
             self._contrast,
-            watch.line_search.measure(sample) if watch else np.zeros(0),
+            np.array(watch.line_search.measure(sample) if watch else []),
             watch.moments(keys) if watch else np.zeros(0),
             swings.measure(sample, now) if swings else np.zeros(0),
             np.zeros(0) if digests is None else 1.0 * (digests != solve.digests).any(1),
