@@ -74,3 +74,14 @@ def test_lone_calls_are_let_in_only_while_other_clients_results_make_them_gain()
         repeats.record(False, 0.2, 1.0, 0.2)
         repeats.next_round(3)
         assert repeats.sites == chosen
+
+
+def test_a_large_input_needs_more_repeats_than_a_small_one():
+    repeats, sizes = Repeats(), {"small": 1 << 16, "large": 1 << 22, "large and busy": 1 << 22}
+    for site, calls in [("small", 2), ("large", 2), ("large and busy", 9)]:
+        repeats.calls.extend([site] * calls)
+        cost = 0.07 if site == "small" else 0.7
+        for call in range(calls):
+            repeats.record(call == 0, cost, float(call > 0), cost, sizes[site])
+    repeats.next_round(3, sizes.get)
+    assert repeats.sites == {"small", "large and busy"}

@@ -194,11 +194,9 @@ def test_clients_that_warm_up_in_turn_do_not_hold_the_job_up(miss, hit, limit, r
     assert warming_in_turn(miss, hit, rounds, seed=0) <= limit
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="each client counts only its own trials' cost"
-)
-def test_nor_do_they_if_their_dear_trials_never_overlap():
-    assert warming_in_turn(1.5, 0.6, 40, seed=4) <= 1.05
+@pytest.mark.parametrize("seed", range(1, 6))
+def test_nor_do_they_if_their_dear_trials_never_overlap(seed):
+    assert warming_in_turn(1.5, 0.6, 40, seed) <= 1.05
 
 
 def warming_in_turn(miss, hit, rounds, seed):

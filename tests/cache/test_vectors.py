@@ -44,7 +44,7 @@ def test_a_path_has_the_steps_heading_and_momentum_of_its_keys(locations):
 
 
 @pytest.mark.parametrize(
-    "keys", [[], [KEYS[0, 0]] * 18, [KEYS[0, 0], KEYS[0, 0, 1:]], [np.zeros(8)], [KEYS.ravel()]]
+    "keys", [[], [KEYS[0, 0]] * 18, [KEYS[0, 0], KEYS[0, 0, 1:]], [np.zeros(8)]]
 )
 def test_keys_that_do_not_fit_are_refused(keys):
     with pytest.raises(ValueError, match="unlike, or too many"):

@@ -68,10 +68,15 @@ class Reader:
     def read_one(self, entry: Entry, out: Any, deadline: float, usage: StoreUsage) -> bool:
         """`read` for one copy. The most common has no use for tasks, pieces or the network."""
         arena, sets = self._own_entries.arena, [[entry]]
-        if entry.holder is not arena.holder or entry.size > PIECE:
+        memory: memoryview | None = arena.memory
+        if entry.holder is not arena.holder:
+            # One from a neighbour's board owes nothing to the index, so no budget is credited.
+            from_board = entry.prefetched and not entry.published
+            memory = self.remote.fetcher.arena(entry.holder) if self.remote and from_board else None
+        if memory is None or entry.size > PIECE:
             return self.read(sets, [None], [out], None, deadline, usage)[0]
         bypass = entry.size >= _UNCACHED_ALONE
-        outcome = read_piece((entry, arena.memory, entry.extents), out, deadline, bypass)
+        outcome = read_piece((entry, memory, entry.extents), out, deadline, bypass)
         return self._settle(sets, [outcome])[0]
 
     def confirm(self, entry: Entry, copy: Any, deadline: float) -> bool:

@@ -64,7 +64,7 @@ class EntryStore:
         if membership is not None:
             self._remote = Remote(membership, job, self._own_entries, self._counters)
             self._reader.remote = self._remote
-            self._own_entries.dropped = self._remote.publisher.remove
+            self._own_entries.dropped = self._remote.dropped
 
     @property
     def node(self) -> str:
@@ -173,6 +173,16 @@ class EntryStore:
         """This client's copy of another's entry, if reading it has left one. Or else that entry."""
         (same,) = self._own_entries.index.find([[entry.bucket]], entry.key_bytes, [0.0], 1)
         return same[0] if same and same[0].sums == entry.sums else entry
+
+    def show_neighbours(self, entry: Entry) -> None:
+        """Let the job's other clients on this machine find an entry at once, by `neighbours`."""
+        if self._remote is not None:
+            self._remote.boards.post(entry)
+
+    def neighbours(self, scope: bytes, key: bytes, usage: StoreUsage) -> list[Entry]:
+        """An entry with this very key that a client on this machine is showing, if there is one."""
+        entry = self._remote.boards.find(scope, key) if self._remote else None
+        return [entry] if entry and usage.accepts(entry) else []
 
     def reachable(self, entries: list[Entry], deadline: float, usage: StoreUsage) -> list[Entry]:
         """Those of other clients' entries that can be read in time, and faster than computed."""

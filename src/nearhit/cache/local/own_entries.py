@@ -40,7 +40,7 @@ class OwnEntries:
         self.ids = itertools.count(self.arena.holder.arena)
         self._overhead = self._touched = 0
         self._space = Space(capacity)
-        self.dropped: Callable[[Entry], None] = lambda _: None  # told of published entries
+        self.dropped: Callable[[Entry], None] = lambda _: None
         self._lock = threading.RLock()
         self._put_off: deque[tuple[Callable[[Any], None], Any]] = deque()
         self._trimming: Iterator[bool] | None = None
@@ -235,8 +235,7 @@ class OwnEntries:
         self.index.pop(entry.id)
         self.policy.remove(entry)
         self._free(entry)
-        if entry.published:
-            self.dropped(entry)
+        self.dropped(entry)
 
     def _catch_up(self) -> None:
         self._do_put_off()

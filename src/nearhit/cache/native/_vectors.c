@@ -49,7 +49,7 @@ static int borrow_keys(Keys *keys, PyObject *list) {
         keys->count++, keys->length = view->len / sizeof(float);
         if (view->len != keys->views->len || view->itemsize > 4) return 0;
     }
-    return 0 < count && count <= MOST && keys->length <= LONGEST;
+    return 0 < count && count <= MOST;
 }
 
 #define DOT(name, type)                                                                \
@@ -83,18 +83,21 @@ static PyObject *squares_of_sums(PyObject *self, PyObject *args) {
     if (!PyArg_ParseTuple(args, "OO", &list, &rows)) return NULL;
     Keys keys __attribute__((cleanup(release_keys)));
     if (!borrow_keys(&keys, list)) return refuse();
-    double squares[MOST], weights[MOST], sum[LONGEST];
+    double squares[MOST] = {0}, weights[MOST], sum[LONGEST];
     Py_ssize_t count = PyList_Size(rows);
     if (count < 0 || count > MOST) return refuse();
     for (Py_ssize_t row = 0; row < count; row++) {
         if (!read_list(PyList_GetItem(rows, row), weights, keys.count)) return refuse();
-        memset(sum, 0, keys.length * sizeof *sum);
-        for (Py_ssize_t i = 0; i < keys.count; i++) {
-            const float *key = keys.views[i].buf;
-            if (weights[i] == 0) continue; /* such a key may be unknown, and hold NaN */
-            for (Py_ssize_t k = 0; k < keys.length; k++) sum[k] += weights[i] * key[k];
+        for (Py_ssize_t start = 0; start < keys.length; start += LONGEST) {
+            Py_ssize_t n = Py_MIN(keys.length - start, LONGEST);
+            memset(sum, 0, n * sizeof *sum);
+            for (Py_ssize_t i = 0; i < keys.count; i++) {
+                const float *key = (float *)keys.views[i].buf + start;
+                if (weights[i] == 0) continue; /* such a key may be unknown, and hold NaN */
+                for (Py_ssize_t k = 0; k < n; k++) sum[k] += weights[i] * key[k];
+            }
+            squares[row] += dot_doubles(sum, sum, n);
         }
-        squares[row] = dot_doubles(sum, sum, keys.length);
     }
     return list_of(squares, count);
 }

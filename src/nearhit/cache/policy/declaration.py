@@ -304,7 +304,8 @@ class DeclarationCheck:
             path.turning = turning + _TURNING_MEMORY * (path.turning - turning)
         if is_due and iteration > _MEASURED_BY:
             path.least_turning = min(path.least_turning, path.turning)
-            rise = path.turning / max(path.least_turning, _RESTLESS / _RISING)
+            if _is_spread(path):  # and one sharp turn, as at a bound, is no lasting rise
+                rise = min(path.turning, turning) / max(path.least_turning, _RESTLESS / _RISING)
         turns = is_due and (turning > _UNSETTLED or rise > _RISING)
         path.unsettled = path.unsettled + 1 if turns else max(path.unsettled - 1, 0)
         inexact = path.has_reused or self.rounded

@@ -17,6 +17,7 @@ from nearhit.cache.local.index import MAX_LIMIT, within
 from nearhit.cache.local.own_entries import OwnEntries
 from nearhit.cache.policy.budget import LossBudget
 from nearhit.cache.remote.background import can_afford, charged, in_background, until_beat
+from nearhit.cache.remote.boards import Boards
 from nearhit.cache.remote.deferred import Deferred
 from nearhit.cache.remote.fetch import Fetcher
 from nearhit.cache.remote.membership import Membership
@@ -66,7 +67,8 @@ class Remote:
         self._members = membership.members
         self.placement = ShardRing(self._members, membership.cluster.secret, self._holder.node, job)
         self.tenancy = Tenancy(job, self.placement, own_entries, counters)
-        self._news = News(self._holder.arena, self._aside, self._fetch_if_expected)
+        self._news = News(self._holder.arena, self._aside, self._take_news)
+        self.boards = Boards(own_entries)
         self._expected: dict[bytes, int] = {}  # scopes, with the iteration that last wanted one
         self.prefetched = 0  # lookups whose candidates had come ahead of them
         self.publisher = Publisher(job, self.placement, own_entries, self._news, self._forget)
@@ -159,6 +161,12 @@ class Remote:
         if not self._stirred.is_set():
             self._stirred.set()
 
+    def dropped(self, entry: Entry) -> None:
+        """One of this client's entries has gone."""
+        self.boards.remove(entry)
+        if entry.published:
+            self.publisher.remove(entry)
+
     def next_iteration(self) -> None:
         self._news.iteration = now = self._news.iteration + 1
         self._expected = {s: at for s, at in self._expected.copy().items() if now - at < _EXPECTING}
@@ -223,6 +231,7 @@ class Remote:
             self.tenancy.report(time.monotonic() + patience, published, leaving=True)
             for part in (self.publisher, self.deferred, self._mirrors, self.fetcher):
                 part.close()
+            self.boards.close()
             self.placement.close()
             self.tenancy.close()
 
@@ -237,6 +246,11 @@ class Remote:
                     found[row] = within(both, lookups.keys[row], lookups.radii[row], limit)
         self.prefetched += len(found) - found.count([])
         return found
+
+    def _take_news(self, entry: Entry) -> None:
+        if self.fetcher.may_map(entry.holder):
+            self.boards.meet(entry.holder)
+        self._fetch_if_expected(entry)
 
     def _fetch_if_expected(self, entry: Entry) -> None:
         """A lookup that could not fetch its result in time has the scope's next one sent ahead."""
@@ -306,6 +320,7 @@ class Remote:
                 self.tenancy.report((reported := now) + 2 * _TICK, self.publisher.published)
             self._resize()
             self.fetcher.forget_departed()
+            self.boards.forget_departed()
             self._measure_again()
             if self._has_missed:
                 self._has_missed = False

@@ -84,13 +84,15 @@ class Fetcher:
     def close(self) -> None:
         self._arenas.clear()
 
+    def may_map(self, holder: Holder) -> bool:
+        return holder.node == self._placement.home or not self._sockets_only
+
     def arena(self, holder: Holder) -> memoryview | None:
         """The holder's arena, if it can be read directly."""
         try:
             return self._arenas[holder]
         except KeyError:
-            allowed = holder.node == self._placement.home or not self._sockets_only
-            arena = self._arenas[holder] = view_arena(holder) if allowed else None
+            arena = self._arenas[holder] = view_arena(holder) if self.may_map(holder) else None
             return arena
 
     def fetch(

@@ -24,6 +24,7 @@ from nearhit.cache.context import Context
 from nearhit.cache.policy.budget import LONG_TRIAL, LOSS_SHARE, SHORT_SOLVE, TRIAL, LossBudget
 from nearhit.cache.policy.counts import Counts
 from nearhit.cache.solve.locations import Location
+from nearhit.cache.solve.lockstep import BEAT, Lockstep
 from nearhit.cache.solve.repeats import Repeats
 
 MAX_LOCATIONS = 1 << 15
@@ -39,7 +40,9 @@ _FIRST_HIT = TRIAL - 1  # calls that a trial loses even if it succeeds
 _LASTING = 6  # rounds for which the balance must carry the trials that go on
 _MEMORY = 0.7  # of what the tried locations have gained, from one round to the next
 _REPAID = 2  # times its cost, that a trial must be expected to gain before all locations get one
+_DEAR_REPAID = 4  # the same if that doubles a round, which lockstep suffers at each client in turn
 _MOST_LOSS = 3  # times the advance, that even such trials may lose
+_EXPECTED_LOSS = 2  # times the advance, that `expect_hits` may add to it
 _MANY = 4  # locations
 _REFRESH_EVERY, _REFRESH_LOAD = 4, 0.3  # see `bearable_load`
 _SCOUT_LOSS = 0.5  # times the advance, by which the scout may overdraw it
@@ -104,6 +107,9 @@ class Admission:
         self._declared, self._opening = declared, opening
         self._scout: Location | None = None
         self._scouted = 0.0  # the share of the positions that stand in for it
+        self._has_expected = False
+        self._lockstep, self.timed_round = Lockstep(), -1
+        self._gain = self._gain_of_hits = 0.0  # seconds, were it not for waiting for other ranks
         self._invested = 0.0  # seconds that have gone on new memory
         self._credit = 0.0  # seconds that a lone trial may lose beyond the balance
         self._stalls = 0.0  # seconds that are reported, but that the budget is not charged
@@ -196,6 +202,9 @@ class Admission:
         """Count a call that used the cache. Its `work` is 0 if nobody knows what it is worth."""
         charged = spent if saved else self._without_stalls(work, spent)
         self._stalls += spent - charged
+        self._gain += saved - spent
+        self._gain_of_hits += saved and saved - spent
+        saved *= self._lockstep.share
         self.budget.record(work, charged, saved)
         place.round, place.waited, schedule = self.round, 0, place.schedule
         if not (self._cost_rule and work):
@@ -213,13 +222,51 @@ class Admission:
                 self._starts = self._extensions = 0.0
                 self._share = min(self._share, self._scouted)
 
-    def record_exact(self, is_first: bool, work: float, spent: float, saved: float) -> None:
+    def record_exact(
+        self, place: Location, is_first: bool, work: float, spent: float, saved: float
+    ) -> None:
         """Count a call that skipped the gates. Its gain neither proves nor pays for a trial."""
         self.budget.record(work)
         if self._cost_rule:
-            self._repeats.record(is_first, spent, saved, self._without_stalls(work, spent))
+            self._repeats.record(
+                is_first, spent, saved, self._without_stalls(work, spent), place.size
+            )
         else:
             self.budget.record(0.0, spent, saved)
+
+    def record_shared(self, place: Location, spent: float, saved: float) -> None:
+        """Count a hit through the gates on another client's result for the very same input.
+
+        While calls that skip the gates get such hits for less, it is no gain of the gates'.
+        """
+        if not self._repeats.sites or self.moving:
+            return self.record(place, saved, spent, saved)
+        self.record(place, saved, spent / 2, 0.0, hopeless=True)
+        self._repeats.record(True, spent / 2, saved, spent / 2, place.size)
+
+    def withdraw(self, spent: float, saved: float) -> None:
+        """Take back what a hit saved, as it came too late."""
+        self.budget.record(0.0, spent, -saved * self._lockstep.share)
+
+    def time_round(self, now: float) -> None:
+        """At a round's first lookup. Among many locations, the ranks' hits even out."""
+        is_first, self.timed_round = self.timed_round != self.round, self.round
+        if is_first and self._cost_rule and not self.has_many_locations:
+            self._lockstep.begin_round(self.round, now, self._gain)
+
+    def expect_hits(self) -> None:
+        """A declared solver will probably hit soon. Once, that puts all locations on trial.
+
+        Each needs some calls before its own first hit, which would otherwise follow the scout's.
+        """
+        if self._has_expected or not (self._declared and self.round and self.has_many_locations):
+            return
+        if cost := self._trial_cost() * self._last_calls:
+            self._has_expected = True
+            rounds = min(int(_EXPECTED_LOSS * self.budget.advance / cost), LONG_TRIAL - TRIAL)
+            if rounds >= _LASTING:
+                self.budget.granted = rounds * cost  # so that the scout goes on if they fail
+                self._proven_until = max(self._proven_until, self.round + 1 + rounds)
 
     def invest(self, seconds: float) -> None:
         """Count a cost that is paid once, and so says nothing of the calls to come."""
@@ -233,6 +280,8 @@ class Admission:
         In lockstep an iteration lasts as long as its slowest client. So results that the gates
         would soon refuse are renewed early, in iterations that all clients share.
         """
+        if self._lockstep.on_the_beat:
+            return 0.0 if self.iteration % BEAT else 1.0
         return _REFRESH_LOAD if self._cost_rule and self.iteration % _REFRESH_EVERY == 0 else 1.0
 
     @property
@@ -253,6 +302,8 @@ class Admission:
             gain = max(self.budget.saved - self.budget.spent, 0.0)
             self.budget.saved, self._repeats.saved = self.budget.saved - gain, gain
             self._tried, self._proven_until = [0.0, 0.0, 0.0], 0
+            if self.counts.hits > 1 and (cost := self._trial_cost()):
+                self._repeats.estimate = -cost, self._gain_of_hits / self.counts.hits
         if self.calls:
             self._next_round()
         else:
@@ -298,6 +349,9 @@ class Admission:
             self._store.charge(_LOCATION)
         return has_room
 
+    def _size_at(self, site: Site) -> int:
+        return place.size if (place := self.places.get(site)) else 0
+
     def _is_stale(self, place: Location) -> bool:
         return self.iteration - max(place.iteration, place.since) > _STALE
 
@@ -342,7 +396,7 @@ class Admission:
             self._scout = None
         self._plan_trials()
         if self.told:
-            self._repeats.next_round(self.iteration)
+            self._repeats.next_round(self.iteration, self._size_at)
         self._promised, self._tried = 0, [_MEMORY * each for each in self._tried]
         if self.round % _ROUNDS_TO_A_WARNING == 0 and (why := self._why_aside()):
             self._warn(why)
@@ -388,8 +442,9 @@ class Admission:
         self._scouted = advance / (LONG_TRIAL * cost * count) if self._scout else 0.0
         calls, hits, gain = self._tried
         left = self._announced - self.iteration - TRIAL if self._announced else SHORT_SOLVE / 2
-        if hits > (0.5 if self._declared else 1.5) and gain * left > _REPAID * TRIAL * cost * calls:
-            self._proven_until = self.round + TRIAL
+        repaid = _DEAR_REPAID if cost * count > self.budget.round_work else _REPAID
+        if hits > (0.5 if self._declared else 1.5) and gain * left > repaid * TRIAL * cost * calls:
+            self._proven_until = max(self._proven_until, self.round + TRIAL)
         self._proven = self.round < self._proven_until
         if self._proven and self.can_afford_more:
             self._starts = self._extensions = self._share = math.inf

@@ -47,6 +47,7 @@ class Hit:
     used: list[Entry]
     answer: Answer | None
     is_first: bool | None = None  # as in `Miss`
+    is_shared: bool = False  # whether it is another client's result for the same input
     worth: float = 0.0
     since: float = 0.0  # by `perf_counter`: its time from then on has yet to be counted
 
@@ -88,6 +89,9 @@ class Driver:
         Follow a hit with `count`, and then with the last look at the clock.
         """
         started, arrays = time.perf_counter(), request.arrays
+        if self.admission.timed_round != self.admission.round:
+            with self._lock:
+                self.admission.time_round(started)
         outcome: Hit | Miss | None = None
         encoded, deadline = None, deadline_for(entered)
         drifting = None if self._judge.exact_only else place.drifting
@@ -128,10 +132,12 @@ class Driver:
             counts.near += 1
             self._entries.count_hits([hit.used])
             started, hit.since, hit.worth = hit.since, time.perf_counter(), worth
-            if hit.is_first is None:
+            if hit.is_first is None and hit.is_shared:
+                self.admission.record_shared(place, hit.since - started, worth)
+            elif hit.is_first is None:
                 self.admission.record(place, worth, hit.since - started, worth)
             else:
-                self.admission.record_exact(hit.is_first, worth, hit.since - started, worth)
+                self.admission.record_exact(place, hit.is_first, worth, hit.since - started, worth)
 
     def withdraw(self, hit: Hit) -> None:
         """Undo a late hit. The policy still counts it as reused, which errs safely."""
@@ -139,7 +145,7 @@ class Driver:
         with self._lock:
             if hit.answer:
                 hit.answer.offer = None
-            self.admission.budget.record(0.0, time.perf_counter() - hit.since, -hit.worth)
+            self.admission.withdraw(time.perf_counter() - hit.since, hit.worth)
 
     def _may_want(self, miss: Miss) -> bool:
         """As far as can be told before the result is known, which is taken to be as large."""
@@ -193,6 +199,7 @@ class Driver:
         if entry is None:
             return False
         place, x = miss.place, miss.x
+        self._context.store.show_neighbours(entry)
         with self._lock:
             place.entries.append(entry)
             self._remember(place, x.scope, x.encoded, Offer([entry], [metadata], EXACT_FIT, True))
@@ -216,7 +223,7 @@ class Driver:
             if miss.is_first is None:
                 self.admission.record(miss.place, work, spent, 0.0, miss.promising is False)
             else:
-                self.admission.record_exact(miss.is_first, work, spent, 0.0)
+                self.admission.record_exact(miss.place, miss.is_first, work, spent, 0.0)
 
     def next_iteration(self) -> None:
         with self._lock:
@@ -295,7 +302,8 @@ class Driver:
 
     def _look_up(self, place: Location, x: Input, deadline: float, copy: bool) -> Hit | Miss:
         admission, offers, handover = self.admission, self._offers, self._handover
-        now, iteration = admission.round, admission.iteration
+        now, iteration, is_shared = admission.round, admission.iteration, False
+        place.size = x.keyed.nbytes
         with self._lock:
             answer = offers.repeated(place, x, now)
             is_first = not place.answers if place.unjudged == now else None
@@ -329,6 +337,7 @@ class Driver:
             reuse = miss.decision and miss.decision.reuse
             stored = offers.read(x, offer, deadline, copy) if reuse else None
             if stored is not None and searching and not store.owns(offer.entries[0]):
+                is_shared = offer.identical
                 offer = offer._replace(entries=list(map(store.own_copy, offer.entries)))
                 self.keeper.borrow(place, offer.entries[0])
             with self._lock:
@@ -340,8 +349,8 @@ class Driver:
                     miss.offer = offers.for_audit(x, offer, deadline)
                 return miss
             handover.leave(place, x)
-        used = offer.used
-        return Hit(stored, offer.described[0].form, deadline, place, used, answer, is_first)
+        form = offer.described[0].form
+        return Hit(stored, form, deadline, place, offer.used, answer, is_first, is_shared)
 
     def _look_up_exactly(
         self, place: Location, x: Input, deadline: float, copy: bool, is_first: bool

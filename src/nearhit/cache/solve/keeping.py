@@ -44,7 +44,11 @@ class Keeper:
                 return None
         elif decision:
             self._learn(x.request.location, offer, decision, key, x.encoded.exact)
-        products = self._products(place, x, y, form, (key, size), offer)
+        if place.unjudged == place.answered >= 0 and self.needs_input(place):
+            # It skipped the gates, and is not worth two more passes. No blend will take it.
+            products: energy.Products = ((x.digest(), math.nan),)
+        else:
+            products = self._products(place, x, y, form, (key, size), offer)
         return y, Metadata(y.dtype.str, y.shape, key.tobytes(), x.digest(), form, products)
 
     def needs_input(self, place: Location) -> bool:
@@ -106,6 +110,8 @@ class Keeper:
             alike = (theirs.dtype, theirs.shape) == (y.dtype.str, y.shape)
             if not (place.symmetric and alike and theirs.products and theirs.result_key):
                 continue
+            if math.isnan(old := theirs.products[0][1]):
+                continue
             # An own entry needs no check here: this product is used only where it passes one.
             stored: np.ndarray | None
             if (pinned := store.pin(entry)) is not None:
@@ -118,7 +124,6 @@ class Keeper:
                 continue
             across = products[theirs.input_digest] = energy.product(given, stored)
             bound = distance(x.encoded.key, entry.key_bytes) * distance(key, theirs.result_key)
-            old = theirs.products[0][1]
             place.symmetric = energy.may_be_symmetric(own, across, old, bound, y.dtype)
         return tuple(products.items()) if place.symmetric else ()
 

@@ -71,6 +71,7 @@ class Location:
     iteration: int = -1  # of its last call
     since: int = 0  # the iteration in which it was first seen
     round: int = -1  # of the last that used the cache
+    size: int = 0  # bytes of its last input that used the cache
     seconds: tuple[float, ...] = ()  # of its last two computations
 
     entries: deque[Entry] = field(default_factory=deque)  # its latest results, oldest first

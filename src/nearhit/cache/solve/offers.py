@@ -118,9 +118,12 @@ class Offers:
             own += store.reachable(handed, deadline, usage)
         entries = within(own, key, radius, self.depth) if own else []
         key_bytes = key.tobytes()
-        if not self._per_location or not (entries or (place.streak and reach == "local")):
+        is_new = all(entry.key_bytes != key_bytes for entry in entries)
+        if is_new and (shown := store.neighbours(x.scope, key_bytes, usage)):
+            entries = shown
+        elif not self._per_location or not (entries or (place.streak and reach == "local")):
             entries = store.find(x.scope, key, radius, self.depth, deadline, usage, reach)
-        elif self._checked and reach != "local" and all(e.key_bytes != key_bytes for e in entries):
+        elif self._checked and reach != "local" and is_new:
             # Another client may have had this very input, and no gate refuses that result.
             entries = store.find(x.scope, key, 0.0, 1, deadline, usage, reach) or entries
         if not entries:
@@ -139,8 +142,9 @@ class Offers:
 
     def identical(self, x: Input, deadline: float) -> Offer:
         """An entry for this very input, here or wherever it pays to look."""
-        usage = self._entries.usage
-        for entry in self._store.find(x.scope, x.encoded.key, 0.0, 1, deadline, usage, "paying"):
+        store, usage, key = self._store, self._entries.usage, x.encoded.key
+        shown = store.neighbours(x.scope, key.tobytes(), usage)
+        for entry in shown or store.find(x.scope, key, 0.0, 1, deadline, usage, "paying"):
             if _is_input_of(x, metadata := read_metadata(entry.metadata)):
                 return Offer([entry], [metadata], EXACT_FIT, True)
         return NO_OFFER
