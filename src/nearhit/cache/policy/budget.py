@@ -91,14 +91,16 @@ class ProbeSchedule:
     lockstep probe in the same rounds, and the job waits for a probe only once.
     """
 
-    __slots__ = ("_calls", "_gain", "_lost", "_rest", "paying", "resume")
+    __slots__ = ("_calls", "_gain", "_rest", "lost", "paying", "resume")
 
     def __init__(self) -> None:
         self.paying = False
         """Whether its latest hits have saved more than the calls since then have cost."""
         self.resume = 0
         """The round in which its rest ends."""
-        self._gain = self._lost = 0.0
+        self.lost = 0.0
+        """Seconds that this probe has yet to win back."""
+        self._gain = 0.0
         self._calls, self._rest = 0, _FIRST_REST
 
     def record(self, now: int, work: float, gain: float, hopeless: bool = False) -> None:
@@ -108,12 +110,12 @@ class ProbeSchedule:
         """
         self._gain = min(max(self._gain, 0.0) + gain, 2 * work)
         self.paying = self._gain > 0
-        self._lost = max(self._lost - gain, 0.0)
+        self.lost = max(self.lost - gain, 0.0)
         self._calls += 1
         if self.paying:
-            self._calls, self._rest = 0, self._rest if self._lost else _FIRST_REST
+            self._calls, self._rest = 0, self._rest if self.lost else _FIRST_REST
             return
         calls, loss = _PATIENCE["hopeless" if hopeless else "promising"]
-        if self._calls >= calls and self._lost > loss * work:
+        if self._calls >= calls and self.lost > loss * work:
             self.resume = (now // self._rest + 1) * self._rest
-            self._calls, self._lost, self._rest = 0, 0.0, min(2 * self._rest, _LONGEST_REST)
+            self._calls, self.lost, self._rest = 0, 0.0, min(2 * self._rest, _LONGEST_REST)

@@ -39,10 +39,12 @@ _SPACING = 8  # iterations between the starts of trials, while the budget is sho
 _FIRST_HIT = TRIAL - 1  # calls that a trial loses even if it succeeds
 _LASTING = 6  # rounds for which the balance must carry the trials that go on
 _MEMORY = 0.7  # of what the tried locations have gained, from one round to the next
+_LOSS_MEMORY = 0.95  # from one first hit to the next
 _REPAID = 2  # times its cost, that a trial must be expected to gain before all locations get one
-_DEAR_REPAID = 4  # the same if that doubles a round, which lockstep suffers at each client in turn
+_DEAR_REPAID = 5  # the same if that doubles a round, which lockstep suffers at each client in turn
 _MOST_LOSS = 3  # times the advance, that even such trials may lose
 _EXPECTED_LOSS = 2  # times the advance, that `expect_hits` may add to it
+_DRIFTING_HIT = 2  # times the cheapest miss's cost, which is that of a key
 _MANY = 4  # locations
 _REFRESH_EVERY, _REFRESH_LOAD = 4, 0.3  # see `bearable_load`
 _SCOUT_LOSS = 0.5  # times the advance, by which the scout may overdraw it
@@ -102,6 +104,7 @@ class Admission:
         self._last_calls = self._last_lookups = self._lookups_before = 0
         self._costs: deque[float] = deque(maxlen=_COSTS_KEPT)  # of the latest calls on trial
         self._tried = [0.0, 0.0, 0.0]  # fading calls, hits and gain, at warm locations
+        self._trial_loss = 0.0  # seconds until a location's first hit: the most of late
         self._repeats = Repeats()
         self._proven, self._proven_until = False, 0  # whether a trial is expected to be repaid
         self._declared, self._opening = declared, opening
@@ -210,6 +213,8 @@ class Admission:
         if not (self._cost_rule and work):
             return
         warm = saved or schedule.paying or (place.streak > 2 * TRIAL and not hopeless)
+        if saved and not schedule.paying:
+            self._trial_loss = max(schedule.lost, _LOSS_MEMORY * self._trial_loss)
         schedule.record(self.iteration, work, saved - charged, hopeless)
         if warm:
             calls, hits, gain = self._tried
@@ -267,6 +272,15 @@ class Admission:
             if rounds >= _LASTING:
                 self.budget.granted = rounds * cost  # so that the scout goes on if they fail
                 self._proven_until = max(self._proven_until, self.round + 1 + rounds)
+
+    def expect_drift(self, work: float) -> None:
+        """A result that took `work` seconds will serve for many calls, which cost about a key each.
+
+        If that gains, the other locations' trials need not wait for its first hit.
+        """
+        if work > _DRIFTING_HIT * min(self._costs, default=math.inf) and not self.budget.saved:
+            self._proven_until = self._proven_until or self.round + TRIAL
+            self._proven = self.round < self._proven_until
 
     def invest(self, seconds: float) -> None:
         """Count a cost that is paid once, and so says nothing of the calls to come."""
@@ -370,6 +384,8 @@ class Admission:
 
     def _is_overdrawn(self) -> bool:
         """Whether even the trials that have begun must end, as nothing has hit yet."""
+        if self._proven and self.can_afford_more:
+            return False
         overdraft = max(_OVERDRAFT * self.budget.round_work, self._credit)
         return not self.budget.saved and self.budget.balance + self._invested < -overdraft
 
@@ -442,8 +458,10 @@ class Admission:
         self._scouted = advance / (LONG_TRIAL * cost * count) if self._scout else 0.0
         calls, hits, gain = self._tried
         left = self._announced - self.iteration - TRIAL if self._announced else SHORT_SOLVE / 2
-        repaid = _DEAR_REPAID if cost * count > self.budget.round_work else _REPAID
-        if hits > (0.5 if self._declared else 1.5) and gain * left > repaid * TRIAL * cost * calls:
+        needed = _REPAID * TRIAL * cost
+        if cost * count > self.budget.round_work:
+            needed = max(needed, _DEAR_REPAID * self._trial_loss)
+        if hits > (0.5 if self._declared else 1.5) and gain * left > needed * calls:
             self._proven_until = max(self._proven_until, self.round + TRIAL)
         self._proven = self.round < self._proven_until
         if self._proven and self.can_afford_more:

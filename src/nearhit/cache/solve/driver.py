@@ -205,6 +205,7 @@ class Driver:
             self._remember(place, x.scope, x.encoded, Offer([entry], [metadata], EXACT_FIT, True))
             change = miss.decision.path.change if miss.lag and miss.decision else None
             if change is not None and change.any():  # another thread may have moved the path on
+                self.admission.expect_drift(min(place.seconds, default=0.0))
                 drift = SlowDrift(x.encoded.key, change, miss.lag)
                 place.drifting = Drifting(
                     self._entries, drift, x.request.arrays[0], entry, metadata
