@@ -12,6 +12,7 @@ values, so the norm is the whole input's.
 """
 
 import math
+from functools import lru_cache
 
 import numpy as np
 
@@ -67,9 +68,15 @@ def dim_share(levels: np.ndarray, air: float = 0.0) -> float:
 
 def _figures(levels: np.ndarray, air: float) -> list[float]:
     """The two quantiles and the clipped root mean square, as shares of the true one."""
+    return _figures_of(np.asarray(levels, float).tobytes(), air)
+
+
+@lru_cache(1)  # several shares of one input are asked for in a row
+def _figures_of(packed: bytes, air: float) -> list[float]:
+    levels = np.frombuffer(packed)
     if not 0 < mean_square(levels) < math.inf:
         return [1.0] * 3
-    first = max(int(_bins(np.array(air))), 1)
+    first = max(int(_bins(np.array(air))), 1) if air else 1
     counts, magnitudes = levels[_ZEROS + first :], _MAGNITUDES[first:]
     below = np.cumsum(counts)
     if not (count := below[-1]):  # the sample has missed all that there is

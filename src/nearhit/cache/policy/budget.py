@@ -32,8 +32,6 @@ class LossBudget:
         self.work = self.spent = self.saved = 0.0
         self.round_work = 0.0
         """The compute time of a round: of the latest ones, or of this one if that is more."""
-        self.granted = 0.0
-        """Seconds that may be lost beyond the advance."""
         self._rounds, self._grace, self._share = rounds, grace, share
         self._this_round = 0.0
         self._banked = 0.0  # of the net gain, that may no longer be spent
@@ -58,8 +56,7 @@ class LossBudget:
     @property
     def balance(self) -> float:
         """Negative once too much has been lost."""
-        allowed = self.advance + self.granted + self._share * self.work
-        return allowed + self.saved - self.spent - self._banked
+        return self.advance + self._share * self.work + self.saved - self.spent - self._banked
 
     @property
     def is_ample(self) -> bool:

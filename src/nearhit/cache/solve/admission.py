@@ -43,7 +43,6 @@ _LOSS_MEMORY = 0.95  # from one first hit to the next
 _REPAID = 2  # times its cost, that a trial must be expected to gain before all locations get one
 _DEAR_REPAID = 5  # the same if that doubles a round, which lockstep suffers at each client in turn
 _MOST_LOSS = 3  # times the advance, that even such trials may lose
-_EXPECTED_LOSS = 2  # times the advance, that `expect_hits` may add to it
 _DRIFTING_HIT = 2  # times the cheapest miss's cost, which is that of a key
 _MANY = 4  # locations
 _REFRESH_EVERY, _REFRESH_LOAD = 4, 0.3  # see `bearable_load`
@@ -110,7 +109,6 @@ class Admission:
         self._declared, self._opening = declared, opening
         self._scout: Location | None = None
         self._scouted = 0.0  # the share of the positions that stand in for it
-        self._has_expected = False
         self._lockstep, self.timed_round = Lockstep(), -1
         self._gain = self._gain_of_hits = 0.0  # seconds, were it not for waiting for other ranks
         self._invested = 0.0  # seconds that have gone on new memory
@@ -258,20 +256,6 @@ class Admission:
         is_first, self.timed_round = self.timed_round != self.round, self.round
         if is_first and self._cost_rule and not self.has_many_locations:
             self._lockstep.begin_round(self.round, now, self._gain)
-
-    def expect_hits(self) -> None:
-        """A declared solver will probably hit soon. Once, that puts all locations on trial.
-
-        Each needs some calls before its own first hit, which would otherwise follow the scout's.
-        """
-        if self._has_expected or not (self._declared and self.round and self.has_many_locations):
-            return
-        if cost := self._trial_cost() * self._last_calls:
-            self._has_expected = True
-            rounds = min(int(_EXPECTED_LOSS * self.budget.advance / cost), LONG_TRIAL - TRIAL)
-            if rounds >= _LASTING:
-                self.budget.granted = rounds * cost  # so that the scout goes on if they fail
-                self._proven_until = max(self._proven_until, self.round + 1 + rounds)
 
     def expect_drift(self, work: float) -> None:
         """A result that took `work` seconds will serve for many calls, which cost about a key each.

@@ -33,9 +33,6 @@ _ALONE = 3  # rounds; after a swing, the gates stay shut for longer than this
 _CONTRAST_LASTS = 4  # calls
 # Hits start once a step is about as short as the gates' cap, or sooner on a straight path.
 _CAPS, _STRAIGHT = 2.0, 0.05
-# FISTA's hits begin some calls after a blend has come within this share of a step, unless the
-# input's structure bears hardly any error.
-_FORESEEN, _LEAST_SHARE = 0.5, 0.1
 _CAPS_OF_RESULTS = 5.0  # the same, where the cap is on the error in the result
 
 
@@ -144,8 +141,6 @@ class Judge:
             structure=place.structure,
             channel=place.channel or 0.0,
         )
-        if offer.fit.residual < _FORESEEN * step and place.structure.share > _LEAST_SHARE:
-            admission.expect_hits()
         if decision.reuse and not offer.identical:
             if only_watched or decision.load > admission.bearable_load:
                 decision, path.reused = decision._replace(reuse=False), False
