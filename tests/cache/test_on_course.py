@@ -132,16 +132,27 @@ def test_small_scans_keep_room_in_the_contrast(case):
         assert outcome.contrast < 0.07, outcome
 
 
-MERE_NOISE = pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="a feature far under the noise, which cancels it"
+@pytest.mark.parametrize(
+    "case",
+    [
+        replace(draw("dense-markers", 128, 13), bright=1e4, dose=2e3),
+        replace(draw("dense-markers", 128, 14), bright=1e4, dose=2e3),
+        replace(draw("dense-markers", 128, 15), bright=1e4, dose=2e3),
+        Case("shell", 256, tilt=0, dose=5.91867e7, contrast=0.001, arc=130, seed=4),
+    ],
+    ids=["crowded markers", "six markers", "markers on a short arc", "shell on a short arc"],
 )
+def test_features_far_under_the_noise_or_streaks_keep_their_contrast(case):
+    """No view shows the body that holds them. Under looser limits they were 12 to 79% off."""
+    for outcome in Trial(case).on_both_routes():
+        assert outcome.on_course and outcome.hits > 0.05, outcome
 
 
 @pytest.mark.parametrize(
     "case",
     [
         Case("chip", dose=1e6, contrast=0.01, seed=7042),
-        pytest.param(Case("tissue", 96, dose=1e3, contrast=0.01, seed=2912), marks=MERE_NOISE),
+        Case("tissue", 96, dose=1e3, contrast=0.01, seed=2912),
         draw("markers", 128, 5036),
         draw("dense-markers", 128, 9004),
         draw("dense-markers", 128, 20128),

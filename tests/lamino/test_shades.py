@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from scipy.ndimage import gaussian_filter
 
 from nearhit.lamino.solver.shades import Shades, measure_shades
 
@@ -73,6 +74,25 @@ def test_a_fading_beam_neither_feigns_a_body_around_grains_nor_hides_one(photons
 
 def test_a_steady_shade_all_around_grains_may_be_a_light_plate():
     assert measure_shades(views(0, 20) + 0.003).faintest < 0.004
+
+
+@pytest.mark.parametrize("photons", [1e3, 1e6])
+def test_inclusions_count_as_features_but_neither_noise_nor_a_bodys_own_edges_do(photons):
+    assert measure_shades(views(1, 5, photons)).features > 0.03
+    widths = np.linspace(60, 110, 16)[:, None, None]
+    box = np.clip((widths - np.abs(X)) / 20, 0, 1) * (np.abs(Y) < 40)
+    for plain in views(1, 0, photons), views(0, 0, photons) + box:
+        assert measure_shades(plain).features < 2e-3
+
+
+def test_noise_that_a_scintillator_has_spread_is_no_feature():
+    frames = gaussian_filter(views(1, 0, 1e3), (0, 1, 1))
+    assert measure_shades(frames, spread=8).features == 0 < measure_shades(frames).features
+
+
+def test_only_a_solid_body_has_no_gaps():
+    assert measure_shades(views(1e-5, 20, 2e3)).has_gaps
+    assert not measure_shades(views(1, 20, 2e3)).has_gaps
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it passes for a light body")

@@ -13,6 +13,7 @@ from nearhit.cache.split.allowance import Allowance
 from nearhit.engine.problem import Problem
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import Geometry, is_full_turn
+from nearhit.lamino.solver.shades import Shades
 from nearhit.lamino.solver.survey import DEFAULT_TV_WEIGHT, DEFAULT_WEIGHTING, Survey
 
 DAMPING_TV_WEIGHT = 0.3
@@ -30,6 +31,9 @@ _FAINTEST, _DENSEST = 1.5, 0.2
 """The most `_detail`: of the faintest shade, and of the densest."""
 _FAINTEST_IF_WIDE = 0.7  # a body in air has a thin rim, which makes its faintest shade lower
 _CLEANEST = 0.15  # of the most; any less would cost a clean scan its hits
+_FEATURES = 6.0  # the most detail, and the most noise for a narrow state, in the features that show
+_SPARSE, _PLAINEST = 0.02, 0.004
+"""Of the densest shade: the most detail between grains, and that where no feature shows at all."""
 _LEVEL = math.radians(5)  # a smaller tilt counts as none
 _UNWEIGHTED = 0.04  # of the detail, with neither a tilt nor a weighting
 _USUAL_WAVES, _SOFTEST = 7.0, 2.0
@@ -51,7 +55,8 @@ def allowance(problem: Problem, survey: Survey, tv_weight: float) -> Allowance:
             survey, shades=replace(survey.shades, faintest=survey.shades.faintest_around)
         )
     longest_ray = 1 / max(math.cos(g.tilt) / g.n, abs(math.sin(g.tilt)) / g.nz)
-    density = _detail(g, survey, _has_streaks(problem, survey)) / longest_ray
+    for_rounding, for_hits = _details(g, survey, _has_streaks(problem, survey))
+    density, share = for_rounding / longest_ray, for_hits / for_rounding if for_hits else 1.0
     in_a_plane = density * math.sqrt(g.n**2 * g.nz * math.cos(g.tilt) / g.planes)
     is_tilted = abs(g.tilt) >= _LEVEL
     return Allowance(
@@ -59,7 +64,7 @@ def allowance(problem: Problem, survey: Survey, tv_weight: float) -> Allowance:
         damping=min(tv_weight / DEFAULT_TV_WEIGHT, 1.0),
         rings=not is_tilted or g.weighting < DEFAULT_WEIGHTING,
         is_blind=is_tilted or _lacks_views(g),
-        softness=_share_for_hits(g, survey) * (_softness(g) if is_tilted else 1.0),
+        softness=share * (_softness(g) if is_tilted else 1.0),
     )
 
 
@@ -76,14 +81,15 @@ def is_even(survey: Survey, share: float = 1.0) -> bool:
 
 def has_room(problem: Problem, survey: Survey) -> bool:
     """Whether the scan also bears errors that the allowance doesn't govern, as a narrow state's."""
-    g = problem.geometry
+    g, shades = problem.geometry, survey.shades
     least = _NARROW_NOISE_IF_LEVEL if abs(g.tilt) < _LEVEL else _NARROW_NOISE
+    strongest_tv = min(_STRONGEST_TV * shades.faintest, _FEATURES * shades.features)
     return (
         is_even(survey)
-        and not _has_streaks(problem, survey)
+        and not (shades.has_gaps or _has_streaks(problem, survey))
         and g.weighting <= DEFAULT_WEIGHTING
-        and _noise(survey) * math.sqrt(g.width / len(g.angles)) >= least * survey.shades.densest
-        and max(problem.tv_weights) * survey.tv_noise <= _STRONGEST_TV * survey.shades.faintest
+        and _noise(survey) * math.sqrt(g.width / len(g.angles)) >= least * shades.densest
+        and max(problem.tv_weights) * survey.tv_noise <= strongest_tv
     )
 
 
@@ -95,8 +101,8 @@ def bears_late_answers(problem: Problem, survey: Survey, tv_weight: float) -> bo
 
 def has_few_hits(geometry: Geometry, survey: Survey) -> bool:
     """Whether a dense part makes the steps far longer than the errors that the rest can bear."""
-    detail = _detail(geometry, survey, _lacks_views(geometry))
-    return _share_for_hits(geometry, survey) * detail < _FEW_HITS * survey.shades.densest
+    _, detail = _details(geometry, survey, _lacks_views(geometry))
+    return detail < _FEW_HITS * survey.shades.densest
 
 
 def check_tv_weights(survey: Survey, tv_weights: Sequence[float]) -> None:
@@ -107,6 +113,27 @@ def check_tv_weights(survey: Survey, tv_weights: Sequence[float]) -> None:
             f"--tv-weight {max(tv_weights):g} is too strong for the solver's precision on this "
             f"scan. Give at most {most}; weights from 0.3 to 10 are usual"
         )
+
+
+def _details(geometry: Geometry, survey: Survey, has_streaks: bool) -> tuple[float, float]:
+    """For rounding, and for hits. The rounding's errors mostly average out over a feature."""
+    detail = _detail(geometry, survey, has_streaks)
+    unseen = min(detail, _unseen_detail(geometry, survey.shades, has_streaks))
+    return detail ** (1 / 3) * unseen ** (2 / 3), unseen * _share_for_hits(geometry, survey)
+
+
+def _unseen_detail(geometry: Geometry, shades: Shades, has_streaks: bool) -> float:
+    """The most `_detail`, where the features that matter may lie far under the noise or streaks.
+
+    They do in a body that shows no others, in one too light to show between markers, and in the
+    streaks of an arc that lacks directions. Without a tilt, those streaks fill whole slices.
+    """
+    plainest = _PLAINEST * shades.densest
+    if _lacks_directions(geometry):
+        return plainest * (_CLEANEST if abs(geometry.tilt) < _LEVEL else 1.0)
+    if shades.has_gaps:
+        return plainest if has_streaks else _SPARSE * shades.densest
+    return max(_FEATURES * shades.features, plainest)
 
 
 def _detail(geometry: Geometry, survey: Survey, has_streaks: bool) -> float:
@@ -121,7 +148,8 @@ def _detail(geometry: Geometry, survey: Survey, has_streaks: bool) -> float:
     faintest = max(survey.shades.faintest, _FEWEST_NOISES * noise)
     most = min((_FAINTEST_IF_WIDE if geometry.wide else _FAINTEST) * faintest, _DENSEST * densest)
     least = _CLEANEST * most
-    detail = least if has_streaks else min(max(_NOISES * noise, least), most)
+    is_streaked = has_streaks or survey.shades.has_gaps
+    detail = least if is_streaked else min(max(_NOISES * noise, least), most)
     if abs(geometry.tilt) < _LEVEL:
         detail *= float(np.interp(geometry.weighting, [0, DEFAULT_WEIGHTING], [_UNWEIGHTED, 1]))
     return detail
@@ -160,4 +188,8 @@ def _has_streaks(problem: Problem, survey: Survey) -> bool:
 def _lacks_views(geometry: Geometry) -> bool:
     """Whether they are few, or don't face every way within half a turn."""
     are_few = len(geometry.angles) < min(_FEW_VIEWS * geometry.width, _ENOUGH_VIEWS)
-    return are_few or not is_full_turn([2 * angle for angle in geometry.angles])
+    return are_few or _lacks_directions(geometry)
+
+
+def _lacks_directions(geometry: Geometry) -> bool:
+    return not is_full_turn([2 * angle for angle in geometry.angles])

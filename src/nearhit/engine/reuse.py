@@ -76,7 +76,7 @@ class CachedSolve:
             return
         with self._timer.timed("cache"):
             early = self.passes.sends_early and done + 1 < iterations
-            self._verdict = self.planner.judge(total, done, early)
+            self._verdict = self.planner.judge(total, done, early, iterations - done - 1)
 
     def drain(self) -> None:
         """Wait for the planes that are under way, before the solve is given up."""

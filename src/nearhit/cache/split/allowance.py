@@ -10,20 +10,36 @@ Errors are norms over one location, in the units of its input: the operator's no
 
 import math
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
 from nearhit.cache.policy import rounding
 
-_HIT_STEP, _HIT_DETAIL = 0.45, 0.04
-_ROUNDING_STEP, _ROUNDING_DETAIL = 0.11, 0.0009
+_HIT_STEP, _HIT_DETAIL = 0.55, 0.075
+_ROUNDING_STEP, _ROUNDING_DETAIL = 0.11, 0.01
 _BLIND, _CHEAP = 0.5, 0.25  # factors on those; bits are cheap unless they cross a link or a disk
-_SETTLING = 10  # iterations; a hit's limit falls by half over the first so many
+_SETTLING = 10  # iterations; an error's weight doubles over the first so many
+_START = 6  # iterations, in which the floor at zero bends the path too sharply for a lead
+_AT_THE_END, _DYING = 5.0, 4.5  # ringing's extra weight, and the iterations in which it dies down
 _LEAST_GAIN = 0.05  # a difference may turn towards stiffer modes before its gain is measured again
-_WHITE_GAIN = 0.18  # that which an input's rounding meets
+_WHITE_GAIN = 0.25  # that which an input's rounding meets
 _LONGEST_LIFE = 5  # iterations for which one result is used
 _LEAD = 0.85  # of the lag
 _WEAKEST_DAMPING, _RINGING = 0.01, 0.65
+
+
+class Moment(NamedTuple):
+    """Where an iteration lies in its solve."""
+
+    iteration: int
+    left: float
+    """The iterations after it. Infinite if they are not known."""
+
+    @property
+    def ending(self) -> float:
+        """A weight on its errors. They make stiff modes ring, which the last ones can't damp."""
+        return 1 + _AT_THE_END * math.exp(-self.left / _DYING)
 
 
 @dataclass(frozen=True)
@@ -42,28 +58,31 @@ class Allowance:
     """For each location, a factor on the lasting error that its hits may have."""
 
     def loads(
-        self, distance: np.ndarray, gain: np.ndarray, age: np.ndarray, iteration: int, step: float
+        self, distance: np.ndarray, gain: np.ndarray, age: np.ndarray, at: Moment, step: float
     ) -> np.ndarray:
         """The share of the allowed error that each hit would use, `age` iterations after its miss.
 
         A held result lags by `distance × gain`, and the solver adds that up over the result's life.
         The lead cancels a steady lag. What lasts comes from the bend that the lag itself gives the
-        path, and so grows with the gain once more, and steeply with age. Early errors partly fade.
+        path, and so grows with the gain once more, and steeply with age. Early errors partly fade,
+        but the very first stay.
         """
         gain = np.maximum(gain, _LEAST_GAIN)
         damping = min(self.damping, _RINGING if self.rings else 1.0)
         with np.errstate(all="ignore"):
-            lag = distance * gain
-            unsteady = lag * (age + 2) / 3 / (_HIT_STEP * (1 + damping) / 2 * step)
-            lasting = lag * gain * age**3 * (iteration + _SETTLING) / (_HIT_DETAIL * self.detail)
+            error = distance * gain**2 * age
+            unsteady = error / (_HIT_STEP * (1 + damping) / 2 * step)
+            lasting = error * age**2 * (at.iteration + _SETTLING) / (_HIT_DETAIL * self.detail)
             loads = np.maximum(unsteady, lasting / self.softness)
+            loads *= at.ending + (_START / max(at.iteration, 1)) ** 4
         return np.where((age < _LONGEST_LIFE) & ~np.isnan(loads), loads, np.inf)
 
     def bits(
-        self, distance: np.ndarray, gain: np.ndarray, step: float, are_cheap: bool
+        self, distance: np.ndarray, gain: np.ndarray, at: Moment, step: float, are_cheap: bool
     ) -> rounding.Bits:
         """The fewest for misses at these distances from their entries, and for their answers."""
-        allowed = min(_ROUNDING_STEP * step, _ROUNDING_DETAIL * self.detail)
+        lasting = _ROUNDING_DETAIL * self.detail / math.sqrt(at.iteration + _SETTLING)
+        allowed = min(_ROUNDING_STEP * step, lasting) / math.sqrt(at.ending)
         allowed *= (_BLIND if self.is_blind else 1.0) * (_CHEAP if are_cheap else 1.0)
         allowed *= max(self.damping, _WEAKEST_DAMPING) * math.sqrt(len(distance))
         with np.errstate(all="ignore"):

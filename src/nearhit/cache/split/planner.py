@@ -18,7 +18,7 @@ import xxhash
 from nearhit.cache.keys.key import ROUNDING, accepted_distance
 from nearhit.cache.local.codes import WHOLE, Damaged
 from nearhit.cache.policy.rounding import Bits
-from nearhit.cache.split.allowance import Allowance, leads
+from nearhit.cache.split.allowance import Allowance, Moment, leads
 from nearhit.cache.split.owners import MOST_LOAD, evened_hits
 
 _MARGIN = 0.9  # of the tolerance, for an extrapolated key
@@ -51,7 +51,7 @@ class Verdict(NamedTuple):
 class _Inputs(NamedTuple):
     """What the keys, true or extrapolated, say of one iteration's inputs."""
 
-    iteration: int
+    at: Moment
     distance: np.ndarray  # of each from its entry
     radius: float  # the distance that the tolerance allows
     step: float  # the root mean square of their last steps
@@ -112,8 +112,13 @@ class Planner:
             products = [np.vecdot(a, b) for a, b in pairs]
         return np.concatenate([*products, *answers, [self._digest, 1]])
 
-    def judge(self, total: np.ndarray, iteration: int, plans_early: bool) -> Verdict:
-        """Judge the inputs of `iteration`, counted from 0. If `plans_early`, plan the next too."""
+    def judge(
+        self, total: np.ndarray, iteration: int, plans_early: bool, left: float = math.inf
+    ) -> Verdict:
+        """Judge the inputs of `iteration`, counted from 0, after which so many are `left`.
+
+        If `plans_early`, plan the next too.
+        """
         digests, nodes = total[-2:]
         if digests != self._digest * nodes:
             raise Damaged("the nodes' plans did not match")
@@ -126,7 +131,7 @@ class Planner:
         distance, pace = np.sqrt(np.maximum(apart, least)), math.sqrt(step.mean())
         with np.errstate(all="ignore"):
             straightness = float(np.clip(along.sum() / step.sum(), 0, 1))
-        now = _Inputs(iteration, distance, radius, pace, straightness)
+        now = _Inputs(Moment(iteration, left), distance, radius, pace, straightness)
 
         may_be_late, missed = np.zeros((2, self._count), bool)
         if planned := self.early:
@@ -144,8 +149,8 @@ class Planner:
         if plans_early and step.any():
             # As if each went straight on, which is the furthest that such a step can take it.
             coming = np.where(missed, 0.0, now.distance) + np.sqrt(np.maximum(step, least))
-            inputs = _Inputs(iteration + 1, coming, _MARGIN * radius, pace, straightness)
-            self.early = self._decide(inputs)
+            at = Moment(iteration + 1, left - 1)
+            self.early = self._decide(_Inputs(at, coming, _MARGIN * radius, pace, straightness))
         plans = [(p.missed.tolist(), p.bits, p.fresh) for p in (more, self.early) if p]
         self._digest = xxhash.xxh32_intdigest(repr(plans).encode() + may_be_late.tobytes())
         return Verdict(more if len(more.missed) else None, may_be_late)
@@ -171,9 +176,9 @@ class Planner:
 
     def _loads(self, inputs: _Inputs) -> np.ndarray:
         """Only progress counts as a step, or a solve that rings would earn itself more hits."""
-        iteration, distance, radius, step, straightness = inputs
+        at, distance, radius, step, straightness = inputs
         progress = step * straightness
-        loads = self._allowance.loads(distance, self._gain, self._age, iteration, progress)
+        loads = self._allowance.loads(distance, self._gain, self._age, at, progress)
         return np.where(distance <= radius, loads, np.inf)
 
     def _decide(self, inputs: _Inputs) -> Plan:
@@ -189,14 +194,15 @@ class Planner:
         places = np.flatnonzero(missed)
         if self.owners is not None and 0 < len(places) < self._count:
             places = places[np.argsort(-self._loads(inputs)[places], kind="stable")]
-        return Plan(places, self._bits(missed, inputs), leads(self._age))
+        bits = self._bits(missed, inputs) if len(places) else Bits(WHOLE, WHOLE)
+        return Plan(places, bits, leads(self._age))
 
     def _plan_afresh(self, bits: Bits) -> Plan:
         return Plan(np.arange(self._count), bits, np.zeros(self._count), fresh=True)
 
     def _bits(self, missed: np.ndarray, inputs: _Inputs) -> Bits:
         distance, gain = inputs.distance[missed], self._gain[missed]
-        return self._allowance.bits(distance, gain, inputs.step, self._bits_are_cheap)
+        return self._allowance.bits(distance, gain, inputs.at, inputs.step, self._bits_are_cheap)
 
     def _count_in(self, missed: np.ndarray, fresh: bool) -> None:
         assert self._keys is not None

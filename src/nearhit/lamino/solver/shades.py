@@ -9,7 +9,9 @@ import math
 import msgspec
 import numpy as np
 
-_BLOCKS = 128  # across the detector; pixels are averaged in square blocks
+from nearhit.lamino.solver.blocks import in_blocks, largest_around
+from nearhit.lamino.solver.features import measure_features
+
 _SIGMAS, _SIGMAS_OF_SUM = 4.5, 3.5
 _DRIFT = 0.02  # of the densest: air may read this much, since the beam drifts after the flats
 _SOLID = 0.9  # the share of its outline that a solid body's shadow fills
@@ -37,27 +39,34 @@ class Shades(msgspec.Struct, frozen=True):
     faintest_around: float = 0.0
     """`faintest`, or a lighter shade around the shadow. That is usually a flaw of the beam, but
     may be a body whose markers' shadows have merged."""
+    features: float = 0.0
+    """The strongest small ones that stand out from the noise inside a solid body."""
+    has_gaps: bool = False
+    """Whether it is no solid body. The gaps may then hold one that is too light to show."""
 
 
-def measure_shades(projections: np.ndarray) -> Shades:
-    """For attenuations `[view, row, column]`."""
-    blocks, pixels = _in_blocks(projections)
+def measure_shades(projections: np.ndarray, spread: float = 1.0) -> Shades:
+    """For attenuations `[view, row, column]`, and the flats' `noise_spread`."""
+    blocks, pixels = in_blocks(projections)
     blocks -= _beam_changes(blocks)[:, None, None]
     depths, negative = np.abs(blocks), blocks[blocks < 0]
     densest = float(np.median(depths.max(axis=(1, 2))))
     # Only noise takes air below zero. Where there is no air, none is mistaken for matter.
     noise = -1.4826 * float(np.median(negative)) if len(negative) else 0.0
     noise = max(noise, _LIGHTEST_BODY * densest / _SIGMAS)
-    in_shadow = depths > max(_DRIFT * densest, noise)
+    in_shadow = depths > (air := max(_DRIFT * densest, noise))
     outline = _outline(in_shadow)
     # One marker's shadow is solid too, but small.
-    if outline.mean() > _LEAST_BODY and in_shadow[outline].mean() >= _SOLID:
+    is_solid = outline.mean() > _LEAST_BODY and in_shadow[outline].mean() >= _SOLID
+    if is_solid:
         lightest = _lightest_of_a_body(depths, outline, noise)
     else:
         lightest = _lightest_among_grains(blocks, pixels, outline, noise, densest)
     faintest = min(lightest, densest, _SPAN * _structure(blocks))
     around = _lightest_among_grains(blocks, pixels, ~outline, noise, densest)
-    return Shades(faintest, densest, _finest_noise(projections), min(faintest, around))
+    features = min(measure_features(projections, air, spread), densest) if is_solid else 0.0
+    finest, has_gaps = _finest_noise(projections), densest > 0 and not is_solid
+    return Shades(faintest, densest, finest, min(faintest, around), features, has_gaps)
 
 
 def _beam_changes(blocks: np.ndarray) -> np.ndarray:
@@ -75,7 +84,7 @@ def _beam_changes(blocks: np.ndarray) -> np.ndarray:
 
 def _lightest_of_a_body(depths: np.ndarray, outline: np.ndarray, noise: float) -> float:
     """Within its outline, what is too light to stand out from the noise is a part of it too."""
-    around, air = _largest_around(depths), noise  # so that a dense part's edge is no light one
+    around, air = largest_around(depths), noise  # so that a dense part's edge is no light one
     if outline.mean() > _WHOLE_SAMPLE:  # a shade all around it is the beam's drift
         air = max(noise, _lightest(around[~outline], 0.0))
     within = np.maximum(around[outline] - _LARGEST_OF_NINE * noise, noise)
@@ -90,9 +99,9 @@ def _lightest_among_grains(
     Those rays keep clear of the grains' blur. Where crowding leaves none, the median of the rays
     that only just miss them still shows it.
     """
-    around = wider = _largest_around(np.abs(blocks))
+    around = wider = largest_around(np.abs(blocks))
     for _ in range(math.ceil(_BLUR / math.sqrt(pixels))):
-        wider = _largest_around(wider)
+        wider = largest_around(wider)
     found, limit = [_lightest(wider[np.abs(blocks) > _SIGMAS * noise])], _SIGMAS * noise
     between = (around <= max(limit, _LIGHT * densest)) & outline
     for clear, average in (wider <= limit, np.mean), (between, np.median):
@@ -107,27 +116,9 @@ def _lightest_among_grains(
     return min(found)
 
 
-def _in_blocks(projections: np.ndarray) -> tuple[np.ndarray, int]:
-    """The blocks' means, with the sign that makes the sample positive, and the pixels in each."""
-    views, height, width = projections.shape
-    across = max(width // _BLOCKS, 1)
-    down = min(across, height)
-    whole = projections[:, : height - height % down, : width - width % across]
-    rows = whole.reshape(views, height // down, down, -1).mean(axis=2)
-    blocks = rows.reshape(views, height // down, -1, across).mean(axis=3, dtype=float)
-    return (blocks if blocks.sum() >= 0 else -blocks), down * across
-
-
-def _largest_around(blocks: np.ndarray) -> np.ndarray:
-    """Of each block and its eight neighbours."""
-    padded = np.pad(blocks, ((0, 0), (1, 1), (1, 1)))
-    rows = np.maximum.reduce([padded[:, :-2], padded[:, 1:-1], padded[:, 2:]])
-    return np.asarray(np.maximum.reduce([rows[..., :-2], rows[..., 1:-1], rows[..., 2:]]))
-
-
 def _outline(in_shadow: np.ndarray) -> np.ndarray:
     """In each row, the blocks from the first to the last that lie inside the shadow."""
-    inside = ~_largest_around(~in_shadow)
+    inside = ~largest_around(~in_shadow)
     from_right = np.logical_or.accumulate(inside[..., ::-1], axis=2)[..., ::-1]
     return np.asarray(np.logical_or.accumulate(inside, axis=2) & from_right)
 

@@ -8,8 +8,8 @@ from nearhit.recon.job.options import Options
 from nearhit.recon.job.spec import JobSpec
 
 _NOTICE = (
-    "this scan is too small, or too uneven in density, for the cache to pay, so it is solved "
-    "exactly; --tolerance keeps the cache on in a new job"
+    "this scan is too small, too plain or too uneven in density for the cache to pay, so it is "
+    "solved exactly; --tolerance keeps the cache on in a new job"
 )
 
 

@@ -28,5 +28,6 @@ def with_shades(spec: JobSpec, scan: Scan) -> JobSpec:
     if spec.problem.tolerance is None or spec.survey.shades.densest:
         return spec
     scan = scan.mended(spec.source.mends or Mends())
-    shades = measure_shades(few_views(scan, Preparer(scan.source, scan.references())))
+    views = few_views(scan, Preparer(scan.source, scan.references()))
+    shades = measure_shades(views, spec.survey.spread)
     return replace(spec, survey=replace(spec.survey, shades=shades))

@@ -45,9 +45,8 @@ def make_job(
     nz, z_offset = (depth, 0) if window else written
     preparer = Preparer(source, scan.references())
     views = few_views(scan, preparer)
-    found = survey.survey(views, options.lamino_angle)
-    if source.normalised is None:
-        found = msgspec.structs.replace(found, spread=noise_spread(scan.flats, source.bin_factor))
+    spread = 1.0 if source.normalised else noise_spread(scan.flats, source.bin_factor)
+    found = survey.survey(views, options.lamino_angle, spread)
     weighting = survey.DEFAULT_WEIGHTING if options.weighting is None else options.weighting
     tolerance = DEFAULT_TOLERANCE if options.tolerance is None else options.tolerance
     roll, direct = options.rotation_axis_roll, options.reconstruction_type == "fbp"
