@@ -5,17 +5,21 @@ for. So nothing still touches the caller's arrays when the first error is raised
 """
 
 import os
+import threading
 import weakref
 from collections import defaultdict
-from collections.abc import Callable, Collection, Generator, Iterable, Iterator, Sequence
-from concurrent.futures import Executor, Future, ThreadPoolExecutor, wait
-from contextlib import ExitStack, closing, contextmanager, suppress
-from functools import partial
-from itertools import islice, pairwise
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from concurrent.futures import CancelledError, Executor, Future, ThreadPoolExecutor, wait
+from contextlib import contextmanager, suppress
+from functools import partial, reduce
+from itertools import pairwise
+from queue import SimpleQueue
 from typing import Any, TypeVar
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
+
+_END = object()
 
 
 class PhasedPool(Executor):
@@ -26,25 +30,28 @@ class PhasedPool(Executor):
 
     def __init__(self, threads: int, name: str, cores: Sequence[int] = ()) -> None:
         self._max_workers, self._name, self._closed, self._cores = threads, name, False, cores
-        self._threads = self._new_threads()
+        self._threads, self._swapping = self._new_threads(), threading.Lock()
 
     @property
     def is_bound(self) -> bool:
         return len(self._cores) == self._max_workers
 
     def renew(self, threads: int | None = None) -> None:
-        """Go on with new threads, by default as many. Nobody may be using the pool."""
-        self._threads.shutdown()
-        if not self._closed:
-            self._max_workers = threads or self._max_workers
-            self._threads = self._new_threads()
+        """Go on with new threads, by default as many, and wait for the old ones to end."""
+        with self._swapping:
+            old = self._threads
+            if not self._closed:
+                self._max_workers = threads or self._max_workers
+                self._threads = self._new_threads()
+        old.shutdown()
 
     def resize(self, threads: int) -> None:
         if threads != self._max_workers:
             self.renew(threads)
 
     def submit(self, call: Callable[..., Result], /, *args: Any, **kwargs: Any) -> Future[Result]:
-        return self._threads.submit(call, *args, **kwargs)
+        with self._swapping:
+            return self._threads.submit(call, *args, **kwargs)
 
     def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
         self._closed = True
@@ -91,31 +98,58 @@ class Stages:
     def chain(
         self,
         items: Iterator[Item],
-        stages: Iterable[Callable[[Iterator[Item]], Iterator[Item]]],
-        threaded: bool = True,
+        stages: Sequence[Callable[[Iterator[Item]], Iterator[Item]]],
+        most: int,
     ) -> Iterator[Iterator[Item]]:
-        """The items after each stage in turn. If `threaded`, each stage is an item ahead of the
-        next. None is still at work when the block has ended."""
-        with ExitStack() as exits:
-            for number, stage in enumerate(stages):
-                items = stage(items)
-                if threaded:
-                    items = exits.enter_context(closing(_one_ahead(items, self._threads[number])))
-            yield items
+        """The items after each stage in turn, of which `most` are under way, the caller's included.
 
+        If that is more than one, the stages work side by side. None is still at work when the block
+        has ended.
+        """
+        if most == 1 or not stages:
+            yield reduce(lambda earlier, stage: stage(earlier), stages, items)
+            return
+        queues = [SimpleQueue[Any]() for _ in range(len(stages) + 1)]  # the first has permits
+        errors: list[BaseException] = []
 
-def _one_ahead(items: Iterator[Item], thread: Executor) -> Generator[Item, None, None]:
-    def take() -> list[Item]:
-        return list(islice(items, 1))
+        def taken(queue: SimpleQueue[Any]) -> Iterator[Any]:
+            while (item := queue.get()) is not _END and not errors:
+                yield item
+            if errors:
+                raise CancelledError
 
-    coming = thread.submit(take)
-    try:
-        while taken := coming.result():
-            coming = thread.submit(take)
-            yield taken.pop()
-    finally:
-        wait([coming])
-        del coming  # or a cycle through its traceback would keep the stage's arrays
+        def end(error: BaseException) -> None:
+            errors.append(error)
+            for queue in queues:
+                queue.put(_END)
+
+        def run(number: int) -> None:
+            given = taken(queues[number])
+            given = given if number else (item for _, item in zip(given, items, strict=False))
+            try:
+                for item in stages[number](given):
+                    queues[number + 1].put(item)
+                queues[number + 1].put(_END)
+            except BaseException as error:
+                end(error)
+
+        def results() -> Iterator[Item]:
+            with suppress(CancelledError):
+                for item in taken(queues[-1]):
+                    yield item
+                    queues[0].put(None)
+            if errors:
+                raise errors[0]
+
+        for _ in range(most):
+            queues[0].put(None)
+        running = [self._threads[number].submit(run, number) for number in range(len(stages))]
+        try:
+            yield results()
+        finally:
+            end(CancelledError())
+            wait(running)
+            errors.clear()  # or a cycle through a traceback would keep the stages' arrays
 
 
 def parallel_map(

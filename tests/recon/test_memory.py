@@ -193,12 +193,22 @@ def held_at_once(needs, budget):
         band = (needs.solver + needs.totals) * budget.band_rows // needs.rows
         gridding = needs.setup_thread + 4 * needs.plane
         reading = frames * needs.frame_thread + 3 * budget.window
-        iterating = threads + max(
-            budget.slots * band + 3 * budget.held_block, planes * needs.paged_plane
+        ring = budget.slots * band * (budget.rows_kept < needs.rows)
+        convolving = planes * (needs.plane_thread + needs.paged_plane)
+        convolving -= planes * needs.exchanging.planes * bool(budget.streams)  # they are in those
+        assert (
+            not budget.streams or budget.streams >= budget.stack + planes * needs.exchanging.planes
         )
+        iterating = rows * needs.row_thread + max(ring + budget.held_ring, convolving)
         iterating += max(budget.stack, budget.streams)
+        scratch, (setting_up, _, ending) = gridding - 7 * needs.plane, budget.exchanges
+        assert setting_up >= 7 * setup * needs.plane and ending >= max(3 * misfit, 7) * needs.plane
+        state = min(budget.arrays, needs.solver, needs.solver * budget.rows_kept // needs.rows)
         return max(
-            kept + max(iterating, misfit * gridding), budget.kernels + setup * gridding, reading
+            kept + iterating,
+            kept - budget.arrays + state + misfit * scratch + ending,
+            budget.kernels + setup * scratch + setting_up,
+            reading,
         )
     kept = needs.solver + needs.kernels + budget.data + budget.snapshot
     entries = needs.totals + needs.held + needs.owed + max(budget.stack, budget.streams)

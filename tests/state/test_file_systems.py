@@ -3,6 +3,7 @@
 import errno
 import os
 
+import numpy as np
 import pytest
 
 from nearhit.cluster.disk import direct
@@ -44,7 +45,7 @@ def test_offloaded_state_moves_in_pieces_that_direct_io_refuses(direct_file):
     sent, received, pieces = (
         aligned_buffer(PAGE),
         aligned_buffer(PAGE),
-        [(0, 0, 100), (300, 100, 9)],
+        np.array([(0, 0, 100, 0), (300, 100, 9, 1)]),
     )
     sent[:109] = os.urandom(109)
     transfers.transfer(direct_file, sent, pieces, write=True)

@@ -4,6 +4,7 @@ import errno
 import os
 from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
 import psutil
 import pytest
 
@@ -110,8 +111,11 @@ def test_a_flipped_bit_in_a_banded_array_is_found_in_either_pass(pager, tmp_path
     def read():
         if by == "bands":
             return [band.sum() for band in array.bands(read=True, write=False)]
-        groups = array.layers([[0, 2], [1]], read=True, write=False)
-        return [piece.sum() for group in groups for layer in group for piece in layer]
+        groups, rooms = [np.array([0, 2]), np.array([1])], np.zeros((2, 2, 4, width), "f4")
+        with array.layers(groups, write=False) as copy:
+            for number, room in enumerate(rooms):
+                copy(number, room)
+        return rooms.sum(-1).ravel()
 
     for band in array.bands(read=False, write=True):
         band[...] = 1

@@ -10,6 +10,8 @@ STREAMED_COPIES = 4.2
 WINDOWS_AHEAD = 2
 MOST_KEPT = 0.3
 """Postponed steps' planes, which each pass reads again, as a share of the bytes not written."""
+FRESH_SLOTS = 2 / 3
+"""The share of the `slots` that a cached step has if its bands also hold the data term."""
 PLANE_SLOTS = 2
 """For each thread, the planes whose kernels and owed results are in use or on their way."""
 
@@ -27,6 +29,14 @@ class Threads(NamedTuple):
     """Also for any other work of the set-up's kind, once the state is in memory."""
 
 
+class Exchanges(NamedTuple):
+    """Each phase's bytes for the planes of a stack on disk, on their way to an owner and back."""
+
+    setup: int = _ANY
+    planes: int = _ANY
+    misfit: int = _ANY
+
+
 @dataclass(frozen=True)
 class Budget:
     """How a worker spends its memory, in bytes. Every worker of a team has the same."""
@@ -38,14 +48,15 @@ class Budget:
     """The most of an array to work on at a time. None unless they are offloaded."""
     band_rows: int = 0
     """Likewise, the most rows in a band."""
-    slots: int = 4
+    slots: int = 6
     """How many bands a pass over the state may hold: in work, being read and being written."""
     held_block: int = 0
     """The most of the cache's held inputs to move at a time, unless that is less than a band."""
     stack_block: int = 0
     """The same for a stack of an iteration's planes."""
-    group: int = 0
-    """The most of such a stack to exchange at a time, unless that is less than a plane a thread."""
+    held_ring: int = 0
+    """For the missed planes' parts of those blocks of held inputs: in work, and on their way."""
+    exchanges: Exchanges = Exchanges()  # noqa: RUF009
     rows_kept: int = _ANY
     """The most rows in memory of a state or its total. Only the others' writes can wait."""
     postponed: int = 0

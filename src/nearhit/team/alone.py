@@ -60,5 +60,12 @@ class LocalExchange:
     def run(self, owners: np.ndarray, source: Spread, work: Work, target: Spread) -> None:
         self.each(owners, lambda layer: work(layer, source.local[layer], target.local[layer]))
 
+    def begin(
+        self, owners: np.ndarray, source: Spread, work: Work, target: Spread
+    ) -> Callable[[], object]:
+        layers = range(len(owners))
+        tasks = [self._pool.submit(work, i, source.local[i], target.local[i]) for i in layers]
+        return lambda: [task.result() for task in tasks]
+
     def close(self) -> None:
         pass

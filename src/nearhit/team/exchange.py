@@ -52,6 +52,11 @@ class Exchange(Protocol):
     def run(self, owners: np.ndarray, source: Spread, work: Work, target: Spread) -> None:
         """Call `work` once for each layer, on its owner unless the nodes share their tables."""
 
+    def begin(
+        self, owners: np.ndarray, source: Spread, work: Work, target: Spread
+    ) -> Callable[[], object]:
+        """`run` for a few layers, which the function that it returns waits for."""
+
     def close(self) -> None: ...
 
 

@@ -71,6 +71,12 @@ class SharedExchange:
         parallel_map(task, np.flatnonzero(owners == self._mesh.rank).tolist(), self._pool)
         self._mesh.barrier()
 
+    def begin(
+        self, owners: np.ndarray, source: Spread, work: Work, target: Spread
+    ) -> Callable[[], object]:
+        self.run(owners, source, work, target)
+        return lambda: None
+
     def close(self) -> None:
         self._mesh.shortcut = None
 

@@ -86,26 +86,36 @@ class SocketExchange:
 
     def run(self, owners: np.ndarray, source: Spread, work: Work, target: Spread) -> None:
         """A node sends a group only once an earlier one is answered, so owners hold only a few."""
-        layouts = [Layout(s.spans, s.local.shape[2:], s.local.dtype) for s in (source, target)]
-        size = max(each.nbytes for each in layouts)
+        size = max(_layout(each).nbytes for each in (source, target))
         wanted = min(_MESSAGE_BYTES * self._mesh.size, _GROUP_BYTES)
         each = max(wanted // size // self.threads, 1) * self.threads
         lanes = min(LEAST_LANES + self.spare // (2 * each * size), _MOST_LANES)
-        rows, under_way = slice(0, source.local.shape[1]), deque[Trip]()
+        under_way = deque[Trip]()
         for layers in in_groups(owners, each):
             if len(under_way) == lanes:
                 self.finish(under_way.popleft())
-            into = None if target is source else layouts[1]
-            answers = [target.local[layer] for layer in layers]
-            trip = self.start(owners[layers], layouts[0], partial(at, layers, work), into, answers)
-            trip.send([(rows, [source.local[layer] for layer in layers])])
-            under_way.append(trip)
+            under_way.append(self._send(layers, owners, source, work, target))
         while under_way:
             self.finish(under_way.popleft())
+
+    def begin(
+        self, owners: np.ndarray, source: Spread, work: Work, target: Spread
+    ) -> Callable[[], object]:
+        trip = self._send(np.arange(len(owners)), owners, source, work, target)
+        return partial(self.finish, trip)
 
     def close(self) -> None:
         self._trips.clear()
         self._early.clear()
+
+    def _send(
+        self, layers: np.ndarray, owners: np.ndarray, source: Spread, work: Work, target: Spread
+    ) -> Trip:
+        into = None if target is source else _layout(target)
+        answers = [target.local[layer] for layer in layers]
+        trip = self.start(owners[layers], _layout(source), partial(at, layers, work), into, answers)
+        trip.send([(slice(0, source.local.shape[1]), [source.local[layer] for layer in layers])])
+        return trip
 
     def _own(self, owners: np.ndarray) -> list[int]:
         return list(np.flatnonzero(owners == self._mesh.rank).tolist())
@@ -117,6 +127,10 @@ class SocketExchange:
                 self._early.setdefault(call, []).append((peer, kind, number, message))
                 return
         trip.take(peer, kind, number, message)
+
+
+def _layout(spread: Spread) -> Layout:
+    return Layout(spread.spans, spread.local.shape[2:], spread.local.dtype)
 
 
 def at(numbers: np.ndarray, work: Work, layer: int, source: np.ndarray, target: np.ndarray) -> None:

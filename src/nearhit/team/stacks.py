@@ -4,14 +4,13 @@ A stack is worked on in two ways: by each node alone, a *band* of its rows at a 
 exchange, a *group* of layers at a time. In memory a band is a view, and there is one group.
 """
 
-from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import Executor
+from collections.abc import Iterable, Iterator, Sequence
 
 import numpy as np
 
-from nearhit.parallel import parallel_map
 from nearhit.state.offload.banded import Banded
 from nearhit.team.exchange import Spread
+from nearhit.team.routes import Layout
 
 _BRIEF_COPY = 256 << 10
 """Bytes that take less time to copy than to hand the GIL to another thread, as NumPy would."""
@@ -30,40 +29,21 @@ class InMemory:
         cuts = self.cuts if order is None else [self.cuts[band] for band in order]
         return (self.spread.local[:, rows] for rows in cuts)
 
+    def retire(self, kept_bands: Iterable[int]) -> None:
+        """It keeps its memory."""
+
 
 class OnDisk:
-    """A stack whose groups are copied to and from `room`, which the exchange works on."""
+    """A stack of which the `share` on disk is about the same on every node. See `Banded`."""
 
-    def __init__(self, array: Banded, room: Spread, pool: Executor) -> None:
-        self._array, self.room, self._pool = array, room, pool
-        self.count, self.cuts, self.bands = array.shape[0], array.cuts, array.bands
+    def __init__(self, array: Banded, layout: Layout, share: float) -> None:
+        self.layout, self.share, self.count, self.cuts = layout, share, array.shape[0], array.cuts
+        self.bands, self.layers, self.retire = array.bands, array.layers, array.retire
+        self._array = array
 
-    def groups(self, groups: Sequence[np.ndarray], *, read: bool, write: bool) -> Iterator[Spread]:
-        """Each group, a rising list of layers, in the first layers of the room."""
-
-        def each(copy: Callable[[np.ndarray, np.ndarray], None]) -> None:
-            def copy_layer(place: int) -> None:
-                rows = self.room.local[place]
-                for piece in pieces[place]:
-                    copy(rows[: len(piece)], piece)
-                    rows = rows[len(piece) :]
-
-            parallel_map(copy_layer, range(len(pieces)), self._pool)
-
-        for pieces in self._array.layers([g.tolist() for g in groups], read=read, write=write):  # noqa: B007
-            if read:
-                each(_copy)
-            yield self.room
-            if write:
-                each(lambda room, piece: _copy(piece, room))
-
-
-def _copy(target: np.ndarray, source: np.ndarray) -> None:
-    """Both are contiguous."""
-    if target.nbytes < _BRIEF_COPY:
-        target.reshape(-1).view(np.uint8).data[:] = source.reshape(-1).view(np.uint8).data
-    else:
-        target[...] = source
+    def in_its_place(self, layout: Layout) -> "OnDisk":
+        """An exchange's target, given this as its source. Its last axis may be shorter."""
+        return self if layout == self.layout else OnDisk(self._array, layout, self.share)
 
 
 Stack = InMemory | OnDisk

@@ -37,8 +37,9 @@ class CpuBackend(HostBackend):
         return Exact(self._stepper(solve, step))
 
     def cached(self, solve: int, step: Step) -> Cached:
-        room = self.store.budget.streams // len(self.states)
-        return Cached(self._stepper(solve, step), room, self._seed)
+        budget, solves = self.store.budget, len(self.states)
+        stack = budget.stack // solves if self.store.is_on_disk else budget.stack
+        return Cached(self._stepper(solve, step), budget.streams // solves, stack, self._seed)
 
     def measure_norm(self) -> float:
         def normal(volume: np.ndarray) -> Stack:

@@ -30,7 +30,7 @@ from nearhit.backends.cpu.sweep import Band, Gradient, Recipe, Sweep, float_row,
 from nearhit.backends.cpu.tv import Front
 from nearhit.backends.host.state import State
 from nearhit.engine.backend import Sums
-from nearhit.engine.budget import MOST_KEPT
+from nearhit.engine.budget import FRESH_SLOTS, MOST_KEPT
 from nearhit.engine.step_size import sampled_heights
 from nearhit.engine.store import BandStore
 from nearhit.lamino.operators.ztransform import ZTransform
@@ -44,7 +44,8 @@ BEFORE, AFTER = -1, 1
 _SAMPLE_BATCH = 1 << 15  # values; larger temporaries would be fresh memory in every step
 _MEANWHILE = 8  # one row in so many takes its gradient step while the boundary rows travel
 _GOLDEN = 0.6180339887498949
-_FEW_THREADS = 4
+_FEW_THREADS, _THICK_BAND = 4, 1 << 21
+"""Sharing a band among so few threads pays only if it has so many voxels."""
 
 Stage = Callable[[Iterator[Band]], Iterator[Band]]
 
@@ -131,7 +132,9 @@ class Fista:
         dither = 0.998 * (iteration * _GOLDEN % 1 - 0.5)
         recipe = Recipe(gradient, size, weight, momentum(iteration), self._nonnegative, dither)
         this = _Postponed(recipe, self._bands_to_postpone(gradient, sides), {})
-        numbers = range(len(domain.cuts))
+        if gradient.retire:
+            gradient.retire(this.bands)
+        numbers, slots = range(len(domain.cuts)), self._slots(gradient.total, gradient.data_term)
         order = [numbers[-1], *numbers[:-1]] if AFTER in sides else [*numbers]
         sweep = Sweep(recipe, order, domain.z, self._pool)
         with self._pass(order, gradient.total, gradient.data_term) as (take, give):
@@ -144,7 +147,8 @@ class Fista:
             stages.append(partial(self._stepped, sweep, this, follower, sums))
             with domain.timed("tv"):
                 self._receive_edges(sweep, edges, halos)
-                with self._stages.chain(map(take, numbers), stages, len(numbers) > 1) as stepped:
+                most = slots - 1 if len(numbers) > 1 else 1  # the last band may be taken first
+                with self._stages.chain(map(take, numbers), stages, most) as stepped:
                     for band in stepped:
                         if follower:
                             with domain.timed("forward"):
@@ -166,8 +170,9 @@ class Fista:
     @property
     def _pool(self) -> Executor | None:
         """For the work within a band, unless the stages' own threads are about as many."""
-        few = len(self.domain.cuts) > 1 and threads_of(self.domain.pool) <= _FEW_THREADS
-        return None if few else self.domain.pool
+        cuts, (_, nz, n) = self.domain.cuts, self.state.shape
+        few = len(cuts) > 1 and threads_of(self.domain.pool) <= _FEW_THREADS
+        return None if few and length(cuts[0]) * nz * n < _THICK_BAND else self.domain.pool
 
     @contextmanager
     def _pass(
@@ -200,8 +205,15 @@ class Fista:
             del taken[band.number]
             pipeline.give(step_of[band.number], [changed] * len(changing) + [False])
 
-        with domain.store.pipeline(steps) as pipeline:
+        with domain.store.pipeline(steps, self._slots(total, data_term)) as pipeline:
             yield take, give
+
+    def _slots(self, total: np.ndarray | None, data_term: np.ndarray | None) -> int:
+        """How many bands a pass holds. A cached step's are larger if it reads the data term."""
+        slots = self.domain.store.budget.slots
+        if total is not None and data_term is not None:
+            slots = int(FRESH_SLOTS * slots)
+        return max(slots, len(self._postponed) + 3)  # each step's TV waits for a later band
 
     def _bands_to_postpone(self, gradient: Gradient, sides: list[int]) -> range:
         """None, if this step is to write every band."""
@@ -218,9 +230,10 @@ class Fista:
 
     def _replay(self, numbers: range, read: Callable[[Band], None], write: bool) -> None:
         total = self._postponed[0].recipe.gradient.total if self._postponed else None
+        most = self._slots(total, None)
         with (
             self._pass(numbers, total, None, only_ahead=not self._postponed) as (take, give),
-            self._stages.chain(map(take, numbers), self._replays()) as bands,
+            self._stages.chain(map(take, numbers), [*self._replays()], most) as bands,
         ):
             for band in bands:
                 read(band)

@@ -32,10 +32,10 @@ from nearhit.lamino.scratch import scratch
 from nearhit.parallel import threads_of
 from nearhit.spans import length
 from nearhit.state.offload.rows import Visits
-from nearhit.team.exchange import Spread
+from nearhit.team.exchange import Spread, turns_of
 from nearhit.team.groups import MOST_UNGROUPED
 from nearhit.team.socket_exchange import SocketExchange, at
-from nearhit.team.stacks import InMemory, Stack
+from nearhit.team.stacks import InMemory, OnDisk, Stack
 from nearhit.team.trip import Layout, Trip
 
 _LEAST_MESSAGE = 128 << 10
@@ -100,8 +100,7 @@ class Misses:
 
     def begin_stack(self, room: int) -> None:
         """The same for the stacked route, with `room` bytes in memory. `exchange` then ends it."""
-        layout = self._sent
-        self.answers = self._node.stacks.of_rows(len(self.planes), layout.tail, layout.dtype, room)
+        self.answers = self._new_stack(room)
         self._blocks = self.answers.bands(read=False, write=True)
         self._begin()
 
@@ -114,17 +113,26 @@ class Misses:
         if self.trip:
             self._unsent.append((rows, block))
             waiting = sum(block.nbytes for _, block in self._unsent)
-            if not self._rows_left or waiting >= _LEAST_MESSAGE * self._local.team.size:
-                self.trip.send(self._unsent)
-                self._unsent = []
+            is_enough = waiting >= _LEAST_MESSAGE * self._local.team.size
+            if is_enough if self._rows_left else not self._local.store.is_on_disk:
+                self.send_the_rest()
         if not self._rows_left:  # let them finish writing
             next(self._held, None)
             next(self._blocks, None)
 
+    def send_the_rest(self) -> None:
+        """Call it after an offloaded step, whose bands' memory the owners' work then takes over."""
+        if self.trip and self._unsent:
+            self.trip.send(self._unsent)
+            self._unsent = []
+
     def exchange(self) -> None:
         """Collective. Once every band of the stack has been made."""
+        stack, room = self.answers, self._local.store.budget.exchanges.planes
+        target = stack.in_its_place(self._answered) if isinstance(stack, OnDisk) else stack
         with self._local.timed("planes"):
-            self._node.stacks.each_plane(self.answers, self._work, self.answers, self.planes)
+            self._node.stacks.each_plane(stack, self._work, target, self.planes, room)
+            self._node.make_way_for_bands()
 
     def stack(self, lines: Lines, views: Callable[[slice], list[np.ndarray]]) -> Stack:
         """Collective. The whole stacked route. `views` gives what must be in memory for `lines`."""
@@ -138,6 +146,9 @@ class Misses:
     def results(self, band: int, block: np.ndarray, earlier: Any, step: int) -> Any:
         """What the z transform takes, given this band of the `answers`. A replay gets the same."""
         return block
+
+    def _new_stack(self, room: int) -> Stack:
+        return self._node.stacks.of_rows(len(self.planes), *self._sent[1:], room)
 
     def _begin(self) -> None:
         self._held, self._rows_left = self._held_bands(), length(self._local.rows)
@@ -192,7 +203,7 @@ class NearMisses(Misses):
 
     def begin_stack(self, room: int) -> None:
         bits = max(self._bits)  # the answers take the inputs' place
-        self._use_bits(Bits(bits, bits))
+        self._use_bits(Bits(bits, self._bits.answers if self._local.store.is_on_disk else bits))
         super().begin_stack(room)
 
     def results(self, band: int, block: np.ndarray, earlier: Any, step: int) -> Port:
@@ -203,6 +214,15 @@ class NearMisses(Misses):
         slots[self.planes[new]] = np.flatnonzero(new)
         return Codes(block, self._entries.width, self._bits.answers, slots).reader(earlier)
 
+    def _new_stack(self, room: int) -> Stack:
+        local = self._local
+        if not local.store.is_on_disk:
+            return super()._new_stack(room)
+        order = np.argsort(turns_of(self._owners), kind="stable")  # so a group is one range
+        self.planes, self._owners = self.planes[order], self._owners[order]
+        self._slots = slots_of(self.planes, local.geometry.planes)
+        return self._node.stacks.rolling(len(self.planes), *self._sent[1:], room)
+
     def _use_bits(self, bits: Bits) -> None:
         self._bits = bits
         self._sent, self._answered = (
@@ -211,12 +231,13 @@ class NearMisses(Misses):
         )
 
     def _held_bands(self) -> Iterator[Any]:
-        only, read = np.sort(self.planes).tolist(), not self.plan.fresh
-        return self._entries.held_rows.bands(read=read, write=True, only=only)
+        room = self._local.store.budget.held_ring
+        return self._entries.held_rows.update(self.planes, not self.plan.fresh, room)
 
     def _make(self, rows: slice, lines: Lines, held: Any, block: np.ndarray) -> None:
         codes = Codes(block, self._entries.width, self._bits.inputs, self._slots)
-        port: Any = self._update.sender(held, codes, (0, rows.start))
+        kept, packed = held
+        port: Any = self._update.sender(kept, codes, (0, rows.start), packed)
         super()._make(rows, lines, held, port)
         if self._update.damaged.any():
             self._entries.met_damage = True

@@ -42,9 +42,9 @@ class Stepper:
     def await_turn(self) -> None:
         self.planes.await_turn(self.follows_another)
 
-    def compute(self, misses: Misses) -> None:
-        """Take these planes of the state along the stacked route."""
-        misses.begin_stack(self.local.store.budget.stack)
+    def compute(self, misses: Misses, room: int) -> None:
+        """Take these planes of the state along the stacked route, with `room` bytes in memory."""
+        misses.begin_stack(room)
         with self.local.timed("forward"):
             self.fista.each_band(partial(_make, misses))
         misses.exchange()
@@ -90,7 +90,7 @@ class Exact:
     def convolve(self) -> None:
         self._stepper.await_turn()
         self._used = [Misses(self._stepper.local, self._stepper.planes)]
-        self._stepper.compute(self._used[0])
+        self._stepper.compute(self._used[0], self._stepper.local.store.budget.stack)
 
     def step(self, done: int, shortening: float) -> Sums:
         stepper, used, self._used = self._stepper, self._used, []
@@ -101,10 +101,12 @@ class Exact:
 class Cached:
     """The planes that miss travel as differences from their entries.
 
-    `room` is the memory for streamed planes. It is also its own step's `fista.Follower`.
+    `room` is the memory for streamed planes, and `stack` for stacked ones. It is also its own
+    step's `fista.Follower`.
     """
 
-    def __init__(self, stepper: Stepper, room: int, seed: int) -> None:
+    def __init__(self, stepper: Stepper, room: int, stack: int, seed: int) -> None:
+        self._stack = stack
         self._stepper, self._local, self._planes = stepper, stepper.local, stepper.planes
         self.state, self._room, self._sketch = stepper.fista.state, room, Sketch(seed)
         self.entries = Entries(self._local, self._planes, self.state.narrow)
@@ -123,7 +125,7 @@ class Cached:
         for misses in self._overdue:
             self._finish(misses)
         if early and not early.has_begun:
-            self._stepper.compute(early)
+            self._stepper.compute(early, self._stack)
         elif early and not early.trip:
             early.exchange()
         self._used = [early] if early else []
@@ -133,7 +135,11 @@ class Cached:
             self._used.insert(0, self._misses(more))
             if self._has_total and not self.sends_early:
                 self._used[0].when_busy.append(partial(self.entries.begin_check, self._planes.pool))
-            self._stepper.compute(self._used[0])
+            room = self._stack
+            if early and self._local.store.is_on_disk:
+                self._finish(early)
+                room = 0  # the early planes have it
+            self._stepper.compute(self._used[0], room)
 
     def are_sound(self) -> bool:
         return self.entries.are_sound()
@@ -145,7 +151,7 @@ class Cached:
         self._planes.stacks.release()
         self.entries.met_damage = False
         self._used = [self._misses(plan)]
-        self._stepper.compute(self._used[0])
+        self._stepper.compute(self._used[0], self._stack)
 
     def wait(self, is_enough: Callable[[np.ndarray], bool]) -> None:
         if self._coming and (trip := self._coming.trip):
@@ -153,6 +159,7 @@ class Cached:
                 trip.wait(is_enough)
                 if self._local.store.is_on_disk:  # bands and planes take turns with the same memory
                     trip.wait_for_own_work()
+                    self._planes.make_way_for_bands()
                 self._planes.pool.submit(int).result()  # answers can come until a thread is free
 
     def step(self, done: int, shortening: float, early: Plan | None) -> Sums:
@@ -169,12 +176,20 @@ class Cached:
         def adder(total: np.ndarray, first_row: int) -> object:
             return update.adder(total, (first_row, 0))
 
+        def retire(replayed: range) -> None:
+            for misses in lacking:
+                misses.answers.retire(replayed)
+
         data_term, size = stepper.data_term if fresh else None, sum(each.size for each in lacking)
-        gradient = Gradient(bands, data_term, entries.gradient_rows, adder, size)
+        kept = size if early else None  # the last step plans nothing, and had better write
+        gradient = Gradient(bands, data_term, entries.gradient_rows, adder, kept, retire)
         bits = halo_bits(max(misses.plan.bits.inputs for misses in used)) if used else WHOLE
         self._coming = self._misses(early) if early else None
         self._start_following()
-        return stepper.step(done, shortening, gradient, bits, self)
+        sums = stepper.step(done, shortening, gradient, bits, self)
+        if self._coming:
+            self._coming.send_the_rest()
+        return sums
 
     def measure(self) -> Measures:
         answers = np.zeros((3, self._local.geometry.planes))
@@ -199,11 +214,8 @@ class Cached:
         if self._coming and self._coming.can_stream(self._room):
             stacks.release()  # the memory plan has room for a stack or a stream
             self._coming.stream()
-        elif store.is_on_disk:
-            stacks.release()  # this step and its replays still read the last stack
-            if self._coming:
-                self._coming.begin_stack(self._room // (2 + store.budget.postponed))
-                stacks.release()
+        elif self._coming and store.is_on_disk:
+            self._coming.begin_stack(self._stack)
         self._keys = []
 
     def reader(self, start: int, row: int, slab: int) -> object:

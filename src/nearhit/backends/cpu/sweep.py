@@ -26,6 +26,8 @@ class Gradient(NamedTuple):
     """Gives the port that adds them to some rows of the `total`, which start at this one."""
     kept_bytes: int | None = None
     """The planes' size, if `bands` can give the same again in a later pass."""
+    retire: Callable[[range], None] | None = None
+    """Is told, before the step, which bands later passes may still ask for."""
 
 
 class Band(NamedTuple):

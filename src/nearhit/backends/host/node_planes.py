@@ -26,7 +26,7 @@ class NodePlanes:
         self.exchange = open_exchange(local.team, pool, local.store.array, may_share, by_owner)
         self.is_streaming = isinstance(self.exchange, SocketExchange) and local.team.size > 1
         """Whether planes cross links, so that they are best sent as soon as they are made."""
-        self.stacks = PlaneStacks(self.exchange, local, pool)
+        self.stacks = PlaneStacks(self.exchange, local)
         self.operator = Planes(local.geometry)
         self.owners = local.partition.owner_of(np.arange(local.geometry.planes))
         self.kernels: dict[int, np.ndarray] = {}
@@ -39,6 +39,11 @@ class NodePlanes:
         self.pool.resize(min(threads, self._cores[self._local.team.rank]))
         if isinstance(self.exchange, SocketExchange):
             self.exchange.threads = min(threads, *self._cores)
+
+    def make_way_for_bands(self) -> None:
+        """Free the threads' scratch, if the state is offloaded."""
+        if self._local.store.is_on_disk:
+            self.pool.renew()
 
     def await_turn(self, follows_another: bool) -> None:
         """Other nodes may still be reading the last solve's planes, in memory that all share."""

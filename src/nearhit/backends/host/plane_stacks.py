@@ -1,18 +1,23 @@
 """Making stacks of planes, and passing them through the exchange."""
 
 import math
-from collections.abc import Sequence
+from collections import deque
+from collections.abc import Callable, Sequence
 from functools import partial
 
 import numpy as np
 from numpy.typing import DTypeLike
 
 from nearhit.backends.host.node_rows import NodeRows
-from nearhit.parallel import PhasedPool
 from nearhit.spans import length
 from nearhit.team.exchange import Exchange, Spread, Work, in_groups
+from nearhit.team.groups import MOST_UNGROUPED
+from nearhit.team.routes import Layout
 from nearhit.team.socket_exchange import at
 from nearhit.team.stacks import InMemory, OnDisk, Stack
+
+_GROUP_BYTES = 16 << 20
+"""A larger group gains nothing, unless it has less than a plane for each thread."""
 
 AtOwners = dict[int, np.ndarray]
 """This node's whole planes, which have come to their owners already."""
@@ -21,9 +26,9 @@ AtOwners = dict[int, np.ndarray]
 class PlaneStacks:
     """One node's side of a solve's stacks, in memory or on disk. Every method is collective."""
 
-    def __init__(self, exchange: Exchange, local: NodeRows, pool: PhasedPool) -> None:
+    def __init__(self, exchange: Exchange, local: NodeRows) -> None:
         self.exchange, self._local = exchange, local
-        self._pool, self._pager, self._team = pool, local.store.pager, local.team
+        self._pager, self._team = local.store.pager, local.team
         self._last: tuple[tuple, Stack] | None = None
         self._memory: Spread | None = None
 
@@ -58,7 +63,7 @@ class PlaneStacks:
         row = math.prod(tail) * np.dtype(dtype).itemsize
         size = layers * max(map(length, spans)) * row
         budget = self._local.store.budget
-        sizes = (budget.window or 0,) if room is None else (budget.stack_block, budget.group)
+        block = (budget.window or 0) if room is None else budget.stack_block
         room = size * (not self._local.store.is_on_disk) if room is None else room
         fits = size <= room
         form = layers, tail, dtype, fits
@@ -69,9 +74,19 @@ class PlaneStacks:
             else:
                 self._memory = None
                 kept = room * self._local.store.is_on_disk  # else its wide bands fill the room
-                stack = self._on_disk("planes", layers, spans, cuts, tail, dtype, kept, *sizes)
+                stack = self._on_disk("planes", layers, spans, cuts, tail, dtype, kept, block)
                 self._last = form, stack
         return self._last[1]
+
+    def rolling(self, layers: int, tail: tuple[int, ...], dtype: DTypeLike, room: int) -> OnDisk:
+        """The same for an offloaded cached solve, whose step reads one stack and fills the next.
+
+        Memory is taken only as it is filled, so the next can have what the last frees in `retire`.
+        """
+        self.release()
+        spans, cuts = self._local.partition.rows, self._local.cuts
+        block = self._local.store.budget.stack_block
+        return self._on_disk("planes", layers, spans, cuts, tail, dtype, room, block)
 
     def release(self) -> None:
         """Give back the memory of `of_rows`."""
@@ -88,8 +103,12 @@ class PlaneStacks:
         work: Work,
         target: Stack,
         planes: np.ndarray | None = None,
+        room: int | None = None,
     ) -> None:
-        """Run the exchange on stacks of these `planes`, by default the first."""
+        """Run the exchange on stacks of these `planes`, by default the first.
+
+        Stacks on disk pass through `room` bytes: by default, what the budget has for the misfit.
+        """
         planes = np.arange(target.count) if planes is None else planes
         owners, work = self._local.partition.owner_of(planes), partial(at, planes, work)
         if isinstance(source, dict):
@@ -98,16 +117,58 @@ class PlaneStacks:
             self.exchange.run(owners, source.spread, work, target.spread)
             return
         assert isinstance(source, OnDisk) and isinstance(target, OnDisk)
-        groups = in_groups(
-            owners, min(len(s.room.local) for s in (source, target)) // self._team.size
-        )
-        passes = [source.groups(groups, read=True, write=target is source)]
-        if target is not source:
-            passes.append(target.groups(groups, read=False, write=True))
-        for group, *rooms in zip(groups, *passes, strict=True):
-            self.exchange.run(owners[group], rooms[0], partial(at, group, work), rooms[-1])
-        for stack in source, target:  # which may be kept for several iterations
-            self._pager.discard(stack.room.local)
+        room = self._local.store.budget.exchanges.misfit if room is None else room
+        self._in_groups(owners, source, work, target, room)
+
+    def _in_groups(
+        self, owners: np.ndarray, source: OnDisk, work: Work, target: OnDisk, room: int
+    ) -> None:
+        """Each group is copied to a *lane*, an array that the exchange works on, and back.
+
+        There are several, so that reading, sending, working and writing all overlap.
+        """
+        each, count = self._lanes_within(room, source, target)
+        groups, lanes = in_groups(owners, each), []
+        for _ in groups[:count]:
+            stacks = [source] if target is source else [source, target]
+            lanes.append([self.exchange.spread(len(groups[0]), *s.layout) for s in stacks])
+        under_way = deque[tuple[int, Callable[[], object]]]()
+
+        def end_first() -> None:
+            number, wait = under_way.popleft()
+            wait()
+            write(number, lanes[number % count][-1].local)
+
+        with source.layers(groups, write=False) as read, target.layers(groups, write=True) as write:
+            for number, group in enumerate(groups):
+                if len(under_way) == count:
+                    end_first()
+                lane, task = lanes[number % count], partial(at, group, work)
+                read(number, lane[0].local)
+                wait = self.exchange.begin(owners[group], lane[0], task, lane[-1])
+                under_way.append((number, wait))
+            while under_way:
+                end_first()
+
+    def _lanes_within(self, room: int, source: OnDisk, target: OnDisk) -> tuple[int, int]:
+        """How many layers of a group each owner gets, and how many groups are under way.
+
+        Large groups make long transfers, but one should travel while others occupy every thread.
+        """
+        sent, answered, nodes = source.layout.nbytes, target.layout.nbytes, self._team.size
+        both, threads = sent + answered * (target is not source), self._threads
+        lane = both + sent * (nodes > 1) + max(sent, answered) * (nodes > MOST_UNGROUPED)
+        moving = int(both * (nodes > 1) + sent * source.share + max(sent, answered) * target.share)
+        for each in range(max(threads, min(_GROUP_BYTES // both, source.count)), 0, -1):
+            count = (room // each - moving) // lane
+            if (count - 1) * each >= threads:
+                break
+        return each, max(min(count, 1 + -(-2 * threads // each)), 1)
+
+    @property
+    def _threads(self) -> int:
+        """Alike on every node."""
+        return getattr(self.exchange, "threads", self._local.store.budget.threads.planes)
 
     def _in_memory(self, layers: int, row: int, tail: tuple[int, ...], dtype: DTypeLike) -> Spread:
         """Fresh memory is slow to touch, so each layer lies at the start of one that was before."""
@@ -132,17 +193,10 @@ class PlaneStacks:
         dtype: DTypeLike,
         resident: int,
         block: int,
-        group: int = 0,
     ) -> OnDisk:
-        """Its room has one layer or more for each thread of each node."""
-        layer = spans[-1].stop * math.prod(tail) * np.dtype(dtype).itemsize
-        threads = getattr(self.exchange, "threads", 1)
-        group = max(group, (self._local.store.budget.window or 0) // 2)
-        each = max(group // layer // threads, 1) * threads
-        room = self.exchange.spread(each * self._team.size, spans, tail, dtype)
-        shape = layers, cuts[-1].stop if cuts else 0, *tail
-        array = self._pager.banded(name, shape, dtype, cuts, resident, block)
-        return OnDisk(array, room, self._pool)
+        shape, layout = (layers, cuts[-1].stop if cuts else 0, *tail), Layout(spans, tail, dtype)
+        share = max(1 - resident * len(spans) / max(layers * layout.nbytes, 1), 0)
+        return OnDisk(self._pager.banded(name, shape, dtype, cuts, resident, block), layout, share)
 
 
 def _from(sources: AtOwners, work: Work, plane: int, _: np.ndarray, target: np.ndarray) -> None:

@@ -37,8 +37,9 @@ class StackedSpectra:
         return nullcontext(part)
 
     def backproject(self) -> Stack:
-        planes = self._backend.planes.stacks.planes()
-        self._backend.planes.stacks.each_plane(self.spectra, self._work, planes)
+        stacks, budget = self._backend.planes.stacks, self._backend.store.budget
+        planes = stacks.planes()
+        stacks.each_plane(self.spectra, self._work, planes, room=budget.exchanges.setup)
         return planes
 
 

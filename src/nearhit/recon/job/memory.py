@@ -13,11 +13,13 @@ from nearhit.cache.split.owed import owed_bytes
 from nearhit.checks.geometry.sampling import Sampling, is_arc
 from nearhit.engine.budget import (
     BATCH_BYTES,
+    FRESH_SLOTS,
     MOST_KEPT,
     PLANE_SLOTS,
     STREAMED_COPIES,
     WINDOWS_AHEAD,
     Budget,
+    Exchanges,
     Threads,
 )
 from nearhit.engine.partition import most_nodes
@@ -62,21 +64,26 @@ _WINDOWS = WINDOWS_AHEAD + 5
 """In the set-up: those being read, and others in use or being written."""
 _BAND_BUFFERS = 3
 """Blocks of an array of planes: one being read, one in use and one being written."""
-_BANDS_OF_A_STEP, _ROWS_OF_A_REPLAY = 3, 8
+_BANDS_OF_A_STEP, _ROWS_OF_A_REPLAY = 2, 8
 """What its stages hold: bands of the state, and TV's fronts as rows of floats."""
 _MOVING, _LEAST_MOVING = 30 << 20, 2
 """The bytes that keep a disk busy, and the fewest bands that are on their way."""
 _THREAD_VOXELS = 1 << 18
 """A band has so many for each thread, so that handing it on is a small part of its time."""
+_THICK_BAND = 8
+"""Rows. A thinner band costs the cores more, since TV works on its first row apart."""
 _MOST_POSTPONED = 2
 """A third replay costs more time than its bytes save. See journal/band-pipeline.md."""
-_LONG_TRANSFER = 128 << 10
+_LONG_TRANSFER, _SHORT_TRANSFER = 128 << 10, 16 << 10
+"""A plane's part of a block: of held inputs, and of a stack, whose planes move in groups."""
 _WIDE_SLACK = 8 << 20
 """A large cached solve that is wide from its start was measured just over the other figures."""
 _USUAL_MISSES, _USUAL_BITS = 0.5, 5
+_STACK_CROSSINGS = 3
+"""How many more times a byte of a stack goes to or from the disk if it has no memory."""
 _PHASE_SHARE = 0.4
 """About the most of an offloaded job's room for bands and planes in turn. The rest holds state."""
-_BLOCK_SHARE = 0.12
+_BLOCK_SHARE = 0.15
 _THREAD_SHARE, _STREAM_SHARE = 0.3, 0.25
 _SLACK = 1.025
 """For what the allocator keeps, and for small arrays that grow with the large ones."""
@@ -125,8 +132,12 @@ class _Pass(NamedTuple):
     slots: int
     postponed: int
     held_block: int
+    held_ring: int
     stack_block: int
     memory: int
+    """While it runs."""
+    lasting: int
+    """Between passes too."""
 
 
 @dataclass(frozen=True)
@@ -166,6 +177,8 @@ class MemoryNeeds:
     """A thread's scratch for a plane of an iteration, with its share of the exchange's."""
     paged_plane: int
     """What it needs on top of that while planes are on disk."""
+    exchanging: Exchanges
+    """The part of a thread's memory that is for the exchange, while planes are on disk."""
     frame_thread: int
     """Its scratch for preparing frames."""
     setup_thread: int
@@ -231,6 +244,7 @@ class MemoryNeeds:
         spectra = g.planes * angles * 8 * g.padded_width
         refilled = 1.0 if instrument.weighs_rays or (gaps and instrument.moves) else gaps
         in_gaps = bool(refilled) * spectra + int(_WITH_SHARES * refilled * angles * frame)
+        whole = (lanes + _BAND_BUFFERS + 2) * largest
         return cls(
             rows=rows,
             layers=g.planes,
@@ -254,7 +268,8 @@ class MemoryNeeds:
             row_thread=_ROW_THREAD,
             plane_thread=(convolving if operator.convolves else gridding + 2 * plane)
             + lanes * g.n * first,
-            paged_plane=PLANE_SLOTS * (kernel + owed) + (_BAND_BUFFERS + 1) * g.n * first,
+            paged_plane=PLANE_SLOTS * (kernel + owed) + (_BAND_BUFFERS + 1) * g.n * usual,
+            exchanging=Exchanges(whole, g.n * (lanes * first + (_BAND_BUFFERS + 1) * usual), whole),
             frame_thread=reading,
             setup_thread=max(filtering, gridding, reading) + (lanes + 1) * largest,
             plane=largest,
@@ -416,6 +431,7 @@ class MemoryNeeds:
         return Budget(
             counts,
             data=data,
+            exchanges=Exchanges(planes=self._stack + spare),  # of a stack that is too large for it
             stack=self._stack + spare,
             streams=self.first_misses * self.cached + spare,
             snapshot=snapshot,
@@ -428,38 +444,65 @@ class MemoryNeeds:
         """What a step reads and writes of each row."""
         return (self.solver + self.totals) // self.rows
 
-    def _pass(self, band_rows: int, postponed: int, moving: int, blocks: int) -> _Pass:
-        """With so many bytes `moving` to and from the disk, and for `blocks` of planes."""
-        row = self._row + self.volume // self.rows * (not self.cached)
-        slots = _BANDS_OF_A_STEP * (1 + postponed) + 1  # for the follower
+    def _pass(
+        self, band_rows: int, postponed: int, moving: int, blocks: int, resident: bool = False
+    ) -> _Pass:
+        """With so many bytes `moving` to and from the disk, and for `blocks` of planes.
+
+        If the state is `resident`, only the data term's bands come from the disk.
+        """
+        data = self.volume // self.rows
+        row = self._row + data * (not self.cached)
+        slots = _BANDS_OF_A_STEP * (1 + postponed) + 2  # the follower's, and the last band
         slots += max(moving // (band_rows * row), _LEAST_MOVING)
-        replays = postponed * _ROWS_OF_A_REPLAY * self.volume // self.rows
-        # A cached step fills one stack, and reads one for itself and each replay.
+        if resident:
+            row = int(FRESH_SLOTS * data) if self.cached else data
+        # A cached step fills a stack and reads one, and for each replay reads or writes another.
         stacks = 2 * (1 + self.cached + postponed)
-        held = min(2 * blocks // 3 // _BAND_BUFFERS, self.layers * _LONG_TRANSFER) * self.cached
-        stack = min((blocks - _BAND_BUFFERS * held) // stacks, self.layers * _LONG_TRANSFER)
-        planes = _BAND_BUFFERS * max(held, band_rows * self.held // self.rows)
-        planes += stacks * max(stack, band_rows * self.first_misses // self.rows)
-        memory = (slots * band_rows + 2) * row + replays + planes  # the last band comes on top
-        return _Pass(band_rows, slots, postponed, held, stack, memory)
+        stack = min(blocks // (1 + self.cached) // stacks, self.layers * _LONG_TRANSFER)
+        stack = min(stack, self.layers * _SHORT_TRANSFER) if self.cached else stack
+        solves, longest = max(self.solves, 1), self.layers * _LONG_TRANSFER
+        band = band_rows * self.held // solves // self.rows
+        ring = self.cached * max(min(blocks - stacks * stack, 2 * longest), 2 * band)
+        held, planes = min(ring // 2, longest), ring
+        widest = (1 + self.cached) * self.first_misses  # but such a stack is not replayed
+        planes += (stacks - 2 * postponed) * max(stack, band_rows * widest // self.rows)
+        planes += 2 * postponed * max(stack, band_rows * self.first_misses // self.rows)
+        bands = (slots * band_rows + 2 * (band_rows == 1)) * row  # the last has two rows
+        lasting = postponed * _ROWS_OF_A_REPLAY * data * solves
+        return _Pass(band_rows, slots, postponed, held, ring, stack, bands + planes, lasting)
 
     @property
     def _least_pass(self) -> _Pass:
         return self._pass(1, 0, 0, 0)
 
     def _best_pass(self, room: int, threads: int, free: int, planes: int) -> _Pass:
-        """The one that moves the fewest rows, if it and the `planes` take turns with some of the
+        """The one that moves the fewest bytes, if it and the `planes` take turns with some of the
         `free` memory. A replay saves writes, but takes cores, and memory from the state."""
-        wanted = _THREAD_VOXELS * threads * 4 * self.rows // self.volume
-        band_rows = max(min(wanted, int(_PHASE_SHARE * room) // self._least_pass.memory), 1)
-        blocks, most = int(_BLOCK_SHARE * room), self.cached * min(threads // 2, _MOST_POSTPONED)
-        passes = [self._pass(band_rows, each, _MOVING, blocks) for each in range(most + 1)]
+
+        def spare(each: _Pass) -> int:
+            return free - max(each.memory, planes) - each.lasting
 
         def moved(each: _Pass) -> float:
-            on_disk = self.solver + self.totals - free + max(each.memory, planes)
-            return max(on_disk, 0) * (1 + 1 / (1 + each.postponed))
+            stack = min(spare(each), self.usual_misses)  # which gets memory first
+            on_disk = max(self.solver + self.totals - spare(each) + stack, 0)
+            planes = _STACK_CROSSINGS * (self.usual_misses - stack)
+            return planes + on_disk * (1 + 1 / (1 + each.postponed))
 
-        fitting = [each for each in passes if each.memory <= free]
+        def thickest(postponed: int, resident: bool) -> _Pass:
+            """Bands grow into whatever the planes would leave unused."""
+            rows = range(band_rows, max(band_rows, min(_THICK_BAND, self.rows // 4)) + 1)
+            passes = [self._pass(each, postponed, _MOVING, blocks, resident) for each in rows]
+            return max((each for each in passes if each.memory <= planes), default=passes[0])
+
+        wanted = _THREAD_VOXELS * threads * 4 * self.rows // self.volume
+        band_rows = max(min(wanted, int(_PHASE_SHARE * room) // self._least_pass.memory), 1)
+        blocks, most = int(_BLOCK_SHARE * room), self.cached * min(self.cores // 2, _MOST_POSTPONED)
+        ending = room - self._setup_on_disk
+        if self.cached and not moved(best := thickest(0, True)) and spare(best) <= ending:
+            return best
+        passes = [thickest(each, False) for each in range(most + 1)]
+        fitting = [each for each in passes if spare(each) >= 0]
         return min(fitting, key=moved, default=self._least_pass)
 
     @property
@@ -468,8 +511,8 @@ class MemoryNeeds:
 
     @property
     def _least_offloaded(self) -> int:
-        phase = max(self._least_pass.memory, self.paged_plane)
-        return max(self.row_thread + self.plane_thread + phase, self._setup_on_disk)
+        phase = max(self._least_pass.memory, self.plane_thread + self.paged_plane)
+        return max(self.row_thread + phase, self._setup_on_disk)
 
     def _offloaded(self, room: int) -> Budget:
         """Bands and planes take turns with one share of the memory."""
@@ -481,21 +524,37 @@ class MemoryNeeds:
         planes = min(
             threads(_THREAD_SHARE, self.plane_thread), threads(_PHASE_SHARE, self.paged_plane)
         )
-        free = room - rows * self.row_thread - planes * self.plane_thread
-        if free < max(planes * self.paged_plane, self._least_pass.memory):
-            rows, planes, free = 1, 1, room - self.row_thread - self.plane_thread
-        passing = self._best_pass(room, rows, free, planes * self.paged_plane)
-        phase = max(passing.memory, planes * self.paged_plane)
-        left = free - phase
-        streams = int((STREAMED_COPIES + passing.postponed) * self.usual_misses)
-        streams = streams if self.cached and streams <= min(_STREAM_SHARE * room, left) else 0
-        stack = streams if self.cached else min(left, self.planes)
+        free, each = room - rows * self.row_thread, self.plane_thread + self.paged_plane
+        if free < max(planes * each, self._least_pass.memory):
+            rows, planes, free = 1, 1, room - self.row_thread
+        convolving, lanes = planes * each, planes * self.exchanging.planes
+        # Streams take the place of a stack and its lanes, but their last answers may outlast them.
+        streams = int((self.usual_misses + lanes) / (1 - 1 / STREAMED_COPIES))
+        most = min(_STREAM_SHARE * room, free - max(convolving, self._least_pass.memory))
+        take_turns = self.cached and self.saves and self.solves == 1
+        if streams := streams * (take_turns and streams <= most):
+            free, convolving = free - streams + self.usual_misses, convolving - lanes
+        passing = self._best_pass(room, rows, free, convolving)
+        phase = max(passing.memory, convolving)
+        left = free - phase - passing.lasting
+        stack = min(left, self.usual_misses if self.cached else self.planes)
         left = min(left - stack, room - self._setup_on_disk)  # one thread measures the misfit
         arrays = min(left, self._changing)
         data = min(left - arrays, self.volume * (not self.cached))
         kernels = min(left - arrays - data, self.kernels)
-        setup = max(min((room - kernels - data) // self._setup_on_disk, self.cores), 1)
-        misfit = max(min((room - left) // self._setup_on_disk, setup), 1)
+        stack += (left - arrays - data - kernels) * self.cached
+        rows_kept = arrays // self._row if self.cached else self.rows
+        setting_up = room - kernels - data
+        # By the end the entries are gone, and only a refill's planes travel whole.
+        ending = setting_up - min(arrays, self.solver * min(rows_kept, self.rows) // self.rows)
+        measuring = self._setup_on_disk if self.fill else self.setup_thread
+        setup = max(min(setting_up // self._setup_on_disk, self.cores), 1)
+        misfit = max(min(ending // measuring, setup), 1)
+        exchanges = Exchanges(
+            setting_up - setup * (self._setup_on_disk - self.exchanging.setup),
+            lanes + phase - convolving,
+            ending - misfit * (self._setup_on_disk - self.exchanging.misfit),
+        )
         window = max(min(phase // 8, _LARGEST_WINDOW), self.plane)
         frames = max(min((room - _WINDOWS * window) // self.frame_thread, self.cores), 1)
         return Budget(
@@ -505,9 +564,10 @@ class MemoryNeeds:
             band_rows=passing.band_rows,
             slots=passing.slots,
             held_block=passing.held_block,
+            held_ring=passing.held_ring,
             stack_block=passing.stack_block,
-            group=(phase - planes * self.paged_plane) // (_BAND_BUFFERS + 2),
-            rows_kept=arrays // self._row if self.cached else self.rows,
+            exchanges=exchanges,
+            rows_kept=rows_kept,
             postponed=passing.postponed,
             kernels=kernels,
             data=data,

@@ -13,7 +13,7 @@ from numpy.lib.array_utils import byte_bounds
 
 from nearhit.state.offload.checked_file import CheckedFile
 from nearhit.state.offload.pipeline import HUGE_PAGE
-from nearhit.state.offload.transfers import Transfer
+from nearhit.state.offload.transfers import OFFSET, Pieces
 
 _READ_AHEAD = 128 << 10  # the kernel may ignore whatever one request asks for beyond this
 _MAP_FIXED = 0x10
@@ -51,6 +51,7 @@ class Mapping:
 
     def __init__(self, file: CheckedFile, size: int, resident: int, pitch: int) -> None:
         self.file, self.pitch, self.size = file, pitch, size - resident
+        file.cut(self.size // pitch + self.size // HUGE_PAGE + 1)
         self.pins = [0] * -(-self.size // HUGE_PAGE)
         self.wanted = set[int]()
         self.moves: dict[int, Future[None]] = {}
@@ -82,12 +83,16 @@ class Mapping:
         low, high = byte_bounds(view)
         return low - self.address, high - self.address
 
-    def pieces(self, start: int, stop: int, shift: int = 0) -> list[Transfer]:
+    def pieces(self, start: int, stop: int, shift: int = 0) -> Pieces:
         """Of whole rows or huge pages. The ends of both cut them, so either can be verified."""
         cuts = {stop := min(stop, self.size)}
         for step in self.pitch, HUGE_PAGE:
             cuts.update(range(start + -start % step, stop, step))
-        return [(low, low + shift, high - low) for low, high in pairwise(sorted(cuts))]
+        pieces = [
+            (low, low + shift, high - low, low // self.pitch + low // HUGE_PAGE)
+            for low, high in pairwise(sorted(cuts))
+        ]
+        return np.array(pieces, np.int64).reshape(-1, 4)
 
     def read(self, start: int, stop: int) -> None:
         """Bring pages in, and verify those that come from the disk. Raises `OSError`."""
@@ -95,10 +100,9 @@ class Mapping:
         if _madvise(self.address + start, min(stop, self.size) - start, _MADV_POPULATE_READ):
             for offset in range(start, stop, _READ_AHEAD):  # before Linux 5.14
                 os.posix_fadvise(self.file.descriptor, offset, _READ_AHEAD, os.POSIX_FADV_WILLNEED)
-        pieces = [
-            piece for piece in self.pieces(start, stop) if piece[0] // HUGE_PAGE not in present
-        ]
-        self.file.verify(self._mapped, pieces)
+        pieces = self.pieces(start, stop)
+        is_new = [offset // HUGE_PAGE not in present for offset in pieces[:, OFFSET].tolist()]
+        self.file.verify(self._mapped, pieces[is_new])
 
     def evict(self, start: int, stop: int) -> None:
         """Write pages out and drop them from this process and from the page cache."""

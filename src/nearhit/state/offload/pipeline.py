@@ -1,22 +1,23 @@
 """The one way in which a pass moves its data: a ring of buffers, read ahead and written behind."""
 
 import threading
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import Executor
 from typing import NamedTuple, Self
 
+from nearhit.parallel import split
 from nearhit.state.errors import DiskFailed
 from nearhit.state.offload.checked_file import CheckedFile
-from nearhit.state.offload.transfers import Transfer
+from nearhit.state.offload.transfers import AT, SIZE, Pieces
 from nearhit.state.packs import aligned_buffer
 
 HUGE_PAGE = 2 << 20
-TASK_BYTES = 4 << 20
-"""The most that one thread moves at a time. No piece may be larger."""
+_TASK_BYTES = 8 << 20
+"""About the most that one thread moves at a time."""
 
 Allocate = Callable[[int], memoryview]
 """Gives so many bytes, aligned to a page."""
-Part = tuple[CheckedFile, list[Transfer]]
+Part = tuple[CheckedFile, Pieces]
 """What one file holds of one step."""
 
 
@@ -110,7 +111,7 @@ class Pipeline:
     def _begin(self, step: int, parts: list[Part]) -> None:
         self._begun.add(step)
         if parts:
-            size = max(self._size, *(sum(pieces[-1][1:]) for _, pieces in parts))
+            size = max(self._size, *(int(each[-1, AT] + each[-1, SIZE]) for _, each in parts))
             in_ring = self._free and size == self._size
             self._buffers[step] = self._free.pop() if in_ring else in_huge_pages(size)[:size]
             self._start(step, parts if self._read else [], write=False)
@@ -127,9 +128,7 @@ class Pipeline:
             self._error = self._error or error
         self._end_task(step)
 
-    def _move(
-        self, step: int, move: Callable[[memoryview, list[Transfer]], None], task: list[Transfer]
-    ) -> None:
+    def _move(self, step: int, move: Callable[[memoryview, Pieces], None], task: Pieces) -> None:
         try:
             if not self._error:
                 move(self._buffers[step], task)
@@ -158,15 +157,7 @@ class Pipeline:
             raise self._error
 
 
-def _tasks(pieces: list[Transfer]) -> Iterator[list[Transfer]]:
+def _tasks(pieces: Pieces) -> list[Pieces]:
     """Work for one thread at a time. Short pieces share a task."""
-    task: list[Transfer] = []
-    room = TASK_BYTES
-    for piece in pieces:
-        if piece[2] > room:
-            yield task
-            task, room = [], TASK_BYTES
-        task.append(piece)
-        room -= piece[2]
-    if task:
-        yield task
+    count = min(-(-int(pieces[:, SIZE].sum()) // _TASK_BYTES), len(pieces))
+    return [pieces[part] for part in split(len(pieces), max(count, 1))]

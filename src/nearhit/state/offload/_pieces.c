@@ -1,0 +1,127 @@
+/* Moving and checking many pieces of one buffer, each in one call without the interpreter's lock.
+ * `transfers.py` and `checked_file.py` describe them. */
+#include "../../cache/native/checksum.h"
+#include <errno.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+enum { MOST_AT_ONCE = 128 };
+
+typedef struct {
+    int64_t offset, at, size, number;
+} Piece;
+
+/* Linux's `iocb` and `io_event`, whose header not every system has. */
+typedef struct {
+    uint64_t data, flags;
+    uint16_t write, priority;
+    uint32_t file;
+    uint64_t address, size, offset, unused[2];
+} Request;
+typedef struct {
+    int64_t data, request, result, unused;
+} Event;
+
+/* Their number, or -1 with an error set unless they lie in the buffer and have one of the `sums`. */
+static Py_ssize_t count_of(const Py_buffer *pieces, const Py_buffer *buffer, const Py_buffer *sums) {
+    const Py_ssize_t count = pieces->len / sizeof(Piece);
+    int usable = pieces->len % sizeof(Piece) == 0;
+    for (const Piece *p = pieces->buf, *end = p + count; p < end; p++) {
+        usable &= p->at >= 0 && p->size >= 0 && p->size <= buffer->len - p->at;
+        usable &= !sums || (uint64_t)p->number < sums->len / sizeof(uint64_t);
+    }
+    if (!usable) PyErr_SetString(PyExc_ValueError, "the pieces do not match their buffers");
+    return usable ? count : -1;
+}
+
+static uint64_t checksum_of(const char *bytes, size_t size) {
+    Checksum checksum;
+    checksum_start(&checksum, 0);
+    consume(&checksum, bytes, size, VERIFY, 0, NULL, NULL, 0);
+    return checksum_end(&checksum, size);
+}
+
+static int is_zeros(const char *bytes, size_t size) {
+    return !size || (!bytes[0] && !memcmp(bytes, bytes + 1, size - 1));
+}
+
+static PyObject *check(PyObject *self, PyObject *args) {
+    Py_buffer BORROWED(buffer), BORROWED(pieces), BORROWED(sums);
+    int notes, sound = 1;
+    if (!PyArg_ParseTuple(args, "y*y*w*p", &buffer, &pieces, &sums, &notes)) return NULL;
+    const Py_ssize_t count = count_of(&pieces, &buffer, &sums);
+    if (count < 0) return NULL;
+    Py_BEGIN_ALLOW_THREADS
+    for (const Piece *p = pieces.buf, *end = p + count; p < end; p++) {
+        const char *bytes = (char *)buffer.buf + p->at;
+        uint64_t *noted = (uint64_t *)sums.buf + p->number;
+        if (notes) *noted = checksum_of(bytes, p->size);
+        else sound &= (!*noted && is_zeros(bytes, p->size)) || *noted == checksum_of(bytes, p->size);
+    }
+    Py_END_ALLOW_THREADS
+    return PyBool_FromLong(sound);
+}
+
+static PyObject *open_queue(PyObject *self, PyObject *args) {
+    unsigned long queue = 0;
+    return PyLong_FromUnsignedLong(syscall(SYS_io_setup, MOST_AT_ONCE, &queue) < 0 ? 0 : queue);
+}
+
+static PyObject *close_queue(PyObject *self, PyObject *args) {
+    unsigned long queue;
+    if (!PyArg_ParseTuple(args, "k", &queue)) return NULL;
+    Py_BEGIN_ALLOW_THREADS
+    syscall(SYS_io_destroy, queue);
+    Py_END_ALLOW_THREADS
+    Py_RETURN_NONE;
+}
+
+/* Adds to the bytes `moved`, and returns an error's number or 0. Whatever was started has ended. */
+static int run(unsigned long queue, Request *requests, long count, long long *moved) {
+    Request *pointers[MOST_AT_ONCE];
+    Event events[MOST_AT_ONCE];
+    long started = 0, ended = 0;
+    int error = 0;
+    for (long i = 0; i < count; i++) pointers[i] = requests + i;
+    while (started < count && !error) {
+        const long taken = syscall(SYS_io_submit, queue, count - started, pointers + started);
+        if (taken < 0) error = errno;
+        else started += taken;
+    }
+    while (ended < started) {
+        const long left = started - ended, got = syscall(SYS_io_getevents, queue, left, left, events + ended, NULL);
+        if (got < 0 && errno != EINTR) return errno;
+        ended += Py_MAX(got, 0);
+    }
+    for (long i = 0; i < ended; i++)
+        if (events[i].result < 0) error = -events[i].result;
+        else *moved += events[i].result;
+    return error;
+}
+
+static PyObject *move(PyObject *self, PyObject *args) {
+    Py_buffer BORROWED(buffer), BORROWED(pieces);
+    unsigned long queue;
+    long long moved = 0;
+    int file, write, error = 0;
+    if (!PyArg_ParseTuple(args, "kiw*y*p", &queue, &file, &buffer, &pieces, &write)) return NULL;
+    const Py_ssize_t count = count_of(&pieces, &buffer, NULL);
+    if (count < 0) return NULL;
+    Py_BEGIN_ALLOW_THREADS
+    for (const Piece *p = pieces.buf, *end = p + count; p < end && !error;) {
+        Request requests[MOST_AT_ONCE];
+        long made = 0;
+        while (p < end && made < MOST_AT_ONCE) { /* pieces that follow one another are joined */
+            Piece joined = *p++;
+            while (p < end && p->offset == joined.offset + joined.size && p->at == joined.at + joined.size)
+                joined.size += p++->size;
+            requests[made++] = (Request){.write = write, .file = file, .address = (uintptr_t)buffer.buf + joined.at,
+                                         .size = joined.size, .offset = joined.offset};
+        }
+        error = run(queue, requests, made, &moved);
+    }
+    Py_END_ALLOW_THREADS
+    return (errno = error) ? PyErr_SetFromErrno(PyExc_OSError) : PyLong_FromLongLong(moved);
+}
+
+MODULE(_pieces, METHOD(check), METHOD(open_queue), METHOD(close_queue), METHOD(move))
