@@ -1,0 +1,12 @@
+---
+topic: An iteration of `recon`
+summary: What 16, 64 and 1,000 separate machines showed of the new engine
+---
+
+# The new engine on many machines
+
+## The first question: 16 machines
+
+The new engine, its reuse rule and the encrypted wire have only run as processes on one machine. There, links are free, cores are equal, and the command
+shares its files with the nodes. Is the slab faster than in 3bf9bc0 when none of that holds, in which phases do cores idle, and what does a killed node cost?
+Sixteen machines of 4 cores are the fewest that give each node the load of the cube on 64, and the fewest for which the cost of a loss is promised.
