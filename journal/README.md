@@ -58,6 +58,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [halos](halos.md) | Neighbours swap one rounded row | Its detours, by [one-path](one-path.md) |
 | [hits-left-in-place](hits-left-in-place.md) | Verify a result where it lies, and don't copy it | In `recon`, by [small-state](small-state.md). It stands for users' split operators |
 | [near-misses](near-misses.md) | A miss travels as a few bits of difference | Its routes, by [one-path](one-path.md) |
+| [on-many-machines](on-many-machines.md) | What 16, 64 and 1,000 separate machines showed of the new engine |  |
 | [one-path](one-path.md) | Two routes over one table, one codec and one exchange |  |
 | [slow-machines](slow-machines.md) | Drop a lasting straggler, and don't move its rows |  |
 | [small-state](small-state.md) | A cached solve keeps 7 bytes a voxel | Its guard, by [one-rule](one-rule.md) |

@@ -12,6 +12,7 @@ from nearhit.spans import batches, length
 from nearhit.team.groups import GROUPS_VARIABLE, Groups, group_count
 from nearhit.team.lateness import Lateness, Round
 from nearhit.team.mesh import MeshBroken
+from nearhit.team.packing import Packing
 from nearhit.team.socket_exchange import SocketExchange
 from nearhit.team.trip import Layout
 from tests.team.ranks import on_each_rank
@@ -81,6 +82,42 @@ def test_rows_sent_in_batches_come_back_transformed(size, groups, layers, rows, 
 
 def flip(layer, source, _):
     source[...] = source[::-1].copy()
+
+
+def only_column(column):
+    """For rows of 64 bytes, of which the others are zero."""
+
+    def spread(compact, out):
+        out[...] = 0
+        out[column::64] = compact
+
+    return Packing(lambda parts: np.concatenate([p.ravel()[column::64] for p in parts]), spread)
+
+
+@pytest.mark.parametrize(("size", "groups", "rows"), [(3, 1, 200), (7, 3, 400), (7, 2, 3)])
+def test_packed_layers_travel_without_their_slack(size, groups, rows, monkeypatch):
+    monkeypatch.setenv(GROUPS_VARIABLE, str(groups))
+    whole = np.zeros((23, rows, 64), np.uint8)
+    whole[..., 3] = np.random.default_rng(size).integers(256, size=whole.shape[:2])
+
+    def work(layer, source, _):
+        source[...] = source[::-1, ::-1].copy()
+
+    def task(mesh, exchange):
+        sent = []
+        for packings in (only_column(3), only_column(60)), (None, None):
+            spread = exchange.spread(23, split(rows, size), (64,), np.uint8)
+            spread.local[...] = whole[:, spread.spans[mesh.rank]]
+            with exchange.packed(*packings):
+                exchange.run(np.arange(23) % size, spread, work, spread)
+            assert np.array_equal(spread.local, whole[:, ::-1, ::-1][:, spread.spans[mesh.rank]])
+            mesh.barrier()
+            sent.append(sum(outbox.posted for outbox in mesh.bulk.outboxes.values()))
+            mesh.barrier()
+        return sent
+
+    packed, both = np.sum(exchanging(size, task), 0)
+    assert packed < (both - packed) / 4
 
 
 def test_a_node_has_one_connection_for_each_partner(monkeypatch):

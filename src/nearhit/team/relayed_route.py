@@ -64,8 +64,8 @@ class RelayedRoute:
                 copies = [(rows, _joined([block[i] for i in layers])) for rows, block in blocks]
                 arrivals = self._relay_rows(relay, copies)
             else:
-                pieces = (block[i] for _, block in blocks for i in layers)
-                sent.append(mesh.post(relay, tag, head, *pieces))
+                pieces = [block[i] for _, block in blocks for i in layers]
+                sent.append(self._trip.post_rows(mesh, relay, tag, head, pieces))
         return sent, arrivals
 
     def send_answer(self, layer: int, result: np.ndarray) -> tuple[list[Future[None]], Arrivals]:
@@ -73,7 +73,7 @@ class RelayedRoute:
         groups = dict(zip(mesh.groups.relays, mesh.groups.all, strict=True))
         here, tag = groups.pop(mesh.rank), (ANSWER_TO_RELAY, self._trip.call, turn)
         sent = [
-            mesh.post(relay, tag, result[self._rows_of(groups[relay])])
+            self._trip.post_answers(mesh, relay, tag, result[self._rows_of(groups[relay])])
             for relay in in_turn(mesh, list(groups))
         ]
         return sent, self._relay_answer(mesh.rank, turn, _joined([result[self._rows_of(here)]])[0])
@@ -101,7 +101,8 @@ class RelayedRoute:
         mesh, head, tag = self._mesh, ranges_of(blocks), (ROWS, self._trip.call, len(blocks))
         for owner in in_turn(mesh, self._served):
             if owner != mesh.rank:
-                mesh.post(owner, tag, head, *(block[self._places[owner]] for _, block in blocks))
+                pieces = [block[self._places[owner]] for _, block in blocks]
+                self._trip.post_rows(mesh, owner, tag, head, pieces)
         if not self._own:
             return Arrivals()
         return Arrivals([(rows, block[self._places[mesh.rank]]) for rows, block in blocks])
@@ -124,7 +125,7 @@ class RelayedRoute:
             return [answers[each][part] for each in layers]
 
         for rank in in_turn(mesh, mesh.groups.own)[:-1]:
-            mesh.post(rank, (ANSWER, self._trip.call, turn), *pieces(rank))
+            self._trip.post_answers(mesh, rank, (ANSWER, self._trip.call, turn), *pieces(rank))
         return Arrivals(answers=list(zip(layers.values(), pieces(mesh.rank), strict=True)))
 
     def _layers_of(self, relay: int, turn: int) -> dict[int, int]:

@@ -15,7 +15,8 @@ from numpy.typing import DTypeLike
 
 from nearhit.spans import length
 from nearhit.team.lateness import Lateness, Round
-from nearhit.team.mesh import Mesh
+from nearhit.team.mesh import Mesh, Tag
+from nearhit.team.packing import NO_HEAD, Packing, packed
 
 ROWS, ANSWER = "rows", "answer"
 
@@ -47,6 +48,16 @@ class Itinerary(NamedTuple):
     """Of each owner, in the order in which it works on them."""
     sent: Layout
     answered: Layout
+    rows_packing: Packing | None
+    answers_packing: Packing | None
+
+    def post_rows(
+        self, mesh: Mesh, peer: int, tag: Tag, head: np.ndarray, pieces: Sequence[np.ndarray]
+    ) -> Future[None]:
+        return mesh.post(peer, tag, *packed(self.rows_packing, head, pieces))
+
+    def post_answers(self, mesh: Mesh, peer: int, tag: Tag, *pieces: np.ndarray) -> Future[None]:
+        return mesh.post(peer, tag, *packed(self.answers_packing, NO_HEAD, pieces))
 
 
 class Arrivals(NamedTuple):
@@ -97,11 +108,12 @@ class DirectRoute:
         self._waits = Waits(lateness, rows, answers)
 
     def send_rows(self, blocks: Sequence[Block]) -> tuple[list[Future[None]], Arrivals]:
-        head, tag = ranges_of(blocks), (ROWS, self._trip.call, len(blocks))
+        mesh, trip = self._mesh, self._trip
+        head, tag = ranges_of(blocks), (ROWS, trip.call, len(blocks))
         sent = [
-            self._mesh.post(peer, tag, head, *(block[i] for _, block in blocks for i in layers))
+            trip.post_rows(mesh, peer, tag, head, [block[i] for _, block in blocks for i in layers])
             for peer in self._order
-            if (layers := self._trip.layers.get(peer))
+            if (layers := trip.layers.get(peer))
         ]
         if not self._own:
             return sent, Arrivals()
@@ -110,7 +122,9 @@ class DirectRoute:
 
     def send_answer(self, layer: int, result: np.ndarray) -> tuple[list[Future[None]], Arrivals]:
         mesh, spans, tag = self._mesh, self._trip.answered.spans, (ANSWER, self._trip.call, layer)
-        sent = [mesh.post(peer, tag, result[spans[peer]]) for peer in self._order]
+        sent = [
+            self._trip.post_answers(mesh, peer, tag, result[spans[peer]]) for peer in self._order
+        ]
         return sent, self.take(mesh.rank, ANSWER, layer, result[spans[mesh.rank]])
 
     def take(self, peer: int, kind: str, number: int, message: np.ndarray) -> Arrivals:

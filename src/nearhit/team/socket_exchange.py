@@ -2,8 +2,9 @@
 
 import threading
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Executor
+from contextlib import contextmanager
 from functools import partial
 
 import numpy as np
@@ -15,6 +16,7 @@ from nearhit.state.offload.pager import in_memory
 from nearhit.team.exchange import Allocate, Spread, Work, in_groups
 from nearhit.team.lateness import Lateness
 from nearhit.team.mesh import Mesh, Tag
+from nearhit.team.packing import Packing
 from nearhit.team.relayed_route import ANSWER_TO_RELAY, ROWS_TO_RELAY
 from nearhit.team.routes import ANSWER, ROWS
 from nearhit.team.trip import Layout, Trip
@@ -33,6 +35,7 @@ class SocketExchange:
         self.lateness = Lateness(mesh.size)
         self.threads, self.spare = 1, 0
         """An owner's threads, and its bytes for more lanes. Set them alike on every node."""
+        self._packings: tuple[Packing | None, Packing | None] = None, None
         self._trips: dict[int, Trip] = {}
         self._early: dict[int, list[tuple[int, str, int, np.ndarray]]] = {}
         self._lock = threading.Lock()
@@ -57,6 +60,15 @@ class SocketExchange:
     def each(self, owners: np.ndarray, task: Callable[[int], None]) -> None:
         parallel_map(task, self._own(owners), self._pool)
 
+    @contextmanager
+    def packed(self, rows: Packing | None, answers: Packing | None) -> Iterator[None]:
+        """Collective. The trips that start within the block are packed until they end."""
+        before, self._packings = self._packings, (rows, answers)
+        try:
+            yield
+        finally:
+            self._packings = before
+
     def start(
         self,
         owners: np.ndarray,
@@ -68,8 +80,9 @@ class SocketExchange:
     ) -> Trip:
         """Collective, but it doesn't wait. The caller sends the trip's rows."""
         trip = Trip(
-            self._mesh, self._pool, self.lateness, owners, source, work, target, answers, paced
-        )
+            self._mesh, self._pool, self.lateness, owners, source, work, target, answers, paced,
+            self._packings,
+        )  # fmt: skip
         with self._lock:
             self._trips = {call: each for call, each in self._trips.items() if not each.is_over}
             self._trips[trip.call] = trip

@@ -16,8 +16,9 @@ from nearhit.spans import length, shifted
 from nearhit.team.exchange import Work
 from nearhit.team.lateness import Lateness
 from nearhit.team.mesh import Mesh
-from nearhit.team.relayed_route import RelayedRoute
-from nearhit.team.routes import Arrivals, Block, DirectRoute, Itinerary, Layout, Route
+from nearhit.team.packing import Packing, unpacked
+from nearhit.team.relayed_route import ROWS_TO_RELAY, RelayedRoute
+from nearhit.team.routes import ROWS, Arrivals, Block, DirectRoute, Itinerary, Layout, Route
 
 __all__ = ["Layout", "Trip"]
 
@@ -29,7 +30,8 @@ class Trip:
     """Layer `i` goes to `owners[i]`, which works on its layers in order.
 
     This node's piece of its result lands in `answers[i]`. Without a `target` layout, results take
-    the place of their sources. If `paced`, a thread sends one result at a time.
+    the place of their sources. If `paced`, a thread sends one result at a time. The `packings` are
+    those of the rows and of the answers.
     """
 
     def __init__(
@@ -43,12 +45,13 @@ class Trip:
         target: Layout | None,
         answers: Sequence[np.ndarray],
         paced: bool = False,
+        packings: tuple[Packing | None, Packing | None] = (None, None),
     ) -> None:
         self.call = mesh.next_call()
         self.arrived = np.zeros(len(owners), bool)
         self._mesh, self._pool, self._paced = mesh, pool, paced
         self._source, self._target, self._answers = source, target, answers
-        plan = Itinerary(self.call, {}, source, target or source)
+        self._plan = plan = Itinerary(self.call, {}, source, target or source, *packings)
         for layer, owner in enumerate(owners.tolist()):
             plan.layers.setdefault(owner, []).append(layer)
         self.own = plan.layers.get(mesh.rank, [])
@@ -79,7 +82,9 @@ class Trip:
 
     def take(self, peer: int, kind: str, number: int, message: np.ndarray) -> None:
         """Takes in a peer's message. It doesn't block."""
-        self._keep(self._route.take(peer, kind, number, message))
+        plan = self._plan
+        packing = plan.rows_packing if kind in (ROWS, ROWS_TO_RELAY) else plan.answers_packing
+        self._keep(self._route.take(peer, kind, number, unpacked(packing, message)))
 
     def wait(self, enough: Callable[[np.ndarray], Any] = np.all) -> None:
         """Until `enough` have `arrived`."""
