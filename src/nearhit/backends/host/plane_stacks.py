@@ -13,7 +13,7 @@ from nearhit.spans import length
 from nearhit.team.exchange import Exchange, Spread, Work, in_groups
 from nearhit.team.groups import MOST_UNGROUPED
 from nearhit.team.routes import Layout
-from nearhit.team.socket_exchange import at
+from nearhit.team.socket_exchange import SocketExchange, at
 from nearhit.team.stacks import InMemory, OnDisk, Stack
 
 _GROUP_BYTES = 16 << 20
@@ -157,7 +157,8 @@ class PlaneStacks:
         """
         sent, answered, nodes = source.layout.nbytes, target.layout.nbytes, self._team.size
         both, threads = sent + answered * (target is not source), self._threads
-        lane = both + sent * (nodes > 1) + max(sent, answered) * (nodes > MOST_UNGROUPED)
+        lane = both + sent * isinstance(self.exchange, SocketExchange)  # at the owner
+        lane += max(sent, answered) * (nodes > MOST_UNGROUPED)  # at a relay
         moving = int(both * (nodes > 1) + sent * source.share + max(sent, answered) * target.share)
         for each in range(max(threads, min(_GROUP_BYTES // both, source.count)), 0, -1):
             count = (room // each - moving) // lane

@@ -542,7 +542,8 @@ class MemoryNeeds:
         arrays = min(left, self._changing)
         data = min(left - arrays, self.volume * (not self.cached))
         kernels = min(left - arrays - data, self.kernels)
-        stack += (left - arrays - data - kernels) * self.cached
+        spare = (left - arrays - data - kernels) * self.cached
+        stack, streams = stack + spare, streams and streams + spare
         rows_kept = arrays // self._row if self.cached else self.rows
         setting_up = room - kernels - data
         # By the end the entries are gone, and only a refill's planes travel whole.
