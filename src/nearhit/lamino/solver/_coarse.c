@@ -6,7 +6,10 @@
 
 #define LANES 16
 
-typedef float lanes __attribute__((vector_size(4 * LANES), aligned(4), may_alias));
+/* Two halves, since GCC sums a vector through memory if it is wider than AVX2's registers. */
+typedef float half __attribute__((vector_size(2 * LANES), aligned(4), may_alias));
+typedef half lanes[2];
+#define EACH_HALF for (int i = 0; i < 2; i++)
 
 /* One group of layers. The diagonals of the `n` cells along the beam start at `starts`. */
 typedef struct {
@@ -25,7 +28,7 @@ FOR_EACH_CPU static void trace(const Group g, const float *xs, const float *ys, 
     memset(g.line, 0, (count + LANES - 1) * sizeof(float));
     if (backwards) {
         memcpy(g.line + LANES - 1, column, g.rows * sizeof(float));
-        for (idx d = 0; d < count; d++) g.sums[d] = *(lanes *)(g.line + d);
+        for (idx d = 0; d < count; d++) EACH_HALF g.sums[d][i] = ((half *)(g.line + d))[i];
     } else
         memset(g.sums, 0, count * sizeof(lanes));
     for (idx j = 0; j < n; j++) {
@@ -33,21 +36,29 @@ FOR_EACH_CPU static void trace(const Group g, const float *xs, const float *ys, 
         if (first >= stop || !(xs[j] >= 0 && ys[j] >= 0 && xs[j] < n - 1 && ys[j] < n - 1)) continue;
         const idx left = xs[j], low = ys[j];
         const float x = xs[j] - left, y = ys[j] - low;
-        lanes *cell = g.cells + low * n + left, value = {0};
+        lanes *cell = g.cells + low * n + left, value = {{0}};
         if (backwards) {
-            for (idx k = first; k < stop; k++) value += g.weights[k] * g.sums[g.diagonals[k]];
-            const lanes lower = (1 - y) * value, upper = y * value;
-            cell[0] += (1 - x) * lower, cell[1] += x * lower;
-            cell[n] += (1 - x) * upper, cell[n + 1] += x * upper;
+            for (idx k = first; k < stop; k++) {
+                const half *sum = g.sums[g.diagonals[k]];
+                EACH_HALF value[i] += g.weights[k][i] * sum[i];
+            }
+            EACH_HALF {
+                const half lower = (1 - y) * value[i], upper = y * value[i];
+                cell[0][i] += (1 - x) * lower, cell[1][i] += x * lower;
+                cell[n][i] += (1 - x) * upper, cell[n + 1][i] += x * upper;
+            }
         } else {
-            value = (1 - y) * ((1 - x) * cell[0] + x * cell[1]) +
-                    y * ((1 - x) * cell[n] + x * cell[n + 1]);
-            for (idx k = first; k < stop; k++) g.sums[g.diagonals[k]] += g.weights[k] * value;
+            EACH_HALF value[i] = (1 - y) * ((1 - x) * cell[0][i] + x * cell[1][i]) +
+                                 y * ((1 - x) * cell[n][i] + x * cell[n + 1][i]);
+            for (idx k = first; k < stop; k++) {
+                half *sum = g.sums[g.diagonals[k]];
+                EACH_HALF sum[i] += g.weights[k][i] * value[i];
+            }
         }
     }
     if (backwards) return;
     for (idx phase = 0; phase < LANES; phase++) /* so that no store overlaps the one before */
-        for (idx d = phase; d < count; d += LANES) *(lanes *)(g.line + d) += g.sums[d];
+        for (idx d = phase; d < count; d += LANES) EACH_HALF ((half *)(g.line + d))[i] += g.sums[d][i];
     for (idx row = 0; row < g.rows; row++) column[row] += g.line[row + LANES - 1];
 }
 
@@ -57,7 +68,7 @@ FOR_EACH_CPU static void move(const Group g, const Py_buffer *volume, idx first,
     for (idx cell = 0; cell < g.n * g.n; cell++) {
         float *ours = (float *)(g.cells + cell), *theirs = at(volume, cell, first);
         float *to = backwards ? theirs : ours, *from = backwards ? ours : theirs;
-        if (count >= LANES) *(lanes *)to = *(lanes *)from;
+        if (count >= LANES) memcpy(to, from, sizeof(lanes));
         else memcpy(to, from, count * sizeof(float));
     }
 }
