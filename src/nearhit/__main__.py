@@ -1,17 +1,35 @@
 """The start of the `nearhit` command, before its imports, which can take seconds on NFS."""
 
+import atexit
+import os
 import sys
 
 from nearhit.cluster.launch import stop_signal
+from nearhit.garbage import uncollected
 
 
 def main() -> None:
+    succeeded = False
+
+    def leave_at_once() -> None:
+        """Once all threads and other handlers have ended. Freeing the modules takes 0.2 s."""
+        if succeeded:
+            for stream in filter(None, (sys.stdout, sys.stderr)):
+                stream.flush()
+            os._exit(0)
+
     if sys.argv[1:2] == ["recon"]:
         stop_signal.hold()  # the nodes' disks may hold a save that is yet to be handed off
-    from nearhit.cli import main as cli
+        atexit.register(leave_at_once)
+    with uncollected():
+        from nearhit.cli import main as cli
 
     stop_signal.lift()  # reading the arguments looks at the scan, and nothing watches that
-    cli.main()
+    try:
+        cli.main()
+    except SystemExit as end:
+        succeeded = not end.code
+        raise
 
 
 if __name__ == "__main__":

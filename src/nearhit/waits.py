@@ -7,7 +7,6 @@ The mark covers the call, and the functions defined inside it on whatever thread
 class it covers every method. It stays with the code wherever that moves, and costs a call nothing.
 """
 
-import gc
 import inspect
 import os
 import pathlib
@@ -20,6 +19,8 @@ from enum import Flag, auto
 from functools import cached_property
 from types import CodeType, FrameType
 from typing import Any, TypeVar
+
+from nearhit.garbage import uncollected
 
 Marked = TypeVar("Marked")
 
@@ -60,14 +61,8 @@ def by_thread() -> dict[int, Wait]:
     Python 3.11 can crash or deadlock if it collects garbage while it looks at other threads'
     frames. No frame is kept, since it would keep its function's arrays and files.
     """
-    with _looking:
-        collecting = gc.isenabled()
-        gc.disable()
-        try:
-            return {ident: _waits_of(top) for ident, top in sys._current_frames().items()}
-        finally:
-            if collecting:
-                gc.enable()
+    with _looking, uncollected():
+        return {ident: _waits_of(top) for ident, top in sys._current_frames().items()}
 
 
 def threads_by_id() -> dict[int, threading.Thread]:

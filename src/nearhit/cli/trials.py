@@ -8,6 +8,7 @@ from msgspec.structs import asdict
 
 from nearhit.cli.options.scan import Command, extend, options_from
 from nearhit.cluster.launch import stop_signal
+from nearhit.garbage import uncollected
 from nearhit.recon.command.task_group import task_group
 from nearhit.recon.job.options import given_column, parse_axis
 from nearhit.scans.slab import parse_slices
@@ -55,12 +56,13 @@ def with_trials(command: Command) -> Command:
 
 
 def _try(source: ScanSource, options: TrialOptions, out: str) -> None:
-    from rich.console import Console
-    from rich.progress import Progress
+    with uncollected():
+        from rich.console import Console
+        from rich.progress import Progress
 
-    from nearhit.cli.stuck import ending_if_stuck
-    from nearhit.trials.folder import SHEET, folder_beside
-    from nearhit.trials.search import run_trials
+        from nearhit.cli.stuck import ending_if_stuck
+        from nearhit.trials.folder import SHEET, folder_beside
+        from nearhit.trials.search import run_trials
 
     console = Console(stderr=True)
     shown = Progress(console=console, transient=True, disable=not sys.stderr.isatty())

@@ -19,6 +19,7 @@ from nearhit.cluster.launch.stop_signal import StopSignal
 from nearhit.cluster.registry.etcd_url import is_url
 from nearhit.cluster.resources import parse_size
 from nearhit.errors import NearhitError, check_recordable
+from nearhit.garbage import uncollected
 from nearhit.recon.command import background_call
 from nearhit.recon.command.background_call import Watcher
 from nearhit.recon.command.choose_cluster import awaits_hand_off, cluster_for, work_folder
@@ -171,7 +172,8 @@ def run(
             with cluster_for(options, group.place, group.name, stop) as ready:
                 if ready:
                     # Imported only now, so that the workers import NumPy at the same time.
-                    from nearhit.recon.driver import drive
+                    with uncollected():
+                        from nearhit.recon.driver import drive
 
                     step = partial(
                         drive, ready, source, options,

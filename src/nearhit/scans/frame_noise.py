@@ -6,10 +6,12 @@ pass for noise.
 
 import math
 from contextlib import suppress
+from typing import NamedTuple
 
 import numpy as np
 
 from nearhit.errors import NearhitError
+from nearhit.scans.frames import in_threads
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.scan import Scan
 
@@ -22,21 +24,42 @@ _BLOCK = 8  # pixels a side, beyond which no scintillator spreads its noise
 _MOST_BLOCKS = 32  # along each side
 
 
-def frame_noise(scan: Scan, preparer: Preparer, views: np.ndarray, between_pixels: float) -> float:
+class AlikeFrames(NamedTuple):
+    """The noise between neighbouring views, and what two flats show, if there are any."""
+
+    changing: float
+    whole: float = 0.0
+    fine: float = 0.0
+    """What the flats' neighbouring pixels imply."""
+    level: np.floating = np.float32(0)
+
+
+def compare_alike(scan: Scan, preparer: Preparer) -> AlikeFrames:
+    steps = [_changing_noise, _in_flats]
+    changing, in_flats = in_threads(lambda step: step(scan, preparer), steps)
+    return AlikeFrames(changing, *in_flats)
+
+
+def frame_noise(alike: AlikeFrames, views: np.ndarray, between_pixels: float) -> float:
     """In attenuation. `views` are spread over the scan, and show the noise `between_pixels`.
 
     The views give an upper bound. Flats give a lower one, as each may be a mean of many frames,
     and show what share of the noise lies between pixels.
     """
-    in_views = math.hypot(_changing_noise(scan, preparer), _fixed_noise(views))
-    if (flats := _two_flats(scan, preparer)) is None:
+    changing, whole, fine, level = alike
+    in_views = math.hypot(changing, _fixed_noise(views))
+    if not fine:
         return in_views
+    in_flats = whole * math.exp(max(float(views[0].mean() - level), 0) / 2)  # less light
+    return max(in_flats, min(in_views, between_pixels * whole / fine, _QUIETEST_FLATS * in_flats))
+
+
+def _in_flats(scan: Scan, preparer: Preparer) -> tuple[float | np.floating, ...]:
+    if (flats := _two_flats(scan, preparer)) is None:
+        return ()
     noise = (flats[0] - flats[1]) / math.sqrt(2)
     whole = math.sqrt(np.square(noise, dtype="f8").mean())
-    if not (fine := _BEND * float(np.median(np.abs(np.diff(noise, 2))))):
-        return in_views
-    in_flats = whole * math.exp(max(float(views[0].mean() - flats[0].mean()), 0) / 2)  # less light
-    return max(in_flats, min(in_views, between_pixels * whole / fine, _QUIETEST_FLATS * in_flats))
+    return whole, _BEND * float(np.median(np.abs(np.diff(noise, 2)))), flats[0].mean()
 
 
 def _two_flats(scan: Scan, preparer: Preparer) -> list[np.ndarray] | None:

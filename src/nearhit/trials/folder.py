@@ -7,6 +7,7 @@ import re
 import shutil
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
+from importlib import import_module
 from pathlib import Path
 from typing import Any, Self
 
@@ -156,6 +157,12 @@ def _busiest_window(image: np.ndarray) -> tuple[slice, slice]:
     return max(windows, key=lambda window: float(np.diff(image[window][::2, ::2]).var()))
 
 
+def prepare_to_draw() -> None:
+    """Import Matplotlib, which takes as long as the drawing, while other threads work."""
+    for module in ("matplotlib.figure", "matplotlib.backends.backend_agg"):
+        import_module(module)
+
+
 def _draw_sheet(result: Trials, folder: Path) -> None:
     from matplotlib.figure import Figure
     from matplotlib.patches import Rectangle
@@ -180,12 +187,26 @@ def _draw_sheet(result: Trials, folder: Path) -> None:
         mosaic[y : y + size, x : x + size] = image[window]
         box = {"color": "gold" if index == best else "white", "pad": 2}
         tiles.text(x + size * 0.03, y + size * 0.03, f"{values[index]:.2f}", va="top", bbox=box)
-    tiles.imshow(mosaic, cmap="gray", vmin=low, vmax=high, interpolation="nearest")
+    tiles.imshow(
+        mosaic,
+        cmap="gray",
+        vmin=low,
+        vmax=high,
+        interpolation="nearest",
+        interpolation_stage="data",
+    )
     tiles.set_axis_off()
 
     overview = figure.add_axes((0.01, 1 - 4.3 / height, 4 / 2.6 / _COLUMNS, 4 / height))
     step, edge = max(1, len(whole) // 800), len(whole)
-    overview.imshow(whole[::step, ::step], "gray", vmin=low, vmax=high, extent=(0, edge, edge, 0))
+    overview.imshow(
+        whole[::step, ::step],
+        "gray",
+        vmin=low,
+        vmax=high,
+        extent=(0, edge, edge, 0),
+        interpolation_stage="data",
+    )
     corner = (window[1].start, window[0].start)
     overview.add_patch(Rectangle(corner, size, size, fill=False, edgecolor="gold"))
     overview.set_axis_off()

@@ -28,7 +28,7 @@ from nearhit.scans.prepare.stripes import remove_stripes
 from nearhit.scans.scan import Scan
 from nearhit.scans.slab import choose_slab
 from nearhit.scans.source import ScanSource, as_path
-from nearhit.trials.folder import Trial, TrialFolder, Trials, folder_beside
+from nearhit.trials.folder import Trial, TrialFolder, Trials, folder_beside, prepare_to_draw
 from nearhit.trials.options import TrialOptions, TrialType
 from nearhit.trials.sharpness import sharpness
 from nearhit.trials.slices import (
@@ -99,10 +99,13 @@ def run_trials(
         output = TrialFolder(Path(folder), options, len(values) * 4 * scan.width**2)
         stack.enter_context(output)
         pool = stack.enter_context(ThreadPoolExecutor(len(os.sched_getaffinity(0))))
-        ranking = rank(scan, options, values, pool)
-        misfits = dict(zip(values, ranking.misfits.tolist(), strict=True)) if ranking else {}
-        if ranking and not options.varies_axis:
-            misfits = with_best_angle(values, list(misfits.values()))
+        beside = stack.enter_context(ThreadPoolExecutor(1, "ranking"))
+        ranked = beside.submit(rank, scan, options, values, pool)
+        beside.submit(prepare_to_draw)
+        stack.callback(pool.shutdown, cancel_futures=True)  # which ends the ranking after an error
+        misfits: dict[float, float] = {}
+        if not options.varies_axis and (ranking := ranked.result()):  # slices of axes need not wait
+            misfits = with_best_angle(values, ranking.misfits.tolist())
             values = list(misfits)
             axis = ranking.axis if options.rotation_axis is None else axis
         candidates = _candidates(scan, options, values, axis)
@@ -121,9 +124,11 @@ def run_trials(
             count = len(values[some])
             for done in projections.add_to(slices):
                 progress((len(trials) + done * count) / len(values))
+            if options.varies_axis and (ranking := ranked.result()):
+                misfits = dict(zip(values, ranking.misfits.tolist(), strict=True))
             trials += parallel_map(partial(keep, slices), enumerate(values[some]), pool)
             del slices
-        suggestion, doubt = suggest(trials, ranking, options)
+        suggestion, doubt = suggest(trials, ranked.result(), options)
         result = Trials(
             option=options.varied.option,
             suggestion=suggestion,

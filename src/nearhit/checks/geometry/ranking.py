@@ -10,7 +10,6 @@ import numpy as np
 from nearhit.checks.geometry.agreement import Curve, lowest
 from nearhit.checks.geometry.examiner import Examiner
 from nearhit.checks.geometry.sampling import Sampling, is_arc
-from nearhit.checks.geometry.tilt.curve import tilt_misfits
 from nearhit.parallel import parallel_map
 from nearhit.stages.roll import upright
 
@@ -97,6 +96,8 @@ class Ranker:
 
     def _by_halves(self, tilts: Sequence[float], column: float, roll: float) -> Ranking | None:
         """Slower than pairs of views, but far less disturbed by noise and the detector's edges."""
+        from nearhit.checks.geometry.tilt.curve import tilt_misfits  # SciPy is slow to import
+
         s, f = self._sampling, self._factor
         rows, cols = (size // f for size in s.shape)
         if min(rows, cols) < _FEWEST_PIXELS:

@@ -6,7 +6,7 @@ the projections.
 
 from collections.abc import Iterator
 from functools import cached_property, lru_cache, partial
-from itertools import chain
+from itertools import chain, islice
 from typing import NamedTuple
 
 import numpy as np
@@ -34,6 +34,10 @@ _WIDEST_TURN, _LONG_TURN = np.radians([14, 130])
 _HOLE = 2.8  # times the usual turn, where views were left out
 _MAY_HIDE = 0.07  # of the columns
 _FARTHEST = 2  # detector widths from the axis, for a part of the sample
+_HINTS_AT_ONCE, _LARGE_FRAME = 8, 1 << 19  # hints, and pixels
+
+_Suspect = tuple[jumps.Jump, int, int]
+"""With a view in which it is sound, and the one beside it in which it is not."""
 
 
 class Outage(NamedTuple):
@@ -116,20 +120,38 @@ class Search:
         jump, reach = jumps.jump_of(box, *views), 4 + int(_FARTHEST * self._shape[1] * turn)
         return jump is not None and jumps.stands_alone(jump, *views, reach)
 
-    def _suspects(self) -> Iterator[tuple[jumps.Jump, int, int]]:
-        """Each with a view in which it is sound, and the one beside it in which it is not."""
+    def _follow(self, hint: jumps.Hint) -> _Suspect | None:
+        pair = hint.at, hint.at + 1
+        with np.errstate(all="ignore"):
+            views = {at: self._view(at) for at in pair}
+            for box in jumps.boxes_at(hint, views[pair[1]] - views[pair[0]]):
+                for sound, faulty in (pair, pair[::-1]):
+                    if jump := jumps.jump_of(box, views[sound], views[faulty]):
+                        return jump, sound, faulty
+        return None
+
+    def _followed(
+        self, hints: Iterator[jumps.Hint]
+    ) -> Iterator[tuple[jumps.Hint, _Suspect | None]]:
+        """In order. Several are followed at once if their frames are large, and read one by one."""
+        is_plain = not self._frames.stack.decoded_together
+        at_once = _HINTS_AT_ONCE if is_plain and self._died.size >= _LARGE_FRAME else 1
+        some = list(islice(hints, 1))  # alone, so that only one thread works out `_nearest`
+        while some:
+            yield from zip(some, in_threads(self._follow, some), strict=True)
+            some = list(islice(hints, at_once))
+
+    def _suspects(self) -> Iterator[_Suspect]:
         taken, misses = self._died.copy(), 0.0
-        for hint in self._hints():
+
+        def is_new(hint: jumps.Hint) -> bool:
             known = (taken.T if hint.turned else taken)[hint.line : hint.line + 2, hint.span]
-            if known.any(axis=0).mean() > 1 / 5:
+            return not known.any(axis=0).mean() > 1 / 5
+
+        for hint, found in self._followed(filter(is_new, self._hints())):
+            if not is_new(hint):
                 continue
-            pair = hint.at, hint.at + 1
-            tried = (
-                (jumps.jump_of(box, self._view(sound), self._view(faulty)), sound, faulty)
-                for box in jumps.boxes_at(hint, self._view(pair[1]) - self._view(pair[0]))
-                for sound, faulty in (pair, pair[::-1])
-            )
-            if found := next(((jump, a, b) for jump, a, b in tried if jump), None):
+            if found:
                 if not taken[found[0].box].all():
                     taken[found[0].box] = True
                     yield found

@@ -27,6 +27,7 @@ from nearhit.cluster.membership import roster
 from nearhit.cluster.membership.member import Member
 from nearhit.cluster.options import NodeOptions, Plan
 from nearhit.errors import NearhitError
+from nearhit.garbage import uncollected
 
 _PATIENCE = 90.0  # seconds without any node becoming ready
 _PARENT_CHECK = 0.2
@@ -45,14 +46,12 @@ class _Launcher:
 
     def start(self) -> None:
         programs = self._plan.nodes[0].programs
-        gc.disable()  # it would take a seventh of the imports' time
-        with suppress(ImportError):  # whichever process needs the module will say so
+        with uncollected(), suppress(ImportError):  # whichever process needs the module will say so
             pkgutil.resolve_name(programs.state)
             pkgutil.resolve_name(programs.cache)
             if self._plan.preload:
                 pkgutil.resolve_name(programs.worker)
         gc.freeze()  # or each copy's collector would touch, and so copy, every shared page
-        gc.enable()
         for place, node in enumerate(self._plan.nodes):
             child = children.fork(
                 partial(self._be_agent, node, place), tied=self._plan.parent is not None

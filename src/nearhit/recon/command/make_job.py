@@ -11,17 +11,13 @@ from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import default_slices, make_geometry
 from nearhit.lamino.solver import survey
 from nearhit.lamino.solver.zoom import Region
-from nearhit.recon.command.few_views import few_views
+from nearhit.recon.command.few_views import look_at_views
 from nearhit.recon.command.same_request import named
 from nearhit.recon.job.identity import identity_of, job_id
 from nearhit.recon.job.options import Options, given_column, parse_region
 from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.job.slab_rows import written_slab
 from nearhit.recon.job.spec import Identity, JobSpec, Request, Settled
-from nearhit.recon.start.gaps import wide_share
-from nearhit.scans.frame_noise import frame_noise
-from nearhit.scans.prepare.noise_spread import noise_spread
-from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.scan import Scan
 from nearhit.scans.source import ScanSource
 from nearhit.scans.volumes.spec import VolumeSpec, format_for
@@ -43,13 +39,10 @@ def make_job(
     solves_all = options.slices == "all" or not (options.no_checks or options.slices)
     window = written if rows != (0, -1) and options.lamino_angle and solves_all else None
     nz, z_offset = (depth, 0) if window else written
-    preparer = Preparer(source, scan.references())
-    views = few_views(scan, preparer)
-    spread = 1.0 if source.normalised else noise_spread(scan.flats, source.bin_factor)
-    found = survey.survey(views, options.lamino_angle, spread)
     weighting = survey.DEFAULT_WEIGHTING if options.weighting is None else options.weighting
     tolerance = DEFAULT_TOLERANCE if options.tolerance is None else options.tolerance
     roll, direct = options.rotation_axis_roll, options.reconstruction_type == "fbp"
+    found, noise, gaps = look_at_views(scan, options.lamino_angle, needs_noise=not direct)
     grid, offset_scan = survey.choose_grid(
         found, scan.angles, options.lamino_angle, scan.width, axis, direct
     )
@@ -146,8 +139,8 @@ def make_job(
         problem=expected.problem,
         volumes=expected.solved_volumes,
         out_on_nodes=options.out_on_nodes,
-        frame_noise=None if direct else frame_noise(scan, preparer, views, found.noise),
-        gaps=wide_share(scan, preparer),
+        frame_noise=noise,
+        gaps=gaps,
         cropped=scan.unbinned_height < frame_rows,
         off_middle=frame_rows // 2 - source.start_row not in range(scan.unbinned_height),
         decoding=scan.decoding_bytes,

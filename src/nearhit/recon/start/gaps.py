@@ -42,7 +42,8 @@ class Gaps:
         self._blocks = _thick(missing & ~self.lines)
         self.has_blocks = bool(self._blocks.any())
         # Corners, such as those of a round scintillator, are only a smaller detector.
-        self._filled = self._blocks & (_between(~missing) | _between(~missing.T).T)
+        inner = self.has_blocks and _between(~missing) | _between(~missing.T).T
+        self._filled = self._blocks & inner
         self.mask = self.lines | self._filled
 
     @cached_property
