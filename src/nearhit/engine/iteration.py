@@ -16,6 +16,7 @@ from nearhit.engine.tally import Tally
 from nearhit.errors import NearhitError
 from nearhit.lamino.operators.lipschitz import is_doubtful
 from nearhit.lamino.solver.survey import Survey, tv_threshold
+from nearhit.parallel import split
 from nearhit.team.base import Team
 
 Refill = Callable[[], None]
@@ -76,14 +77,12 @@ class Engine:
             self._is_judged = False
 
     def sharpen(self, refills: Sequence[Refill]) -> None:
-        """Before the first iteration: make each refill from a rough solve."""
+        """Before the first iteration: make the refills, evenly spread over one rough solve."""
         if not refills:
             return
-        for refill in refills:
-            solved = any(map(self._solve_roughly, _ROUGH_SHORTENINGS))
-            self.stop()
-            if solved:
-                refill()
+        for shortening in _ROUGH_SHORTENINGS:
+            if self._solve_roughly(refills, shortening):
+                break
         self._reset()
         self._counted = Tally()
 
@@ -224,13 +223,16 @@ class Engine:
         self._turns = self._turns + 1 if any(map(step_size.turned_back, sums)) else 0
         return self._turns >= (1 if self.problem.tolerance is None else _TURNS_DESPITE_HITS)
 
-    def _solve_roughly(self, shortening: float) -> bool:
+    def _solve_roughly(self, refills: Sequence[Refill], shortening: float) -> bool:
         """With the first TV weight. False if the step proves too long."""
         self._reset()
-        for done in range(_ROUGH_ITERATIONS):
-            sums, _ = self._agree(self._step(done, _ROUGH_ITERATIONS, shortening, solves=1), ())
-            if self._step_seems_too_long(sums):
-                return False
+        for refill, part in zip(refills, split(_ROUGH_ITERATIONS, len(refills)), strict=True):
+            for done in range(part.start, part.stop):
+                sums, _ = self._agree(self._step(done, part.stop, shortening, solves=1), ())
+                if self._step_seems_too_long(sums):
+                    return False
+            self.stop()
+            refill()
         return True
 
     def _prepare(self) -> None:

@@ -22,7 +22,6 @@ from nearhit.parallel import parallel_map
 from nearhit.spans import length
 from nearhit.team.stacks import Stack
 
-_GAP_ROUNDS = 2
 _WHOLE = np.float32(255)  # a share of 1, as a byte
 
 
@@ -39,13 +38,18 @@ def refills_for(
     backend: HostBackend, detector: Stack | AtOwners, distrusted: Distrust | None
 ) -> list[Refill]:
     """Collective. `detector` holds the filled projections' spectra, and may be overwritten."""
-    refills: list[Refill] = []
-    if backend.geometry.refilled:
-        refills.append(_Margin(backend, detector).refill)
-    if distrusted:
-        assert not isinstance(detector, dict)
-        refills += [_OnDetector(backend, detector, distrusted).refill] * _GAP_ROUNDS
-    return refills
+    margin = _Margin(backend, detector) if backend.geometry.refilled else None
+    if not distrusted:
+        return [margin.refill] if margin else []
+    assert not isinstance(detector, dict)
+    pixels = _OnDetector(backend, detector, distrusted)
+
+    def refill_all() -> None:
+        if margin:
+            margin.refill()
+        pixels.refill()
+
+    return [pixels.refill, refill_all]
 
 
 def planes_of_volume(backend: HostBackend) -> Stack:
