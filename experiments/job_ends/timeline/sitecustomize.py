@@ -5,7 +5,6 @@
 Each line has the seconds since the command started, the seconds taken, the process and the step.
 """
 
-import atexit
 import functools
 import importlib.machinery
 import os
@@ -61,4 +60,3 @@ def run_module(self, module, run=importlib.machinery.SourceFileLoader.exec_modul
 if "TIMELINE" in os.environ:
     importlib.machinery.SourceFileLoader.exec_module = run_module
     note(time.time(), "start")
-    atexit.register(lambda: note(time.time(), "exit"))
