@@ -44,6 +44,7 @@ def all_are_large(monkeypatch):
     monkeypatch.setattr(scans, "LARGE_SCAN", 0)
     monkeypatch.setattr(screening, "SMALL_SCAN", 0)
     monkeypatch.setattr(frames, "BATCH_BYTES", 10_000)
+    monkeypatch.setattr(early_reading, "_ANSWER_SECONDS", 120)
 
 
 def faulty_scan(folder, **storage):

@@ -164,7 +164,7 @@ def _shares(nodes: list[Member], frames: int) -> dict[str, slice]:
 def _invite(nodes: list[Member], command: Address, secret: bytes) -> None:
     def invite(node: Member) -> None:
         with suppress(WireError):
-            control.ask(node.control, secret, control.Invite(command), bool, timeout=1.0)
+            control.ask(node.control, secret, control.Invite(command), bool, _ANSWER_SECONDS)
 
     with suppress(RuntimeError):  # the command is exiting
         control.for_each(nodes, invite)

@@ -20,7 +20,7 @@ from nearhit.scans.scan import Scan
 from nearhit.stages.chain import Chain
 
 _LEAST_SHARE = 0.01  # of the pixels; interpolation does for less
-_EFFORT = margin.Effort(columns=96, most_layers=32, views=95, iterations=60, reach=1.0)
+_EFFORT = margin.Effort(columns=96, most_layers=32, views=47, iterations=60, reach=1.0)
 _WIDE_EFFORT = _EFFORT._replace(columns=64)
 _FINE = 128  # columns
 _WHOLE_LINE = 0.9

@@ -1,5 +1,6 @@
 """An idle worker's help with a scan that is being screened. See `recon.command.early_reading`."""
 
+import logging
 import threading
 from contextlib import ExitStack, closing, suppress
 from functools import partial
@@ -19,6 +20,8 @@ from nearhit.recon.job.synthetic import open_any
 from nearhit.scans.scan import Scan
 from nearhit.wire import WireError
 from nearhit.wire.connection import Connection
+
+log = logging.getLogger(__name__)
 
 _ENDING_SECONDS = 3.0
 _LONGEST_WAIT = 600.0  # seconds for which frames are kept for a command that has fallen silent
@@ -45,21 +48,27 @@ class EarlyReading:
         return not self._thread.is_alive()
 
     def _run(self) -> None:
+        try:
+            self._serve()
+        except (WireError, NearhitError) as error:
+            log.info("the help with a scan has ended: %s", error)
+        trim_heaps()
+
+    def _serve(self) -> None:
         invitation, node = self._invitation, self._invitation.node
-        with suppress(WireError, NearhitError), closing(self.frames), ExitStack() as stack:
+        with closing(self.frames), ExitStack() as stack:
             secret = Cluster.open(invitation.cluster).secret
             link = stack.enter_context(Connection.open(invitation.command, secret))
             self.frames.fed_by(link.close)
+            link.settimeout(_LONGEST_WAIT)
             link.send(node.name)
             self.frames.offer = offer = link.receive(Offer)[0]
-            link.settimeout(_LONGEST_WAIT)
             scan = _own_copy(offer, stack)
             link.send(Reply(bool(scan), room_for_frames(node)))
             if scan:
                 self._measure(link, scan)
             else:
                 self._keep(link)
-        trim_heaps()
 
     def _measure(self, link: Connection, scan: Scan) -> None:
         def answer(sweep: Sweep, piece: Piece) -> None:
