@@ -35,7 +35,7 @@ from tests.scans.screened import DARK, WIDTH, mends_of, scan_with
 NODES = [Member(name=name, host=name, agent=("127.0.0.1", 1), cores=2) for name in "abc"]
 BLIND = """
 from nearhit.recon.job import scan_stamp
-scan_stamp._status = lambda path: (0, 0, 0)
+scan_stamp.file_status = lambda path: (0, 0, 0)
 """
 
 

@@ -30,7 +30,7 @@ from nearhit.wire.connection import Connection
 from nearhit.wire.server import Server
 
 _MOST_HELPERS = 128
-_SENT_AT_ONCE = 8  # batches. More would keep the registry's messages waiting on the same link
+_SENT_AT_ONCE = 16  # batches. More would keep the registry's messages waiting on the same link
 _ANSWER_SECONDS = 5.0
 _HELPER_BYTES, _THREAD_BYTES, _PIXEL_BYTES = 128 << 20, 96 << 20, 48
 

@@ -84,7 +84,8 @@ class FetchedFrames:
             return self._fetch(batch.start, batch.stop)
         if missing := [at for at in batch if at not in frames]:
             frames.update(enumerate(self._fetch(missing[0], missing[-1] + 1), missing[0]))
-        return np.stack([frames[at] for at in batch])
+        in_order = [frames[at] for at in batch]
+        return np.stack(in_order) if len(batch) > 1 else in_order[0][None]
 
     def _fetch(self, start: int, stop: int) -> np.ndarray:
         return unpack(self._commands.ask(asked.Read(start, stop)).content)[0]
