@@ -3,13 +3,12 @@
     python -m benchmarks.projector 128 512 1024
 
 The rival is built as `finufft_baseline` is: single precision, half the planes, a plan kept for each
-plane, a thread for each core, BLAS along z and along the rows, and an accuracy of only 1e-3.
+plane, a thread on each core, BLAS along z and along the rows, and an accuracy of only 1e-3.
 """
 
 import math
 import os
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import scipy.fft
@@ -21,13 +20,14 @@ from benchmarks.finufft_baseline import NufftPlane
 from nearhit.arrays.projector import periodic_model
 from nearhit.lamino.operators import spectra
 from nearhit.lamino.operators.ztransform import z_matrix
-from nearhit.parallel import parallel_map
+from nearhit.parallel import PhasedPool, parallel_map
 
 
 class Rival:
     def __init__(self, geometry: nearhit.Geometry, size: int) -> None:
         self.g = g = periodic_model(geometry, size)
-        self.pool = ThreadPoolExecutor(len(os.sched_getaffinity(0)))
+        cores = sorted(os.sched_getaffinity(0))
+        self.pool = PhasedPool(len(cores), "rival", cores)
         kv = spectra.row_frequencies(g)
         self.planes = parallel_map(lambda k: NufftPlane(g, k, 1e-3, 1.25), kv, self.pool)
         across = spectra.column_phases(g).conj() / math.sqrt(g.padded_width)

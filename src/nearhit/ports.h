@@ -16,19 +16,25 @@
 #endif
 
 #define PORT_NAME "nearhit.port"
-enum { PIECE = 128, MOST_CHUNKS = 12 };
+enum { PIECE = 128, MOST_CHUNKS = 12 }; /* of 128 bytes, in the spans of a piece */
 
 typedef struct {
     int64_t place;
     int32_t row, piece; /* so that it is passed in registers */
 } Where;
 
+/* Some bytes in one row of an array, and the distance to the same in the next. */
+typedef struct {
+    const char *first;
+    Py_ssize_t bytes, row;
+} Span;
+
 typedef struct Port {
     /* Takes, gives or changes one piece. Returns 0, and leaves `values`, if it has none to give. */
     int (*pass)(const struct Port *, Where, float *values);
-    /* Lists the memory that `pass` will touch for so many pieces in a row, in chunks of 128 bytes:
-     * up to MOST_CHUNKS a piece, and none only if the port lacks the place. */
-    int (*touches)(const struct Port *, Where, int pieces, const float **chunks);
+    /* Gives the memory that `pass` will touch for so many pieces in a row, and the number of spans.
+     * There are none only if the port lacks the place. */
+    int (*touches)(const struct Port *, Where, int pieces, Span spans[2]);
     Py_ssize_t places, rows, pieces;
 } Port;
 

@@ -20,6 +20,7 @@ typedef int32_t Bits __attribute__((may_alias));
 typedef float Float __attribute__((may_alias, aligned(1)));
 typedef float Four __attribute__((vector_size(16), may_alias));
 typedef uint16_t Run __attribute__((vector_size(2 * RUN), aligned(1), may_alias));
+typedef int32_t Levels __attribute__((vector_size(4 * RUN)));
 
 /* Where the pieces of an array [places, rows, bytes] lie. */
 typedef struct {
@@ -70,24 +71,28 @@ INLINE float largest(const float *values) {
 }
 
 /* Lane j of the packed runs holds the levels j, j + RUN, ... side by side. */
-INLINE void move_levels(Run *levels, Run *packed, const int bits, const int packing) {
+INLINE void pack(const Run *levels, Run *packed, const int bits) {
     Run word = {0};
     UNROLLED for (int r = 0; r < PIECE / RUN; r++) {
-        const int at = r * bits / 16, low = r * bits % 16, crosses = low + bits > 16;
-        if (packing) {
-            word |= levels[r] << low;
-            if (low + bits >= 16) packed[at] = word, word = crosses ? levels[r] >> (16 - low) : (Run){0};
-        } else {
-            word = packed[at] >> low | (crosses ? packed[at + 1] << (16 - low) : (Run){0});
-            levels[r] = word & (uint16_t)((1 << bits) - 1);
-        }
+        const int at = r * bits / 16, low = r * bits % 16;
+        word |= levels[r] << low;
+        if (low + bits >= 16) packed[at] = word, word = low + bits > 16 ? levels[r] >> (16 - low) : (Run){0};
     }
 }
 
-INLINE void move_any_levels(uint16_t *levels, char *packed, int bits, const int packing) {
-#define WIDTH(b) case b: move_levels((Run *)levels, (Run *)packed, b, packing); break;
-    switch (bits) { WIDTH(2) WIDTH(3) WIDTH(4) WIDTH(5) WIDTH(6) WIDTH(8) WIDTH(10) WIDTH(12) WIDTH(16) }
+#define WIDENED(run) ({ const Run w = run; (Levels){w[0], w[1], w[2], w[3], w[4], w[5], w[6], w[7]}; })
+
+INLINE void unpack(const Run *packed, Vector *restrict values, float unit, float zero, const int bits) {
+    UNROLLED for (int r = 0; r < PIECE / RUN; r++) {
+        const int at = r * bits / 16, low = r * bits % 16;
+        Levels l = WIDENED(packed[at]) >> low;
+        if (low + bits > 16) l |= WIDENED(packed[at + 1]) << (16 - low);
+        if (low + bits != 16) l &= (1 << bits) - 1;
+        values[r] = (Vector){l[0], l[1], l[2], l[3], l[4], l[5], l[6], l[7]} * unit - zero;
+    }
 }
+
+#define EACH_WIDTH(f) f(2) f(3) f(4) f(5) f(6) f(8) f(10) f(12) f(16)
 
 /* Codes are the top 16 bits of a unit, then levels that count units from the lowest. `values`
  * become what `decode` will give, bit for bit: a level times a unit fits a float's 24 bits, so it
@@ -106,7 +111,8 @@ INLINE void encode(const Coder *c, float *restrict values, char *codes) {
         levels[i] = (Word){.value = level}.bits;
         values[i] = (level - NEAREST) * unit.value - middle * unit.value;
     }
-    move_any_levels(levels, codes + 2, c->bits, 1);
+#define PACK(b) case b: pack((Run *)levels, (Run *)(codes + 2), b); break;
+    switch (c->bits) { EACH_WIDTH(PACK) }
     memcpy(codes, &(uint16_t){unit.bits >> 16}, 2);
 }
 
@@ -115,11 +121,11 @@ INLINE void decode(const Coder *c, float *restrict values, char *codes) {
         EACH_VALUE values[i] = ((Float *)codes)[i];
         return;
     }
-    _Alignas(64) uint16_t levels[PIECE], top;
+    uint16_t top;
     memcpy(&top, codes, 2);
-    const float middle = c->middle, unit = (Word){(uint32_t)top << 16}.value;
-    move_any_levels(levels, codes + 2, c->bits, 0);
-    EACH_VALUE values[i] = levels[i] * unit - middle * unit;
+    const float unit = (Word){(uint32_t)top << 16}.value;
+#define UNPACK(b) case b: unpack((Run *)(codes + 2), (Vector *)values, unit, c->middle * unit, b); break;
+    switch (c->bits) { EACH_WIDTH(UNPACK) }
 }
 
 /* Each word is mixed one-to-one, so no change to a single word escapes. The place and the version
@@ -230,22 +236,13 @@ FOR_EACH_CPU static int pass_open(const Port *port, Where at, float *values) {
     return found;
 }
 
-INLINE int list_chunks(const char *from, size_t bytes, const float **chunks) {
-    int count = 0;
-    for (uintptr_t at = (uintptr_t)from & -64; at < (uintptr_t)from + bytes; at += 128) {
-        chunks[count++] = (const float *)at;
-        __asm__(""); /* a vectorised loop would be slower, for so few */
-    }
-    return count;
-}
-
-static int touches(const Port *port, Where at, int pieces, const float **chunks) {
+static int touches(const Port *port, Where at, int pieces, Span spans[2]) {
     const Coder *c = (const Coder *)port;
-    if (c->action == ADD) return list_chunks(kept_at(c, at), pieces * c->kept.piece, chunks);
-    while (c && slot_of(c, at) < 0) c = c->also;
-    if (!c) return 0;
-    int count = list_chunks(address(&c->codes, slot_of(c, at), at), pieces * c->codes.piece, chunks);
-    return count + list_chunks(kept_at(c, at), pieces * c->kept.piece, chunks + count);
+    int count = 0;
+    while (c && c->action != ADD && slot_of(c, at) < 0) c = c->also;
+    if (c && c->action != ADD) spans[count++] = (Span){address(&c->codes, slot_of(c, at), at), pieces * c->codes.piece, c->codes.row};
+    if (c && c->kept_bits) spans[count++] = (Span){kept_at(c, at), pieces * c->kept.piece, c->kept.row};
+    return count;
 }
 
 static void release(PyObject *capsule) {

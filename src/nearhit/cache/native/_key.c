@@ -76,9 +76,11 @@ typedef struct Folder {
 
 static void fold_line(const Folder *f, Py_ssize_t y, Py_ssize_t m, const float *line, Py_ssize_t n) {
     Py_ssize_t size = f->sketch.folds * WIDTH, segments = (n + WIDTH - 1) / WIDTH;
-    if ((m + 1) * size * (Py_ssize_t)sizeof(float) <= f->keys.len)
-        fold_lines(&f->sketch, (const char *)line, 1, 0, n, sizeof(float),
-                   (f->first_row + y) * segments, (float *)f->keys.buf + m * size, NULL);
+    if ((m + 1) * size * (Py_ssize_t)sizeof(float) > f->keys.len) return;
+    const uint64_t first = (f->first_row + y) * segments;
+    float *key = (float *)f->keys.buf + m * size;
+    if (n % WIDTH) fold_lines(&f->sketch, (const char *)line, 1, 0, n, sizeof(float), first, key, NULL);
+    else fold_near_line(&f->sketch, line, segments, first, key);
 }
 
 static void release(PyObject *capsule) {

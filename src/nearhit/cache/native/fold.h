@@ -59,6 +59,18 @@ INLINE void fold_batch(const Sketch *sketch, Batch *batch, float *key, const cha
     batch->count = 0;
 }
 
+/* What `fold_lines` adds for one line of whole segments of floats, which is in the nearest cache. */
+ALSO_FOR("fma") static void fold_near_line(const Sketch *sketch, const float *line, Py_ssize_t segments,
+                                           uint64_t segment, float *key) {
+    Batch batch;
+    batch.count = 0;
+    while (segments--) {
+        gather(sketch, &batch, line, segment++, &(Vector){0});
+        line += WIDTH;
+        if (batch.count == BATCH || !segments) fold_batch(sketch, &batch, key, NULL, 0);
+    }
+}
+
 /* Adds `lines` lines of `length` values to a key, and returns the sum of their squares. Each line
  * starts a new segment, and `segment` numbers the first within the whole input.
  * A `digest` takes in a lone line's bytes, each batch while it is still in the nearest cache. */

@@ -29,6 +29,13 @@ INLINE void expect(Upcoming *u, const float *from, idx floats) {
     for (idx i = 0; i < floats; i += 32) u->chunks[u->count++] = from + i;
 }
 
+INLINE void expect_span(Upcoming *u, const char *first, idx bytes) {
+    for (uintptr_t at = (uintptr_t)first & -64; at < (uintptr_t)first + bytes; at += 128) {
+        u->chunks[u->count++] = (const float *)at;
+        __asm__("" : "+r"(at)); /* a counted or vectorised loop would be slower, for so few */
+    }
+}
+
 /* Spreads the requests evenly over so many butterflies. No more than that may follow. */
 INLINE void pace(Upcoming *u, idx butterflies) { u->next = u->chunks, u->butterflies = butterflies, u->credit = 0; }
 
@@ -117,7 +124,6 @@ INLINE void double_dft(cvec *x, const int p, const int q) {
 INLINE void dft(cvec *x, const int radix) {
     if (radix == 6 || radix == 10) double_dft(x, 2, radix / 2);
     else if (radix == 9 || radix == 12) double_dft(x, radix / 3, 3);
-    else if (radix == 16) double_dft(x, 4, 4);
     else small_dft(x, radix);
 }
 
@@ -196,23 +202,59 @@ typedef struct {
     const int32_t *columns; /* ...column, and the column of each position */
 } Task;
 
+/* What lies between a forward DFT and an inverse one, for the value at a position. */
+INLINE cvec filtered(cvec x, const Task *task, idx position, const Mode mode) {
+    if (mode == FILTER_COMPLEX) x = times(x, task->gains + 2 * position);
+    if (mode == FILTER_LANES) {
+        vec gain = load(task->gains + (idx)task->columns[position] * LANES);
+        x = (cvec){x.re * gain, x.im * gain};
+    }
+    return swapped(x);
+}
+
+INLINE void innermost8(cvec *data, idx first, const Task *task, const Mode mode) {
+    cvec x[8];
+    UNROLLED for (int k = 0; k < 8; k++) x[k] = data[first + k];
+    if (mode != INVERSE) dft8(x);
+    UNROLLED for (int k = 0; k < 8 && mode != FORWARD; k++) x[k] = filtered(x[k], task, first + k, mode);
+    if (mode != FORWARD) dft8(x);
+    UNROLLED for (int k = 0; k < 8; k++) data[first + k] = mode == FORWARD ? x[k] : swapped(x[k]);
+}
+
+#define FOUR(i) UNROLLED for (int i = 0; i < 4; i++)
+
+/* Four by four, through memory: left to itself, a compiler moves twice as much out of its registers. */
+INLINE void innermost16(cvec *data, idx first, const Task *task, const Mode mode) {
+    cvec room[16], *middle = mode > INVERSE ? data + first : room, x[4];
+    FOUR (j) if (mode != INVERSE) {
+        FOUR (i) x[i] = data[first + 4 * i + j];
+        small_dft(x, 4);
+        FOUR (i) middle[4 * i + j] = x[i];
+    }
+    OPAQUE(middle);
+    FOUR (i) {
+        FOUR (j) x[j] = mode == INVERSE ? data[first + i + 4 * j] : turned(middle[4 * i + j], i * j, 16);
+        if (mode != INVERSE) small_dft(x, 4);
+        FOUR (j)
+            if (mode == FORWARD) data[first + i + 4 * j] = x[j];
+            else x[j] = filtered(x[j], task, first + i + 4 * j, mode);
+        if (mode == FORWARD) continue;
+        small_dft(x, 4);
+        FOUR (j) middle[4 * i + j] = x[j];
+    }
+    OPAQUE(middle);
+    FOUR (j) if (mode != FORWARD) {
+        FOUR (i) x[i] = turned(middle[4 * i + j], i * j, 16);
+        small_dft(x, 4);
+        FOUR (i) data[first + 4 * i + j] = swapped(x[i]);
+    }
+}
+
 INLINE void innermost(cvec *data, idx start, idx stop, const Task task, const Mode mode, const int radix) {
     idx credit = task.upcoming->credit;
     for (idx j = start; j < stop; j += radix) {
-        cvec x[16];
         request_some(task.upcoming, &credit);
-        UNROLLED for (int k = 0; k < radix; k++) x[k] = data[j + k];
-        if (mode != INVERSE) dft(x, radix);
-        UNROLLED for (int k = 0; k < radix; k++) {
-            if (mode == FILTER_COMPLEX) x[k] = times(x[k], task.gains + 2 * (j + k));
-            if (mode == FILTER_LANES) {
-                vec gain = load(task.gains + (idx)task.columns[j + k] * LANES);
-                x[k] = (cvec){x[k].re * gain, x[k].im * gain};
-            }
-            if (mode != FORWARD) x[k] = swapped(x[k]);
-        }
-        if (mode != FORWARD) dft(x, radix);
-        UNROLLED for (int k = 0; k < radix; k++) data[j + k] = mode == FORWARD ? x[k] : swapped(x[k]);
+        radix == 8 ? innermost8(data, j, &task, mode) : innermost16(data, j, &task, mode);
     }
     task.upcoming->credit = credit;
 }

@@ -100,16 +100,15 @@ NOT_INLINED void strip_inverse(const Plane *p, idx strip) {
 
 /* Moves one row of a group of strips between a piece and their samples. */
 INLINE void move_piece(const Plane *p, idx y, idx first, vec piece[2][STRIP_GROUP], const Mode mode) {
-    UNROLLED for (int i = 0; i < STRIP_GROUP; i++) {
-        cvec *sample = strip_samples(p, i) + p->start + y;
-        cvec value = mode == FORWARD ? (cvec){piece[0][i], piece[1][i]} : *sample;
-        if (p->scales) {
-            vec scale = p->scales[y] * load(p->scales + (first + i) * LANES);
-            value = (cvec){value.re * scale, value.im * scale};
-        }
-        if (mode == FORWARD) *sample = value;
-        else piece[0][i] = value.re, piece[1][i] = value.im;
+    cvec *sample = p->samples + p->start + y;
+    UNROLLED for (int i = 0; i < STRIP_GROUP && mode == INVERSE; i++, STEP(sample, p->m + PANEL_GAP))
+        piece[0][i] = sample->re, piece[1][i] = sample->im;
+    if (p->scales) UNROLLED for (int i = 0; i < STRIP_GROUP; i++) {
+        vec scale = p->scales[y] * load(p->scales + (first + i) * LANES);
+        piece[0][i] *= scale, piece[1][i] *= scale;
     }
+    UNROLLED for (int i = 0; i < STRIP_GROUP && mode == FORWARD; i++, STEP(sample, p->m + PANEL_GAP))
+        *sample = (cvec){piece[0][i], piece[1][i]};
 }
 
 /* The same between the plane and the samples. */
@@ -128,17 +127,21 @@ INLINE void move_row(const Plane *p, idx y, idx first, const Mode mode, int stre
     if (mode == FORWARD) move_piece(p, y, first, piece, FORWARD);
 }
 
-/* The same through a port, whose rows run the other way, as those of `Planes` do. */
-INLINE void pass_row(const Plane *p, idx y, idx first, const Mode mode) {
+/* The same for every row through a port, whose rows run the other way, as those of `Planes` do. */
+INLINE void pass_rows(const Plane *p, idx first, const Mode mode) {
     const Port *port = p->ports[mode];
-    const float *chunks[MOST_CHUNKS];
-    Where here = {0, p->n - 1 - y, first / STRIP_GROUP};
-    Where ahead = {0, MAX(here.row - ROWS_AHEAD, 0), here.piece};
-    for (int i = port->touches(port, ahead, 1, chunks); i--;) prefetch(chunks[i], 32);
-    vec piece[2][STRIP_GROUP];
-    if (mode == FORWARD) port->pass(port, here, (float *)piece);
-    move_piece(p, y, first, piece, mode);
-    if (mode == INVERSE) port->pass(port, here, (float *)piece);
+    Span spans[2] = {{0}};
+    port->touches(port, (Where){0, 0, first / STRIP_GROUP}, 1, spans);
+    for (Where here = {0, p->n - 1, first / STRIP_GROUP}; here.row >= 0; here.row--) {
+        UNROLLED for (int i = 0; i < 2; i++) {
+            const uintptr_t ahead = (uintptr_t)spans[i].first + (here.row - ROWS_AHEAD) * spans[i].row;
+            for (uintptr_t at = ahead & -64; at < ahead + spans[i].bytes; at += 64) prefetch((float *)at, 1);
+        }
+        vec piece[2][STRIP_GROUP];
+        if (mode == FORWARD) port->pass(port, here, (float *)piece);
+        move_piece(p, p->n - 1 - here.row, first, piece, mode);
+        if (mode == INVERSE) port->pass(port, here, (float *)piece);
+    }
 }
 
 /* Between the plane and the work array, for the group of strips from `first` on. FORWARD makes only the first `blocks`. */
@@ -148,9 +151,8 @@ INLINE void along_y(const Plane *plane, const Mode mode, idx first, idx blocks) 
     for (idx s = first; s < first + STRIP_GROUP && mode == INVERSE; s++)
         if (s < p->strips) strip_inverse(plane, s);
         else memset(strip_samples(p, s), 0, p->m * sizeof(cvec));
-    for (idx y = 0; y < p->n; y++)
-        if (p->plane) move_row(p, y, first, mode, streaming);
-        else pass_row(p, y, first, mode);
+    for (idx y = 0; y < p->n && p->plane; y++) move_row(p, y, first, mode, streaming);
+    if (!p->plane) pass_rows(p, first, mode);
     for (idx s = first; s < MIN(first + STRIP_GROUP, p->strips) && mode == FORWARD; s++)
         strip_forward(plane, s, blocks);
     finish_streams();

@@ -86,7 +86,9 @@ INLINE int pass_group(const Dft *z, idx plane, idx y, idx first, float *pieces) 
 
 INLINE void expect_group(Upcoming *u, const Dft *z, idx plane, idx y, idx first) {
     Where here = {plane, y, first / 64};
-    if (z->port) u->count += z->port->touches(z->port, here, MIN(z->port->pieces - here.piece, 2), u->chunks + u->count);
+    Span spans[2];
+    for (int i = z->port ? z->port->touches(z->port, here, MIN(z->port->pieces - here.piece, 2), spans) : 0; i--;)
+        expect_span(u, spans[i].first, spans[i].bytes);
     for (int part = 0; part < 2 && !z->port; part++)
         expect(u, (float *)at(z->planes, plane, y) + part * z->n + first, GROUP);
 }
@@ -115,7 +117,7 @@ NOT_INLINED void transform_panels(const Dft *z, idx width, Mode mode, Upcoming u
     pace(&upcoming, PAIR_GROUP * count_butterflies(&z->fft, task.mode));
     for (cvec *panel = z->work; width > 0; width -= PAIR, panel += z->pitch) {
         if (mode == FORWARD) memset(panel + z->nz, 0, zeros * sizeof(cvec));
-        for (const int32_t *at = z->unused, *end = at + z->unused_count; at < end; at++)
+        _Pragma("GCC unroll 4") for (const int32_t *at = z->unused, *end = at + z->unused_count; at < end; at++)
             panel[*at].re = panel[*at].im = (vec){0};
         if (z->used_count) transform(&z->fft, task, panel, kind);
     }
@@ -188,7 +190,7 @@ static void find_used(Dft *z) {
     int32_t *used = lists(z), *unused = used + z->pitch, *is_taken = unused + z->pitch;
     memset(is_taken, 0, z->fft.length * sizeof(int32_t));
     for (idx p = 0; p < z->count; p++)
-        if (!z->port || z->port->touches(z->port, (Where){p}, 1, z->chunks)) {
+        if (!z->port || z->port->touches(z->port, (Where){p}, 1, (Span[2]){{0}})) {
             used[z->used_count++] = p;
             is_taken[z->positions[z->count - 1 + p]] = is_taken[z->positions[z->count - 1 - p]] = 1;
         }
@@ -220,10 +222,10 @@ INLINE void adjoint_group(const Dft *dft, idx y, idx first, Group next, const id
     load_planes(z, y, first, width);
     Upcoming upcoming = {z.chunks};
     if (!z.rows.narrow) expect_slices(&upcoming, &z, y, first);
-    for (idx k = 0; k < z.nz; k++) {
-        if (d.data_term) expect(&upcoming, (float *)at(d.data_term, y, k) + first, GROUP);
-        if (d.sum) upcoming.count += d.sum->touches(d.sum, (Where){y, k, first / PIECE}, 1, z.chunks + upcoming.count);
-    }
+    for (idx k = 0; k < z.nz && d.data_term; k++) expect(&upcoming, (float *)at(d.data_term, y, k) + first, GROUP);
+    Span spans[2];
+    for (int i = d.sum ? d.sum->touches(d.sum, (Where){y, 0, first / PIECE}, 1, spans) : 0; i--;)
+        for (idx k = 0; k < z.nz; k++) expect_span(&upcoming, spans[i].first + k * spans[i].row, spans[i].bytes);
     for (idx i = 0; i < z.used_count && next.y >= 0; i++)
         expect_group(&upcoming, &z, z.used[i], next.y, next.first);
     transform_panels(dft, width, INVERSE, upcoming);
