@@ -34,8 +34,7 @@ _TILE_AREA = 16384  # z by x; what the wavefront carries for this many voxels fi
 _USUAL_DEPTH, _LEAST_DEPTH = 32, 8
 _LEAST_VOXELS = 1 << 16  # in a task
 _USUAL_VOXELS = 1 << 19  # so that a thin band takes few calls, each of which waits for the GIL
-_NEAR_AREA = 1 << 16  # a thread's tiles of this area stay in the shared cache between their turns
-_TURN_VOXELS, _FAR_TURN = 1 << 18, 16  # a turn of those, and the rows in one of larger tiles
+_LEAST_TURN, _TURN_VOXELS = 16, 1 << 18  # rows; each turn fetches its wavefront from memory again
 
 Readers = Callable[[int, int], object]
 """Makes a native reader (see `native.h`), which is shown each new line of `ahead` in one slab of a
@@ -53,7 +52,7 @@ class Front(NamedTuple):
 
 def _rows_in_a_turn(area: int) -> int:
     """Of a thread's tiles, between which it takes the gradient step of further rows."""
-    return _TURN_VOXELS // area if area <= _NEAR_AREA else _FAR_TURN
+    return max(_TURN_VOXELS // area, _LEAST_TURN)
 
 
 class Prox:
