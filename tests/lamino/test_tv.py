@@ -145,6 +145,15 @@ def test_slabs_that_run_side_by_side_show_each_line_to_their_own_reader(monkeypa
     np.testing.assert_allclose(keys.sum(0), sketch.of_rows(state.floats[0], 0), atol=1e-4)
 
 
+@pytest.mark.parametrize("n", [128, 2304])
+def test_lines_of_whole_segments_give_the_keys_of_the_new_rows(n):
+    state, sketch = wide_state((3, 2, n)), Sketch(0)
+    keys = np.zeros((2, sketch.size), np.float32)
+    prox = tv.Prox(state, 0.2, 0.7, True)
+    prox.step(slice(0, 3), None, {}, None, lambda row, _: sketch.reader(5 + row, keys))
+    np.testing.assert_allclose(keys, sketch.of_rows(state.floats[0], 5), atol=1e-4)
+
+
 @pytest.mark.parametrize("weight", [0, 1e-20, 1e-40])
 def test_a_vanishing_weight_only_clips(weight):
     state = wide_state((4, 5, 6))
