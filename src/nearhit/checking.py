@@ -38,6 +38,9 @@ def finite_stack(
         array = np.require(array, np.float32, ["C", "A"])
 
     def check(part: slice) -> None:
+        with np.errstate(all="ignore"):  # one call, as threads queue for the interpreter after each
+            if np.isfinite(np.einsum("i->", array[part].ravel())):
+                return
         for index in range(part.start, part.stop):
             if not (finite := np.isfinite(array[index])).all():
                 place = [index, *np.argwhere(~finite)[0].tolist()]

@@ -224,7 +224,9 @@ def _run(
         for item in items[here:]:
             futures.append(pool.submit(attempt, item))
         # Not `concurrent.futures.wait`, which never hears of futures that a shutdown has cancelled.
-        results = [attempt(item) for item in items[:here]] + [f.result() for f in futures]
+        # The last comes first, so that this thread isn't woken for each.
+        results = [attempt(item) for item in items[:here]]
+        results += [future.result() for future in futures[::-1]][::-1]
     except BaseException as error:
         errors.append(error)
         for future in futures:

@@ -22,11 +22,11 @@ from nearhit.lamino.operators import spectra
 from nearhit.lamino.operators.planes import Planes
 from nearhit.lamino.operators.ztransform import ZTransform
 from nearhit.lamino.scratch import scratch
-from nearhit.parallel import parallel_map, split
+from nearhit.parallel import parallel_map, split, threads_of
 from nearhit.spans import length
 
 _GUARD = 4  # pixels between the detector and the shadow's next periodic copy
-_PIXELS_PER_TASK = 1 << 18
+_LEAST_PIXELS, _MOST_PIXELS = 1 << 17, 1 << 20  # in a task
 _PAGE, _SKEW = 1024, 144  # floats; so the same pixels of all planes fall in different cache sets
 
 
@@ -54,9 +54,8 @@ class Projector(LinearOperator):
         self._model = periodic_model(geometry, size)
         self._planes, self._z = Planes(self._model), ZTransform(self._model)
         self._every_plane = np.arange(self._model.planes)
-        angles, views = np.array(self._model.angles), len(geometry.angles)
+        angles = np.array(self._model.angles)
         self._aliased = [self._planes.aliased(p, angles) for p in range(self._model.planes)]
-        self._batches = split(views, min(views, -(-self.shape[0] // _PIXELS_PER_TASK)))
 
     def forward(self, volume: ArrayLike) -> np.ndarray:
         """The frames of `volume`."""
@@ -68,13 +67,13 @@ class Projector(LinearOperator):
             lines[p].put(self._aliased[p], 0)
 
         def finish(views: slice) -> None:
-            padded = spectra.from_spectra(g, lines[:, views], self._padded(views))
+            padded = spectra.from_spectra(g, lines[:, views], self._padded(views), at_once=True)
             spectra.unpad(g, padded, frames[views])
 
         with self._working() as (pool, planes, lines):
             self._z.forward(self._rows_of(volume, pool), self._every_plane, planes, pool)
             parallel_map(project, range(g.planes), pool)
-            parallel_map(finish, self._batches, pool)
+            parallel_map(finish, self._batches(pool), pool)
         return frames
 
     def adjoint(self, frames: ArrayLike | EllipsisType = ...) -> Any:
@@ -85,7 +84,7 @@ class Projector(LinearOperator):
 
         def begin(views: slice) -> None:
             padded = spectra.pad(g, stack[views], self._padded(views))
-            spectra.to_spectra(g, padded, lines[:, views])
+            spectra.to_spectra(g, padded, lines[:, views], at_once=True)
 
         def backproject(p: int) -> None:
             lines[p].put(self._aliased[p], 0)
@@ -93,7 +92,7 @@ class Projector(LinearOperator):
 
         with self._working() as (pool, planes, lines):
             stack = finite_stack("frames", frames, self.frames_shape, "[angle, row, col]", pool)
-            parallel_map(begin, self._batches, pool)
+            parallel_map(begin, self._batches(pool), pool)
             parallel_map(backproject, range(g.planes), pool)
             return self._volume_of(planes, pool)
 
@@ -146,6 +145,12 @@ class Projector(LinearOperator):
             each = memory.reshape(g.planes, -1)
             planes, lines = (each[:, : math.prod(s)].reshape(-1, *s) for s in shapes)
             yield workers.pool, planes, lines.view(np.complex64)
+
+    def _batches(self, pool: Executor) -> list[slice]:
+        """Of views. They are large, since threads queue for the interpreter between calls."""
+        pixels, views, threads = self.shape[0], self.frames_shape[0], threads_of(pool)
+        rounds = math.ceil(pixels / _MOST_PIXELS / threads)
+        return split(views, min(views, rounds * threads, math.ceil(pixels / _LEAST_PIXELS)))
 
     def _padded(self, views: slice) -> np.ndarray:
         """This thread's room for their frames. Threads would queue for fresh pages."""

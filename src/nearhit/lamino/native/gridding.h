@@ -29,13 +29,13 @@ typedef struct {
     idx count;
 } Grid;
 
-/* A line is (x, y) of its sample 0, (x, y) of the step between samples, and a complex factor. It has
- * a run for each time that it passes through the rows from `first_row` on, as the grid repeats. */
-static void add_runs(Grid *g, const double *line, float *values, idx first_row) {
+/* A line is (x, y) of its sample 0 at an offset of 1, (x, y) of the step between samples, and a complex
+ * factor. It has a run for each time that it passes through the rows from `first_row` on, as the grid repeats. */
+static void add_runs(Grid *g, const double *line, double offset, float *values, idx first_row) {
     const int step = line[3] < 0 ? -1 : 1, first = step > 0 ? -(g->length / 2) : (g->length - 1) / 2;
     const int64_t dx = llrint(line[2] * CELL), dy = llrint(line[3] * CELL), whole = g->size * CELL;
-    const int64_t x = llrint((line[0] - (TAPS / 2 - 1)) * CELL) + first * dx, rise = step * dy;
-    int64_t y = llrint((line[1] - (TAPS / 2 - 1)) * CELL) + first * dy;
+    const int64_t x = llrint((line[0] * offset - (TAPS / 2 - 1)) * CELL) + first * dx, rise = step * dy;
+    int64_t y = llrint((line[1] * offset - (TAPS / 2 - 1)) * CELL) + first * dy;
     for (int turn = 0; turn < RUNS_PER_LINE; turn++, y += whole) {
 #define BELOW(row) ((row) * CELL <= y ? 0 : !rise ? g->length : MIN(((row) * CELL - y - 1) / rise + 1, g->length))
         const idx start = BELOW(first_row), stop = BELOW(g->size);
@@ -169,8 +169,9 @@ static void add_lines(const Plane *p, Grid g) {
 
 INLINE PyObject *with_grid(PyObject *args, const Mode mode) {
     PyObject *tables, *plane, *work, *band, *runs, *taps, *lines, *order, *values, *weights;
-    if (!PyArg_ParseTuple(args, "O!OOOOOOOOO", &PyTuple_Type, &tables, &plane, &work, &band, &runs,
-                          &taps, &lines, &order, &values, &weights))
+    double offset;
+    if (!PyArg_ParseTuple(args, "O!OOOOO(Od)OOO", &PyTuple_Type, &tables, &plane, &work, &band, &runs,
+                          &taps, &lines, &offset, &order, &values, &weights))
         return NULL;
     Arrays a = {0};
     Plane p = take_plane(&a, tables, plane, work, 0);
@@ -186,14 +187,14 @@ INLINE PyObject *with_grid(PyObject *args, const Mode mode) {
     g.runs = take_work(&a, runs, RUNS_PER_LINE * count * sizeof(Run) / sizeof(float));
     for (idx i = 0; i < 6 * count && !a.failed; i++)
         if (i % 6 < 2)
-            require(&a, fabs(line[i]) + length / 2 * fabs(line[i + 2]) < g.size - TAPS, "lines");
+            require(&a, fabs(line[i] * offset) + length / 2 * fabs(line[i + 2]) < g.size - TAPS, "lines");
     if (a.failed) return finish(&a);
 
     PyThreadState *thread = PyEval_SaveThread();
     g.cells += OVERLAP * g.pitch;
     memcpy(p.positions, p.order, g.size * sizeof(int32_t)); /* a block is neighbouring rows */
     for (idx k = 0; k < count; k++)
-        add_runs(&g, line + 6 * turn[k], at(samples, turn[k], 0), mode == FORWARD ? 0 : -OVERLAP);
+        add_runs(&g, line + 6 * turn[k], offset, at(samples, turn[k], 0), mode == FORWARD ? 0 : -OVERLAP);
     mode == FORWARD ? read_lines(&p, g) : add_lines(&p, g);
     PyEval_RestoreThread(thread);
     return finish(&a);

@@ -4,6 +4,8 @@ Samples are interpolated from a twice finer grid of frequencies with the "expone
 semicircle" window (Barnett, Magland and af Klinteberg, 2019), whose taper is divided out.
 """
 
+from functools import lru_cache
+
 import numpy as np
 
 from nearhit.lamino.native import builds
@@ -43,7 +45,7 @@ class Gridding:
         `out` may share the plane's memory, since all of that is read first.
         """
         values = np.empty((len(angles), self._samples), np.complex64) if out is None else out
-        self._native.to_lines(*self._arguments(plane, angles, offset, 1), values, weights)
+        self._native.to_lines(*self._arguments(plane, angles, offset, None), values, weights)
         return values
 
     def from_lines(
@@ -53,25 +55,31 @@ class Gridding:
         values: np.ndarray,
         weights: np.ndarray,
         plane: np.ndarray,
-        factors: np.ndarray | complex = 1,
+        factors: np.ndarray | None = None,
     ) -> None:
         """Write the adjoint of `to_lines` to `plane`, with one more factor for each line."""
         self._native.from_lines(*self._arguments(plane, angles, offset, factors), values, weights)
 
     def _arguments(
-        self, plane: np.ndarray, angles: np.ndarray, offset: float, factors: np.ndarray | complex
+        self, plane: np.ndarray, angles: np.ndarray, offset: float, factors: np.ndarray | None
     ) -> tuple:
         size = 2 * self._fft.length
-        along = np.exp(1j * angles) * size
-        lines = np.empty((len(angles), 3), complex)
-        lines[:, 0] = along * (1j * offset / (2 * np.pi))
-        lines[:, 1] = along / self._samples
-        lines[:, 2] = factors
-        order = np.argsort(np.mod(angles, 2 * np.pi)).astype(np.int32)  # neighbours share cells
+        lines, order = _lines(np.asarray(angles, float).tobytes(), size, self._samples)
+        if factors is not None:
+            lines = np.column_stack([lines[:, :2], factors])
         band = scratch("grid", (builds.GRID_ROWS, size + builds.GRID_MARGIN), np.complex64)
         runs = scratch("runs", (builds.LINE_WORK * len(angles),))
-        work = plane_work(self._n, self._fft)
-        return self._tables, plane, work, band, runs, self._taps, lines.view(np.float64), order
+        work, places = plane_work(self._n, self._fft), (lines.view(np.float64), offset)
+        return self._tables, plane, work, band, runs, self._taps, places, order
+
+
+@lru_cache(4)
+def _lines(angles: bytes, size: int, samples: int) -> tuple[np.ndarray, np.ndarray]:
+    """As `gridding.h` takes them, and an order in which neighbours share cells."""
+    turns = np.frombuffer(angles)
+    along = np.exp(1j * turns) * size
+    lines = np.column_stack([along * (0.5j / np.pi), along / samples, np.ones_like(along)])
+    return lines, np.argsort(np.mod(turns, 2 * np.pi)).astype(np.int32)
 
 
 def untaper(n: int, size: int) -> np.ndarray:

@@ -199,13 +199,13 @@ class Planes:
         weights = self.weights
         if self.geometry.offset_scan:
             spectrum, weights = self._weigh_by_column(spectrum), self.unweighted
-        weights = weights * self.gains[p]
+        weights = self._blurred(p, weights)
         self._gridding.from_lines(self.angles, self.offsets[p], spectrum, weights, out[::-1])
 
     def project(self, p: int, plane: Any, out: np.ndarray | None = None) -> np.ndarray:
         """Plane `p`'s `[angle, column]` spectrum, unweighted. The plane may be a port."""
         plane = plane[::-1] if isinstance(plane, np.ndarray) else (plane, plane)
-        weights = self.unweighted * self.gains[p]
+        weights = self._blurred(p, self.unweighted)
         return self._gridding.to_lines(self.angles, self.offsets[p], weights, plane, out)
 
     @cached_property
@@ -216,6 +216,9 @@ class Planes:
         before = shares if self.convolves else np.sqrt(shares)
         after = np.ones_like(shares) if self.convolves else before
         return [phases.conj(), before, misfit_weights(g).astype(np.float32), after, phases]
+
+    def _blurred(self, p: int, weights: np.ndarray) -> np.ndarray:
+        return weights if self.gains[p] == 1 else weights * self.gains[p]
 
     def _work(self) -> np.ndarray:
         release("grid", "quadrant", "kernel")  # set-up is over

@@ -115,20 +115,25 @@ def unpad(geometry: Geometry, padded: np.ndarray, out: np.ndarray | None = None)
     return out
 
 
-def to_spectra(geometry: Geometry, padded: np.ndarray, out: np.ndarray | None = None) -> np.ndarray:
-    """Transform any number of padded projections to complex64 `[plane, angle, column]`."""
+def to_spectra(
+    geometry: Geometry, padded: np.ndarray, out: np.ndarray | None = None, at_once: bool = False
+) -> np.ndarray:
+    """Transform any number of padded projections to complex64 `[plane, angle, column]`.
+
+    Doing them `at_once` takes more memory and fewer calls, for which many threads would queue.
+    """
     if out is None:
         out = np.empty((geometry.planes, len(padded), geometry.padded_width), np.complex64)
     down, across = _transforms(geometry)
     padded = np.ascontiguousarray(padded, np.float32)
-    for views, parts in _batches(geometry, len(padded)):
+    for views, parts in _batches(geometry, len(padded), at_once):
         down.forward(padded[views], np.arange(geometry.planes), parts)
         across.forward(parts, out[:, views])
     return out
 
 
 def from_spectra(
-    geometry: Geometry, spectra: np.ndarray, out: np.ndarray | None = None
+    geometry: Geometry, spectra: np.ndarray, out: np.ndarray | None = None, at_once: bool = False
 ) -> np.ndarray:
     """Padded projections from their spectra: the adjoint of `to_spectra`."""
     down, across = _transforms(geometry)
@@ -136,16 +141,16 @@ def from_spectra(
         spectra = np.ascontiguousarray(spectra, np.complex64)
     shape = spectra.shape[1], geometry.padded_height, geometry.padded_width
     padded = np.empty(shape, np.float32) if out is None else out
-    for views, parts in _batches(geometry, len(padded)):
+    for views, parts in _batches(geometry, len(padded), at_once):
         across.adjoint(spectra[:, views], parts)
         down.adjoint(parts, padded[views])
     return padded
 
 
-def _batches(geometry: Geometry, views: int) -> Iterator[tuple[slice, np.ndarray]]:
+def _batches(geometry: Geometry, views: int, at_once: bool) -> Iterator[tuple[slice, np.ndarray]]:
     """Ranges of views, each with scratch for what lies between the two transforms."""
     planes, width = geometry.planes, geometry.padded_width
-    step = max(1, _BATCH // (planes * width))
+    step = max(1, views if at_once else _BATCH // (planes * width))
     for start in range(0, views, step):
         count = min(step, views - start)
         yield slice(start, start + count), scratch("parts", (planes, count, 2, width))
