@@ -19,7 +19,8 @@ The scans were `benchmarks.layered_scans` 0 to 47 at 192 pixels (38 tilted). The
 | Testing the bulge at half the blur too | A layer one blur from a stronger one had been lost: 6 slices were named of 36, and now about 28 |
 
 Seeds 1000 to 1119 gave 43 of 46 layered samples at 300 photons or more. Then a thin layer's own ripple, of 6e-4, passed for structure, so the faintest layer that counts
-went from 6e-4 to 9e-4. The limits were fixed before seeds 2000 to 2119 were run; the manual has those figures. What is missed is under the noise of a whole slice's energy: one faint grain, or
+went from 6e-4 to 9e-4. Seeds 2000 to 2119 then gave 37 of 51, and five lattices were too thick: the window spreads a lattice's peak over the rings inside it, at false
+depths. Leaving those rings out, as `Focus` does, mended three. The limits were fixed before seeds 3000 to 3119 were run; the manual has those figures. What is missed is under the noise of a whole slice's energy: one faint grain, or
 tissue of 0.3% contrast. A map of local contrast might find single grains, but needs a whole backprojection. Misses are nearly always too thin, which is why the hint never chooses.
 
 A sample that is under 32 rows thick in the copy is measured again in a crop of the frames with less binning. The crop may lack a layer, so it can move a face by only two rows of the copy.
