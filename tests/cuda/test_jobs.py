@@ -57,11 +57,11 @@ def test_a_card_starts_from_a_volume(scan, on_cpu, tmp_path):
 
 
 def test_a_card_solves_a_region(tmp_path):
-    simulate(scan := tmp_path / "scan.h5", size=256, slices=4, angles=48, tilt=0)
+    simulate(scan := tmp_path / "scan.h5", size=256, slices=4, angles=121, tilt=0)
     options = {"lamino_angle": 0, "iterations": 3, "region": "90:150,40:100", "no_checks": True}
     for device in ("cpu", "cuda"):
         report = nearhit.reconstruct(scan, out=tmp_path / f"{device}.h5", device=device, **options)
-    assert report.parameters["coarse_voxel"] == 2
+    assert report.parameters["coarse_voxel"] == 1
     assert distance(read(tmp_path / "cuda.h5"), read(tmp_path / "cpu.h5")) < 1e-3
 
 

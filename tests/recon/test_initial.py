@@ -127,11 +127,11 @@ def test_a_volume_on_other_voxels_lands_where_the_sample_is(tmp_path, theirs, ou
     assert found.max() == pytest.approx(wanted.max(), rel=0.4)
 
 
-def test_a_wide_samples_rim_is_continued_and_any_other_is_zero():
-    place, ones = Place.centred(2, 8), np.ones((2, 8, 8), np.float32)
-    for grid, total in (None, 2 * 8 * 8), (20, 2 * 20 * 20):
-        g = make_geometry([0.0], TILT, 16, 16, slices=6, grid=grid)
-        assert OnGrid(g, place, ones.__getitem__)(slice(None), slice(None)).sum() == total
+@pytest.mark.parametrize(("size", "reached"), [(16, 20), (8, 8)])
+def test_the_rim_is_continued_only_of_a_volume_that_covers_the_output(size, reached):
+    g, ones = make_geometry([0.0], TILT, 16, 16, slices=6, grid=20), np.ones((2, size, size))
+    start = OnGrid(g, Place.centred(2, size), ones.__getitem__)
+    assert start(slice(None), slice(None)).sum() == 2 * reached**2
 
 
 def test_a_file_that_changes_is_read_no_further(first, tmp_path):

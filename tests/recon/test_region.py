@@ -7,6 +7,9 @@ import numpy as np
 import pytest
 
 import nearhit
+from nearhit.cli.html.page import render
+from nearhit.lamino.geometry import make_geometry
+from nearhit.lamino.solver.zoom import Region, plan_zoom, why_whole
 from nearhit.scans.volumes.reading import open_volume
 from tests.recon import hooks
 from tests.recon.jobs import TILT, command, distance, simulate
@@ -47,6 +50,7 @@ def test_a_sweep_of_a_region_is_close_to_the_whole_volume_and_says_where_it_lies
     where = {"first_x": 91, "first_y": 70, "full_width": 256, "coarse_voxel": 2}
     with open_volume(report.volumes[2]) as last:
         assert last.parameters.items() >= where.items() and last.shape == (16, 48, 64)
+    assert "around the region" in render(report, tmp_path)
     exact, _ = solve(wide, tmp_path / "e.h5", **options | {"tv_weight": 1, "no_cache": True})
     assert report.hit_rate > 0.1 and distance(volume, exact) < 0.01
 
@@ -109,6 +113,46 @@ def test_a_region_follows_the_options_for_the_instrument(tmp_path):
     assert report.parameters["coarse_voxel"] and distance(volume, whole[PART]) < 0.05
 
 
+def test_an_untilted_region_is_free_of_the_exteriors_streaks(tmp_path):
+    fields = {"phantom": "particles", "slices": 8, "tilt": 0, "sample_width": 1.8}
+    simulate(scan := tmp_path / "scan.h5", size=256, **fields)
+    whole, _ = solve(scan, tmp_path / "whole.h5", lamino_angle=0, slices=8)
+    volume, report = solve(scan, tmp_path / "v.h5", lamino_angle=0, slices=8, region=REGION)
+    assert report.parameters["coarse_voxel"] == 1 and distance(volume, whole[PART]) < 0.05
+
+
+@pytest.mark.parametrize(
+    ("changes", "words"),
+    [
+        ({"views": 300}, "few views"),
+        ({"views": 400, "tilt_degrees": 0}, "few views"),
+        ({"arc": 140, "tilt_degrees": 0}, "few views"),
+        ({"tilt_degrees": -5}, "under 8°"),
+        ({"axis": 100, "offset_scan": True}, "offset scan"),
+        ({"slices": 1}, "little longer"),
+    ],
+)
+def test_where_a_coarse_exterior_would_mislead_the_whole_is_solved(changes, words):
+    def geometry(views=1024, arc=360, **fields):
+        usual = {"tilt_degrees": 20, "height": 600, "width": 1024, "slices": 256}
+        return make_geometry(np.radians(np.arange(views) * arc / views), **usual | fields)
+
+    region = Region(0, 256, 0, 256)
+    assert plan_zoom(geometry(), region) and not plan_zoom(geometry(**changes), region)
+    assert words in why_whole(geometry(**changes), region)
+
+
+def test_a_region_keeps_its_place_in_a_binned_scan_with_an_off_centre_slab(tmp_path):
+    fields = {"phantom": "particles", "size": 534, "slices": 20, "angles": 120, "axis": 270.4}
+    simulate(scan := tmp_path / "scan.h5", tilt=-30, sample_width=0.5, height=183, **fields)
+    options = {"lamino_angle": -30, "binning": 1, "slices": 24, "iterations": 30}
+    options |= {"lamino_start_row": 90, "lamino_end_row": 138}
+    whole, _ = solve(scan, tmp_path / "whole.h5", **options)
+    volume, report = solve(scan, tmp_path / "v.h5", region=REGION, **options)
+    assert report.parameters["coarse_voxel"] and report.parameters["z_offset"] > 2
+    assert distance(volume, whole[PART]) < 0.05
+
+
 @pytest.mark.parametrize("options", [{"reconstruction_type": "fbp"}, {"no_cache": True}])
 def test_a_backprojection_and_a_small_scan_are_cropped_exactly(scan, tmp_path, options):
     whole, _ = solve(scan, tmp_path / "whole.h5", **options)
@@ -137,5 +181,5 @@ def test_the_plan_of_a_region_is_a_small_part_of_the_whole_one():
         json.loads(subprocess.check_output(command(*words, "--nodes", 2, *more)))
         for more in ([], ["--region", "0:640,700:1340"])
     )
-    assert 16 * part["output"] == whole["output"] and part["grid"] == [600, 800, 800]
+    assert 16 * part["output"] == whole["output"] and part["grid"] == [600, 960, 960]
     assert 4 * part["memory"] < whole["memory"]

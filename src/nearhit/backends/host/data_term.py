@@ -98,6 +98,7 @@ class DataTerm:
             padded = self._pad(frames, span)
             with route.filling(batch, parts[-1]) as out:
                 to_spectra(fbp.filter(padded, span) if fbp else padded, out)
+                self._centre(out, span)
             for number, view in enumerate(probe.views):
                 if 0 <= (index := view - span.start) < len(frames):
                     samples[number] = probe.sample(frames[index], out[:, index])
@@ -127,6 +128,9 @@ class DataTerm:
         """Upright frames as the shadow of what lies in the grid, on the padded detector."""
         g, coarse = self._backend.geometry, self._margin
         return margin.fill(g, coarse, frames, span) if coarse else spectra.pad(g, frames)
+
+    def _centre(self, views: np.ndarray, span: slice) -> None:
+        """Move these spectra, if `_pad` has left them a part of a pixel off the padded detector."""
 
     def _choose_route(self, cuts: list[slice]) -> StackedSpectra | StreamedSpectra:
         backend, fbp = self._backend, self._fbp

@@ -126,7 +126,6 @@ class FineTerm(DataTerm):
         self, backend: HostBackend, whole: Views, distrusted: Distrust | None, shadows: Shadows
     ) -> None:
         self._shadows, exterior = shadows, shadows.exterior
-        self._centring = Chain().shifted(exterior.fractions)
         self.views = _Changed(whole, shadows.angles.start, exterior.cut)
         if beam := shadows.fitted_beam:
 
@@ -148,6 +147,10 @@ class FineTerm(DataTerm):
             )
             with shadows.using([whole, inside]):
                 rest = exterior.unexplained(frame, view, whole)
-                [rest] = self._centring.place(rest[None], view)
                 np.add(rest, exterior.grow(inside), out=padded)
         return out
+
+    def _centre(self, views: np.ndarray, span: slice) -> None:
+        g, (across, down) = self._backend.geometry, self._shadows.exterior.fractions[span].T
+        views *= np.exp(1j * np.outer(across, spectra.column_frequencies(g))).astype("c8")
+        views *= np.exp(1j * np.outer(spectra.row_frequencies(g), down)).astype("c8")[..., None]

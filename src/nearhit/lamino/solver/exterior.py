@@ -124,8 +124,8 @@ class Exterior:
 
     @property
     def box_shifts(self) -> np.ndarray:
-        """For each view, the columns and rows from the `box`'s origin to the fine grid's."""
-        return self._shadow_of(*self._off_centre)
+        """For each view, the columns and rows by which the `box`'s frame is off a `cut` one."""
+        return np.asarray(self._shadow_of(*self._off_centre) - self.fractions / self.zoom.factor)
 
     def _shadow_of(self, x: float, y: float) -> np.ndarray:
         cos, sin = np.cos(self.whole.angles), np.sin(self.whole.angles)

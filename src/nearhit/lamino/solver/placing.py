@@ -68,11 +68,17 @@ def _taps(place: Place, grid: Place, axis: int, continued: bool) -> _Taps:
     return _Taps(indices[:, used].clip(0, count - 1).astype(int), weights[:, used])
 
 
+def _covers(place: Place, grid: Place, axis: int, span: slice) -> bool:
+    """Apart from the two voxels that binning may drop at a side."""
+    (low, high), first, slack = place.ends(axis), grid.ends(axis)[0], 2 * place.voxel
+    return bool(low - slack <= first + span.start and first + span.stop <= high + slack)
+
+
 class OnGrid:
     """A volume as an engine's `Start`. `read` gives a `Box` of it as floats. For any thread.
 
-    The grid is zero where the volume does not reach. But a sample that is wider than the detector
-    goes on sideways, as does one of which the grid `is_a_part`. There the rim is continued.
+    The grid is zero where the volume does not reach. But a sample goes on beyond the `written` y
+    and x, by default the geometry's `crop`. So if the volume covers those, its rim is continued.
     """
 
     def __init__(
@@ -80,11 +86,12 @@ class OnGrid:
         geometry: Geometry,
         place: Place,
         read: Callable[[Box], np.ndarray],
-        is_a_part: bool = False,
+        written: tuple[slice, slice] | None = None,
     ) -> None:
         grid, self._read = Place.of_grid(geometry), read
         self.read_per_voxel = max(place.voxel**-3, 1)
-        goes_on = geometry.wide or is_a_part
+        spans = enumerate(written or (geometry.crop, geometry.crop), 1)
+        goes_on = all(_covers(place, grid, axis, span) for axis, span in spans)
         z, y, x = (_taps(place, grid, axis, axis > 0 and goes_on) for axis in range(3))
         self._taps = z._replace(weights=z.weights / place.voxel), y, x  # values are per voxel
 

@@ -7,10 +7,11 @@ import math
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
 from msgspec.structs import replace
 
 from nearhit.errors import NearhitError
-from nearhit.lamino.geometry import Geometry, make_geometry
+from nearhit.lamino.geometry import Geometry, is_full_turn, make_geometry
 from nearhit.lamino.native.fft import fast_length
 
 _LEAST_GRID = 128  # of either solve
@@ -19,6 +20,12 @@ MOST_NODES = _LEAST_GRID // 2
 _COARSE_WIDTH = 256
 _FINEST, _COARSEST = 2.0, 3.0
 """A coarse voxel's side. The detail that coarser ones miss casts ripples across the region."""
+_LEAST_TILT = 8  # degrees
+_SPARSE, _SPARSEST = 0.85, 1.15
+"""Values of `_sparseness` from which the rim is doubled, and from which no rim suffices."""
+_LEVEL_VIEWS = 0.45  # the fewest directions of level rays, for each column
+ROUGH_ITERATIONS, _ROUGH_WORK = 20, 0.35
+"""Without a missing cone so many suffice for the exterior, at this share of the whole work."""
 _RIM, _LEAST_RIM = 1 / 8, 16
 """What is solved beyond each side of the region: a share of its size, and voxels."""
 _MOST_WORK = 0.6
@@ -81,19 +88,53 @@ class Zoom(msgspec.Struct, frozen=True):
 
 
 def plan_zoom(whole: Geometry, region: Region) -> Zoom | None:
-    """None if the whole volume is better solved and cropped.
-
-    So it is in an offset scan, whose weights belong to the real detector's columns.
-    """
-    side = max(region.x1 - region.x0, region.y1 - region.y0)
-    wanted = max(side + 2 * max(_RIM * side, _LEAST_RIM), _LEAST_GRID)
-    nz = math.ceil(whole.nz / min(max(whole.width / _COARSE_WIDTH, _FINEST), _COARSEST))
-    work = (nz / whole.nz) ** 3 + (wanted / whole.n) ** 2
-    if whole.offset_scan or work > _MOST_WORK or whole.width * nz < _LEAST_GRID * whole.nz:
+    """None if the whole volume is to be solved and cropped."""
+    if why_whole(whole, region):
         return None
-    n = 16 * fast_length(math.ceil(wanted / 16))
+    n = _fine_grid(whole, region)
     top, left = ((span.start + span.stop - n) // 2 for span in region.on_grid(whole))
-    return Zoom(_coarse(whole, nz), _box(whole, n), top, left)
+    return Zoom(_coarse(whole, _coarse_slices(whole)), _box(whole, n), top, left)
+
+
+def why_whole(g: Geometry, region: Region) -> str:
+    """Why a zoom would save little, or end over 5% from the whole volume. Empty if it won't."""
+    scale = _coarse_slices(g) / g.nz
+    work = (_ROUGH_WORK if _is_level(g) else scale**3) + (_fine_grid(g, region) / g.n) ** 2
+    if work > _MOST_WORK or g.width * scale < _LEAST_GRID:
+        return "that takes little longer"
+    if g.offset_scan:  # its weights belong to the real detector's columns
+        return "this is an offset scan"
+    if _is_level(g):
+        directions = np.unique(np.rint(np.mod(g.angles, np.pi) * g.width))
+        is_enough = len(directions) >= _LEVEL_VIEWS * g.width
+        is_enough &= is_full_turn(np.multiply(g.angles, 2))
+    elif abs(g.tilt) < math.radians(_LEAST_TILT):
+        return f"the tilt is under {_LEAST_TILT}°"
+    else:
+        is_enough = _sparseness(g) <= _SPARSEST
+    return "" if is_enough else "with so few views the rest of the sample would streak the region"
+
+
+def _is_level(g: Geometry) -> bool:
+    return g.n * abs(math.tan(g.tilt)) < 1
+
+
+def _sparseness(g: Geometry) -> float:
+    """The voxels that a tilted ray travels sideways in the slab, for each view."""
+    return min(g.nz / abs(math.tan(g.tilt)), g.n) / len(g.angles)
+
+
+def _fine_grid(g: Geometry, region: Region) -> int:
+    side = max(region.x1 - region.x0, region.y1 - region.y0)
+    is_sparse = not _is_level(g) and _sparseness(g) > _SPARSE
+    wanted = max(side + 2 * (1 + is_sparse) * max(_RIM * side, _LEAST_RIM), _LEAST_GRID)
+    return 16 * fast_length(math.ceil(wanted / 16))
+
+
+def _coarse_slices(g: Geometry) -> int:
+    """Level rays carry the exterior's finest detail into the region, so they need fine voxels."""
+    voxel = 1 if _is_level(g) else min(max(g.width / _COARSE_WIDTH, _FINEST), _COARSEST)
+    return math.ceil(g.nz / voxel)
 
 
 def _box(g: Geometry, n: int) -> Geometry:

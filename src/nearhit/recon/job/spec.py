@@ -17,7 +17,7 @@ from nearhit.lamino.solver.beam_fit import KnownBeam
 from nearhit.lamino.solver.grid import solved_geometry
 from nearhit.lamino.solver.placing import Box, OnGrid, Place
 from nearhit.lamino.solver.survey import Survey
-from nearhit.lamino.solver.zoom import MOST_NODES, Region, Zoom, plan_zoom
+from nearhit.lamino.solver.zoom import MOST_NODES, Region, Zoom, plan_zoom, why_whole
 from nearhit.scans.mends import Mends, ShiftTable
 from nearhit.scans.prepare.preparer import chain_for
 from nearhit.scans.source import LEAST_FITTED_TILT, ScanSource
@@ -178,9 +178,9 @@ class JobSpec(msgspec.Struct, frozen=True):
     def start(self, place: Place, read: Callable[[Box], np.ndarray]) -> OnGrid:
         """A volume that lies at `place`, on the `solved` grid."""
         if not (zoom := self.zoom):
-            return OnGrid(self.problem.geometry, place, read)
+            return OnGrid(self.problem.geometry, place, read, self.crop)
         (z, down, across), (x, y) = place.first, zoom.centre(self.problem.geometry)
-        return OnGrid(zoom.fine, replace(place, first=(z, down + y, across - x)), read, True)
+        return OnGrid(zoom.fine, replace(place, first=(z, down + y, across - x)), read, self.crop)
 
     def _choose_geometry(self, settled: Settled) -> Geometry:
         g, tilt = self.problem.geometry, self.request.tilt
@@ -234,6 +234,13 @@ class JobSpec(msgspec.Struct, frozen=True):
             "the sample is wider than the detector's view, and under 5° of tilt the scan hardly "
             "shows how wide, so the volume's mean density is an estimate"
         ) + _UNFITTED_BEAM * (not self.source.beam and abs(self.request.tilt) < LEAST_FITTED_TILT)
+
+    @property
+    def region_notice(self) -> str:
+        if not self.request.region or self.zoom or self.problem.direct:
+            return ""
+        why = why_whole(self.problem.geometry, self.request.region)
+        return why and f"the whole volume was solved and cropped to --region, since {why}"
 
     @property
     def _first_solved(self) -> int:

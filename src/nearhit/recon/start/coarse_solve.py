@@ -9,6 +9,7 @@ from nearhit.backends.host.backend import HostBackend
 from nearhit.backends.host.zooming import CoarseTerm, Shadows
 from nearhit.engine.iteration import Engine
 from nearhit.engine.problem import Problem
+from nearhit.lamino.solver.zoom import ROUGH_ITERATIONS
 from nearhit.recon.job.relay import Files
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.start.data_term import reading, stripe_filter
@@ -36,4 +37,6 @@ def _problem(spec: JobSpec) -> Problem:
     assert zoom
     weight = median(whole.tv_weights) / math.pow(zoom.factor, 1 - zoom.coarse.weighting)
     iterations = max(whole.iterations, _FROM_ZERO if spec.initial else 0)
+    if zoom.factor == 1:
+        iterations = min(iterations, ROUGH_ITERATIONS)
     return replace(whole, geometry=zoom.coarse, tv_weights=(weight,), iterations=iterations)

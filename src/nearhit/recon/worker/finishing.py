@@ -128,6 +128,7 @@ class Finishing:
         with suppress(RegistryUnavailable):
             beam = self.findings.beam.get() if spec.known_beam else None
         notices = [saving.notice, spec.density_notice, beam, notice, self.backend.notice]
+        notices.append(spec.region_notice)
         if not self.backend.steps_on_host:
             notices.append(device_errors.notice(self.findings, self.record))
         return RunReport(
