@@ -145,6 +145,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 
 | Entry | Summary | Replaced |
 |---|---|---|
+| [chores-on-one-core](chores-on-one-core.md) | Chores stay in threads of low priority; short turns and idle priority help only if a lookup never sleeps |  |
 | [hot-shard](hot-shard.md) | Mirror a busy scope's keys in its clients |  |
 | [not-waiting-for-the-network](not-waiting-for-the-network.md) | Measured round trips decide who waits, and requests follow a grid | The grid, by [sharing-in-a-large-cluster](sharing-in-a-large-cluster.md) |
 | [partitioning-one-large-scope](partitioning-one-large-scope.md) | A fixed grid spreads keys over the shards |  |

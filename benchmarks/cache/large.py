@@ -10,13 +10,15 @@ Or do all of that on imitation machines, which get a share of this one's cores e
 
 First every client records its lookups, and checks its own record. A third of the way through, the
 failing machines kill or pause their own nodes, which then stay down. After that the users' load is
-replayed with and without the cache: once with inputs that never repeat, and once with chunks that
-stay with their client, drift slowly and take 5 ms. Rank 0 prints the verdict, and `--out` gets the
-stories of the slow calls. With 1,000 machines it takes about three minutes.
+replayed with and without the cache: with inputs that never repeat; with chunks that stay with their
+client, drift slowly and take 5 ms; and with eight jobs of skewed, moving chunks of up to 4 MB, also
+in private caches. Rank 0 prints the verdict, and `--out` gets the stories of the slow calls.
+With 1,000 machines it takes about three minutes.
 """
 
 import argparse
 import json
+import logging
 import os
 import signal
 import subprocess
@@ -24,7 +26,7 @@ import sys
 import tempfile
 import threading
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from contextlib import ExitStack, suppress
 from pathlib import Path
 from unittest.mock import patch
@@ -33,18 +35,25 @@ import numpy as np
 
 from benchmarks import imitation
 from benchmarks.cache import lateness, lockstep, replay, workload
+from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
 from nearhit.cluster.handle import Cluster
 from tests.faults import check_cache, history, load
 
 PROMPT_SHARE = 0.999
-LOADS = {"useless": {"useless": 1.0}, "useful": {"drift": 0.1, "moves": 0.0, "recompute": 0.005}}
-LIMITS = {"useless": 1.03, "useful": 1.0}
+LOADS = {
+    "useless": {"useless": 1.0},
+    "useful": {"drift": 0.1, "moves": 0.0, "recompute": 0.005, "plain": True},
+    "skewed": {"zipf": 0.8, "largest": 4 << 20, "iterations": 12},
+}
+LIMITS = {"useless": 1.03, "useful": 1.0, "skewed": 1 / 1.3}
 """Of the time through `wrap`, over the time without the cache."""
+_SKEWED_LOOKUPS, _SKEWED_JOBS = 30_000 // 64, 8  # the first for each client and iteration
 _STARTING = 5.0  # seconds for a recording client to connect
 _STORIES = 20  # of slow misses, that each client keeps; it keeps those of all slow hits
 
 
 def client(team: lockstep.Team, options: argparse.Namespace) -> bool:
+    logging.getLogger("nearhit.cache").setLevel(logging.ERROR)
     progress(team, f"{len(team.meet())} clients have met")
     with ExitStack() as stack:
         records = team.meet(record(team, options, stack))
@@ -108,8 +117,13 @@ def send(pids: dict[str, int | None], how: signal.Signals) -> None:
 
 def compare(team: lockstep.Team, options: argparse.Namespace, name: str) -> dict[str, list]:
     """The ways run forwards and backwards, so that a steady change of speed favours neither."""
-    settings, runs = argparse.Namespace(**vars(options) | LOADS[name]), {"none": [], "wrap": []}
-    for number, way in enumerate(["none", "wrap", "wrap", "none"] * options.repeats):
+    settings, runs = argparse.Namespace(**vars(options) | LOADS[name]), defaultdict(list)
+    ways = ["none", "wrap", "wrap", "none"]
+    if name == "skewed":  # which is too long for that
+        settings.lookups = _SKEWED_LOOKUPS * options.clients
+        settings.jobs = min(_SKEWED_JOBS, max(options.clients // 4, 1))
+        ways = ["none", "private-wrap", "wrap"]
+    for number, way in enumerate(ways * options.repeats):
         runs[way].append(
             run := replay.replay(team, settings, way, f"{options.run}-{name}-{number}")
         )
@@ -150,12 +164,15 @@ def judge(records: list[dict], runs: dict[str, dict], options: argparse.Namespac
         "every replayed answer is right": not any(run["wrong"] for run in replays),
     }
     for name, ways in runs.items():
-        none, cached = ([round(float(r["seconds"].sum()), 2) for r in ways[w]] for w in ways)
-        busy, last = [sum(r["busy"] for r in ways[w]) for w in ways], ways["wrap"][-1]
+        seconds = {way: [round(float(r["seconds"].sum()), 2) for r in ways[way]] for way in ways}
+        busy = [sum(r["busy"] for r in ways[way]) for way in ("none", "wrap")]
+        none, cached, last = seconds["none"], seconds["wrap"], ways["wrap"][-1]
         line = (
-            f"{name} load: {sum(cached) / sum(none):.3f} times uncached ({cached} s, {none} s;"
-            f" {last['hits'] / last['lookups']:.0%} hits; {busy[1] / busy[0]:.3f} without the"
-            f" barrier; {last['ends']:.2f} s to connect and close)"
+            f"{name} load: {sum(cached) / sum(none):.3f} times uncached ({seconds} s;"
+            f" {last['hits'] / last['lookups']:.0%} hits,"
+            f" {last['hits_remote'] / max(last['hits'], 1):.1%} of them remote;"
+            f" {busy[1] / busy[0]:.3f} without the barrier;"
+            f" {last['ends']:.2f} s to connect and close)"
         )
         verdicts[line] = sum(cached) / sum(none) <= LIMITS[name]
     for line, met in verdicts.items():
@@ -164,6 +181,7 @@ def judge(records: list[dict], runs: dict[str, dict], options: argparse.Namespac
 
 
 def imitate(options: argparse.Namespace) -> None:
+    program = sys.modules["__main__"].__spec__.name
     node = ["--cache-only", "--cache-memory", str(options.cache_memory)]
     with (
         tempfile.TemporaryDirectory() as folder,
@@ -173,7 +191,7 @@ def imitate(options: argparse.Namespace) -> None:
         clients = []
         for rank in range(options.clients):
             line = [*machines.on(rank), "taskset", "-c", ",".join(map(str, machines.cores(rank)))]
-            line += [sys.executable, "-m", __spec__.name, *sys.argv[1:], f"--run={options.run}"]
+            line += [sys.executable, "-m", program, *sys.argv[1:], f"--run={options.run}"]
             line += [f"--cluster={folder}/cluster", f"--rank={rank}"]
             clients.append(stack.enter_context(subprocess.Popen(line)))
             stack.callback(clients[-1].kill)
@@ -190,13 +208,15 @@ def main() -> None:
     add = parser.add_argument
     add("--out", help="a JSON file on rank 0's machine, of at most a few kilobytes for each client")
     add("--failing", type=float, default=0.05, help="share of the nodes")
-    add("--seconds", type=float, default=45, help="of recorded lookups")
+    add("--seconds", type=float, default=40, help="of recorded lookups")
     add("--calls", type=int, default=42, help="recorded lookups of each client in a second")
     add("--repeats", type=int, default=1, help="of the four replays of each load")
     parser.set_defaults(lookups=None, iterations=48, largest=256 << 10, fault=None, stragglers=30)
     parser.set_defaults(cache_memory=512 << 20, zipf=0, stagger=0.025)
     options = parser.parse_args()
     options.lookups = options.lookups or 30 * options.clients
+    options.nodes = options.clients  # so that a private cache gets a node's memory
+    os.environ[SOCKETS_ONLY_VARIABLE] = "1"  # imitation machines could map each other's memory
     os.environ.update(OMP_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1")
     if options.rank is not None:
         sys.exit(not lockstep.run(client, options, Cluster.open(options.cluster)))

@@ -4,6 +4,9 @@ An iteration is a fixed list of chunks. Each has a location, drawn once from a Z
 and an owner, which changes now and then. A location has a size, a job and a speed at which its
 input drifts. The operator doubles its input, takes a fixed time, and marks its result throughout
 with the input's name, so that a hit can be traced to the true input that it was computed from.
+
+Inputs differ only in a head that is 1,000 times as bright as the rest. Beside such a part the gates
+let only identical inputs hit. With `--plain` the head is repeated throughout.
 """
 
 import argparse
@@ -17,6 +20,7 @@ from nearhit.cluster.resources import parse_size
 TOLERANCE = 0.01
 _HEAD = 1024  # the floats in which inputs differ; the rest is the same in all, but is all read
 _NAME_UNIT = 2.0**-20  # an input's first two floats hold its location and iteration
+_BLEND_ROUNDING = 2e-5  # of values that are about 2, under weights of up to 20
 _CHECK_STRIDE = 1021
 _FULL_CHECKS = 16
 
@@ -33,6 +37,7 @@ def add_options(options: argparse.ArgumentParser) -> None:
     add("--smallest", type=parse_size, default="64K", help="input and result")
     add("--largest", type=parse_size, default="4M")
     add("--recompute", type=float, default=0.002, help="seconds of CPU time")
+    add("--plain", action="store_true", help="inputs without a bright part, which allow near hits")
     add("--follow", action="store_true", help="odd clients repeat even ones, an iteration behind")
     add("--announce", action="store_true", help="tell the cache the number of iterations")
     add("--seed", type=int, default=0)
@@ -82,8 +87,9 @@ class Workload:
         if self._useless[location]:  # differs from client to client and call to call
             iteration += 1000 * ((self._checks * self._clients + self._place) % 16000)
         self._asked = location, iteration
-        self._x[:_HEAD] = self._head(location, iteration)
-        return self._x[: self._floats[location]]
+        x = self._x[: self._floats[location]]
+        x.reshape(-1, _HEAD)[: None if self._options.plain else 1] = self._head(location, iteration)
+        return x
 
     def compute(self, x: np.ndarray, out: np.ndarray | None = None) -> np.ndarray:
         began, until = time.perf_counter(), time.thread_time() + self._options.recompute
@@ -112,7 +118,7 @@ class Workload:
         return bool(
             change @ change <= TOLERANCE**2 * (asked @ asked)
             and (y[:_HEAD] == 2 * stored).all()
-            and (y[rest] == self._doubled[rest] + _mark(y)).all()
+            and (y[rest] == self._rest_of(y, rest)).all()
         )
 
     def is_right_blend(self, y: np.ndarray) -> bool:
@@ -126,10 +132,19 @@ class Workload:
         self._checks += 1
         rest = slice(_HEAD, len(y), _CHECK_STRIDE if self._checks % _FULL_CHECKS else 1)
         asked = self._head(location, iteration)
-        change = y[:_HEAD] / 2 - asked
+        change, rounding = y[:_HEAD] / 2 - asked, _BLEND_ROUNDING * self._options.plain
         return bool(change @ change <= TOLERANCE**2 * (asked @ asked)) and np.allclose(
-            y[rest], self._doubled[rest] + _mark(y), rtol=TOLERANCE, atol=TOLERANCE * abs(_mark(y))
+            y[rest],
+            self._rest_of(y, rest),
+            rtol=TOLERANCE,
+            atol=TOLERANCE * abs(_mark(y)) + rounding,
         )
+
+    def _rest_of(self, y: np.ndarray, rest: slice) -> np.ndarray:
+        """What should follow the head of this result."""
+        if self._options.plain:
+            return y[np.arange(rest.start, rest.stop, rest.step) % _HEAD] + _mark(y)
+        return self._doubled[rest] + _mark(y)
 
     def _make_head(self, location: int, iteration: int) -> np.ndarray:
         base, first, second = (self._noise[at : at + _HEAD] for at in self._starts[location])

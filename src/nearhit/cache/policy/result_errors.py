@@ -9,6 +9,9 @@ ring, unless the solver's step is short, and the ringing spreads from bright par
 `journal/capping-the-results-error.md` has the measurements.
 """
 
+from typing import Annotated
+
+import msgspec
 import numpy as np
 
 from nearhit.cache.keys.bulk import bulk_share, dim_share, empty_share, rarer_sign_share
@@ -56,16 +59,15 @@ def _steepened(share: float) -> float:
     return min(share, share * share / _FAINT)
 
 
-class Structure:
-    """Follows how much of the cap the inputs at one place can bear."""
+class Structure(msgspec.Struct, array_like=True):
+    """Follows how much of the cap the inputs at one place can bear. It travels with a chunk."""
 
-    __slots__ = ("_count", "_dim", "_dim_total", "_has_both_signs", "_is_mostly_empty", "share")
-
-    def __init__(self) -> None:
-        self.share = 0.0
-        self._dim = 1.0  # the inputs' mean `dim_share`
-        self._count, self._dim_total = 0, 0.0
-        self._has_both_signs = self._is_mostly_empty = False
+    share: float = 0.0
+    _dim: float = 1.0  # the inputs' mean `dim_share`
+    _dim_total: float = 0.0
+    _count: Annotated[int, msgspec.Meta(ge=0)] = 0
+    _has_both_signs: bool = False
+    _is_mostly_empty: bool = False
 
     def measure(self, sums: np.ndarray) -> None:
         """Take in an input's sums of `contrast`.

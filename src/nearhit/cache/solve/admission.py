@@ -145,7 +145,9 @@ class Admission:
         schedule, streak, place.repeats = place.schedule, place.streak, repeats
         if place.unjudged == self.round:
             return place
-        if schedule.paying or (place is self._scout and not self.moving):
+        if schedule.paying or (
+            _position(site) < self._scouted if self.moving else place is self._scout
+        ):
             return place
         if self.iteration >= schedule.resume:
             if self.moving:  # every client must choose the same ones
@@ -439,7 +441,7 @@ class Admission:
         count, advance = self._last_calls, self.budget.advance
         if self.budget.balance + self._invested < -_SCOUT_LOSS * advance:
             self._scout = None
-        self._scouted = advance / (LONG_TRIAL * cost * count) if self._scout else 0.0
+        self._scouted = min(advance / (LONG_TRIAL * cost), 1.0) / count if self._scout else 0.0
         calls, hits, gain = self._tried
         left = self._announced - self.iteration - TRIAL if self._announced else SHORT_SOLVE / 2
         needed = _REPAID * TRIAL * cost
@@ -453,7 +455,9 @@ class Admission:
             return
         free = self.budget.balance / cost - self._promised
         self._starts, self._extensions = free / TRIAL, math.floor(free) / _LASTING
-        self._share = max(free / _LASTING / count, self._scouted)
+        # What a FISTA spent on other chunks before any can hit, its scouts would lack at the end.
+        is_early = self._declared and self._scout and not self.budget.saved
+        self._share = max(0.0 if is_early else free / _LASTING / count, self._scouted)
         if free < LONG_TRIAL * count:
             few = max(min(free / LONG_TRIAL, count / _SPACING), min(self._starts, 1.0))
             if few < 1:  # a single trial may also use what the rest of the solve will earn

@@ -216,7 +216,7 @@ class Driver:
         """Charge a miss, which has cost `spent` seconds since its lookup."""
         if self._handover.active and miss.decision:
             started = time.perf_counter()
-            self._handover.leave(miss.place, miss.x)
+            self._handover.leave(miss.place, miss.x, miss.place.streak)
             spent += time.perf_counter() - started
         work = self._usage.recompute if not miss.place.seconds else seconds
         with self._lock:
@@ -349,7 +349,7 @@ class Driver:
                 if miss.is_audit:
                     miss.offer = offers.for_audit(x, offer, deadline)
                 return miss
-            handover.leave(place, x)
+            handover.leave(place, x, place.streak + 1)
         form = offer.described[0].form
         return Hit(stored, form, deadline, place, offer.used, answer, is_first, is_shared)
 

@@ -12,6 +12,7 @@ import msgspec
 
 from nearhit.cache.local.entry import Entry
 from nearhit.cache.operator_entries import OperatorEntries
+from nearhit.cache.policy.result_errors import Structure
 from nearhit.cache.policy.reuse import Lessons, ReusePolicy
 from nearhit.cache.policy.solver_path import PathState
 from nearhit.cache.solve.inputs import Input
@@ -34,6 +35,11 @@ class _Note(msgspec.Struct, array_like=True):
     searching: bool
     symmetric: bool
     seconds: tuple[float, ...]
+    structure: Structure
+    contrast: float | None
+    channel: float | None
+    bears_lag: bool
+    streak: int
 
 
 _decode = msgspec.msgpack.Decoder(_Note).decode
@@ -90,8 +96,8 @@ class Handover:
                 self._take_path(place, place.sequence_of(x), note, now - age)
             place.note = found.id
 
-    def leave(self, place: Location, x: Input) -> None:
-        """Leave a note on the call that has just ended. Nothing waits for it to arrive."""
+    def leave(self, place: Location, x: Input, streak: int) -> None:
+        """Leave a note on the call that makes this `streak`. Nothing waits for it to arrive."""
         if not self.active or place.unplaced or not place.sequences:
             return
         with self._entries.lock:
@@ -105,6 +111,11 @@ class Handover:
                 place.search.seen,
                 bool(place.symmetric),
                 place.seconds,
+                place.structure,
+                place.contrast,
+                place.channel and float(place.channel),
+                place.bears_lag,
+                streak,
             )
         packed, usage = msgspec.msgpack.encode(note), self._entries.usage
         place.note = self._store.leave_note(x.scope, packed, place.note, usage)
@@ -135,4 +146,7 @@ class Handover:
         place.search.seen |= note.searching
         place.symmetric &= note.symmetric
         place.seconds, place.drifting = place.seconds or note.seconds, None
+        place.structure, place.bears_lag = note.structure, note.bears_lag
+        # The count of calls says when these are measured again.
+        place.contrast, place.channel, place.streak = note.contrast, note.channel, note.streak
         self._policy.take(note.lessons)
