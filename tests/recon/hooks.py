@@ -44,7 +44,7 @@ def spent(budget, way):
         budget = replace(budget, window=1 << 20, band_rows=3, postponed=2, roomy=False, **on_disk)
         budget = replace(budget, held_block=1 << 17, held_ring=1 << 18, stack_block=1 << 15)
     if "partly" in way:
-        budget = replace(budget, arrays=1 << 30, rows_kept=7)
+        budget = replace(budget, arrays=1 << 30, rows_kept=7, joined_rows=6)
     return replace(budget, wide=wide)
 
 

@@ -7,6 +7,8 @@ BATCH_BYTES = 4 << 20
 """How much of the scan one thread reads at a time, unless a frame is larger."""
 STREAMED_COPIES = 4.2
 """Of streamed planes: on their way, arriving, at their owner and answered, and the last answers."""
+LATE_SHARE = 1 / 8
+"""Of an offloaded solve's room for streams, the most for answers of which some may be late."""
 WINDOWS_AHEAD = 2
 MOST_KEPT = 0.3
 """Postponed steps' planes, which each pass reads again, as a share of the bytes not written."""
@@ -48,6 +50,8 @@ class Budget:
     """The most of an array to work on at a time. None unless they are offloaded."""
     band_rows: int = 0
     """Likewise, the most rows in a band."""
+    joined_rows: int = 0
+    """The most that TV takes at a time of the bands that stay in memory."""
     slots: int = 6
     """How many bands a pass over the state may hold: in work, being read and being written."""
     held_block: int = 0

@@ -56,7 +56,7 @@ class Trip:
             plan.layers.setdefault(owner, []).append(layer)
         self.own = plan.layers.get(mesh.rank, [])
         self.sources = np.empty((len(self.own), *source.shape), source.dtype)
-        """Of this node's `own` layers."""
+        """Of this node's `own` layers, until all their rows have arrived."""
         # Each is let go once it has begun. It may refer to this trip, which would never be freed.
         self._tasks = [partial(work, layer) for layer in self.own]
         self._awaited_rows, self._unworked = source.shape[0], len(self.own)
@@ -127,7 +127,8 @@ class Trip:
             if self._awaited_rows:
                 return
         tasks, self._tasks = self._tasks, []
-        for task, whole, layer in zip(tasks, self.sources, self.own, strict=True):
+        sources, self.sources = self.sources, np.empty(0)  # so that they go with the last task
+        for task, whole, layer in zip(tasks, sources, self.own, strict=True):
             self._pool.submit(self._answer, task, layer, whole)
 
     def _answer(self, task: Callable[..., None], layer: int, source: np.ndarray) -> None:

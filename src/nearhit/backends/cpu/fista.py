@@ -136,7 +136,7 @@ class Fista:
             gradient.retire(this.bands)
         numbers, slots = range(len(domain.cuts)), self._slots(gradient.total, gradient.data_term)
         order = [numbers[-1], *numbers[:-1]] if AFTER in sides else [*numbers]
-        sweep = Sweep(recipe, order, domain.z, self._pool)
+        sweep = Sweep(recipe, order, domain.z, self._pool_for)
         with self._pass(order, gradient.total, gradient.data_term) as (take, give):
             with domain.timed("descend"):
                 edges = {side: take(0 if side == BEFORE else numbers[-1]) for side in sides}
@@ -148,8 +148,9 @@ class Fista:
             with domain.timed("tv"):
                 self._receive_edges(sweep, edges, halos)
                 most = slots - 1 if len(numbers) > 1 else 1  # the last band may be taken first
-                with self._stages.chain(map(take, numbers), stages, most) as stepped:
-                    for band in stepped:
+                bands = (self._joined([*map(take, run)], gradient) for run in self._runs(gradient))
+                with self._stages.chain(bands, stages, most) as stepped:
+                    for band in chain.from_iterable(each.parts or [each] for each in stepped):
                         if follower:
                             with domain.timed("forward"):
                                 follower.finished(band)
@@ -167,12 +168,11 @@ class Fista:
             self._replay(self._postponed[0].bands, lambda _: None, write=True)
             self._postponed = []
 
-    @property
-    def _pool(self) -> Executor | None:
+    def _pool_for(self, band: Band) -> Executor | None:
         """For the work within a band, unless the stages' own threads are about as many."""
         cuts, (_, nz, n) = self.domain.cuts, self.state.shape
         few = len(cuts) > 1 and threads_of(self.domain.pool) <= _FEW_THREADS
-        return None if few and length(cuts[0]) * nz * n < _THICK_BAND else self.domain.pool
+        return None if few and length(band.rows) * nz * n < _THICK_BAND else self.domain.pool
 
     @contextmanager
     def _pass(
@@ -197,8 +197,8 @@ class Fista:
                 rows, parts = domain.cuts[number], iter(pipeline.take(step_of[number]))
                 parts = chain(parts, state.views(rows)[1:])  # in case they were left out
                 own = State((length(rows), *state.shape[1:]), state.narrow, lambda *_: next(parts))
-                more = (None if array is None else next(parts) for array in (total, data_term))
-                taken[number] = Band(number, rows, own, *more)
+                kept, data = (None if each is None else next(parts) for each in (total, data_term))
+                taken[number] = Band(number, rows, own, kept, data)
             return taken[number]
 
         def give(band: Band, changed: bool) -> None:
@@ -207,6 +207,27 @@ class Fista:
 
         with domain.store.pipeline(steps, self._slots(total, data_term)) as pipeline:
             yield take, give
+
+    def _runs(self, gradient: Gradient) -> list[list[int]]:
+        """The bands that TV takes together. Thin ones cost it more, and need not in memory."""
+        cuts, store = self.domain.cuts, self.domain.store
+        arrays = [*self.state.arrays.values(), gradient.total, gradient.data_term]
+        resident = min(store.pager.rows_in_memory(each) for each in arrays if each is not None)
+        runs = [[0]]
+        for number, cut in enumerate(cuts[1:], 1):
+            if cut.stop > min(resident, cuts[runs[-1][0]].start + store.budget.joined_rows):
+                runs.append([])
+            runs[-1].append(number)
+        return runs
+
+    def _joined(self, bands: list[Band], gradient: Gradient) -> Band:
+        if len(bands) == 1:
+            return bands[0]
+        rows, state = slice(bands[0].rows.start, bands[-1].rows.stop), self.state
+        parts, total = iter(state.views(rows)), gradient.total
+        own = State((length(rows), *state.shape[1:]), state.narrow, lambda *_: next(parts))
+        total = None if total is None else total[rows]
+        return Band(bands[0].number, rows, own, total, None, tuple(bands))
 
     def _slots(self, total: np.ndarray | None, data_term: np.ndarray | None) -> int:
         """How many bands a pass holds. A cached step's are larger if it reads the data term."""
@@ -249,7 +270,7 @@ class Fista:
                 yield band
 
         for recipe, behind, fronts in self._postponed:
-            sweep = Sweep(recipe, [*behind], self.domain.z, self._pool)
+            sweep = Sweep(recipe, [*behind], self.domain.z, self._pool_for)
             sweep.front = fronts.get(behind.start)
             if behind.stop in fronts:
                 sweep.known[self.domain.cuts[behind.stop].start] = fronts[behind.stop].trial
@@ -267,9 +288,9 @@ class Fista:
         else:  # the boundary rows go first, and are sent while others follow
             descent = sweep.defer(next(iter(edges.values())))
             for row in map(self._edge_row, edges):
-                descent.take(slice(row, row + 1), self._pool)
+                descent.take(slice(row, row + 1), self.domain.pool)
             count = self.state.shape[0] // (_MEANWHILE if halos.are_near else 1)
-            rest = partial(descent.take, slice(0, count), self._pool)
+            rest = partial(descent.take, slice(0, count), self.domain.pool)
         for side, band in edges.items():
             row, out = self._edge_row(side), float_row(band.state, f"edge{side}")
             sweep.known[row] = sweep.prox(band).trial(row - band.rows.start, self.before, out)

@@ -11,7 +11,9 @@ The planes that are computed for an iteration take one of two routes:
 """
 
 import threading
+from collections import deque
 from collections.abc import Callable, Iterator
+from concurrent.futures import Future
 from contextlib import suppress
 from functools import partial
 from itertools import repeat
@@ -20,6 +22,7 @@ from typing import Any
 import numpy as np
 
 from nearhit.backends.cpu.entries import Entries
+from nearhit.backends.cpu.stream_room import Limits, StreamRoom
 from nearhit.backends.host.node_planes import NodePlanes
 from nearhit.backends.host.node_rows import NodeRows
 from nearhit.cache.local.codes import Codes, Damaged, Port, code_bytes, slots_of
@@ -60,6 +63,8 @@ class Misses:
         self._owners = local.partition.owner_of(self.planes)
         self._sent = self._answered = Layout(local.partition.rows, (2, g.n), np.float32)
         self._unsent: list[tuple[slice, np.ndarray]] = []
+        self._limits: Limits | None = None
+        self._leaving = deque[tuple[int, list[Future[None]]]]()  # bytes of rows, and their messages
         self._blocks: Iterator[np.ndarray] = iter(())
         self.has_begun = False
         own = self.planes[self._owners == local.team.rank].tolist()
@@ -78,13 +83,21 @@ class Misses:
     @property
     def size(self) -> int:
         """The bytes of the answers, on the node that has the most rows."""
-        layout = self._answered
-        row = int(np.prod(layout.tail)) * np.dtype(layout.dtype).itemsize
-        return len(self.planes) * max(map(length, layout.spans)) * row
+        return self._size_of(self._answered)
+
+    def fit_into(self, room: StreamRoom) -> None:
+        """Keep a stream within an offloaded solve's room."""
+        sent, threads = self._size_of(self._sent), self._local.store.budget.threads.planes
+        owned = int(np.bincount(self._owners).max()) * self._sent.nbytes
+        arriving = owned + sent * (self._local.team.size > MOST_UNGROUPED)
+        results = 2 * threads * self._answered.nbytes * (self._answered != self._sent)
+        self._limits = room.limits(arriving, self.size, results)
 
     def can_stream(self, room: int) -> bool:
         """Within `room` bytes. It is the same on every node."""
-        copies = STREAMED_COPIES + self._local.store.budget.postponed
+        if self._limits:
+            return self._node.is_streaming and self._limits.fits
+        copies = STREAMED_COPIES
         copies += self._local.team.size > MOST_UNGROUPED  # one is at the relays
         return self._node.is_streaming and copies * self.size <= room
 
@@ -95,7 +108,8 @@ class Misses:
         local = np.empty((len(self.planes), length(self._local.rows), *back.tail), back.dtype)
         self.answers = InMemory(Spread(local, back.spans), self._local.cuts)
         work, target = partial(at, self.planes, self._work), None if back == self._sent else back
-        self.trip = exchange.start(self._owners, self._sent, work, target, list(local))
+        paced = bool(self._limits and self._limits.paced and target)
+        self.trip = exchange.start(self._owners, self._sent, work, target, list(local), paced)
         self._begin()
 
     def begin_stack(self, room: int) -> None:
@@ -122,13 +136,19 @@ class Misses:
 
     def send_the_rest(self) -> None:
         """Call it after an offloaded step, whose bands' memory the owners' work then takes over."""
-        if self.trip and self._unsent:
-            self.trip.send(self._unsent)
-            self._unsent = []
+        if not (self.trip and self._unsent):
+            return
+        blocks, self._unsent = self._unsent, []
+        messages = self.trip.send(blocks)
+        if self._limits and self._rows_left:
+            self._leaving.append((sum(block.nbytes for _, block in blocks), messages))
+            while sum(size for size, _ in self._leaving) > self._limits.backlog:
+                for message in self._leaving.popleft()[1]:
+                    message.result()
 
-    def exchange(self) -> None:
-        """Collective. Once every band of the stack has been made."""
-        stack, room = self.answers, self._local.store.budget.exchanges.planes
+    def exchange(self, taken: int = 0) -> None:
+        """Collective. Once every band of the stack has been made. Others have `taken` some room."""
+        stack, room = self.answers, self._local.store.budget.exchanges.planes - taken
         target = stack.in_its_place(self._answered) if isinstance(stack, OnDisk) else stack
         with self._local.timed("planes"):
             self._node.stacks.each_plane(stack, self._work, target, self.planes, room)
@@ -146,6 +166,10 @@ class Misses:
     def results(self, band: int, block: np.ndarray, earlier: Any, step: int) -> Any:
         """What the z transform takes, given this band of the `answers`. A replay gets the same."""
         return block
+
+    def _size_of(self, layout: Layout) -> int:
+        row = int(np.prod(layout.tail)) * np.dtype(layout.dtype).itemsize
+        return len(self.planes) * max(map(length, layout.spans)) * row
 
     def _new_stack(self, room: int) -> Stack:
         return self._node.stacks.of_rows(len(self.planes), *self._sent[1:], room)

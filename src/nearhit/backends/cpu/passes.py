@@ -12,6 +12,7 @@ from nearhit.backends.cpu.entries import Entries
 from nearhit.backends.cpu.fista import Fista, Follower
 from nearhit.backends.cpu.halos import Halos, halo_bits
 from nearhit.backends.cpu.misses import Misses, NearMisses
+from nearhit.backends.cpu.stream_room import StreamRoom
 from nearhit.backends.cpu.sweep import Band, Gradient
 from nearhit.backends.host.node_planes import NodePlanes
 from nearhit.backends.host.node_rows import NodeRows
@@ -43,11 +44,14 @@ class Stepper:
         self.planes.await_turn(self.follows_another)
 
     def compute(self, misses: Misses, room: int) -> None:
-        """Take these planes of the state along the stacked route, with `room` bytes in memory."""
-        misses.begin_stack(room)
+        """Take these planes of the state along the stacked route, with `room` bytes in memory.
+
+        If that is negative, the exchange does with so much less.
+        """
+        misses.begin_stack(max(room, 0))
         with self.local.timed("forward"):
             self.fista.each_band(partial(_make, misses))
-        misses.exchange()
+        misses.exchange(taken=max(-room, 0))
 
     def step(
         self, done: int, shortening: float, gradient: Gradient, bits: int, follower: Follower | None
@@ -110,6 +114,7 @@ class Cached:
         self._stepper, self._local, self._planes = stepper, stepper.local, stepper.planes
         self.state, self._room, self._sketch = stepper.fista.state, room, Sketch(seed)
         self.entries = Entries(self._local, self._planes, self.state.narrow)
+        self._stream_room = StreamRoom(room)
         self.key_size = 2 * self._sketch.size
         self.owners = self._planes.owners if self._planes.is_streaming else None
         self.sends_early = self._local.store.is_on_disk or (self._planes.is_streaming and room > 0)
@@ -138,7 +143,7 @@ class Cached:
             room = self._stack
             if early and self._local.store.is_on_disk:
                 self._finish(early)
-                room = 0  # the early planes have it
+                room -= self._in_memory(early)
             self._stepper.compute(self._used[0], room)
 
     def are_sound(self) -> bool:
@@ -155,6 +160,10 @@ class Cached:
 
     def wait(self, is_enough: Callable[[np.ndarray], bool]) -> None:
         if self._coming and (trip := self._coming.trip):
+            if self._local.store.is_on_disk and not self._stream_room.may_be_late(
+                self._coming.size
+            ):
+                self._finish(self._coming)
             with self._local.timed("planes"):
                 trip.wait(is_enough)
                 if self._local.store.is_on_disk:  # bands and planes take turns with the same memory
@@ -211,6 +220,10 @@ class Cached:
 
     def _start_following(self) -> None:
         stacks, store = self._planes.stacks, self._local.store
+        held = {bool(each.trip): self._in_memory(each) for each in self._used}  # stacks share
+        self._stream_room.note_step(sum(held.values()))
+        if self._coming and store.is_on_disk:
+            self._coming.fit_into(self._stream_room)
         if self._coming and self._coming.can_stream(self._room):
             stacks.release()  # the memory plan has room for a stack or a stream
             self._coming.stream()
@@ -226,6 +239,10 @@ class Cached:
     def finished(self, band: Band) -> None:
         if self._coming and self._coming.has_begun:
             _make(self._coming, band)
+
+    def _in_memory(self, misses: NearMisses) -> int:
+        """The most that an offloaded solve holds of their answers, in bytes."""
+        return misses.size if misses.trip else self._stack
 
     def _misses(self, plan: Plan) -> NearMisses:
         return NearMisses(self._local, self._planes, plan, self.entries)

@@ -38,6 +38,8 @@ class Band(NamedTuple):
     state: State
     total: np.ndarray | None
     data_term: np.ndarray | None
+    parts: "tuple[Band, ...]" = ()
+    """If it is several bands that stay in memory, joined for TV. It has the first one's number."""
 
 
 class Recipe(NamedTuple):
@@ -55,9 +57,13 @@ class Sweep:
     """Takes the gradient step on the bands in this `order`, and TV on them from first to last."""
 
     def __init__(
-        self, recipe: Recipe, order: list[int], z: ZTransform, pool: Executor | None
+        self,
+        recipe: Recipe,
+        order: list[int],
+        z: ZTransform,
+        pool_for: Callable[[Band], Executor | None],
     ) -> None:
-        self.recipe, self._z, self._pool = recipe, z, pool
+        self.recipe, self._z, self._pool_for, self._spare = recipe, z, pool_for, 0
         self._planes, self._to_descend = recipe.gradient.bands(order), set(order)
         self.front: Front | None = None
         """Before the band whose TV step is next."""
@@ -80,8 +86,9 @@ class Sweep:
 
     def descend(self, band: Band) -> Band:
         """The next band's whole gradient step, unless it has taken that."""
-        if band.number in self._to_descend:
-            self._descent(band).take(slice(None), self._pool)
+        for part in band.parts or [band]:
+            if part.number in self._to_descend:
+                self._descent(part).take(slice(None), self._pool_for(part))
         return band
 
     def descended(self, bands: Iterator[Band]) -> Iterator[Band]:
@@ -95,15 +102,15 @@ class Sweep:
         slope = None
         if band.state.narrow and band.total is not None:
             slope = (*narrow_values(band.total), size)
-        return Prox(band.state, weight, momentum, nonnegative, slope, self._pool, dither)
+        return Prox(band.state, weight, momentum, nonnegative, slope, self._pool_for(band), dither)
 
     def step(
         self, band: Band, later: Band | None, readers: Readers | None = None
     ) -> tuple[float, float]:
         """TV and momentum, as `Prox.step`. The `later` band must have taken its gradient step."""
-        rows, first, spare = band.rows, self.front, band.number % 2
+        rows, first, spare = band.rows, self.front, self._spare
         known = {row - rows.start: trial for row, trial in self.known.items()}
-        self.front = None
+        self.front, self._spare = None, 1 - spare
         if later:
             trial, dual = (float_row(band.state, f"{name}{spare}") for name in ("trial", "dual"))
             known[rows.stop - rows.start] = self.prox(later).trial(0, band.state, trial)

@@ -14,6 +14,7 @@ from nearhit.checks.geometry.sampling import Sampling, is_arc
 from nearhit.engine.budget import (
     BATCH_BYTES,
     FRESH_SLOTS,
+    LATE_SHARE,
     MOST_KEPT,
     PLANE_SLOTS,
     STREAMED_COPIES,
@@ -66,15 +67,17 @@ _BAND_BUFFERS = 3
 """Blocks of an array of planes: one being read, one in use and one being written."""
 _BANDS_OF_A_STEP, _ROWS_OF_A_REPLAY = 2, 8
 """What its stages hold: bands of the state, and TV's fronts as rows of floats."""
-_MOVING, _LEAST_MOVING = 30 << 20, 2
+_MOVING, _LEAST_MOVING = 30 << 20, 1
 """The bytes that keep a disk busy, and the fewest bands that are on their way."""
 _THREAD_VOXELS = 1 << 18
 """A band has so many for each thread, so that handing it on is a small part of its time."""
 _THICK_BAND = 8
 """Rows. A thinner band costs the cores more, since TV works on its first row apart."""
+_RIMS = 0.1
+"""What TV copies of such a band, since its tiles overlap."""
 _MOST_POSTPONED = 2
 """A third replay costs more time than its bytes save. See journal/band-pipeline.md."""
-_LONG_TRANSFER, _SHORT_TRANSFER = 128 << 10, 16 << 10
+_LONG_TRANSFER, _SHORT_TRANSFER = 96 << 10, 16 << 10
 """A plane's part of a block: of held inputs, and of a stack, whose planes move in groups."""
 _WIDE_SLACK = 8 << 20
 """A large cached solve that is wide from its start was measured just over the other figures."""
@@ -129,6 +132,7 @@ class _Pass(NamedTuple):
     """The shape of a pass over an offloaded state, as in `Budget`, and the memory that it takes."""
 
     band_rows: int
+    joined_rows: int
     slots: int
     postponed: int
     held_block: int
@@ -445,7 +449,13 @@ class MemoryNeeds:
         return (self.solver + self.totals) // self.rows
 
     def _pass(
-        self, band_rows: int, postponed: int, moving: int, blocks: int, resident: bool = False
+        self,
+        band_rows: int,
+        postponed: int,
+        moving: int,
+        blocks: int,
+        resident: bool = False,
+        lanes: int = 0,
     ) -> _Pass:
         """With so many bytes `moving` to and from the disk, and for `blocks` of planes.
 
@@ -468,17 +478,25 @@ class MemoryNeeds:
         widest = (1 + self.cached) * self.first_misses  # but such a stack is not replayed
         planes += (stacks - 2 * postponed) * max(stack, band_rows * widest // self.rows)
         planes += 2 * postponed * max(stack, band_rows * self.first_misses // self.rows)
+        planes = max(planes - lanes, ring)
         bands = (slots * band_rows + 2 * (band_rows == 1)) * row  # the last has two rows
         lasting = postponed * _ROWS_OF_A_REPLAY * data * solves
-        return _Pass(band_rows, slots, postponed, held, ring, stack, bands + planes, lasting)
+        joined = bool(blocks) * max(min(self.rows // 8, 2 * _THICK_BAND), _THICK_BAND)
+        lasting += int(_RIMS * joined * self.solver / self.rows)
+        return _Pass(
+            band_rows, joined, slots, postponed, held, ring, stack, bands + planes, lasting
+        )
 
     @property
     def _least_pass(self) -> _Pass:
         return self._pass(1, 0, 0, 0)
 
-    def _best_pass(self, room: int, threads: int, free: int, planes: int) -> _Pass:
+    def _best_pass(self, room: int, threads: int, free: int, planes: int, lanes: int) -> _Pass:
         """The one that moves the fewest bytes, if it and the `planes` take turns with some of the
-        `free` memory. A replay saves writes, but takes cores, and memory from the state."""
+        `free` memory. A replay saves writes, but takes cores, and memory from the state.
+
+        A solve that streams has no replays, and its stacks' blocks use the memory of its `lanes`.
+        """
 
         def spare(each: _Pass) -> int:
             return free - max(each.memory, planes) - each.lasting
@@ -492,13 +510,15 @@ class MemoryNeeds:
         def thickest(postponed: int, resident: bool) -> _Pass:
             """Bands grow into whatever the planes would leave unused."""
             rows = range(band_rows, max(band_rows, min(_THICK_BAND, self.rows // 4)) + 1)
-            passes = [self._pass(each, postponed, _MOVING, blocks, resident) for each in rows]
+            passes = [
+                self._pass(each, postponed, _MOVING, blocks, resident, lanes) for each in rows
+            ]
             return max((each for each in passes if each.memory <= planes), default=passes[0])
 
         wanted = _THREAD_VOXELS * threads * 4 * self.rows // self.volume
         band_rows = max(min(wanted, int(_PHASE_SHARE * room) // self._least_pass.memory), 1)
         blocks, most = int(_BLOCK_SHARE * room), self.cached * min(self.cores // 2, _MOST_POSTPONED)
-        ending = room - self._setup_on_disk
+        most, ending = 0 if lanes else most, room - self._setup_on_disk
         if self.cached and not moved(best := thickest(0, True)) and spare(best) <= ending:
             return best
         passes = [thickest(each, False) for each in range(most + 1)]
@@ -529,12 +549,14 @@ class MemoryNeeds:
             rows, planes, free = 1, 1, room - self.row_thread
         convolving, lanes = planes * each, planes * self.exchanging.planes
         # Streams take the place of a stack and its lanes, but their last answers may outlast them.
-        streams = int((self.usual_misses + lanes) / (1 - 1 / STREAMED_COPIES))
-        most = min(_STREAM_SHARE * room, free - max(convolving, self._least_pass.memory))
-        take_turns = self.cached and self.saves and self.solves == 1
-        if streams := streams * (take_turns and streams <= most):
+        least = int((self.usual_misses + lanes) / (1 - LATE_SHARE))
+        most = int(min(_STREAM_SHARE * room, free - max(convolving, self._least_pass.memory)))
+        streams = 0
+        if self.cached and self.saves and self.solves == 1 and least <= most:
+            streams = max(least, min(int(STREAMED_COPIES * self.usual_misses), most))
             free, convolving = free - streams + self.usual_misses, convolving - lanes
-        passing = self._best_pass(room, rows, free, convolving)
+            lanes = int((1 - LATE_SHARE) * streams) - self.usual_misses
+        passing = self._best_pass(room, rows, free, convolving, streams and lanes)
         phase = max(passing.memory, convolving)
         left = free - phase - passing.lasting
         stack = min(left, self.usual_misses if self.cached else self.planes)
@@ -556,13 +578,15 @@ class MemoryNeeds:
             lanes + phase - convolving,
             ending - misfit * (self._setup_on_disk - self.exchanging.misfit),
         )
-        window = max(min(phase // 8, _LARGEST_WINDOW), self.plane)
+        windows = max(phase, min(exchanges.setup, exchanges.misfit, room - left, 2 * phase))
+        window = max(min(windows // 8, _LARGEST_WINDOW), self.plane)
         frames = max(min((room - _WINDOWS * window) // self.frame_thread, self.cores), 1)
         return Budget(
             Threads(frames, setup, planes, rows, misfit),
             arrays=arrays,
             window=window,
             band_rows=passing.band_rows,
+            joined_rows=passing.joined_rows,
             slots=passing.slots,
             held_block=passing.held_block,
             held_ring=passing.held_ring,

@@ -103,7 +103,9 @@ class _Rows:
         threads = min(backend.cores, backend.store.budget.threads.misfit)
         if isinstance(sink, RelayedWriter):
             threads = min(threads, sink.connections)
-        band_bytes = min(backend.store.budget.window or _BAND_BYTES, _BAND_BYTES)
+        # It holds a band, the last one and the blocks, in the memory that the misfit's planes had.
+        budget = backend.store.budget
+        band_bytes = min(max(budget.window or 0, budget.exchanges.misfit // 4), _BAND_BYTES)
         block_bytes = min(band_bytes // (_BLOCK_COPIES * threads), _BLOCK_BYTES)
         row_bytes = self._solved.values.strides[0]
         most = max(min(band_bytes // row_bytes, block_bytes // (4 * width * together)), 1)
