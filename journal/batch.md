@@ -32,6 +32,9 @@ From `benchmarks/batch.py`, on a 32-core AMD EPYC, one run each. Every way gave 
 | Three | 3.6 | 0.59 |
 | Four | 3.3 | 0.55 |
 
+The loop was timed on 11 scans and the second way on 8; the others on 20. Later, three runs in turn on a busy host gave 5.7, 7.7 and 7.5 s a scan
+for a loop over nine, and 3.7, 3.3 and 4.4 s for the batch of twenty: 0.66, 0.43 and 0.59.
+
 Nodes that start ahead cost a job 0.02 s of waiting, so kept workers could save only the kernels' 0.17 s. The plan could not have met the target.
 With four at once the machine is 79% busy, and kept workers could save their share of its work: on three cores, the kernels took 1.5 and the
 workers' imports 1.6 of a job's 62 CPU seconds. That is 5%.
