@@ -240,7 +240,7 @@ class JobSpec(msgspec.Struct, frozen=True):
         if not self.request.region or self.zoom or self.problem.direct:
             return ""
         why = why_whole(self.problem.geometry, self.request.region)
-        return why and f"the whole volume was solved and cropped to --region, since {why}"
+        return why and f"the whole volume is solved and cropped to --region, since {why}"
 
     @property
     def _first_solved(self) -> int:
