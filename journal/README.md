@@ -25,6 +25,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [rival-solvers](rival-solvers.md) | FISTA, after a race with uncached solvers |  |
 | [samples-wider-than-the-detector](samples-wider-than-the-detector.md) | A slightly wider grid, with a margin from a coarse solve |  |
 | [solving-a-region](solving-a-region.md) | A region is solved inside one job, after a coarse solve whose voxels are at most three fine ones wide |  |
+| [starting-from-a-volume](starting-from-a-volume.md) | A warm start keeps FISTA's own schedule and a narrow state, and the initial volume counts by its content |  |
 | [step-size](step-size.md) | Estimate the operator's norm, and measure it only when in doubt |  |
 | [tv-and-momentum](tv-and-momentum.md) | One dual step of TV an iteration |  |
 | [weighting-and-tv-weight](weighting-and-tv-weight.md) | The default weights of the misfit and of TV |  |

@@ -8,11 +8,12 @@ import pytest
 
 import nearhit
 from nearhit.cli.html.page import render
+from nearhit.cluster.launch import local
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.solver.zoom import Region, plan_zoom, why_whole
 from nearhit.scans.volumes.reading import open_volume
 from tests.recon import hooks
-from tests.recon.jobs import TILT, command, distance, simulate
+from tests.recon.jobs import TILT, command, distance, read, simulate
 
 SCAN = {"size": 256, "slices": 16, "angles": 200, "height": 60, "sample_width": 1.6}
 REGION, PART = "91:155,70:118", np.s_[:, 70:118, 91:155]
@@ -100,6 +101,16 @@ def test_a_region_starts_from_the_whole_volume_and_another_from_it(wide, whole, 
     assert distance(volume, whole[:, 50:170, 60:180]) < 0.03
     volume, _ = solve(wide, tmp_path / "w.h5", region=REGION, iterations=1, initial=first)
     assert distance(volume, whole[PART]) < 0.05
+
+
+def test_a_standing_cluster_keeps_a_region_in_parts(wide, short, tmp_path):
+    with local.private(tmp_path / "cluster", 2):
+        options = SHORT | {"cluster": tmp_path / "cluster", "out_on_nodes": True, "slices": 16}
+        report = nearhit.reconstruct(wide, lamino_angle=TILT, out=tmp_path / "v.h5", **options)
+        paths = [name.partition(":")[2] for name in report.volumes]
+        assert np.array_equal(np.concatenate([*map(read, paths)], axis=1), short)
+        with open_volume(paths[1]) as part:
+            assert part.parameters["first_y"] + part.shape[1] == 118
 
 
 def test_a_region_follows_the_options_for_the_instrument(tmp_path):

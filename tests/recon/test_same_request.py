@@ -150,12 +150,13 @@ class Command:
         self.cluster, self.options = cluster, Options(**given)
         self.scan = screen(self.opened, checks=False)
         start = files.enter_context(given_initial(self.opened, self.options))
-        asked = identity.identity_of(self.scan, self.options, start and start[0])
+        self.initial = start and start[0]
+        asked = identity.identity_of(self.scan, self.options, self.initial)
         self.job, self.spec = make_job(self.scan.source, self.scan, self.options, asked)
 
     @property
     def asked(self):
-        return Asked(self.cluster, self.opened, self.options, self.spec.identity)
+        return Asked(self.cluster, self.opened, self.options, self.spec.identity, self.initial)
 
     def store(self, read=True):
         """As if the nodes had begun."""
@@ -204,6 +205,13 @@ def test_shifts_count_by_their_values_and_the_pixel_size_once_it_changes_the_fil
 def test_an_initial_volume_counts_by_its_content(command):
     job = command(initial="ones.h5").store()
     assert command(initial="more ones.h5").find() == job != command().find()
+
+
+def test_a_job_is_found_though_its_result_has_replaced_its_initial_volume(cluster, command):
+    job, later = command(initial="ones.h5").store(), command(initial="zeros.h5")
+    assert later.find() != job
+    later.initial = replace(later.initial, run=list_jobs(cluster.registry)[job].run)
+    assert later.find() == job
 
 
 def with_a_new_field(kind):

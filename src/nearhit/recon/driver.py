@@ -95,7 +95,7 @@ def drive(
             stalls.follow(watch := stack.enter_context(run.serving(relay, watcher)))
             run.submit(watch, aliases.alias_of(asked, spec))
             laps.end("submit")
-            for notice in [*mends.describe(), *notices]:
+            for notice in filter(None, [*mends.describe(), *notices, spec.region_notice]):
                 watcher(Progress(job, options.iterations, notice=notice))
             if not (report := watch.until_done(stop, has_latecomers)):
                 return None

@@ -16,7 +16,8 @@ _NOTICE = (
 def exact_unless_reuse_pays(spec: JobSpec, options: Options, nodes: list[Member]) -> JobSpec:
     """The job keeps its id, so a stored run of the same command goes on as it began."""
     over_sockets = len({n.host for n in nodes}) != 1 or any(n.memory for n in nodes)
-    pays = reuse_pays(spec.solved.geometry, spec.survey, over_sockets)
+    solved = (zoom.coarse, zoom.fine) if (zoom := spec.zoom) else (spec.problem.geometry,)
+    pays = any(reuse_pays(geometry, spec.survey, over_sockets) for geometry in solved)
     if pays or options.tolerance is not None:
         return spec
     return replace(spec, problem=replace(spec.problem, tolerance=None))

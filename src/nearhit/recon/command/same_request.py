@@ -150,7 +150,7 @@ class Asked:
         """Apart from the two options that `_compare` names to the user."""
         theirs, ours = stored.identity, self._identity
         apart = dict.fromkeys(("no_checks", "out_on_nodes"))
-        if stored.initial and self._initial and self._initial.run == record.run:
+        if "initial" in theirs.options and self._initial and self._initial.run == record.run:
             apart["initial"] = None  # that run has put its result in the place of its start
         if (
             theirs.options | apart != ours.options | apart
