@@ -249,6 +249,14 @@ def test_state_of_four_times_the_limit_leaves_work_for_the_cores():
     assert min(threads.rows, threads.planes) >= 2
 
 
+def test_a_state_that_is_mostly_on_disk_gets_replays_and_one_mostly_in_memory_streams():
+    geometry = make_geometry(np.linspace(0, 2 * np.pi, 1500, False), 20, 1184, 2048, slices=512)
+    few, many = (MemoryNeeds.of(geometry, nodes, 4) for nodes in (2, 16))
+    assert few.budget(few.state // 4, "").postponed == 2
+    budget = many.budget(2 << 30, "")
+    assert budget.streams and 0.9 * many.rows < budget.rows_kept and budget.window
+
+
 def test_plan_divides_the_state_among_the_nodes():
     def plan(*words):
         line = command("plan", "--shape", 1500, 1000, 2048, "--lamino-angle", 20, "--slices", 600)

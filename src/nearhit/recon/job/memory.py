@@ -88,6 +88,7 @@ _PHASE_SHARE = 0.4
 """About the most of an offloaded job's room for bands and planes in turn. The rest holds state."""
 _BLOCK_SHARE = 0.15
 _THREAD_SHARE, _STREAM_SHARE = 0.3, 0.25
+_LEAST_KEPT_TO_STREAM = 0.6
 _SLACK = 1.025
 """For what the allocator keeps, and for small arrays that grow with the large ones."""
 _PADDING = 1.1
@@ -534,6 +535,20 @@ class MemoryNeeds:
         phase = max(self._least_pass.memory, self.plane_thread + self.paged_plane)
         return max(self.row_thread + phase, self._setup_on_disk)
 
+    def _offloaded_streams(self, room: int, rows: int, free: int, planes: int, lanes: int) -> int:
+        """Their share of the `free` memory, in place of a stack and the `planes`' `lanes`.
+
+        They rule out replays, so a solve gets none if much of its state would be on disk.
+        """
+        least = int((self.usual_misses + lanes) / (1 - LATE_SHARE))
+        most = int(min(_STREAM_SHARE * room, free - max(planes, self._least_pass.memory)))
+        if not (self.cached and self.saves and self.solves == 1 and least <= most):
+            return 0
+        streams = max(least, min(int(STREAMED_COPIES * self.usual_misses), most))
+        passing = self._best_pass(room, rows, free - streams, planes - lanes, lanes)
+        left = free - streams - max(passing.memory, planes - lanes)
+        return streams * (left >= _LEAST_KEPT_TO_STREAM * (self.solver + self.totals))
+
     def _offloaded(self, room: int) -> Budget:
         """Bands and planes take turns with one share of the memory."""
 
@@ -548,12 +563,7 @@ class MemoryNeeds:
         if free < max(planes * each, self._least_pass.memory):
             rows, planes, free = 1, 1, room - self.row_thread
         convolving, lanes = planes * each, planes * self.exchanging.planes
-        # Streams take the place of a stack and its lanes, but their last answers may outlast them.
-        least = int((self.usual_misses + lanes) / (1 - LATE_SHARE))
-        most = int(min(_STREAM_SHARE * room, free - max(convolving, self._least_pass.memory)))
-        streams = 0
-        if self.cached and self.saves and self.solves == 1 and least <= most:
-            streams = max(least, min(int(STREAMED_COPIES * self.usual_misses), most))
+        if streams := self._offloaded_streams(room, rows, free, convolving, lanes):
             free, convolving = free - streams + self.usual_misses, convolving - lanes
             lanes = int((1 - LATE_SHARE) * streams) - self.usual_misses
         passing = self._best_pass(room, rows, free, convolving, streams and lanes)
