@@ -13,6 +13,8 @@ from nearhit.cache.local.codes import (
     kept_bytes,
     pass_rows,
     slots_of,
+    spread,
+    squeeze,
 )
 from nearhit.cache.policy.rounding import WIDTHS
 from nearhit.cache.split import owed
@@ -212,3 +214,41 @@ def test_arrays_that_do_not_match_are_refused():
     ):
         with pytest.raises(ValueError, match="do not match"):
             call()
+
+
+def of_every_size():
+    """Each row has pieces of 22 sizes, from far under the first place's unit of 1 to far over."""
+    sizes = np.repeat(2.0 ** np.arange(-8, 14), PIECE)
+    return (random(len(sizes)).clip(-2, 2) * sizes).astype(np.float32), np.float32([1, 3, 700])
+
+
+def test_with_units_a_piece_of_any_size_loses_under_one_unit_and_both_ends_agree():
+    values, units = of_every_size()
+    sender, codes = End(values.shape[2], WHOLE), new_codes(values.shape[2], 16)
+    held = sender.send(values, codes._replace(units=units))
+    assert np.array_equal(held, opened(codes))
+    lost = np.abs(held - values).max(axis=(1, 2))
+    assert (0.3 * units < lost).all() and (lost < 0.8 * units).all()
+
+
+@pytest.mark.parametrize("bits", WIDTHS[:-1])
+def test_codes_travel_without_their_slack_and_open_to_the_same_values(bits):
+    values, units = of_every_size()
+    sent, received = (new_codes(values.shape[2], bits) for _ in "ab")
+    pass_rows(values, sent.writer(), write=False)
+    assert np.array_equal(squeeze(sent.array, bits), sent.array.ravel())
+    pass_rows(values, sent._replace(units=units).writer(), write=False)
+    spread(squeezed := squeeze(sent.array, bits), received.array.reshape(-1), bits)
+    assert len(squeezed) < 0.7 * sent.array.nbytes
+    assert np.array_equal(opened(received), opened(sent))
+    for wrong in squeezed[:-1], np.r_[squeezed, squeezed[:2]]:
+        with pytest.raises(Damaged):
+            spread(wrong, received.array.reshape(-1), bits)
+
+
+@pytest.mark.parametrize("value", [np.nan, np.inf])
+def test_units_hide_no_value_that_is_not_finite(value):
+    values, codes = random(PIECE), new_codes(PIECE, 8)
+    values[1, 2, 3] = value
+    pass_rows(values, codes._replace(units=np.float32([1, 1e30, 1])).writer(), write=False)
+    assert not np.isfinite(opened(codes)[1, 2]).all()

@@ -191,6 +191,7 @@ def test_late_answers_are_added_to_every_band_once(way, slow, monkeypatch):
     total = np.zeros_like(trial.data_term)
     held = np.zeros((g.planes, g.n, 2 * g.n), np.float32)
     monkeypatch.setattr("nearhit.cache.policy.rounding.fewest_bits", lambda *_: Bits(16, 16))
+    monkeypatch.setattr("nearhit.backends.cpu.misses.NearMisses._units", lambda *_: None)
     monkeypatch.setattr("nearhit.cache.split.planner.leads", lambda age: 0 * age)
     monkeypatch.setattr("nearhit.cache.split.planner.MOST_LOAD", np.inf)
     monkeypatch.setattr(reuse, "MOST_LATE", 0.5)

@@ -64,7 +64,8 @@ def allowance(problem: Problem, survey: Survey, tv_weight: float) -> Allowance:
         damping=min(tv_weight / DEFAULT_TV_WEIGHT, 1.0),
         rings=not is_tilted or g.weighting < DEFAULT_WEIGHTING,
         is_blind=is_tilted or _lacks_views(g),
-        softness=share * (_softness(g) if is_tilted else 1.0),
+        softness=_softness(g) if is_tilted else 1.0,
+        for_hits=share,
     )
 
 

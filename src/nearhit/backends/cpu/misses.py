@@ -10,11 +10,12 @@ The planes that are computed for an iteration take one of two routes:
 `Misses` are whole planes in the exact solve and `NearMisses` with the cache.
 """
 
+import math
 import threading
 from collections import deque
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future
-from contextlib import suppress
+from contextlib import AbstractContextManager, nullcontext, suppress
 from functools import partial
 from itertools import repeat
 from typing import Any
@@ -25,7 +26,7 @@ from nearhit.backends.cpu.entries import Entries
 from nearhit.backends.cpu.stream_room import Limits, StreamRoom
 from nearhit.backends.host.node_planes import NodePlanes
 from nearhit.backends.host.node_rows import NodeRows
-from nearhit.cache.local.codes import Codes, Damaged, Port, code_bytes, slots_of
+from nearhit.cache.local.codes import Codes, Damaged, Port, code_bytes, slots_of, spread, squeeze
 from nearhit.cache.policy.rounding import Bits
 from nearhit.cache.split import owed
 from nearhit.cache.split.planner import Plan
@@ -37,6 +38,7 @@ from nearhit.spans import length
 from nearhit.state.offload.rows import Visits
 from nearhit.team.exchange import Spread, turns_of
 from nearhit.team.groups import MOST_UNGROUPED
+from nearhit.team.packing import Packing
 from nearhit.team.socket_exchange import SocketExchange, at
 from nearhit.team.stacks import InMemory, OnDisk, Stack
 from nearhit.team.trip import Layout, Trip
@@ -210,7 +212,9 @@ class NearMisses(Misses):
     def __init__(self, local: NodeRows, node: NodePlanes, plan: Plan, entries: Entries) -> None:
         super().__init__(local, node, plan.missed, entries.owed)
         self.plan, self._entries = plan, entries
-        self._use_bits(Bits(*(min(bits, entries.held.bits) for bits in plan.bits)))
+        out, back = (min(bits, entries.held.bits) for bits in plan.bits)
+        # An offloaded solve's answers must fit their inputs' place, should it have to stack them.
+        self._use_bits(Bits(max(out, back) if local.store.is_on_disk else out, back))
         self._slots = slots_of(plan.missed, local.geometry.planes)
         self._update = entries.held.update(plan.missed, plan.fresh)
         self._added = np.zeros((len(local.cuts), len(plan.missed)), bool)
@@ -225,9 +229,18 @@ class NearMisses(Misses):
         """The planes whose answers some band still lacks."""
         return self.planes[~self._added.all(0)]
 
+    def stream(self) -> None:
+        with self._packed():
+            super().stream()
+
+    def exchange(self, taken: int = 0) -> None:
+        with self._packed():
+            super().exchange(taken)
+
     def begin_stack(self, room: int) -> None:
-        bits = max(self._bits)  # the answers take the inputs' place
-        self._use_bits(Bits(bits, self._bits.answers if self._local.store.is_on_disk else bits))
+        if not self._local.store.is_on_disk:
+            bits = max(self._bits)  # the answers take the inputs' place
+            self._use_bits(Bits(bits, bits))
         super().begin_stack(room)
 
     def results(self, band: int, block: np.ndarray, earlier: Any, step: int) -> Port:
@@ -247,6 +260,21 @@ class NearMisses(Misses):
         self._slots = slots_of(self.planes, local.geometry.planes)
         return self._node.stacks.rolling(len(self.planes), *self._sent[1:], room)
 
+    def _units(self, way: int, planes: slice = slice(None)) -> np.ndarray | None:
+        """Those that give the plan's errors, for inputs (0) or answers (1)."""
+        if self.plan.errors is None:
+            return None
+        values = 2 * self._local.geometry.n**2
+        return (self.plan.errors[way, planes] * math.sqrt(12 / values)).astype(np.float32)
+
+    def _packed(self) -> AbstractContextManager[None]:
+        """Over sockets, the codes' slack stays behind."""
+        exchange = self._node.exchange
+        if self.plan.errors is None or not isinstance(exchange, SocketExchange):
+            return nullcontext()
+        ways = (Packing(partial(squeeze, bits=b), partial(spread, bits=b)) for b in self._bits)
+        return exchange.packed(*ways)
+
     def _use_bits(self, bits: Bits) -> None:
         self._bits = bits
         self._sent, self._answered = (
@@ -259,7 +287,7 @@ class NearMisses(Misses):
         return self._entries.held_rows.update(self.planes, not self.plan.fresh, room)
 
     def _make(self, rows: slice, lines: Lines, held: Any, block: np.ndarray) -> None:
-        codes = Codes(block, self._entries.width, self._bits.inputs, self._slots)
+        codes = Codes(block, self._entries.width, self._bits.inputs, self._slots, self._units(0))
         kept, packed = held
         port: Any = self._update.sender(kept, codes, (0, rows.start), packed)
         super()._make(rows, lines, held, port)
@@ -284,7 +312,8 @@ class NearMisses(Misses):
         if not operator.convolves:
             operate = owed.on_array(apply, scratch("pieces", (len(source), entries.width)))
         difference = Codes(source[None], entries.width, self._bits.inputs)
-        reply = Codes(target[None], entries.width, self._bits.answers)
+        unit = self._units(1, slice(plane, plane + 1))
+        reply = Codes(target[None], entries.width, self._bits.answers, units=unit)
         lead = float(self.plan.leads[plane])
         with self._locks[plane % len(self._locks)]:
             kept = owing, entries.notes[plane]

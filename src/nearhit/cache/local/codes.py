@@ -9,6 +9,7 @@ that whole values never reach memory. `pass_rows` uses one on an ordinary array.
 """
 
 import math
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -18,7 +19,7 @@ from nearhit.cache.policy.rounding import WHOLE
 
 PIECE = 128
 _OPEN, _SEND, _ANSWER, _ADD = range(4)
-_NO_CODES = 0, None, None
+_NO_CODES = 0, None, None, None
 _NO_TABLE = 0, None, None, 0, None, (0, 0), False
 _NARROW = np.dtype([("counts", np.int16, PIECE), ("unit", np.float32), ("checksum", np.uint32)])
 _FIRST = np.zeros(1, np.int32)
@@ -47,6 +48,18 @@ def slots_of(chosen: np.ndarray, places: int) -> np.ndarray:
     return slots
 
 
+def squeeze(codes: Sequence[np.ndarray], bits: int) -> np.ndarray:
+    """Contiguous arrays of pieces with room for so many `bits`, joined without their slack."""
+    out = np.empty(sum(each.nbytes for each in codes), np.uint8)
+    return out[: _codes.squeeze(list(codes), out, bits)]
+
+
+def spread(squeezed: np.ndarray, out: np.ndarray, bits: int) -> None:
+    """The reverse of `squeeze`, into one array."""
+    if not _codes.spread(squeezed, out, bits):
+        raise Damaged("some codes did not fill their rows")
+
+
 def narrow_values(kept: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
     """Views of a 16-bit table: integers `[places, rows, pieces, 128]`, and each piece's unit."""
     pieces = kept.view(_NARROW)
@@ -60,6 +73,9 @@ class Codes(NamedTuple):
     width: int
     bits: int
     slots: np.ndarray = _FIRST
+    units: np.ndarray | None = None
+    """For each place, a float32 unit that is fine enough. A piece then gets only the bits that
+    this takes, or none, and the rest of its room is slack. Readers need not know the units."""
 
     def reader(self, also: Port | None = None) -> Port:
         """Gives their values, plus those of another reader."""
@@ -73,7 +89,7 @@ class Codes(NamedTuple):
         self, action: int, table: tuple, figures: np.ndarray | None, also: Port, lead: float = 0.0
     ) -> Port:
         shape = len(self.slots), self.array.shape[1], math.ceil(self.width / PIECE)
-        codes = self.bits, self.array, self.slots
+        codes = self.bits, self.array, self.slots, self.units
         return _codes.port(action, shape, codes, table, (figures, lead), also)
 
 

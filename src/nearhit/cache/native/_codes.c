@@ -6,8 +6,8 @@
 #include "native.h"
 
 enum { OPEN, SEND, ANSWER, ADD };
-enum { CODES, SLOTS, KEPT, VERSIONS, DAMAGED, FIGURES, ARRAYS };
-enum { WHOLE = 32, RUN = 8, TINY = 0x05000000 };
+enum { CODES, SLOTS, KEPT, VERSIONS, DAMAGED, FIGURES, UNITS, ARRAYS };
+enum { WHOLE = 32, RUN = 8, TINY = 0x05000000, NARROWER = 0x8000 };
 
 #define EACH_VALUE for (int i = 0; i < PIECE; i++)
 #define NEAREST 12582912.0f /* adding it to a float leaves the nearest integer in the low bits */
@@ -34,7 +34,6 @@ typedef struct Coder {
     int packed; /* whether the table's bytes are in the order of the codes' slots */
     uint32_t version;
     float lead;               /* the share of its values that ANSWER pays in advance */
-    float middle, fineness;   /* the level of zero, and a unit for a largest value of 1 */
     Where origin;             /* of this port's arrays in the whole table */
     const struct Coder *also; /* more codes, for OPEN to add */
     Pieces codes, kept;
@@ -92,28 +91,50 @@ INLINE void unpack(const Run *packed, Vector *restrict values, float unit, float
     }
 }
 
-#define EACH_WIDTH(f) f(2) f(3) f(4) f(5) f(6) f(8) f(10) f(12) f(16)
+#define EACH_WIDTH(f) f(2) f(3) f(4) f(5) f(6) f(7) f(8) f(9) f(10) f(11) f(12) f(14) f(16)
+
+/* The width whose unit comes nearest to the place's, for a piece with this largest value. */
+INLINE int width_for(const Coder *c, Where at, float top) {
+    static const char widths[] = {0, 2, 2, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 14, 14, 16, 16};
+    if (!c->views[UNITS].obj) return c->bits;
+    const Word unit = {.value = ((float *)c->views[UNITS].buf)[at.place]}, range = {.value = 2.83f * top};
+    const int octaves = (int32_t)(range.bits - unit.bits) >> 23;
+    return Py_MIN(widths[Py_MAX(Py_MIN(octaves, 16), -1) + 1], c->bits);
+}
+
+INLINE uint32_t head_of(const char *codes) {
+    uint16_t head;
+    memcpy(&head, codes, 2);
+    return head;
+}
+
+/* A piece that is NARROWER than its room has its width in place of its unit's last four bits. */
+INLINE int width_in(uint32_t head, int room) { return head & NARROWER ? Py_MIN((int)head & 15, room) : room; }
 
 /* Codes are the top 16 bits of a unit, then levels that count units from the lowest. `values`
  * become what `decode` will give, bit for bit: a level times a unit fits a float's 24 bits, so it
  * doesn't matter which products a compiler fuses. */
-INLINE void encode(const Coder *c, float *restrict values, char *codes) {
+INLINE void encode(const Coder *c, Where at, float *restrict values, char *codes) {
     if (c->bits == WHOLE) {
         EACH_VALUE ((Float *)codes)[i] = values[i];
         return;
     }
     _Alignas(64) uint16_t levels[PIECE];
-    Word unit = {.value = largest(values) * c->fineness};
-    unit.bits = unit.bits < TINY ? 0 : (Py_MIN(unit.bits, 0x7FC00000u) + 0xFFFF) & 0x7FFF0000;
-    const float inverse = unit.bits ? 1 / unit.value : 0, middle = c->middle;
+    const float top = largest(values);
+    const int bits = width_for(c, at, top), is_narrower = bits < c->bits;
+    const float half = (1 << bits) * 0.5f, middle = half - 0.5f;
+    const uint32_t cut = is_narrower ? 0xFFFFF : 0xFFFF;
+    Word unit = {.value = bits ? top * (1.001f / half) : 0};
+    unit.bits = unit.bits < TINY ? 0 : (Py_MIN(unit.bits, 0x7FC00000u) + cut) & INT32_MAX & ~cut;
+    const float inverse = unit.bits ? 1 / unit.value : 0;
     EACH_VALUE {
         float level = (values[i] * inverse + middle) + NEAREST;
         levels[i] = (Word){.value = level}.bits;
         values[i] = (level - NEAREST) * unit.value - middle * unit.value;
     }
 #define PACK(b) case b: pack((Run *)levels, (Run *)(codes + 2), b); break;
-    switch (c->bits) { EACH_WIDTH(PACK) }
-    memcpy(codes, &(uint16_t){unit.bits >> 16}, 2);
+    switch (bits) { EACH_WIDTH(PACK) }
+    memcpy(codes, &(uint16_t){unit.bits >> 16 | (is_narrower ? NARROWER | bits : 0)}, 2);
 }
 
 INLINE void decode(const Coder *c, float *restrict values, char *codes) {
@@ -121,11 +142,13 @@ INLINE void decode(const Coder *c, float *restrict values, char *codes) {
         EACH_VALUE values[i] = ((Float *)codes)[i];
         return;
     }
-    uint16_t top;
-    memcpy(&top, codes, 2);
-    const float unit = (Word){(uint32_t)top << 16}.value;
-#define UNPACK(b) case b: unpack((Run *)(codes + 2), (Vector *)values, unit, c->middle * unit, b); break;
-    switch (c->bits) { EACH_WIDTH(UNPACK) }
+    const uint32_t head = head_of(codes), bits = width_in(head, c->bits);
+    const float unit = (Word){(head & NARROWER ? head & 0x7FF0 : head) << 16}.value;
+#define UNPACK(b) case b: unpack((Run *)(codes + 2), (Vector *)values, unit, ((1 << b) - 1) * 0.5f * unit, b); break;
+    switch (bits) {
+        EACH_WIDTH(UNPACK)
+        default: EACH_VALUE values[i] = 0;
+    }
 }
 
 /* Each word is mixed one-to-one, so no change to a single word escapes. The place and the version
@@ -198,11 +221,11 @@ INLINE int update(const Coder *c, Where at, float *restrict given, const int act
         const float sample = given[(at.row * 37u + at.piece * 59u) % PIECE], lead = c->lead;
         figures[0] += sum_of_squares(given), figures[1 + at.row] += mix(at.piece) & 1 ? sample : -sample;
         EACH_VALUE old[i] += given[i], values[i] = old[i] + lead * given[i];
-        encode(c, values, codes);
+        encode(c, at, values, codes);
         EACH_VALUE values[i] = old[i] - values[i];
     } else if (action == SEND) {
         EACH_VALUE values[i] = given[i] - old[i];
-        encode(c, values, codes);
+        encode(c, at, values, codes);
     }
     if (action != ANSWER) {
         __asm__("" : "+m"(old)); /* or only one end might fuse its product with this sum */
@@ -263,7 +286,7 @@ static int is_usable(const Coder *c) {
     int usable = c->action != ANSWER || v[FIGURES].len == 8 * (1 + p->rows) * (c->figures_apart ? p->pieces : 1);
     if (c->action != ADD) {
         usable &= 1ull << c->bits % 64 & 0x10001157Cull && holds(v + CODES, p, code_bytes(c->bits));
-        usable &= v[SLOTS].len == 4 * p->places;
+        usable &= v[SLOTS].len == 4 * p->places && (!v[UNITS].obj || v[UNITS].len == 4 * p->places);
         for (Py_ssize_t i = 0; usable && i < p->places; i++) usable = ((int32_t *)v[SLOTS].buf)[i] < v[CODES].shape[0];
     }
     if (c->kept_bits)
@@ -278,8 +301,8 @@ static PyObject *port(PyObject *self, PyObject *args) {
     Coder *c = PyMem_Calloc(1, sizeof(Coder));
     PyObject *capsule = c ? PyCapsule_New(c, PORT_NAME, release) : PyErr_NoMemory(), *a[ARRAYS], *also;
     int made = capsule && PyArg_ParseTuple(
-        args, "i(nnn)(iOO)(iOOIO(Li)p)(Of)O", &c->action, &c->port.places, &c->port.rows, &c->port.pieces,
-        &c->bits, a + CODES, a + SLOTS, &c->kept_bits, a + KEPT, a + VERSIONS, &c->version,
+        args, "i(nnn)(iOOO)(iOOIO(Li)p)(Of)O", &c->action, &c->port.places, &c->port.rows, &c->port.pieces,
+        &c->bits, a + CODES, a + SLOTS, a + UNITS, &c->kept_bits, a + KEPT, a + VERSIONS, &c->version,
         a + DAMAGED, &c->origin.place, &c->origin.row, &c->packed, a + FIGURES, &c->lead, &also);
     for (int i = 0; made && i < ARRAYS; i++)
         made = a[i] == Py_None ||
@@ -294,7 +317,6 @@ static PyObject *port(PyObject *self, PyObject *args) {
     if (made && is_usable(c)) {
         c->codes = pieces_of(c->views + CODES, code_bytes(c->bits));
         c->kept = pieces_of(c->views + KEPT, kept_bytes(c->kept_bits));
-        c->middle = ldexpf(1, c->bits - 1) - 0.5f, c->fineness = 1.001f / (c->middle + 0.5f);
         return capsule;
     }
     if (made) PyErr_SetString(PyExc_ValueError, "the port's arrays do not match");
@@ -356,4 +378,55 @@ static PyObject *verify(PyObject *self, PyObject *args) {
     Py_RETURN_NONE;
 }
 
-MODULE(_codes, METHOD(port), METHOD(pass_rows), METHOD(verify))
+/* Copies `count` pieces of this room, without their slack on one side. Returns that side's bytes,
+ * or -1 if there are more than `most`. */
+static Py_ssize_t copy_pieces(char *roomy, char *tight, Py_ssize_t count, Py_ssize_t most, int room, int spreads) {
+    Py_ssize_t used = 0;
+    for (; count; count--, roomy += code_bytes(room)) {
+        const char *from = spreads ? tight + used : roomy;
+        char *to = spreads ? roomy : tight + used;
+        if (used + 2 > most) return -1;
+        const int bits = width_in(head_of(from), room);
+        if ((used += code_bytes(bits)) > most) return -1;
+        memcpy(to, from, 2);
+        for (int run = 0; run < bits; run++) ((Run *)(to + 2))[run] = ((const Run *)(from + 2))[run];
+    }
+    return used;
+}
+
+/* Joins a list of arrays of codes in `out`, and returns the bytes that they take there. */
+static PyObject *squeeze(PyObject *self, PyObject *args) {
+    PyObject *list;
+    Py_buffer BORROWED(out);
+    int room;
+    if (!PyArg_ParseTuple(args, "O!w*i", &PyList_Type, &list, &out, &room)) return NULL;
+    Py_ssize_t count = PyList_Size(list), taken = 0, used = 0 < room && room <= 16 ? 0 : -1;
+    Py_buffer *parts = PyMem_Calloc(count + 1, sizeof(Py_buffer));
+    if (!parts) return PyErr_NoMemory();
+    while (taken < count && !PyObject_GetBuffer(PyList_GetItem(list, taken), parts + taken, PyBUF_SIMPLE)) taken++;
+    Py_BEGIN_ALLOW_THREADS
+    for (Py_ssize_t i = 0, piece = code_bytes(room), more; i < taken && used >= 0; i++) {
+        more = copy_pieces(parts[i].buf, (char *)out.buf + used, parts[i].len / piece, out.len - used, room, 0);
+        used = more < 0 || parts[i].len % piece ? -1 : used + more;
+    }
+    Py_END_ALLOW_THREADS
+    for (Py_ssize_t i = 0; i < taken; i++) PyBuffer_Release(parts + i);
+    PyMem_Free(parts);
+    if (taken < count) return NULL;
+    return used < 0 ? PyErr_Format(PyExc_ValueError, "these are no whole pieces") : PyLong_FromSsize_t(used);
+}
+
+/* The reverse. Returns whether the codes were exactly as many as `out` has room for. */
+static PyObject *spread(PyObject *self, PyObject *args) {
+    Py_buffer BORROWED(tight), BORROWED(out);
+    int room;
+    if (!PyArg_ParseTuple(args, "y*w*i", &tight, &out, &room)) return NULL;
+    Py_ssize_t used = -1, piece = code_bytes(room);
+    Py_BEGIN_ALLOW_THREADS
+    if (0 < room && room <= 16 && out.len % piece == 0)
+        used = copy_pieces(out.buf, tight.buf, out.len / piece, tight.len, room, 1);
+    Py_END_ALLOW_THREADS
+    return PyBool_FromLong(used == tight.len);
+}
+
+MODULE(_codes, METHOD(port), METHOD(squeeze), METHOD(spread), METHOD(pass_rows), METHOD(verify))

@@ -14,16 +14,15 @@ from typing import NamedTuple
 
 import numpy as np
 
-from nearhit.cache.policy import rounding
-
 _HIT_STEP, _HIT_DETAIL = 0.55, 0.075
 _ROUNDING_STEP, _ROUNDING_DETAIL = 0.11, 0.01
-_BLIND, _CHEAP = 0.5, 0.25  # factors on those; bits are cheap unless they cross a link or a disk
+_BLIND = 0.5  # a factor on those
 _SETTLING = 10  # iterations; an error's weight doubles over the first so many
 _START = 6  # iterations, in which the floor at zero bends the path too sharply for a lead
 _AT_THE_END, _DYING = 5.0, 4.5  # ringing's extra weight, and the iterations in which it dies down
 _LEAST_GAIN = 0.05  # a difference may turn towards stiffer modes before its gain is measured again
-_WHITE_GAIN = 0.25  # that which an input's rounding meets
+_WHITE_GAIN = 0.1  # that which an input's rounding meets
+_OWN_SHARE = 0.12  # of an input's difference: the most that its rounding may lose
 _LONGEST_LIFE = 5  # iterations for which one result is used
 _LEAD = 0.85  # of the lag
 _WEAKEST_DAMPING, _RINGING = 0.01, 0.65
@@ -55,7 +54,9 @@ class Allowance:
     is_blind: bool = False
     """Whether much of an input is unseen, and so keeps what rounding adds."""
     softness: np.ndarray | float = 1.0
-    """For each location, a factor on the lasting error that its hits may have."""
+    """For each location, a factor on the errors that it may have."""
+    for_hits: float = 1.0
+    """The share of the detail that hits go by."""
 
     def loads(
         self, distance: np.ndarray, gain: np.ndarray, age: np.ndarray, at: Moment, step: float
@@ -73,21 +74,21 @@ class Allowance:
             error = distance * gain**2 * age
             unsteady = error / (_HIT_STEP * (1 + damping) / 2 * step)
             lasting = error * age**2 * (at.iteration + _SETTLING) / (_HIT_DETAIL * self.detail)
-            loads = np.maximum(unsteady, lasting / self.softness)
+            loads = np.maximum(unsteady, lasting / (self.for_hits * self.softness))
             loads *= at.ending + (_START / max(at.iteration, 1)) ** 4
         return np.where((age < _LONGEST_LIFE) & ~np.isnan(loads), loads, np.inf)
 
-    def bits(
-        self, distance: np.ndarray, gain: np.ndarray, at: Moment, step: float, are_cheap: bool
-    ) -> rounding.Bits:
-        """The fewest for misses at these distances from their entries, and for their answers."""
+    def errors(self, distance: np.ndarray, at: Moment, step: float) -> np.ndarray:
+        """What rounding may lose of inputs at these distances from their entries, and of answers.
+
+        The operator weakens an input's error. But one that is large for its own location would
+        pass for ringing there, and cost hits.
+        """
         lasting = _ROUNDING_DETAIL * self.detail / math.sqrt(at.iteration + _SETTLING)
         allowed = min(_ROUNDING_STEP * step, lasting) / math.sqrt(at.ending)
-        allowed *= (_BLIND if self.is_blind else 1.0) * (_CHEAP if are_cheap else 1.0)
-        allowed *= max(self.damping, _WEAKEST_DAMPING) * math.sqrt(len(distance))
-        with np.errstate(all="ignore"):
-            inputs = float(np.linalg.norm(distance * np.maximum(gain, _WHITE_GAIN)))
-            return rounding.fewest_bits(inputs, float(np.linalg.norm(distance * gain)), allowed)
+        allowed *= (_BLIND if self.is_blind else 1.0) * max(self.damping, _WEAKEST_DAMPING)
+        answers = np.broadcast_to(allowed * self.softness, distance.shape)
+        return np.array([np.minimum(answers / _WHITE_GAIN, _OWN_SHARE * distance), answers])
 
 
 def leads(age: np.ndarray) -> np.ndarray:

@@ -17,11 +17,15 @@ import xxhash
 
 from nearhit.cache.keys.key import ROUNDING, accepted_distance
 from nearhit.cache.local.codes import WHOLE, Damaged
+from nearhit.cache.policy import rounding
 from nearhit.cache.policy.rounding import Bits
 from nearhit.cache.split.allowance import Allowance, Moment, leads
 from nearhit.cache.split.owners import MOST_LOAD, evened_hits
 
 _MARGIN = 0.9  # of the tolerance, for an extrapolated key
+_CHEAP, _DEAR = 0.5, 1.4
+"""Shares of the allowed rounding that set the bits. They are dear only if all of them reach a disk.
+The next width up loses about half an octave less than is asked for."""
 _FIRST_LATE = 10  # the iteration from which answers may be late
 _UNDAMPED, _LONGEST_UNDAMPED = 0.3, 16
 """With less damping, entries start afresh after so many iterations. A sum of differences keeps
@@ -37,6 +41,9 @@ class Plan(NamedTuple):
     """For every location, the share of its answer that its owner is to add in advance."""
     fresh: bool = False
     """All are missed, and their entries start again from zero."""
+    errors: np.ndarray | None = None
+    """For every location, the norms that rounding may lose of its input and of its answer. Parts
+    that need fewer than the `bits` for that may travel with fewer."""
 
 
 class Verdict(NamedTuple):
@@ -160,7 +167,7 @@ class Planner:
         self.hits.pop()
         self._count_in(np.ones(self._count, bool), fresh=True)
         self._sent = np.zeros(self._count)
-        return self._plan_afresh(Bits(WHOLE, WHOLE))
+        return self._plan_afresh()
 
     def finish(self, total: np.ndarray) -> None:
         """In place of `judge`, after the last iteration."""
@@ -182,10 +189,10 @@ class Planner:
         return np.where(distance <= radius, loads, np.inf)
 
     def _decide(self, inputs: _Inputs) -> Plan:
-        is_stale = self._is_undamped and self._since_fresh >= _LONGEST_UNDAMPED
-        if self._stored is None or is_stale:
-            every = np.ones(self._count, bool)
-            return self._plan_afresh(Bits(WHOLE, WHOLE) if is_stale else self._bits(every, inputs))
+        if self._is_undamped and self._since_fresh >= _LONGEST_UNDAMPED:
+            return self._plan_afresh()
+        if self._stored is None:
+            return self._plan(np.ones(self._count, bool), inputs)._replace(fresh=True)
         loads = self._loads(inputs)
         hits = loads <= 1 if self.owners is None else evened_hits(loads, self.owners)
         return self._plan(~hits, inputs)
@@ -194,15 +201,24 @@ class Planner:
         places = np.flatnonzero(missed)
         if self.owners is not None and 0 < len(places) < self._count:
             places = places[np.argsort(-self._loads(inputs)[places], kind="stable")]
-        bits = self._bits(missed, inputs) if len(places) else Bits(WHOLE, WHOLE)
-        return Plan(places, bits, leads(self._age))
+        if not len(places):
+            return Plan(places, Bits(WHOLE, WHOLE), leads(self._age))
+        errors = self._allowance.errors(inputs.distance, inputs.at, inputs.step)
+        bits = self._bits(inputs.distance[missed], self._gain[missed], errors[:, missed])
+        if self.owners is None or max(bits) == WHOLE:
+            return Plan(places, bits, leads(self._age))
+        return Plan(places, bits, leads(self._age), errors=errors * [[1], [self._norm]])
 
-    def _plan_afresh(self, bits: Bits) -> Plan:
-        return Plan(np.arange(self._count), bits, np.zeros(self._count), fresh=True)
+    def _bits(self, distance: np.ndarray, gain: np.ndarray, errors: np.ndarray) -> Bits:
+        """The fewest with which these misses keep to their errors on the whole, and any spare."""
+        share = _CHEAP if self._bits_are_cheap or self.owners is not None else _DEAR
+        with np.errstate(all="ignore"):
+            excess = np.where(distance == 0, 0, np.array([distance, distance * gain]) / errors)
+            inputs, answers = np.sqrt(np.mean(excess**2, axis=1))
+        return rounding.fewest_bits(inputs, answers, share)
 
-    def _bits(self, missed: np.ndarray, inputs: _Inputs) -> Bits:
-        distance, gain = inputs.distance[missed], self._gain[missed]
-        return self._allowance.bits(distance, gain, inputs.at, inputs.step, self._bits_are_cheap)
+    def _plan_afresh(self) -> Plan:
+        return Plan(np.arange(self._count), Bits(WHOLE, WHOLE), np.zeros(self._count), fresh=True)
 
     def _count_in(self, missed: np.ndarray, fresh: bool) -> None:
         assert self._keys is not None
