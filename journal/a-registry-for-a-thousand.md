@@ -33,7 +33,8 @@ The busiest agent took 1,800 connections meanwhile, against a mean of 20. Afterw
 
 **A newcomer also reads the verdicts** on those first 16, in two more calls than were counted above. At first it took them all to be up. With 80 nodes, of which
 the first 16 hung and had been found dead, a node then took 42 s to join, and `connect` warned that the registry didn't answer. Now it asks none that is known to be gone.
-While all 16 are, newcomers read etcd. One that hangs and has yet to be found dead still costs a newcomer 20 s.
+While all 16 are, newcomers read etcd. One that hangs and has yet to be found dead cost a newcomer 20 s, and two 40 s. It now tries five
+agents, waiting 1, 2, 4, 8 and 16 s to connect: about as patient in all when every agent is slow, and 1 s for one that hangs.
 
 An etcd watch was not built: it would still send every row to every node. A registry in a folder is still read whole by each node, from its summaries.
 

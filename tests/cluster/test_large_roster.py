@@ -10,6 +10,8 @@ from nearhit.cluster.membership import control, roster
 from nearhit.cluster.membership.informants import FAN_OUT
 from nearhit.cluster.membership.member import Member
 from nearhit.cluster.registry.etcd import EtcdRegistry
+from nearhit.wire.connection import Connection
+from nearhit.wire.frames import WireTimeout
 from nearhit.wire.server import Server
 from tests.cluster.etcd import running_etcd
 from tests.recon.killed_commands import restart
@@ -88,6 +90,26 @@ def test_a_newcomer_asks_no_agent_that_is_known_to_be_gone(etcd, tmp_path, join)
     for newcomer in (opened(url), nodes[-1].cluster):
         assert sum(member.up for member in newcomer.members()) == NODES - FAN_OUT
     assert not asked
+
+
+@pytest.mark.parametrize(("silent", "most"), [(1, 1), (2, 3), (4, 15)])
+def test_a_newcomer_soon_passes_by_hung_agents(etcd, tmp_path, join, monkeypatch, silent, most):
+    nodes = join(url := f"{etcd.url}/{tmp_path.name}")
+    for node in nodes[:FAN_OUT]:
+        node.roster.refresh()
+    connect, waits = Connection.open, []
+
+    def hang_at_first(address, secret, timeout):
+        if len(waits) == silent:
+            return connect(address, secret, 60)
+        waits.append(timeout)
+        raise WireTimeout("no answer")
+
+    monkeypatch.setattr(Connection, "open", hang_at_first)
+    newcomer = opened(url)
+    newcomer.roster.informants.agent = "newcomer"
+    assert len(newcomer.members()) == NODES and newcomer.registry.rows_read == 0
+    assert len(waits) == silent and sum(waits) <= most
 
 
 def test_an_agent_of_another_cluster_tells_nothing(etcd, tmp_path):

@@ -16,13 +16,12 @@ from nearhit.wire import WireError
 from nearhit.wire.connection import Connection
 
 FAN_OUT = 16
-_TRIES = 2
-_CONNECT_SECONDS = 1.0
-_ANSWER_SECONDS = 4.0
-"""Enough for an agent that must itself pass by silent ones."""
-_FAR_BEHIND = 20
-"""An agent that lacks many rows waits so many times as long. Or when all start together, and so
-are slow, they would all turn to etcd."""
+_PATIENCE = (1.0, 1.0), 4.0
+"""The seconds to connect, in each try, and to be answered. An agent that is asked may itself have
+to pass by silent ones."""
+_PATIENCE_FAR_BEHIND = (1.0, 2.0, 4.0, 8.0, 16.0), 80.0
+"""Of an agent that lacks many rows. Or when all start together, and so are slow, they would all
+turn to etcd. Its first tries are short, since an agent may hang."""
 _SHUNNED_SECONDS = 30.0
 
 
@@ -39,13 +38,13 @@ class Informants:
         self, known: Iterable[Member], request: control.Changes, lacks_many: bool
     ) -> tuple[int, dict[str, bytes]] | None:
         """The answer of one of the `known` nodes, or None if the registry must be read."""
-        now, patience = awake(), _FAR_BEHIND if lacks_many and self.agent else 1
+        now = awake()
         able = [m for m in known if m.up and self._shunned_until.get(m.life, now) <= now]
-        seconds = patience * _CONNECT_SECONDS
-        for member in self._in_order(able)[:_TRIES]:
+        tries, answering = _PATIENCE_FAR_BEHIND if lacks_many and self.agent else _PATIENCE
+        for member, seconds in zip(self._in_order(able), tries, strict=False):
             try:
                 with Connection.open(member.control, self._secret, seconds) as connection:
-                    connection.settimeout(patience * _ANSWER_SECONDS)
+                    connection.settimeout(answering)
                     connection.send(request)
                     cursor, rows = connection.receive(tuple[int, dict[str, bytes]])[0]
                     if cursor:
