@@ -10,3 +10,9 @@ summary: What 16, 64 and 1,000 separate machines showed of the new engine
 The new engine, its reuse rule and the encrypted wire have only run as processes on one machine. There, links are free, cores are equal, and the command
 shares its files with the nodes. Is the slab faster than in 3bf9bc0 when none of that holds, in which phases do cores idle, and what does a killed node cost?
 Sixteen machines of 4 cores are the fewest that give each node the load of the cube on 64, and the fewest for which the cost of a loss is promised.
+
+## The second question: 1,000 machines against 256
+
+A job on 192 processes survived a kill and gave the right volume, but four cores can't say how long anything takes. Is the cube on 1,000 one-core machines twice as fast as on
+256, what does a killed one cost, and do a worker's connections and the registry's traffic stay flat? No smaller cluster answers that. It starts as 256, and grows only if those work.
+While it grows, they answer another: does the cache keep its deadline, and gain, on a real network?

@@ -17,6 +17,7 @@ from nearhit.team.exchange import Allocate, Spread, Work, in_groups
 from nearhit.team.lateness import Lateness
 from nearhit.team.mesh import Mesh, Tag
 from nearhit.team.packing import Packing
+from nearhit.team.recycling import LEAST_RECYCLED, Recycler
 from nearhit.team.relayed_route import ANSWER_TO_RELAY, ROWS_TO_RELAY
 from nearhit.team.routes import ANSWER, ROWS
 from nearhit.team.trip import Layout, Trip
@@ -35,6 +36,8 @@ class SocketExchange:
         self.lateness = Lateness(mesh.size)
         self.threads, self.spare = 1, 0
         """An owner's threads, and its bytes for more lanes. Set them alike on every node."""
+        self.recycler = Recycler()
+        """For the arrays of streamed trips. A large `spread` takes their place."""
         self._packings: tuple[Packing | None, Packing | None] = None, None
         self._trips: dict[int, Trip] = {}
         self._early: dict[int, list[tuple[int, str, int, np.ndarray]]] = {}
@@ -49,7 +52,9 @@ class SocketExchange:
         self, layers: int, spans: Sequence[slice], tail: tuple[int, ...], dtype: DTypeLike
     ) -> Spread:
         shape = (layers, length(spans[self._mesh.rank]), *tail)
-        return Spread(in_memory(shape, dtype), spans)
+        if (local := in_memory(shape, dtype)).nbytes >= LEAST_RECYCLED:
+            self.recycler.release()
+        return Spread(local, spans)
 
     def table(
         self, name: str, owners: np.ndarray, shape: tuple[int, ...], dtype: DTypeLike
@@ -77,11 +82,12 @@ class SocketExchange:
         target: Layout | None,
         answers: Sequence[np.ndarray],
         paced: bool = False,
+        empty: Callable[..., np.ndarray] = np.empty,
     ) -> Trip:
         """Collective, but it doesn't wait. The caller sends the trip's rows."""
         trip = Trip(
             self._mesh, self._pool, self.lateness, owners, source, work, target, answers, paced,
-            self._packings,
+            self._packings, empty,
         )  # fmt: skip
         with self._lock:
             self._trips = {call: each for call, each in self._trips.items() if not each.is_over}
@@ -120,6 +126,7 @@ class SocketExchange:
     def close(self) -> None:
         self._trips.clear()
         self._early.clear()
+        self.recycler.release()
 
     def _send(
         self, layers: np.ndarray, owners: np.ndarray, source: Spread, work: Work, target: Spread

@@ -31,7 +31,7 @@ class Trip:
 
     This node's piece of its result lands in `answers[i]`. Without a `target` layout, results take
     the place of their sources. If `paced`, a thread sends one result at a time. The `packings` are
-    those of the rows and of the answers.
+    those of the rows and of the answers. `empty` makes the array for the rows that arrive.
     """
 
     def __init__(
@@ -46,6 +46,7 @@ class Trip:
         answers: Sequence[np.ndarray],
         paced: bool = False,
         packings: tuple[Packing | None, Packing | None] = (None, None),
+        empty: Callable[..., np.ndarray] = np.empty,
     ) -> None:
         self.call = mesh.next_call()
         self.arrived = np.zeros(len(owners), bool)
@@ -55,7 +56,7 @@ class Trip:
         for layer, owner in enumerate(owners.tolist()):
             plan.layers.setdefault(owner, []).append(layer)
         self.own = plan.layers.get(mesh.rank, [])
-        self.sources = np.empty((len(self.own), *source.shape), source.dtype)
+        self.sources = empty((len(self.own), *source.shape), source.dtype)
         """Of this node's `own` layers, until all their rows have arrived."""
         # Each is let go once it has begun. It may refer to this trip, which would never be freed.
         self._tasks = [partial(work, layer) for layer in self.own]

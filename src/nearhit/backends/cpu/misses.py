@@ -68,6 +68,7 @@ class Misses:
         self._limits: Limits | None = None
         self._leaving = deque[tuple[int, list[Future[None]]]]()  # bytes of rows, and their messages
         self._blocks: Iterator[np.ndarray] = iter(())
+        self._empty: Callable[..., np.ndarray] = np.empty
         self.has_begun = False
         own = self.planes[self._owners == local.team.rank].tolist()
         self._tables = [table for table in (node.kernels, owing) if table]
@@ -107,11 +108,15 @@ class Misses:
         """Collective. Begin to stream. The step then calls `make` for each band in turn."""
         exchange, back = self._node.exchange, self._answered
         assert isinstance(exchange, SocketExchange)
-        local = np.empty((len(self.planes), length(self._local.rows), *back.tail), back.dtype)
+        if self._local.store.budget.roomy:
+            self._empty = exchange.recycler.empty
+        local = self._empty((len(self.planes), length(self._local.rows), *back.tail), back.dtype)
         self.answers = InMemory(Spread(local, back.spans), self._local.cuts)
         work, target = partial(at, self.planes, self._work), None if back == self._sent else back
         paced = bool(self._limits and self._limits.paced and target)
-        self.trip = exchange.start(self._owners, self._sent, work, target, list(local), paced)
+        self.trip = exchange.start(
+            self._owners, self._sent, work, target, list(local), paced, self._empty
+        )
         self._begin()
 
     def begin_stack(self, room: int) -> None:
@@ -123,7 +128,7 @@ class Misses:
     def make(self, rows: slice, lines: Lines) -> None:
         """Thin bands are sent together, since a message costs as much as many kilobytes."""
         shape, dtype = (len(self.planes), length(rows), *self._sent.tail), self._sent.dtype
-        block = np.empty(shape, dtype) if self.trip else next(self._blocks)
+        block = self._empty(shape, dtype) if self.trip else next(self._blocks)
         self._make(rows, lines, next(self._held), block)
         self._rows_left -= length(rows)
         if self.trip:

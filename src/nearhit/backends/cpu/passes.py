@@ -216,6 +216,8 @@ class Cached:
     def drain(self) -> None:
         for misses in (*self._overdue, self._coming):
             self._finish(misses)
+        if isinstance(self._planes.exchange, SocketExchange):
+            self._planes.exchange.recycler.release()
         self._stepper.fista.catch_up()
 
     def _start_following(self) -> None:
