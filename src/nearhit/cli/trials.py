@@ -9,6 +9,7 @@ from msgspec.structs import asdict
 from nearhit.cli.options.scan import Command, extend, options_from
 from nearhit.cluster.launch import stop_signal
 from nearhit.garbage import uncollected
+from nearhit.libc import keep_freed_arrays
 from nearhit.recon.command.task_group import task_group
 from nearhit.recon.job.options import given_column, parse_axis
 from nearhit.scans.slab import parse_slices
@@ -64,6 +65,8 @@ def _try(source: ScanSource, options: TrialOptions, out: str) -> None:
         from nearhit.trials.folder import SHEET, folder_beside
         from nearhit.trials.search import run_trials
 
+    keep_freed_arrays()
+    sys.setswitchinterval(0.0005)  # or one thread's imports hold up the others' many short calls
     console = Console(stderr=True)
     shown = Progress(console=console, transient=True, disable=not sys.stderr.isatty())
     with ending_if_stuck(str), shown as bar:
