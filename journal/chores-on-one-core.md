@@ -21,7 +21,7 @@ Shares of late lookups, in three runs on a shared machine:
 
 We had guessed that a waking lookup takes the core back at once from a chore at idle priority. Often it does not, so no priority helps by itself.
 
-On four imitation machines, of which one failed, the product answered 97.9 to 100% of calls within 5 ms in five runs. Nearly all the others were held up by another program or by the host.
+On four imitation machines, of which one failed, the product answered 97.9 to 100% of calls within 5 ms in four runs. Nearly all the others were held up by another program or by the host.
 The cache's own threads and process caused at most 0.07% in any run, which is too little to rank the designs there.
 
 ## Why nothing changed

@@ -407,3 +407,20 @@ def test_every_resting_location_is_tried_again_within_32_iterations():
             tried[p] = i if client.call(p, 0.2) > 1 else last
         client.admission.next_iteration()
     assert max(rests) <= 33
+
+
+@pytest.mark.parametrize("first_hit", [16, 22])
+def test_a_fista_whose_chunks_move_can_still_afford_its_first_hit(first_hit):
+    """Some chunk needs 14 calls in a row, at whichever clients, before any can hit."""
+    believed = False
+    team, streaks, total = [Client(80, True, 0, declared=True) for _ in range(4)], Counter(), 0.0
+    for i in range(80):
+        for rank, client in enumerate(team):
+            for p in range(first := (rank + i) % 4 * 8, first + 8):
+                hit = 0.15 if believed and streaks[p] >= 4 else None
+                total += (seconds := client.call(p, 0.15, hit, hopeless=i < 12))
+                streaks[p] = streaks[p] + 1 if seconds != 1 else 0
+            client.admission.next_iteration()
+            client.admission.moving = True
+        believed |= i >= first_hit and max(streaks.values()) >= 14
+    assert total < 0.6 * 80 * 32

@@ -21,7 +21,14 @@ from typing import Any
 import xxhash
 
 from nearhit.cache.context import Context
-from nearhit.cache.policy.budget import LONG_TRIAL, LOSS_SHARE, SHORT_SOLVE, TRIAL, LossBudget
+from nearhit.cache.policy.budget import (
+    LONG_TRIAL,
+    LOSS_SHARE,
+    SHORT_SOLVE,
+    TRIAL,
+    LossBudget,
+    ProbeSchedule,
+)
 from nearhit.cache.policy.counts import Counts
 from nearhit.cache.solve.locations import Location
 from nearhit.cache.solve.lockstep import BEAT, Lockstep
@@ -44,6 +51,7 @@ _REPAID = 2  # times its cost, that a trial must be expected to gain before all 
 _DEAR_REPAID = 5  # the same if that doubles a round, which lockstep suffers at each client in turn
 _MOST_LOSS = 3  # times the advance, that even such trials may lose
 _DRIFTING_HIT = 2  # times the cheapest miss's cost, which is that of a key
+_UNGATED = 0.7  # of a miss's cost, that is left if it skips the gates
 _MANY = 4  # locations
 _REFRESH_EVERY, _REFRESH_LOAD = 4, 0.3  # see `bearable_load`
 _SCOUT_LOSS = 0.5  # times the advance, by which the scout may overdraw it
@@ -302,8 +310,10 @@ class Admission:
             gain = max(self.budget.saved - self.budget.spent, 0.0)
             self.budget.saved, self._repeats.saved = self.budget.saved - gain, gain
             self._tried, self._proven_until = [0.0, 0.0, 0.0], 0
-            if self.counts.hits > 1 and (cost := self._trial_cost()):
-                self._repeats.estimate = -cost, self._gain_of_hits / self.counts.hits
+            if self.counts.hits and (cost := self._trial_cost()):
+                self._repeats.estimate = -_UNGATED * cost, self._gain_of_hits / self.counts.hits
+                for place in self.places.values():
+                    place.schedule = ProbeSchedule() if place.schedule.paying else place.schedule
         if self.calls:
             self._next_round()
         else:

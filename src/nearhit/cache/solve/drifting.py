@@ -13,6 +13,7 @@ from nearhit.cache.local.entry import Entry
 from nearhit.cache.local.metadata import Metadata
 from nearhit.cache.operator_entries import OperatorEntries, is_past
 from nearhit.cache.policy.slow_drift import SlowDrift
+from nearhit.cache.solve.inputs import RawInput
 from nearhit.cache.values import in_memory_order, read_only
 
 _WORTH_KEEPING = 256 << 10  # bytes; a smaller copy stays in the processor's cache
@@ -32,20 +33,22 @@ class Drifting:
         self,
         entries: OperatorEntries,
         drift: SlowDrift,
-        x: np.ndarray,
+        request: RawInput,
         entry: Entry,
         metadata: Metadata,
     ) -> None:
-        """`x` is the entry's input."""
+        """`request` is the one that the entry answered."""
+        x = request.arrays[0]
         self.drift, self.entry, self.form = drift, entry, metadata.form
-        self._layout = x.dtype, x.shape, x.strides
+        self._layout = x.dtype, x.shape, x.strides, request.identity
         self._entries, self._store, self.metadata = entries, entries.context.store, metadata
         self._copy: list[np.ndarray] = []  # the cache's only reference to the last private result
         self._in_place: tuple[np.ndarray, np.ndarray] | None = None  # writeable, and read-only
 
-    def in_memory_order(self, x: np.ndarray) -> np.ndarray | None:
-        """The input as it is keyed, or None unless it is laid out as the entry's was."""
-        if (x.dtype, x.shape, x.strides) != self._layout:
+    def in_memory_order(self, request: RawInput) -> np.ndarray | None:
+        """The input as it is keyed, or None unless its layout and arguments are the entry's."""
+        x = request.arrays[0]
+        if (x.dtype, x.shape, x.strides, request.identity) != self._layout:
             return None
         return x if x.flags.c_contiguous else in_memory_order(x)
 

@@ -88,14 +88,16 @@ class Driver:
 
         Follow a hit with `count`, and then with the last look at the clock.
         """
-        started, arrays = time.perf_counter(), request.arrays
+        started = time.perf_counter()
         if self.admission.timed_round != self.admission.round:
             with self._lock:
                 self.admission.time_round(started)
         outcome: Hit | Miss | None = None
         encoded, deadline = None, deadline_for(entered)
+        if request.whole_identity:  # here, so that it counts as the cache's time
+            request.identity = request.whole_identity()
         drifting = None if self._judge.exact_only else place.drifting
-        if drifting and (keyed := drifting.in_memory_order(arrays[0])) is not None:
+        if drifting and (keyed := drifting.in_memory_order(request)) is not None:
             encoded = self._context.sketch.encode(keyed, self._context.tolerance, request.scale)
             outcome = self._drift_on(place, drifting, encoded, deadline, copy)
         if outcome is None:
@@ -207,9 +209,7 @@ class Driver:
             if change is not None and change.any():  # another thread may have moved the path on
                 self.admission.expect_drift(min(place.seconds, default=0.0))
                 drift = SlowDrift(x.encoded.key, change, miss.lag)
-                place.drifting = Drifting(
-                    self._entries, drift, x.request.arrays[0], entry, metadata
-                )
+                place.drifting = Drifting(self._entries, drift, x.request, entry, metadata)
         return True
 
     def end(self, miss: Miss, seconds: float, spent: float) -> None:

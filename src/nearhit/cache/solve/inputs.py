@@ -1,7 +1,7 @@
 """A call's input as the cache sees it: its scope, its key, and on demand its digest."""
 
 import math
-from collections.abc import Hashable
+from collections.abc import Callable, Hashable
 from dataclasses import dataclass
 
 import numpy as np
@@ -30,6 +30,8 @@ class RawInput:
     scale: float | None = None
     identity: tuple[bytes, ...] = ()
     """All else that must be equal for calls to have comparable results."""
+    whole_identity: Callable[[], tuple[bytes, ...]] | None = None
+    """If set, `identity` has seen only samples of large arguments. A lookup must replace it."""
 
     @classmethod
     def of(cls, x: object, location: Hashable, scale: float | None) -> "RawInput":

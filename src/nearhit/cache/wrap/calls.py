@@ -2,6 +2,7 @@
 
 import inspect
 from collections.abc import Callable, Hashable, Iterator
+from functools import partial
 from itertools import chain, count
 from typing import Any
 
@@ -17,6 +18,9 @@ from nearhit.cache.wrap import signatures
 from nearhit.errors import NearhitError
 
 _Parameter = inspect.Parameter
+_Read = Callable[[np.ndarray], bytes]
+_LARGE = 512 << 10  # bytes that take as long to hash as the sample takes to gather
+_SAMPLE = np.sort(np.arange(1024) * (5**0.5 - 1) / 2 % 1)  # places that follow no grid
 
 
 class Function:
@@ -115,8 +119,13 @@ class Arguments:
             )
         self._others = given
         modes = values.torch_modes()
-        identity = (self._identity(form, modes),) if given or form.parts or modes else ()
-        return RawInput(arrays, location, own.get("scale"), identity)
+        request = RawInput(arrays, location, own.get("scale"))
+        if given or form.parts or modes:
+            identity = partial(_identity, function.name, given, form, modes)
+            request.identity = identity(sampler := _Sampler())
+            if sampler.has_skipped:
+                request.whole_identity = partial(identity, fingerprint)
+        return request
 
     def compute(self) -> list[Any]:
         """The function's result, in a list that is the only reference to it."""
@@ -174,18 +183,33 @@ class Arguments:
     def _outs(self) -> list[np.ndarray]:
         return [values.as_array(each, "`out`") for each in values.members(self.out)]
 
-    def _identity(self, form: Form, modes: tuple[object, ...]) -> bytes:
-        parts = {}
-        for name, value in self._others.items():
-            what = f"the argument {name!r} of {self.function.name}"
-            try:
-                parts[str(name)] = digest(_described(value, what))
-            except NearhitError as error:
-                raise NearhitError(
-                    f"{what} is a {type(value).__name__} that the cache can't compare between "
-                    "calls: pass numbers, text or plain arrays, or bind it with functools.partial"
-                ) from error
-        return digest(form, parts, modes)
+
+def _identity(
+    operator: str, others: dict[Any, Any], form: Form, modes: tuple[object, ...], read: _Read
+) -> tuple[bytes]:
+    parts = {}
+    for name, value in others.items():
+        what = f"the argument {name!r} of {operator}"
+        try:
+            parts[str(name)] = digest(_described(value, what, read))
+        except NearhitError as error:
+            raise NearhitError(
+                f"{what} is a {type(value).__name__} that the cache can't compare between "
+                "calls: pass numbers, text or plain arrays, or bind it with functools.partial"
+            ) from error
+    return (digest(form, parts, modes),)
+
+
+class _Sampler:
+    """Reads only enough of a large array to name the call's location."""
+
+    has_skipped = False
+
+    def __call__(self, array: np.ndarray) -> bytes:
+        if array.nbytes <= _LARGE:
+            return fingerprint(array)
+        self.has_skipped = True
+        return fingerprint(array.flat[(_SAMPLE * array.size).astype(int)])
 
 
 def _ambiguous(operator: str, keyword: str) -> str:
@@ -204,19 +228,21 @@ def _arrays_in(value: Any) -> Iterator[np.ndarray]:
             yield from _arrays_in(each)
 
 
-def _described(value: Any, what: str) -> Any:
-    """`value` as plain data that also tells its types apart, and is short for a large array."""
+def _described(value: Any, what: str, read: _Read) -> Any:
+    """`value` as plain data that also tells its types apart. `read` gives an array's digest."""
     if isinstance(value, np.ndarray | np.generic) or values.is_tensor(value):
         array = values.as_array(value, what)
         layout = array.dtype.str, array.shape, (order := values.axis_order(array))
         as_it_lies = array.transpose(order) if order else array
-        return type(value).__name__, layout, fingerprint(as_it_lies)
+        return type(value).__name__, layout, read(as_it_lies)
     if type(value) in (list, tuple):
-        return type(value).__name__, [_described(each, what) for each in value]
+        return type(value).__name__, [_described(each, what, read) for each in value]
     if type(value) is dict:
-        return "dict", [(_described(k, what), _described(v, what)) for k, v in value.items()]
+        return "dict", [
+            (_described(k, what, read), _described(v, what, read)) for k, v in value.items()
+        ]
     if (state := record_state(value)) is not None:
-        return type(value).__qualname__, _described(state, what)
+        return type(value).__qualname__, _described(state, what, read)
     if isinstance(value, np.dtype) or (
         isinstance(value, type) and issubclass(value, (np.generic, float, complex, int))
     ):

@@ -1,0 +1,57 @@
+"""A large array beside a wrapped function's input: compared whole, but only for a lookup."""
+
+import time
+
+import numpy as np
+import pytest
+
+import nearhit
+from nearhit.cache.wrap import calls
+
+START, HEADING = np.random.default_rng(0).standard_normal((2, 4096))
+
+
+@pytest.fixture(autouse=True)
+def patient(monkeypatch):
+    monkeypatch.setattr("nearhit.cache.operator_entries.DEADLINE", 10.0)
+
+
+def scaled(x, table):
+    return table[1] * x  # a value that no sample has
+
+
+@pytest.mark.parametrize(("solver", "step"), [(None, 0.0), ("fixed-step", 1e-4), ("unchecked", 0)])
+def test_one_changed_value_ends_every_kind_of_hit(solver, step):
+    table = np.ones(1 << 18)
+    with nearhit.connect(None, job="j", geometry={}, tolerance=0.1, cost_rule=False) as cache:
+        wrapped = cache.operator("f", linear=True, solver=solver).wrap(scaled)
+        for i in range(60):
+            table[1], x = 1 + i // 20, START + step * i * HEADING
+            error = wrapped(x, table, location="slow") - scaled(x, table)
+            assert np.linalg.norm(error) < 0.02 * np.linalg.norm(x)
+            wrapped(np.roll(START, i), table, location="wild")
+            cache.next_iteration()
+        assert cache.stats()["hits_local"] > 40
+
+
+def test_the_cache_steps_aside_from_the_cost_of_comparing_it(monkeypatch):
+    """On a clock by which hashing the table takes as long as the function."""
+    table, clock, fingerprint = np.ones(1 << 20), [0.0], calls.fingerprint
+
+    def hashing(array):
+        clock[0] += array.size / table.size
+        return fingerprint(array)
+
+    def function(x, table):
+        clock[0] += 1
+        return scaled(x, table)
+
+    monkeypatch.setattr(time, "perf_counter", lambda: clock[0])
+    monkeypatch.setattr(calls, "fingerprint", hashing)
+    with nearhit.connect(None, job="j", geometry={}, tolerance=0.1, iterations=80) as cache:
+        wrapped = cache.operator("f", linear=True, solver="fixed-step").wrap(function)
+        for i in range(80):
+            for p in range(4):
+                wrapped(np.roll(START, i), table, location=p)
+            cache.next_iteration()
+    assert clock[0] < 1.05 * 80 * 4
