@@ -128,6 +128,12 @@ AS_AIR = pytest.mark.xfail(
 
 
 @AS_AIR
+def test_a_light_rim_keeps_its_course_beside_a_dense_part_that_fills_most_of_the_image():
+    setting = Setting("half", 3000, 64, 12, iterations=80, seed=227, width=0.75)
+    assert Solve(setting).through("wrap").on_course
+
+
+@AS_AIR
 def test_a_light_part_at_the_bound_keeps_its_course_in_a_scan_of_few_views():
     assert Solve(Setting("half", 471, 64, 12, iterations=80, seed=8009)).through("wrap").on_course
 

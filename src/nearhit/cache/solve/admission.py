@@ -312,8 +312,6 @@ class Admission:
             self._tried, self._proven_until = [0.0, 0.0, 0.0], 0
             if self.counts.hits and (cost := self._trial_cost()):
                 self._repeats.estimate = -_UNGATED * cost, self._gain_of_hits / self.counts.hits
-                for place in self.places.values():
-                    place.schedule = ProbeSchedule() if place.schedule.paying else place.schedule
         if self.calls:
             self._next_round()
         else:
@@ -409,6 +407,9 @@ class Admission:
         self._plan_trials()
         if self.told:
             self._repeats.next_round(self.iteration, self._size_at)
+        if self.told and self.iteration == 1:  # so far, these have paid only through repeats
+            for site in self._repeats.sites & self.places.keys():
+                self.places[site].schedule = ProbeSchedule()
         self._promised, self._tried = 0, [_MEMORY * each for each in self._tried]
         if self.round % _ROUNDS_TO_A_WARNING == 0 and (why := self._why_aside()):
             self._warn(why)
