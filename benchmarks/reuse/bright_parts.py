@@ -40,7 +40,6 @@ class Setting(NamedTuple):
     iterations: int = 150
     side: int = 3  # of a marker
     seed: int = 0
-    width: float = 0.5  # of the image, that a dense `half` nearly fills
 
     @classmethod
     def drawn(cls, seed: int) -> "Setting":
@@ -74,8 +73,8 @@ def _sample(setting: Setting) -> tuple[np.ndarray, np.ndarray]:
         markers[y : y + side, x : x + side] = True
     bright = {"plate": disc, "background": True}.get(setting.kind, markers)
     truth = (0.3 + (grains > 0.5 * grains.std())) * disc + setting.density * bright
-    if setting.kind == "half":  # with its own texture
-        markers[:, : int(n * setting.width) - 5] = True
+    if setting.kind in ("half", "most"):  # with its own texture
+        markers[:, : n * (2 if setting.kind == "half" else 3) // 4 - 5] = True
         truth = np.where(markers, setting.density * truth, truth)
     return truth, disc & ~binary_dilation(markers, iterations=3)
 

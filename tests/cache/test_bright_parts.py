@@ -129,7 +129,7 @@ AS_AIR = pytest.mark.xfail(
 
 @AS_AIR
 def test_a_light_rim_keeps_its_course_beside_a_dense_part_that_fills_most_of_the_image():
-    setting = Setting("half", 3000, 64, 12, iterations=80, seed=227, width=0.75)
+    setting = Setting("most", 3000, 64, 12, iterations=80, seed=227)
     assert Solve(setting).through("wrap").on_course
 
 
