@@ -299,13 +299,13 @@ class DeclarationCheck:
         self._largest = max(self._largest, size)
         # A solve that sheds a start of noise turns as much, but shrinks as it does.
         is_due = iteration > _SETTLED_BY and size > _FULL_SIZE * self._largest
-        turning, rise = self._turning(path, iteration), 0.0
+        turning = self._turning(path, iteration)
         if is_due:
             path.turning = turning + _TURNING_MEMORY * (path.turning - turning)
-        if is_due and iteration > _MEASURED_BY:
+        if is_due and iteration > _MEASURED_BY and _is_spread(path):
             path.least_turning = min(path.least_turning, path.turning)
-            if _is_spread(path):  # and one sharp turn, as at a bound, is no lasting rise
-                rise = min(path.turning, turning) / max(path.least_turning, _RESTLESS / _RISING)
+        # One sharp turn, as at a bound, lifts the mean for long, but is no lasting rise.
+        rise = min(path.turning, turning) / max(path.least_turning, _RESTLESS / _RISING)
         turns = is_due and (turning > _UNSETTLED or rise > _RISING)
         path.unsettled = path.unsettled + 1 if turns else max(path.unsettled - 1, 0)
         inexact = path.has_reused or self.rounded
