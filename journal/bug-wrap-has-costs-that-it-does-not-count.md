@@ -1,6 +1,7 @@
 ---
 topic: Bugs
 summary: A large array as a further argument, or a result of compiled code, slows `wrap` even after it has stepped aside
+replaced: The large argument, by [a-call-with-cold-caches](a-call-with-cold-caches.md)
 ---
 
 # A large array as a further argument, or a result of compiled code, slows `wrap` even after it has stepped aside (open)
