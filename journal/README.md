@@ -128,6 +128,8 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 
 | Entry | Summary | Replaced |
 |---|---|---|
+| [a-call-with-cold-caches](a-call-with-cold-caches.md) | A call's arithmetic on keys is native, and its digest comes from the key's pass |  |
+| [a-common-beat](a-common-beat.md) | Ranks whose hits don't shorten their iterations hit on a common beat, and dear trials need more evidence |  |
 | [arena-and-checksum](arena-and-checksum.md) | Each client owns its memory, and verifies as it copies |  |
 | [channels-are-declared](channels-are-declared.md) | A FISTA names its channels with `channels=`, and none is detected |  |
 | [cheap-calls](cheap-calls.md) | One loss budget and one probe schedule decide which calls use the cache |  |
@@ -146,6 +148,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 
 | Entry | Summary | Replaced |
 |---|---|---|
+| [boards](boards.md) | Clients on one machine post their keys in shared memory, and a moving chunk keeps its scout |  |
 | [chores-on-one-core](chores-on-one-core.md) | Chores stay in threads of low priority; short turns and idle priority help only if a lookup never sleeps |  |
 | [hot-shard](hot-shard.md) | Mirror a busy scope's keys in its clients |  |
 | [not-waiting-for-the-network](not-waiting-for-the-network.md) | Measured round trips decide who waits, and requests follow a grid | The grid, by [sharing-in-a-large-cluster](sharing-in-a-large-cluster.md) |
@@ -264,6 +267,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-leaning-plate-taken-for-the-beam](bug-a-leaning-plate-taken-for-the-beam.md) | A wide plate that was not level was "corrected" as a changing beam | By [fitting-the-beam](fitting-the-beam.md) |
 | [bug-a-light-half-drifted-under-an-l1-prior](bug-a-light-half-drifted-under-an-l1-prior.md) | A long L1 FISTA drifted by up to 5% over a light half beside a dense one |  |
 | [bug-a-light-half-drifts-under-a-soft-threshold](bug-a-light-half-drifts-under-a-soft-threshold.md) | Under a soft threshold, a light half beside a far denser one can drift by over 1% | Its open case, by [bug-a-light-half-drifted-under-an-l1-prior](bug-a-light-half-drifted-under-an-l1-prior.md) |
+| [bug-a-light-part-drifts-in-scans-of-few-views](bug-a-light-part-drifts-in-scans-of-few-views.md) | Under a bound at zero and with few views, a declared FISTA can end up to 10% off over a light part beside a dense one (open) |  |
 | [bug-a-light-plate-taken-for-air](bug-a-light-plate-taken-for-air.md) | A light plate was taken for air and erased, if the beam was ever stronger than in the flats |  |
 | [bug-a-login-never-rejoined-a-restored-etcd](bug-a-login-never-rejoined-a-restored-etcd.md) | With a login, no node rejoined an etcd that was restored from a backup | Its login after each timeout, by [bug-a-stall-started-a-storm-of-logins](bug-a-stall-started-a-storm-of-logins.md) |
 | [bug-a-lost-registry-skipped-the-floors-check](bug-a-lost-registry-skipped-the-floors-check.md) | After a lost registry the floor's check was skipped, and with etcd down its refusal never came |  |
@@ -319,6 +323,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-tilted-vector-where-z-is-up](bug-a-tilted-vector-where-z-is-up.md) | A tilted rotation `vector` could reverse the angles of a file whose z is up |  |
 | [bug-a-very-wide-untilted-sample-read-too-dense](bug-a-very-wide-untilted-sample-read-too-dense.md) | An untilted sample of over three detector widths read up to three times too dense, and no run called its density an estimate |  |
 | [bug-a-virtual-scan-crashed-the-commands-exit](bug-a-virtual-scan-crashed-the-commands-exit.md) | With a virtual dataset, `info` and `recon` did their work and then died of a segmentation fault |  |
+| [bug-a-weak-denoiser-went-unnoticed](bug-a-weak-denoiser-went-unnoticed.md) | A FISTA with a denoiser that made it swing only late ended 1.5% off without the closing error |  |
 | [bug-a-weakly-kept-result-changed](bug-a-weakly-kept-result-changed.md) | A result changed afterwards if the wrapped function had kept a weak reference to it. |  |
 | [bug-a-worker-paused-at-the-start-cost-15-s](bug-a-worker-paused-at-the-start-cost-15-s.md) | A worker that was paused when its job was submitted held the job up for 15 s, not 5 |  |
 | [bug-an-earlier-commands-machine-split-the-volume](bug-an-earlier-commands-machine-split-the-volume.md) | A job whose command had once run on another node's machine could never write its volume |  |
@@ -513,7 +518,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-widening-overran-memory](bug-widening-overran-memory.md) | A job that widened its state took 20% more than `--memory` |  |
 | [bug-wrap-drops-the-location](bug-wrap-drops-the-location.md) | `wrap` kept `location=` from functions that take it, so every chunk was computed as location 0. | Its fix, by [keywords-by-signature](keywords-by-signature.md) |
 | [bug-wrap-forced-its-scale-on-callees](bug-wrap-forced-its-scale-on-callees.md) | `wrap` gave the cache's `scale=` to callees that had their own | Its fix, by [keywords-by-signature](keywords-by-signature.md) |
-| [bug-wrap-has-costs-that-it-does-not-count](bug-wrap-has-costs-that-it-does-not-count.md) | A large array as a further argument, or a result of compiled code, slows `wrap` even after it has stepped aside |  |
+| [bug-wrap-has-costs-that-it-does-not-count](bug-wrap-has-costs-that-it-does-not-count.md) | A large array as a further argument, or a result of compiled code, slows `wrap` even after it has stepped aside | The large argument, by [a-call-with-cold-caches](a-call-with-cold-caches.md) |
 | [bug-wrap-lost-the-scale-of-a-forward-method](bug-wrap-lost-the-scale-of-a-forward-method.md) | `wrap` kept `scale=` from an object whose `forward` names it | Its fix, by [keywords-by-signature](keywords-by-signature.md) |
 | [bug-wrap-misread-compiled-functions-and-lazy-views](bug-wrap-misread-compiled-functions-and-lazy-views.md) | `wrap` kept the location from a TorchScript function, and raised on a conjugated argument |  |
 | [bug-wrong-geometries-pass-the-checks](bug-wrong-geometries-pass-the-checks.md) | The checks pass some wrong geometries, and stop some sound plain shapes |  |

@@ -25,7 +25,7 @@ Where a miss costs more than computing, trying all locations doubles an iteratio
 | Before | 0.97–1.06 | 68–72%, and once none |
 | Never | 0.97–0.99 | 61–68% |
 | Twice the evidence | 0.97–0.99 | 53–69% |
-| **They must repay five times what trials have really lost** | Under 1.05 on the six tested | 73% |
+| **They must repay five times what trials have really lost** | 0.97–0.99 | 73% |
 
 A trial of a large result starts with two cheap calls, so four times the usual miss overstated it. The last row also lets trials go on once a chunk is seen to drift along a line. The first stores
 had overdrawn the budget one call before the first hit. The price is a slower start where dear trials do pay: the simulated job of 80 iterations went from 0.89 to 0.92.

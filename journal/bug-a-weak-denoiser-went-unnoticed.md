@@ -15,7 +15,7 @@ so closing raises only if it is still 2.2 times as high after twelve such calls.
 | The lowest value counts from iteration 30 | 1 of 540 true solves got the error: it began above the assumed first value |
 | From iteration 55, by the mean alone | Three tests of true solves got it, where values meet a bound in one sharp turn |
 | Only while many values make the steps | The split solve went unnoticed again, since its late swing is in a few pixels |
-| **The latest turn must be high too; the lowest value needs many values** | SWEEP |
+| **The latest turn must be high too; the lowest value needs many values** | None of 630 fresh true solves gets the error. Of 290 false ones, none that had a hit ends off course without it |
 
 The false solves have median filters with weights of 0.02 to 0.1, and 120 to 300 iterations.
 
