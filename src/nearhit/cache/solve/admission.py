@@ -408,7 +408,7 @@ class Admission:
         if self.told:
             self._repeats.next_round(self.iteration, self._size_at)
         if self.told and self.iteration == 1:  # so far, these have paid only through repeats
-            for site in self._repeats.sites & self.places.keys():
+            for site in self.places.keys() & self._repeats.sites:
                 self.places[site].schedule = ProbeSchedule()
         self._promised, self._tried = 0, [_MEMORY * each for each in self._tried]
         if self.round % _ROUNDS_TO_A_WARNING == 0 and (why := self._why_aside()):
