@@ -212,6 +212,7 @@ def test_a_summary_would_survive_a_power_loss_before_its_batches_go(tmp_path, mo
     monkeypatch.setattr(os, "unlink", remove)
     for number in range(200):
         registry.publish({"row": b"%d" % number})
+    monkeypatch.undo()
     assert removed
 
 

@@ -14,3 +14,25 @@ def test_a_finished_background_call_is_waited_for(monkeypatch):
     monkeypatch.setattr(background_call._Call, "_work", lingering)
     monkeypatch.setattr(background_call, "GRACE", 100.0)
     assert not background_call.run(lambda _: threading.current_thread(), print).is_alive()
+
+
+def test_a_call_is_not_recalled_while_a_thread_that_it_starts_has_its_id():
+    starting, steps = threading.Event(), []
+
+    def slow_to_run():
+        starting.set()
+        time.sleep(0.3)
+
+    def task(_):
+        thread = threading.Thread()
+        thread._started.wait = slow_to_run
+        thread.start()
+        steps.append("started")
+        while True:
+            time.sleep(0.01)
+
+    call = background_call._Call(task)
+    call.thread.start()
+    starting.wait()
+    call.recall(60)
+    assert steps == ["started"] and not call.thread.is_alive()

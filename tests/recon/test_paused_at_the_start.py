@@ -11,10 +11,10 @@ import os, signal
 from nearhit.recon.worker import election, main
 election.GATHER_AT_START, serve = 3600.0, main.serve
 
-def paused(assignment):
+def paused(assignment, *more):
     if assignment.node.name == "node2":
         os.kill(os.getpid(), signal.SIGSTOP)
-    serve(assignment)
+    return serve(assignment, *more)
 
 main.serve = paused
 """

@@ -5,7 +5,10 @@ Nothing interrupts such a wait. The `nearhit` command ends its process then, but
 
 import ctypes
 import queue
+import sys
 import threading
+import time
+import traceback
 from collections.abc import Callable
 from concurrent.futures import Future
 from contextlib import suppress
@@ -43,6 +46,16 @@ def run(task: Callable[[Watcher], Result], watcher: Watcher) -> Result:
         call.recall(grace)
 
 
+def _let_it_start_threads(ident: int, patience: float) -> None:
+    """A new thread has its starter's id until it runs, and would get the starter's exception."""
+    deadline, start = awake() + patience, threading.Thread.start.__code__
+    while awake() < deadline:
+        time.sleep(0.001)  # after which the interpreter's lock stays here for a while
+        top = sys._current_frames().get(ident)
+        if not (top and any(frame.f_code is start for frame, _ in traceback.walk_stack(top))):
+            break
+
+
 class _Call(Generic[Result]):
     def __init__(self, task: Callable[[Watcher], Result]) -> None:
         self._news = queue.SimpleQueue[tuple[Progress, Future[None]] | None]()
@@ -73,6 +86,8 @@ class _Call(Generic[Result]):
 
     def recall(self, grace: float) -> None:
         """If the thread has to be left behind, it ends as soon as it wakes."""
+        if self.thread.ident and not self._outcome.done():
+            _let_it_start_threads(self.thread.ident, grace)
         self._recalled = True
         if self.thread.ident and not self._outcome.done():
             ident = ctypes.c_ulong(self.thread.ident)
