@@ -37,7 +37,7 @@ So the factor is 2 up to 512 columns and 3 from 768, where the coarse solve take
   The difference is mostly the whole solve's own error: there the region is the closer to the truth.
 - **Other weights.** At 0.3, tilted regions were 4 to 7% off, and at 4 from 2.5 to 12%. A coarse solve at each weight, in place of one at the median, gained at most 1.7 points on those,
   and 3 on an untilted one.
-- **`--slices all` on a wide board** was 10% off. This was not looked into.
+- **`--slices all` on a wide board** was 10% off, mostly in the slices' levels, which such a scan doesn't measure. The region was the closer to the truth.
 
 ## One job, not two
 
