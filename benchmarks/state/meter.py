@@ -32,7 +32,7 @@ class Meter:
         self._children = {}
         self._calls = 0
         self.memory = self.disk = 0
-        self.read = {}
+        self.read, self.written = {}, {}
 
     def __call__(self):
         self._calls += 1
@@ -48,7 +48,9 @@ class Meter:
         scratch = {}
         for process in processes:
             if process is not processes[0]:  # the agent's count takes in its ended children's
-                self.read[process.pid] = process.io_counters().read_bytes
+                moved = process.io_counters()
+                self.read[process.pid] = moved.read_bytes
+                self.written[process.pid] = moved.write_bytes
             for link in Path(f"/proc/{process.pid}/fd").iterdir():
                 if (target := os.readlink(link)).startswith(str(folder / "scratch")):
                     scratch[target] = link

@@ -6,7 +6,7 @@ depend on how many cores share the disk; choose them with `--cores`.
 
 The page cache can't flatter the result: offloaded state is moved by direct I/O or dropped from the
 cache after use. To check that, the cache counts as the node's memory (see `meter.py`), and the
-bytes that the nodes really read from the disk are printed.
+bytes that the nodes really read and write are printed.
 """
 
 import json
@@ -65,7 +65,8 @@ def measure(run, name, memory, *flags):
         f"{name}: {report.seconds:.1f} s, {statistics.median(report.iteration_seconds):.2f} s an "
         f"iteration, {report.hits_local / max(report.lookups + report.bypassed, 1):.0%} hits, "
         f"{len(report.saved)} saves, peak {meter.memory >> 20} MiB, "
-        f"read {size_text(sum(meter.read.values()))}\n  "
+        f"read {size_text(sum(meter.read.values()))}, "
+        f"wrote {size_text(sum(meter.written.values()))}\n  "
         + " ".join(f"{phase} {time:.1f}" for phase, time in report.phases.items()),
         flush=True,
     )

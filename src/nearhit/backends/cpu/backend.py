@@ -34,7 +34,7 @@ class CpuBackend(HostBackend):
         return super().arrays()
 
     def exact(self, solve: int, step: Step) -> Exact:
-        return Exact(self._stepper(solve, step))
+        return Exact(self._stepper(solve, step), self.store.is_on_disk and len(self.states) == 1)
 
     def cached(self, solve: int, step: Step) -> Cached:
         budget, solves = self.store.budget, len(self.states)

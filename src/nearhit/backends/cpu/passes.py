@@ -85,21 +85,40 @@ def _results(local: NodeRows, used: Sequence[Misses], step: int, order: list[int
 
 
 class Exact:
-    """Every plane travels whole."""
+    """Every plane travels whole.
 
-    def __init__(self, stepper: Stepper) -> None:
-        self._stepper = stepper
+    If it `follows` its own steps, each makes the next one's planes in place of those that it has
+    used. That saves an offloaded solve a reading of its state, but needs the stack to itself.
+    """
+
+    def __init__(self, stepper: Stepper, follows: bool) -> None:
+        self._stepper, self._follows = stepper, follows
         self._used: list[Misses] = []  # by the coming step
+        self._made: Misses | None = None  # by the last
 
     def convolve(self) -> None:
-        self._stepper.await_turn()
-        self._used = [Misses(self._stepper.local, self._stepper.planes)]
-        self._stepper.compute(self._used[0], self._stepper.local.store.budget.stack)
+        stepper = self._stepper
+        stepper.await_turn()
+        self._used = [self._made or Misses(stepper.local, stepper.planes)]
+        if self._made:
+            self._made.exchange()
+        else:
+            stepper.compute(self._used[0], stepper.local.store.budget.stack)
 
     def step(self, done: int, shortening: float) -> Sums:
         stepper, used, self._used = self._stepper, self._used, []
-        bands = partial(_results, stepper.local, used, done)
-        return stepper.step(done, shortening, Gradient(bands, stepper.data_term), WHOLE, None)
+        gradient = Gradient(partial(_results, stepper.local, used, done), stepper.data_term)
+        if self._follows:
+            self._made = Misses(stepper.local, stepper.planes)
+            self._made.begin_stack(stepper.local.store.budget.stack)
+        return stepper.step(done, shortening, gradient, WHOLE, self if self._follows else None)
+
+    def reader(self, start: int, row: int, slab: int) -> None:
+        """It needs no keys."""
+
+    def finished(self, band: Band) -> None:
+        assert self._made
+        _make(self._made, band)
 
 
 class Cached:

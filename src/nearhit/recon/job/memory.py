@@ -468,8 +468,8 @@ class MemoryNeeds:
         slots += max(moving // (band_rows * row), _LEAST_MOVING)
         if resident:
             row = int(FRESH_SLOTS * data) if self.cached else data
-        # A cached step fills a stack and reads one, and for each replay reads or writes another.
-        stacks = 2 * (1 + self.cached + postponed)
+        # A step fills a stack and reads one, and for each replay reads or writes another.
+        stacks = 2 * (2 + postponed)
         stack = min(blocks // (1 + self.cached) // stacks, self.layers * _LONG_TRANSFER)
         stack = min(stack, self.layers * _SHORT_TRANSFER) if self.cached else stack
         solves, longest = max(self.solves, 1), self.layers * _LONG_TRANSFER
