@@ -44,6 +44,20 @@ def test_each_view_has_the_residual_of_its_noise_unless_it_has_moved(tmp_path, t
     assert residuals[77] > 1.2 * np.delete(residuals, 77).max()
 
 
+@pytest.mark.parametrize("middle", [0, 9])
+def test_the_residual_of_a_wide_sample_leaves_out_the_rows_that_were_filled_in(tmp_path, middle):
+    scan = write(tmp_path / "scan.h5", balls(reach=130, middle=middle, count=900))
+    with h5py.File(scan, "r+") as file:
+        frames = file["exchange/data"]
+        frames[...] += np.random.default_rng(2).normal(0, 0.03, frames.shape)
+        frames[77] = np.roll(frames[77], 2, axis=1)
+    slab = {"slices": 20, "lamino_start_row": 21 + middle, "lamino_end_row": 41 + middle}
+    report = solve(scan, rotation_axis=48, no_checks=True, **slab)
+    _, residuals = np.transpose(report.residuals)
+    assert np.median(residuals) == pytest.approx(np.hypot(0.03, 0.007), rel=0.15)
+    assert residuals[77] > 2 * np.delete(residuals, 77).max()
+
+
 @pytest.mark.parametrize("views", [1, 3000, 20_000])
 def test_the_lines_of_any_number_of_views_fit_in_the_registry(views):
     lines = ViewLines(make_geometry(np.arange(views), 20, 40, 64, slices=8))

@@ -102,8 +102,8 @@ class DataTerm:
             for number, view in enumerate(probe.views):
                 if 0 <= (index := view - span.start) < len(frames):
                     samples[number] = probe.sample(frames[index], out[:, index])
-            for number, plane in enumerate(lines.planes):
-                values[number, span] = lines.sample(out[plane])
+            for plane in lines.planes:
+                lines.add(values[:, span], plane, lines.sample(out[plane]))
 
         passes = [*([cleaned] if cleaned else []), route.bands()]
         for cut, *bands in zip(cuts, *passes, strict=True):

@@ -28,7 +28,7 @@ def project_columns(
     views, _, count = probe.shape
     columns = np.zeros((g.planes, views, 2 * count), np.complex64)
     project_all = backend.projector(backend.planes.operator)
-    values = np.zeros(lines.shape, np.complex64)
+    samples: dict[int, np.ndarray] = {}
 
     def transform(chosen: np.ndarray, bits: int, codes: np.ndarray, *rows: np.ndarray) -> None:
         port = Codes(codes, width, bits, slots_of(chosen, g.planes)).writer()
@@ -38,7 +38,7 @@ def project_columns(
         coded = Codes(codes[None], width, bits)
         columns[plane] = probe.with_slopes(projector(plane, coded))
         if plane in lines.planes:
-            values[lines.planes.index(plane)] = lines.sample(project_all(plane, coded))
+            samples[plane] = lines.sample(project_all(plane, coded))
 
     backend.use_threads(backend.store.budget.threads.misfit)
     parts = np.split(np.arange(g.planes), [1 + g.planes // _STRONG])
@@ -49,6 +49,9 @@ def project_columns(
         backend.local.each_tile(partial(transform, chosen, bits), stack, volume.arrays, write=True)
         target = backend.planes.stacks.nothing(stack) if isinstance(stack, InMemory) else stack
         backend.planes.stacks.each_plane(stack, partial(project, bits), target, chosen)
+    values = np.zeros(lines.shape, np.complex64)
+    for plane in sorted(samples):
+        lines.add(values, plane, samples[plane])
     columns, values = (backend.team.allreduce(each.view(np.float32)) for each in (columns, values))
     return columns.view(np.complex64), values.view(np.complex64)
 
