@@ -138,9 +138,10 @@ def test_small_scans_keep_room_in_the_contrast(case):
         replace(draw("dense-markers", 128, 13), bright=1e4, dose=2e3),
         replace(draw("dense-markers", 128, 14), bright=1e4, dose=2e3),
         replace(draw("dense-markers", 128, 15), bright=1e4, dose=2e3),
+        draw("dense-markers", 128, 116),
         Case("shell", 256, tilt=0, dose=5.91867e7, contrast=0.001, arc=130, seed=4),
     ],
-    ids=["crowded markers", "six markers", "markers on a short arc", "shell on a short arc"],
+    ids=["crowded markers", "six markers", "markers on a short arc", "no tilt", "shell"],
 )
 def test_features_far_under_the_noise_or_streaks_keep_their_contrast(case):
     """No view shows the body that holds them. Under looser limits they were 12 to 79% off."""

@@ -43,7 +43,6 @@ def test_grains_get_hits_although_noise_could_hide_a_body_around_them(dose):
         assert outcome.on_course and outcome.hits > 0.3, outcome
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="their blur passes for a matrix")
 def test_grains_whose_blurs_fill_the_gaps_between_them_get_hits():
     assert Trial(draw("scintillator", 128, seed=2)).in_recon()[0].hits > 0.25
 

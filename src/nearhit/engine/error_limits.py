@@ -13,7 +13,6 @@ from nearhit.cache.split.allowance import Allowance
 from nearhit.engine.problem import Problem
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import Geometry, is_full_turn
-from nearhit.lamino.solver.shades import Shades
 from nearhit.lamino.solver.survey import DEFAULT_TV_WEIGHT, DEFAULT_WEIGHTING, Survey
 
 DAMPING_TV_WEIGHT = 0.3
@@ -34,6 +33,9 @@ _CLEANEST = 0.15  # of the most; any less would cost a clean scan its hits
 _FEATURES = 6.0  # the most detail, and the most noise for a narrow state, in the features that show
 _SPARSE, _PLAINEST = 0.02, 0.004
 """Of the densest shade: the most detail between grains, and that where no feature shows at all."""
+_LIGHTEST_BODY, _LIGHTEST_BODY_IF_LEVEL = 1e-4, 3e-5
+"""Of the densest shade. A body around markers is taken to be there, unless it must be lighter."""
+_DROWNED = 0.19  # of the noise: the most detail in such a body
 _LEVEL = math.radians(5)  # a smaller tilt counts as none
 _UNWEIGHTED = 0.04  # of the detail, with neither a tilt nor a weighting
 _USUAL_WAVES, _SOFTEST = 7.0, 2.0
@@ -119,22 +121,27 @@ def check_tv_weights(survey: Survey, tv_weights: Sequence[float]) -> None:
 def _details(geometry: Geometry, survey: Survey, has_streaks: bool) -> tuple[float, float]:
     """For rounding, and for hits. The rounding's errors mostly average out over a feature."""
     detail = _detail(geometry, survey, has_streaks)
-    unseen = min(detail, _unseen_detail(geometry, survey.shades, has_streaks))
+    unseen = min(detail, _unseen_detail(geometry, survey, has_streaks))
     return detail ** (1 / 3) * unseen ** (2 / 3), unseen * _share_for_hits(geometry, survey)
 
 
-def _unseen_detail(geometry: Geometry, shades: Shades, has_streaks: bool) -> float:
+def _unseen_detail(geometry: Geometry, survey: Survey, has_streaks: bool) -> float:
     """The most `_detail`, where the features that matter may lie far under the noise or streaks.
 
     They do in a body that shows no others, in one too light to show between markers, and in the
     streaks of an arc that lacks directions. Without a tilt, those streaks fill whole slices.
     """
-    plainest = _PLAINEST * shades.densest
-    if _lacks_directions(geometry):
-        return plainest * (_CLEANEST if abs(geometry.tilt) < _LEVEL else 1.0)
+    shades, is_level = survey.shades, abs(geometry.tilt) < _LEVEL
+    if not (densest := shades.densest):
+        return 0.0
+    share, lowest = max(_FEATURES * shades.features / densest, _PLAINEST), _CLEANEST * _PLAINEST
     if shades.has_gaps:
-        return plainest if has_streaks else _SPARSE * shades.densest
-    return max(_FEATURES * shades.features, plainest)
+        share = _PLAINEST if has_streaks else _SPARSE
+    if shades.hidden > (_LIGHTEST_BODY_IF_LEVEL if is_level else _LIGHTEST_BODY) * densest:
+        share = min(share, max(_DROWNED * _noise(survey) / densest, lowest))
+    if _lacks_directions(geometry):
+        share = min(share, lowest if is_level else _PLAINEST)
+    return share * densest
 
 
 def _detail(geometry: Geometry, survey: Survey, has_streaks: bool) -> float:

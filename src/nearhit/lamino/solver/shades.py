@@ -5,6 +5,8 @@ lighter than one pixel's noise, and show only in the sum of all the rays that mi
 """
 
 import math
+from collections.abc import Callable
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -43,6 +45,8 @@ class Shades(msgspec.Struct, frozen=True):
     """The strongest small ones that stand out from the noise inside a solid body."""
     has_gaps: bool = False
     """Whether it is no solid body. The gaps may then hold one that is too light to show."""
+    hidden: float = 0.0
+    """The deepest that such a body can be."""
 
 
 def measure_shades(projections: np.ndarray, spread: float = 1.0) -> Shades:
@@ -66,7 +70,8 @@ def measure_shades(projections: np.ndarray, spread: float = 1.0) -> Shades:
     around = _lightest_among_grains(blocks, pixels, ~outline, noise, densest)
     features = min(measure_features(projections, air, spread), densest) if is_solid else 0.0
     finest, has_gaps = _finest_noise(projections), densest > 0 and not is_solid
-    return Shades(faintest, densest, finest, min(faintest, around), features, has_gaps)
+    hidden = _most_hidden(blocks, pixels, noise, densest) if has_gaps else 0.0
+    return Shades(faintest, densest, finest, min(faintest, around), features, has_gaps, hidden)
 
 
 def _beam_changes(blocks: np.ndarray) -> np.ndarray:
@@ -97,23 +102,44 @@ def _lightest_among_grains(
     """They may be markers in a far lighter body, which shows only in all the rays between them.
 
     Those rays keep clear of the grains' blur. Where crowding leaves none, the median of the rays
-    that only just miss them still shows it.
+    that only just miss them still shows it, unless those further off show that it is the blur.
     """
+    around, wider = _nearby(blocks, pixels)
+    found, limit = [_lightest(wider[np.abs(blocks) > _SIGMAS * noise])], _SIGMAS * noise
+    light = max(limit, _LIGHT * densest)
+    clear, between = wider <= limit, (around <= light) & outline
+    most_between = sum(_level(blocks, between & (wider <= light), np.median))
+    for rays, average, most in (clear, np.mean, math.inf), (between, np.median, most_between):
+        level, doubt = _level(blocks, rays, average)
+        bias = pixels * noise**2  # twice that of a count's logarithm in air
+        if min(level, most) - bias > max(doubt, _LIGHTEST_BODY * densest):
+            found.append(level)
+    return min(found)
+
+
+def _most_hidden(blocks: np.ndarray, pixels: int, noise: float, densest: float) -> float:
+    """The deepest that a body around the grains can be, given the rays that miss them."""
+    level, doubt = _level(blocks, _nearby(blocks, pixels)[1] <= _SIGMAS * noise, np.mean)
+    return min(max(level - pixels * noise**2 / 2 + doubt, 0.0), densest)
+
+
+def _nearby(blocks: np.ndarray, pixels: int) -> tuple[np.ndarray, np.ndarray]:
+    """The deepest shade beside each block, and within the reach of a scintillator's blur."""
     around = wider = largest_around(np.abs(blocks))
     for _ in range(math.ceil(_BLUR / math.sqrt(pixels))):
         wider = largest_around(wider)
-    found, limit = [_lightest(wider[np.abs(blocks) > _SIGMAS * noise])], _SIGMAS * noise
-    between = (around <= max(limit, _LIGHT * densest)) & outline
-    for clear, average in (wider <= limit, np.mean), (between, np.median):
-        if not (count := int(clear.sum())):
-            continue
-        level = float(average(blocks[clear]))
-        errors = np.sum(blocks - level, axis=0, where=clear)  # all views share the flat's noise
-        doubt = _SIGMAS_OF_SUM * float(np.linalg.norm(errors)) / count
-        bias = pixels * noise**2  # twice that of a count's logarithm in air
-        if level - bias > max(doubt, _LIGHTEST_BODY * densest):
-            found.append(level)
-    return min(found)
+    return around, wider
+
+
+def _level(
+    blocks: np.ndarray, rays: np.ndarray, average: Callable[[np.ndarray], Any]
+) -> tuple[float, float]:
+    """The average of these blocks, and the most that noise can have moved it."""
+    if not (count := int(rays.sum())):
+        return 0.0, math.inf
+    level = float(average(blocks[rays]))
+    errors = np.sum(blocks - level, axis=0, where=rays)  # all views share the flat's noise
+    return level, _SIGMAS_OF_SUM * float(np.linalg.norm(errors)) / count
 
 
 def _outline(in_shadow: np.ndarray) -> np.ndarray:
