@@ -5,6 +5,7 @@ import pytest
 from scipy.ndimage import gaussian_filter
 
 from nearhit.lamino.solver.shades import Shades, measure_shades
+from nearhit.stages.phase import Paganin
 
 Y, X = np.mgrid[-48:48, -128:128]
 BODY = np.sqrt(np.maximum(1 - (X / 115) ** 2 - (Y / 42) ** 2, 0))
@@ -95,9 +96,26 @@ def test_only_a_solid_body_has_no_gaps():
     assert not measure_shades(views(1, 20, 2e3)).has_gaps
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it passes for a light body")
+def test_the_smooth_noise_that_a_phase_filter_leaves_in_air_makes_no_gaps():
+    weak = views(photons=1e4) + 0.012 * (np.hypot(X / 60, Y / 30) < 1)
+    shades = measure_shades(gaussian_filter(weak, (0, 4, 4)))
+    assert not shades.has_gaps and shades.faintest > 0.05 * shades.densest
+
+
+def test_a_body_that_the_noise_hides_between_markers_is_not_ruled_out():
+    assert measure_shades(views(3e-4, 20, 1e3)).hidden > 1.5e-4
+    assert measure_shades(views(0, 20, 1e6)).hidden < 3e-5
+
+
+def test_a_bodys_edge_is_no_faint_part_although_a_phase_filter_has_drawn_it_out():
+    frames = -np.log(Paganin(8).apply(np.exp(-views(photons=1e5) - (np.hypot(X, 2 * Y) < 60))))
+    assert measure_shades(frames, tail=8).faintest > 5 * measure_shades(frames).faintest
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="around grains it passes for a body")
 def test_the_tail_that_a_strong_phase_filter_leaves_in_air_is_no_faint_part():
     frames = views(balls=3, photons=2e4)
     squares = np.fft.fftfreq(96)[:, None] ** 2 + np.fft.rfftfreq(256) ** 2
-    shades = measure_shades(np.fft.irfft2(np.fft.rfft2(frames) / (1 + 1200 * squares)))
+    filtered = np.fft.irfft2(np.fft.rfft2(frames) / (1 + 1200 * squares))
+    shades = measure_shades(filtered, tail=1200**0.5 / (2 * np.pi))
     assert shades.faintest > 0.05 * shades.densest

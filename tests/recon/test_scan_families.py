@@ -28,9 +28,11 @@ LEAST_HITS = {
 
 
 @pytest.mark.usefixtures("one_blas_thread")
-@pytest.mark.parametrize("family", FAMILIES)
-def test_each_family_keeps_its_course_its_hits_and_its_rounding(family):
-    trial = Trial(draw(family, 128, seed=3 if family == "scintillator" else 2))
+@pytest.mark.parametrize(
+    ("family", "seed"), [*((each, 2) for each in FAMILIES), ("scintillator", 3)]
+)
+def test_each_family_keeps_its_course_its_hits_and_its_rounding(family, seed):
+    trial = Trial(draw(family, 128, seed))
     for streamed in False, True:
         outcome, tally, _ = trial.in_recon(streamed=streamed)
         assert outcome.on_course and outcome.hits >= LEAST_HITS[family], outcome
@@ -41,10 +43,6 @@ def test_each_family_keeps_its_course_its_hits_and_its_rounding(family):
 def test_grains_get_hits_although_noise_could_hide_a_body_around_them(dose):
     for outcome in Trial(replace(draw("grains", 128, seed=2), dose=dose)).on_both_routes():
         assert outcome.on_course and outcome.hits > 0.3, outcome
-
-
-def test_grains_whose_blurs_fill_the_gaps_between_them_get_hits():
-    assert Trial(draw("scintillator", 128, seed=2)).in_recon()[0].hits > 0.25
 
 
 @pytest.mark.parametrize("sample", PLAIN_SAMPLES)

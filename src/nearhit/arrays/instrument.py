@@ -41,7 +41,8 @@ class Frames:
 
     def survey(self) -> Survey:
         views = views_to_survey(np.radians(self.geometry.angles))
-        return survey(np.array([self[view] for view in views]), self.geometry.lamino_angle)
+        frames, tilt = np.array([self[view] for view in views]), self.geometry.lamino_angle
+        return survey(frames, tilt, tail=self.chain.phase_length)
 
 
 def check_geometry(geometry: object) -> None:

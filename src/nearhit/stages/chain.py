@@ -11,6 +11,7 @@ from typing import Protocol
 import numpy as np
 from numpy.typing import ArrayLike
 
+from nearhit.stages.phase import Paganin
 from nearhit.stages.roll import Roll
 
 MOST_SHIFT = 1 / 4
@@ -41,6 +42,11 @@ class Chain:
 
     filters: tuple[Stage, ...] = ()
     moves: tuple[Move, ...] = ()
+
+    @property
+    def phase_length(self) -> float:
+        """That of its Paganin filter, or 0."""
+        return sum(stage.length for stage in self.filters if isinstance(stage, Paganin))
 
     def attenuation(self, frames: np.ndarray, first: int = 0) -> np.ndarray:
         """The first half, which may overwrite `frames`."""

@@ -24,6 +24,7 @@ _WHOLE_SAMPLE = 0.25  # the same, for one that is taken to stand in air
 _NOISE_ROWS, _PATCH = 16, 4  # a patch is so many pixels of one row, in all views
 _QUIET, _QUIET_BEND = 0.05, 3.7  # a quantile of the patches, and its mean bend under a noise of 1
 _BLUR = 3  # pixels, over which a scintillator spreads the edge of a grain
+_TAILS = 2  # lengths of a tail, within which a shade counts as its edge's
 _LIGHTEST_BODY = 3e-5  # of the densest: a thin one, whose markers are 10,000 times as dense
 _RIM, _ALIKE, _MOST_CHANGE = 2, 1.5, 0.1  # blocks; times the sides' difference; an attenuation
 _LIGHT = 0.03  # of the densest: a lighter shade between grains may be a body around them
@@ -49,8 +50,11 @@ class Shades(msgspec.Struct, frozen=True):
     """The deepest that such a body can be."""
 
 
-def measure_shades(projections: np.ndarray, spread: float = 1.0) -> Shades:
-    """For attenuations `[view, row, column]`, and the flats' `noise_spread`."""
+def measure_shades(projections: np.ndarray, spread: float = 1.0, tail: float = 0.0) -> Shades:
+    """For attenuations `[view, row, column]`, and the flats' `noise_spread`.
+
+    A phase filter gives every edge a `tail`, which falls by a factor of e over so many pixels.
+    """
     blocks, pixels = in_blocks(projections)
     blocks -= _beam_changes(blocks)[:, None, None]
     depths, negative = np.abs(blocks), blocks[blocks < 0]
@@ -58,12 +62,13 @@ def measure_shades(projections: np.ndarray, spread: float = 1.0) -> Shades:
     # Only noise takes air below zero. Where there is no air, none is mistaken for matter.
     noise = -1.4826 * float(np.median(negative)) if len(negative) else 0.0
     noise = max(noise, _LIGHTEST_BODY * densest / _SIGMAS)
-    in_shadow = depths > (air := max(_DRIFT * densest, noise))
+    patches = -float(largest_around(blocks).min())  # of filtered noise, which is smooth
+    in_shadow = depths > (air := max(_DRIFT * densest, noise, min(patches, _SIGMAS * noise)))
     outline = _outline(in_shadow)
     # One marker's shadow is solid too, but small.
     is_solid = outline.mean() > _LEAST_BODY and in_shadow[outline].mean() >= _SOLID
     if is_solid:
-        lightest = _lightest_of_a_body(depths, outline, noise)
+        lightest = _lightest_of_a_body(depths, outline, noise, _TAILS * tail / math.sqrt(pixels))
     else:
         lightest = _lightest_among_grains(blocks, pixels, outline, noise, densest)
     faintest = min(lightest, densest, _SPAN * _structure(blocks))
@@ -87,11 +92,15 @@ def _beam_changes(blocks: np.ndarray) -> np.ndarray:
     return np.asarray(air - max(air.min() - np.ptp(air) / 2, 0.0) + doubt)
 
 
-def _lightest_of_a_body(depths: np.ndarray, outline: np.ndarray, noise: float) -> float:
+def _lightest_of_a_body(
+    depths: np.ndarray, outline: np.ndarray, noise: float, reach: float
+) -> float:
     """Within its outline, what is too light to stand out from the noise is a part of it too."""
     around, air = largest_around(depths), noise  # so that a dense part's edge is no light one
     if outline.mean() > _WHOLE_SAMPLE:  # a shade all around it is the beam's drift
         air = max(noise, _lightest(around[~outline], 0.0))
+    for _ in range(round(reach)):
+        around = largest_around(around)
     within = np.maximum(around[outline] - _LARGEST_OF_NINE * noise, noise)
     return min(_lightest(around[depths > _SIGMAS * air]), _lightest(within))
 

@@ -25,7 +25,7 @@ def look_at_views(scan: Scan, tilt: float, needs_noise: bool) -> tuple[Survey, f
         gaps = beside.submit(wide_share, scan, preparer)
         spread = beside.submit(noise_spread, scan.flats, source.bin_factor)
         views = few_views(scan, preparer)
-        found = survey(views, tilt, spread.result())
+        found = survey(views, tilt, spread.result(), preparer.chain.phase_length)
     return found, frame_noise(alike.result(), views, found.noise) if alike else None, gaps.result()
 
 
