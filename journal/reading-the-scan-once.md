@@ -1,6 +1,7 @@
 ---
 topic: The start and the end of a job
 summary: The command still screens the whole scan; a pass on the nodes was tried, and is not built
+replaced: By [screening-with-idle-nodes](screening-with-idle-nodes.md)
 ---
 
 # Reading the scan once
@@ -14,7 +15,7 @@ On one machine the second reading comes from the page cache, and there is little
 ## What was tried
 
 The pass gives two things for each frame, its line sums and its levels. Both depend only on that frame and on
-what a few frames have shown before. `experiments/job_ends/screening_on_the_nodes.py` has three other
+what a few frames have shown before. `experiments/job_ends/screening_on_the_nodes.py` (at commit a9d1fed) has three other
 processes measure them, and judges their figures with the product's code.
 
 | Scan | The command reads today | With the pass elsewhere | It receives | Mends |

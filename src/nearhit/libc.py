@@ -109,7 +109,7 @@ def limit_heaps(count: int) -> None:
 
 
 def keep_freed_arrays() -> None:
-    """Or every iteration's messages land in fresh pages, which the kernel must first clear."""
+    """Or messages and frames all land in fresh pages, which the kernel must first clear."""
     _libc.mallopt(_M_MMAP_THRESHOLD, 32 << 20)
     _libc.mallopt(_M_TRIM_THRESHOLD, 256 << 20)
 

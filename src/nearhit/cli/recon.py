@@ -13,6 +13,8 @@ from nearhit.cli.options.config import PANEL, with_config
 from nearhit.cli.options.scan import INSTRUMENT, with_scan_options
 from nearhit.cli.trials import with_trials
 from nearhit.cluster.launch import stop_signal
+from nearhit.cluster.resources import machine_cores
+from nearhit.libc import keep_freed_arrays, limit_heaps
 from nearhit.recon.job.options import parse_axis, parse_weights
 from nearhit.scans.slab import parse_slices
 from nearhit.scans.source import ScanSource
@@ -171,6 +173,9 @@ def recon(
         config.write(write_config, asdict(source) | asdict(options))
     if options.cluster:
         stop_signal.release()
+    if not options.memory:  # every frame and block of rows passes through a few arrays
+        limit_heaps(2 * machine_cores())
+        keep_freed_arrays()
     noticed: set[str] = set()
     with progress_bar(cluster=options.cluster, noticed=noticed) as watcher:
         result = run(source, options, watcher, began)

@@ -11,6 +11,7 @@ from nearhit import outputs
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch.stop_signal import StopSignal
 from nearhit.errors import NearhitError
+from nearhit.libc import trim_heaps
 from nearhit.recon.command import aliases, conflicts, exact_choice, found_shifts, reaching
 from nearhit.recon.command.background_call import Watcher
 from nearhit.recon.command.early_reading import EarlyReading
@@ -94,6 +95,7 @@ def drive(
             relay = Relay(job, spec, ServedScan(scan, stamp, start[1] if start else None))
             stalls.follow(watch := stack.enter_context(run.serving(relay, watcher)))
             run.submit(watch, aliases.alias_of(asked, spec))
+            trim_heaps()  # the screening's arrays, which the nodes here have more use for
             laps.end("submit")
             for notice in filter(None, [*mends.describe(), *notices, spec.region_notice]):
                 watcher(Progress(job, options.iterations, notice=notice))
