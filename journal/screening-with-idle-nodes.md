@@ -40,8 +40,6 @@ frame that is left out moves every share. A job with another scan or stamp drops
 The verdicts are those of a9d1fed, to the last digit of the mends, in 246 of 246 scans: the 156 of `benchmarks.screening faults 12`, and 90 varied scans, 75 of them
 with an outage. Every pass was made from its encoded order, as a node makes it.
 
-RESULTS
-
 ## Not built
 
 - Nodes under `--memory` keep no frames, so through the command they gain nothing.
