@@ -1,5 +1,6 @@
 """Exact results that the clients on one machine share without the index."""
 
+import resource
 from itertools import count
 
 import numpy as np
@@ -77,6 +78,19 @@ def test_a_departed_neighbours_board_is_let_go(pair):
     maker, user = pair
     maker.close()
     eventually(lambda: not user._remote.boards._neighbours)
+
+
+def test_a_client_under_a_limit_on_file_sizes_does_without_a_board(cluster, pair):
+    before = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (4 * MB, before[1]))
+    try:
+        limited = EntryStore(cluster, "limited", "node0")
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, before)
+    limited._remote.boards.meet(pair[0]._own_entries.arena.holder)
+    show(limited, 0)
+    assert np.array_equal(get(limited, scope(0), floats(0), COUNT), floats(1, COUNT))
+    limited.close()
 
 
 def test_another_machines_clients_are_no_neighbours(cluster, monkeypatch):

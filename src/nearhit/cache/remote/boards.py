@@ -17,6 +17,7 @@ from nearhit import libc
 from nearhit.cache.local.arena import is_open_here
 from nearhit.cache.local.entry import Entry, Holder
 from nearhit.cache.local.own_entries import OwnEntries
+from nearhit.cluster import limits
 
 # A board is a table of slots, and then records. A slot holds the hash of a scope and a key, with
 # the number of that entry's record in its lowest bits. A record is a length and an encoded entry.
@@ -64,8 +65,10 @@ class Boards:
     def __init__(self, own_entries: OwnEntries) -> None:
         self._own_entries = own_entries
         self._file = open(libc.memfd_create(_name(own_entries.arena.holder)), "r+b", 0)  # noqa: SIM115
-        self._file.truncate(_SIZE)
-        self._own: _Board | None = _Board(self._file.fileno(), writable=True)
+        self._own: _Board | None = None
+        if limits.most_shared_memory() >= _SIZE:
+            self._file.truncate(_SIZE)
+            self._own = _Board(self._file.fileno(), writable=True)
         self._posted: dict[int, tuple[int, int]] = {}  # the slot and the record, by the entry's id
         self._free: list[int] = []  # records that have been used before
         self._touched = 0  # records, which count in the client's memory
