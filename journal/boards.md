@@ -30,6 +30,8 @@ Four clients of one job, single runs on a busy machine:
 Boards alone did little. A location that a client calls once gains only if the others store it, and none would start. Now all try that in iterations 2, 4, 8 and so on, once a tenth of first calls hit.
 Such hits had also passed for proof that the gates pay, which sent every location through them. The remaining 13 points are mostly results of 2 and 4 MB, which cost more to store than sharing saves.
 
+On 32 cores, with eight jobs and ten iterations, shared caches went from 0.93 to 1.25 times the uncached speed, and private ones from 1.03 to 1.15. That is the one quiet pair of three, and includes [cheaper calls](a-call-with-cold-caches.md).
+
 ## Chunks whose notes travel
 
 A FISTA whose chunks all move got 0 to 2% of hits, against 31 to 35% without the cost rule. It spent its loss budget on all chunks in the first dozen iterations, when nothing can hit,

@@ -24,10 +24,21 @@ We had guessed that a waking lookup takes the core back at once from a chore at 
 On four imitation machines, of which one failed, the product answered 97.9 to 100% of calls within 5 ms in four runs. Nearly all the others were held up by another program or by the host.
 The cache's own threads and process caused at most 0.07% in any run, which is too little to rank the designs there.
 
+## On 64 machines
+
+`experiments/cache_designs/chores_on_machines.py` gave each machine one of the designs, in one run in which four nodes failed. Each machine also ran an idle second node and a sampler.
+
+| Chores | Calls | Over 5 ms | Hits from other clients, for each call |
+|---|---|---|---|
+| **Niceness 10** | 31,672 | 0.54% | 0.26 |
+| Short turns, and lookups spin | 16,939 | 1.30% | 0.26 |
+| Idle priority, and lookups spin | 17,041 | 0.31% | 0.25 |
+
+A few machines that lost their cores to the host weigh heavily, so this does not rank the designs. Of all 471 slow calls, the cache's process and threads caused 32, another program or the host 242, and the network 28.
+Another 168 spent 5 to 8 ms as their own processor time. We guess that this is a send that leaves the virtual machine, but did not trace it. So no placement of the chores can reach 99.9% there.
+
 ## Why nothing changed
 
 - Idle priority starves publishing and fetches for as long as the solver runs.
 - A lookup that spins keeps its own machine's cache process from answering the others, which in lockstep ask at the same moment.
 - A process of its own for the client's chores would free the interpreter, but not the core. One slow call of about 70,000 had waited for the interpreter.
-
-`experiments/cache_designs/chores_on_machines.py` compares the three in one run on separate machines.
