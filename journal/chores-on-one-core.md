@@ -35,7 +35,7 @@ The cache's own threads and process caused at most 0.07% in any run, which is to
 | Idle priority, and lookups spin | 17,041 | 0.31% | 0.25 |
 
 A few machines that lost their cores to the host weigh heavily, so this does not rank the designs. Of all 471 slow calls, the cache's process and threads caused 32, another program or the host 242, and the network 28.
-Another 168 spent 5 to 8 ms as their own processor time. We guess that this is a send that leaves the virtual machine, but did not trace it. So no placement of the chores can reach 99.9% there.
+Another 168 spent 5 to 8 ms as their own processor time. Two thirds of them came at the start of a second's lookups. We guess that this is a first send after a pause, but did not trace it. So moving the chores can't reach 99.9% there.
 
 ## Why nothing changed
 
