@@ -7,9 +7,6 @@ import pytest
 from nearhit.backends.cpu import tv
 from nearhit.backends.host.state import State, in_memory
 from nearhit.cache.keys.key import Sketch
-from nearhit.cache.local.codes import Table, narrow_values
-from nearhit.lamino.geometry import make_geometry
-from nearhit.lamino.operators.ztransform import ZTransform
 from nearhit.lamino.solver.momentum import momentum
 from tests.engine.states import contents, plain_prox
 from tests.lamino.tv_reference import narrow_gradient, narrow_state, step
@@ -96,41 +93,6 @@ def test_result_does_not_depend_on_blocks_or_threads(cuts, threads, new_state, m
                 prox.step(slice(y0, y1), first, {}, end)
                 first = end
     for found, expected in zip(contents(split), contents(whole), strict=True):
-        np.testing.assert_array_equal(found, expected)
-
-
-@pytest.mark.parametrize("shape", [(70, 67, 22), (130, 3, 150), (5, 40, 22)])
-@pytest.mark.parametrize(("threads", "turn"), [(1, 1), (3, 4), (4, 1000), (16, 7)])
-@pytest.mark.parametrize("new_state", [wide_state, narrow_state])
-def test_a_gradient_step_within_the_pass_gives_the_bits_of_one_before_it(
-    shape, threads, turn, new_state, monkeypatch
-):
-    monkeypatch.setattr(tv, "_LEAST_VOXELS", 1)
-    monkeypatch.setattr(tv, "_TILE_AREA", 1)
-    monkeypatch.setattr(tv, "_USUAL_VOXELS", 1)
-    monkeypatch.setattr(tv, "_rows_in_a_turn", lambda area: turn)
-    rows, nz, n = shape
-    z = ZTransform(make_geometry([0.0], 20, 20, n, slices=nz))
-    planes = np.random.default_rng(1).standard_normal((z.geometry.planes, rows, 2, n), np.float32)
-
-    def outcome(sooner, pool):
-        state = new_state(shape)
-        table = Table(rows, n, 16)
-        kept = np.zeros((rows, nz, table.row_bytes), np.uint8)
-        slope = (*narrow_values(kept), 0.3) if state.narrow else None
-        for _ in range(2):
-            update = table.update()
-            descent = z.descent(planes, None, state.lines(slice(None)), 0.3, update.adder(kept))
-            for part in sooner:
-                descent.take(part)
-            prox = tv.Prox(state, 0.2, 0.7, True, slope, pool)
-            prox.step(slice(0, rows), None, {}, descent=descent if pool else None)
-            update.check("the total")
-        return [*contents(state), kept]
-
-    with ThreadPoolExecutor(threads) as pool:
-        within = outcome([slice(2, 3), slice(0, 4), slice(rows - 1, rows)], pool)
-    for found, expected in zip(within, outcome([slice(None)], None), strict=True):
         np.testing.assert_array_equal(found, expected)
 
 

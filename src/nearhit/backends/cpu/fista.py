@@ -5,8 +5,7 @@
     ahead = x + momentum (x - x_old)
 
 A step is the gradient step, TV and then a `Follower`'s work. The two boundary rows take their
-gradient step first, and a few more take it while the neighbours' rows arrive. In memory, the others
-take it within TV's pass.
+gradient step first, so that the neighbours' rows arrive while the others take theirs.
 
 A state on disk is passed over once, a band of rows at a time. The bands go through a chain of
 stages, each with a thread of its own: the gradient step, TV and the follower. TV is one band behind
@@ -42,7 +41,6 @@ BEFORE, AFTER = -1, 1
 """The two sides of a domain."""
 
 _SAMPLE_BATCH = 1 << 15  # values; larger temporaries would be fresh memory in every step
-_MEANWHILE = 8  # one row in so many takes its gradient step while the boundary rows travel
 _GOLDEN = 0.6180339887498949
 _FEW_THREADS, _THICK_BAND = 4, 1 << 21
 """Sharing a band among so few threads pays only if it has so many voxels."""
@@ -73,8 +71,6 @@ class Halos(Protocol):
 
     sides: list[int]
     """Those that have a neighbour."""
-    are_near: bool
-    """Whether those are on this machine."""
 
     def send(self, side: int, row: np.ndarray) -> None:
         """Also changes the row to what the neighbour will have. For any thread."""
@@ -142,7 +138,7 @@ class Fista:
                 edges = {side: take(0 if side == BEFORE else numbers[-1]) for side in sides}
                 self._descend_edges(sweep, edges, halos)
                 if len(numbers) == 1:
-                    sweep.defer(take(0))
+                    sweep.descend(take(0))
             stages = [*self._replays(), sweep.descended]
             stages.append(partial(self._stepped, sweep, this, follower, sums))
             with domain.timed("tv"):
@@ -285,12 +281,13 @@ class Fista:
         if len(self.domain.cuts) > 1:
             for side in sorted(edges, reverse=True):
                 sweep.descend(edges[side])
-        else:  # the boundary rows go first, and are sent while others follow
-            descent = sweep.defer(next(iter(edges.values())))
-            for row in map(self._edge_row, edges):
-                descent.take(slice(row, row + 1), self.domain.pool)
-            count = self.state.shape[0] // (_MEANWHILE if halos.are_near else 1)
-            rest = partial(descent.take, slice(0, count), self.domain.pool)
+        else:  # the boundary rows go first, and are sent while the rest follow
+            descend, count = sweep.descent(next(iter(edges.values()))), self.state.shape[0]
+            first = int(BEFORE in edges)
+            stop = max(count - (AFTER in edges), first)
+            for rows in filter(length, (slice(0, first), slice(stop, count))):
+                descend(rows)
+            rest = partial(descend, slice(first, stop)) if first < stop else None
         for side, band in edges.items():
             row, out = self._edge_row(side), float_row(band.state, f"edge{side}")
             sweep.known[row] = sweep.prox(band).trial(row - band.rows.start, self.before, out)

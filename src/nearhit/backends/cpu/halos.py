@@ -35,7 +35,6 @@ class Halos:
     def __init__(self, mesh: Mesh, couriers: Executor, solve: Fista) -> None:
         self._mesh, self._couriers, self._solve = mesh, couriers, solve
         self.sides = [side for side in (BEFORE, AFTER) if 0 <= mesh.rank + side < mesh.size]
-        self.are_near = mesh.shortcut is not None
         self._own = {side: _HeldRow(solve.state) for side in self.sides}
         self._other = {side: _HeldRow(solve.state) for side in self.sides}
         self._sending: list[Future[None]] = []

@@ -9,7 +9,6 @@ import numpy as np
 from nearhit.backends.cpu.tv import Front, Prox, Readers
 from nearhit.backends.host.state import State
 from nearhit.cache.local.codes import narrow_values
-from nearhit.lamino.operators.realdft import Descent
 from nearhit.lamino.operators.ztransform import ZTransform
 from nearhit.lamino.scratch import scratch
 
@@ -69,33 +68,28 @@ class Sweep:
         """Before the band whose TV step is next."""
         self.known: dict[int, np.ndarray] = {}
         """Rows of TV's trial volume that come from elsewhere."""
-        self._deferred: Descent | None = None
 
-    def defer(self, band: Band) -> Descent:
-        """The only band's gradient step. Rows that are not given it sooner take it in `step`."""
-        self._deferred = self._deferred or self._descent(band)
-        return self._deferred
-
-    def _descent(self, band: Band) -> Descent:
+    def descent(self, band: Band) -> Callable[[slice], None]:
+        """The next band's gradient step, to be called for each range of its rows."""
         planes, adder = next(self._planes), self.recipe.gradient.adder
         self._to_descend.remove(band.number)
         total = adder(band.total, band.rows.start) if adder and band.total is not None else None
         data = None if self.recipe.gradient.data_term is None else band.data_term
         lines, size = band.state.lines(slice(None)), self.recipe.size
-        return self._z.descent(planes, data, lines, size, total)
+        pool = self._pool_for(band)
+        return lambda only: self._z.descend(planes, data, lines, size, total, pool, only)
 
     def descend(self, band: Band) -> Band:
         """The next band's whole gradient step, unless it has taken that."""
         for part in band.parts or [band]:
             if part.number in self._to_descend:
-                self._descent(part).take(slice(None), self._pool_for(part))
+                self.descent(part)(slice(None))
         return band
 
     def descended(self, bands: Iterator[Band]) -> Iterator[Band]:
         """The same bands, each after its gradient step."""
         yield from map(self.descend, bands)
-        if not self._deferred:
-            next(self._planes, None)  # lets it finish
+        next(self._planes, None)  # lets it finish
 
     def prox(self, band: Band) -> Prox:
         _, size, weight, momentum, nonnegative, dither = self.recipe
@@ -116,10 +110,7 @@ class Sweep:
             known[rows.stop - rows.start] = self.prox(later).trial(0, band.state, trial)
             self.front = Front(trial, dual)
         rows = slice(0, band.state.shape[0])
-        sums = self.prox(band).step(rows, first, known, self.front, readers, self._deferred)
-        if self._deferred:
-            next(self._planes, None)
-        return sums
+        return self.prox(band).step(rows, first, known, self.front, readers)
 
 
 def with_next(bands: Iterator[Band]) -> Iterator[tuple[Band, Band | None]]:

@@ -25,7 +25,6 @@ import numpy as np
 
 from nearhit.backends.host.state import State
 from nearhit.lamino.native import builds
-from nearhit.lamino.operators.realdft import Descent
 from nearhit.lamino.scratch import scratch
 from nearhit.parallel import parallel_map, split, threads_of
 from nearhit.spans import length, shifted
@@ -34,7 +33,6 @@ _TILE_AREA = 16384  # z by x; what the wavefront carries for this many voxels fi
 _USUAL_DEPTH, _LEAST_DEPTH = 32, 8
 _LEAST_VOXELS = 1 << 16  # in a task
 _USUAL_VOXELS = 1 << 19  # so that a thin band takes few calls, each of which waits for the GIL
-_LEAST_TURN, _TURN_VOXELS = 16, 1 << 18  # rows; each turn fetches its wavefront from memory again
 
 Readers = Callable[[int, int], object]
 """Makes a native reader (see `native.h`), which is shown each new line of `ahead` in one slab of a
@@ -50,15 +48,10 @@ class Front(NamedTuple):
     """The new dual along y, of the earlier band's last row."""
 
 
-def _rows_in_a_turn(area: int) -> int:
-    """Of a thread's tiles, between which it takes the gradient step of further rows."""
-    return max(_TURN_VOXELS // area, _LEAST_TURN)
-
-
 class Prox:
     """One step of a state.
 
-    In a wide state, `ahead` is what the gradient step leaves. A narrow one takes that here:
+    In a wide state, `ahead` must have had the gradient step already. A narrow one takes it here:
     `gradient` is its 16-bit integers `[y, z, piece, 128]`, their units `[y, z, piece]`, and the
     step's size. `dither`, within ±1/2, is added to its dual before that is rounded. If it varies
     from step to step, changes that are too small for ten bits still add up.
@@ -113,14 +106,12 @@ class Prox:
         known: Mapping[int, np.ndarray],
         end: Front | None = None,
         readers: Readers | None = None,
-        descent: Descent | None = None,
     ) -> tuple[float, float]:
         """Set `x = prox(v)` and `ahead = x + momentum * (x - x_old)` on a band of rows.
 
         `known` trial rows stand for the band's last row and for the one after it. Otherwise that
         one must be as it was before this step, unless the state ends with the band. `end` is filled
-        for the next band. Rows that have yet to take a `descent` do so just ahead of TV.
-        Returns the squared norms of `x - x_old` and of `x`.
+        for the next band. Returns the squared norms of `x - x_old` and of `x`.
         """
         slabs, (_, nz, n) = self._slabs(rows), self._state.shape
         count, threads = max(map(length, slabs)), self._threads(length(rows)) // len(slabs)
@@ -128,28 +119,23 @@ class Prox:
         bounds = np.array([0, *(stop for _, stop in depths)], np.int32)
         rim, work = self._native.tv_sizes(count, depths[0][1] + 1, n, self._state.narrow)
         rims = scratch("tv_rims", (len(slabs), len(depths), rim), np.uint8)
-        fronts = [first, *self._fronts_before([slab.start for slab in slabs[1:]], descent)]
+        fronts = [first, *self._fronts_before([slab.start for slab in slabs[1:]])]
         afters = [*(front and front.trial for front in fronts[1:]), known.get(rows.stop)]
-        shares = split(len(depths), threads if descent else len(depths))
-        turn, tasks = _rows_in_a_turn(math.ceil(nz / threads) * n) if descent else count, []
+        tiles = []
         for number, (slab, front, after) in enumerate(zip(slabs, fronts, afters, strict=True)):
             state = self._rows(self._state, slice(slab.start, slab.stop + (after is None)))
             last, out = (known.get(rows.stop - 1), end) if slab is slabs[-1] else (None, None)
             edges = *(front or (None, None)), last, after, *(out or (None, None))
             reader = readers(slab.start - rows.start, number) if readers else None
             progress = np.zeros(1 + length(slab), np.int32)
-            progress[1:] = descent.taken[slab] if descent else True
-            shared = (state, length(slab), 0, nz), bounds, rims[number], progress, slab.start
-            tasks += [(share, shared, edges, reader) for share in shares]
+            shared = (state, length(slab), 0, nz), bounds, rims[number], progress
+            tiles += [(shared, tile, edges, reader) for tile in range(len(depths))]
 
-        def step(task: tuple) -> tuple[float, float]:
-            share, *slab = task
-            due = descent.for_this_thread() if descent else None
-            room = scratch("tv_work" if descent else "work", (length(share), work))
-            return self._native.tv_step(*slab, due, share.start, room, turn)
+        def step(tile: tuple) -> tuple[float, float]:
+            return self._native.tv_step(*tile, scratch("work", (work,)))
 
-        sums = parallel_map(step, tasks, self._pool if len(tasks) > 1 else None)
-        change, size = zip(*sums, strict=True)
+        pool = self._pool if len(tiles) > 1 else None
+        change, size = zip(*parallel_map(step, tiles, pool), strict=True)
         return sum(change), sum(size)
 
     def _slabs(self, rows: slice) -> list[slice]:
@@ -162,15 +148,13 @@ class Prox:
         count = max(each for each in range(1, most + 1) if threads % each == 0)
         return [shifted(part, rows.start) for part in split(length(rows), count)]
 
-    def _fronts_before(self, rows: list[int], descent: Descent | None) -> list[Front]:
+    def _fronts_before(self, rows: list[int]) -> list[Front]:
         """Before any row has taken the step."""
         alone = copy.copy(self)
         alone._pool, rooms = None, scratch("tv_fronts", (len(rows), 3, 1, *self._state.shape[1:]))
 
         def front(number: int) -> Front:
             row, (own, later, dual) = rows[number], rooms[number]
-            if descent:
-                descent.take(slice(row - 1, row + 1))
             alone.trial(row - 1, None, own)
             return alone.front(own, alone.trial(row, None, later), dual, None, row - 1)
 

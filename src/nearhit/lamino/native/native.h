@@ -17,7 +17,7 @@ static inline void nap(void) { nanosleep(&(struct timespec){0, 20000}, NULL); }
 
 /* The arrays of one call. After a failure `take` does nothing, so one check covers them all. */
 typedef struct {
-    Py_buffer views[32];
+    Py_buffer views[20];
     int count, failed;
 } Arrays;
 

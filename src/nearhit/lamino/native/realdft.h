@@ -265,41 +265,21 @@ static PyObject *py_dft_forward(PyObject *self, PyObject *args) {
     return finish(&a);
 }
 
-/* Reads (what `take_dft` does, data term or None, port or None, step). */
-static Dft take_descent(Arrays *a, PyObject *args, Descent *d) {
+static PyObject *py_dft_adjoint(PyObject *self, PyObject *args) {
     PyObject *description, *data_term, *sum;
-    a->failed = a->failed || !PyArg_ParseTuple(args, "O!OOf", &PyTuple_Type, &description, &data_term, &sum, &d->step);
-    if (a->failed) return (Dft){0};
-    Dft z = take_dft(a, description, INVERSE);
-    if (data_term != Py_None) d->data_term = TAKE(a, data_term, READ, "f", 1, z.rows.count, z.nz, z.n);
-    d->sum = take_port(a, sum, z.rows.count, z.nz, (z.n + PIECE - 1) / PIECE);
-    if (!a->failed) find_used(&z);
-    return z;
-}
-
-NOT_INLINED void descend(Dft z, const Descent d) {
+    Descent d = {0};
+    if (!PyArg_ParseTuple(args, "O!OOf", &PyTuple_Type, &description, &data_term, &sum, &d.step))
+        return NULL;
+    Arrays a = {0};
+    Dft z = take_dft(&a, description, INVERSE);
+    if (data_term != Py_None) d.data_term = TAKE(&a, data_term, READ, "f", 1, z.rows.count, z.nz, z.n);
+    d.sum = take_port(&a, sum, z.rows.count, z.nz, (z.n + PIECE - 1) / PIECE);
+    if (a.failed) return finish(&a);
+    PyThreadState *thread = PyEval_SaveThread();
+    find_used(&z);
     EACH_GROUP (&z)
         if (g.first + GROUP <= z.n) adjoint_group(&z, g.y, g.first, next, GROUP, d);
         else adjoint_group(&z, g.y, g.first, next, z.n - g.first, d);
-}
-
-/* All of one row, on this thread. */
-static void descend_row(Dft z, const Descent d, idx y) {
-    int64_t counter = y * z.groups;
-    z.counter = &counter, z.end = counter + z.groups, z.few = z.groups;
-    Upcoming first = {z.chunks, .next = z.chunks};
-    for (idx i = 0; i < z.used_count; i++) expect_group(&first, &z, z.used[i], y, 0);
-    request_the_rest(&first);
-    descend(z, d);
-}
-
-static PyObject *py_dft_adjoint(PyObject *self, PyObject *args) {
-    Arrays a = {0};
-    Descent d = {0};
-    const Dft z = take_descent(&a, args, &d);
-    if (a.failed) return finish(&a);
-    PyThreadState *thread = PyEval_SaveThread();
-    descend(z, d);
     PyEval_RestoreThread(thread);
     return finish(&a);
 }

@@ -2,11 +2,8 @@
  *
  * A tile is some depths z of a band of rows. The stages run as a wavefront along y, so every line of
  * the state is read from memory once and written once. A tile needs the old state of a rim of lines
- * above and below it, which its neighbours overwrite, so that is copied first.
- *
- * Each thread takes its tiles through a few rows at a time. Whichever comes to a row first *prepares* it
- * for all: it takes the row's gradient step, if that is still due, and copies its rims. So fast threads
- * relieve slow ones, and the z transform's arithmetic overlaps TV's waiting for memory.
+ * above and below it, which its neighbours overwrite. So the thread that comes to a row first copies
+ * the rims of every tile there.
  *
  * The wavefront is one row of the trial volume u, and the new dual along y of the row before it. A
  * band can be given the wavefront to start from, and can leave one for the next.
@@ -287,42 +284,40 @@ INLINE void copy_u(float *u, const Py_buffer *row, idx z, idx n) {
 /* Float rows [1, z, x], any of which may be missing. LAST is the band's own last row of u. */
 enum { FIRST_U, FIRST_PY, LAST_U, NEXT_U, END_U, END_PY, EDGES };
 
-/* Takes the wavefront from row `start` to `stop`. It reads those rows, and changes the one before each. */
-static void step_tile(const Tile *t, idx start, idx stop, Py_buffer *edges[EDGES], float *work,
+/* Takes the wavefront on by one row: it reads row `y`, and changes the one before. */
+static void step_tile(const Tile *t, idx y, Py_buffer *edges[EDGES], float *work,
                       const Reader *reader, double sums[2]) {
     const State *s = &t->s;
     idx n = s->lines.n, nz = s->lines.nz, pitch = line_floats(n);
     idx y_end = t->rows + (edges[NEXT_U] || s->lines.count > t->rows);
     idx z_first = MAX(t->z0 - 1, 0), depth = MIN(t->z1 + 1, nz) - z_first;
-    if (!start) memset(work, 0, work_floats(t->z1 - t->z0, n) * sizeof(float));
+    if (!y) memset(work, 0, work_floats(t->z1 - t->z0, n) * sizeof(float));
     /* u is a ring of one line more than a row has: the new line takes the place of a used one. */
     float *zero = work, *pz = work + 2 * pitch, *fresh = pz + pitch, *py = fresh + 2 * pitch;
     float *ring = py + depth * pitch;
-    for (idx k = 0; k < depth && !start && edges[FIRST_PY]; k++) copy_u(py + k * pitch, edges[FIRST_PY], z_first + k, n);
+    for (idx k = 0; k < depth && !y && edges[FIRST_PY]; k++) copy_u(py + k * pitch, edges[FIRST_PY], z_first + k, n);
 #define RING_LINE(back) (ring + (turn + depth + 1 - (back)) % (depth + 1) * pitch)
-    for (idx y = start, turn = start * depth; y < stop; y++) {
-        Py_buffer *given = y == t->rows ? edges[NEXT_U] : y == t->rows - 1 ? edges[LAST_U] : NULL;
-        if (!y && edges[FIRST_U]) given = edges[FIRST_U];
-        memset(pz, 0, pitch * sizeof(float));
-        for (idx k = 0, z = z_first; k < depth; k++, z++, turn++) {
-            if (given) copy_u(RING_LINE(0), given, z, n);
-            else if (y < y_end)
-                trial(s, old_line(t, y, z), slope_at(s, y, z), y ? old_line(t, y - 1, z).dual : zero,
-                      z ? old_line(t, y, z - 1).dual : zero, RING_LINE(0));
-            if (!y || z == t->z1) continue;
-            idx y_up = MIN(y + (k + 2) / depth, s->lines.count - 1), z_up = z_first + (k + 2) % depth;
-            int inside = z >= t->z0;
-            Front front = {{RING_LINE(depth), RING_LINE(y < y_end ? 0 : depth),
-                            RING_LINE(z + 1 < nz ? depth - 1 : depth)},
-                           py + k * pitch, pz, fresh, old_line(t, y_up, z_up), slope_at(s, y - 1, z),
-                           slope_at(s, y_up, z_up), inside, inside};
-            Line line = old_line(t, y - 1, z);
-            update(s, line, &front, sums);
-            if (inside && reader) reader->read(reader, y - 1, z, s->lines.narrow ? fresh : line.ahead, n);
-            if (inside && y == t->rows && edges[END_U] && edges[END_PY]) {
-                memcpy(at(edges[END_U], 0, z), RING_LINE(0), n * sizeof(float));
-                memcpy(at(edges[END_PY], 0, z), front.py, n * sizeof(float));
-            }
+    Py_buffer *given = y == t->rows ? edges[NEXT_U] : y == t->rows - 1 ? edges[LAST_U] : NULL;
+    if (!y && edges[FIRST_U]) given = edges[FIRST_U];
+    memset(pz, 0, pitch * sizeof(float));
+    for (idx k = 0, z = z_first, turn = y * depth; k < depth; k++, z++, turn++) {
+        if (given) copy_u(RING_LINE(0), given, z, n);
+        else if (y < y_end)
+            trial(s, old_line(t, y, z), slope_at(s, y, z), y ? old_line(t, y - 1, z).dual : zero,
+                  z ? old_line(t, y, z - 1).dual : zero, RING_LINE(0));
+        if (!y || z == t->z1) continue;
+        idx y_up = MIN(y + (k + 2) / depth, s->lines.count - 1), z_up = z_first + (k + 2) % depth;
+        int inside = z >= t->z0;
+        Front front = {{RING_LINE(depth), RING_LINE(y < y_end ? 0 : depth),
+                        RING_LINE(z + 1 < nz ? depth - 1 : depth)},
+                       py + k * pitch, pz, fresh, old_line(t, y_up, z_up), slope_at(s, y - 1, z),
+                       slope_at(s, y_up, z_up), inside, inside};
+        Line line = old_line(t, y - 1, z);
+        update(s, line, &front, sums);
+        if (inside && reader) reader->read(reader, y - 1, z, s->lines.narrow ? fresh : line.ahead, n);
+        if (inside && y == t->rows && edges[END_U] && edges[END_PY]) {
+            memcpy(at(edges[END_U], 0, z), RING_LINE(0), n * sizeof(float));
+            memcpy(at(edges[END_PY], 0, z), front.py, n * sizeof(float));
         }
     }
 }
@@ -332,32 +327,26 @@ typedef struct {
     Tile whole;
     const int32_t *bounds; /* in z */
     Py_buffer *rims;
-    int32_t *drawn, *stages; /* how many rows threads have begun to prepare, and how far each is */
-    Dft z;
-    Descent descent;
-    idx first_row; /* among those of `z` */
+    int32_t *drawn, *is_copied; /* how many rows' rims threads have begun to copy, and each row's flag */
 } Slab;
-
-enum { DUE, DESCENDED, PREPARED };
 
 static Tile tile_of(const Slab *slab, idx number) {
     return (Tile){slab->whole.s, at(slab->rims, number, 0), slab->whole.rows, slab->bounds[number], slab->bounds[number + 1]};
 }
 
 /* While another thread is at work on the `wanted` row, this one goes on to later rows. */
-static void prepare(const Slab *slab, idx wanted) {
-    for (int are_drawn = 0; __atomic_load_n(slab->stages + wanted, __ATOMIC_ACQUIRE) != PREPARED;) {
+static void copy_rims(const Slab *slab, idx wanted) {
+    for (int are_drawn = 0; !__atomic_load_n(slab->is_copied + wanted, __ATOMIC_ACQUIRE);) {
         const uint32_t y = __atomic_fetch_add(slab->drawn, !are_drawn, __ATOMIC_RELAXED);
         if ((are_drawn = y >= slab->whole.rows)) {
             nap();
             continue;
         }
-        if (slab->stages[y] == DUE && slab->z.work) descend_row(slab->z, slab->descent, slab->first_row + y);
         for (idx number = 0; number < slab->rims->shape[0]; number++) {
             const Tile t = tile_of(slab, number);
             save_rim(&t, y);
         }
-        __atomic_store_n(slab->stages + y, PREPARED, __ATOMIC_RELEASE);
+        __atomic_store_n(slab->is_copied + y, 1, __ATOMIC_RELEASE);
     }
 }
 
@@ -397,21 +386,18 @@ static Tile take_tile(Arrays *a, PyObject *description) {
     return t;
 }
 
-/* Reads (a tile of all depths, bounds, rims, `drawn` and then the stages, first row), and a descent or None. */
-static Slab take_slab(Arrays *a, PyObject *description, PyObject *descent) {
+/* Reads (a tile of all depths, bounds, rims, `drawn` and then the flags). */
+static Slab take_slab(Arrays *a, PyObject *description) {
     PyObject *whole, *bounds, *rims, *progress;
     Slab slab = {0};
-    a->failed = !PyArg_ParseTuple(description, "OOOOn", &whole, &bounds, &rims, &progress, &slab.first_row);
+    a->failed = !PyArg_ParseTuple(description, "OOOO", &whole, &bounds, &rims, &progress);
     if (a->failed) return slab;
     const Tile t = slab.whole = take_tile(a, whole);
     slab.rims = TAKE(a, rims, WRITE, "B", 1, ANY, ANY);
     require(a, slab.rims->shape[1] >= rim_bytes(t.rows, t.s.lines.n, t.s.lines.narrow), "rims");
     slab.bounds = take_indices(a, bounds, slab.rims->shape[0] + 1, t.s.lines.nz + 1)->buf;
     for (idx i = 0; i < slab.rims->shape[0] && !a->failed; i++) require(a, slab.bounds[i] < slab.bounds[i + 1], "bounds");
-    slab.drawn = TAKE(a, progress, WRITE, "i", 1, 1 + t.rows)->buf, slab.stages = slab.drawn + 1;
-    if (descent == Py_None) return slab;
-    slab.z = take_descent(a, descent, &slab.descent);
-    require(a, slab.first_row >= 0 && slab.first_row + t.rows <= slab.z.rows.count, "descent");
+    slab.drawn = TAKE(a, progress, WRITE, "i", 1, 1 + t.rows)->buf, slab.is_copied = slab.drawn + 1;
     return slab;
 }
 
@@ -473,33 +459,28 @@ static PyObject *py_tv_dual(PyObject *self, PyObject *args) {
     return finish(&a);
 }
 
-/* One thread's share of a slab: the tiles from `first` on, one for each row of `work`, in turns of so many rows. */
+/* One tile of a slab. */
 static PyObject *py_tv_step(PyObject *self, PyObject *args) {
-    PyObject *description, *descent, *e[EDGES], *work;
+    PyObject *description, *e[EDGES], *work;
     Reader *reader;
-    idx first, turn;
-    if (!PyArg_ParseTuple(args, "O(OOOOOO)O&OnOn", &description, e, e + 1, e + 2, e + 3, e + 4, e + 5,
-                          take_reader, &reader, &descent, &first, &work, &turn))
+    idx number;
+    if (!PyArg_ParseTuple(args, "On(OOOOOO)O&O", &description, &number, e, e + 1, e + 2, e + 3, e + 4,
+                          e + 5, take_reader, &reader, &work))
         return NULL;
     Arrays a = {0};
-    const Slab slab = take_slab(&a, description, descent);
+    const Slab slab = take_slab(&a, description);
+    require(&a, a.failed || (number >= 0 && number < slab.rims->shape[0]), "tile");
     if (a.failed) return finish(&a);
-    Py_buffer *edges[EDGES], *spaces = TAKE(&a, work, WRITE, "f", 1, ANY, ANY);
-    for (int i = 0; i < EDGES; i++) edges[i] = take_row(&a, &slab.whole.s, e[i]);
-    const idx count = spaces->shape[0], rows = slab.whole.rows;
-    require(&a, turn > 0 && first >= 0 && first + count <= slab.rims->shape[0], "share");
-    for (idx i = first; i < first + count && !a.failed; i++)
-        require(&a, spaces->shape[1] >= work_floats(slab.bounds[i + 1] - slab.bounds[i], slab.whole.s.lines.n), "work");
+    const Tile t = tile_of(&slab, number);
+    Py_buffer *edges[EDGES];
+    for (int i = 0; i < EDGES; i++) edges[i] = take_row(&a, &t.s, e[i]);
+    float *space = take_work(&a, work, work_floats(t.z1 - t.z0, t.s.lines.n));
     if (a.failed) return finish(&a);
     double sums[2] = {0, 0};
     PyThreadState *thread = PyEval_SaveThread();
-    for (idx start = 0, stop; start < rows; start = stop) {
-        stop = start + turn < rows ? start + turn : rows + 1;
-        for (idx y = start; y < MIN(stop, rows); y++) prepare(&slab, y);
-        for (idx i = 0; i < count; i++) {
-            const Tile t = tile_of(&slab, first + i);
-            step_tile(&t, start, stop, edges, at(spaces, i, 0), reader, sums);
-        }
+    for (idx y = 0; y <= t.rows; y++) {
+        if (y < t.rows) copy_rims(&slab, y);
+        step_tile(&t, y, edges, space, reader, sums);
     }
     PyEval_RestoreThread(thread);
     Py_DECREF(finish(&a));

@@ -1,10 +1,7 @@
 """The low frequencies of real columns, for any period: the transform along z, and along rows."""
 
 import math
-from collections.abc import Callable
 from concurrent.futures import Executor
-from itertools import groupby
-from types import ModuleType
 from typing import Any
 
 import numpy as np
@@ -30,31 +27,6 @@ def chirp_gains(samples: int, last: int, period: float, length: int) -> np.ndarr
     lags, response = np.arange(1 - samples, 2 * last + 1), np.zeros(length, complex)
     response[lags] = chirp(lags - last, period).conj()
     return np.fft.fft(response, norm="forward")
-
-
-class Descent:
-    """A gradient step, which each row takes once: here, or as TV's pass comes to it."""
-
-    def __init__(self, native: ModuleType, arguments: Callable[[tuple], tuple], rows: Any) -> None:
-        self._native, self._arguments, self._rows = native, arguments, rows
-        self.taken = np.zeros(_shape(rows)[0], bool)
-        """By each row."""
-
-    def take(self, rows: slice, pool: Executor | None = None) -> None:
-        """On those of the `rows` that have yet to."""
-        start = rows.start or 0
-        for is_taken, run in groupby(self.taken[rows].tolist()):
-            part = slice(start, start := start + len([*run]))
-            if not is_taken:
-                _each_group(self._take_groups, self._rows, part, pool)
-        self.taken[rows] = True
-
-    def for_this_thread(self) -> tuple:
-        """As the native TV step takes it."""
-        return self._arguments((np.zeros(1, np.longlong), 1, 0))
-
-    def _take_groups(self, draws: tuple) -> None:
-        self._native.dft_adjoint(*self._arguments(draws))
 
 
 class RealDft:
@@ -89,11 +61,7 @@ class RealDft:
     ) -> None:
         """Write `out[wanted]`, and leave the rest alone."""
         wanted = np.ascontiguousarray(wanted, np.int32)
-
-        def transform(draws: tuple) -> None:
-            self._native.dft_forward(self._description(self._forward, rows, out, draws), wanted)
-
-        _each_group(transform, rows, _ALL, pool)
+        self._each_group(self._native.dft_forward, self._forward, rows, out, pool, _ALL, wanted)
 
     def adjoint(self, planes: Any, out: np.ndarray) -> None:
         """Write the transpose of `forward`, over all frequencies, to `out`."""
@@ -107,41 +75,36 @@ class RealDft:
         step: float,
         total: object = None,
         pool: Executor | None = None,
+        only: slice = _ALL,
     ) -> None:
-        """Take all of a `descent` now."""
-        self.descent(planes, data_term, rows, step, total).take(_ALL, pool)
-
-    def descent(
-        self, planes: Any, data_term: np.ndarray | None, rows: Any, step: float, total: object
-    ) -> Descent:
         """The gradient step: `rows -= step * (adjoint(planes) - data_term)`.
 
         With a port `total`, the bracket is only a change, which the port turns into the gradient.
-        Narrow rows are left for TV to step.
+        Narrow rows are left for TV to step. `only` is the range of rows to work on.
         """
+        call = self._native.dft_adjoint
+        self._each_group(call, self._adjoint, rows, planes, pool, only, data_term, total, step)
 
-        def arguments(draws: tuple) -> tuple:
-            return self._description(self._adjoint, rows, planes, draws), data_term, total, step
+    def _each_group(
+        self,
+        call: Any,
+        tables: tuple,
+        rows: Any,
+        planes: Any,
+        pool: Executor | None,
+        only: slice,
+        *more: Any,
+    ) -> None:
+        count, samples, n = (rows[0] if isinstance(rows, tuple) else rows).shape
+        n = rows[4] if isinstance(rows, tuple) and len(rows) > 4 else n
+        first, stop, _ = only.indices(count)
+        groups, count = math.ceil(n / _GROUP), stop - first
+        threads = max(min(threads_of(pool), count * samples * n // _LEAST_VOXELS), 1)
+        # Threads draw their groups natively, or they would queue for the interpreter's lock.
+        few = max(min(groups, count * groups // (_DRAWS_PER_THREAD * threads)), 1)
+        draws = np.array([first * groups], np.longlong), few, stop * groups
 
-        return Descent(self._native, arguments, rows)
+        def run(_: int) -> None:
+            call((tables, scratch("work", self._work), rows, planes, draws), *more)
 
-    def _description(self, tables: tuple, rows: Any, planes: Any, draws: tuple) -> tuple:
-        return tables, scratch("work", self._work), rows, planes, draws
-
-
-def _shape(rows: Any) -> tuple[int, int, int]:
-    count, samples, n = (rows[0] if isinstance(rows, tuple) else rows).shape
-    return count, samples, rows[4] if isinstance(rows, tuple) and len(rows) > 4 else n
-
-
-def _each_group(
-    call: Callable[[tuple], object], rows: Any, only: slice, pool: Executor | None
-) -> None:
-    """Threads draw their groups natively, or they would queue for the interpreter's lock."""
-    count, samples, n = _shape(rows)
-    first, stop, _ = only.indices(count)
-    groups, count = math.ceil(n / _GROUP), stop - first
-    threads = max(min(threads_of(pool), count * samples * n // _LEAST_VOXELS), 1)
-    few = max(min(groups, count * groups // (_DRAWS_PER_THREAD * threads)), 1)
-    draws = np.array([first * groups], np.longlong), few, stop * groups
-    parallel_map(call, [draws] * threads, pool if threads > 1 else None)
+        parallel_map(run, range(threads), pool if threads > 1 else None)
