@@ -5,10 +5,14 @@ from functools import cache
 
 import numpy as np
 
+from nearhit.lamino.native import builds
+
 _PRIMES = (2, 3, 5, 7)
 _PASS_COST = {2: 14, 3: 15, 4: 15, 5: 17, 6: 17, 7: 20, 8: 18, 9: 20, 10: 22, 12: 24}
 _LAST_PASS_COST = {8: 11, 16: 16}
 """Relative times for each element. The innermost pass has no twiddles."""
+_SPILL_COST = {8: 6, 9: 5, 10: 3, 12: 3}
+"""More for butterflies that AVX2's 16 registers can't hold. It has no say in a length."""
 
 
 class Fft:
@@ -16,7 +20,7 @@ class Fft:
 
     def __init__(self, length: int) -> None:
         self.length = length
-        self.radices = np.array(_plan(length)[1], np.int32)
+        self.radices = np.array(_plan(length, builds.operators().lanes() == 8)[1], np.int32)
         parts = length // np.cumprod([1, *self.radices[:-2]])
         tables = [_twiddles(length, self.radices[0], 0.5), *map(_twiddles, parts, self.radices)]
         self.twiddles = np.concatenate(tables)
@@ -48,14 +52,17 @@ def _twiddles(length: int, radix: int, shift: float = 0.0) -> np.ndarray:
 
 
 @cache
-def _plan(length: int, is_inner: bool = False) -> tuple[float, tuple[int, ...]]:
+def _plan(
+    length: int, spills: bool = False, is_inner: bool = False
+) -> tuple[float, tuple[int, ...]]:
     """The cost and the radices of the cheapest passes, outermost first. There are two at least."""
     if is_inner and length in _LAST_PASS_COST:
         return _LAST_PASS_COST[length], (length,)
     best: tuple[float, tuple[int, ...]] = math.inf, ()
     for radix, cost in _PASS_COST.items():
         if length % (8 * radix) == 0:
-            rest, inner = _plan(length // radix, True)
+            rest, inner = _plan(length // radix, spills, True)
+            rest += spills * _SPILL_COST.get(radix, 0)
             best = (cost + rest, (radix, *inner)) if cost + rest <= best[0] else best
     return best
 
