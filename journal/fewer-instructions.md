@@ -1,6 +1,7 @@
 ---
 topic: An iteration of `recon`
 summary: With a narrow state, instructions count again, so the inner loops have fewer
+replaced: Its account of the limit, by [the-limit-on-32-cores](the-limit-on-32-cores.md)
 ---
 
 # Fewer instructions

@@ -57,3 +57,20 @@ A coarser grid would cost accuracy or taps.
 
 The aim is met at 128 only. At 512 the pair has an eighth of the work of 1024 and takes half the time, so something other than arithmetic holds 32 threads up there.
 We did not find it. Each task's fresh padded frames are the first suspect.
+
+## Bound threads, and fewer calls
+
+That guess was wrong. Timing each stage showed that those of many Python tasks took as long on 32 cores as on four. Milliseconds at 512²×128 on the 32 cores:
+
+| After | Checking the input | Planes to lines, and back | Lines to frames, and back | The pair |
+|---|---|---|---|---|
+| No change | 56 | 820 | 370 | 1,300 |
+| Frames in kept scratch; planes aligned, and skewed for the cache | 55 | 790 | 365 | 1,260 |
+| Each thread bound to a core | 58 | 270 | 320 | 675 |
+| Fewer calls that give up the interpreter's lock | 10 | 130 | 105 | 273 |
+
+The kernel left unbound threads on a few cores, as it had [the solver's](bytes-in-memory.md). What then remained was about 45 µs for each NumPy or native call, whichever thread made it.
+We take that for the cost of waking a virtual core to hand the lock over. So the input is checked by one sum a thread, the lines' tables are kept, a task takes several views
+through each transform at once, and the caller waits for the last task first.
+
+The rival's threads are now bound too, which took it from 1.2 s to 0.85 at 512. **The aim is met:** the pair is about 4, 2.8 and 2.3 times as fast as FINUFFT's at 128, 512 and 1024.
