@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from nearhit.cache.local.codes import WHOLE, Damaged
-from nearhit.cache.split.allowance import Allowance
+from nearhit.cache.split.allowance import Allowance, Moment
 from nearhit.cache.split.owners import evened_hits
 from nearhit.cache.split.planner import Planner
 
@@ -178,3 +178,17 @@ def test_however_busy_its_owner_a_plane_outside_the_tolerance_is_missed(value):
 def test_an_undamped_solve_has_no_late_answers():
     """A fresh start's answer is the whole result."""
     assert not any(each.may_be_late.any() for each in planned(steady, 0.1, True, damping=0)[0])
+
+
+def test_a_hit_counts_for_more_at_either_end_of_a_solve_and_in_a_short_one():
+    def load(iteration, iterations):
+        at, one = Moment(iteration, iterations - 1 - iteration), np.ones(1)
+        return Allowance(1.0).loads(one, 0.1 * one, one, at, step=1e9)[0]
+
+    assert load(2, 80) > 4 * load(40, 80) < load(79, 80) == pytest.approx(load(19, 20), rel=0.01)
+
+
+def test_only_planes_that_have_owners_are_rounded_part_by_part():
+    for owners in None, OWNERS:
+        plan = planned(steady, 0.1, False, owners)[0][30].plans[0]
+        assert (plan.errors is None) == (owners is None)

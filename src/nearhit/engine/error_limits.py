@@ -19,8 +19,9 @@ DAMPING_TV_WEIGHT = 0.3
 """The least that keeps a narrow state's rounding out of the missing cone."""
 _STRONGEST_TV_WEIGHT = 5.0
 """Under stronger TV, a faint feature moves the dual by less than its ten bits can show."""
-_STRONGEST_TV = 1.0
-"""TV grows with the noise too. This is the same limit on both, over the faintest shade."""
+_STRONGEST_TV, _STRONGEST_TV_IF_LEVEL = 1.0, 0.05
+"""TV grows with the noise too. This is the same limit on both, over the faintest shade. Without
+a tilt, no missing cone hides what the dual's rounding does to a plain part."""
 _MOST_HELD = 3.0
 """TV's weight times noise over peak, up to which the wide dual's 16 bits are fine enough for the
 solve not to follow their rounding."""
@@ -35,7 +36,7 @@ _SPARSE, _PLAINEST = 0.02, 0.004
 """Of the densest shade: the most detail between grains, and that where no feature shows at all."""
 _LIGHTEST_BODY, _LIGHTEST_BODY_IF_LEVEL = 1e-4, 3e-5
 """Of the densest shade. A body around markers is taken to be there, unless it must be lighter."""
-_DROWNED = 0.19  # of the noise: the most detail in such a body
+_DROWNING = 0.075  # of the densest shade: a noise whose clutter outweighs the errors in that body
 _LEVEL = math.radians(5)  # a smaller tilt counts as none
 _UNWEIGHTED = 0.04  # of the detail, with neither a tilt nor a weighting
 _USUAL_WAVES, _SOFTEST = 7.0, 2.0
@@ -85,8 +86,10 @@ def is_even(survey: Survey, share: float = 1.0) -> bool:
 def has_room(problem: Problem, survey: Survey) -> bool:
     """Whether the scan also bears errors that the allowance doesn't govern, as a narrow state's."""
     g, shades = problem.geometry, survey.shades
-    least = _NARROW_NOISE_IF_LEVEL if abs(g.tilt) < _LEVEL else _NARROW_NOISE
-    strongest_tv = min(_STRONGEST_TV * shades.faintest, _FEATURES * shades.features)
+    least, most = _NARROW_NOISE, _STRONGEST_TV
+    if abs(g.tilt) < _LEVEL:
+        least, most = _NARROW_NOISE_IF_LEVEL, _STRONGEST_TV_IF_LEVEL
+    strongest_tv = min(most * shades.faintest, _FEATURES * shades.features)
     return (
         is_even(survey)
         and not (shades.has_gaps or _has_streaks(problem, survey))
@@ -138,7 +141,7 @@ def _unseen_detail(geometry: Geometry, survey: Survey, has_streaks: bool) -> flo
     if shades.has_gaps:
         share = _PLAINEST if has_streaks else _SPARSE
     if shades.hidden > (_LIGHTEST_BODY_IF_LEVEL if is_level else _LIGHTEST_BODY) * densest:
-        share = min(share, max(_DROWNED * _noise(survey) / densest, lowest))
+        share = min(share, max(_SPARSE * (_noise(survey) / densest / _DROWNING) ** 2, lowest))
     if _lacks_directions(geometry):
         share = min(share, lowest if is_level else _PLAINEST)
     return share * densest

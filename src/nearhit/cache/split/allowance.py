@@ -18,6 +18,7 @@ _HIT_STEP, _HIT_DETAIL = 0.55, 0.075
 _ROUNDING_STEP, _ROUNDING_DETAIL = 0.11, 0.01
 _BLIND = 0.5  # a factor on those
 _SETTLING = 10  # iterations; an error's weight doubles over the first so many
+_USUAL_LENGTH = 80  # iterations; a shorter solve counts as the end of one so long
 _START = 6  # iterations, in which the floor at zero bends the path too sharply for a lead
 _AT_THE_END, _DYING = 5.0, 4.5  # ringing's extra weight, and the iterations in which it dies down
 _LEAST_GAIN = 0.05  # a difference may turn towards stiffer modes before its gain is measured again
@@ -34,6 +35,11 @@ class Moment(NamedTuple):
     iteration: int
     left: float
     """The iterations after it. Infinite if they are not known."""
+
+    @property
+    def lateness(self) -> float:
+        """A weight on its errors, which partly fade if many iterations follow."""
+        return max(self.iteration, _USUAL_LENGTH - 1 - self.left) + _SETTLING
 
     @property
     def ending(self) -> float:
@@ -73,7 +79,7 @@ class Allowance:
         with np.errstate(all="ignore"):
             error = distance * gain**2 * age
             unsteady = error / (_HIT_STEP * (1 + damping) / 2 * step)
-            lasting = error * age**2 * (at.iteration + _SETTLING) / (_HIT_DETAIL * self.detail)
+            lasting = error * age**2 * at.lateness / (_HIT_DETAIL * self.detail)
             loads = np.maximum(unsteady, lasting / (self.for_hits * self.softness))
             loads *= at.ending + (_START / max(at.iteration, 1)) ** 4
         return np.where((age < _LONGEST_LIFE) & ~np.isnan(loads), loads, np.inf)
@@ -84,7 +90,7 @@ class Allowance:
         The operator weakens an input's error. But one that is large for its own location would
         pass for ringing there, and cost hits.
         """
-        lasting = _ROUNDING_DETAIL * self.detail / math.sqrt(at.iteration + _SETTLING)
+        lasting = _ROUNDING_DETAIL * self.detail / math.sqrt(at.lateness)
         allowed = min(_ROUNDING_STEP * step, lasting) / math.sqrt(at.ending)
         allowed *= (_BLIND if self.is_blind else 1.0) * max(self.damping, _WEAKEST_DAMPING)
         answers = np.broadcast_to(allowed * self.softness, distance.shape)
