@@ -94,6 +94,7 @@ def has_room(problem: Problem, survey: Survey) -> bool:
         is_even(survey)
         and not (shades.has_gaps or _has_streaks(problem, survey))
         and g.weighting <= DEFAULT_WEIGHTING
+        and not g.blur  # the operator would hardly see, and so not remove, fine errors
         and _noise(survey) * math.sqrt(g.width / len(g.angles)) >= least * shades.densest
         and max(problem.tv_weights) * survey.tv_noise <= strongest_tv
     )
