@@ -20,6 +20,7 @@ def names(base, *scans):
         ("a/scan.h5 b/SCAN.h5", "a_scan b_SCAN"),
         ("a/raw/s.h5 b/raw/s.h5", "a_raw_s b_raw_s"),
         ("a/s.h5 a/s.nx", "s-1 s-2"),
+        ("s.h5 s_tv2.h5 s_tv0.5.h5 s.doubtful.h5", "s s_tv2 s_tv0.5_ s.doubtful_"),
     ],
 )
 def test_folders_tell_scans_of_one_name_apart(tmp_path, scans, expected):

@@ -8,6 +8,7 @@ origin is unknown.
 """
 
 import os
+import re
 from collections import Counter
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -22,6 +23,8 @@ from nearhit.cluster.disk import files, nfs
 from nearhit.errors import NearhitError
 
 _LONGEST_NAME = 180  # bytes, which leaves room for a weight, a mark and suffixes
+_ADDED_TO_NAMES = re.compile(r"(_tv\d+[.e][\de+-]+|\.doubtful(-\d+)?)$", re.IGNORECASE)
+"""A name that ended so could be that of another scan's sweep, or of its doubtful volume."""
 
 
 class _Owner(msgspec.Struct, frozen=True):
@@ -122,4 +125,5 @@ def _names_for(scan: Path) -> list[str]:
     """For `/data/a/scan.h5`: `scan`, `a_scan` and `data_a_scan`."""
     parts = [*scan.parent.parts[1:], scan.name if os.path.isdir(scan) else scan.stem]
     names = ("_".join(parts[start:]) or "scan" for start in reversed(range(len(parts))))
+    names = (_ADDED_TO_NAMES.sub(r"\1_", name) for name in names)
     return [name.encode()[-_LONGEST_NAME:].decode(errors="ignore") for name in names]
