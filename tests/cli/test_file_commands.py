@@ -109,6 +109,24 @@ def test_a_sweep_stands_side_by_side_and_the_sample_comes_before_the_cache(tmp_p
     assert sorted(titles, key=page.text.index) == list(titles)
     captions = [image["alt"] for image in page.images]
     assert captions[:4] == captions[4:8]
+    assert "misfit at TV weight 0.5" in page.text
+    assert "residual at TV weight 0.5" in page.text
+
+
+def test_the_page_of_a_region_says_where_it_lies(tmp_path):
+    scan = known_geometries.write(tmp_path / "scan.h5", known_geometries.balls())
+    options = {"reconstruction_type": "fbp", "report": tmp_path / "run.json"}
+    known_geometries.solve(scan, region="10:11,20:60", **options)
+    page = page_of(json.loads(options["report"].read_text()), tmp_path)
+    assert "× 40 × 1 voxels (z, y, x), counted from the corner of --region 10:11,20:60" in page.text
+
+
+def test_parts_on_the_nodes_are_not_reported_as_lost(folder, tmp_path):
+    figures = json.loads((folder / "cached.json").read_text())
+    parts = [f"node{n}:/data/v_y{n}.h5" for n in range(100)]
+    text = page_of(figures | {"volumes": parts}, tmp_path).text
+    assert "the nodes hold 100 of the parts" in text
+    assert "does not exist" not in text
 
 
 def test_the_report_shows_late_answers_and_idle_cores(folder, tmp_path):

@@ -1,6 +1,7 @@
 """A run as one HTML page, with no script and nothing to fetch."""
 
 import base64
+import re
 import statistics
 from collections.abc import Iterable
 from html import escape
@@ -14,6 +15,7 @@ from nearhit.recon.job.run_report import RunReport
 from nearhit.scans.volumes.reading import Volume, open_volume
 
 _WORST = 5
+_ON_A_NODE = re.compile(r"[^/]+:/")
 _POLICY = "default-src 'none'; img-src data:; style-src 'unsafe-inline'"
 _STYLE = """
 body { font: 16px/1.45 system-ui, sans-serif; color: #1d2329; background: #fff;
@@ -102,10 +104,17 @@ def _cards(run: RunReport) -> _Html:
     work = f"{run.iterations} iterations" if run.iterations else "a filtered backprojection"
     cards = [(f"{run.seconds:.1f} s", f"for {work}")]
     if run.misfit is not None:
-        cards.append((f"{run.misfit:.3g}", "misfit: the share of the data left unexplained"))
+        text = f"misfit{_first_weight(run)}: the share of the data left unexplained"
+        cards.append((f"{run.misfit:.3g}", text))
     if run.noise_misfit is not None:
         cards.append((f"{run.noise_misfit:.3g}", "is the misfit that noise alone would give"))
     return _row_of_cards(cards)
+
+
+def _first_weight(run: RunReport) -> str:
+    """Of a sweep, only that one's fit is measured."""
+    weight = run.parameters.get("tv_weight")
+    return f" at TV weight {weight}".removesuffix(".0") if len(run.volumes) > 1 else ""
 
 
 def _row_of_cards(cards: list[tuple[str, str]]) -> _Html:
@@ -135,15 +144,22 @@ def _find_own(path: Path, folder: Path, job: str) -> Volume:
 def _look_at_volumes(run: RunReport, folder: Path) -> tuple[dict[str, Sample], list[_Html]]:
     """The same parts of each volume, by its path, and a notice for each that can't be read."""
     samples: dict[str, Sample] = {}
-    missing, heights = [], None
+    missing, on_nodes, heights = [], [], None
     for path in run.volumes:
         try:
             with _find_own(Path(path), folder, run.job) as volume:
                 samples[path] = look_at(volume, heights)
             heights = samples[path].heights
         except NearhitError as error:
-            missing.append(_tag("p", f"No slices can be shown: {error}", class_="notice"))
-    return samples, missing
+            if _ON_A_NODE.match(path):
+                on_nodes.append(path)
+            else:
+                missing.append(str(error))
+    if on_nodes:
+        missing.append(f"the nodes hold {len(on_nodes)} of the parts, such as {on_nodes[0]}")
+    return samples, [
+        _tag("p", f"No slices can be shown: {why}", class_="notice") for why in missing
+    ]
 
 
 def _slices(samples: dict[str, Sample]) -> list[_Html]:
@@ -188,9 +204,8 @@ def _views(run: RunReport) -> _Html:
     worst = sorted(run.residuals, key=lambda view: -view[1])[:_WORST]
     rows = [("The median view", f"{usual:.3g}")]
     rows += [(f"Among the worst: {angle:g}°", f"{rms:.3g}") for angle, rms in worst]
-    return _section(
-        "Each view's residual", _pair(_figure(figures.residuals(run), caption), _table(rows))
-    )
+    title = f"Each view's residual{_first_weight(run)}"
+    return _section(title, _pair(_figure(figures.residuals(run), caption), _table(rows)))
 
 
 def _convergence(run: RunReport) -> _Html:

@@ -43,9 +43,11 @@ def look_at(volume: Volume, heights: list[int] | None = None) -> Sample:
     middle = cuts[..., width // 4 : width - width // 4].astype(np.float64)
     steps = np.diff(middle, append=middle[..., -1:])
     pixel = f" of {volume.pixel_size:g} µm" if volume.pixel_size else ""
+    region = volume.parameters.get("region")
+    origin = f", counted from the corner of --region {region}" if region else ""
     return Sample(
         f"TV weight {volume.parameters.get('tv_weight')}".removesuffix(".0"),
-        f"{' × '.join(map(str, volume.shape))} voxels{pixel} (z, y, x)",
+        f"{' × '.join(map(str, volume.shape))} voxels{pixel} (z, y, x){origin}",
         heights,
         slices,
         middle.mean(axis=(1, 2)),
