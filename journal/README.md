@@ -349,6 +349,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-another-work-folder-deleted-a-draft](bug-another-work-folder-deleted-a-draft.md) | The same command with another `--work-dir` deleted a running job's draft |  |
 | [bug-backprojection-mis-weighed-uneven-angles](bug-backprojection-mis-weighed-uneven-angles.md) | A backprojection took the steps of a coarsely sampled sector for holes |  |
 | [bug-backprojection-of-part-of-a-turn](bug-backprojection-of-part-of-a-turn.md) | A backprojection off centre assumed that every view has its opposite |  |
+| [bug-batch-names-of-sweeps](bug-batch-names-of-sweeps.md) | A batch gives no scan a name that ends like a sweep's or a doubtful volume's |  |
 | [bug-binning-overran-the-memory](bug-binning-overran-the-memory.md) | `--binning` took up to three times `--memory` |  |
 | [bug-blank-darks](bug-blank-darks.md) | Blank darks displaced the real ones |  |
 | [bug-blending-an-empty-slice-raises](bug-blending-an-empty-slice-raises.md) | Blending raised `LinAlgError` when a slice of the unknown became zero. |  |

@@ -23,7 +23,11 @@ went from 6e-4 to 9e-4. Seeds 2000 to 2119 then gave 37 of 51, and five lattices
 depths. Leaving those rings out, as `Focus` does, mended three. The limits were fixed before seeds 3000 to 3119 were run; the manual has those figures. What is missed is under the noise of a whole slice's energy: one faint grain, or
 tissue of 0.3% contrast. A map of local contrast might find single grains, but needs a whole backprojection. Misses are nearly always too thin, which is why the hint never chooses.
 
-A sample that is under 32 rows thick in the copy is measured again in a crop of the frames with less binning. The crop may lack a layer, so it can move a face by only two rows of the copy.
+A sample that is under 32 rows thick in the copy is measured again in a crop of the frames with less binning. The crop may lack a layer, so it can move a face inwards by only two rows of the copy.
+At first that limit held outwards too, and threw away layers that only the crop resolves: a board of 32 slices got 22, and now gets 28. Of 42 scans with a smaller copy, that mended one and spoiled none.
+
+Four boards of 24 slices from another projector get 16 or 17. Their porous resin, 3 and 6 slices thick, lies under the tails of the metal beside it. A second profile of only the top 30%
+of the rings gave one of them 22, and changed none of 68 other scans, so it was left out.
 
 The chart is text in the error. A picture would be a file that the user did not ask for, on a machine that often has no viewer.
 

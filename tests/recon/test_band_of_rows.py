@@ -82,3 +82,10 @@ def test_a_band_whose_whole_depth_is_air_stops():
     frames = seen(balls(130, 22, 28, 4000, 0.01), TURN, 45, 12)
     frames += np.random.default_rng(1).normal(0.4, 0.02, frames.shape)
     assert verdict(frames, TURN, Given(45, 50.3, is_cropped=True, is_off_middle=True)).finding
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a smaller tilt fits it better")
+def test_a_plate_that_meets_the_axis_at_the_last_row_keeps_its_tilt():
+    frames = seen(balls(150, 26, 34, 2500), TURN, 20, 56)
+    finding = verdict(frames, TURN, Given(20, 50.3)).finding
+    assert not finding or finding.cause != "tilt"

@@ -12,11 +12,11 @@ from tests.recon.jobs import read
 from tests.recon.known_geometries import balls, solve, write
 
 
-def layers_of_beads(heights, reach, count):
+def layers_of_beads(heights, reach, count, density=0.03):
     rng = np.random.default_rng(3)
     at = reach * np.sqrt(rng.random(count)) * np.exp(2j * np.pi * rng.random(count))
     centres = np.c_[at.real, at.imag, rng.choice(heights, count)]
-    return projector.shapes(projector.Kind.CYLINDER, centres, [2.5, 2.5, 2], 0.03)
+    return projector.shapes(projector.Kind.CYLINDER, centres, [2.5, 2.5, 2], density)
 
 
 def stop(path, tilt=25, **options):
@@ -66,6 +66,20 @@ def test_a_thin_sample_in_large_frames_is_measured_at_full_resolution(tmp_path):
     options = options_in(stop(write(tmp_path / "scan.h5", sample, height=480, **views)))
     assert options["slices"] == pytest.approx(12, rel=0.1)
     assert options["lamino_start_row"] == pytest.approx(265 - 42, abs=1)
+
+
+def test_a_faint_layer_that_only_full_resolution_shows_is_kept(tmp_path):
+    sample = np.r_[layers_of_beads([-8, 0], 250, 900), layers_of_beads([12], 250, 450, 0.003)]
+    views = {"width": 640, "axis": 320, "degrees": np.arange(200) * 1.8}
+    options = options_in(stop(write(tmp_path / "scan.h5", sample, height=260, **views)))
+    assert options["slices"] == pytest.approx(24, rel=0.1)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the strong layer's blur in depth hides it")
+def test_a_thin_faint_layer_that_touches_a_strong_one_is_found(tmp_path):
+    sample = np.r_[layers_of_beads([-8, 0], 40, 100), layers_of_beads([4], 40, 50, 0.003)]
+    options = options_in(stop(write(tmp_path / "scan.h5", sample, height=72)))
+    assert options["slices"] == pytest.approx(16, rel=0.1)
 
 
 def test_a_round_rim_shows_a_plain_layer(tmp_path):

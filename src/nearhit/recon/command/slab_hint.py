@@ -90,15 +90,15 @@ class _Depths:
         ]
 
     def refine(self, found: Verdict, faces: tuple[float, float]) -> tuple[float, float]:
-        """The middle of the frames may lack a layer, so a face moves only within its blur."""
+        """The middle of the frames may lack a layer, so a face moves in only within its blur."""
         coarse = self._sampling.factor
         factor = max(int((faces[1] - faces[0]) / _THIN), 1)
         closer = self.profiles(found, factor, sum(faces) / 2) if factor < coarse else []
-        low, high = (
-            new if abs(new - old) < 2 * coarse else old
-            for old, new in zip(faces, _outermost(closer) or faces, strict=True)
+        low, high = _outermost(closer) or faces
+        return (
+            low if low < faces[0] + 2 * coarse else faces[0],
+            high if high > faces[1] - 2 * coarse else faces[1],
         )
-        return low, high
 
     def _read(self, views: np.ndarray, factor: int, top: int, left: int) -> np.ndarray:
         rows, columns = (factor * count for count in self._sampling.shape)
