@@ -16,3 +16,6 @@ Sixteen machines of 4 cores are the fewest that give each node the load of the c
 A job on 192 processes survived a kill and gave the right volume, but four cores can't say how long anything takes. Is the cube on 1,000 one-core machines twice as fast as on
 256, what does a killed one cost, and do a worker's connections and the registry's traffic stay flat? No smaller cluster answers that. It starts as 256, and grows only if those work.
 While it grows, they answer another: does the cache keep its deadline, and gain, on a real network?
+
+The 256 worked, but no cluster of over 500 machines was to be had, so the ratio for 1,000 stays unmeasured. The rest of the question needs only a team of over 256, which relays everything
+as 1,000 would: is that route faster than 256 direct nodes, and what do a kill, the connections and the registry cost there? On 441 the busiest node has 5 rows and 3 planes, as on 499.
