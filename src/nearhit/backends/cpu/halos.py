@@ -15,10 +15,16 @@ from nearhit.cache.local.codes import WHOLE, Codes, Table, code_bytes, pass_rows
 from nearhit.lamino.scratch import scratch
 from nearhit.team.mesh import Mesh
 
+_WIDTHS, _EXTRA_BITS = (8, 10, 12, 16), 2
 
-def halo_bits(plane_bits: int) -> int:
-    """A halo's errors all fall on two rows. With only the planes' bits they show as a seam."""
-    return next((bits for bits in (8, 16) if bits >= 2 * plane_bits), WHOLE)
+
+def halo_bits(plane_bits: int, narrow: bool) -> int:
+    """A halo's errors all fall on two rows. With only the planes' bits they show as a seam.
+
+    A `narrow` state itself has only 16. See journal/on-many-machines.md.
+    """
+    enough = (bits for bits in _WIDTHS if bits >= plane_bits + _EXTRA_BITS)
+    return next(enough, _WIDTHS[-1] if narrow else WHOLE)
 
 
 class _HeldRow:

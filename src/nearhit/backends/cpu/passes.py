@@ -211,7 +211,8 @@ class Cached:
         data_term, size = stepper.data_term if fresh else None, sum(each.size for each in lacking)
         kept = size if early else None  # the last step plans nothing, and had better write
         gradient = Gradient(bands, data_term, entries.gradient_rows, adder, kept, retire)
-        bits = halo_bits(max(misses.plan.bits.inputs for misses in used)) if used else WHOLE
+        plane_bits = max((misses.plan.bits.inputs for misses in used), default=WHOLE)
+        bits = halo_bits(plane_bits, self.state.narrow)
         self._coming = self._misses(early) if early else None
         self._start_following()
         sums = stepper.step(done, shortening, gradient, bits, self)
