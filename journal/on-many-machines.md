@@ -19,3 +19,8 @@ While it grows, they answer another: does the cache keep its deadline, and gain,
 
 The 256 worked, but no cluster of over 500 machines was to be had, so the ratio for 1,000 stays unmeasured. The rest of the question needs only a team of over 256, which relays everything
 as 1,000 would: is that route faster than 256 direct nodes, and what do a kill, the connections and the registry cost there? On 441 the busiest node has 5 rows and 3 planes, as on 499.
+
+## The third question: 64 machines
+
+With widths for each piece and thinner halos, four local nodes send as much as 3bf9bc0 does (2.02 GB against 1.97). The targets are set on 64 machines of 4 cores, where the ends are half of the slab's time and
+the cube fits. How do the slab and the cube, in memory and with `--memory 2G`, compare with 3bf9bc0 there, and how far is the slab from its exact volume?
