@@ -21,14 +21,14 @@ def bears_narrow(tilt=20, blur=0.0, **shades):
     return has_room(Problem(geometry, (1.0,), 80, True, 0.1), survey)
 
 
-@pytest.mark.parametrize("scan", [{}, {"tilt": 0}, {"noise": 0.03}], ids=str)
+@pytest.mark.parametrize("scan", [{}, {"noise": 0.03}], ids=str)
 def test_an_ordinary_scan_does(scan):
     assert bears_narrow(**scan)
 
 
 @pytest.mark.parametrize(
     "scan",
-    [{"blur": 1.5}, {"features": 0.0}, {"has_gaps": True}, {"tilt": 0, "noise": 0.03}],
+    [{"blur": 1.5}, {"features": 0.0}, {"has_gaps": True}, {"tilt": 0}, {"tilt": 0, "noise": 0.03}],
     ids=str,
 )
 def test_none_does_in_which_its_rounding_spoilt_faint_features(scan):

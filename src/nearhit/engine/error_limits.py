@@ -19,9 +19,8 @@ DAMPING_TV_WEIGHT = 0.3
 """The least that keeps a narrow state's rounding out of the missing cone."""
 _STRONGEST_TV_WEIGHT = 5.0
 """Under stronger TV, a faint feature moves the dual by less than its ten bits can show."""
-_STRONGEST_TV, _STRONGEST_TV_IF_LEVEL = 1.0, 0.05
-"""TV grows with the noise too. This is the same limit on both, over the faintest shade. Without
-a tilt, no missing cone hides what the dual's rounding does to a plain part."""
+_STRONGEST_TV = 1.0
+"""TV grows with the noise too. This is the same limit on both, over the faintest shade."""
 _MOST_HELD = 3.0
 """TV's weight times noise over peak, up to which the wide dual's 16 bits are fine enough for the
 solve not to follow their rounding."""
@@ -44,9 +43,9 @@ _FEW_VIEWS, _ENOUGH_VIEWS = 0.3, 150  # for each column, and for any detector
 _EVEN_RANGE = 20.0
 """The most that the densest shade is over the faintest in ordinary samples, such as chips."""
 _LEVEL_RANGE = 12.0  # level rays are longer, so a dense part stands out less in them
-_NARROW_NOISE, _NARROW_NOISE_IF_LEVEL = 0.002, 0.004
+_NARROW_NOISE = 0.002
 """Of the densest shade, with as many views as columns. Under less noise, features can show that are
-finer than 16 bits of a dense wall around them. Without a tilt, no missing cone hides them."""
+finer than 16 bits of a dense wall around them."""
 _FEW_HITS = 0.008  # a `_detail` that is this share of the densest shade
 
 
@@ -86,16 +85,14 @@ def is_even(survey: Survey, share: float = 1.0) -> bool:
 def has_room(problem: Problem, survey: Survey) -> bool:
     """Whether the scan also bears errors that the allowance doesn't govern, as a narrow state's."""
     g, shades = problem.geometry, survey.shades
-    least, most = _NARROW_NOISE, _STRONGEST_TV
-    if abs(g.tilt) < _LEVEL:
-        least, most = _NARROW_NOISE_IF_LEVEL, _STRONGEST_TV_IF_LEVEL
-    strongest_tv = min(most * shades.faintest, _FEATURES * shades.features)
+    strongest_tv = min(_STRONGEST_TV * shades.faintest, _FEATURES * shades.features)
     return (
         is_even(survey)
+        and abs(g.tilt) >= _LEVEL  # long level rays hide small markers, which set a line's units
         and not (shades.has_gaps or _has_streaks(problem, survey))
         and g.weighting <= DEFAULT_WEIGHTING
         and not g.blur  # the operator would hardly see, and so not remove, fine errors
-        and _noise(survey) * math.sqrt(g.width / len(g.angles)) >= least * shades.densest
+        and _noise(survey) * math.sqrt(g.width / len(g.angles)) >= _NARROW_NOISE * shades.densest
         and max(problem.tv_weights) * survey.tv_noise <= strongest_tv
     )
 
