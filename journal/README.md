@@ -69,9 +69,10 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 
 | Entry | Summary | Replaced |
 |---|---|---|
-| [band-pipeline](band-pipeline.md) | Iterations use rings of buffers and direct I/O, and replay steps in place of writing them |  |
+| [band-pipeline](band-pipeline.md) | Iterations use rings of buffers and direct I/O, and replay steps in place of writing them | Its stacks on disk and their exchange, by [offloaded-planes-in-memory](offloaded-planes-in-memory.md) |
 | [entries-on-disk](entries-on-disk.md) | A separate table for entries on disk | Wholly, by [one-path](one-path.md) |
 | [entries-on-other-nodes](entries-on-other-nodes.md) | Cache-only nodes hold copies for an offloaded job | Wholly, by [one-path](one-path.md) |
+| [offloaded-planes-in-memory](offloaded-planes-in-memory.md) | An offloaded solve keeps its planes in memory before its state, exchanges them in lanes, and streams them if most of the state fits |  |
 | [offloading-the-small-state](offloading-the-small-state.md) | One pass over the state, which also makes the next misses | Its paging, by [band-pipeline](band-pipeline.md) |
 | [offloading](offloading.md) | Page the state in bands of rows, by direct I/O | Its routes, by [one-path](one-path.md) |
 | [saves-on-one-small-disk](saves-on-one-small-disk.md) | Where one machine's disk lacks the room for two copies of a save, its nodes share the files |  |

@@ -56,12 +56,12 @@ def banded(folder):
         array = pager.banded("planes", SHAPE, np.float32, BANDS)
         for view in array.bands(read=False, write=True):
             view.fill(1)
-        for layers in array.layers(GROUPS, read=True, write=True):
-            for pieces, plane in zip(layers, room, strict=False):
-                np.concatenate(pieces, out=plane)
-                plane += 1
-                for piece, band in zip(pieces, BANDS, strict=True):
-                    piece[...] = plane[band]
+        groups = [np.array(group) for group in GROUPS]
+        with array.layers(groups, write=False) as read, array.layers(groups, write=True) as write:
+            for number in range(len(groups)):
+                read(number, room)
+                room += 1
+                write(number, room)
         return [view.min() for view in array.bands(read=True, write=False)]
 
 

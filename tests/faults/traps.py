@@ -262,10 +262,10 @@ def _act_wide(note):
         module._LEAST_ROUGH = 16
 
         @around(module.Planes, "convolve")
-        def _(convolve, self, kernel, plane, rough):
+        def _(convolve, self, kernel, plane, rough, *more):
             if rough and self._is_large:
                 took("rough convolutions")
-            convolve(self, kernel, plane, rough)
+            convolve(self, kernel, plane, rough, *more)
 
     @on_import("nearhit.backends.cpu.halos")
     def _(module):
