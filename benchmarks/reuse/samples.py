@@ -20,7 +20,7 @@ _MARKERS_ATTENUATION = 2.5
 class Case:
     """A sample, its scan and the settings of its solve."""
 
-    phantom: str = "chip"  # one of `simulate`'s, `PLAIN_SAMPLES` or `HIDDEN_SAMPLES`, or "head"
+    phantom: str = "chip"  # `simulate`'s, `PLAIN_SAMPLES`, `HIDDEN_SAMPLES`, "beads" or "head"
     size: int = 128
     tilt: float = 20.0
     weighting: float = survey.DEFAULT_WEIGHTING
@@ -127,6 +127,19 @@ def _hidden(case: Case, disc: phantoms.Phantom) -> phantoms.Phantom:
     return replace(disc, shapes=np.concatenate(parts), faint=faint)
 
 
+def _beads(case: Case, disc: phantoms.Phantom) -> phantoms.Phantom:
+    """A plain plate with markers of a few voxels, each on a line of voxels with faint features."""
+    rng, ball = np.random.default_rng([case.seed, 5]), projector.Kind.ELLIPSOID
+    steps = np.rint(np.linspace(-0.65, 0.65, 12) * disc.radius)
+    sites = np.stack(np.meshgrid(steps, steps, 0.0), axis=-1).reshape(12, 12, 3)
+    sites[..., 2] = np.rint(rng.uniform(-0.25, 0.25, (12, 1)) * disc.thickness)
+    is_marker, plate = rng.permutation(np.eye(12, dtype=bool)), disc.shapes[:1]
+    density, faint = plate[0, projector.DENSITY], np.insert(sites[~is_marker], 3, 2, axis=1)
+    markers = projector.shapes(ball, sites[is_marker], 3, case.bright * density)
+    features = projector.shapes(ball, faint[:, :3], faint[:, 3:], case.contrast * density)
+    return replace(disc, shapes=np.concatenate([plate, markers, features]), faint=faint)
+
+
 def _balls(
     plate: phantoms.Phantom, rng: np.random.Generator, share: float, density: float
 ) -> np.ndarray:
@@ -178,6 +191,8 @@ def simulator_of(case: Case) -> Simulator:
     if case.phantom == "head":
         return Simulator(simulation, _head(case.size))
     phantom = Simulator(simulation).phantom
+    if case.phantom == "beads":
+        return Simulator(simulation, _beads(case, phantom))
     if case.phantom in HIDDEN_SAMPLES:
         return Simulator(simulation, _hidden(case, phantom))
     shapes = phantom.shapes.copy()

@@ -119,3 +119,11 @@ def test_the_tail_that_a_strong_phase_filter_leaves_in_air_is_no_faint_part():
     filtered = np.fft.irfft2(np.fft.rfft2(frames) / (1 + 1200 * squares))
     shades = measure_shades(filtered, tail=1200**0.5 / (2 * np.pi))
     assert shades.faintest > 0.05 * shades.densest
+
+
+@pytest.mark.parametrize("photons", [1e3, 1e6])
+def test_a_markers_density_follows_from_its_shade_and_its_width(photons):
+    """Noise moves the deepest pixel off the middle, which costs up to a third."""
+    body = np.median(BODY[BODY > 0])
+    assert 0.6 < 16 * body * measure_shades(views(1, 3, photons)).markers < 1.3
+    assert 16 * body * measure_shades(views(1, 0, photons)).markers < 0.1

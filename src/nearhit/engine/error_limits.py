@@ -46,6 +46,9 @@ _LEVEL_RANGE = 12.0  # level rays are longer, so a dense part stands out less in
 _NARROW_NOISE = 0.002
 """Of the densest shade, with as many views as columns. Under less noise, features can show that are
 finer than 16 bits of a dense wall around them."""
+_DENSEST_MARKERS = 40.0
+"""Times their body's density. They set the units in which a narrow state holds their whole line.
+Large chips reach 35. `journal/bug-small-markers-in-a-narrow-state.md` has the errors below this."""
 _FEW_HITS = 0.008  # a `_detail` that is this share of the densest shade
 
 
@@ -56,9 +59,8 @@ def allowance(problem: Problem, survey: Survey, tv_weight: float) -> Allowance:
         survey = replace(
             survey, shades=replace(survey.shades, faintest=survey.shades.faintest_around)
         )
-    longest_ray = 1 / max(math.cos(g.tilt) / g.n, abs(math.sin(g.tilt)) / g.nz)
     for_rounding, for_hits = _details(g, survey, _has_streaks(problem, survey))
-    density, share = for_rounding / longest_ray, for_hits / for_rounding if for_hits else 1.0
+    density, share = for_rounding / _longest_ray(g), for_hits / for_rounding if for_hits else 1.0
     in_a_plane = density * math.sqrt(g.n**2 * g.nz * math.cos(g.tilt) / g.planes)
     is_tilted = abs(g.tilt) >= _LEVEL
     return Allowance(
@@ -89,6 +91,7 @@ def has_room(problem: Problem, survey: Survey) -> bool:
     return (
         is_even(survey)
         and abs(g.tilt) >= _LEVEL  # long level rays hide small markers, which set a line's units
+        and shades.markers * _longest_ray(g) <= _DENSEST_MARKERS
         and not (shades.has_gaps or _has_streaks(problem, survey))
         and g.weighting <= DEFAULT_WEIGHTING
         and not g.blur  # the operator would hardly see, and so not remove, fine errors
@@ -175,6 +178,12 @@ def _share_for_hits(geometry: Geometry, survey: Survey) -> float:
     evenness = (_LEVEL_RANGE if is_level else _EVEN_RANGE) * survey.shades.faintest / densest
     evenness = max(evenness, (_EVEN_RANGE * _noise(survey) / densest) ** 2)
     return 1.0 if geometry.wide else min(evenness, 1.0)
+
+
+def _longest_ray(geometry: Geometry) -> float:
+    """Through the grid, in voxels."""
+    tilt = geometry.tilt
+    return 1 / max(math.cos(tilt) / geometry.n, abs(math.sin(tilt)) / geometry.nz)
 
 
 def _softness(geometry: Geometry) -> np.ndarray:

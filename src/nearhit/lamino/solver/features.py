@@ -7,6 +7,7 @@ edges run on in one direction, and the detector's flaws stay where they are.
 import math
 
 import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
 
 from nearhit.lamino.solver.blocks import BLOCKS, in_blocks, largest_around
 
@@ -15,6 +16,7 @@ _STRONGEST = 0.99  # a quantile
 _CHANCE = 0.45  # of single blocks' spots: somewhat more than averaging nine leaves of white noise
 _FEWEST = 1000  # blocks inside the shadow
 _ZOOM = 4
+_REACHES = 3, 5, 8, 13  # pixels: the radii of the markers that are looked for
 
 
 def measure_features(projections: np.ndarray, air: float, spread: float) -> float:
@@ -31,6 +33,23 @@ def measure_features(projections: np.ndarray, air: float, spread: float) -> floa
         middle = projections[:, top : top + side, left : left + side]
         found.append(_beyond_chance(middle, air, spread))
     return max((each for each in found if each is not None), default=math.inf)
+
+
+def marker_density(projections: np.ndarray) -> float:
+    """The attenuation per voxel of a small part that casts most views' deepest shade, if one does.
+
+    Beside the long rays through its body, even a very dense one casts no deep shade.
+    """
+    rim = max(_REACHES)
+    around, patches = np.arange(-rim - 1, rim + 2), []
+    for view in projections:
+        row, column = np.unravel_index(view.argmax(), view.shape)
+        patches.append(
+            view.take(row + around, 0, mode="clip").take(column + around, 1, mode="clip")
+        )
+    smooth = np.median(sliding_window_view(np.array(patches), (1, 3, 3)), axis=(3, 4, 5))
+    spots = [_spots(_trimmed(smooth, rim - reach), reach) / (2 * reach) for reach in _REACHES]
+    return float(np.median(np.max(spots, axis=0)))
 
 
 def _beyond_chance(projections: np.ndarray, air: float, spread: float) -> float | None:

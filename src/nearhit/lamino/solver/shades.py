@@ -12,7 +12,7 @@ import msgspec
 import numpy as np
 
 from nearhit.lamino.solver.blocks import in_blocks, largest_around
-from nearhit.lamino.solver.features import measure_features
+from nearhit.lamino.solver.features import marker_density, measure_features
 
 _SIGMAS, _SIGMAS_OF_SUM = 4.5, 3.5
 _DRIFT = 0.02  # of the densest: air may read this much, since the beam drifts after the flats
@@ -48,6 +48,8 @@ class Shades(msgspec.Struct, frozen=True):
     """Whether it is no solid body. The gaps may then hold one that is too light to show."""
     hidden: float = 0.0
     """The deepest that such a body can be."""
+    markers: float = 0.0
+    """The share of the shadow's median shade that one voxel of its small, dense parts casts."""
 
 
 def measure_shades(projections: np.ndarray, spread: float = 1.0, tail: float = 0.0) -> Shades:
@@ -76,7 +78,9 @@ def measure_shades(projections: np.ndarray, spread: float = 1.0, tail: float = 0
     features = min(measure_features(projections, air, spread), densest) if is_solid else 0.0
     finest, has_gaps = _finest_noise(projections), densest > 0 and not is_solid
     hidden = _most_hidden(blocks, pixels, noise, densest) if has_gaps else 0.0
-    return Shades(faintest, densest, finest, min(faintest, around), features, has_gaps, hidden)
+    typical = float(np.median(depths[in_shadow])) if in_shadow.any() else math.inf
+    around, markers = min(faintest, around), marker_density(projections) / typical
+    return Shades(faintest, densest, finest, around, features, has_gaps, hidden, markers)
 
 
 def _beam_changes(blocks: np.ndarray) -> np.ndarray:
