@@ -1,6 +1,7 @@
 ---
 topic: When a result may be reused
 summary: One rule weighs a hit's lasting error by its gain and age, so that ordinary scans hit and hidden parts keep their contrast
+replaced: In part, by [bug-features-under-the-noise](bug-features-under-the-noise.md) and [a-width-for-each-piece](a-width-for-each-piece.md)
 ---
 
 # One rule for hits and rounding

@@ -1,8 +1,9 @@
 """The one codec for differences, and the one table of entries that they are differences from.
 
 Arrays are `[places, rows, ...]`, and each row is cut into pieces of 128 values. A piece of *codes*
-is one unit and 128 integers of a few bits, or plain floats at `WHOLE` bits. A piece of a *table* is
-kept in 8, 16 or 32 bits with a checksum, which is verified whenever the piece is built on.
+is one unit and 128 integers of a few bits, or plain floats at `WHOLE` bits. It may use fewer bits
+than it has room for. A piece of a *table* is kept in 8, 16 or 32 bits with a checksum, which is
+verified whenever the piece is built on.
 
 The work is done by *ports* (`ports.h`). A native transform can use one as its input or output, so
 that whole values never reach memory. `pass_rows` uses one on an ordinary array.
