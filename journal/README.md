@@ -39,7 +39,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [closed-loop](closed-loop.md) | Gates that close when the solver's steps wobble | In `recon`, by [one-rule](one-rule.md) |
 | [key-and-tolerance](key-and-tolerance.md) | A key is a linear sketch, compared by distance |  |
 | [one-rule-first-try](one-rule-first-try.md) | A first rule gave most scans over half their planes as hits, but spoilt faint contrast in hidden parts | By [one-rule](one-rule.md) |
-| [one-rule](one-rule.md) | One rule weighs a hit's lasting error by its gain and age, so that ordinary scans hit and hidden parts keep their contrast |  |
+| [one-rule](one-rule.md) | One rule weighs a hit's lasting error by its gain and age, so that ordinary scans hit and hidden parts keep their contrast | In part, by [bug-features-under-the-noise](bug-features-under-the-noise.md) and [a-width-for-each-piece](a-width-for-each-piece.md) |
 | [ringing-at-the-cap](ringing-at-the-cap.md) | A ceiling on the error that a hit leaves in the gradient | In `recon`, by [one-rule](one-rule.md) |
 | [solvers-we-know-nothing-about](solvers-we-know-nothing-about.md) | Cautious gates, unless a solver is declared and behaves so | Its cost model, by [cheap-calls](cheap-calls.md) |
 | [weak-structure](weak-structure.md) | Measure errors against the structure, not the whole input | Its cap for faint samples, by [ringing-at-the-cap](ringing-at-the-cap.md) |
@@ -49,6 +49,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 
 | Entry | Summary | Replaced |
 |---|---|---|
+| [a-width-for-each-piece](a-width-for-each-piece.md) | Over sockets each piece of 128 values gets only the bits that its plane's allowed error needs, which saves 30 to 45% of the bytes |  |
 | [bands](bands.md) | A state in memory is one band |  |
 | [between-two-steps](between-two-steps.md) | Even out the misses among the planes' owners | Its verdict on pipelines, by [deciding-early](deciding-early.md) |
 | [bytes-in-memory](bytes-in-memory.md) | Count bytes, not arithmetic | Its 16-bit route, by [one-path](one-path.md) |
@@ -386,6 +387,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-faint-contrast-had-no-room](bug-faint-contrast-had-no-room.md) | Faint features' contrast came close to its limit, and passed it in small scans | Its fix, by [one-rule](one-rule.md) |
 | [bug-fault-tests-skip-the-gates](bug-fault-tests-skip-the-gates.md) | The fault tests ran only unchecked lookups, and the cost rule's tests had been eased. |  |
 | [bug-faults-that-look-like-a-sample](bug-faults-that-look-like-a-sample.md) | Faults of the beam, the exposure or the references give a wrong volume that no screening can find |  |
+| [bug-features-under-the-noise](bug-features-under-the-noise.md) | Features far under the noise changed by over 10%, through ringing, early hits and the narrow state; such scans now get lower limits |  |
 | [bug-fewer-nodes-filled-the-disk](bug-fewer-nodes-filled-the-disk.md) | Resuming on fewer nodes kept the others' copies, and could fill a disk that had held the job | The others' copies now go with the first save, by [copies-across-failure-domains](copies-across-failure-domains.md) |
 | [bug-fewer-ranks-could-not-reach-their-machines-saves](bug-fewer-ranks-could-not-reach-their-machines-saves.md) | Fewer ranks could not reach the saves on their own machine |  |
 | [bug-finished-job-begins-again](bug-finished-job-begins-again.md) | A job that finished as its command came back began again from nothing |  |

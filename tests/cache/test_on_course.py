@@ -133,6 +133,23 @@ def test_small_scans_keep_room_in_the_contrast(case):
         assert outcome.contrast < 0.07, outcome
 
 
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a feature far under the noise")
+@pytest.mark.parametrize(
+    "case",
+    [
+        Case("layers", 96, contrast=0.0005, seed=170),
+        Case(
+            "matrix", dose=3400, contrast=0.33, bright=1e4, markers=25, marker_radius=0.047,
+            angles=96, arc=180, slices=24, seed=715,
+        ),
+    ],
+    ids=["a plain layer above a textured one", "at the edge of single precision"],
+)  # fmt: skip
+def test_the_faintest_features_keep_their_contrast(case):
+    for outcome in Trial(case).on_both_routes():
+        assert outcome.on_course, outcome
+
+
 def noisy_markers(seed, **fields):
     return replace(draw("dense-markers", 128, seed), **{"bright": 1e4, "dose": 2e3} | fields)
 

@@ -91,6 +91,7 @@ def test_a_job_gives_the_volume_that_its_own_release_would(saved, monkeypatch, c
         monkeypatch.setattr(scans, "LARGE_SCAN", 0)
     run = solve(case)
     assert (run.resumed_from, run.discarded) == ([20], 0)
+    assert ("1" in "".join(run.hits[20:])) == (case == "half")
     assert any("nearhit 0.3.0 began" in notice for notice in run.notices)
     assert any("screening refuses it" in notice for notice in run.notices) == (case != "large")
     assert any("followed the flicker" in notice for notice in run.notices) == (case == "plate")
