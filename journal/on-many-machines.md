@@ -24,3 +24,5 @@ as 1,000 would: is that route faster than 256 direct nodes, and what do a kill, 
 
 With widths for each piece and thinner halos, four local nodes send as much as 3bf9bc0 does (2.02 GB against 1.97). The targets are set on 64 machines of 4 cores, where the ends are half of the slab's time and
 the cube fits. How do the slab and the cube, in memory and with `--memory 2G`, compare with 3bf9bc0 there, and how far is the slab from its exact volume?
+
+The first 64 were given back after one pair, since several lost up to half of their time to their hosts and hid each other from the rule for stragglers. With that mended, the question stands.

@@ -302,6 +302,7 @@ def test_a_spare_takes_the_lost_rank():
 
 
 SLOW = [Ending("node b was slow", "b", leave_out=True)]
+BOTH_SLOW = [Ending("nodes b, d were slow", "b", leave_out=True, also_left_out=("d",))]
 
 
 @pytest.mark.parametrize(
@@ -309,6 +310,7 @@ SLOW = [Ending("node b was slow", "b", leave_out=True)]
     [
         ("abcd", "abcd", {"endings": SLOW}, "acd"),
         ("abcde", "abcd", {"endings": SLOW}, "aecd"),
+        ("abcde", "abcde", {"endings": BOTH_SLOW}, "ace"),
         ("abcd", "acde", {"left_out": "b"}, "acd"),
         ("abcd", "abcd", {"endings": SLOW, "fits": lambda team: len(team) > 3}, "abcd"),
         ("ab", "ab", {"endings": SLOW}, "ab"),

@@ -65,6 +65,44 @@ def test_a_quick_job_drops_a_node_only_for_seconds_of_slowness(slow_for, is_drop
     assert bool(found) == is_dropped
 
 
+def dropped_together(slowness, nodes=64, start=0):
+    """The names in the first regrouping. `slowness(iteration)` gives a factor for some ranks."""
+    mesh, saving, random = MagicMock(), MagicMock(saved=[]), np.random.default_rng(0)
+    mesh.rank, mesh.names = 0, [f"node{n}" for n in range(nodes)]
+    saving.was_busy_within.return_value = False
+    pace = Pace(mesh, MagicMock(), Team([], [], []), saving, bool)
+    for iteration in range(start, ITERATIONS):
+        steps = random.uniform(0.1, 0.14, nodes)
+        for rank, factor in slowness(iteration).items():
+            steps[rank] *= factor
+        lateness = (steps - np.median(steps)).clip(0)
+        pace.judge(np.r_[lateness, steps, steps], 2 * steps.max() + 0.05, ITERATIONS - iteration)
+        for call in saving.regroup.mock_calls:
+            return {call.args[0], *call.args[4]}
+    return set()
+
+
+def test_slow_nodes_that_hide_each_other_go_together():
+    slow = dict.fromkeys([3, 26, 27, 63], 5)
+    assert dropped_together(lambda _: slow) == {f"node{rank}" for rank in slow}
+    assert not dropped_together(lambda _: slow, start=65)
+
+
+@pytest.mark.parametrize(
+    "slowness",
+    [
+        lambda n: dict.fromkeys(range(0, 64, 4), 5),
+        lambda n: dict.fromkeys([3, 26], 1.5),
+        lambda n: dict.fromkeys([3, 26], 5 if n % 10 < 2 else 1),
+        lambda n: dict.fromkeys([n // 2, 20 + n // 2], 5),
+        lambda n: {3: 5, 60: 5, 5 + n % 50: 5},
+    ],
+    ids=["too many", "slight", "passes", "moves", "another is always as slow"],
+)
+def test_several_slow_nodes_stay_if_little_would_be_gained(slowness):
+    assert not dropped_together(slowness)
+
+
 def test_each_further_node_needs_more_evidence():
     when = [first_dropped(lambda n: (3, 1.5), left_out)[0] for left_out in range(3)]
     assert when[0] < when[1] < when[2]

@@ -24,3 +24,5 @@ class Ending(msgspec.Struct, frozen=True):
     """Whether later epochs should do without the blamed node, though its worker answers."""
     planned: tuple[str, ...] = ()
     """If nothing has failed, the nodes that are to join or leave."""
+    also_left_out: tuple[str, ...] = ()
+    """Further nodes to do without."""

@@ -300,6 +300,7 @@ class Election:
     def _propose(self) -> Propose:
         old, free = self._team, self._probed.workers
         unwanted = {ending.blamed for ending in self._endings if ending.leave_out}
+        unwanted.update(*(ending.also_left_out for ending in self._endings))
         left_out = old.left_out | {node.life for node in old.members if node.name in unwanted}
         planned = {name for ending in self._endings for name in ending.planned}
         failures = self._failures(planned)

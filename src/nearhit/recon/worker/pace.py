@@ -76,8 +76,11 @@ class Pace:
             name, cause = mesh.names[found.rank], "link" if found.has_slow_link else "work"
             delay = f"{found.delay:.1f} s"
             reason = f"node {name} was left behind: its {cause} delayed each iteration by {delay}"
+            if others := tuple(mesh.names[rank] for rank in found.others):
+                reason = f"nodes {', '.join([name, *others])} were left behind: "
+                reason += f"their work delayed each iteration by {delay}"
             rate = sent[found.rank] / seconds if found.has_slow_link else np.inf
-            self._saving.regroup(name, reason, rate, found.usual)
+            self._saving.regroup(name, reason, rate, found.usual, others)
 
     def _consider_quiet(self, leader_is_late: bool, is_saving: bool) -> None:
         """If saves never pause, only iterations that wait for them can show a slow leader."""

@@ -144,20 +144,24 @@ class Saving:
         self._constant = []
 
     def regroup(
-        self, without: str, reason: str, rate: float = math.inf, pace: float = math.inf
+        self,
+        without: str,
+        reason: str,
+        rate: float = math.inf,
+        pace: float = math.inf,
+        others: tuple[str, ...] = (),
     ) -> None:
-        """Leader, from any thread: go on without this node, from a save that `decide` orders next.
+        """Leader, from any thread: go on without this node and any `others`, from the next save.
 
         The team stops for that save, since whatever it did meanwhile would be lost. But if the
         node's tiles would take longer, at its `rate` in bytes a second, than doing again all since
         the last save, it goes back to that one. An iteration without the node takes at most `pace`
         seconds. A node that the team has had to take back stays.
         """
-        node = self._saver.team[self._mesh.names.index(without)]
-        if node.life not in self._left_out:
-            self._regrouping = Regrouping(
-                Ending(reason, without, leave_out=True), (node.life,), rate
-            )
+        lives = tuple(node.life for node in self._saver.team if node.name in (without, *others))
+        if not any(life in self._left_out for life in lives):
+            ending = Ending(reason, without, leave_out=True, also_left_out=others)
+            self._regrouping = Regrouping(ending, lives, rate)
             self._schedule.best_pace = min(self._schedule.best_pace, pace)
 
     def decide(self, iteration: int, urgent: bool) -> Order:

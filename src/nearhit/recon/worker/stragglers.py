@@ -32,6 +32,9 @@ Where equal links are full, every node is late, and which is latest changes ever
 """
 _STEPS = 2.0
 """An iteration takes at least this many times as long as the median node's step."""
+_SLOW_TOGETHER, _MOST_TOGETHER = 2.0, 1 / 8
+"""Several nodes go at once only if each one's step takes this many times the median's, and they are
+at most this share of the team."""
 
 
 class Straggler(NamedTuple):
@@ -41,6 +44,8 @@ class Straggler(NamedTuple):
     has_slow_link: bool
     usual: float
     """The seconds of an iteration without it."""
+    others: tuple[int, ...] = ()
+    """Ranks that must go with it, for that to be gained."""
 
 
 class Stragglers:
@@ -67,7 +72,29 @@ class Stragglers:
         if nodes < _LEAST_NODES or self._warm < _LEAST_RECENT:
             return None
         times, late, steps = map(np.array, zip(*self._history, strict=True))
-        recent = slice(-min(self._warm, _RECENT), None)
+        return self._several(times, steps, left) or self._one(times, late, steps, left)
+
+    def _several(self, times: np.ndarray, steps: np.ndarray, left: int) -> Straggler | None:
+        """Slow nodes hide each other, since none is much later than the next. Their steps tell."""
+        times, steps, nodes = times[-self._warm :], steps[-self._warm :], steps.shape[1]
+        if len(times) < _RECENT:
+            return None
+        now, own = np.median(times[-_RECENT:]), np.median(steps[-_RECENT:], 0)
+        slowest = np.argsort(-own)[: int(_MOST_TOGETHER * nodes)]
+        if len(slow := slowest[own[slowest] > _SLOW_TOGETHER * np.median(own)].tolist()) < 2:
+            return None
+        longest = steps.max(1)
+        excess = longest - np.delete(steps, slow, 1).max(1)
+        delays = excess * np.minimum(_STEPS, times / longest)  # their planes are as slow
+        usual = now - (lasting := float(np.median(delays[-_RECENT:])))
+        if not self._repays(times, delays, lasting, now, usual, left, nodes / len(slow)):
+            return None
+        return Straggler(slow[0], lasting, False, float(usual), tuple(slow[1:]))
+
+    def _one(
+        self, times: np.ndarray, late: np.ndarray, steps: np.ndarray, left: int
+    ) -> Straggler | None:
+        recent, nodes = slice(-min(self._warm, _RECENT), None), late.shape[1]
         last = int(np.median(late[recent], 0).argmax())
         if not _stands_out(late[-self._warm :], last):
             return None
@@ -80,15 +107,22 @@ class Stragglers:
         has_slow_link = bool(steps[last] < _SLOW_CORES * np.median(steps))
         if has_slow_link:  # it makes others late too, so all of its own lateness counts
             usual = min(usual, max(now - np.median(late[recent, last]), _STEPS * np.median(steps)))
+        if not self._repays(times, delays, lasting, now, usual, left, nodes):
+            return None
+        return Straggler(last, lasting, has_slow_link, float(usual))
+
+    def _repays(
+        self, times: np.ndarray, delays: np.ndarray, lasting: float, now: float, usual: float,
+        left: int, one_in: float,
+    ) -> bool:  # fmt: skip
+        """Whether to drop `one_in` so many nodes, which have added `delays` to the `times`."""
         cost = _REGROUPING * usual + _REGROUPING_SECONDS
         # One long pause is no evidence that a later hiccup will last.
         held_up = delays >= _LEAST_SHARE * times
         caused, lasted = delays.clip(0, lasting)[held_up].sum(), times.clip(0, now)[held_up].sum()
         if lasting < _LEAST_SHARE * now or caused < self._patience * cost or lasted < _LASTING:
-            return None
-        if left * (lasting - usual / (nodes - 1)) < _MARGIN * cost:
-            return None
-        return Straggler(last, lasting, has_slow_link, float(usual))
+            return False
+        return bool(left * (lasting - usual / (one_in - 1)) >= _MARGIN * cost)
 
 
 def _stands_out(late: np.ndarray, node: int) -> bool:
