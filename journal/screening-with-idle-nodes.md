@@ -25,7 +25,7 @@ Each pass over the pixels is a list of pieces, and an order from which another p
 its likely rank will read. The command does the pieces that nobody was asked for, and then, from the end, any that are still unanswered. So a node that
 is busy, slow, hung or dead needs no timeout and no recovery, and an unreadable frame gives the error that it always gave.
 
-A node that doesn't see the scan is sent its frames instead, 16 batches at a time for all nodes together. They are kept by their numbers in the file, since a
+A node that doesn't see the scan is sent its frames instead, by half as many threads as screen. They are kept by their numbers in the file, since a
 frame that is left out moves every share. A job with another scan or stamp drops them, as does the command's end.
 
 ## What we had wrong at first
@@ -39,6 +39,13 @@ frame that is left out moves every share. A job with another scan or stamp drops
 
 The verdicts are those of a9d1fed, to the last digit of the mends, in 246 of 246 scans: the 156 of `benchmarks.screening faults 12`, and 90 varied scans, 75 of them
 with an outage. Every pass was made from its encoded order, as a node makes it.
+
+With a command on 4 cores and seven nodes of 4 that see the scan, all on one quiet machine, screening 1.2 GB took 1.08, 1.10 and 1.17 s, against 0.62, 0.65 and 0.62 s
+without their help. **So from the page cache, a scan this small loses half a second.** The command's own pass takes only about 0.3 s there, less than the helpers need to
+open the scan, and they share its machine. A gain needs a scan that is large or slow to read, and none such was timed.
+
+In the one run on 64 machines, the command's host took 35 to 45% of its time away. Sixteen senders then starved the screening, which lasted 23 s and ended only
+with the last frame, so that the examination was no longer hidden behind the link. The senders were cut to half of the screening's threads. That has not been timed.
 
 ## Not built
 

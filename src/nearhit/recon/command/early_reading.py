@@ -23,14 +23,13 @@ from nearhit.recon.command import reaching
 from nearhit.recon.job.early_frames import Measure, Offer, Reply
 from nearhit.recon.job.packing import pack, unpack
 from nearhit.recon.queue.capacity import solving_nodes
-from nearhit.scans.frames import in_threads
+from nearhit.scans.frames import in_threads, thread_count
 from nearhit.scans.scan import Scan
 from nearhit.wire import Address, WireError
 from nearhit.wire.connection import Connection
 from nearhit.wire.server import Server
 
 _MOST_HELPERS = 128
-_SENT_AT_ONCE = 16  # batches. More would keep the registry's messages waiting on the same link
 _ANSWER_SECONDS = 5.0
 _HELPER_BYTES, _THREAD_BYTES, _PIXEL_BYTES = 128 << 20, 96 << 20, 48
 
@@ -58,7 +57,8 @@ class EarlyReading:
         self._round: _Round | None = None
         self._is_screened = self._is_closed = False
         self._changed = threading.Condition()
-        self._sending = threading.Semaphore(_SENT_AT_ONCE)
+        # More senders would take the cores from the screening, which the whole job waits for.
+        self._sending = threading.Semaphore(max(thread_count() // 2, 1))
 
     @contextmanager
     def screening(self) -> Iterator[Readers]:
