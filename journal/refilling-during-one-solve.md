@@ -41,6 +41,8 @@ Starved rays share these refills. For solder balls under `--ray-weights`, the er
 
 An offset scan's margin is refilled at the end of the same solve, so such a scan with a gap takes 20 rough iterations in place of 60.
 
+On 32 quiet cores the job now takes 8.84, 8.61 and 8.41 s, against 5.79, 5.75 and 5.39 s without the gap. Its coarse solve takes 0.9 s.
+
 ## Not built
 
 | Option | Why not |

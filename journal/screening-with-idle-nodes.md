@@ -41,8 +41,9 @@ The verdicts are those of a9d1fed, to the last digit of the mends, in 246 of 246
 with an outage. Every pass was made from its encoded order, as a node makes it.
 
 With a command on 4 cores and seven nodes of 4 that see the scan, all on one quiet machine, screening 1.2 GB took 1.08, 1.10 and 1.17 s, against 0.62, 0.65 and 0.62 s
-without their help. **So from the page cache, a scan this small loses half a second.** The command's own pass takes only about 0.3 s there, less than the helpers need to
-open the scan, and they share its machine. A gain needs a scan that is large or slow to read, and none such was timed.
+without their help. **So the help lost half a second.** The likely cause is that figures came packed: unpacking 342 pieces took 0.16 s of short calls on one core,
+and on several the threads queue for the interpreter's lock. They now come as they are, which has not been timed. With a command on one core and three helpers,
+the help gained 0.1 to 0.3 s of 1.9 even packed. No scan that is large or slow to read was timed.
 
 In the one run on 64 machines, the command's host took 35 to 45% of its time away. Sixteen senders then starved the screening, which lasted 23 s and ended only
 with the last frame, so that the examination was no longer hidden behind the link. The senders were cut to half of the screening's threads. That has not been timed.

@@ -43,7 +43,7 @@ The best would save 1.2 s, and needs a native coder and the mean flat at both en
 
 ## Small savings
 
-Each by itself, on four busy cores:
+Each by itself, on busy machines:
 
 | Change | Before | After |
 |---|---|---|
@@ -54,6 +54,16 @@ Each by itself, on four busy cores:
 | `try` ranks its axes and imports Matplotlib beside the backprojection | 1.9 s before or after it | None |
 | The contact sheet's pictures are scaled before they are coloured | Not timed by itself | |
 | The survey's parts run side by side, and so do the hints at outages in large frames | 0.8 s on one thread, at 2048 | Not timed by itself |
+
+Whole commands on 32 quiet cores, in turn. They include the gains of the iterations since a9d1fed.
+
+| Job | Older release | a9d1fed | Now | Its `--no-cache` |
+|---|---|---|---|---|
+| 384²×64 | 0.2.0: 3.88, 3.84, 3.54 | 4.34, 3.93, 3.95 | 3.85, 3.71, 3.83 | 4.27, 4.25, 4.21 |
+| The same at 1.5 million photons | | | 4.11, 4.00, 4.01 | 4.14, 4.19, 4.05 |
+| 256²×64 | | | 3.13, 3.01, 3.11 | 3.18, 2.98, 2.84 |
+| 256²×16, which **misses the limit of 1.05** | | | 3.11, 3.05, 2.96 | 2.98, 2.86, 2.86 |
+| `try` at 1024 | 3bf9bc0: 10.11, 10.35, 9.62 | 6.12, 6.11, 6.28 | 5.00, 4.96, 5.03 | |
 
 An earlier try at the exit froze the heap, and HDF5 then crashed on a virtual scan. Now the process ends after its threads and handlers, and only after success.
 

@@ -189,7 +189,7 @@ def test_a_job_gets_the_same_volume_from_early_frames_or_figures(
         after(early_reading.EarlyReading, "_send", lambda *_: early.append("a node's frames"))
         after(new_job, "make_job", lambda *_: wait_for(lambda: len(early) == 3, "the frames"))
     else:
-        after(early_reading, "unpack", early.append)
+        after(early_reading, "_receive_figures", early.append)
         after(screening._Screening, "_keep_if_last", lambda *_: wait_for(early.copy, "figures"))
     np.testing.assert_array_equal(solve("helped.h5", cluster=cluster), alone)
     reads = [each for each in fetched if isinstance(each, relay_messages.Read)]

@@ -12,6 +12,8 @@ from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from functools import partial
 
+import numpy as np
+
 from nearhit.checks.screening.sweep import Figures, Piece, Readers, Sweep, SweepOrder, read_here
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.membership import control
@@ -20,8 +22,8 @@ from nearhit.cluster.resources import machine_identity
 from nearhit.errors import NearhitError
 from nearhit.parallel import split
 from nearhit.recon.command import reaching
-from nearhit.recon.job.early_frames import Measure, Offer, Reply
-from nearhit.recon.job.packing import pack, unpack
+from nearhit.recon.job.early_frames import Measure, Measured, Offer, Reply
+from nearhit.recon.job.packing import pack
 from nearhit.recon.queue.capacity import solving_nodes
 from nearhit.scans.frames import in_threads, thread_count
 from nearhit.scans.scan import Scan
@@ -133,8 +135,8 @@ class EarlyReading:
             now.asked.update(pieces := [piece for piece in own if piece not in now.figures])
             link.send(Measure(now.order, pieces))
             for _ in pieces:
-                piece, _ = link.receive(Piece)
-                now.figures[piece] = unpack(link.receive_bytes())
+                piece, figures = _receive_figures(link)
+                now.figures[piece] = figures
 
     def _round_after(self, last: _Round | None) -> _Round | None:
         with self._changed:
@@ -155,6 +157,13 @@ class EarlyReading:
                 room -= frames.nbytes
                 del frames
                 link.receive(bool)
+
+
+def _receive_figures(link: Connection) -> tuple[Piece, Figures]:
+    measured, _ = link.receive(Measured)
+    figures = [np.empty(*layout) for layout in measured.layouts]
+    link.receive_into(*(each.data for each in figures))
+    return measured.piece, figures
 
 
 def _shares(nodes: list[Member], frames: int) -> dict[str, slice]:

@@ -1,7 +1,7 @@
 """What a command and an idle worker exchange while a large scan is screened, before its job exists.
 
 The worker connects and sends its node's name. It gets an `Offer`, and answers with a `Reply`.
-If it sees the scan, it then gets `Measure` requests, and sends each piece with its packed figures.
+If it sees the scan, it then gets `Measure` requests, and sends a `Measured` for each piece.
 Otherwise it gets a frame's number with the packed frames from there on, and answers each with True.
 """
 
@@ -42,6 +42,14 @@ class Reply(msgspec.Struct):
 class Measure(msgspec.Struct):
     order: SweepOrder
     pieces: list[Piece]
+
+
+class Measured(msgspec.Struct):
+    """The payload has the figures as they are, since unpacking would cost the command more."""
+
+    piece: Piece
+    layouts: list[tuple[tuple[int, ...], str]]
+    """Each array's shape and type."""
 
 
 def room_for_frames(node: Member) -> int:

@@ -5,6 +5,8 @@ import threading
 from contextlib import ExitStack, closing, suppress
 from functools import partial
 
+import numpy as np
+
 from nearhit.checks.screening.ordered_sweeps import sweep_for
 from nearhit.checks.screening.sweep import Piece, Sweep
 from nearhit.cluster.handle import Cluster
@@ -12,8 +14,15 @@ from nearhit.cluster.jobs import Invitation
 from nearhit.errors import NearhitError
 from nearhit.libc import limit_heaps, trim_heaps
 from nearhit.parallel import parallel_map
-from nearhit.recon.job.early_frames import EarlyFrames, Measure, Offer, Reply, room_for_frames
-from nearhit.recon.job.packing import pack, unpack
+from nearhit.recon.job.early_frames import (
+    EarlyFrames,
+    Measure,
+    Measured,
+    Offer,
+    Reply,
+    room_for_frames,
+)
+from nearhit.recon.job.packing import unpack
 from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.job.synthetic import open_any
@@ -72,7 +81,9 @@ class EarlyReading:
 
     def _measure(self, link: Connection, scan: Scan) -> None:
         def answer(sweep: Sweep, piece: Piece) -> None:
-            link.send(piece, pack(sweep.measure(piece)))
+            figures = [np.ascontiguousarray(each) for each in sweep.measure(piece)]
+            layouts = [(each.shape, each.dtype.str) for each in figures]
+            link.send(Measured(piece, layouts), *(each.data for each in figures))
 
         while sweep := sweep_for((request := link.receive(Measure)[0]).order, scan):
             parallel_map(partial(answer, sweep), request.pieces, self._invitation.node.cores)
