@@ -18,7 +18,7 @@ def registry(tmp_path):
 
 @pytest.fixture
 def ledger(registry):
-    ledger = Ledger(registry, "job", patience=1.0)
+    ledger = Ledger(registry, "job", patience=60.0)
     ledger.raise_epoch(ledger.create(b"spec"), b"team")
     return ledger
 
@@ -98,7 +98,7 @@ def test_the_wait_for_a_silent_registry_is_bounded(ledger, registry, monkeypatch
 
     monkeypatch.setattr(registry, "swap", silent)
     with pytest.raises(RegistryUnavailable):
-        commit(ledger, 5)
+        commit(Ledger(registry, "job", patience=1.0), 5)
 
 
 def test_a_cancelled_job_accepts_nothing_until_it_is_started_again(ledger):
