@@ -247,7 +247,8 @@ def test_a_paused_shard_is_asked_once_and_then_moves(own_cluster, join, monkeypa
     with paused(own_cluster.members()[2].pids.cache):
         monkeypatch.setattr(victim, "borrow", noting)
         assert 20 < hits(user, range(60), 10, seconds=0.2) < 60
-        assert askers.count(threading.get_ident()) == 1  # background chores may ask too
+        # A background chore may ask too, before the first wait has ended. But none asks again.
+        assert threading.get_ident() in askers and len(askers) == len(set(askers))
         eventually(lambda: hits(user, range(60), 10, seconds=0.2) == 60)
     eventually(lambda: len(user._remote.placement.ring.peers) == 3)
     eventually(lambda: hits(user, range(60), 10) == 60)

@@ -84,11 +84,20 @@ def check(history, figures, skew=0.0):
         yield from _whole_generations(record, staged)
         yield from _collection(record, disks, skew)
         yield from _resumes(history, record, staged, figures)
+    yield from _orders_to_collect(history)
     yield from _announcements(history, skew)
     yield from _synced_swaps(history)
     figures["reads of the record"] += len(history.of("read"))
     figures["fsyncs"] += len(history.of("fsync"))
     figures["collected packs"] += len(history.of("delete"))
+
+
+def _orders_to_collect(history):
+    """A damaged name seldom happens to be a needed pack's, so the disks alone don't show it."""
+    obeyed = {pack for event in history.of("collection obeyed") for pack in event.packs}
+    orders = history.refresh().of("collection ordered")  # its file may have been read too early
+    for pack in obeyed.difference(*(event.packs for event in orders)):
+        yield Violation("safe collection", f"no leader gave the order to delete {pack}")
 
 
 def _one_record(record, skew):

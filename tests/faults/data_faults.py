@@ -68,6 +68,25 @@ def flip_tiles(rig, chance, who):
     goes_on(rig)
 
 
+def flip_scratch(rig, chance, arrays=""):
+    """In every page of a worker's offloaded `arrays`, by the start of their names."""
+    rig.advance(8 + chance.randrange(3))  # the first steps are too long for hits
+    rig.wait_until_idle()
+    name, pages = victim(rig, chance, "member"), 0
+    (worker,) = rig.family(name, "worker")
+    for link in Path(f"/proc/{worker.pid}/fd").iterdir():
+        with suppress(FileNotFoundError):
+            if link.readlink().match(f"scratch/*/{arrays}*"):
+                with open(link, "r+b", 0) as file:
+                    content = bytearray(file.read())
+                    content[3::_PAGE] = bytes(byte ^ 0x20 for byte in content[3::_PAGE])
+                    pages += os.pwrite(file.fileno(), content, 0) // _PAGE
+                    os.fsync(file.fileno())
+    if not pages:
+        raise Broken("the rig itself", f"{name} has no {arrays or 'arrays'} on disk")
+    goes_on(rig)
+
+
 def flip_wire(rig, chance, what):
     """In the state store's traffic, while saving and then while recovering.
 

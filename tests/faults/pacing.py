@@ -7,6 +7,7 @@ import re
 import signal
 import time
 from contextlib import contextmanager
+from itertools import pairwise
 
 from tests.faults.rig import Broken
 
@@ -37,11 +38,17 @@ def with_a_save(rig):
 
 
 @contextmanager
-def no_rollback(rig, what):
+def no_rollback(rig, what, drains=False):
+    """No epoch begins, but for a planned one that takes on nodes, or lets go of one that `drains`.
+
+    `check_saves` verifies that those repeat no iteration.
+    """
+
     def epochs():
-        """Planned ones are no rollback, which `check_saves` verifies."""
+        teams = {(e.job, e.epoch): {*e.team} for e in rig.history.of("epoch")}
+        grown = {new for old, new in pairwise(sorted(teams)) if teams[new] > teams[old]}
         planned = {(e.job, e.epoch) for e in rig.history.of("recovery") if e.planned}
-        return {(event.job, event.epoch) for event in rig.history.of("epoch")} - planned
+        return teams.keys() - (planned if drains else planned & grown)
 
     before = epochs()
     yield

@@ -91,6 +91,11 @@ def skipped_tile_checksum(module):
     around(module.Block, "damaged")(lambda f, self, data: [] if self.extents[1:] else f(self, data))
 
 
+@plant("nearhit.state.disks.protocol")
+def skipped_message_checksum(module):
+    around(module, "checksum")(lambda *_: 0)
+
+
 @plant("nearhit.cache.local.payloads")
 def skipped_entry_checksum(module):
     @around(module, "outcome_of")

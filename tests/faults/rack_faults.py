@@ -4,6 +4,7 @@ import signal
 import time
 
 from tests.faults.pacing import goes_on, in_flight, with_a_save
+from tests.faults.rig import Broken
 
 
 def _lose_together(rig, names, with_their_disks=True):
@@ -56,5 +57,7 @@ def lose_every_holder(rig, chance, how):
     rig.wait(is_told, "a notice that names the tiles", rule="user is told")
     if how != "return":
         goes_on(rig, without=holders)
+    elif any(event.t > since for event in rig.history.of("iteration")):
+        raise Broken("refusal", "the job iterated while every copy of a tile was away")
     rig.start_nodes(*holders)
     goes_on(rig)

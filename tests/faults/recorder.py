@@ -11,6 +11,7 @@ import json
 import os
 import sys
 import time
+import weakref
 import zlib
 from importlib.machinery import PathFinder
 from importlib.util import find_spec
@@ -207,6 +208,29 @@ def _(module):
         note("load", iteration=manifest.iteration, tiles=_sums(into), **self.recorded_as)
 
 
+@on_import("nearhit.state.saves.copies")
+def _(module):
+    @around(module.Copies, "other_packs")
+    def _(find, *arguments):
+        unneeded = find(*arguments)
+        _note_unneeded("collection ordered", unneeded)
+        return unneeded
+
+
+@on_import("nearhit.state.disks.service")
+def _(module):
+    @around(module.StateService, "_relay")
+    def _(obey, self, connection, relay, *more):
+        if isinstance(relay.operation, module.protocol.Collect):
+            _note_unneeded("collection obeyed", relay.operation.unneeded)
+        return obey(self, connection, relay, *more)
+
+
+def _note_unneeded(kind, by_disk):
+    if RIG in os.environ:  # elsewhere a leader's history may be lost with its machine
+        note(kind, packs=[f"{disk}/{pack}" for disk, packs in by_disk.items() for pack in packs])
+
+
 @on_import("nearhit.recon.worker.elector")
 def _(module):
     @around(module.Elector, "next_epoch")
@@ -273,33 +297,60 @@ def _(module):
                 computed[local.cuts[band]] += change
             yield answers
 
+    @around(module.Cached, "finished")
+    def _(finished, self, band):
+        """The rows of the total that the step has used, even if it postpones their write."""
+        if RIG in os.environ:
+            self.used_damage |= _is_off(self, band.total, band.rows)
+        finished(self, band)
+
+    module.Cached.used_damage = False
+
+
+@on_import("nearhit.backends.cpu.fista")
+def _(module):
+    @around(module.Fista, "catch_up")
+    def _(catch_up, self):
+        """Between two steps, only this may change the total."""
+        passes = self.passes() if self._postponed and RIG in os.environ else None
+        catch_up(self)
+        if passes:
+            _record_total(passes)
+
 
 @on_import("nearhit.engine.reuse")
 def _(module):
-    def checksum(total):
-        return zlib.crc32(total.tobytes())
-
-    def is_off(entries, stepper):
-        error = abs(_values_of(entries.gradient_rows, entries.gradient) - stepper.computed).max()
-        return not error <= 1e-3 * abs(stepper.data_term).max()
-
     @around(module.CachedSolve, "step")
     def _(step, self, *arguments, **options):
         """Hits add nothing to the total of the results, so it must be as the last step left it,
-        and still be the sum of what was computed, whenever its rows on disk are up to date."""
+        and still be the sum of what was computed."""
         if RIG not in os.environ:  # the checksums suit only small jobs
             return step(self, *arguments, **options)
-        entries, stepper = self.passes.entries, self.passes._stepper
-        total, recorded = entries.gradient_rows, vars(self).get("recorded")
+        passes = self.passes
+        passes._stepper.fista.passes = weakref.ref(passes)
+        total, recorded = passes.entries.gradient_rows, vars(passes).get("recorded")
         reach("reuse", total)
-        caught_up = vars(self).get("was_behind") and not stepper.fista._postponed  # for a save
-        changed = int(is_off(entries, stepper) if caught_up else checksum(total) != recorded)
+        changed = zlib.crc32(total.tobytes()) != recorded
         sums = step(self, *arguments, **options)
-        self.recorded, self.was_behind = checksum(total), bool(stepper.fista._postponed)
-        changed |= not self.was_behind and is_off(entries, stepper)
-        if recorded is not None:
-            note("reuse", misfits=[changed] * int(self.planner.hits[-1].sum()))
+        _record_total(passes)
+        if recorded is not None and (hits := int(self.planner.hits[-1].sum())):
+            note("reuse", misfits=[int(changed or passes.used_damage)] * hits)
         return sums
+
+
+def _record_total(passes):
+    total = passes.entries.gradient_rows
+    passes.recorded = zlib.crc32(total.tobytes())
+    if passes._stepper.fista._postponed:
+        note("path", name="postponed writes")
+    else:
+        passes.used_damage |= _is_off(passes, total, slice(None))
+
+
+def _is_off(passes, total, rows):
+    stepper = passes._stepper
+    error = abs(_values_of(total, passes.entries.gradient) - stepper.computed[rows]).max()
+    return not error <= 1e-3 * abs(stepper.data_term).max()
 
 
 def _values_of(kept, table):

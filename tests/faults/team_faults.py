@@ -92,14 +92,14 @@ def _replace(rig, name):
 
 def drain(rig, chance, who):
     rig.advance(chance.randint(0, 6))
-    with no_rollback(rig, "a drain"):
+    with no_rollback(rig, "a drain", drains=True):
         _replace(rig, victim(rig, chance, who))
         goes_on(rig)
 
 
 def rolling_restart(rig, chance):
     """Each node comes back with an empty disk."""
-    with no_rollback(rig, "a rolling restart"):
+    with no_rollback(rig, "a rolling restart", drains=True):
         for name in chance.sample(rig.names, len(rig.names)):
             _replace(rig, name)
         goes_on(rig)
@@ -107,7 +107,7 @@ def rolling_restart(rig, chance):
 
 def drain_all(rig, chance):
     rig.advance(chance.randint(0, 6))
-    with no_rollback(rig, "a drain of all nodes"):
+    with no_rollback(rig, "a drain of all nodes", drains=True):
         _drained(rig, *rig.names)
         rig.start_nodes(*rig.names)
         goes_on(rig)

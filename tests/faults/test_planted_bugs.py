@@ -10,11 +10,13 @@ _SAVING = {"faults": (("saves",),), "clients": 0}
 _LOAD = {"faults": (("lookups",),)}
 _PLANES = {"faults": (("flip_arenas",),), "cached": True}
 _EXCHANGE = {"faults": (("kill_in_exchange",),), "sockets": True, "groups": True, "clients": 0}
+_COLLECTING = {"faults": (("flip_wire", "unneeded"),), "clients": 0}
 CASES = [
     ("deaf_to_the_end", "no hang", _EXCHANGE),
     ("early_acknowledgement", "two disks", _SAVING),
     ("unsynced_folder", "two disks", _SAVING),
     ("early_collection", "safe collection", _SAVING),
+    ("skipped_message_checksum", "safe collection", _COLLECTING),
     ("old_epoch_commit", "fenced commit", {"faults": (("late_commit",),), "clients": 0}),
     ("older_save_resumed", "no rollback", {"faults": (("saves",), ("kill", "worker", "member"))}),
     ("skipped_tile_checksum", "intact resume", {"faults": (("flip_tiles", "leader"),)}),

@@ -267,6 +267,22 @@ def _act_wide(note):
                 took("rough convolutions")
             convolve(self, kernel, plane, rough, *more)
 
+    @on_import("nearhit.team.recycling")
+    def _(module):
+        assert module.LEAST_RECYCLED
+        module.LEAST_RECYCLED = 1
+
+        @around(module, "_give_back")
+        def _(give_back, place, buffer):
+            buffer[:] = 0x7F  # whoever still reads it spoils the volume
+            give_back(place, buffer)
+
+        @around(module.Recycler, "empty")
+        def _(empty, self, *arguments):
+            if self._free:
+                took("recycled planes")
+            return empty(self, *arguments)
+
     @on_import("nearhit.backends.cpu.halos")
     def _(module):
         @around(module.Halos, "begin")
@@ -298,6 +314,9 @@ def _act_wide(note):
         def _(step, self, *arguments, **options):
             if self.passes.state.narrow and len(self.passes._local.cuts) > 1:
                 took("narrow bands")
+            coming = self.passes._coming
+            if coming and coming.trip and self.passes._local.store.is_on_disk:
+                took("offloaded streams")
             if self.counts.late_answers:
                 took("late answers")
             return step(self, *arguments, **options)
