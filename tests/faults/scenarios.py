@@ -44,7 +44,10 @@ class Scenario:
     """Over sockets, planes are exchanged in two levels, as on a large team."""
     memory: str | None = None
     offload: str | None = None
-    """With `memory`, what goes to disk though it would fit: `volumes`, or `planes` as well."""
+    """With `memory`, what goes to disk though it would fit: `volumes`, or `planes` as well.
+
+    With `streams` the volumes do, and a cached solve's planes are streamed.
+    """
     jobs: int = 1
     """The others solve the same problem on the same nodes, and are held at the same gate."""
     queued: bool = False

@@ -110,6 +110,7 @@ def test_no_promise_is_broken(play, name):
     assert outcome.figures["hits"] > 0 or not SHORT[name].clients
     assert outcome.figures["gated lookups"] > 0 or not SHORT[name].clients
     assert outcome.figures["solver hits"] > 0 or not SHORT[name].cached
+    assert outcome.figures["runs with postponed writes"] or name != "entries on disk"
 
 
 @pytest.mark.parametrize(
@@ -125,7 +126,16 @@ def test_no_promise_is_broken_with_wide_planes(play, path, setting):
     assert not outcome.violations, summary(outcome.violations)
     for taken in (path, "rough convolutions", "rounded halos"):
         assert outcome.figures[f"runs with {taken}"], taken
+    assert outcome.figures["runs with recycled planes"] or not setting.get("sockets")
     assert outcome.figures["solver hits"] > 0
+
+
+def test_damage_on_disk_costs_a_streaming_solve_only_time(play):
+    faults = ("flip_scratch", "held"), ("flip_scratch",)
+    large = {"memory": "1G", "offload": "streams", "wide_planes": True}
+    outcome = play(Scenario(faults, sockets=True, cached=True, clients=0, **large))
+    assert not outcome.violations, summary(outcome.violations)
+    assert outcome.figures["runs with offloaded streams"] and outcome.figures["solver hits"] > 0
 
 
 def test_a_campaign_covers_the_catalogue_and_its_seeds_repeat():

@@ -249,6 +249,8 @@ def _act_large(groups, offload, queued):
             room = self.memory if offload == "volumes" else 0
             threads = module.Threads(*[self.cores] * len(module.Threads._fields))
             sizes = {"stack": room, "streams": room, "postponed": 2}
+            if offload == "streams":  # which must leave room for a stack, and have no replays
+                sizes = {"stack": 0, "streams": self.memory}
             wide = self.wide and self.wide.budget(*arguments)
             return module.Budget(threads, 0, self.plane, 3, kernels=0, data=0, wide=wide, **sizes)
 
