@@ -385,6 +385,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-every-tensor-result-was-copied](bug-every-tensor-result-was-copied.md) | A wrapped PyTorch function took 1.10 to 1.17 times as long where reuse didn't pay |  |
 | [bug-failed-save-not-tried-again](bug-failed-save-not-tried-again.md) | A failed save was not tried again until the next was due, so a crash could repeat twice what the manual promises |  |
 | [bug-faint-contrast-had-no-room](bug-faint-contrast-had-no-room.md) | Faint features' contrast came close to its limit, and passed it in small scans | Its fix, by [one-rule](one-rule.md) |
+| [bug-fault-checks-that-had-gone-slack](bug-fault-checks-that-had-gone-slack.md) | Five checks of the fault tests had been weakened by changes that they had to follow, and are strict again |  |
 | [bug-fault-tests-skip-the-gates](bug-fault-tests-skip-the-gates.md) | The fault tests ran only unchecked lookups, and the cost rule's tests had been eased. |  |
 | [bug-faults-that-look-like-a-sample](bug-faults-that-look-like-a-sample.md) | Faults of the beam, the exposure or the references give a wrong volume that no screening can find |  |
 | [bug-features-under-the-noise](bug-features-under-the-noise.md) | Features far under the noise changed by over 10%, through ringing, early hits and the narrow state; such scans now get lower limits |  |
