@@ -285,6 +285,20 @@ def test_a_large_block_that_is_out_for_a_while_costs_only_those_frames(tmp_path)
     assert (mends.dropped("projection"), mends.dead) == (list(range(40, 50)), ())
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a block that is dark in one of the first frames examined becomes a gap in all",
+)
+def test_a_wide_block_on_the_axis_that_is_briefly_out_costs_only_those_frames(tmp_path):
+    """As a gap, it would hide a part of the sample from every view, and stop the run."""
+    for first in range(40, 46):
+        made = scan_with()
+        made.frames[first : first + 4, 7:15, 19:29] = DARK
+        mends = mends_of(write_exchange(tmp_path / f"{first}.h5", made))
+        assert (mends.dropped("projection"), mends.dead) == (list(range(first, first + 4)), ())
+
+
 @pytest.mark.parametrize("reach", [0, 0.6, 1.6, 3])
 def test_a_tall_opaque_rod_on_a_photon_counter_is_left_alone(tmp_path, reach):
     rod = np.abs(ACROSS - reach * np.cos(2 * np.pi * TIME)[:, None, None]) > 8.2
