@@ -251,14 +251,7 @@ def test_with_neither_tilt_nor_weighting_streamed_errors_stay_far_smaller():
     assert outcome.drift < 5e-5, outcome
 
 
-STILL_NARROW = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="as dense as a chip's metal, so the state is narrow"
-)
-
-
-@pytest.mark.parametrize(
-    ("tilt", "bright"), [(8, 100), (20, 60), pytest.param(20, 30, marks=STILL_NARROW)]
-)
+@pytest.mark.parametrize(("tilt", "bright"), [(8, 100), (20, 60), (20, 30)])
 def test_faint_features_in_line_with_small_markers_keep_their_contrast(tilt, bright):
     """A narrow state puts them 159, 85 and 34% off."""
     case = Case("beads", 256, tilt, contrast=0.01, bright=bright, angles=96, slices=24, seed=2)

@@ -4,11 +4,13 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from benchmarks.reuse.trials import Case, Trial
 from nearhit.engine.error_limits import has_room
 from nearhit.engine.problem import Problem
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.solver.shades import Shades
 from nearhit.lamino.solver.survey import Survey
+from tests.engine.team import WAYS, on_team
 
 TISSUE = Shades(faintest=0.3, densest=1.0, noise=0.01, faintest_around=0.3, features=0.05)
 
@@ -33,3 +35,14 @@ def test_an_ordinary_scan_does(scan):
 )
 def test_none_does_in_which_its_rounding_spoilt_faint_features(scan):
     assert not bears_narrow(**scan)
+
+
+@pytest.mark.usefixtures("one_blas_thread")
+@pytest.mark.parametrize("way", WAYS)
+@pytest.mark.parametrize(("phantom", "stays"), [("chip", True), ("cells", False)])
+def test_all_nodes_widen_once_the_volume_shows_a_dense_part(phantom, stays, way):
+    """Their densest parts have 9 and 16 times the plate's density."""
+    trial, widths = Trial(Case(phantom, 64, iterations=20)), {}
+    solved = on_team(trial, way, each=lambda engine, done: widths.update({done: engine.narrow}))
+    assert widths[1] and solved.narrow == stays
+    assert trial.judge(trial.output(solved.volumes[0]), 0, 0).on_course

@@ -101,7 +101,8 @@ def solved(bits, narrow, cuts=CUTS, band=1000, upset=lambda *_: None):
             contents(later.fista.before)[0], contents(earlier.state)[0][-1:]
         )
     arrays = list(map(np.concatenate, zip(*(contents(n.state) for n in nodes), strict=True)))
-    return arrays, arrays[1], np.sum(sums, 0), sum(sent)
+    totals = [*np.sum(sums, 0)[:-1], max(each.peak for each in sums)]
+    return arrays, arrays[1], totals, sum(sent)
 
 
 def worst_row(volume, exact):

@@ -33,7 +33,7 @@ every_way = pytest.mark.parametrize("way", WAYS)
 between_machines = pytest.mark.parametrize("way", ["streamed", "offloaded and streamed"])
 
 
-pytestmark = pytest.mark.usefixtures("one_blas_thread")
+pytestmark = pytest.mark.usefixtures("one_blas_thread", "narrow_despite_peaks")
 
 
 def exact(trial, weight=1.0):

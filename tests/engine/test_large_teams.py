@@ -7,7 +7,7 @@ from benchmarks.reuse.trials import Case, Trial
 from nearhit.team.groups import GROUPS_VARIABLE
 from tests.engine.team import on_team
 
-pytestmark = pytest.mark.usefixtures("one_blas_thread")
+pytestmark = pytest.mark.usefixtures("one_blas_thread", "narrow_despite_peaks")
 
 
 @pytest.mark.parametrize(("way", "nodes"), [("stacked", 13), ("offloaded", 5)])

@@ -9,7 +9,7 @@ from nearhit.backends.cpu.backend import CpuBackend
 from nearhit.lamino.native import builds
 from tests.engine.team import on_team
 
-pytestmark = pytest.mark.usefixtures("one_blas_thread")
+pytestmark = pytest.mark.usefixtures("one_blas_thread", "narrow_despite_peaks")
 
 
 @pytest.mark.skipif(len(builds.widths()) < 2, reason="this processor runs only one width")

@@ -45,6 +45,11 @@ class Sums(NamedTuple):
     """On a sample of voxels: the inner product of this step and the last."""
     last: float
     """On the same sample: the squared norm of the last step."""
+    roots: float = 0.0
+    fourth_roots: float = 0.0
+    """On the same sample, if the state is narrow: those of the volume's magnitudes."""
+    peak: float = 0.0
+    """A narrow volume's largest magnitude. Over the nodes it is the largest, not the sum."""
 
 
 class Measures(NamedTuple):

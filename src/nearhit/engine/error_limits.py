@@ -10,6 +10,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from nearhit.cache.split.allowance import Allowance
+from nearhit.engine.backend import Sums
 from nearhit.engine.problem import Problem
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import Geometry, is_full_turn
@@ -46,9 +47,11 @@ _LEVEL_RANGE = 12.0  # level rays are longer, so a dense part stands out less in
 _NARROW_NOISE = 0.002
 """Of the densest shade, with as many views as columns. Under less noise, features can show that are
 finer than 16 bits of a dense wall around them."""
+_NARROW_RANGE = 20.0
+"""The most that a narrow volume's peak is over its body's density. A peak sets the unit of its
+whole line: see `journal/bug-small-markers-in-a-narrow-state.md`."""
 _DENSEST_MARKERS = 40.0
-"""Times their body's density. They set the units in which a narrow state holds their whole line.
-Large chips reach 35. `journal/bug-small-markers-in-a-narrow-state.md` has the errors below this."""
+"""The same ratio as the views suggest it, which may be threefold. Over this a state starts wide."""
 _FEW_HITS = 0.008  # a `_detail` that is this share of the densest shade
 
 
@@ -98,6 +101,12 @@ def has_room(problem: Problem, survey: Survey) -> bool:
         and _noise(survey) * math.sqrt(g.width / len(g.angles)) >= _NARROW_NOISE * shades.densest
         and max(problem.tv_weights) * survey.tv_noise <= strongest_tv
     )
+
+
+def has_outgrown_narrow(sums: Sums) -> bool:
+    """The body's density is a mean in which neither air nor a few dense parts count for much."""
+    body = (sums.roots / sums.fourth_roots) ** 4 if sums.fourth_roots else 0.0
+    return sums.peak > _NARROW_RANGE * body
 
 
 def bears_late_answers(problem: Problem, survey: Survey, tv_weight: float) -> bool:

@@ -47,7 +47,7 @@ class Engine:
         self._weights: Sequence[float] = () if problem.direct else problem.tv_weights
         has_room = bool(self._weights) and error_limits.has_room(problem, survey)
         self.bears_narrow = has_room and not is_doubtful(problem.geometry)
-        """If not, a state that was saved narrow widens after its next step."""
+        """If not, a narrow state widens after its next step. The volume may come to show that."""
         self.narrow = (backend.offers_narrow and self.bears_narrow) if narrow is None else narrow
         backend.allocate(len(self._weights), self.narrow)
         self.iteration = 0
@@ -184,9 +184,13 @@ class Engine:
 
     def _agree(self, mine: np.ndarray, votes: Sequence[float]) -> tuple[list[Sums], np.ndarray]:
         """The totals of a step's sums and of the nodes' `votes`."""
+        is_me = np.arange(self.team.size) == self.team.rank
+        mine = np.c_[mine[:, :-1], mine[:, -1:] * is_me]  # each node's peak has its own place
         total = self._sum(np.concatenate([mine.ravel(), votes]))
-        sums = [Sums(*each) for each in total[: mine.size].reshape(mine.shape).tolist()]
+        added, peaks = np.hsplit(total[: mine.size].reshape(mine.shape), [-self.team.size])
+        sums = [Sums(*each) for each in np.c_[added, peaks.max(axis=1)].tolist()]
         done, iterations = self._at
+        self.bears_narrow &= not any(map(error_limits.has_outgrown_narrow, sums))
         if self.narrow and done < iterations and not self.bears_narrow:
             with self.backend.timer.timed("widen"):
                 self._widen()

@@ -123,7 +123,8 @@ class Fista:
         follower: Follower | None = None,
     ) -> Sums:
         """Take step `iteration`, counted from 0."""
-        domain, sums, sides = self.domain, np.zeros(4), halos.sides if halos else []
+        domain, sides = self.domain, halos.sides if halos else []
+        sums = np.zeros(len(Sums._fields))
         size, weight = shortening * self._size, shortening * self._threshold
         dither = 0.998 * (iteration * _GOLDEN % 1 - 0.5)
         recipe = Recipe(gradient, size, weight, momentum(iteration), self._nonnegative, dither)
@@ -325,11 +326,22 @@ class Fista:
             start = None if beta else band.state.volume.floats(self._sample(band))
             readers = partial(follower.reader, band.rows.start) if follower else None
             sums[:2] += sweep.step(band, later, readers)
-            sums[2:] += self._compare_steps(band, beta, start)
+            sums[2:4] += self._compare_steps(band, beta, start)
+            if band.state.narrow:
+                sums[4:6] += self._roots(band)
+                sums[6] = max(sums[6], band.state.narrow_peak())
             yield band
 
     def _sample(self, band: Band) -> tuple[np.ndarray, np.ndarray]:
         return np.arange(length(band.rows)), self._heights[band.rows]
+
+    def _roots(self, band: Band) -> np.ndarray:
+        """The sums of the square and fourth roots of the sample's magnitudes."""
+        state, (rows, heights), sums = band.state, self._sample(band), np.zeros(2)
+        for part in batches(len(rows), _SAMPLE_BATCH // state.shape[2]):
+            roots = np.sqrt(np.abs(state.volume.floats((rows[part], heights[part]))))
+            sums += roots.sum(dtype=float), np.sqrt(roots).sum(dtype=float)
+        return sums
 
     def _compare_steps(
         self, band: Band, beta: float, start: np.ndarray | None

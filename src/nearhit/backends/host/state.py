@@ -102,6 +102,11 @@ class State:
             return self._momentum.floats(lines)
         return self.ahead(lines) - self.volume.values[lines]
 
+    def narrow_peak(self) -> float:
+        """The volume's largest magnitude, which its lines' units tell."""
+        assert self.volume.units is not None
+        return _NARROW_VOLUME * float(self.volume.units.max(initial=0))
+
     def begin_at(self, lines: tuple[slice, slice], values: np.ndarray) -> None:
         """Give these rows and slices of a state of zeros their volume."""
         if self.volume.units is None:
