@@ -326,6 +326,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-stranger-got-a-proof](bug-a-stranger-got-a-proof.md) | A stranger got the server's proof before proving anything, and could guess a short secret offline |  |
 | [bug-a-suspension-ended-every-rank-but-the-first](bug-a-suspension-ended-every-rank-but-the-first.md) | Suspending a launcher's job for over 10 s ended every rank but the first |  |
 | [bug-a-symmetric-outline-passed-on-its-side](bug-a-symmetric-outline-passed-on-its-side.md) | An untilted sample whose top mirrors its bottom passes on its side |  |
+| [bug-a-team-of-one-drained-without-a-save](bug-a-team-of-one-drained-without-a-save.md) | SIGTERM to all nodes cost a team of one its iterations since the last save, as its spares left at once |  |
 | [bug-a-tilted-vector-where-z-is-up](bug-a-tilted-vector-where-z-is-up.md) | A tilted rotation `vector` could reverse the angles of a file whose z is up |  |
 | [bug-a-very-wide-untilted-sample-read-too-dense](bug-a-very-wide-untilted-sample-read-too-dense.md) | An untilted sample of over three detector widths read up to three times too dense, and no run called its density an estimate |  |
 | [bug-a-virtual-scan-crashed-the-commands-exit](bug-a-virtual-scan-crashed-the-commands-exit.md) | With a virtual dataset, `info` and `recon` did their work and then died of a segmentation fault |  |

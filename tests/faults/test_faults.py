@@ -89,6 +89,9 @@ SHORT = {
     "quick losses": Scenario((("quick_losses",),), save_every=70, clients=0),
     "a node reboots": Scenario((("reboot",),), save_every=None, cached=True, clients=0),
     "rolling restart": Scenario((("rolling_restart",), ("drain_all",)), save_every=70, clients=0),
+    "a team of one drains with its spare": Scenario(
+        (("drain_all",),), nodes=2, spare=True, save_every=70, clients=0
+    ),
     "all paused": Scenario((("pause_everything",),), nodes=4, spare=True, clients=0),
     "leader starved": Scenario((("starve", "leader"),), nodes=4, spare=True, clients=0),
     "offloaded": Scenario((("kill", "node", "member"),), memory="1G", offload="planes", clients=0),

@@ -23,6 +23,8 @@ LONGEST = 600.0
 """Seconds for work whose length nobody knows: reading, loading, writing, and moving copies."""
 ELECTION = 15.0
 REGISTRY = 15.0
+TOGETHER = 2.0
+"""Nodes that are told to stop within so many seconds count as stopped together."""
 _LOOKS = 10
 """In the time in which an idle node reads the roster once."""
 _log = logging.getLogger(__name__)
@@ -54,8 +56,8 @@ def for_job(job: str, progress: Progress | None) -> Wait:
 
 
 def until_unneeded(cluster: Cluster, node: Member) -> None:
-    patience, told = Patience(), ""
-    while waits := _waits(cluster, node):
+    patience, told, began = Patience(), "", awake()
+    while waits := _waits(cluster, node, is_early=awake() < began + TOGETHER):
         awaited = "; ".join(wait.what for wait in waits)
         if not patience.allows(waits, awake()):
             return _log.warning("stopping, after waiting in vain for %s", awaited)
@@ -64,14 +66,16 @@ def until_unneeded(cluster: Cluster, node: Member) -> None:
         time.sleep(cluster.poll_interval / _LOOKS)
 
 
-def _waits(cluster: Cluster, node: Member) -> list[Wait]:
+def _waits(cluster: Cluster, node: Member, is_early: bool) -> list[Wait]:
     copies = Wait("other nodes to take its copies of saves", LONGEST)
     try:
         view = cluster.roster.refresh()
         if not any(n.up and not n.cache_only and n.name != node.name for n in view.in_order):
             return []  # nothing can be saved
         teams = {job: _team(cluster, job) for job in sorted(view.jobs)}
-        if serving := [job for job, team in teams.items() if node.name in team]:
+        # A team of one that drains too, or may be about to, needs this disk for its last save.
+        lone = [{n.name} for n in view.in_order if n.up and (n.draining or is_early)]
+        if serving := [job for job, team in teams.items() if node.name in team or team in lone]:
             posts = {job: JobRecords(cluster.registry, job).progress for job in serving}
             return [for_job(job, post.peek()) for job, post in posts.items()]
         leaderless = {job for job, team in teams.items() if not team}  # nobody moves their copies

@@ -417,8 +417,9 @@ class Epoch:
         progress = self._progress
         saved = self._saving.saved if self._started else self._record.saves
         with self._posting:
+            if progress.state not in ("finishing", "done"):  # a later save may miss the report
+                progress.saved_iteration = saved[-1] if saved else None
             progress.state = state or progress.state
-            progress.saved_iteration = saved[-1] if saved else None
             progress.notice = self._stalls.notice or WAITING * self._outside.is_lacked(
                 self._command
             )
