@@ -92,7 +92,8 @@ def test_entries_that_are_damaged_in_every_iteration_are_misses(way, tmp_path, m
 
 
 ROLLS_BACK = pytest.mark.xfail(
-    raises=AssertionError, reason="the total's rows on disk are verified only within the step"
+    raises=(AssertionError, NearhitError),
+    reason="the total's rows on disk are verified only within the step, like the state's",
 )
 
 
