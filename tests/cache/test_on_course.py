@@ -257,3 +257,9 @@ def test_faint_features_in_line_with_small_markers_keep_their_contrast(tilt, bri
     case = Case("beads", 256, tilt, contrast=0.01, bright=bright, angles=96, slices=24, seed=2)
     outcome = Trial(case).in_recon()[0]
     assert outcome.on_course and outcome.hits > 0.4, outcome
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it ends while its errors still ring")
+def test_a_short_untilted_solve_keeps_the_contrast_of_features_under_the_noise():
+    case = Case("beads", 128, 0, contrast=0.003, bright=10, dose=3e3, slices=24, iterations=20)
+    assert Trial(replace(case, seed=2)).in_recon()[0].on_course
