@@ -32,7 +32,9 @@ def says_so(run):
     return any("solved exactly" in notice for notice in run.notices)
 
 
-@pytest.mark.parametrize(("size", "bright"), [(32, 0), (256, 10_000)], ids=["small", "markers"])
+@pytest.mark.parametrize(
+    ("size", "bright"), [(32, 0), (256, 0), (320, 10_000)], ids=["tiny", "small", "markers"]
+)
 def test_a_job_that_cannot_gain_is_solved_exactly_unless_it_has_a_tolerance(size, bright, tmp_path):
     write(tmp_path, size, bright=bright)
     run, exact = solve(tmp_path), solve(tmp_path, "exact.h5", no_cache=True)
@@ -40,6 +42,11 @@ def test_a_job_that_cannot_gain_is_solved_exactly_unless_it_has_a_tolerance(size
     assert np.array_equal(read(run.volumes[0]), read(exact.volumes[0]))
     asked = solve(tmp_path, "asked.h5", tolerance=0.1)
     assert asked.cache and asked.lookups and not says_so(asked)
+
+
+def test_an_untilted_job_must_be_far_larger_to_keep_the_cache(tmp_path):
+    write(tmp_path, 320, tilt=0)
+    assert says_so(solve(tmp_path, lamino_angle=0))
 
 
 @pytest.mark.parametrize("name", ["volume.h5", "volume.zarr", "volume.tiff"])
@@ -56,7 +63,7 @@ def test_such_a_volume_is_labelled_as_exact(name, tmp_path):
     ids=["usual", "noisy", "markers over sockets"],
 )
 def test_other_jobs_keep_the_cache(scan, memory, tmp_path):
-    write(tmp_path, 256, **scan)
+    write(tmp_path, 320, **scan)
     run = solve(tmp_path, memory=memory)
     assert run.cache and run.lookups and not says_so(run)
 
@@ -65,7 +72,7 @@ def test_other_jobs_keep_the_cache(scan, memory, tmp_path):
     raises=AssertionError, strict=True, reason="that hits stay away shows only during the solve"
 )
 def test_a_job_that_gets_almost_no_hits_stops_paying_for_lookups(tmp_path):
-    simulate(tmp_path / "scan.h5", size=256, slices=8, angles=32)
+    simulate(tmp_path / "scan.h5", size=320, slices=8, angles=32)
     run = solve(tmp_path, tv_weight=0, iterations=30)
     assert run.hit_rate > 0.1 or run.lookups < len("".join(run.hits)) / 2
 

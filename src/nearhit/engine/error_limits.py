@@ -150,8 +150,11 @@ def _unseen_detail(geometry: Geometry, survey: Survey, has_streaks: bool) -> flo
     share, lowest = max(_FEATURES * shades.features / densest, _PLAINEST), _CLEANEST * _PLAINEST
     if shades.has_gaps:
         share = _PLAINEST if has_streaks else _SPARSE
-    if shades.hidden > (_LIGHTEST_BODY_IF_LEVEL if is_level else _LIGHTEST_BODY) * densest:
-        share = min(share, max(_SPARSE * (_noise(survey) / densest / _DROWNING) ** 2, lowest))
+    lightest = (_LIGHTEST_BODY_IF_LEVEL if is_level else _LIGHTEST_BODY) * densest
+    if shades.hidden > lightest:
+        drowned = (_noise(survey) / densest / _DROWNING) ** 2
+        unlikely = (lightest / shades.hidden) ** 8  # one that is all but ruled out costs little
+        share = min(share, max(_SPARSE * max(drowned, unlikely), lowest))
     if _lacks_directions(geometry):
         share = min(share, lowest if is_level else _PLAINEST)
     return share * densest

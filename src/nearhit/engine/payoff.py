@@ -8,14 +8,18 @@ from nearhit.lamino.solver.survey import Survey
 
 ALWAYS_CACHE_VARIABLE = "NEARHIT_ALWAYS_CACHE"
 """For tests, whose small scans stand in for large ones."""
-_LEAST_WIDTH, _LEAST_VOXELS = 256, 256 * 256 * 64
-"""Under both, planning an iteration takes longer than its hits save."""
+_LEAST_WIDTH, _LEAST_WIDTH_OVER_SOCKETS, _USUAL_SLICES = 320, 256, 64
+"""On a narrower grid with fewer voxels, planning an iteration takes longer than its hits save."""
+_LEAST_UNTILTED_VOXELS = 1 << 26  # such a scan has fewer hits, and its planes cost less
 
 
 def reuse_pays(geometry: Geometry, survey: Survey, over_sockets: bool) -> bool:
     """Where planes cross sockets, even a few hits and near misses do."""
     if os.environ.get(ALWAYS_CACHE_VARIABLE):
         return True
-    if geometry.n < _LEAST_WIDTH and geometry.n**2 * geometry.nz < _LEAST_VOXELS:
+    width = _LEAST_WIDTH_OVER_SOCKETS if over_sockets else _LEAST_WIDTH
+    voxels = geometry.n**2 * geometry.nz
+    if geometry.n < width and voxels < width**2 * _USUAL_SLICES:
         return False
-    return over_sockets or not error_limits.has_few_hits(geometry, survey)
+    is_large_enough = bool(geometry.tilt) or voxels >= _LEAST_UNTILTED_VOXELS
+    return over_sockets or (is_large_enough and not error_limits.has_few_hits(geometry, survey))
