@@ -26,6 +26,7 @@ _MARGIN = 0.9  # of the tolerance, for an extrapolated key
 _CHEAP, _DEAR = 0.5, 1.4
 """Shares of the allowed rounding that set the bits. They are dear only if all of them reach a disk.
 The next width up loses about half an octave less than is asked for."""
+_FINEST = 0.125  # the same in memory, for a scan that bears almost no hits
 _FIRST_LATE = 10  # the iteration from which answers may be late
 _UNDAMPED, _LONGEST_UNDAMPED = 0.3, 16
 """With less damping, entries start afresh after so many iterations. A sum of differences keeps
@@ -212,6 +213,8 @@ class Planner:
     def _bits(self, distance: np.ndarray, gain: np.ndarray, errors: np.ndarray) -> Bits:
         """The fewest with which these misses keep to their errors on the whole, and any spare."""
         share = _CHEAP if self._bits_are_cheap or self.owners is not None else _DEAR
+        if self._bits_are_cheap and self._allowance.for_hits < _FINEST:
+            share = _FINEST
         with np.errstate(all="ignore"):
             excess = np.where(distance == 0, 0, np.array([distance, distance * gain]) / errors)
             inputs, answers = np.sqrt(np.mean(excess**2, axis=1))
