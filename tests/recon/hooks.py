@@ -102,11 +102,11 @@ def install(
             if done in fail and (again or not struck.exists()):
                 struck.touch()
                 if saving:
-                    saving[0].wait()
+                    saving[0].wait_until_idle()
                 raise Damaged("a test ended the epoch")
             if done in damage and (again or not struck.exists()):
                 struck.touch()
-                saving[0].wait()
+                saving[0].wait_until_idle()
                 if on_disk:
                     _spoil(backend.store.pager, on_disk)
                 else:

@@ -90,13 +90,16 @@ def _slice_digests(file: InitialFile) -> list[bytes]:
     def of_slice(z: int) -> bytes:
         values = file.read((slice(z, z + 1), slice(None), slice(None)))
         if not np.isfinite(values).all():
-            raise NearhitError(
-                f"slice {z} of --initial {file.path} holds values that are not finite; "
-                "replace them, or start from another volume"
-            )
+            return b""
         return xxhash.xxh3_128_digest(np.ascontiguousarray(values).data)
 
-    return in_threads(of_slice, list(range(file.volume.shape[0])))
+    digests = in_threads(of_slice, list(range(file.volume.shape[0])))
+    if not all(digests):
+        raise NearhitError(
+            f"slice {digests.index(b'')} of --initial {file.path} holds values that are not "
+            "finite; replace them, or start from another volume"
+        )
+    return digests
 
 
 def _labels(file: InitialFile, scan: Scan, options: Options) -> _Labels:
