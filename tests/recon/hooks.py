@@ -70,6 +70,11 @@ def _write_to_a_bad_spot(name, write, file, buffer, pieces):
             os.posix_fadvise(same.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
+def _await_save(saving):
+    if not saving.wait():  # it is overdue, as on a busy machine
+        saving.wait_until_idle()
+
+
 def install(
     folder, way, damage=(), again=False, unseen=False, slow=False, on_disk="", fail=(), widen=None
 ):
@@ -102,11 +107,11 @@ def install(
             if done in fail and (again or not struck.exists()):
                 struck.touch()
                 if saving:
-                    saving[0].wait_until_idle()
+                    _await_save(saving[0])
                 raise Damaged("a test ended the epoch")
             if done in damage and (again or not struck.exists()):
                 struck.touch()
-                saving[0].wait_until_idle()
+                _await_save(saving[0])
                 if on_disk:
                     _spoil(backend.store.pager, on_disk)
                 else:
