@@ -57,10 +57,10 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [deciding-early](deciding-early.md) | Plan misses an iteration early, and let a tenth be late | Its bands, by [bands](bands.md) |
 | [exchange](exchange.md) | How planes move in shared memory and over sockets | Its halos, by [halos](halos.md); its routes, by [one-path](one-path.md) |
 | [fewer-instructions](fewer-instructions.md) | With a narrow state, instructions count again, so the inner loops have fewer | Its account of the limit, by [the-limit-on-32-cores](the-limit-on-32-cores.md) |
-| [halos](halos.md) | Neighbours swap one rounded row | Its detours, by [one-path](one-path.md) |
+| [halos](halos.md) | Neighbours swap one rounded row | Its detours, by [one-path](one-path.md). Its widths, by [on-many-machines](on-many-machines.md) |
 | [hits-left-in-place](hits-left-in-place.md) | Verify a result where it lies, and don't copy it | In `recon`, by [small-state](small-state.md). It stands for users' split operators |
 | [near-misses](near-misses.md) | A miss travels as a few bits of difference | Its routes, by [one-path](one-path.md) |
-| [on-many-machines](on-many-machines.md) | What 16, 64 and 1,000 separate machines showed of the new engine |  |
+| [on-many-machines](on-many-machines.md) | On 16 to 441 machines, send fewer bytes and drop slow machines together |  |
 | [one-path](one-path.md) | Two routes over one table, one codec and one exchange |  |
 | [slow-machines](slow-machines.md) | Drop a lasting straggler, and don't move its rows |  |
 | [small-state](small-state.md) | A cached solve keeps 7 bytes a voxel | Its guard, by [one-rule](one-rule.md) |

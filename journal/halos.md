@@ -1,7 +1,7 @@
 ---
 topic: An iteration of `recon`
 summary: Neighbours swap one rounded row
-replaced: Its detours, by [one-path](one-path.md)
+replaced: Its detours, by [one-path](one-path.md). Its widths, by [on-many-machines](on-many-machines.md)
 ---
 
 # Halos: one trial row each way, rounded or on a detour

@@ -213,3 +213,14 @@ def test_where_links_set_the_pace_only_a_slower_one_costs_its_node(links):
         pace.judge(np.r_[lateness, stepping, np.ones(len(stepping))], seconds, 2000 - iteration)
     dropped = {call.args[0] for call in saving.regroup.mock_calls}
     assert dropped == (set() if links.startswith("equal") else {links.split()[0]})
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="relays spread its lateness to others"
+)
+def test_a_slow_link_is_found_through_relays():
+    """A real job on nine nodes in three groups, where one link had a sixtieth of the rate."""
+    trace = json.loads(Path(__file__).with_name("relayed-slow-link.json").read_text())
+    judge = Stragglers(0)
+    found = [judge.judge(s, np.array(late), np.array(steps), 2000) for s, late, steps, _ in trace]
+    assert {each.rank for each in found if each} == {4}
