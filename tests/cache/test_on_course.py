@@ -260,6 +260,7 @@ def test_faint_features_in_line_with_small_markers_keep_their_contrast(tilt, bri
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it ends while its errors still ring")
-def test_a_short_untilted_solve_keeps_the_contrast_of_features_under_the_noise():
-    case = Case("beads", 128, 0, contrast=0.003, bright=10, dose=3e3, slices=24, iterations=20)
+@pytest.mark.parametrize("tilt", [0, 20])
+def test_a_short_solve_keeps_the_contrast_of_features_under_the_noise(tilt):
+    case = Case("beads", 128, tilt, contrast=0.003, bright=10, dose=3e3, slices=24, iterations=20)
     assert Trial(replace(case, seed=2)).in_recon()[0].on_course
