@@ -32,9 +32,9 @@ def test_only_the_smaller_side_is_found_dead_and_it_returns(tmp_path, start, cut
 
         network.partition(cut_off, rest, one_way=one_way)
         eventually(lambda: up_names(cluster) == names(rest))
-        settled = cluster.roster.refresh()
+        settled = dict(cluster.roster.refresh().members)  # a second witness may repeat the verdict
         time.sleep(10)  # longer than it takes a node with no witnesses to give its verdict
-        assert cluster.roster.refresh() is settled
+        assert cluster.roster.refresh().members == settled
         network.heal()
         eventually(lambda: up_names(cluster) == names(range(COUNT)))
         assert {m.name for m in cluster.members() if m.life != before[m.name].life} == names(
