@@ -27,7 +27,7 @@ from nearhit.lamino.simulation.projector import Kind, project, sample_rows, shap
 from nearhit.lamino.solver import margin, survey
 from nearhit.lamino.solver.beam_fit import KnownBeam
 from nearhit.scans import open_scan
-from nearhit.scans.mends import Mends
+from nearhit.scans.corrections import Corrections
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.source import ScanSource
 
@@ -103,7 +103,7 @@ def as_a_job_sees(scan: varied_scans.VariedScan) -> tuple[np.ndarray, np.ndarray
     grid, offset = survey.choose_grid(found, seen.angles, scan.tilt, seen.width, scan.axis)
     shape = seen.height, seen.width, scan.axis, given.slab[0], 0, grid, given.slab[1], 0, offset
     g = make_geometry(seen.angles, scan.tilt, *shape)
-    beam = KnownBeam((seen.source.mends or Mends()).level_views)
+    beam = KnownBeam((seen.source.corrections or Corrections()).level_views)
     if g.wide and beam.views and (means := margin.solve_coarse(g, frames, beam=beam).steady):
         means.restore(frames, g.angles)
     return frames, np.degrees(seen.angles)

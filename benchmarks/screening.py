@@ -22,7 +22,7 @@ from nearhit.checks.screening import screen as screening
 from nearhit.checks.screening.screen import screen
 from nearhit.errors import NearhitError
 from nearhit.scans import open_scan
-from nearhit.scans.mends import Mends
+from nearhit.scans.corrections import Corrections
 from nearhit.scans.source import ScanSource
 
 _DARK = 100
@@ -144,18 +144,18 @@ def outcome(
                 stored.create_dataset("exchange/data", data=frames, **storage)
         try:
             with open_scan(ScanSource(file.name)) as opened:
-                mends = screen(opened).source.mends or Mends()
+                corrections = screen(opened).source.corrections or Corrections()
         except NearhitError:
             return "right" if spoilt.stops else "stopped"
-    found = {(frame.kind, frame.index) for frame in mends.left_out}
+    found = {(frame.kind, frame.index) for frame in corrections.left_out}
     if found - spoilt.bad:
         return "good frames left out"
-    wanted = spoilt.flicker if mends.beam and spoilt.beam is None else spoilt.beam
+    wanted = spoilt.flicker if corrections.beam and spoilt.beam is None else spoilt.beam
     wanted = np.ones(1) if wanted is None else wanted
     if (
         spoilt.stops
         or spoilt.bad - found
-        or np.abs(np.array(mends.beam or 1) - wanted).max() > 0.02
+        or np.abs(np.array(corrections.beam or 1) - wanted).max() > 0.02
     ):
         return "missed"
     return "right"
@@ -206,14 +206,14 @@ def cost(folder: Path) -> None:
         for screened in (False, True) * 3:
             with open_scan(ScanSource(str(path))) as scan:
                 began = time.perf_counter()
-                mended = screen(scan) if screened else scan
+                seen = screen(scan) if screened else scan
                 if not screened:
                     scan.fingerprint()
                 seconds[screened].append(time.perf_counter() - began)
         path.unlink()
         print(
             f"{name:20} fingerprint {min(seconds[False]):.2f} s, screening "
-            f"{min(seconds[True]):.2f} s; {(mended.source.mends or Mends()).describe()}"
+            f"{min(seconds[True]):.2f} s; {(seen.source.corrections or Corrections()).describe()}"
         )
 
 

@@ -46,8 +46,10 @@ def outcomes(seed: int) -> list[tuple[str, str, str]]:
                 file["entry/control/data"] = np.r_[np.ones(20), readings]
             with open_scan(ScanSource(named.name)) as opened:
                 try:
-                    mends = screen(opened).source.mends
-                    taken = np.array(mends.beam if mends and mends.beam else np.ones(count))
+                    corrections = screen(opened).source.corrections
+                    taken = np.array(
+                        corrections.beam if corrections and corrections.beam else np.ones(count)
+                    )
                     right = len(taken) == count and np.abs(np.log(taken / beam)).max() < 0.02
                     outcome = "right" if right else "wrong"
                 except NearhitError:

@@ -130,7 +130,7 @@ def test_paths_start_at_the_files_folder_and_move_with_it(asked, tmp_path):
     [
         (b"iteration = 5", "no option `iteration`; the nearest is `iterations`"),
         (b"TV = 5", "the nearest is `tv-weight`"),
-        (b"mends = 5", "no option `mends`"),
+        (b"corrections = 5", "no option `corrections`"),
         (b"[recon]\nslices = 5", "remove the line [recon]"),
         (b"iterations = 5.5", "`iterations` takes a whole number, not 5.5"),
         (b"iterations = true", "`iterations` takes a whole number, not true"),

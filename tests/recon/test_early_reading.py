@@ -26,11 +26,11 @@ from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.worker import early_reading as helping
 from nearhit.scans import frames, open_scan
 from nearhit.scans import scan as scans
-from nearhit.scans.mends import LeftOut, Mends
+from nearhit.scans.corrections import Corrections, LeftOut
 from nearhit.scans.source import ScanSource
 from tests.recon.jobs import TILT, command, read, wait_for
 from tests.scans.making import write_exchange
-from tests.scans.screened import DARK, WIDTH, mends_of, scan_with
+from tests.scans.screened import DARK, WIDTH, corrections_of, scan_with
 
 NODES = [Member(name=name, host=name, agent=("127.0.0.1", 1), cores=2) for name in "abc"]
 BLIND = """
@@ -94,8 +94,10 @@ def test_the_nodes_figures_have_the_commands_bits(tmp_path, with_helpers, storag
         kinds.add(order().kind)
         return found
 
-    mends = screening.screen(scan, readers=only_the_nodes).source.mends
-    assert mends == mends_of(path, **options) and 12 in mends.dropped("projection")
+    corrections = screening.screen(scan, readers=only_the_nodes).source.corrections
+    assert corrections == corrections_of(path, **options) and 12 in corrections.dropped(
+        "projection"
+    )
     assert kinds == {"repeats", *(["sums"] if storage else ["levels and sums", "steps"])}
 
 
@@ -117,7 +119,7 @@ def test_the_command_waits_for_no_node(tmp_path, with_helpers, monkeypatch, trou
     monkeypatch.setattr(helping, "sweep_for", in_trouble)
     scan, _, readers = with_helpers(path := faulty_scan(tmp_path))
     try:
-        assert screening.screen(scan, readers=once_asked).source.mends == mends_of(path)
+        assert screening.screen(scan, readers=once_asked).source.corrections == corrections_of(path)
     finally:
         released.set()
 
@@ -135,7 +137,7 @@ def test_a_node_whose_sums_differ_measures_nothing(tmp_path):
     "changes, stamp, expected",
     [
         ({}, "stamp", {2: 6, 3: 7, 4: 8}),
-        ({"mends": Mends((LeftOut("projection", 7, ""),))}, "stamp", {2: 6, 3: 8}),
+        ({"corrections": Corrections((LeftOut("projection", 7, ""),))}, "stamp", {2: 6, 3: 8}),
         ({}, "touched", {}),
         ({"start_row": 1}, "stamp", {}),
     ],

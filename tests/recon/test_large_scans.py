@@ -47,7 +47,9 @@ def test_an_untouched_scan_resumes_without_being_read(interrupted, monkeypatch):
     assert solve(interrupted).resumed_from
 
 
-def test_a_resumed_job_keeps_its_mends_without_screening_again(scan, tmp_path, monkeypatch, gate):
+def test_a_resumed_job_keeps_its_corrections_without_screening_again(
+    scan, tmp_path, monkeypatch, gate
+):
     def interrupt(progress):
         if progress.saved_iteration:
             raise KeyboardInterrupt
@@ -129,9 +131,11 @@ def test_screening_finds_a_lone_bad_frame_from_a_few_rows(tmp_path, monkeypatch,
     monkeypatch.setattr(screening, "SMALL_SCAN", 0)
     source = ScanSource(str(path), angle_step=3.6, normalised="transmission", start_row=7)
     with open_scan(source) as scan:
-        assert screening.screen(scan).source.mends.dropped("projection") == [41]
+        assert screening.screen(scan).source.corrections.dropped("projection") == [41]
         assert len(whole_frames) < len(data) + 15  # a job looks at every pixel, once
         whole_frames.clear()
-        assert screening.screen(scan, fingerprint=False).source.mends.dropped("projection") == [41]
+        assert screening.screen(scan, fingerprint=False).source.corrections.dropped(
+            "projection"
+        ) == [41]
         np.testing.assert_array_equal(scan.projections.read_every(25, 3, 6), data[3:6, 7::25])
     assert len(whole_frames) < 10

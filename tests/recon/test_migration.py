@@ -21,7 +21,7 @@ from nearhit.recon.job.migration import read_spec
 from nearhit.recon.job.options import Options
 from nearhit.scans import open_scan
 from nearhit.scans import scan as scans
-from nearhit.scans.mends import Mends
+from nearhit.scans.corrections import Corrections
 from nearhit.scans.source import ScanSource
 from nearhit.scans.volumes.reading import open_volume
 from nearhit.state.ledger import Ledger, list_jobs
@@ -101,7 +101,7 @@ def test_a_job_gives_the_volume_that_its_own_release_would(saved, monkeypatch, c
 
 def test_a_job_that_ignores_declared_translations_says_so(saved, monkeypatch):
     def with_translations(scan, **_):
-        return scan.mended(Mends(shifts=((1.0, 0.0),) * len(scan.angles)))
+        return scan.with_corrections(Corrections(shifts=((1.0, 0.0),) * len(scan.angles)))
 
     monkeypatch.setattr(new_job, "corrected", with_translations)
     run = solve("arc")

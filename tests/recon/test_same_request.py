@@ -24,7 +24,7 @@ from nearhit.recon.job.spec import JobSpec, Settled
 from nearhit.scans import open_scan
 from nearhit.scans import scan as scans
 from nearhit.scans.content import content
-from nearhit.scans.mends import LeftOut, Mends
+from nearhit.scans.corrections import Corrections, LeftOut
 from nearhit.scans.source import ScanSource
 from nearhit.state.ledger import Ledger, list_jobs
 from tests.recon.jobs import TILT, simulate
@@ -177,7 +177,7 @@ def command(cluster):
 
 
 def test_every_option_is_in_the_identity_or_declared_irrelevant():
-    options = {*Options.__struct_fields__, *ScanSource.__struct_fields__} - {"mends"}
+    options = {*Options.__struct_fields__, *ScanSource.__struct_fields__} - {"corrections"}
     counted = [*identity.IN_IDENTITY, *identity.IN_SCAN_OR_OUTPUTS]
     assert sorted([*counted, *identity.IRRELEVANT]) == sorted(options), "see recon/job/identity.py"
     assert sorted(OTHER_JOB) == sorted(counted) and sorted(SAME_JOB) == sorted(identity.IRRELEVANT)
@@ -270,14 +270,14 @@ def test_corrected_exposures_of_darks_make_another_job(cluster, command, tmp_pat
 
 def test_a_resumed_run_keeps_its_survey_and_its_corrections(cluster, command):
     first = command()
-    mends = Mends((LeftOut("projection", 3, "dark"),), (0.99,) * (2 * TURN - 1))
-    first.scan = first.opened.mended(mends)
+    corrections = Corrections((LeftOut("projection", 3, "dark"),), (0.99,) * (2 * TURN - 1))
+    first.scan = first.opened.with_corrections(corrections)
     first.job, first.spec = make_job(first.scan.source, first.scan, first.options)
     job, later = first.store(), command(pixel_size=3.0)
     assert later.find() == job and later.spec.survey != first.spec.survey
     resumed = later.asked.resuming(job, Ledger(cluster.registry, job).read())
     assert (resumed.survey, resumed.problem) == (first.spec.survey, first.spec.problem)
-    assert (resumed.source.mends, resumed.volumes[0].pixel_size) == (mends, 3.0)
+    assert (resumed.source.corrections, resumed.volumes[0].pixel_size) == (corrections, 3.0)
 
 
 def test_a_settled_grid_outlasts_another_choice(command, monkeypatch):

@@ -7,7 +7,7 @@ from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.solver import margin
 from nearhit.lamino.solver.beam_fit import KnownBeam
 from nearhit.scans import open_scan
-from nearhit.scans.mends import Mends
+from nearhit.scans.corrections import Corrections
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.source import ScanSource
 from tests.scans.making import Made
@@ -46,11 +46,14 @@ def errors(path, truth, **options):
     """Each chosen view's mean error in attenuation, after screening and the nodes' fit."""
     with open_scan(ScanSource(str(path), **options)) as opened:
         scan = screen(opened, tilt=TILT)
-        mends, raw = scan.source.mends or Mends(), scan.read_raw(0, len(scan.angles))
-        assert not mends.left_out
+        corrections, raw = (
+            scan.source.corrections or Corrections(),
+            scan.read_raw(0, len(scan.angles)),
+        )
+        assert not corrections.left_out
         found = Preparer(scan.source, scan.references()).prepare(raw, 0)[0]
     g = make_geometry(scan.angles, TILT, HEIGHT, WIDTH, slices=4, grid=64)
-    beam = KnownBeam(mends.level_views, scan.source.beam == "changing")
+    beam = KnownBeam(corrections.level_views, scan.source.beam == "changing")
     if beam.views and (means := margin.solve_coarse(g, found, beam=beam).steady):
         means.restore(found, g.angles)
     return (found - truth[scan.numbers]).mean(axis=(1, 2))

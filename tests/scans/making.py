@@ -83,10 +83,10 @@ def read(path, **options):
 
 
 def screened(path, **options):
-    """The mends of a job that has no checks."""
+    """The corrections of a job that has no checks."""
     options = {name: str(v) if hasattr(v, "suffix") else v for name, v in options.items()}
     with open_scan(ScanSource(str(path), **options)) as scan:
-        return screen(scan, checks=False).source.mends
+        return screen(scan, checks=False).source.corrections
 
 
 def assert_reads_as(made, path, **options):

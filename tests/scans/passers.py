@@ -3,7 +3,7 @@
 import numpy as np
 
 from benchmarks import varied_scans
-from tests.scans.screened import mends_of
+from tests.scans.screened import corrections_of
 
 COLUMNS = np.arange(96) - 48
 
@@ -15,7 +15,7 @@ def rod(degrees, radius, reach, peak, turn=0.0):
     return peak * chords * np.ones((16, 1))
 
 
-def mends_for(path, lines, degrees, dose=20_000):
+def corrections_for(path, lines, degrees, dose=20_000):
     counts = varied_scans.detect(lines, degrees, [], dose, np.random.default_rng(0))
     varied_scans.VariedScan(*counts, degrees, 0, 48, 0, (0, 0), None, ()).write(path)
-    return mends_of(path)
+    return corrections_of(path)

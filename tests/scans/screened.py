@@ -6,7 +6,7 @@ import numpy as np
 
 from nearhit.checks.screening.screen import screen
 from nearhit.scans import open_scan
-from nearhit.scans.mends import Mends
+from nearhit.scans.corrections import Corrections
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.source import ScanSource
 from tests.scans.making import Made
@@ -47,19 +47,19 @@ def write_keyed(path, made, flats_before=None, **extra):
     return path
 
 
-def mends_of(path, checks=True, **options):
+def corrections_of(path, checks=True, **options):
     with open_scan(ScanSource(str(path), **options)) as scan:
-        return screen(scan, checks).source.mends or Mends()
+        return screen(scan, checks).source.corrections or Corrections()
 
 
-def assert_mended(path, left_out=(), tolerance=0.003):
+def assert_corrected(path, left_out=(), tolerance=0.003):
     """As a node would: from the source that was sent, and in batches."""
     with open_scan(ScanSource(str(path))) as scan:
         sent = msgspec.json.encode(screen(scan).source)
     source = msgspec.json.decode(sent, type=ScanSource)
-    assert [(frame.kind, frame.index) for frame in source.mends.left_out] == list(left_out)
-    assert source.mends.describe()
-    kept = np.setdiff1d(np.arange(COUNT), source.mends.dropped("projection"))
+    assert [(frame.kind, frame.index) for frame in source.corrections.left_out] == list(left_out)
+    assert source.corrections.describe()
+    kept = np.setdiff1d(np.arange(COUNT), source.corrections.dropped("projection"))
     with open_scan(source) as scan:
         preparer = Preparer(scan.source, scan.references())
         parts = [

@@ -21,7 +21,7 @@ def left_out(path, beam, offset, darks):
     counts = (np.asarray(each).astype("u2") for each in (frames, flats, darks))
     write_exchange(path, Made(*counts, np.arange(24) * 15.0, None))
     with open_scan(ScanSource(str(path))) as scan:
-        return screen(scan).source.mends.dropped("dark")
+        return screen(scan).source.corrections.dropped("dark")
 
 
 @pytest.mark.parametrize("beam", [EVEN, UNEVEN, 4000 + (UNEVEN - 3750) / 3])

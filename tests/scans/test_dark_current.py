@@ -5,7 +5,7 @@ import pytest
 
 from nearhit.errors import NearhitError
 from tests.scans.making import Made
-from tests.scans.screened import COUNT, DEGREES, GAIN, TRUTH, mends_of, write_keyed
+from tests.scans.screened import COUNT, DEGREES, GAIN, TRUTH, corrections_of, write_keyed
 
 
 def timed(path, times, current, read_noise):
@@ -24,5 +24,7 @@ def timed(path, times, current, read_noise):
 @pytest.mark.parametrize("times", [(3, 0.5, 3), (1, 1, 0.25)], ids=["flats", "projections"])
 def test_a_current_stops_the_run_but_as_much_read_noise_does_not(tmp_path, times):
     with pytest.raises(NearhitError, match=r"dark current.*Give darks of the frames' exposures"):
-        mends_of(timed(tmp_path / "s.nx", times, 0.03, 2))
-    assert not mends_of(timed(tmp_path / "sound.nx", times, 0, np.sqrt(300 * times[0]))).left_out
+        corrections_of(timed(tmp_path / "s.nx", times, 0.03, 2))
+    assert not corrections_of(
+        timed(tmp_path / "sound.nx", times, 0, np.sqrt(300 * times[0]))
+    ).left_out

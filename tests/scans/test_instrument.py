@@ -11,7 +11,7 @@ from nearhit.checks.instrument import as_listed, corrected
 from nearhit.lamino.simulation.scan import Simulation, Simulator
 from nearhit.lamino.simulation.scan_file import write_scan
 from nearhit.scans import open_scan
-from nearhit.scans.mends import Mends
+from nearhit.scans.corrections import Corrections
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.source import ScanSource
 from nearhit.stages.phase import paganin_length
@@ -43,9 +43,9 @@ def nxtomo(folder, jitter=1.5, pixel_size=2.0, units="um", **sample):
     return path
 
 
-def mends_of(path, checks=True, **options):
+def corrections_of(path, checks=True, **options):
     with open_scan(ScanSource(str(path), **options)) as scan:
-        return corrected(scan, checks).source.mends or Mends()
+        return corrected(scan, checks).source.corrections or Corrections()
 
 
 @pytest.mark.parametrize(("across", "down", "signs"), [("x", "y", (1, -1)), ("y", "z", (-1, 1))])
@@ -53,14 +53,14 @@ def test_the_frames_show_which_way_declared_translations_go(tmp_path, across, do
     shifts = made(1.5)[1]
     names = f"{across}_translation", f"{down}_translation"
     fields = dict(zip(names, (2e-3 * shifts * signs).T, strict=True))
-    mends = mends_of(nxtomo(tmp_path, units="mm", **fields))
-    np.testing.assert_allclose(mends.shifts, shifts, atol=1e-3)
+    corrections = corrections_of(nxtomo(tmp_path, units="mm", **fields))
+    np.testing.assert_allclose(corrections.shifts, shifts, atol=1e-3)
 
 
 def test_a_stage_that_moves_only_for_the_flats_or_along_the_beam_shifts_nothing(tmp_path):
     noise = np.random.default_rng(0).normal(size=VIEWS)
     scan = nxtomo(tmp_path, 0, x_translation=800 + 0.05 * noise, z_translation=20 * noise)
-    assert not mends_of(scan).shifts
+    assert not corrections_of(scan).shifts
 
 
 @pytest.mark.parametrize(
@@ -77,8 +77,8 @@ def test_translations_that_cannot_be_used_stop_the_run_by_name(tmp_path, declare
     x, y = 2 * made(1.5)[1].T
     scan = nxtomo(tmp_path, **{"x_translation": x, "y_translation": y} | declared)
     with pytest.raises(NearhitError, match=f"x_translation.*{words}.*--shifts-file"):
-        mends_of(scan)
-    ignored = mends_of(scan, checks=False)
+        corrections_of(scan)
+    ignored = corrections_of(scan, checks=False)
     assert not ignored.shifts and "ignored a translation" in ignored.notes[-1]
 
 
@@ -91,7 +91,7 @@ def test_a_file_lists_stored_frames_whatever_is_chosen_left_out_or_flipped(tmp_p
     options = {"start_proj": 10, "end_proj": 90, "flip": "up-down"}
     with open_scan(ScanSource(str(path), shifts_file=str(table), **options)) as opened:
         scan = corrected(opened)
-    used, expected = np.array(scan.source.mends.shifts), shifts[np.r_[10:40, 41:90]]
+    used, expected = np.array(scan.source.corrections.shifts), shifts[np.r_[10:40, 41:90]]
     np.testing.assert_allclose(used, expected * [1, -1], atol=1e-4)
     np.testing.assert_allclose(
         as_listed(scan.source, scan.layout.flips, used), np.insert(expected, 30, 0, 0), atol=1e-4
@@ -104,20 +104,20 @@ def test_a_file_lists_stored_frames_whatever_is_chosen_left_out_or_flipped(tmp_p
 def test_shifts_that_do_not_suit_the_scan_are_refused(tmp_path, table, words):
     np.savetxt(path := tmp_path / "shifts.txt", table)
     with pytest.raises(NearhitError, match=words):
-        mends_of(nxtomo(tmp_path), shifts_file=str(path))
+        corrections_of(nxtomo(tmp_path), shifts_file=str(path))
 
 
 def test_energy_and_distance_come_from_the_file_unless_they_are_given(tmp_path):
     scan = nxtomo(tmp_path)
     for options, energy in ({}, 25), ({"energy": 30.0}, 30):
-        length = mends_of(scan, **PAGANIN, **options).phase_length
+        length = corrections_of(scan, **PAGANIN, **options).phase_length
         assert length == pytest.approx(paganin_length(energy, 50, 2, 300), rel=1e-5)
     with h5py.File(scan, "a") as file:
         del file["entry/instrument/detector/distance"].attrs["units"]
     with pytest.raises(NearhitError, match=r"--propagation-distance in mm.*no known units"):
-        mends_of(scan, **PAGANIN)
+        corrections_of(scan, **PAGANIN)
     with pytest.raises(NearhitError, match="--energy needs --retrieve-phase-method"):
-        mends_of(scan, energy=30.0)
+        corrections_of(scan, energy=30.0)
 
 
 def test_fringes_are_not_repaired_but_a_hot_pixel_is(tmp_path):

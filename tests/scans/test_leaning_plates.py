@@ -4,11 +4,11 @@ import numpy as np
 import pytest
 
 from nearhit.errors import NearhitError
-from nearhit.scans.mends import Mends
+from nearhit.scans.corrections import Corrections
 from tests.scans.arcs import TIME, errors, offset, wide_scan
 from tests.scans.making import write_exchange
-from tests.scans.passers import mends_for, rod
-from tests.scans.screened import COUNT, IGNORED, mends_of, scan_with, write_keyed
+from tests.scans.passers import corrections_for, rod
+from tests.scans.screened import COUNT, IGNORED, corrections_of, scan_with, write_keyed
 
 
 def plate(degrees, tilt, lean, azimuth):
@@ -21,7 +21,10 @@ def plate(degrees, tilt, lean, azimuth):
 @pytest.mark.parametrize("tilt, lean, arc", [(20, 0.3, 360), (10, 2, 360), (20, 2, 270)])
 def test_a_leaning_plate_is_no_beam(tmp_path, tilt, lean, arc, azimuth):
     degrees = np.arange(120) * arc / 120
-    assert mends_for(tmp_path / "s.h5", plate(degrees, tilt, lean, azimuth), degrees) == Mends()
+    assert (
+        corrections_for(tmp_path / "s.h5", plate(degrees, tilt, lean, azimuth), degrees)
+        == Corrections()
+    )
 
 
 @pytest.mark.parametrize("arc, azimuth", [(360, 0), (360, 90), (360, 180), (360, 270), (180, 0)])
@@ -90,4 +93,4 @@ def test_a_monitor_that_drifts_like_a_lean_is_ignored(tmp_path):
     monitor = np.r_[np.zeros(6), np.ones(6), 1 - 0.03 * np.sin(np.pi * PASSED) ** 2]
     made = scan_with(0.5 * np.exp(0.002 * np.cos(6 * np.pi * PASSED)))
     path = write_keyed(tmp_path / "s.nx", made, control__data=monitor)
-    assert mends_of(path) == Mends(notes=(IGNORED,))
+    assert corrections_of(path) == Corrections(notes=(IGNORED,))

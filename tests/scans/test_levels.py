@@ -6,9 +6,16 @@ import pytest
 import tifffile
 
 from nearhit.errors import NearhitError
-from nearhit.scans.mends import Mends
+from nearhit.scans.corrections import Corrections
 from tests.scans.making import assert_reads_as, read, write_exchange
-from tests.scans.screened import COUNT, DARK, assert_mended, mends_of, scan_with, write_keyed
+from tests.scans.screened import (
+    COUNT,
+    DARK,
+    assert_corrected,
+    corrections_of,
+    scan_with,
+    write_keyed,
+)
 
 DETECTOR, FLATS = "measurement/instrument/detector/", "process/acquisition/flat_fields/"
 TIME, FLAT_TIME = DETECTOR + "exposure_time", FLATS + "flat_exposure_time"
@@ -42,7 +49,7 @@ def declaring(path, made, declared, **options):
 def test_exposures_where_aps_declares_them(tmp_path, beam, declared):
     path = declaring(tmp_path / "s.h5", scan_with(beam), declared)
     for options in ({}, {"flat_path": "/exchange/data_white"}, {"flat_file_name": str(path)}):
-        assert mends_of(path, **options).beam == ((beam,) * COUNT if beam != 1 else ())
+        assert corrections_of(path, **options).beam == ((beam,) * COUNT if beam != 1 else ())
 
 
 @pytest.mark.parametrize(
@@ -61,13 +68,13 @@ def test_exposures_where_aps_declares_them(tmp_path, beam, declared):
 def test_doubtful_exposures_are_asked_about(tmp_path, declared, value):
     path = declaring(tmp_path / "s.h5", scan_with(0.5), declared)
     with pytest.raises(NearhitError, match=f"{value}.*--bright-ratio"):
-        mends_of(path)
-    assert mends_of(path, bright_ratio=2.0).beam == (0.5,) * COUNT
+        corrections_of(path)
+    assert corrections_of(path, bright_ratio=2.0).beam == (0.5,) * COUNT
 
 
 def test_the_users_ratio_replaces_a_monitors_step(tmp_path):
     path = write_keyed(tmp_path / "s.nx", scan_with(0.7), control__data=[1] * 12 + [0.7] * COUNT)
-    assert mends_of(path, bright_ratio=1.0) == Mends()
+    assert corrections_of(path, bright_ratio=1.0) == Corrections()
 
 
 @pytest.mark.parametrize("place", [DARK_VALUE, DETECTOR + "dark_field_value"])
@@ -81,7 +88,7 @@ def test_a_dark_that_is_only_a_level(tmp_path, darks, place):
             made = file.create_dataset("exchange/data_dark", (1, *made.darks.shape[1:]), "u2")
         if darks == "zeros":
             made[:] = 0
-    assert_mended(path)
+    assert_corrected(path)
 
 
 def test_levels_give_way_to_frames(tmp_path, made):
@@ -95,7 +102,7 @@ def test_a_flat_that_is_only_a_level(tmp_path, made):
     made.flats = made.darks = np.zeros_like(made.frames[:1])
     path = declaring(tmp_path / "s.h5", made, {DARK_VALUE: 100, FLATS + "flat_field_value": 4095})
     assert_reads_as(made, path)
-    assert len(mends_of(path).notes) == 2
+    assert len(corrections_of(path).notes) == 2
 
 
 def test_darks_of_zero_beside_a_level_are_asked_about(tmp_path):
@@ -117,7 +124,7 @@ def test_wrapped_counts_are_read_as_unsigned(tmp_path, made):
     stored_as(made, lambda frames: frames.view("i2"))
     path = write_exchange(tmp_path / "s.h5", made)
     assert_reads_as(made, path)
-    assert "int16 counts as unsigned" in mends_of(path, checks=False).notes[0]
+    assert "int16 counts as unsigned" in corrections_of(path, checks=False).notes[0]
     assert_reads_as(made, write_keyed(tmp_path / "s.nx", made))
     tifffile.imwrite(tmp_path / "s.tif", made.frames)
     assert_reads_as(

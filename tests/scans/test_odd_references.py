@@ -11,8 +11,8 @@ from tests.scans.screened import (
     DARK,
     GAIN,
     OPEN,
-    assert_mended,
-    mends_of,
+    assert_corrected,
+    corrections_of,
     scan_with,
     write_keyed,
 )
@@ -23,14 +23,14 @@ from tests.scans.screened import (
 def test_most_flats_may_show_a_wide_sample(tmp_path, write, dim, count):
     made, _ = wide_scan(360)
     made.flats = np.concatenate([made.frames[:dim], made.flats[np.arange(count - dim) % 6]])
-    assert mends_of(write(tmp_path / "s.h5", made)).dropped("flat") == list(range(dim))
+    assert corrections_of(write(tmp_path / "s.h5", made)).dropped("flat") == list(range(dim))
 
 
 @pytest.mark.parametrize("write", [write_exchange, write_keyed])
 @pytest.mark.parametrize(("levels", "odd"), [((0.85, 1), range(6)), ((1, 1.15), range(6, 10))])
 def test_the_air_says_which_of_two_levels_is_right(tmp_path, write, levels, odd):
     made = scan_with(flats=np.repeat(levels, [6, 4]))
-    assert_mended(write(tmp_path / "s.h5", made), [("flat", at) for at in odd])
+    assert_corrected(write(tmp_path / "s.h5", made), [("flat", at) for at in odd])
 
 
 @pytest.mark.parametrize("write", [write_exchange, write_keyed])
@@ -39,14 +39,14 @@ def test_without_air_two_even_levels_are_asked_about(tmp_path, write, bright):
     made, _ = wide_scan(360)
     made.flats[bright] = made.flats[bright] * 1.12
     with pytest.raises(NearhitError, match=r"more light than the others.*--flat-file-name"):
-        mends_of(write(tmp_path / "s.h5", made))
+        corrections_of(write(tmp_path / "s.h5", made))
 
 
 def test_so_is_one_sound_flat_of_three_whose_noise_nothing_shows(tmp_path):
     made, _ = wide_scan(360)
     made.flats = np.concatenate([made.frames[:2], made.flats[:1]])
     with pytest.raises(NearhitError, match=r"flat 2 of .* had more light than the others"):
-        mends_of(write_exchange(tmp_path / "s.h5", made))
+        corrections_of(write_exchange(tmp_path / "s.h5", made))
 
 
 def camera_scan(light=(0,) * 10):
@@ -66,7 +66,7 @@ def test_one_damaged_dark_does_not_displace_the_sound_ones(tmp_path, fault):
         made.frames, made.flats, made.darks = (
             each / np.float32(65535) for each in (made.frames, made.flats, made.darks)
         )
-    assert_mended(write_exchange(tmp_path / "s.h5", made), [("dark", 0)])
+    assert_corrected(write_exchange(tmp_path / "s.h5", made), [("dark", 0)])
 
 
 def patterned_scan(pattern):
@@ -81,20 +81,20 @@ def patterned_scan(pattern):
 def test_nor_does_it_if_the_offset_has_a_fixed_pattern(tmp_path, shape):
     made = patterned_scan(np.random.default_rng(4).normal(0, 150, shape))
     made.darks[0] //= 2
-    assert_mended(write_exchange(tmp_path / "s.h5", made), [("dark", 0)])
+    assert_corrected(write_exchange(tmp_path / "s.h5", made), [("dark", 0)])
 
 
 def test_a_dark_that_may_be_the_damaged_or_the_only_sound_one_is_asked_about(tmp_path):
     made = patterned_scan(2000 * (GAIN - 1))
     made.darks[0] //= 2
     with pytest.raises(NearhitError, match=r"damaged, or these saw light.*--dark-file-name"):
-        mends_of(write_exchange(tmp_path / "s.h5", made))
+        corrections_of(write_exchange(tmp_path / "s.h5", made))
 
 
 @pytest.mark.parametrize("light", [0.02, 0.3, 1])
 def test_one_sound_dark_still_displaces_those_that_saw_light(tmp_path, light):
     made = camera_scan([0] + [light] * 9)
-    assert_mended(write_exchange(tmp_path / "s.h5", made), [("dark", at) for at in range(1, 10)])
+    assert_corrected(write_exchange(tmp_path / "s.h5", made), [("dark", at) for at in range(1, 10)])
 
 
 def test_also_if_the_beam_has_a_pattern_that_wanders(tmp_path):
@@ -103,7 +103,9 @@ def test_also_if_the_beam_has_a_pattern_that_wanders(tmp_path):
     beams = np.array([OPEN * GAIN * np.roll(pattern, at, 0) for at in range(6)])
     made.flats = (rng.poisson(beams) + 2000 + DARK).astype("u2")
     made.darks[:6] += rng.poisson(0.1 * beams).astype("u2")
-    assert mends_of(write_exchange(tmp_path / "s.h5", made), False).dropped("dark") == [*range(6)]
+    assert corrections_of(write_exchange(tmp_path / "s.h5", made), False).dropped("dark") == [
+        *range(6)
+    ]
 
 
 def timed_scan(path, on_darks, on_flats, on_frames, current):
@@ -116,36 +118,38 @@ def timed_scan(path, on_darks, on_flats, on_frames, current):
 
 def test_one_dark_is_not_used_for_exposures_that_it_does_not_suit(tmp_path):
     times = [1] * 3 + [2.5] * 3, [1] * 6, np.repeat([1, 2.5], [35, COUNT - 35])
-    assert_mended(timed_scan(tmp_path / "quiet.nx", *times, current=0))
+    assert_corrected(timed_scan(tmp_path / "quiet.nx", *times, current=0))
     path = timed_scan(tmp_path / "s.nx", *times, current=0.03)
     with pytest.raises(NearhitError, match=r"grow with the exposure.* 1 to 2.5 s.*--start-proj"):
-        mends_of(path)
-    assert not mends_of(path, start_proj=35).left_out
+        corrections_of(path)
+    assert not corrections_of(path, start_proj=35).left_out
 
 
 def test_an_aborted_projection_is_left_out_and_stops_nothing(tmp_path):
     on_frames = np.where(np.arange(COUNT) == 50, 0.001, 1)
     path = timed_scan(tmp_path / "s.nx", [1] * 3 + [3] * 3, [1] * 6, on_frames, 0.003)
-    assert_mended(path, [("projection", 50)])
+    assert_corrected(path, [("projection", 50)])
 
 
 def test_closing_flats_may_be_longer_to_make_up_for_a_decayed_beam(tmp_path):
     times = np.r_[np.ones(6 + 3 + COUNT), [1.25] * 3]
     made = scan_with(np.linspace(1, 0.8, COUNT))
-    assert_mended(write_keyed(tmp_path / "s.nx", made, 3, instrument__detector__count_time=times))
+    assert_corrected(
+        write_keyed(tmp_path / "s.nx", made, 3, instrument__detector__count_time=times)
+    )
 
 
 def test_a_flat_that_contradicts_its_exposure_stops_the_run(tmp_path):
     times = np.r_[np.ones(6), 0.2, np.ones(5 + COUNT)]
     path = write_keyed(tmp_path / "s.nx", scan_with(), instrument__detector__count_time=times)
     with pytest.raises(NearhitError, match=r"equally bright.*--bright-ratio"):
-        mends_of(path)
-    assert not mends_of(path, bright_ratio=1.0).left_out
+        corrections_of(path)
+    assert not corrections_of(path, bright_ratio=1.0).left_out
 
 
 def test_very_short_exposures_are_believed(tmp_path):
     on_frames = np.repeat([0.15, 2], [20, COUNT - 20])
-    assert_mended(timed_scan(tmp_path / "s.nx", [2] * 6, [2] * 6, on_frames, 0), tolerance=0.01)
+    assert_corrected(timed_scan(tmp_path / "s.nx", [2] * 6, [2] * 6, on_frames, 0), tolerance=0.01)
 
 
 @pytest.mark.xfail(
@@ -154,4 +158,4 @@ def test_very_short_exposures_are_believed(tmp_path):
     reason="darks of one exposure don't tell an offset from a current",
 )
 def test_flats_without_darks_of_their_exposure(tmp_path):
-    assert_mended(timed_scan(tmp_path / "s.nx", [2.5] * 6, [0.5] * 6, [2.5] * COUNT, 0.03))
+    assert_corrected(timed_scan(tmp_path / "s.nx", [2.5] * 6, [0.5] * 6, [2.5] * COUNT, 0.03))

@@ -17,9 +17,9 @@ from tests.scans.screened import (
     OPEN,
     TRUTH,
     WIDTH,
-    assert_mended,
+    assert_corrected,
+    corrections_of,
     each,
-    mends_of,
     scan_with,
     write_keyed,
 )
@@ -36,7 +36,7 @@ def test_a_beam_of_any_shape_is_followed_on_any_arc(tmp_path, arc, beam):
 @pytest.mark.parametrize("start", [0, 50, 90])
 def test_a_plate_that_turns_is_not_taken_for_a_beam(tmp_path, arc, start):
     plate = 0.3 / np.sqrt(1 - 0.6 * np.sin(np.radians(start + TIME * arc)) ** 2)
-    assert not mends_of(write_exchange(tmp_path / "s.h5", wide_scan(arc, base=plate)[0])).beam
+    assert not corrections_of(write_exchange(tmp_path / "s.h5", wide_scan(arc, base=plate)[0])).beam
 
 
 @pytest.mark.parametrize("beam", ["straight", "fast at first"])
@@ -80,13 +80,13 @@ def test_air_that_is_brighter_than_the_flats_gives_the_beam(tmp_path):
 
 def test_dim_flats_are_left_out_even_if_they_are_most(tmp_path):
     made = scan_with(flats=(1, 1, 0.6, 0.6, 0.6, 0.6, 0.6))
-    assert_mended(write_exchange(tmp_path / "s.h5", made), each("flat", range(2, 7)))
+    assert_corrected(write_exchange(tmp_path / "s.h5", made), each("flat", range(2, 7)))
 
 
 def test_flats_with_the_sample_in_view_are_left_out(tmp_path):
     made = scan_with()
     made.flats[:2] = scan_with(np.exp(TRUTH / 2)).frames[:2]
-    assert_mended(write_exchange(tmp_path / "s.h5", made), each("flat", range(2)))
+    assert_corrected(write_exchange(tmp_path / "s.h5", made), each("flat", range(2)))
 
 
 @pytest.mark.parametrize("value, in_flats", [(0, False), (-1, False), (32767, True)])
@@ -95,7 +95,7 @@ def test_lines_of_any_fixed_value_are_gaps(tmp_path, value, in_flats, gap):
     made = scan_with(dtype="i4")
     for frames in (made.frames, made.flats)[: 1 + in_flats]:
         frames[gap] = value
-    assert_mended(write_exchange(tmp_path / "s.h5", made))
+    assert_corrected(write_exchange(tmp_path / "s.h5", made))
 
 
 def test_saturation_stops_when_each_pixel_has_its_own_ceiling(tmp_path):
@@ -103,7 +103,7 @@ def test_saturation_stops_when_each_pixel_has_its_own_ceiling(tmp_path):
     ceiling = np.random.default_rng(0).normal(18_000, 200, (HEIGHT, WIDTH)).astype("u2")
     made.frames, made.flats = np.minimum(made.frames, ceiling), np.minimum(made.flats, ceiling)
     with pytest.raises(NearhitError, match="saturated"):
-        mends_of(write_exchange(tmp_path / "s.h5", made))
+        corrections_of(write_exchange(tmp_path / "s.h5", made))
 
 
 @pytest.mark.parametrize("order", [np.r_[:20, 40:60, 20:40, 60:90], np.r_[0:90:2, 1:90:2]])
@@ -112,15 +112,15 @@ def test_runs_of_frames_in_the_wrong_order_stop(tmp_path, order):
     made.frames = made.frames[order]
     path = write_exchange(tmp_path / "s.h5", made)
     with pytest.raises(NearhitError, match=r"not in the order of their angles.*--angles-file"):
-        mends_of(path)
+        corrections_of(path)
     made.degrees = made.degrees[order]
-    assert not mends_of(write_exchange(tmp_path / "right.h5", made)).describe()
+    assert not corrections_of(write_exchange(tmp_path / "right.h5", made)).describe()
 
 
 def test_a_sample_that_slips_is_not_taken_for_a_wrong_order(tmp_path):
     made, _ = wide_scan(360)
     made.frames[50:] = np.roll(made.frames[50:], 5, axis=2)
-    assert not mends_of(write_exchange(tmp_path / "s.h5", made)).left_out
+    assert not corrections_of(write_exchange(tmp_path / "s.h5", made)).left_out
 
 
 def marker_scan(radius, row):
@@ -137,7 +137,7 @@ def marker_scan(radius, row):
 @pytest.mark.parametrize("row", [3, 5.5])
 @pytest.mark.parametrize("radius", [70, 95, 120])
 def test_a_small_marker_is_not_taken_for_a_wrong_order(tmp_path, radius, row):
-    assert not mends_of(write_exchange(tmp_path / "s.h5", marker_scan(radius, row))).left_out
+    assert not corrections_of(write_exchange(tmp_path / "s.h5", marker_scan(radius, row))).left_out
 
 
 @pytest.mark.parametrize("row", [3, 5.5])
@@ -146,7 +146,7 @@ def test_a_small_marker_can_show_a_wrong_order(tmp_path, radius, row):
     made = marker_scan(radius, row)
     made.frames = made.frames[np.r_[:20, 50:80, 20:50, 80:120]]
     with pytest.raises(NearhitError, match=r"projection (19|20|49|50|79|80) is unlike"):
-        mends_of(write_exchange(tmp_path / "s.h5", made))
+        corrections_of(write_exchange(tmp_path / "s.h5", made))
 
 
 @pytest.mark.parametrize("folder", ["proj", "run/frames"])

@@ -8,11 +8,11 @@ import pytest
 from benchmarks import bar_scans, plain_scans, varied_scans
 from nearhit.checks.screening import screen as screening
 from nearhit.errors import NearhitError
-from nearhit.scans.mends import Mends
+from nearhit.scans.corrections import Corrections
 from tests.scans.arcs import TIME, errors, offset, wide_scan
 from tests.scans.beams import COURSES, IN_AIR, plate
 from tests.scans.making import write_exchange
-from tests.scans.screened import COUNT, mends_of, scan_with, write_keyed
+from tests.scans.screened import COUNT, corrections_of, scan_with, write_keyed
 
 
 def write_lit(path, scan, beam):
@@ -24,7 +24,7 @@ def write_lit(path, scan, beam):
 @pytest.mark.parametrize("seed", [*range(60), 3586])
 def test_an_edge_that_sweeps_over_the_air_is_no_beam(tmp_path, seed):
     bar_scans.make(seed).write(tmp_path / "s.h5")
-    assert mends_of(tmp_path / "s.h5") == Mends()
+    assert corrections_of(tmp_path / "s.h5") == Corrections()
 
 
 @pytest.mark.parametrize(
@@ -33,7 +33,7 @@ def test_an_edge_that_sweeps_over_the_air_is_no_beam(tmp_path, seed):
 )
 def test_a_bright_fringe_is_no_beam(tmp_path, kind, seed):
     kind.make(seed).write(tmp_path / "s.h5")
-    assert mends_of(tmp_path / "s.h5") == Mends()
+    assert corrections_of(tmp_path / "s.h5") == Corrections()
 
 
 @pytest.mark.parametrize("seed", range(7000, 7012))
@@ -42,7 +42,7 @@ def test_an_edge_in_an_interlaced_scan_is_no_beam(tmp_path, seed):
     golden = np.argsort(np.argsort(np.arange(len(scan.data)) * 0.381966 % 1))
     order = np.argsort(scan.degrees)[golden]
     replace(scan, data=scan.data[order], degrees=scan.degrees[order]).write(tmp_path / "s.h5")
-    assert mends_of(tmp_path / "s.h5") == Mends()
+    assert corrections_of(tmp_path / "s.h5") == Corrections()
 
 
 @pytest.mark.parametrize("seed", [7009, 7030])
@@ -50,7 +50,7 @@ def test_an_edge_between_coarse_views_is_no_beam(tmp_path, seed):
     scan = bar_scans.make(seed)
     few = np.argsort(scan.degrees)[:: len(scan.data) // 30]
     replace(scan, data=scan.data[few], degrees=scan.degrees[few]).write(tmp_path / "s.h5")
-    assert mends_of(tmp_path / "s.h5") == Mends()
+    assert corrections_of(tmp_path / "s.h5") == Corrections()
 
 
 @pytest.mark.parametrize("dated", [True, False])
@@ -59,7 +59,7 @@ def test_a_light_plate_under_a_stronger_beam_is_no_air(tmp_path, dated, flats_be
     beam = 1 + 0.1 * (TIME if flats_before else 1 - TIME)
     made, path = scan_with(beam[:, None, None] * IN_AIR * 0.94), tmp_path / "s.h5"
     path = write_keyed(path, made, flats_before) if dated else write_exchange(path, made)
-    np.testing.assert_allclose(mends_of(path).beam, beam, atol=0.004)
+    np.testing.assert_allclose(corrections_of(path).beam, beam, atol=0.004)
 
 
 @pytest.mark.parametrize("refill", [0.02, 0.03])
@@ -67,7 +67,7 @@ def test_a_small_refill_makes_no_plate_air(tmp_path, refill):
     beam = 1 + 0.09 * (1 - TIME) - refill * (TIME < 0.26)
     made = scan_with(beam[:, None, None] * IN_AIR * 0.94)
     np.testing.assert_allclose(
-        mends_of(write_keyed(tmp_path / "s.nx", made, 0)).beam, beam, atol=0.004
+        corrections_of(write_keyed(tmp_path / "s.nx", made, 0)).beam, beam, atol=0.004
     )
 
 
@@ -78,22 +78,26 @@ def test_the_air_shows_which_flats_had_the_scans_beam(tmp_path, dated, other, fi
     flats = np.repeat([other, 1] if first else [1, other], 4)
     made, path = scan_with(IN_AIR, flats), tmp_path / "s.h5"
     path = write_keyed(path, made, 4) if dated else write_exchange(path, made)
-    mends = mends_of(path)
-    assert (mends.dropped("flat"), mends.beam) == (np.flatnonzero(flats != 1).tolist(), ())
+    corrections = corrections_of(path)
+    assert (corrections.dropped("flat"), corrections.beam) == (
+        np.flatnonzero(flats != 1).tolist(),
+        (),
+    )
 
 
 def test_a_thin_window_is_no_beam(tmp_path):
     window = plate(360, 0, 0.9, 0.008)[:, None, None]
     assert (
-        mends_of(write_exchange(tmp_path / "s.h5", scan_with(IN_AIR / np.exp(window)))) == Mends()
+        corrections_of(write_exchange(tmp_path / "s.h5", scan_with(IN_AIR / np.exp(window))))
+        == Corrections()
     )
 
 
 @pytest.mark.parametrize("course", COURSES)
 def test_air_gives_a_beam_that_ends_where_it_began(tmp_path, course):
     path = write_exchange(tmp_path / "s.h5", scan_with(COURSES[course][:, None, None] * IN_AIR))
-    np.testing.assert_allclose(mends_of(path).beam, COURSES[course], atol=0.003)
-    assert mends_of(path, beam="steady") == Mends()
+    np.testing.assert_allclose(corrections_of(path).beam, COURSES[course], atol=0.003)
+    assert corrections_of(path, beam="steady") == Corrections()
 
 
 def test_a_flicker_beside_a_sweeping_edge_is_asked_about(tmp_path):
@@ -101,15 +105,20 @@ def test_a_flicker_beside_a_sweeping_edge_is_asked_about(tmp_path):
     beam = np.random.default_rng(0).normal(1, 0.02, len(scan.data))
     path = write_lit(tmp_path / "s.h5", scan, beam)
     with pytest.raises(NearhitError, match=r"--beam steady.*--beam changing"):
-        mends_of(path)
-    assert mends_of(path, beam="steady") == mends_of(path, checks=False) == Mends()
-    assert mends_of(path, beam="changing").beam
+        corrections_of(path)
+    assert (
+        corrections_of(path, beam="steady") == corrections_of(path, checks=False) == Corrections()
+    )
+    assert corrections_of(path, beam="changing").beam
 
 
 def test_two_plates_on_a_short_arc_are_no_beam(tmp_path):
     for starts in np.random.default_rng(0).uniform(0, 180, (40, 2)):
         base = plate(100, starts[0], 0.72) + plate(100, starts[1], 0.6)
-        assert mends_of(write_exchange(tmp_path / "s.h5", wide_scan(100, base=base)[0])) == Mends()
+        assert (
+            corrections_of(write_exchange(tmp_path / "s.h5", wide_scan(100, base=base)[0]))
+            == Corrections()
+        )
 
 
 @pytest.mark.parametrize("large", [False, True])
@@ -124,7 +133,7 @@ def test_a_range_gets_the_whole_scans_beam(tmp_path, monkeypatch, large, flats, 
     options = {"start_proj": start, "end_proj": end}
     if flats == "before" and start:  # the sample may have thickened since
         with pytest.raises(NearhitError, match="--beam changing"):
-            mends_of(path, **options)
+            corrections_of(path, **options)
         options["beam"] = "changing"
     assert np.abs(errors(path, truth, **options)).max() < 0.006
 
@@ -135,12 +144,14 @@ def test_bad_frames_that_the_user_cut_off_change_nothing(tmp_path, passed, bad, 
     beam = np.ones(COUNT)
     beam[bad] = passed
     path = write_exchange(tmp_path / "s.h5", wide_scan(360, beam)[0])
-    assert mends_of(path, start_proj=chosen[0], end_proj=chosen[1]) == Mends()
+    assert corrections_of(path, start_proj=chosen[0], end_proj=chosen[1]) == Corrections()
 
 
 def test_a_slight_fall_is_followed_in_a_little_noisy_air(tmp_path):
     scan = bar_scans.make(1099)
-    assert mends_of(write_lit(tmp_path / "s.h5", scan, np.linspace(1, 0.98, len(scan.data)))).beam
+    assert corrections_of(
+        write_lit(tmp_path / "s.h5", scan, np.linspace(1, 0.98, len(scan.data)))
+    ).beam
 
 
 @pytest.mark.parametrize("course", ["flicker", "sag", "waves"])

@@ -7,12 +7,12 @@ import numpy as np
 import pytest
 
 from nearhit.errors import NearhitError
-from nearhit.scans.mends import Mends
+from nearhit.scans.corrections import Corrections
 from tests.scans.arcs import BEAMS, offset, wide_scan
 from tests.scans.beams import plate
 from tests.scans.making import write_exchange
 from tests.scans.patterns import REFERENCES
-from tests.scans.screened import COUNT, OPEN, TRUTH, mends_of, scan_with, write_keyed
+from tests.scans.screened import COUNT, OPEN, TRUTH, corrections_of, scan_with, write_keyed
 
 
 def wrong_exposure(path):
@@ -76,7 +76,7 @@ SAME_FRAMES = pytest.mark.xfail(
         steadily_weaker_beam,
     ],
 )
-def test_a_fault_that_looks_like_a_sample_is_mended_or_stops(tmp_path, fault):
+def test_a_fault_that_looks_like_a_sample_is_corrected_or_stops(tmp_path, fault):
     try:
         error = fault(tmp_path / "s.h5")
     except NearhitError:
@@ -107,7 +107,7 @@ def test_a_steadily_weaker_beam_is_the_same_scan_as_a_wide_sheet():
 def test_a_wide_foil_that_is_opaque_edge_on_is_no_gap(tmp_path):
     beam = np.ones(TRUTH.shape)
     beam[:, 10:12] = 0
-    assert mends_of(write_exchange(tmp_path / "s.h5", scan_with(beam))) == Mends()
+    assert corrections_of(write_exchange(tmp_path / "s.h5", scan_with(beam))) == Corrections()
 
 
 @SAME_FRAMES
@@ -116,5 +116,5 @@ def test_dead_columns_beside_a_sample_that_noise_hides_are_a_gap(tmp_path):
     made.frames = rng.poisson(25 * np.exp(-TRUTH / 100)).astype("u2")
     made.flats, made.darks = rng.poisson(25, made.flats.shape).astype("u2"), 0 * made.darks
     made.frames[:, :, 22:27] = 0
-    mends = mends_of(write_exchange(tmp_path / "s.h5", made))
-    assert mends.dead or mends.gap_values
+    corrections = corrections_of(write_exchange(tmp_path / "s.h5", made))
+    assert corrections.dead or corrections.gap_values

@@ -19,7 +19,7 @@ from tests.scans.screened import (
     IGNORED,
     TRUTH,
     WIDTH,
-    mends_of,
+    corrections_of,
     scan_with,
     write_keyed,
 )
@@ -59,13 +59,13 @@ def test_an_interlaced_plate_that_turns_edge_on_loses_no_frame(order):
 def test_a_flicker_is_not_interpolated_between_sampled_frames(tmp_path, monkeypatch):
     monkeypatch.setattr(screening, "SMALL_SCAN", 0)
     made = scan_with(COURSES["flicker"][:, None, None] * IN_AIR)
-    mends = mends_of(write_exchange(tmp_path / "s.h5", made, **COMPRESSED))
-    np.testing.assert_allclose(mends.beam, COURSES["flicker"], atol=0.003)
+    corrections = corrections_of(write_exchange(tmp_path / "s.h5", made, **COMPRESSED))
+    np.testing.assert_allclose(corrections.beam, COURSES["flicker"], atol=0.003)
 
 
 def monitored(path, beam, readings):
     made = wide_scan(360, beam, base=plate(360, 20, 0.7))[0]
-    return mends_of(write_keyed(path, made, control__data=np.r_[np.ones(12), readings]))
+    return corrections_of(write_keyed(path, made, control__data=np.r_[np.ones(12), readings]))
 
 
 def test_a_monitors_flicker_counts_only_if_the_frames_have_it(tmp_path):
@@ -87,27 +87,27 @@ def test_a_false_step_of_the_monitor_is_asked_about_in_noisy_air(tmp_path):
         file["entry/sample/rotation_angle"] = np.r_[np.zeros(20), scan.degrees]
         file["entry/control/data"] = np.repeat([1, 1.05], [20, len(scan.data)])
     with pytest.raises(NearhitError, match="monitor"):
-        mends_of(path)
+        corrections_of(path)
 
 
 @pytest.mark.parametrize("count", [45, 46])
 def test_two_half_turns_of_different_samples_are_no_full_turn(tmp_path, count):
     made = scan_with()
-    assert mends_of(write_exchange(tmp_path / "s.h5", made), angle_step=4.0).describe() == []
+    assert corrections_of(write_exchange(tmp_path / "s.h5", made), angle_step=4.0).describe() == []
     made.frames[count:] = scan_with(np.exp(TRUTH - np.roll(TRUTH, 7, axis=1))).frames[:-count]
     path = write_exchange(tmp_path / "s.h5", made)
     with pytest.raises(NearhitError, match=f"another scan began with projection {count}"):
-        mends_of(path, angle_step=4.0)
-    assert mends_of(path, angle_step=4.0, end_proj=count).describe() == []
+        corrections_of(path, angle_step=4.0)
+    assert corrections_of(path, angle_step=4.0, end_proj=count).describe() == []
 
 
 def test_also_with_only_fifteen_views_each(tmp_path):
     made = scan_with()
     made.frames, made.degrees = made.frames[::3], made.degrees[::3]
-    assert mends_of(write_exchange(tmp_path / "s.h5", made), angle_step=12.0).describe() == []
+    assert corrections_of(write_exchange(tmp_path / "s.h5", made), angle_step=12.0).describe() == []
     made.frames[15:] = scan_with(np.exp(TRUTH - np.roll(TRUTH, 7, axis=1))).frames[:45:3]
     with pytest.raises(NearhitError, match="another scan began with projection 15"):
-        mends_of(write_exchange(tmp_path / "s.h5", made), angle_step=12.0)
+        corrections_of(write_exchange(tmp_path / "s.h5", made), angle_step=12.0)
 
 
 def test_two_half_turns_are_told_in_a_large_compressed_scan(tmp_path, monkeypatch):
@@ -115,7 +115,7 @@ def test_two_half_turns_are_told_in_a_large_compressed_scan(tmp_path, monkeypatc
     made = scan_with()
     made.frames[45:] = scan_with(np.exp(TRUTH - np.roll(TRUTH, 7, axis=1))).frames[:45]
     with pytest.raises(NearhitError, match="another scan began with projection 45"):
-        mends_of(write_exchange(tmp_path / "s.h5", made, **COMPRESSED), angle_step=4.0)
+        corrections_of(write_exchange(tmp_path / "s.h5", made, **COMPRESSED), angle_step=4.0)
 
 
 @pytest.mark.parametrize("seed", range(20, 40))
@@ -133,7 +133,7 @@ def test_frames_without_a_compact_sample_are_left_out(tmp_path, empty):
     light = np.exp(-ball), np.ones((6, 48, 128)), np.zeros((6, 48, 128))
     counts = (np.random.default_rng(0).poisson(20_000 * part + 100).astype("u2") for part in light)
     path = write_exchange(tmp_path / "s.h5", Made(*counts, 360 * TIME, None))
-    assert mends_of(path).dropped("projection") == list(empty)
+    assert corrections_of(path).dropped("projection") == list(empty)
 
 
 @pytest.mark.parametrize("seed", [8, 10, 22])

@@ -10,12 +10,12 @@ from nearhit.checks.screening import sweep
 from nearhit.errors import NearhitError
 from nearhit.lamino.simulation import projector
 from nearhit.scans import scan as scans
-from nearhit.scans.mends import Mends
+from nearhit.scans.corrections import Corrections
 from tests.scans.arcs import TIME, wide_scan
 from tests.scans.making import Made, write_exchange
 from tests.scans.patterns import REFERENCES
 from tests.scans.pixels import ACROSS, corrected
-from tests.scans.screened import COUNT, DARK, HEIGHT, TRUTH, WIDTH, mends_of, scan_with
+from tests.scans.screened import COUNT, DARK, HEIGHT, TRUTH, WIDTH, corrections_of, scan_with
 
 WHERE = {"rows": np.s_[10:12, :], "column": np.s_[:, 30:31], "block": np.s_[8:16, 10:18]}
 WHEN = {"late": np.s_[45:], "early": np.s_[1:20], "blinks": np.s_[1::4], "brief": np.s_[31:35]}
@@ -37,15 +37,15 @@ def spoil(frames, when, where, fault):
     return marks
 
 
-def assert_only_these_are_given_up(marks, mends):
+def assert_only_these_are_given_up(marks, corrections):
     pixels = np.zeros(marks.shape[1:], bool)
-    for top, bottom, left, right in mends.dead:
+    for top, bottom, left, right in corrections.dead:
         pixels[top:bottom, left:right] = True
-    views = np.isin(np.arange(len(marks)), mends.dropped("projection"))
+    views = np.isin(np.arange(len(marks)), corrections.dropped("projection"))
     assert not marks[~views][:, ~pixels].any()
     assert not (pixels & ~marks.any(axis=0)).any()
     assert not (views & ~marks.any(axis=(1, 2))).any()
-    assert not mends.beam
+    assert not corrections.beam
 
 
 @pytest.mark.parametrize("fault", FAULTS)
@@ -54,11 +54,11 @@ def assert_only_these_are_given_up(marks, mends):
 def test_a_part_that_fails_in_some_frames_is_given_up(tmp_path, fault, where, when):
     made = scan_with()
     marks = spoil(made.frames, WHEN[when], WHERE[where], fault)
-    mends = mends_of(write_exchange(tmp_path / "s.h5", made))
-    if not mends.gap_values:
-        assert_only_these_are_given_up(marks, mends)
+    corrections = corrections_of(write_exchange(tmp_path / "s.h5", made))
+    if not corrections.gap_values:
+        assert_only_these_are_given_up(marks, corrections)
     else:
-        assert (fault, mends.gap_values) == ("saturated", (65535,))
+        assert (fault, corrections.gap_values) == ("saturated", (65535,))
 
 
 STORAGES = {
@@ -77,8 +77,8 @@ def test_a_brief_outage_is_found_in_a_large_scan(tmp_path, monkeypatch, storage,
     monkeypatch.setattr(sweep, "_MOST_BYTES", 0)
     made = scan_with()
     marks = spoil(made.frames, when, np.s_[13:21, 36:44], fault)
-    mends = mends_of(write_exchange(tmp_path / "s.h5", made, **STORAGES[storage]))
-    assert_only_these_are_given_up(marks, mends)
+    corrections = corrections_of(write_exchange(tmp_path / "s.h5", made, **STORAGES[storage]))
+    assert_only_these_are_given_up(marks, corrections)
 
 
 @pytest.mark.parametrize("holds", ["transmission", "attenuation"])
@@ -88,18 +88,18 @@ def test_corrected_frames_have_outages_too(tmp_path, holds, fault):
     marks = spoil(made.frames, WHEN["blinks"], WHERE["rows"], fault)
     made.frames = corrected(Made(made.frames + 1, *[None] * 4), holds)
     path = write_exchange(tmp_path / "s.h5", made, without=REFERENCES)
-    assert_only_these_are_given_up(marks, mends_of(path, normalised=holds))
+    assert_only_these_are_given_up(marks, corrections_of(path, normalised=holds))
 
 
 def test_repeated_frames_are_left_out_or_stop_the_run(tmp_path):
     made = scan_with()
     made.frames[21:30] = made.frames[20]
-    mends = mends_of(write_exchange(tmp_path / "s.h5", made))
-    assert mends.dropped("projection") == list(range(21, 30))
+    corrections = corrections_of(write_exchange(tmp_path / "s.h5", made))
+    assert corrections.dropped("projection") == list(range(21, 30))
     made.frames[21:] = made.frames[20]
     with pytest.raises(NearhitError, match=r"projections 21 to 89 .* frozen.*--end-proj"):
-        mends_of(path := write_exchange(tmp_path / "s.h5", made))
-    assert mends_of(path, end_proj=21) == Mends()
+        corrections_of(path := write_exchange(tmp_path / "s.h5", made))
+    assert corrections_of(path, end_proj=21) == Corrections()
 
 
 @pytest.mark.parametrize("seed", [1, 7, 8, 15])
@@ -107,13 +107,13 @@ def test_rows_that_go_dark_are_found_in_any_order_of_angles(tmp_path, seed):
     scan = varied_scans.make(seed)
     marks = spoil(scan.data, np.s_[len(scan.data) // 2 :], WHERE["rows"], "dark")
     scan.write(tmp_path / "s.h5")
-    assert_only_these_are_given_up(marks, mends_of(tmp_path / "s.h5"))
+    assert_only_these_are_given_up(marks, corrections_of(tmp_path / "s.h5"))
 
 
 @pytest.mark.parametrize("seed", [33, 114, 164, 178, 228, 246, 339, 342, 433])
 def test_a_face_that_lines_up_with_the_beam_is_no_outage(tmp_path, seed):
     bar_scans.make(seed).write(tmp_path / "s.h5")
-    assert mends_of(tmp_path / "s.h5") == Mends()
+    assert corrections_of(tmp_path / "s.h5") == Corrections()
 
 
 @pytest.mark.parametrize("reach", [3, 20, 60])
@@ -122,8 +122,8 @@ def test_an_opaque_wire_is_no_outage(tmp_path, reach, half_width):
     beam = np.ones(TRUTH.shape)
     across = reach * np.cos(2 * np.pi * TIME + 0.3)[:, None, None]
     beam[:, 6:16] = np.abs(ACROSS - across) > half_width
-    mends = mends_of(write_exchange(tmp_path / "s.h5", scan_with(beam)), checks=False)
-    assert not (mends.dead or mends.left_out)
+    corrections = corrections_of(write_exchange(tmp_path / "s.h5", scan_with(beam)), checks=False)
+    assert not (corrections.dead or corrections.left_out)
 
 
 @pytest.mark.parametrize("photons", [0.3, 3])
@@ -131,9 +131,9 @@ def test_few_counts_that_repeat_by_chance_are_no_outage(tmp_path, photons):
     rng = np.random.default_rng(0)
     frames, flats = rng.poisson(photons * np.exp(-TRUTH)), rng.poisson(photons, TRUTH.shape)
     made = Made(frames.astype("u2"), flats.astype("u2"), 0 * flats[:2], TIME * 356, None)
-    mends = mends_of(write_exchange(tmp_path / "s.h5", made), checks=False)
+    corrections = corrections_of(write_exchange(tmp_path / "s.h5", made), checks=False)
     assert len(frames) == COUNT
-    assert not any("frozen" in line or "some views" in line for line in mends.describe())
+    assert not any("frozen" in line or "some views" in line for line in corrections.describe())
 
 
 @pytest.mark.parametrize("when", [np.s_[30:37], np.s_[:9], np.s_[80:]], ids=str)
@@ -143,8 +143,10 @@ def test_a_small_soft_obstruction_is_left_out(tmp_path, when, depth, sample):
     beam = np.ones(TRUTH.shape)
     beam[when] = np.exp(-depth * np.exp(-((np.hypot(*np.ogrid[-7:17, -36:12]) / 4) ** 4)))
     truth = TRUTH if sample == "in air" else wide_scan(360)[1]
-    mends = mends_of(write_exchange(tmp_path / "s.h5", scan_with(beam * np.exp(TRUTH - truth))))
-    assert (mends.dropped("projection"), mends.beam) == (list(range(COUNT)[when]), ())
+    corrections = corrections_of(
+        write_exchange(tmp_path / "s.h5", scan_with(beam * np.exp(TRUTH - truth)))
+    )
+    assert (corrections.dropped("projection"), corrections.beam) == (list(range(COUNT)[when]), ())
 
 
 @pytest.mark.parametrize("seed", range(6))
@@ -160,7 +162,7 @@ def test_the_still_parts_of_a_scan_without_noise_are_not_frozen(tmp_path, seed, 
     path = write_exchange(
         tmp_path / "s.h5", Made(frames, None, None, degrees, None), without=REFERENCES
     )
-    assert mends_of(path, normalised="attenuation") == Mends()
+    assert corrections_of(path, normalised="attenuation") == Corrections()
 
 
 SEVERAL = {
@@ -186,18 +188,18 @@ def test_dark_lines_are_found_wherever_and_whenever_they_are(tmp_path, case, noi
     for part in SEVERAL[case]:
         marks[part] = True
     made.frames[marks] = scan_with(0.0).frames[marks] if noisy else DARK
-    mends = mends_of(write_exchange(tmp_path / "s.h5", made))
-    if not mends.gap_values:
-        assert_only_these_are_given_up(marks, mends)
+    corrections = corrections_of(write_exchange(tmp_path / "s.h5", made))
+    if not corrections.gap_values:
+        assert_only_these_are_given_up(marks, corrections)
     else:
-        assert mends.gap_values == (DARK,) and marks.all(axis=(0, 2)).any()
+        assert corrections.gap_values == (DARK,) and marks.all(axis=(0, 2)).any()
 
 
 def test_an_outage_beside_a_gap_is_found(tmp_path):
     made = scan_with()
     made.frames[:, :, 28:30] = made.flats[:, :, 28:30] = 0
     marks = spoil(made.frames, WHEN["blinks"], np.s_[8:16, 30:36], "dark")
-    assert_only_these_are_given_up(marks, mends_of(write_exchange(tmp_path / "s.h5", made)))
+    assert_only_these_are_given_up(marks, corrections_of(write_exchange(tmp_path / "s.h5", made)))
 
 
 def test_an_obstruction_is_found_beside_an_outage(tmp_path):
@@ -205,15 +207,18 @@ def test_an_obstruction_is_found_beside_an_outage(tmp_path):
     beam[30:37] = np.exp(-3 * np.exp(-((np.hypot(*np.ogrid[-7:17, -36:12]) / 4) ** 4)))
     made = scan_with(beam)
     made.frames[60:, :, 5] = DARK
-    mends = mends_of(write_exchange(tmp_path / "s.h5", made))
-    assert (mends.dropped("projection"), mends.dead) == (list(range(30, 37)), ((0, 24, 5, 6),))
+    corrections = corrections_of(write_exchange(tmp_path / "s.h5", made))
+    assert (corrections.dropped("projection"), corrections.dead) == (
+        list(range(30, 37)),
+        ((0, 24, 5, 6),),
+    )
 
 
 @pytest.mark.parametrize("shadow", [np.s_[:, 10:12], np.s_[:, 4:20, 24]], ids=["foil", "wire"])
 def test_a_thin_dense_part_that_keeps_its_place_is_no_gap(tmp_path, shadow):
     beam = np.ones(TRUTH.shape)
     beam[shadow] = 0.012 if len(shadow) == 2 else 0
-    assert mends_of(write_exchange(tmp_path / "s.h5", scan_with(beam))) == Mends()
+    assert corrections_of(write_exchange(tmp_path / "s.h5", scan_with(beam))) == Corrections()
 
 
 FREEZES = {
@@ -227,13 +232,13 @@ FREEZES = {
 def test_freezes_that_overlap_or_never_end_are_found(tmp_path, case):
     made = scan_with()
     marks = np.any([spoil(made.frames, *part, "frozen") for part in FREEZES[case]], axis=0)
-    assert_only_these_are_given_up(marks, mends_of(write_exchange(tmp_path / "s.h5", made)))
+    assert_only_these_are_given_up(marks, corrections_of(write_exchange(tmp_path / "s.h5", made)))
 
 
 def test_frames_that_are_stored_twice_with_their_angles_are_not_frozen(tmp_path):
     made = scan_with()
     made.frames, made.degrees = np.repeat(made.frames, 2, axis=0), np.repeat(made.degrees, 2)
-    assert mends_of(write_exchange(tmp_path / "s.h5", made)) == Mends()
+    assert corrections_of(write_exchange(tmp_path / "s.h5", made)) == Corrections()
 
 
 @pytest.mark.xfail(
@@ -244,4 +249,4 @@ def test_frames_that_are_stored_twice_with_their_angles_are_not_frozen(tmp_path)
 def test_a_change_of_gain_in_one_view_is_found(tmp_path):
     made = scan_with()
     marks = spoil(made.frames, np.s_[31:32], WHERE["block"], "dim")
-    assert_only_these_are_given_up(marks, mends_of(write_exchange(tmp_path / "s.h5", made)))
+    assert_only_these_are_given_up(marks, corrections_of(write_exchange(tmp_path / "s.h5", made)))

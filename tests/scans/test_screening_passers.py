@@ -4,9 +4,9 @@ import numpy as np
 import pytest
 
 from nearhit.errors import NearhitError
-from nearhit.scans.mends import Mends
-from tests.scans.passers import COLUMNS, mends_for, rod
-from tests.scans.screened import mends_of
+from nearhit.scans.corrections import Corrections
+from tests.scans.passers import COLUMNS, corrections_for, rod
+from tests.scans.screened import corrections_of
 
 TIME = np.linspace(0, 1, 120)
 
@@ -14,14 +14,17 @@ TIME = np.linspace(0, 1, 120)
 @pytest.mark.parametrize("radius, reach, arc", [(80, 45, 180), (130, 160, 360), (110, 75, 180)])
 def test_a_thick_rod_that_swings_by_is_no_beam(tmp_path, radius, reach, arc):
     degrees = np.arange(120) * arc / 120
-    assert mends_for(tmp_path / "s.h5", rod(degrees, radius, reach, 1.2), degrees) == Mends()
+    assert (
+        corrections_for(tmp_path / "s.h5", rod(degrees, radius, reach, 1.2), degrees)
+        == Corrections()
+    )
 
 
 @pytest.mark.parametrize("reach, turn", [(80, 10), (100, 0), (120, 25)])
 def test_a_dense_pin_that_crosses_the_view_blocks_no_frame(tmp_path, reach, turn):
     degrees = np.arange(90) * 4.0
     lines = rod(degrees, 30, 0, 0.5) + rod(degrees, 5, reach, 12, turn)
-    assert mends_for(tmp_path / "s.h5", lines, degrees) == Mends()
+    assert corrections_for(tmp_path / "s.h5", lines, degrees) == Corrections()
 
 
 @pytest.mark.parametrize("covered", [np.s_[:12], np.s_[40:52], np.s_[:]])
@@ -29,15 +32,15 @@ def test_a_rig_that_stays_in_its_place_still_blocks(tmp_path, covered):
     degrees = np.arange(90) * 4.0
     lines = rod(degrees, 30, 0, 0.5)
     lines[30:37, :, covered] += 2
-    mends = mends_for(tmp_path / "s.h5", lines, degrees)
-    assert mends.dropped("projection") == list(range(30, 37))
+    corrections = corrections_for(tmp_path / "s.h5", lines, degrees)
+    assert corrections.dropped("projection") == list(range(30, 37))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is gone after one view")
 def test_a_pin_that_leaves_the_view_as_the_scan_begins_costs_no_frame(tmp_path):
     degrees = np.arange(90) * 2.0
     lines = rod(degrees, 30, 0, 0.5) + rod(degrees, 4, 300, 12, 98.5)
-    assert mends_for(tmp_path / "s.h5", lines, degrees) == Mends()
+    assert corrections_for(tmp_path / "s.h5", lines, degrees) == Corrections()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the sample changes as quickly")
@@ -45,20 +48,22 @@ def test_a_faint_obstruction_beside_a_quickly_changing_sample_is_left_out(tmp_pa
     degrees = np.arange(90) * 4.0
     lines = rod(degrees, 30, 0, 0.5) + rod(degrees, 6, 25, 1.5)
     lines[30:37] += 0.5 * np.exp(-((COLUMNS - 5) ** 2 + np.ogrid[-8:8][:, None] ** 2) / 30)
-    assert mends_for(tmp_path / "s.h5", lines, degrees).dropped("projection") == list(range(30, 37))
+    assert corrections_for(tmp_path / "s.h5", lines, degrees).dropped("projection") == list(
+        range(30, 37)
+    )
 
 
 def test_a_rod_whose_edge_alone_comes_into_view_is_no_beam(tmp_path):
     degrees = np.linspace(-75, 75, 130)
-    assert mends_for(tmp_path / "s.h5", rod(degrees, 200, 200, 0.7), degrees) == Mends()
+    assert corrections_for(tmp_path / "s.h5", rod(degrees, 200, 200, 0.7), degrees) == Corrections()
 
 
 @pytest.mark.parametrize("radius, reach", [(400, 400), (250, 285), (800, 880)])
 def test_a_faint_rod_of_many_detector_widths_that_swings_in_is_asked_about(tmp_path, radius, reach):
     degrees, path = np.linspace(-75, 75, 130), tmp_path / "s.h5"
     with pytest.raises(NearhitError, match="--beam steady"):
-        mends_for(path, rod(degrees, radius, reach, 0.1), degrees, 3000)
-    assert mends_of(path, beam="steady") == Mends()
+        corrections_for(path, rod(degrees, radius, reach, 0.1), degrees, 3000)
+    assert corrections_of(path, beam="steady") == Corrections()
 
 
 @pytest.mark.parametrize("reach", [0, 22], ids=["air on both sides", "air on one side"])
@@ -67,5 +72,5 @@ def test_a_fringe_that_comes_and_goes_leaves_the_air_followed(tmp_path, reach, c
     degrees = 180 * TIME
     lines = rod(0 * degrees, 24, reach, 0.3) + course[:, None, None]
     lines[:, :, 16:24] += 0.06 - 0.1 * np.sin(np.radians(2 * degrees))[:, None, None] ** 4
-    beam = mends_for(tmp_path / "s.h5", lines, degrees).beam or 1
+    beam = corrections_for(tmp_path / "s.h5", lines, degrees).beam or 1
     np.testing.assert_allclose(-np.log(beam), course, atol=0.005)

@@ -6,7 +6,7 @@ import pytest
 from nearhit.checks.screening.screen import screen
 from nearhit.errors import NearhitError
 from nearhit.scans import open_scan
-from nearhit.scans.mends import Mends
+from nearhit.scans.corrections import Corrections
 from nearhit.scans.source import ScanSource
 from tests.scans.arcs import BEAMS, TIME, offset, wide_scan
 from tests.scans.making import write_exchange
@@ -19,9 +19,9 @@ from tests.scans.screened import (
     OPEN,
     TRUTH,
     WIDTH,
-    assert_mended,
+    assert_corrected,
+    corrections_of,
     each,
-    mends_of,
     scan_with,
 )
 
@@ -32,14 +32,14 @@ PROFILE = np.exp(-0.15 * np.linspace(-1, 1, WIDTH) ** 2) * np.ones((6, HEIGHT, 1
 def test_the_same_light_in_every_dark_is_taken_out(tmp_path, light):
     made = scan_with(PROFILE[:1], PROFILE, light * PROFILE)
     path = write_exchange(tmp_path / "s.h5", made)
-    assert_mended(path)
+    assert_corrected(path)
     with open_scan(ScanSource(str(path))) as scan:
         assert screen(scan).fingerprint() != scan.fingerprint()
 
 
 def test_stray_light_that_reaches_every_frame_is_left_in_the_darks(tmp_path):
     made = scan_with(PROFILE[:1] + 0.1 * np.exp(TRUTH), PROFILE + 0.1, (0.1,) * 6)
-    assert mends_of(write_exchange(tmp_path / "s.h5", made)) == Mends()
+    assert corrections_of(write_exchange(tmp_path / "s.h5", made)) == Corrections()
 
 
 @pytest.mark.parametrize("stated", ["transmission", "attenuation"])
@@ -49,9 +49,9 @@ def test_scaled_counts_of_a_sheet_stop(tmp_path, stated, scale):
     made.frames = (scale * made.frames).astype("f4")
     path = write_exchange(tmp_path / "s.h5", made, without=REFERENCES)
     with pytest.raises(NearhitError, match=f"hold counts.*not {stated}"):
-        mends_of(path, normalised=stated)
+        corrections_of(path, normalised=stated)
     with pytest.raises(NearhitError, match="whose frames hold counts"):
-        mends_of(path)
+        corrections_of(path)
 
 
 @pytest.mark.parametrize("holds", ["transmission", "attenuation"])
@@ -61,7 +61,7 @@ def test_rings_in_corrected_frames_are_not_taken_for_gain(tmp_path, holds):
     passed = ((made.frames - DARK) / (OPEN * GAIN) * rings).astype("f4")
     made.frames = passed if holds == "transmission" else -np.log(passed)
     path = write_exchange(tmp_path / "s.h5", made, without=REFERENCES)
-    assert mends_of(path, normalised=holds) == Mends()
+    assert corrections_of(path, normalised=holds) == Corrections()
 
 
 @pytest.mark.parametrize("ceiling", [13_000, 16_383])
@@ -70,7 +70,7 @@ def test_saturation_stops_after_the_dark_was_subtracted(tmp_path, ceiling):
     dark = made.darks.mean(axis=0)
     made.frames, made.flats = (np.minimum(x, ceiling) - dark for x in (made.frames, made.flats))
     with pytest.raises(NearhitError, match="saturated"):
-        mends_of(write_exchange(tmp_path / "s.h5", made, without=("data_dark",)))
+        corrections_of(write_exchange(tmp_path / "s.h5", made, without=("data_dark",)))
 
 
 def test_a_scan_without_noise_is_not_taken_for_saturated(tmp_path):
@@ -78,20 +78,20 @@ def test_a_scan_without_noise_is_not_taken_for_saturated(tmp_path):
     made.frames = np.rint(OPEN * GAIN * np.exp(-TRUTH * (TRUTH > 0.1)))
     made.flats = np.rint(OPEN * GAIN * np.ones((6, 1, 1)))
     path = write_exchange(tmp_path / "s.h5", made, without=("data_dark",))
-    assert mends_of(path) == Mends(notes=("found no darks, so took them as zero",))
+    assert corrections_of(path) == Corrections(notes=("found no darks, so took them as zero",))
 
 
 def test_flats_among_the_views_of_a_faint_sample_are_left_out(tmp_path):
     made = scan_with()
     made.frames[40:46] = made.flats
     assert TRUTH.mean() < 0.15
-    assert_mended(write_exchange(tmp_path / "s.h5", made), each("projection", range(40, 46)))
+    assert_corrected(write_exchange(tmp_path / "s.h5", made), each("projection", range(40, 46)))
 
 
 def test_a_small_sample_that_leaves_the_view_loses_no_frame(tmp_path):
     across = WIDTH / 2 + 26 * np.cos(2 * np.pi * TIME)[:, None, None]
     truth = np.abs(np.arange(WIDTH) - across) < 1.5
-    assert not mends_of(
+    assert not corrections_of(
         write_exchange(tmp_path / "s.h5", scan_with(np.exp(TRUTH - truth)))
     ).left_out
 

@@ -10,7 +10,7 @@ from nearhit.checks.screening import screen as screening
 from nearhit.checks.screening.screen import screen
 from nearhit.errors import NearhitError
 from nearhit.scans import open_scan
-from nearhit.scans.mends import Mends
+from nearhit.scans.corrections import Corrections
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.prepare.stripes import remove_stripes
 from nearhit.scans.source import ScanSource
@@ -25,9 +25,9 @@ from tests.scans.screened import (
     OPEN,
     TRUTH,
     WIDTH,
-    assert_mended,
+    assert_corrected,
+    corrections_of,
     each,
-    mends_of,
     scan_with,
 )
 
@@ -41,7 +41,7 @@ def test_saturated_air_is_no_gap(tmp_path, rim):
     made.frames, made.flats = np.minimum(made.frames, 65535).astype("u2"), made.flats.astype("u2")
     path = write_exchange(tmp_path / "s.h5", made)
     with pytest.raises(NearhitError, match="saturated"):
-        mends_of(path, bright_ratio=0.2)
+        corrections_of(path, bright_ratio=0.2)
 
 
 def test_a_saturated_middle_of_the_beam_is_no_gap(tmp_path):
@@ -49,7 +49,7 @@ def test_a_saturated_middle_of_the_beam_is_no_gap(tmp_path):
     made = scan_with(profile * np.exp(TRUTH), profile[:6], dtype="u4")
     made.frames, made.flats = (np.minimum(a, 65535).astype("u2") for a in (made.frames, made.flats))
     with pytest.raises(NearhitError, match="saturated"):
-        mends_of(write_exchange(tmp_path / "s.h5", made))
+        corrections_of(write_exchange(tmp_path / "s.h5", made))
 
 
 @pytest.mark.parametrize("kind, at", [("projection", 9), ("projection", 45), ("flat", 3)])
@@ -57,7 +57,7 @@ def test_a_saturated_middle_of_the_beam_is_no_gap(tmp_path):
 def test_one_overexposed_frame_is_left_out_wherever_it_is(tmp_path, kind, at, beam):
     made = scan_with(beam, (beam,) * 6)
     (made.flats if kind == "flat" else made.frames)[at] = 65535
-    left_out = mends_of(write_exchange(tmp_path / "s.h5", made)).left_out
+    left_out = corrections_of(write_exchange(tmp_path / "s.h5", made)).left_out
     assert [(frame.kind, frame.index) for frame in left_out] == each(kind, [at])
 
 
@@ -65,13 +65,13 @@ def test_one_overexposed_frame_is_left_out_wherever_it_is(tmp_path, kind, at, be
 def test_one_wild_pixel_costs_no_other_flat(tmp_path, dtype, value):
     made = scan_with(dtype=dtype)
     made.flats[2, 9, 30] = value
-    assert mends_of(write_exchange(tmp_path / "s.h5", made)).dropped("flat") in ([], [2])
+    assert corrections_of(write_exchange(tmp_path / "s.h5", made)).dropped("flat") in ([], [2])
 
 
 def test_an_overflow_in_a_projection_hides_no_change_of_beam(tmp_path):
     made = scan_with(1 - 0.2 * TIME, dtype="u4")
     made.frames[20, 9, 30] = 2**32 - 1
-    assert_mended(write_exchange(tmp_path / "s.h5", made), tolerance=0.005)
+    assert_corrected(write_exchange(tmp_path / "s.h5", made), tolerance=0.005)
 
 
 @pytest.mark.parametrize("where", ["block", "corner"])
@@ -111,7 +111,7 @@ def test_masked_gaps_in_corrected_frames_are_filled_like_nan(tmp_path, holds, va
 def test_an_opaque_part_that_keeps_its_place_is_no_gap(tmp_path, shadow):
     beam = np.ones(TRUTH.shape)
     beam[shadow] = 0
-    assert mends_of(write_exchange(tmp_path / "s.h5", scan_with(beam))) == Mends()
+    assert corrections_of(write_exchange(tmp_path / "s.h5", scan_with(beam))) == Corrections()
 
 
 @pytest.mark.parametrize("noisy", [True, False])
@@ -127,7 +127,7 @@ def test_a_dense_rod_on_the_axis_is_no_gap(tmp_path, noisy, rows, density):
             np.rint(OPEN * GAIN * rod + DARK).astype("u2"),
             0 * made.darks + DARK,
         )
-    assert mends_of(write_exchange(tmp_path / "s.h5", made)) == Mends()
+    assert corrections_of(write_exchange(tmp_path / "s.h5", made)) == Corrections()
 
 
 @pytest.mark.parametrize("large", [False, True])
@@ -139,28 +139,28 @@ def test_a_block_that_dies_in_mid_scan_is_a_gap(tmp_path, monkeypatch, large, wh
         monkeypatch.setattr(screening, "SMALL_SCAN", 0)
     made = scan_with()
     made.frames[when, *where] = 0 if reads == "zero" else scan_with(0.0).frames[when, *where]
-    mends = mends_of(write_exchange(tmp_path / "s.h5", made))
-    assert mends.dead == ((*where[0].indices(24)[:2], *where[1].indices(WIDTH)[:2]),)
-    assert not (mends.left_out or mends.beam)
+    corrections = corrections_of(write_exchange(tmp_path / "s.h5", made))
+    assert corrections.dead == ((*where[0].indices(24)[:2], *where[1].indices(WIDTH)[:2]),)
+    assert not (corrections.left_out or corrections.beam)
 
 
 @pytest.mark.parametrize("reach", [2, 9, 20])
 def test_an_opaque_bar_that_circles_the_axis_is_no_gap(tmp_path, reach):
     beam = np.ones(TRUTH.shape)
     beam[:, 6:16] = np.abs(ACROSS - reach * np.cos(2 * np.pi * TIME)[:, None, None]) > 2
-    assert not mends_of(write_exchange(tmp_path / "s.h5", scan_with(beam)), checks=False).dead
+    assert not corrections_of(write_exchange(tmp_path / "s.h5", scan_with(beam)), checks=False).dead
 
 
 def test_air_that_is_stored_as_zero_is_no_gap(tmp_path):
     made = scan_with()
     made.frames = corrected(made, "attenuation") * (TRUTH > 0.05)
     path = write_exchange(tmp_path / "s.h5", made, without=REFERENCES)
-    assert mends_of(path, normalised="attenuation") == Mends()
+    assert corrections_of(path, normalised="attenuation") == Corrections()
 
 
-def test_mends_that_were_stored_without_dead_blocks_still_decode():
+def test_corrections_that_were_stored_without_dead_blocks_still_decode():
     stored = b'{"left_out":[],"beam":[0.9],"gap_values":[],"notes":[],"dark_light":0.0}'
-    assert msgspec.json.decode(stored, type=Mends) == Mends(beam=(0.9,))
+    assert msgspec.json.decode(stored, type=Corrections) == Corrections(beam=(0.9,))
 
 
 @pytest.mark.parametrize("scale", [1, -100, 100])
@@ -179,7 +179,7 @@ def test_stripes_are_removed_from_a_smooth_rod_and_from_phase(scale):
 def test_a_dead_block_on_the_bottom_edge_that_reads_the_dark_is_a_gap(tmp_path):
     beam = np.ones(TRUTH.shape)
     beam[:, 10:, 20:28] = 0
-    assert mends_of(write_exchange(tmp_path / "s.h5", scan_with(beam))).dead
+    assert corrections_of(write_exchange(tmp_path / "s.h5", scan_with(beam))).dead
 
 
 @pytest.mark.parametrize("counter", [False, True])
@@ -190,13 +190,15 @@ def test_an_opaque_part_on_the_axis_is_no_gap(tmp_path, counter, columns):
     made = scan_with(beam)
     if counter:
         made.frames[:, 8:14, columns] = made.darks[:] = 0
-    assert mends_of(write_exchange(tmp_path / "s.h5", made)) == Mends()
+    assert corrections_of(write_exchange(tmp_path / "s.h5", made)) == Corrections()
 
 
 def test_a_dead_block_on_the_bottom_edge_beside_the_axis_is_a_gap(tmp_path):
     beam = np.ones(TRUTH.shape)
     beam[:, 16:, 30:38] = 0
-    assert mends_of(write_exchange(tmp_path / "s.h5", scan_with(beam))).dead == ((16, 24, 30, 38),)
+    assert corrections_of(write_exchange(tmp_path / "s.h5", scan_with(beam))).dead == (
+        (16, 24, 30, 38),
+    )
 
 
 @pytest.mark.parametrize("dtype", ["u4", "f4"])
@@ -204,7 +206,7 @@ def test_a_mark_in_the_flats_need_not_fit_the_projections_type(tmp_path, dtype):
     made = scan_with()
     made.flats = made.flats.astype(dtype)
     made.flats[:, 5, 30] = 2**32 - 1
-    assert_mended(write_exchange(tmp_path / "s.h5", made))
+    assert_corrected(write_exchange(tmp_path / "s.h5", made))
 
 
 @pytest.mark.parametrize("holds", ["transmission", "attenuation"])
@@ -214,7 +216,7 @@ def test_a_block_that_is_masked_from_mid_scan_on_is_a_gap(tmp_path, holds, value
     made.frames = corrected(made, holds)
     made.frames[50:, 8:12, 30:34] = value
     path = write_exchange(tmp_path / "s.h5", made, without=REFERENCES)
-    assert mends_of(path, normalised=holds).dead == ((8, 12, 30, 34),)
+    assert corrections_of(path, normalised=holds).dead == ((8, 12, 30, 34),)
 
 
 @pytest.mark.parametrize("kind", ["flats", "darks"])
@@ -257,16 +259,16 @@ def test_the_light_between_narrow_slits_marks_no_gap(tmp_path, glare):
     beam[:, :6] = 0.1
     made = scan_with(beam, beam[:6])
     made.flats[:, 2, 5] = made.flats[0, 2, 5]  # as some do by chance
-    assert not mends_of(write_exchange(tmp_path / "s.h5", made)).gap_values
+    assert not corrections_of(write_exchange(tmp_path / "s.h5", made)).gap_values
     made.frames[:, 1:3, 30] = 60_000
-    assert mends_of(write_exchange(tmp_path / "gap.h5", made)).gap_values == (60_000,)
+    assert corrections_of(write_exchange(tmp_path / "gap.h5", made)).gap_values == (60_000,)
 
 
 @pytest.mark.parametrize("reach", [1.2, 2, 3])
 def test_an_opaque_edge_that_uncovers_a_line_of_pixels_is_no_seam(tmp_path, reach):
     beam = np.ones(TRUTH.shape)
     beam[:, 6:16] = np.abs(ACROSS - reach * np.cos(2 * np.pi * TIME)[:, None, None]) > 2
-    assert mends_of(write_exchange(tmp_path / "s.h5", scan_with(beam))) == Mends()
+    assert corrections_of(write_exchange(tmp_path / "s.h5", scan_with(beam))) == Corrections()
 
 
 @pytest.mark.parametrize("when", [np.s_[:], np.s_[40:]], ids=str)
@@ -275,14 +277,14 @@ def test_a_dead_block_may_read_more_than_the_darks(tmp_path, when, without):
     made = scan_with()
     made.frames[when, 8:14, 30:36] = scan_with(0.0).frames[when, 8:14, 30:36] + 15
     path = write_exchange(tmp_path / "s.h5", made, without=without)
-    assert mends_of(path).dead == ((8, 14, 30, 36),)
+    assert corrections_of(path).dead == ((8, 14, 30, 36),)
 
 
 def test_a_large_block_that_is_out_for_a_while_costs_only_those_frames(tmp_path):
     made = scan_with()
     made.frames[40:50, 12:, 24:] = 0
-    mends = mends_of(write_exchange(tmp_path / "s.h5", made))
-    assert (mends.dropped("projection"), mends.dead) == (list(range(40, 50)), ())
+    corrections = corrections_of(write_exchange(tmp_path / "s.h5", made))
+    assert (corrections.dropped("projection"), corrections.dead) == (list(range(40, 50)), ())
 
 
 @pytest.mark.xfail(
@@ -295,8 +297,11 @@ def test_a_wide_block_on_the_axis_that_is_briefly_out_costs_only_those_frames(tm
     for first in range(40, 46):
         made = scan_with()
         made.frames[first : first + 4, 7:15, 19:29] = DARK
-        mends = mends_of(write_exchange(tmp_path / f"{first}.h5", made))
-        assert (mends.dropped("projection"), mends.dead) == (list(range(first, first + 4)), ())
+        corrections = corrections_of(write_exchange(tmp_path / f"{first}.h5", made))
+        assert (corrections.dropped("projection"), corrections.dead) == (
+            list(range(first, first + 4)),
+            (),
+        )
 
 
 @pytest.mark.parametrize("reach", [0, 0.6, 1.6, 3])
@@ -308,14 +313,14 @@ def test_a_tall_opaque_rod_on_a_photon_counter_is_left_alone(tmp_path, reach):
         made.flats - DARK,
         0 * made.darks,
     )
-    assert mends_of(write_exchange(tmp_path / "s.h5", made)) == Mends()
+    assert corrections_of(write_exchange(tmp_path / "s.h5", made)) == Corrections()
 
 
 def test_a_round_part_that_goes_dark_in_mid_scan_is_a_gap(tmp_path):
     made, speck = scan_with(), np.hypot(*np.ogrid[-10:14, -36:12]) < 3.5
     made.frames[60:, speck] = DARK
     found = np.zeros(speck.shape, bool)
-    for top, bottom, left, right in mends_of(write_exchange(tmp_path / "s.h5", made)).dead:
+    for top, bottom, left, right in corrections_of(write_exchange(tmp_path / "s.h5", made)).dead:
         found[top:bottom, left:right] = True
     np.testing.assert_array_equal(found, speck)
 
@@ -327,7 +332,7 @@ def test_pixels_that_go_dark_in_some_frames_are_not_solved_as_sample(tmp_path, w
     made = scan_with()
     made.frames[where] = DARK
     with suppress(NearhitError):
-        assert mends_of(write_exchange(tmp_path / "s.h5", made)) != Mends()
+        assert corrections_of(write_exchange(tmp_path / "s.h5", made)) != Corrections()
 
 
 @pytest.mark.parametrize("where", [np.s_[:, :, 30:33], np.s_[:, 8:14, 30:36]], ids=str)
@@ -339,8 +344,8 @@ def test_dead_pixels_beside_a_faint_sample_are_no_opaque_part(tmp_path, where, c
         made.frames, made.flats, made.darks = made.frames - DARK, made.flats - DARK, 0 * made.darks
     made.frames[where] = 0
     path = write_exchange(tmp_path / "s.h5", made, without=() if counter else ("data_dark",))
-    mends = mends_of(path)
-    assert mends.dead or mends.gap_values == (0,)
+    corrections = corrections_of(path)
+    assert corrections.dead or corrections.gap_values == (0,)
 
 
 @pytest.mark.parametrize("passes", [2, 3, 5])
@@ -349,7 +354,7 @@ def test_an_opaque_ball_that_jumps_between_interlaced_passes_is_no_gap(tmp_path,
     across = 12 * np.cos(np.pi * taken / COUNT)[:, None, None]
     made = scan_with(np.exp(TRUTH) * (np.hypot(ACROSS - across, np.ogrid[-12:12][:, None]) > 6))
     made.degrees = 180 * taken / COUNT
-    assert mends_of(write_exchange(tmp_path / "s.h5", made)) == Mends()
+    assert corrections_of(write_exchange(tmp_path / "s.h5", made)) == Corrections()
 
 
 def test_the_rim_of_an_opaque_rod_is_no_dead_line(tmp_path):
@@ -357,4 +362,4 @@ def test_the_rim_of_an_opaque_rod_is_no_dead_line(tmp_path):
     rod[:, 21:28] = rod[:20, 20:29] = False
     made.frames, made.flats = (made.frames - DARK) * rod, made.flats - DARK
     made.darks[:] = 0
-    assert mends_of(write_exchange(tmp_path / "s.h5", made)) == Mends()
+    assert corrections_of(write_exchange(tmp_path / "s.h5", made)) == Corrections()

@@ -4,11 +4,11 @@ import numpy as np
 import pytest
 
 from nearhit.errors import NearhitError
-from nearhit.scans.mends import Mends
+from nearhit.scans.corrections import Corrections
 from tests.scans.arcs import TIME, errors, wide_scan
 from tests.scans.beams import IN_AIR
 from tests.scans.making import write_exchange
-from tests.scans.screened import COUNT, TRUTH, mends_of, scan_with, write_keyed
+from tests.scans.screened import COUNT, TRUTH, corrections_of, scan_with, write_keyed
 
 CUTS = {
     "start": (np.s_[:20], 20, 90),
@@ -35,7 +35,7 @@ def test_frames_with_another_beam_that_were_cut_off_change_nothing(tmp_path, air
     beam[bad] = fade if passed == "fading" else passed
     made = in_air(arc, beam[:, None, None]) if air else wide_scan(arc, beam)[0]
     path = write_exchange(tmp_path / "s.h5", made)
-    assert mends_of(path, start_proj=start, end_proj=end) == Mends()
+    assert corrections_of(path, start_proj=start, end_proj=end) == Corrections()
 
 
 @pytest.mark.parametrize("arc", [180, 360])
@@ -45,7 +45,7 @@ def test_a_rig_in_the_frames_that_were_cut_off_is_no_decay(tmp_path, arc, cut, c
     (bad, start, end), beam = CUTS[cut], np.ones(TRUTH.shape)
     beam[bad, :, :columns] = np.linspace(1, 0.5, len(beam[bad]))[:: -1 if start else 1, None, None]
     path = write_exchange(tmp_path / "s.h5", in_air(arc, beam))
-    assert mends_of(path, start_proj=start, end_proj=end) == Mends()
+    assert corrections_of(path, start_proj=start, end_proj=end) == Corrections()
 
 
 @pytest.mark.parametrize("write", [write_exchange, write_keyed])
@@ -60,15 +60,15 @@ def test_a_later_turn_of_a_changing_sample_is_asked_about(tmp_path, write, how):
         made.frames = scan_with(np.exp(TRUTH - truth * (1 + 0.3 * TIME[:, None, None]))).frames
     path = write(tmp_path / "s.h5", made)
     with pytest.raises(NearhitError, match=r"--beam steady.*--beam changing"):
-        mends_of(path, start_proj=45)
-    assert mends_of(path, start_proj=45, beam="steady") == Mends()
-    assert max(mends_of(path, start_proj=45, beam="changing").beam) < 0.97
+        corrections_of(path, start_proj=45)
+    assert corrections_of(path, start_proj=45, beam="steady") == Corrections()
+    assert max(corrections_of(path, start_proj=45, beam="changing").beam) < 0.97
 
 
 def test_a_decay_in_the_range_is_followed_whatever_was_cut_off(tmp_path):
     beam = np.where(TIME < 0.6, 1 - 0.2 * TIME, 0)
     path = write_exchange(tmp_path / "s.h5", in_air(360, beam[:, None, None]))
-    np.testing.assert_allclose(mends_of(path, end_proj=50).beam, beam[:50], atol=0.004)
+    np.testing.assert_allclose(corrections_of(path, end_proj=50).beam, beam[:50], atol=0.004)
 
 
 @pytest.mark.parametrize("air", [True, False])
@@ -83,7 +83,7 @@ def test_a_range_between_two_groups_of_flats_gets_its_own_level(tmp_path, air, s
     options = {"start_proj": start, "end_proj": end}
     if not air and end < COUNT:  # no flats lie beside it
         with pytest.raises(NearhitError, match="--beam changing"):
-            mends_of(path, **options)
+            corrections_of(path, **options)
         options["beam"] = "changing"
     assert np.abs(errors(path, truth, **options)).max() < 0.01
 
@@ -91,14 +91,14 @@ def test_a_range_between_two_groups_of_flats_gets_its_own_level(tmp_path, air, s
 def test_a_light_plate_is_no_air_in_a_range_either(tmp_path):
     beam = 1.1 - 0.1 * TIME
     path = write_keyed(tmp_path / "s.nx", scan_with(beam[:, None, None] * IN_AIR * 0.94), 0)
-    np.testing.assert_allclose(mends_of(path, end_proj=89).beam, beam[:89], atol=0.005)
+    np.testing.assert_allclose(corrections_of(path, end_proj=89).beam, beam[:89], atol=0.005)
     with pytest.raises(NearhitError, match="--beam changing"):
-        mends_of(path, end_proj=75)
-    found = mends_of(path, end_proj=75, beam="changing").beam
+        corrections_of(path, end_proj=75)
+    found = corrections_of(path, end_proj=75, beam="changing").beam
     np.testing.assert_allclose(found, beam[:75], atol=0.005)
 
 
 def test_a_top_up_beam_may_have_fallen_since_the_flats(tmp_path):
     beam = 1 - 0.06 * ((3 * TIME + 1 / 3) % 1)
     path = write_keyed(tmp_path / "s.nx", scan_with(beam[:, None, None] * IN_AIR))
-    np.testing.assert_allclose(mends_of(path).beam, beam, atol=0.004)
+    np.testing.assert_allclose(corrections_of(path).beam, beam, atol=0.004)

@@ -5,7 +5,7 @@ import pytest
 
 from nearhit.errors import NearhitError
 from tests.scans.making import Made, write_exchange
-from tests.scans.screened import COUNT, DEGREES, TRUTH, mends_of, write_keyed
+from tests.scans.screened import COUNT, DEGREES, TRUTH, corrections_of, write_keyed
 
 LINES = np.tile(TRUTH, (4, 2)) + 1
 FRAME = LINES.shape[1:]
@@ -28,10 +28,10 @@ def scan(dose, pattern, hardening, read_noise):
 def test_the_offset_may_settle_by_a_few_counts(tmp_path):
     made = scan(1000, 0.01, 0, 2)
     made.darks[:4] -= np.array([20, 7, 3, 1], "u2")[:, None, None]
-    mends_of(write_exchange(tmp_path / "s.h5", made))
+    corrections_of(write_exchange(tmp_path / "s.h5", made))
 
 
 @pytest.mark.xfail(strict=True, raises=NearhitError, reason="both signs of a dark current show")
 def test_a_noisy_camera_may_have_a_gain_that_changes_behind_the_sample(tmp_path):
     made, times = scan(5000, 0.04, 0.05, 28), np.repeat([3, 1, 1], [10, 10, COUNT])
-    mends_of(write_keyed(tmp_path / "s.nx", made, instrument__detector__count_time=times))
+    corrections_of(write_keyed(tmp_path / "s.nx", made, instrument__detector__count_time=times))

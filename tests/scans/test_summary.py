@@ -7,15 +7,15 @@ from nearhit.checks.summary import summarise
 from nearhit.scans import open_scan
 from nearhit.scans.source import ScanSource
 from tests.scans.making import write_exchange
-from tests.scans.screened import mends_of, scan_with
+from tests.scans.screened import corrections_of, scan_with
 
 
 @pytest.mark.parametrize("storage", [{}, {"chunks": (1, 24, 48), "compression": "gzip"}])
-def test_the_summary_of_a_large_scan_has_the_mends_of_its_job(tmp_path, monkeypatch, storage):
+def test_the_summary_of_a_large_scan_has_the_corrections_of_its_job(tmp_path, monkeypatch, storage):
     monkeypatch.setattr(screening, "SMALL_SCAN", 0)
     made = scan_with()
     made.frames[31:36, 4:10, 2:12] = made.darks[0, 4:10, 2:12]
     path = write_exchange(tmp_path / "s.h5", made, **storage)
-    assert (mends := mends_of(path)).dropped("projection") == list(range(31, 36))
+    assert (corrections := corrections_of(path)).dropped("projection") == list(range(31, 36))
     with open_scan(ScanSource(str(path))) as scan:
-        assert summarise(scan)["mended"] == mends.describe()
+        assert summarise(scan)["mended"] == corrections.describe()

@@ -9,7 +9,7 @@ from nearhit import waits
 from nearhit.checks.screening.screen import screen
 from nearhit.checks.screening.sweep import Readers, read_here
 from nearhit.errors import NearhitError
-from nearhit.scans.mends import Mends
+from nearhit.scans.corrections import Corrections
 from nearhit.scans.read.layout import Quantity
 from nearhit.scans.read.shift_text import read_shifts
 from nearhit.scans.scan import Scan
@@ -29,14 +29,14 @@ def corrected(
     tilt: float | None = None,
     readers: Readers = read_here,
 ) -> Scan:
-    """The scan after `screen`, with its shifts and its phase filter among its mends.
+    """The scan after `screen`, with its shifts and its phase filter among its corrections.
 
     Declared translations that can't be used are left alone without `checks`, or if a job `aligns`.
     """
     length, declared = phase_filter(scan)
     given_shifts(scan)  # a mistake in the file need not wait for the screening
     scan = screen(scan, checks, fingerprint, tilt, readers)
-    mends = scan.source.mends or Mends()
+    corrections = scan.source.corrections or Corrections()
     notes = [f"took {value} from {origin}" for value, origin in declared]
     if (shifts := given_shifts(scan)) is None:
         try:
@@ -52,9 +52,13 @@ def corrected(
             notes += [f"undid the sample's moves in {field}" for field in fields]
     if shifts is not None and shifts.any():
         _check_size(scan, shifts)
-        mends = replace(mends, shifts=tuple(map(tuple, shifts.round(4).tolist())))
-    changed = replace(mends, phase_length=length, notes=(*mends.notes, *notes))
-    return scan if changed == (scan.source.mends or Mends()) else scan.mended(changed)
+        corrections = replace(corrections, shifts=tuple(map(tuple, shifts.round(4).tolist())))
+    changed = replace(corrections, phase_length=length, notes=(*corrections.notes, *notes))
+    return (
+        scan
+        if changed == (scan.source.corrections or Corrections())
+        else scan.with_corrections(changed)
+    )
 
 
 @waits.on(waits.SCAN)
@@ -76,7 +80,9 @@ def given_shifts(scan: Scan) -> np.ndarray | None:
 
 def as_listed(source: ScanSource, flips: tuple[bool, bool], shifts: np.ndarray) -> np.ndarray:
     """The reverse of `given_shifts`. A projection that was left out gets no shift."""
-    left_out = np.unique((source.mends or Mends()).dropped("projection")) - source.start_proj
+    left_out = (
+        np.unique((source.corrections or Corrections()).dropped("projection")) - source.start_proj
+    )
     table = np.zeros((len(shifts) + len(left_out), 2))
     table[~np.isin(np.arange(len(table)), left_out)] = shifts * _signs(flips)
     return table

@@ -8,8 +8,8 @@ import numpy as np
 from nearhit import waits
 from nearhit.checks.instrument import corrected
 from nearhit.errors import NearhitError
+from nearhit.scans.corrections import Corrections
 from nearhit.scans.frames import Frames
-from nearhit.scans.mends import Mends
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.scan import Scan
 
@@ -27,7 +27,7 @@ def summarise(scan: Scan) -> dict[str, Any]:
         scan, fault = corrected(scan), None
     except NearhitError as error:
         scan, fault = corrected(scan, checks=False), str(error)
-    mends = scan.source.mends or Mends()
+    corrections = scan.source.corrections or Corrections()
     preparer = Preparer(scan.source, scan.references())
     picks = np.unique(np.linspace(0, len(scan.angles) - 1, _SAMPLED_PROJECTIONS).astype(int))
     prepared = [preparer.prepare(scan.read_raw(at, at + 1), at) for at in picks.tolist()]
@@ -48,8 +48,8 @@ def summarise(scan: Scan) -> dict[str, Any]:
         "sampled_projections": len(picks),
         "attenuation": [float(frames.min()), float(frames.mean()), float(frames.max())],
         "repaired_pixels": sum(count for _, count in prepared),
-        "left_out": msgspec.to_builtins(mends.left_out),
-        "mended": mends.describe(),
+        "left_out": msgspec.to_builtins(corrections.left_out),
+        "mended": corrections.describe(),
         "fault": fault,
     }
 

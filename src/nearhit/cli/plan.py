@@ -178,7 +178,7 @@ def _views(
 ) -> tuple["np.ndarray", int, int, float | None, float, int, ScanSource | None]:
     """The angles, a prepared frame's rows, columns, axis and share of gaps, and `decoding_bytes`.
 
-    Last comes the source with its mends. A shape means an even turn, and no gaps.
+    Last comes the source with its corrections. A shape means an even turn, and no gaps.
     """
     if source and not shape:
         from nearhit.checks.instrument import corrected

@@ -29,7 +29,7 @@ from nearhit.recon.job.run_report import RunReport
 from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.job.synthetic import open_any
-from nearhit.scans.mends import Mends
+from nearhit.scans.corrections import Corrections
 from nearhit.scans.source import ScanSource
 
 AwaitTurn = Callable[[Cluster, Found], bool]
@@ -80,8 +80,8 @@ def drive(
                     began += laps.skip()
                     found = find_run(cluster, asked, new, options.restart)
         job, spec, run = found.job, found.spec, Run(cluster, found, options)
-        mends = spec.source.mends or Mends()
-        scan = new.scan_with(mends)
+        corrections = spec.source.corrections or Corrections()
+        scan = new.scan_with(corrections)
         stop.defer()
         if (report := found.report) is None:
             nodes = run.nodes()
@@ -97,7 +97,7 @@ def drive(
             run.submit(watch, aliases.alias_of(asked, spec))
             trim_heaps()  # the screening's arrays, which the nodes here have more use for
             laps.end("submit")
-            for notice in filter(None, [*mends.describe(), *notices, spec.region_notice]):
+            for notice in filter(None, [*corrections.describe(), *notices, spec.region_notice]):
                 watcher(Progress(job, options.iterations, notice=notice))
             if not (report := watch.until_done(stop, has_latecomers)):
                 return None
@@ -105,8 +105,8 @@ def drive(
             report.notices += notices + _repeated(spec, report)
             laps.end("team", watch.started_at)
             report.phases = laps.seconds | report.phases
-        report.left_out = list(mends.left_out)
-        report.notices += mends.describe() + run.saves_out_of_reach()
+        report.left_out = list(corrections.left_out)
+        report.notices += corrections.describe() + run.saves_out_of_reach()
         found_shifts.deliver(report, spec, options)
         report.seconds = time.monotonic() - began
         if options.report:

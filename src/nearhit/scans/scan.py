@@ -13,8 +13,8 @@ import xxhash
 
 from nearhit import waits
 from nearhit.errors import NearhitError
+from nearhit.scans.corrections import Corrections, Kind
 from nearhit.scans.frames import Frames
-from nearhit.scans.mends import Kind, Mends
 from nearhit.scans.prepare import stripes
 from nearhit.scans.prepare.pixel_values import why_no_flats
 from nearhit.scans.prepare.references import References, measure_references
@@ -31,8 +31,8 @@ class Scan:
     """Threads may share one. `height` and `width` are those of prepared frames.
 
     `angles` are in radians, and `pixel_size` is a prepared pixel's in micrometres, or None.
-    `numbers` gives each projection's number in the files. The frames that `source.mends` leaves out
-    are in none of these, but in the `chosen` range of numbers.
+    `numbers` gives each projection's number in the files. The frames that `source.corrections`
+    leaves out are in none of these, but in the `chosen` range of numbers.
     The user's rows and columns count in frames as they are stored.
     """
 
@@ -53,13 +53,13 @@ class Scan:
         self._rows = rows[: self.height * factor]
         down, across = (slice(None, None, -1 if flip else 1) for flip in layout.flips)
         self._view = down, across
-        self._mends = source.mends or Mends()
+        self._corrections = source.corrections or Corrections()
         self._content: bytes | None = None
         self._references: References | None = None
         self.chosen = chosen = selected_range(
             source.start_proj, source.end_proj, len(layout.projections), "--{}-proj", "projections"
         )
-        self.numbers = np.setdiff1d(np.array(chosen), self._mends.dropped("projection"))
+        self.numbers = np.setdiff1d(np.array(chosen), self._corrections.dropped("projection"))
         self.projections = replace(layout.projections.only(self.numbers), rows=self._rows)
         self.flats = self._cropped(layout.flats, "flat")
         self.darks = self._cropped(layout.darks, "dark")
@@ -85,7 +85,7 @@ class Scan:
                 f"the frames of {own.name} are {own.shape[1]}×{own.shape[2]}, "
                 f"but the projections are {wanted.shape[1]}×{wanted.shape[2]}"
             )
-        kept = np.setdiff1d(np.arange(len(frames)), self._mends.dropped(kind))
+        kept = np.setdiff1d(np.arange(len(frames)), self._corrections.dropped(kind))
         return replace(frames.only(kept), rows=self._rows)
 
     def __enter__(self) -> Self:
@@ -138,11 +138,14 @@ class Scan:
         )
         return Scan(narrowed, self.layout)
 
-    def mended(self, mends: Mends) -> "Scan":
-        """The same scan with these mends. It is open for as long as this one."""
-        scan = Scan(msgspec.structs.replace(self.source, mends=mends), self.layout)
+    def with_corrections(self, corrections: Corrections) -> "Scan":
+        """The same scan with these corrections. It is open for as long as this one."""
+        scan = Scan(msgspec.structs.replace(self.source, corrections=corrections), self.layout)
         scan._content = self._content
-        if (mends.left_out, mends.dead) == (self._mends.left_out, self._mends.dead):
+        if (corrections.left_out, corrections.dead) == (
+            self._corrections.left_out,
+            self._corrections.dead,
+        ):
             scan._references = self._references
         return scan
 
@@ -153,7 +156,7 @@ class Scan:
     def references(self) -> References:
         if self._references is None:
             frames = self.projections, self.flats, self.darks
-            self._references = measure_references(*frames, self._view, self._mends.dead)
+            self._references = measure_references(*frames, self._view, self._corrections.dead)
         return self._references
 
     def fingerprint(self, visit: Callable[[int, np.ndarray], None] | None = None) -> str:
@@ -166,21 +169,26 @@ class Scan:
     def stored_digest(self, visit: Callable[[int, np.ndarray], None] | None = None) -> bytes:
         """Of the chosen frames as they are stored. Saved jobs are known by it."""
         if self._content is None:
-            whole = Scan(msgspec.structs.replace(self.source, mends=None), self.layout)
+            whole = Scan(msgspec.structs.replace(self.source, corrections=None), self.layout)
             references = [f.digest() if f else b"none" for f in (whole.flats, whole.darks)]
             self._content = b"".join([whole.projections.digest(visit), *references])
         return self._content
 
     def _digest(self, content: bytes) -> str:
-        source, mends = self.source, self._mends
+        source, corrections = self.source, self._corrections
         options = (source.normalised, source.binning, source.remove_stripe_method)
         digest = xxhash.xxh3_128(repr(options).encode() + self._chosen_angles.tobytes())
         digest.update(content)
-        changes = (mends.left_out, mends.beam, mends.gap_values, *self.layout.flips)
-        if mends.dark_light:
-            digest.update(repr(mends.dark_light).encode())
-        if mends.dead:
-            digest.update(repr(mends.dead).encode())
+        changes = (
+            corrections.left_out,
+            corrections.beam,
+            corrections.gap_values,
+            *self.layout.flips,
+        )
+        if corrections.dark_light:
+            digest.update(repr(corrections.dark_light).encode())
+        if corrections.dead:
+            digest.update(repr(corrections.dead).encode())
         if any(changes):
             digest.update(msgspec.msgpack.encode(changes))
         return digest.hexdigest()

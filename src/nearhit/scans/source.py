@@ -7,7 +7,7 @@ import msgspec
 
 from nearhit import waits
 from nearhit.errors import NearhitError, check_recordable
-from nearhit.scans.mends import Mends
+from nearhit.scans.corrections import Corrections
 
 AngleUnits = Literal["degrees", "radians"]
 Normalised = Literal["transmission", "attenuation"]
@@ -46,8 +46,8 @@ class ScanSource(msgspec.Struct, frozen=True):
     start_proj: int = 0
     end_proj: int = -1
     remove_stripe_method: StripeMethod = "none"
-    mends: Mends | None = None
-    """Not an option: `screening.screen` sets it, so that every node reads the mended scan."""
+    corrections: Corrections | None = msgspec.field(default=None, name="mends")  # as jobs store it
+    """Not an option: `screening.screen` sets it, so that every node reads the corrected scan."""
     bright_ratio: float | None = None
     flip: Flip | None = None
     beam: Beam | None = None
@@ -68,7 +68,8 @@ class ScanSource(msgspec.Struct, frozen=True):
 
     def checked(self) -> "ScanSource":
         """The same source with absolute paths, once its options are known to make sense."""
-        fields = msgspec.structs.asdict(self) | {"mends": msgspec.to_builtins(self.mends)}
+        fields = msgspec.structs.asdict(self)
+        fields["mends"] = msgspec.to_builtins(fields.pop("corrections"))
         for field in FILE_FIELDS:
             if (path := fields[field]) is not None:
                 fields[field] = os.path.abspath(os.path.expanduser(as_path(field, path)))

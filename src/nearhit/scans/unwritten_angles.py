@@ -23,7 +23,7 @@ _PATCHES = 32  # each way
 
 def check(scan: Scan) -> None:
     stored, angles = scan.layout.angles, scan.angles
-    if stored is None or stored.fill is None or scan.source.mends:
+    if stored is None or stored.fill is None or scan.source.corrections:
         return
     filled = (angles == stored.fill) | (angles == np.deg2rad(stored.fill))
     written = np.flatnonzero(~filled)

@@ -14,7 +14,9 @@ from nearhit.cache.solve.inputs import Input, RawInput
 from nearhit.cache.solve.keeping import Result
 
 _LEAST_INPUT = 16 << 10  # bytes that take as long to encode as any call does
-_RIVALS = 3  # keys can't tell an identical input from one that differs by less than their rounding
+_CANDIDATES = (
+    3  # keys can't tell an identical input from one that differs by less than their rounding
+)
 
 
 class Direct:
@@ -23,7 +25,7 @@ class Direct:
     def __init__(self, entries: OperatorEntries, pass_up: Callable[[], None]) -> None:
         """`pass_up` is called when an entry is refused for being only near."""
         self._pass_up, self._exact_only = pass_up, entries.declared.checked
-        self._wanted = _RIVALS if self._exact_only else 1
+        self._wanted = _CANDIDATES if self._exact_only else 1
         self._entries, self._store, self._usage = entries, entries.context.store, entries.usage
 
     def put(self, request: RawInput, result: Result) -> bool:

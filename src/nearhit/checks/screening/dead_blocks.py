@@ -12,8 +12,8 @@ from itertools import pairwise, product
 import numpy as np
 
 from nearhit.checks.screening import mirror
+from nearhit.scans.corrections import Block
 from nearhit.scans.frames import Frames
-from nearhit.scans.mends import Block
 
 Box = tuple[slice, slice]
 

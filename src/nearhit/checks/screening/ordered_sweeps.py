@@ -4,7 +4,7 @@ from nearhit.checks.screening.levels import Patches
 from nearhit.checks.screening.line_sums import LineSums
 from nearhit.checks.screening.outages import Search
 from nearhit.checks.screening.sweep import Sweep, SweepOrder, unpacked_marks
-from nearhit.scans.mends import Mends
+from nearhit.scans.corrections import Corrections
 from nearhit.scans.scan import Scan
 
 
@@ -18,6 +18,8 @@ def sweep_for(order: SweepOrder, scan: Scan) -> Sweep | None:
         return sums.sweep_with(Patches(usable))
     if order.kind == "sums":
         return sums.sweep()
-    search = Search(scan.mended(Mends(order.left_out)), sums, unpacked_marks(order.died, shape))
+    search = Search(
+        scan.with_corrections(Corrections(order.left_out)), sums, unpacked_marks(order.died, shape)
+    )
     boxes = [(slice(*block[:2]), slice(*block[2:])) for block in order.boxes]
     return search.sweep(order.kind, boxes)

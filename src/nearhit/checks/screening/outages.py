@@ -24,8 +24,8 @@ from nearhit.checks.screening.sweep import (
     joined,
     packed_marks,
 )
+from nearhit.scans.corrections import Corrections
 from nearhit.scans.frames import in_threads
-from nearhit.scans.mends import Mends
 from nearhit.scans.scan import Scan
 
 _LEAST_VIEWS = 8
@@ -215,7 +215,7 @@ class Search:
         def order() -> SweepOrder:
             return replace(
                 self._sums.order(kind),
-                left_out=(self._scan.source.mends or Mends()).left_out,
+                left_out=(self._scan.source.corrections or Corrections()).left_out,
                 died=packed_marks(self._died),
                 boxes=[[int(n) for side in box for n in (side.start, side.stop)] for box in boxes],
             )

@@ -6,8 +6,8 @@ import numpy as np
 
 from nearhit.checks.screening import beam, dead_blocks, mirror
 from nearhit.errors import NearhitError
+from nearhit.scans.corrections import Block
 from nearhit.scans.frames import Frames
-from nearhit.scans.mends import Block
 from nearhit.scans.prepare import pixel_values
 from nearhit.scans.prepare.pixel_values import few_of, spread_over
 from nearhit.scans.scan import Scan
@@ -110,13 +110,13 @@ def opaque_pixels(scan: Scan, at: int) -> np.ndarray:
     return ndimage.binary_dilation(ndimage.binary_opening(opaque, np.ones((1, 2))), iterations=2)
 
 
-def check_saturation(mended: Scan, usable: np.ndarray, small: bool) -> None:
+def check_saturation(corrected: Scan, usable: np.ndarray, small: bool) -> None:
     """Stop if counts are clipped in the frames that screening kept."""
-    assert mended.flats
-    frames = few_of(_cheap(mended.projections, small), _MORE)
-    darks = few_of(mended.darks, 2) if mended.darks else np.zeros_like(frames[:1])
-    flats = few_of(mended.flats, _FEW)
-    pixel_values.check_saturation(mended.source.path, frames, flats, darks, usable)
+    assert corrected.flats
+    frames = few_of(_cheap(corrected.projections, small), _MORE)
+    darks = few_of(corrected.darks, 2) if corrected.darks else np.zeros_like(frames[:1])
+    flats = few_of(corrected.flats, _FEW)
+    pixel_values.check_saturation(corrected.source.path, frames, flats, darks, usable)
 
 
 def _is_opaque(zero: np.ndarray, dead: np.ndarray, flats: np.ndarray, darks: np.ndarray) -> bool:

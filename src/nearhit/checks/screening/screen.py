@@ -43,8 +43,8 @@ from nearhit.checks.screening.pixels import (
 )
 from nearhit.checks.screening.sweep import Readers, read_here
 from nearhit.errors import NearhitError
+from nearhit.scans.corrections import Corrections, LeftOut, numbered
 from nearhit.scans.frames import Frames
-from nearhit.scans.mends import LeftOut, Mends, numbered
 from nearhit.scans.prepare.fixed_pattern import light_in_darks
 from nearhit.scans.prepare.pixel_values import few_of
 from nearhit.scans.prepare.preparer import Preparer
@@ -89,7 +89,7 @@ def screen(
     tilt: float | None = None,
     readers: Readers = read_here,
 ) -> Scan:
-    """The scan with its mends, which `source.mends` lists. It is open for as long as `scan`.
+    """The scan with its `source.corrections`. It is open for as long as `scan`.
 
     Without `checks`, only what the files declare can raise an error. With `fingerprint`, every
     frame is seen, and unless the scan is large its fingerprint is taken and kept. Only for a job's
@@ -107,36 +107,36 @@ def screen(
         screening = _Screening(scan, checks, fingerprint, may_fit, readers=readers)
         failure = None
         try:
-            mended = screening.mend()
+            corrected = screening.correct()
         except NearhitError as error:  # a block that dies may look like any other fault
-            mended, failure, died = scan, error, screening.died_in(scan)
+            corrected, failure, died = scan, error, screening.died_in(scan)
         else:
-            lost = 1 - len(mended.angles) / len(scan.angles)
+            lost = 1 - len(corrected.angles) / len(scan.angles)
             if not (lost > _SPARE and 0 < (died := screening.died_in(scan)).mean() < lost / 4):
-                died = screening.died_in(mended)
-        died, spoilt = screening.with_outages(mended, died)
-        if failure and not (died.any() or spoilt):
+                died = screening.died_in(corrected)
+        died, unusable = screening.with_outages(corrected, died)
+        if failure and not (died.any() or unusable):
             raise failure
-        while died.any() or spoilt:
-            seen, mended = (
-                mended.numbers,
-                _Screening(scan, checks, fingerprint, may_fit, died, spoilt).mend(),
+        while died.any() or unusable:
+            seen, corrected = (
+                corrected.numbers,
+                _Screening(scan, checks, fingerprint, may_fit, died, unusable).correct(),
             )
-            if np.isin(mended.numbers, seen).all():
+            if np.isin(corrected.numbers, seen).all():
                 break
             # Frames that seemed blocked are back, and have not been searched.
-            more, others = screening.with_outages(mended, died)
-            if (more == died).all() and others.keys() <= spoilt.keys():
+            more, others = screening.with_outages(corrected, died)
+            if (more == died).all() and others.keys() <= unusable.keys():
                 break
-            died, spoilt = more, spoilt | others
-        return mended
+            died, unusable = more, unusable | others
+        return corrected
 
 
 def _without(scan: Scan, numbers: np.ndarray) -> Scan:
     """Only to look at, since its beam is no longer known."""
-    left_out = (scan.source.mends or Mends()).left_out
+    left_out = (scan.source.corrections or Corrections()).left_out
     more = (LeftOut("projection", number, _OUTAGE) for number in numbers.tolist())
-    return scan.mended(Mends((*left_out, *more)))
+    return scan.with_corrections(Corrections((*left_out, *more)))
 
 
 def _whole(scan: Scan) -> Scan:
@@ -163,11 +163,11 @@ class _Screening:
         for_a_job: bool,
         may_fit: bool,
         died: np.ndarray | bool = False,
-        spoilt: dict[int, str] | None = None,
+        unusable: dict[int, str] | None = None,
         readers: Readers = read_here,
     ) -> None:
-        """`died` marks pixels that fail for a while. `spoilt` says why to leave projections out."""
-        self._spoilt = spoilt or {}
+        """`died` marks pixels that fail for a while. `unusable` says why views are left out."""
+        self._unusable = unusable or {}
         self._part, self._scan, self._checks = scan, _whole(scan), checks
         self._chosen = np.isin(self._scan.numbers, scan.numbers)
         self._left_out: list[LeftOut] = []
@@ -185,7 +185,7 @@ class _Screening:
         self._pixels = look_at_pixels(scan, checks, self._small, died)
         self._notes += self._pixels.notes
         usable, self._dark_light = self._pixels.usable, 0.0
-        needs_sums = not (np.any(died) or spoilt) and (for_a_job or self._small)
+        needs_sums = not (np.any(died) or unusable) and (for_a_job or self._small)
         self._sums = LineSums(scan, usable, readers) if needs_sums else None
         rows_read = self._band or scan.projections.rows
         self._patches = Patches(
@@ -202,36 +202,36 @@ class _Screening:
         self._may_fit = may_fit
         self._measured_at = self._scan.numbers[:1]  # the projections whose beam is known
 
-    def mend(self) -> Scan:
+    def correct(self) -> Scan:
         scan, saturation = self._part, self._pixels.saturation
         try:
-            mends = self._judge()
+            corrections = self._judge()
         except NearhitError as error:
             raise saturation or error from None  # clipping may be the cause of anything else
-        if saturation and not mends.left_out:
+        if saturation and not corrections.left_out:
             raise saturation
-        mended = scan if mends == Mends() else scan.mended(mends)
+        corrected = scan if corrections == Corrections() else scan.with_corrections(corrections)
         if saturation:
-            check_saturation(mended, self._pixels.usable, self._small)
-        return mended
+            check_saturation(corrected, self._pixels.usable, self._small)
+        return corrected
 
     def died_in(self, scan: Scan) -> np.ndarray:
         return died_in_mid_scan(scan, self._small, self._pixels.frames)
 
     def with_outages(self, scan: Scan, died: np.ndarray) -> tuple[np.ndarray, dict[int, str]]:
         """The pixels to give up in all projections, and the projections to leave out instead."""
-        spoilt: dict[int, str] = {}
+        unusable: dict[int, str] = {}
         if self._sums is None:
-            return died, spoilt
+            return died, unusable
         # One outage may hide another, so what is left is searched again.
         while found := outages.find(scan, self._sums, died):
             lost = len(self._part.angles) - len(scan.angles)
             pixels, views = outages.what_to_give_up(found, died.shape, len(scan.angles), lost)
             if (died | pixels).mean() > _MOST_DEAD and pixels.any():
                 pixels, views = pixels & False, np.any([outage.views for outage in found], axis=0)
-            spoilt |= dict.fromkeys(scan.numbers[views].tolist(), _OUTAGE)
+            unusable |= dict.fromkeys(scan.numbers[views].tolist(), _OUTAGE)
             if views.all() or not (views.any() or (pixels & ~died).any()):
-                return died, spoilt
+                return died, unusable
             died, scan = died | pixels, _without(scan, scan.numbers[views])
         order, at_spots = np.argsort(scan.angles, kind="stable"), self._sums.at_spots
         pictures = self._sums.pictures(scan.numbers, died)
@@ -240,10 +240,10 @@ class _Screening:
             views = intruders.covered(
                 pictures, way, lambda at: at_spots(opaque_pixels(scan, at) & ~died)
             )
-            spoilt |= dict.fromkeys(scan.numbers[views].tolist(), _COVERED)
-        return died, spoilt
+            unusable |= dict.fromkeys(scan.numbers[views].tolist(), _COVERED)
+        return died, unusable
 
-    def _judge(self) -> Mends:
+    def _judge(self) -> Corrections:
         scan = self._part
         if self._for_a_job and not scan.is_large:
             scan.fingerprint(None if self._band else self._visit)
@@ -255,8 +255,8 @@ class _Screening:
         self._see(first)
         if self._chosen.all():
             self._judge_beam()
-            return self._mends()
-        return self._with_the_ranges_beam()._mends()
+            return self._corrections()
+        return self._with_the_ranges_beam()._corrections()
 
     def _judge_beam(self) -> None:
         if self._scan.flats:
@@ -271,7 +271,11 @@ class _Screening:
         attenuation = self._attenuation(self._beam)[self._sound()]
         if np.abs(attenuation).max() > _MOST_ATTENUATION or covered.always_has_air(attenuation):
             return
-        scan = self._scan.mended(Mends(tuple(self._left_out))) if self._left_out else self._scan
+        scan = (
+            self._scan.with_corrections(Corrections(tuple(self._left_out)))
+            if self._left_out
+            else self._scan
+        )
         at = np.flatnonzero(self._seen)[self._sound()]
         preparer = cache(lambda: Preparer(scan.source, scan.references()))
 
@@ -349,7 +353,7 @@ class _Screening:
             return other, error
         return other, None
 
-    def _mends(self) -> Mends:
+    def _corrections(self) -> Corrections:
         scan = self._part
         self._scan, chosen = scan, self._chosen
         self._levels, self._seen = self._levels[chosen], self._seen[chosen]
@@ -370,13 +374,15 @@ class _Screening:
         strengths = tuple(kept.round(5).tolist()) if changes else ()
         left_out, notes = tuple(self._left_out), tuple(self._notes)
         pixels = self._pixels
-        mends = Mends(left_out, strengths, pixels.gap_values, notes, self._dark_light, pixels.dead)
+        corrections = Corrections(
+            left_out, strengths, pixels.gap_values, notes, self._dark_light, pixels.dead
+        )
         if not self._is_fitted(self._sound()):
-            return mends
+            return corrections
         times, seen = np.delete(scan.numbers, list(reasons)), scan.numbers[self._seen]
         means = np.interp(times, seen, self._attenuation(self._beam).mean(axis=1))
         views = covered.views_beside(times, means, self._measured_at)
-        return msgspec.structs.replace(mends, level_views=views)
+        return msgspec.structs.replace(corrections, level_views=views)
 
     def _is_fitted(self, sound: np.ndarray) -> bool:
         """Whether the beam is left to the nodes' fit, given which seen projections are sound."""
@@ -387,7 +393,7 @@ class _Screening:
         return not (is_phase or covered.always_has_air(attenuation))
 
     def _check_dark_current(self) -> None:
-        scan, sound = self._scan.mended(Mends(tuple(self._left_out))), self._sound()
+        scan, sound = self._scan.with_corrections(Corrections(tuple(self._left_out))), self._sound()
         if scan.darks and scan.flats and not self._dark_light:
             projections = scan.projections.only(np.flatnonzero(self._seen)[sound])
             lightest = np.quantile(self._transmission(self._exposed)[sound], 0.9, axis=1)
@@ -790,8 +796,8 @@ class _Screening:
         if len(reasons) > _MOST_LEFT_OUT * len(bad):
             if self._checks:
                 why = "had no beam or were blocked"
-                if _OUTAGE in self._spoilt.values():
-                    why = f"are spoilt ({_OUTAGE})"
+                if _OUTAGE in self._unusable.values():
+                    why = f"are unusable ({_OUTAGE})"
                 raise NearhitError(
                     f"{numbered('projection', self._scan.numbers[bad].tolist())} of {path} {why}, "
                     f"which is {bad.mean():.0%} of the scan. Choose a range that you trust with "
@@ -828,8 +834,10 @@ class _Screening:
             passed = values.mean(axis=1) * np.minimum(self._exposed[seen], 1)
             unlit = passed <= min(_DARKEST, _NO_BEAM * np.quantile(passed, 0.9))
         reasons = dict.fromkeys(seen[unlit].tolist(), "no beam")
-        numbers = enumerate(self._scan.numbers.tolist() if self._spoilt else ())
-        reasons |= {at: self._spoilt[number] for at, number in numbers if number in self._spoilt}
+        numbers = enumerate(self._scan.numbers.tolist() if self._unusable else ())
+        reasons |= {
+            at: self._unusable[number] for at, number in numbers if number in self._unusable
+        }
         tests = {"blocked, or the beam dropped": lost_frames.blocked}
         if self._scan.source.normalised != "attenuation":
             columns = self._patches.places(self._counted()).columns

@@ -9,8 +9,8 @@ from typing import Literal, NamedTuple
 import msgspec
 import numpy as np
 
+from nearhit.scans.corrections import Block, LeftOut
 from nearhit.scans.frames import BATCH_BYTES, Frames, in_threads
-from nearhit.scans.mends import Block, LeftOut
 
 _LEAST_FRAMES = 8
 _MOST_BYTES = 32 << 20

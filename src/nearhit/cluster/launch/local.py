@@ -117,10 +117,10 @@ def up(
     wanted = _local_nodes(folder, nodes, cache_nodes, memory, cache_memory, programs)
     cluster, path = open_folder(folder)
     busy = f"a running command has a private cluster in {path}"
-    rival = f"another `nearhit cluster up` is starting nodes in {path}"
+    conflict = f"another `nearhit cluster up` is starting nodes in {path}"
     with (
         data_folder.lock(path / "lock", busy, shared=True, patience=2.0) as lock,
-        data_folder.lock(path / "starting", rival, patience=_STOP_TIMEOUT),
+        data_folder.lock(path / "starting", conflict, patience=_STOP_TIMEOUT),
     ):
         cluster_folder.mark_standing(path)
         if missing := [node for node in wanted if not data_folder.in_use(Path(node.data_dir))]:

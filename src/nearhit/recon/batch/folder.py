@@ -83,9 +83,9 @@ class OutputFolder:
         # Some file systems ignore case. A name that would suit several scans goes to none.
         taken = {name.casefold() for name in owners}
         wanted = {scan: _names_for(scan) for scan in scans if scan not in names}
-        rivals = Counter(name.casefold() for each in wanted.values() for name in set(each))
+        uses = Counter(name.casefold() for each in wanted.values() for name in set(each))
         for scan, choices in wanted.items():
-            own = (n for n in choices if rivals[n.casefold()] == 1 and n.casefold() not in taken)
+            own = (n for n in choices if uses[n.casefold()] == 1 and n.casefold() not in taken)
             numbered = (f"{choices[0]}-{number}" for number in count(1))
             names[scan] = next(own, "") or next(n for n in numbered if n.casefold() not in taken)
             taken.add(names[scan].casefold())

@@ -11,7 +11,7 @@ from nearhit.recon.job.findings import Alias
 from nearhit.recon.job.migration import read_spec
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.queue.capacity import solving_nodes
-from nearhit.scans.mends import Mends
+from nearhit.scans.corrections import Corrections
 from nearhit.state.ledger import ALIAS, Ledger, job_of
 from nearhit.state.saves.recall import Recall
 
@@ -40,7 +40,7 @@ def restore_spec(cluster: Cluster, asked: Asked, disks: Recall, run: str) -> Non
     if alias := _alias(disks, run):
         spec, encoded = read_spec(alias.spec), alias.spec
         if not spec.problem.geometry.angles:
-            angles = asked.scan.mended(spec.source.mends or Mends()).angles
+            angles = asked.scan.with_corrections(spec.source.corrections or Corrections()).angles
             encoded = msgspec.json.encode(_with_angles(spec, tuple(angles.tolist())))
         Ledger(cluster.registry, job_of(run)).store_spec(encoded)
 

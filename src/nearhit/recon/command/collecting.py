@@ -31,7 +31,7 @@ from nearhit.recon.job.spec import FORMAT, JobSpec
 from nearhit.recon.queue.capacity import (
     solving_nodes,
 )
-from nearhit.scans.mends import Mends
+from nearhit.scans.corrections import Corrections
 from nearhit.scans.volumes import staging
 from nearhit.state.ledger import list_jobs
 from nearhit.state.records import JobRecord
@@ -133,7 +133,7 @@ def _finish(
         run.conclude(report, relay)
     for volume in stored.volumes:
         staging.abandon(volume, record.run)
-    report.notices += [*spec.notices, *(spec.source.mends or Mends()).describe()]
+    report.notices += [*spec.notices, *(spec.source.corrections or Corrections()).describe()]
     report.notices += run.saves_out_of_reach()
     found_shifts.deliver(report, spec, options)
     run.clean_up()

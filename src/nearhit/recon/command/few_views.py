@@ -9,9 +9,9 @@ from nearhit.lamino.solver.shades import measure_shades
 from nearhit.lamino.solver.survey import Survey, survey, views_to_survey
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.start.gaps import wide_share
+from nearhit.scans.corrections import Corrections
 from nearhit.scans.frame_noise import compare_alike, frame_noise
 from nearhit.scans.frames import in_threads
-from nearhit.scans.mends import Mends
 from nearhit.scans.prepare.noise_spread import noise_spread
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.scan import Scan
@@ -44,7 +44,7 @@ def with_shades(spec: JobSpec, scan: Scan) -> JobSpec:
     """For an earlier release's job, whose survey lacks the shades that reuse goes by."""
     if spec.problem.tolerance is None or spec.survey.shades.densest:
         return spec
-    scan = scan.mended(spec.source.mends or Mends())
+    scan = scan.with_corrections(spec.source.corrections or Corrections())
     views = few_views(scan, Preparer(scan.source, scan.references()))
     shades = measure_shades(views, spec.survey.spread)
     return replace(spec, survey=replace(spec.survey, shades=shades))

@@ -104,7 +104,7 @@ def make_job(
     } | {
         name: value
         for name, value in msgspec.structs.asdict(source).items()
-        if value is not None and value not in source.files and name != "mends"
+        if value is not None and value not in source.files and name != "corrections"
     }
     for name in ("align", "detector_blur", "ray_weights"):
         if name in identity.options:

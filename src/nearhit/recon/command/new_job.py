@@ -22,7 +22,7 @@ from nearhit.recon.job.spec import Identity, Initial, JobSpec
 from nearhit.recon.queue.capacity import (
     check_thickness,
 )
-from nearhit.scans.mends import Mends
+from nearhit.scans.corrections import Corrections
 from nearhit.scans.scan import Scan
 
 
@@ -96,19 +96,19 @@ class NewJob:
 
     def objections_to(self, stored: JobSpec) -> list[str]:
         """What this screening, if it has run, holds against a stored job that goes on anyway."""
-        found = self._screened.source.mends or Mends()
+        found = self._screened.source.corrections or Corrections()
         if self._refusal:
             why = f"a new job would stop: {self._refusal}"
-        elif found.shifts and not (stored.source.mends or Mends()).shifts:
+        elif found.shifts and not (stored.source.corrections or Corrections()).shifts:
             why = "it ignores the translations that the scan declares, which --restart would undo"
         else:
             return []
         return [f"this job's volume may be wrong, since {why}"]
 
-    def scan_with(self, mends: Mends) -> Scan:
+    def scan_with(self, corrections: Corrections) -> Scan:
         """The screened one if it will do, since that has its mean flat and dark already."""
-        is_alike = (self._screened.source.mends or Mends()) == mends
-        return self._screened if is_alike else self._scan.mended(mends)
+        is_alike = (self._screened.source.corrections or Corrections()) == corrections
+        return self._screened if is_alike else self._scan.with_corrections(corrections)
 
     def _make(self) -> JobSpec:
         reading = self.early_reading.screening() if self.early_reading else nullcontext(read_here)

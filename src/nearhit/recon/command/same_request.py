@@ -23,7 +23,7 @@ from nearhit.recon.job.options import Options
 from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.job.spec import FORMAT, Identity, Initial, JobSpec
 from nearhit.scans.content import content
-from nearhit.scans.mends import Mends
+from nearhit.scans.corrections import Corrections
 from nearhit.scans.scan import Scan
 from nearhit.state.errors import UnknownJob
 from nearhit.state.ledger import Ledger
@@ -92,7 +92,7 @@ class Asked:
 
     def placed(self, spec: JobSpec, job: str) -> JobSpec:
         """With all that a later command may change: where the files lie, and the pixel size."""
-        source, volumes = replace(self.scan.source, mends=spec.source.mends), []
+        source, volumes = replace(self.scan.source, corrections=spec.source.corrections), []
         size = {"pixel_size": source.pixel_size} if source.pixel_size else {}
         for volume, (path, kind) in zip(spec.volumes, outputs(self._options), strict=True):
             labels = {name: v for name, v in volume.parameters.items() if name != "pixel_size"}
@@ -109,7 +109,7 @@ class Asked:
         stored = read_spec(Ledger(self._registry, job).spec())
         return (
             stored.identity.options == self._identity.options
-            and replace(stored.source, mends=None) == self.scan.source
+            and replace(stored.source, corrections=None) == self.scan.source
             and self._has_same_outputs(stored, record)
             and stored.scan_stamp != self._stamp
             and not Findings(self._registry, record.run).samples.get()
@@ -160,4 +160,6 @@ class Asked:
         if theirs.files == ours.files:
             return True
         read = Findings(self._registry, record.run).content.get()
-        return bool(read) and read == content(self.scan.mended(stored.source.mends or Mends()))
+        return bool(read) and read == content(
+            self.scan.with_corrections(stored.source.corrections or Corrections())
+        )

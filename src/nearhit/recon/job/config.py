@@ -27,7 +27,7 @@ from nearhit.scans.source import FILE_FIELDS, ScanSource, as_path
 
 BATCH_KINDS = {"scans": list[str], "out_dir": str, "at_once": int}
 _PATHS = (*FILE_FIELDS, *PATH_OPTIONS, "scans", "out_dir")
-_NEVER_WRITTEN = ("mends", "overwrite", "restart")
+_NEVER_WRITTEN = ("corrections", "overwrite", "restart")
 """A file that is used again must not delete a volume or a save unasked."""
 _ANGLES = ("angles_file", "angles_path", "angle_step")
 _DISPLACED = {
@@ -109,7 +109,7 @@ def write(file: str | os.PathLike[str], given: Mapping[str, Any]) -> None:
 
 def _fields() -> list[msgspec.structs.FieldInfo]:
     fields = *msgspec.structs.fields(ScanSource), *msgspec.structs.fields(Options)
-    return [field for field in fields if field.name != "mends"]
+    return [field for field in fields if field.name != "corrections"]
 
 
 def _kinds() -> dict[str, Any]:

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from nearhit.checks.screening.sweep import Piece, SweepOrder
 from nearhit.cluster.membership.member import Member
 from nearhit.cluster.resources import machine_cores, machine_memory
-from nearhit.scans.mends import Mends
+from nearhit.scans.corrections import Corrections
 from nearhit.scans.source import ScanSource
 
 _FETCHED_SHARE = 1 / 16
@@ -23,14 +23,14 @@ _FETCHED_SHARE = 1 / 16
 
 
 class Offer(msgspec.Struct, frozen=True):
-    """The scan without mends, its stamp, and the file's numbers of its chosen projections."""
+    """The scan without corrections, its stamp, and the file's numbers of its chosen projections."""
 
     source: ScanSource
     stamp: str
     chosen: tuple[int, int]
 
     def is_of(self, source: ScanSource, stamp: str) -> bool:
-        return (self.source, self.stamp) == (replace(source, mends=None), stamp)
+        return (self.source, self.stamp) == (replace(source, corrections=None), stamp)
 
 
 class Reply(msgspec.Struct):
@@ -86,7 +86,7 @@ class EarlyFrames:
         offer, frames = self.offer, self.close()
         if not (offer and offer.is_of(source, stamp)):
             return {}
-        dropped = (source.mends or Mends()).dropped("projection")
+        dropped = (source.corrections or Corrections()).dropped("projection")
         numbers = np.setdiff1d(np.arange(*offer.chosen), dropped).tolist()
         return {at: frames[number] for at, number in enumerate(numbers) if number in frames}
 

@@ -19,8 +19,8 @@ from nearhit.recon.job.options import Options, parse_region
 from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.job.spec import Identity, Initial, digest
 from nearhit.scans.content import added, content_part
+from nearhit.scans.corrections import Corrections
 from nearhit.scans.frames import in_threads
-from nearhit.scans.mends import Mends
 from nearhit.scans.scan import Scan
 from nearhit.scans.source import ScanSource
 from nearhit.scans.translations import Unsettled, moving
@@ -75,7 +75,7 @@ _SAMPLED_FRAMES = 16
 
 def identity_of(scan: Scan, options: Options, initial: Initial | None = None) -> Identity:
     """Any corrections that `scan` has are ignored. A small scan is read through, if not yet."""
-    raw = scan.mended(Mends()) if scan.source.mends else scan
+    raw = scan.with_corrections(Corrections()) if scan.source.corrections else scan
     files = digest(ScanStamp(raw).text, frame_choice(raw.source)) if raw.is_large else ""
     given = asdict(raw.source) | asdict(options) | _by_effect(raw)
     if options.region:

@@ -35,7 +35,7 @@ from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.job.slab_rows import rows_as_binned
 from nearhit.recon.job.spec import FORMAT, Identity, JobSpec, Settled, digest
 from nearhit.scans.content import content
-from nearhit.scans.mends import Mends
+from nearhit.scans.corrections import Corrections
 from nearhit.scans.prepare.references import measure_references
 from nearhit.scans.scan import Scan
 from nearhit.scans.slab import choose_slab
@@ -130,7 +130,7 @@ class OldJob:
         self._spec, self._findings = read_spec(stored), Findings(registry, run)
         self._was_refused = bool(registry.get(finding_key(run, "refused")))
         self._scan, self._options, self._identity = scan, options, identity
-        self._mends = self._spec.source.mends or Mends()
+        self._corrections = self._spec.source.corrections or Corrections()
         self._has_family = bool(self._old.get("family"))
 
     def is_this_commands(self, job: str, record: JobRecord) -> bool:
@@ -296,27 +296,28 @@ class OldJob:
 
     def _frames_digest(self) -> str:
         """Of the scan with the job's corrections. A large one's lacks the projections' values."""
-        scan, source, mends = self._scan, self._scan.source, self._mends
+        scan, source, corrections = self._scan, self._scan.source, self._corrections
         if scan.is_large:
             down, across = (slice(None, None, -1 if flip else 1) for flip in scan.layout.flips)
-            frames = (mended := scan.mended(mends)).projections, mended.flats, mended.darks
-            means = measure_references(*frames, (down, across), mends.dead, zingers=True)
+            corrected = scan.with_corrections(corrections)
+            frames = corrected.projections, corrected.flats, corrected.darks
+            means = measure_references(*frames, (down, across), corrections.dead, zingers=True)
             fields = {name: getattr(means, name) for name in ("dark", "response", "shape", "noise")}
             values = scan.projections.stack.dtype.str.encode() + msgspec.msgpack.encode(fields)
         else:
             values = scan.stored_digest()
         preparation = source.normalised, source.binning, source.remove_stripe_method
         found = xxhash.xxh3_128(repr(preparation).encode() + scan.angles.tobytes() + values)
-        for value in filter(None, (mends.dark_light, mends.dead)):
+        for value in filter(None, (corrections.dark_light, corrections.dead)):
             found.update(repr(value).encode())
         left_out = (self._old["source"].get("mends") or {}).get("left_out", ())
-        if any(changes := (left_out, mends.beam, mends.gap_values, *scan.layout.flips)):
+        if any(changes := (left_out, corrections.beam, corrections.gap_values, *scan.layout.flips)):
             found.update(msgspec.msgpack.encode(changes))
         return found.hexdigest()
 
     def _declares_the_same(self) -> bool:
         """Of exposures and monitors. That digest ended with the reader's share of the notes."""
-        layout, notes = self._scan.layout, self._mends.notes
+        layout, notes = self._scan.layout, self._corrections.notes
         start = self._scan.angles.tobytes()
         for frames in layout.projections, layout.flats, layout.darks:
             for values in (frames.indices, frames.exposures, frames.monitor) if frames else ():
@@ -330,7 +331,7 @@ class OldJob:
 
         So for a job without a digest of sampled frames, only what the nodes have read is proof.
         """
-        scan, sample = self._scan.mended(self._mends), self._old.get("glimpse")
+        scan, sample = self._scan.with_corrections(self._corrections), self._old.get("glimpse")
         if sample and sample != sample_digest(scan):
             return False
         is_untouched &= frame_choice(self._spec.source) == frame_choice(scan.source)

@@ -6,7 +6,7 @@ import msgspec
 
 from nearhit.engine.tally import Tally
 from nearhit.errors import NearhitError
-from nearhit.scans.mends import LeftOut
+from nearhit.scans.corrections import LeftOut
 
 
 class Recovery(msgspec.Struct, omit_defaults=True):

@@ -18,7 +18,7 @@ from nearhit.lamino.solver.grid import solved_geometry
 from nearhit.lamino.solver.placing import Box, OnGrid, Place
 from nearhit.lamino.solver.survey import Survey
 from nearhit.lamino.solver.zoom import MOST_NODES, Region, Zoom, plan_zoom, why_whole
-from nearhit.scans.mends import Mends, ShiftTable
+from nearhit.scans.corrections import Corrections, ShiftTable
 from nearhit.scans.prepare.preparer import chain_for
 from nearhit.scans.source import LEAST_FITTED_TILT, ScanSource
 from nearhit.scans.volumes.writing import VolumeSpec
@@ -193,7 +193,9 @@ class JobSpec(msgspec.Struct, frozen=True):
     @property
     def shifts(self) -> ShiftTable:
         """Those that are undone."""
-        return (self.settled and self.settled.shifts) or (self.source.mends or Mends()).shifts
+        return (self.settled and self.settled.shifts) or (
+            self.source.corrections or Corrections()
+        ).shifts
 
     @property
     def chain(self) -> Chain:
@@ -204,7 +206,11 @@ class JobSpec(msgspec.Struct, frozen=True):
     @property
     def known_beam(self) -> KnownBeam | None:
         """Only if the nodes are to fit the beam."""
-        views = self.source.mends and self.problem.geometry.wide and self.source.mends.level_views
+        views = (
+            self.source.corrections
+            and self.problem.geometry.wide
+            and self.source.corrections.level_views
+        )
         return (
             KnownBeam(views, self.source.beam == "changing", self.request.checks) if views else None
         )

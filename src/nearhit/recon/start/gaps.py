@@ -13,7 +13,7 @@ import numpy as np
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.solver import margin
-from nearhit.scans.mends import numbered
+from nearhit.scans.corrections import numbered
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.prepare.repair import fill_across
 from nearhit.scans.scan import Scan

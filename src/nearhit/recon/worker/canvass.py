@@ -45,7 +45,7 @@ class Canvasser:
         self.team = b""
         """That of the latest invitation. Only the job's record says whether it has been chosen."""
         self._listener, self._records, self._secret, self._job = listener, records, secret, job
-        listener.on_errand = self._on_errand
+        listener.on_delegated = self._on_delegated
 
     async def canvass(self, epoch: int, seats: Seats, latest: bool) -> list[Worker]:
         """In the same order. With `latest`, a worker that is gone gives way to its successor."""
@@ -54,8 +54,8 @@ class Canvasser:
             first, rest = await self._look(*seats[0], epoch, latest), seats[1:]
             if rest and first.endpoint:
                 with suppress(OSError):
-                    errand, seconds = _Canvass(epoch, rest, latest), _patience(len(rest))
-                    ask = self._listener.send_errand(first.endpoint, errand, list[Worker], seconds)
+                    message, seconds = _Canvass(epoch, rest, latest), _patience(len(rest))
+                    ask = self._listener.delegate(first.endpoint, message, list[Worker], seconds)
                     return [first, *await ask]
             return [first, *await self.canvass(epoch, rest, latest)]
 
@@ -66,23 +66,23 @@ class Canvasser:
         """A worker that doesn't get it finds the team in the registry, a little later."""
 
         async def branch(endpoints: list[Endpoint]) -> None:
-            errand = _Invitation(team, endpoints[1:])
+            message = _Invitation(team, endpoints[1:])
             try:
-                await self._listener.send_errand(endpoints[0], errand, bool, PROBE_SECONDS)
+                await self._listener.delegate(endpoints[0], message, bool, PROBE_SECONDS)
             except OSError:
                 await self.invite(team, endpoints[1:])
 
         await asyncio.gather(*map(branch, _branches(endpoints)))
 
-    async def _on_errand(self, request: msgspec.Raw) -> list[Worker] | bool:
-        errand = msgspec.msgpack.decode(request, type=_Canvass | _Invitation)
-        if isinstance(errand, _Invitation):
-            self.team = errand.team
+    async def _on_delegated(self, request: msgspec.Raw) -> list[Worker] | bool:
+        message = msgspec.msgpack.decode(request, type=_Canvass | _Invitation)
+        if isinstance(message, _Invitation):
+            self.team = message.team
             self.invited.set()
-            self._listener.start(self.invite(errand.team, errand.onward))
+            self._listener.start(self.invite(message.team, message.onward))
             return True
         try:
-            return await self.canvass(errand.epoch, errand.seats, errand.latest)
+            return await self.canvass(message.epoch, message.seats, message.latest)
         except RegistryUnavailable as error:
             raise WireError(str(error)) from None
 

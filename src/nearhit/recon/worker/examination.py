@@ -27,7 +27,7 @@ from nearhit.recon.job.memory import ENCRYPTION, examining_threads
 from nearhit.recon.job.relay import Files
 from nearhit.recon.job.spec import JobSpec, Settled
 from nearhit.recon.worker import settling
-from nearhit.scans.mends import ShiftTable
+from nearhit.scans.corrections import ShiftTable
 from nearhit.scans.prepare.preparer import chain_for
 from nearhit.stages.chain import Chain
 from nearhit.team.collecting import collect_at

@@ -43,13 +43,13 @@ class _Probe(msgspec.Struct, tag=True):
     """The latest that the caller knows of."""
 
 
-class _Errand(msgspec.Struct, tag=True):
-    """For `Listener.on_errand`."""
+class _Delegated(msgspec.Struct, tag=True):
+    """For `Listener.on_delegated`."""
 
     request: msgspec.Raw
 
 
-_Request = _Join | _Probe | _Errand | Offer
+_Request = _Join | _Probe | _Delegated | Offer
 
 
 class Answer(msgspec.Struct):
@@ -77,7 +77,7 @@ class Listener:
         """Set by `open_mesh`. The worker clears it once it has left that epoch."""
         self.retired = False
         """Once it is set, the other workers take this one for gone."""
-        self.on_errand: Callable[[msgspec.Raw], Awaitable[Any]] | None = None
+        self.on_delegated: Callable[[msgspec.Raw], Awaitable[Any]] | None = None
         self._secret, self._epoch = secret, 0
         self._mesh: Mesh | None = None
         self._changes: dict[int, Changes] = {}
@@ -120,10 +120,10 @@ class Listener:
         """It holds the latest offer for that epoch."""
         return self._changes.setdefault(epoch, Changes())
 
-    async def send_errand(self, endpoint: Endpoint, request: Any, kind: Any, seconds: float) -> Any:
-        """What that worker's `on_errand` returns. Any failure is an `OSError`."""
-        errand = _Errand(msgspec.Raw(msgspec.msgpack.encode(request)))
-        return await self._ask(endpoint, errand, kind, seconds)
+    async def delegate(self, endpoint: Endpoint, request: Any, kind: Any, seconds: float) -> Any:
+        """What that worker's `on_delegated` returns. Any failure is an `OSError`."""
+        message = _Delegated(msgspec.Raw(msgspec.msgpack.encode(request)))
+        return await self._ask(endpoint, message, kind, seconds)
 
     def open_mesh(self, epoch: int, mesh: Mesh, endpoints: Sequence[Endpoint]) -> None:
         """Take the mesh's connections from now on, and make those that it asks for."""
@@ -183,9 +183,9 @@ class Listener:
             if incarnation != self.endpoint.incarnation:
                 if isinstance(request, _Probe):
                     await calls.send(line, Answer(False))
-            elif isinstance(request, _Errand):
-                if self.on_errand and not self.retired:
-                    await calls.send(line, await self.on_errand(request.request))
+            elif isinstance(request, _Delegated):
+                if self.on_delegated and not self.retired:
+                    await calls.send(line, await self.on_delegated(request.request))
             elif isinstance(request, Offer):
                 self.changes_in(request.epoch).offer = request
                 await calls.send(line, True)

@@ -18,7 +18,7 @@ from nearhit.recon.job.records import JobRecords
 from nearhit.recon.job.spec import JobSpec, Request, Settled
 from nearhit.recon.queue.admission import Queue
 from nearhit.recon.queue.capacity import check_nodes
-from nearhit.scans.mends import ShiftTable
+from nearhit.scans.corrections import ShiftTable
 from nearhit.state.records import copies_to_keep
 
 
@@ -81,7 +81,7 @@ def settle(spec: JobSpec, sampling: Sampling, ask: Ask) -> Settled:
 def _made_a_full_turn(spec: JobSpec) -> bool:
     """The projections that screening left out count too."""
     angles = np.array(spec.problem.geometry.angles)
-    lost = len(spec.source.mends.dropped("projection")) if spec.source.mends else 0
+    lost = len(spec.source.corrections.dropped("projection")) if spec.source.corrections else 0
     return is_full_turn(angles) or is_full_turn(angles, (lost + 1.5) * usual_step(angles))
 
 

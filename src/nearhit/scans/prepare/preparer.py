@@ -9,7 +9,7 @@ from typing import Protocol
 import numpy as np
 
 from nearhit.errors import NearhitError
-from nearhit.scans.mends import Mends, ShiftTable
+from nearhit.scans.corrections import Corrections, ShiftTable
 from nearhit.scans.prepare.pixel_values import equal_to
 from nearhit.scans.prepare.references import References
 from nearhit.scans.prepare.repair import BlankFrame, Repairer
@@ -31,23 +31,25 @@ class RawFrames(Protocol):
 
 def chain_for(source: ScanSource, shifts: ShiftTable = ()) -> Chain:
     """A scan's stages, with any `shifts` in place of its own. Readers add the roll."""
-    mends = source.mends or Mends()
+    corrections = source.corrections or Corrections()
     filters: list[Stage] = []
     if source.binning:
         filters.append(Binning(source.bin_factor))
-    if mends.phase_length:
-        filters.append(Paganin(mends.phase_length / source.bin_factor))
+    if corrections.phase_length:
+        filters.append(Paganin(corrections.phase_length / source.bin_factor))
     if source.normalised != "attenuation":
         filters.append(MinusLog())
-    return Chain(tuple(filters)).shifted(np.divide(shifts or mends.shifts, source.bin_factor))
+    return Chain(tuple(filters)).shifted(np.divide(shifts or corrections.shifts, source.bin_factor))
 
 
 def rows_mixed(source: ScanSource) -> int:
     """From how many prepared rows away the chain may bring something into a row."""
-    mends = source.mends or Mends()
-    moves = [abs(down) + _INTERPOLATED * source.bin_factor for _, down in mends.shifts if down]
+    corrections = source.corrections or Corrections()
+    moves = [
+        abs(down) + _INTERPOLATED * source.bin_factor for _, down in corrections.shifts if down
+    ]
     return math.ceil(
-        (Paganin(mends.phase_length).reach + max(moves, default=0)) / source.bin_factor
+        (Paganin(corrections.phase_length).reach + max(moves, default=0)) / source.bin_factor
     )
 
 
@@ -59,8 +61,8 @@ class Preparer:
         self.chain = chain_for(source)
         self._factor = source.bin_factor
         self._take_log = source.normalised != "attenuation"
-        self._mends = source.mends or Mends()
-        self._beam = np.array(self._mends.beam, np.float32)
+        self._corrections = source.corrections or Corrections()
+        self._beam = np.array(self._corrections.beam, np.float32)
         self._dark = self._gain = dead = None
         if source.normalised is None:
             response = references.frame(references.response)
@@ -68,18 +70,18 @@ class Preparer:
             lit = lit[(lit > 0) & np.isfinite(lit)]
             floor = _DEAD_RESPONSE * np.median(lit) if len(lit) else 0
             dead = ~((response > floor) & np.isfinite(response))
-            for value in self._mends.gap_values:
+            for value in self._corrections.gap_values:
                 dead |= np.isclose(response + references.frame(references.dark), value, rtol=1e-6)
             dark = references.frame(references.dark)
-            if light := self._mends.dark_light:
+            if light := self._corrections.dark_light:
                 dark, response = dark - light * response, (1 + light) * response
             self._dark = np.where(dead, np.float32(0), dark)
             self._gain = 1 / np.where(dead, np.float32(1), response)
         elif references.response:
             dead = references.frame(references.response) == 0
         self._dead = dead
-        gaps = bool(self._mends.gap_values or self._mends.dead)
-        fringes = self._mends.phase_length > 0
+        gaps = bool(self._corrections.gap_values or self._corrections.dead)
+        fringes = self._corrections.phase_length > 0
         self._repairer = Repairer(dead, references.noise, self._take_log, gaps, fringes)
 
     def prepare(self, raw: np.ndarray, first: int | None = None) -> tuple[np.ndarray, int]:
@@ -116,7 +118,7 @@ class Preparer:
     def missing(self, raw: np.ndarray) -> np.ndarray:
         """The prepared pixels that are mostly dead, or marked as gaps in this raw frame."""
         marked = ~np.isfinite(raw)
-        for value in self._mends.gap_values:
+        for value in self._corrections.gap_values:
             marked |= equal_to(raw, value)
         if self._dead is not None:
             marked |= self._dead
@@ -133,14 +135,14 @@ class Preparer:
                     out /= beam
                 else:
                     out += np.log(beam)
-            for value in self._mends.gap_values:
+            for value in self._corrections.gap_values:
                 out[equal_to(raw, value)] = np.nan
 
     def _blank(self, index: int | None) -> NearhitError:
         which = "a projection"
         if index is not None:
             index += self._source.start_proj
-            for dropped in sorted(self._mends.dropped("projection")):
+            for dropped in sorted(self._corrections.dropped("projection")):
                 index += dropped <= index
             which = f"projection {index}"
         return NearhitError(

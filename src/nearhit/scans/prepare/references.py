@@ -4,8 +4,8 @@ import msgspec
 import numpy as np
 
 from nearhit.errors import NearhitError
+from nearhit.scans.corrections import Block
 from nearhit.scans.frames import Frames, in_threads, thread_count
-from nearhit.scans.mends import Block
 
 _ZINGER, _LEAST_ZINGER = 8, 20  # times the usual gap between the two largest values, and counts
 _MOST_ZINGERS = 0.02  # of the pixels

@@ -62,8 +62,10 @@ def angle_column(path: Path, columns: dict[int, np.ndarray | None], headings: li
         if found and (_names_frames(headings[found[0]]) or not makes_a_turn(numeric[found[0]])):
             found = []
         # What seems to count may be angles in steps of 1°.
-        rivals = [at for at in numeric if at not in found and not _names_frames(headings[at])]
-        if found and any(np.ptp(numeric[at]) > 90 and makes_a_turn(numeric[at]) for at in rivals):
+        alternatives = [at for at in numeric if at not in found and not _names_frames(headings[at])]
+        if found and any(
+            np.ptp(numeric[at]) > 90 and makes_a_turn(numeric[at]) for at in alternatives
+        ):
             found = found if makes_a_turn(numeric[found[0]], _EXACT) else []
         found = [] if found and _has(headings[found[0]], _TIME_WORDS) else found
     if len(found) == 1:

@@ -24,7 +24,7 @@ class LeftOut(msgspec.Struct, frozen=True):
     reason: str
 
 
-class Mends(msgspec.Struct, frozen=True):
+class Corrections(msgspec.Struct, frozen=True):
     """The changes that make a scan usable. A clean scan has none."""
 
     left_out: tuple[LeftOut, ...] = ()
@@ -49,7 +49,7 @@ class Mends(msgspec.Struct, frozen=True):
         return [frame.index for frame in self.left_out if frame.kind == kind]
 
     def describe(self) -> list[str]:
-        """A line for each thing that was mended."""
+        """A line for each thing that was corrected."""
         groups: dict[tuple[str, str], list[int]] = {}
         for frame in self.left_out:
             groups.setdefault((frame.kind, frame.reason), []).append(frame.index)
