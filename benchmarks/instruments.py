@@ -1,12 +1,13 @@
 """What the options for real instruments win back, on wide boards from the ray projector.
 
     python -m benchmarks.instruments errors FOLDER [SEED [SIZE]]
-    python -m benchmarks.instruments stages
+    python -m benchmarks.instruments jobs FOLDER SIZE [VARIANT...]
 
 The error is the relative L2 distance from the truth in the central half of the field, with each
 slice's mean removed. With solder, only the slices below it count.
 """
 
+import subprocess
 import sys
 import time
 from pathlib import Path
@@ -19,8 +20,6 @@ import nearhit
 from nearhit.lamino.simulation.scan import Simulation, Simulator
 from nearhit.lamino.simulation.scan_file import write_scan
 from nearhit.scans.volumes.drift import measure_drift
-from nearhit.stages.phase import Paganin
-from nearhit.stages.shifts import Shifts
 
 FRINGES = {"attenuation": 0.012, "propagation_distance": 50.0, "delta_beta": 450.0}
 PAGANIN = {"retrieve_phase_method": "paganin", "retrieve_phase_delta_beta": 450}
@@ -92,20 +91,39 @@ def errors(folder: Path, seed: int = 11, size: int = 256) -> None:
             )
 
 
-def stages() -> None:
-    for size in (256, 2048):
-        frames = np.random.default_rng(0).uniform(0.5, 1, (8, size, size)).astype(np.float32)
-        for stage in Shifts(np.full((len(frames), 2), 2.3)), Paganin(6.0):
-            seconds = []
-            for _ in range(3):
-                began = time.perf_counter()
-                stage.apply(frames, 0)
-                seconds.append((time.perf_counter() - began) / len(frames))
-            print(f"{type(stage).__name__}, {size}²: {1e3 * np.median(seconds):.1f} ms a frame")
+def jobs(folder: Path, size: int, variants: list[str]) -> None:
+    """Seconds from command to volume, three times in turn.
+
+    The corrections are so slight that they leave the hits alone, but take the work of large ones.
+    """
+    options = {
+        "shifts": "--shifts-file shifts.txt",
+        "phase": "--retrieve-phase-method paganin --retrieve-phase-delta-beta 1 --energy 25 "
+        "--propagation-distance 1 --pixel-size 1.6",
+        "blur": "--detector-blur 0.05",
+    }
+    options = {"plain": ""} | options | {"all": " ".join(options.values())}
+
+    def timed(words: str) -> float:
+        began = time.perf_counter()
+        command = [sys.executable, "-m", "nearhit", *words.split(), "--overwrite"]
+        subprocess.run(command, cwd=folder, check=True, capture_output=True)
+        return time.perf_counter() - began
+
+    geometry, views = "--lamino-angle 20 --slices 64", min(size, 1024)
+    timed(f"simulate scan.h5 --size {size} --angles {views} {geometry}")
+    np.savetxt(folder / "shifts.txt", np.random.default_rng(0).uniform(0.01, 0.02, (views, 2)))
+    seconds: dict[str, list[float]] = {name: [] for name in ("plain", *(variants or options))}
+    for name in 3 * list(seconds):
+        seconds[name].append(timed(f"recon scan.h5 {geometry} --out volume.h5 {options[name]}"))
+        print(f"{size} {name}: {seconds[name][-1]:.2f} s", flush=True)
+    for name, each in seconds.items():
+        print(f"{size} {name}: {np.median(each) / np.median(seconds['plain']) - 1:+.1%}")
 
 
 if __name__ == "__main__":
-    if sys.argv[1] == "stages":
-        stages()
+    Path(sys.argv[2]).mkdir(exist_ok=True)
+    if sys.argv[1] == "jobs":
+        jobs(Path(sys.argv[2]), int(sys.argv[3]), sys.argv[4:])
     else:
         errors(Path(sys.argv[2]), *map(int, sys.argv[3:]))
