@@ -57,6 +57,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [deciding-early](deciding-early.md) | Plan misses an iteration early, and let a tenth be late | Its bands, by [bands](bands.md) |
 | [exchange](exchange.md) | How planes move in shared memory and over sockets | Its halos, by [halos](halos.md); its routes, by [one-path](one-path.md) |
 | [fewer-instructions](fewer-instructions.md) | With a narrow state, instructions count again, so the inner loops have fewer | Its account of the limit, by [the-limit-on-32-cores](the-limit-on-32-cores.md) |
+| [final-figures-on-machines](final-figures-on-machines.md) | What 16 and 64 machines say of the finished engine, and the limits that stop its targets |  |
 | [halos](halos.md) | Neighbours swap one rounded row | Its detours, by [one-path](one-path.md). Its widths, by [on-many-machines](on-many-machines.md) |
 | [hits-left-in-place](hits-left-in-place.md) | Verify a result where it lies, and don't copy it | In `recon`, by [small-state](small-state.md). It stands for users' split operators |
 | [near-misses](near-misses.md) | A miss travels as a few bits of difference | Its routes, by [one-path](one-path.md) |
