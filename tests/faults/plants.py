@@ -85,6 +85,15 @@ def skipped_plane_checksum(module):
     module.Table.is_sound = lambda self, *_: True
 
 
+@plant("nearhit.backends.cpu.entries")
+def unmended_total(module):
+    """Neither the file nor the table notices damage to the total's rows on disk."""
+    from nearhit.cache.local import codes
+    from nearhit.state.offload.checked_file import MirroredFile
+
+    codes.Update.check = MirroredFile.verify = lambda self, *_: None
+
+
 @plant("nearhit.state.packs")
 def skipped_tile_checksum(module):
     """The manifest, which is one extent, is still checked: damage to it is too easy to notice."""

@@ -13,6 +13,7 @@ import sys
 import time
 import weakref
 import zlib
+from contextlib import contextmanager
 from importlib.machinery import PathFinder
 from importlib.util import find_spec
 from pathlib import Path
@@ -317,6 +318,22 @@ def _(module):
         if passes:
             _record_total(passes)
 
+    @around(module.Fista, "_pass")
+    @contextmanager
+    def _(begin, self, *arguments, **options):
+        """Within a step, note each row of the total as each pass gets it from memory or disk."""
+        taken, seen = vars(self).get("taken"), set()
+
+        def take_and_note(number):
+            band = take(number)
+            if taken is not None and band.total is not None and number not in seen:
+                seen.add(number)
+                taken.update(_row_checksums(band.total, band.rows.start))
+            return band
+
+        with begin(self, *arguments, **options) as (take, give):
+            yield take_and_note, give
+
 
 @on_import("nearhit.engine.reuse")
 def _(module):
@@ -326,21 +343,25 @@ def _(module):
         and still be the sum of what was computed."""
         if RIG not in os.environ:  # the checksums suit only small jobs
             return step(self, *arguments, **options)
-        passes = self.passes
-        passes._stepper.fista.passes = weakref.ref(passes)
+        passes, fista = self.passes, self.passes._stepper.fista
+        fista.passes, fista.taken = weakref.ref(passes), set()
         total, recorded = passes.entries.gradient_rows, vars(passes).get("recorded")
         reach("reuse", total)
-        changed = zlib.crc32(total.tobytes()) != recorded
         sums = step(self, *arguments, **options)
+        changed = vars(fista).pop("taken") != recorded
         _record_total(passes)
         if recorded is not None and (hits := int(self.planner.hits[-1].sum())):
             note("reuse", misfits=[int(changed or passes.used_damage)] * hits)
         return sums
 
 
+def _row_checksums(total, first=0):
+    return {(number, zlib.crc32(row.tobytes())) for number, row in enumerate(total, first)}
+
+
 def _record_total(passes):
     total = passes.entries.gradient_rows
-    passes.recorded = zlib.crc32(total.tobytes())
+    passes.recorded = _row_checksums(total)
     if passes._stepper.fista._postponed:
         note("path", name="postponed writes")
     else:

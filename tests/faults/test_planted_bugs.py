@@ -24,6 +24,7 @@ CASES = [
     ("skipped_plane_checksum", "intact hit", _PLANES),
     ("skipped_plane_checksum", "intact hit", _PLANES | {"wide_planes": True, "clients": 0}),
     ("skipped_plane_checksum", "intact hit", _PLANES | {"sockets": True, "clients": 0}),
+    ("unmended_total", "intact hit", _PLANES | {"memory": "1G", "offload": "planes", "clients": 0}),
     ("scope_without_job", "isolation", _LOAD),
     ("scope_without_geometry", "isolation", _LOAD),
     ("loose_tolerance", "near hit", _LOAD),

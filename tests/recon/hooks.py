@@ -48,11 +48,15 @@ def spent(budget, way):
     return replace(budget, wide=wide)
 
 
+def _is_file_of(name, link):
+    return Path(link).readlink().match(f"{name}-*")
+
+
 def _spoil(pager, name):
     wait([write for writes in pager._writing.values() for write in writes])
     for link in Path("/proc/self/fd").iterdir():
         with suppress(FileNotFoundError):
-            if f"/{name}-" in os.readlink(link):
+            if _is_file_of(name, link):
                 with open(link, "r+b", 0) as file:
                     content = bytearray(file.read())
                     content[::512] = bytes(byte ^ 0x20 for byte in content[::512])
@@ -63,7 +67,7 @@ def _spoil(pager, name):
 
 def _write_to_a_bad_spot(name, write, file, buffer, pieces):
     write(file, buffer, pieces)
-    if not pieces[0][0] and f"/{name}-" in os.readlink(link := f"/proc/self/fd/{file.descriptor}"):
+    if not pieces[0][0] and _is_file_of(name, link := f"/proc/self/fd/{file.descriptor}"):
         with open(link, "r+b", 0) as same:
             same.write(bytes(4096))
             os.fsync(same.fileno())
@@ -81,7 +85,7 @@ def install(
     """The leader's entries are damaged after each of the steps in `damage`, once the last save is
     committed, and only once unless `again`. The check before a step misses damage that is `unseen`,
     as if that came just after it. If `slow`, its answers come as late as they may. With `on_disk`,
-    the damage is done to the offloaded array of that name. The epoch ends before each step in
+    the damage is done to the scratch files of that pattern. The epoch ends before each step in
     `fail`, likewise once unless `again`. The state widens after `widen` steps."""
     saving = []
     if unseen:

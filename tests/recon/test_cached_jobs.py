@@ -91,13 +91,7 @@ def test_entries_that_are_damaged_in_every_iteration_are_misses(way, tmp_path, m
     assert_on_course(run, exact)
 
 
-ROLLS_BACK = pytest.mark.xfail(
-    raises=(AssertionError, NearhitError),
-    reason="the total's rows on disk are verified only within the step, like the state's",
-)
-
-
-@pytest.mark.parametrize("file", ["held", "owed", pytest.param("gradient", marks=ROLLS_BACK)])
+@pytest.mark.parametrize("file", ["held", "owed", "gradient"])
 def test_entries_that_their_disk_has_damaged_are_misses(file, tmp_path, monkeypatch):
     simulate(tmp_path / "scan.h5", size=64, slices=16)
     exact = solve(tmp_path, "exact.h5", no_cache=True)
@@ -107,7 +101,22 @@ def test_entries_that_their_disk_has_damaged_are_misses(file, tmp_path, monkeypa
     assert_on_course(run, exact)
 
 
-@pytest.mark.parametrize("file", ["gradient", "narrow0"])
+@pytest.mark.parametrize("way", ["offloaded", "partly offloaded"])
+def test_a_total_that_its_disk_keeps_damaging_is_mended_bit_for_bit(way, tmp_path, monkeypatch):
+    simulate(tmp_path / "scan.h5", size=64, slices=16)
+    hooks.use(monkeypatch, tmp_path, way)
+    sound = solve(tmp_path, "sound.h5", nodes=1)
+    hooks.use(monkeypatch, tmp_path, way, damage=(11, 12, 13), on_disk="gradient", again=True)
+    run = solve(tmp_path, "cached.h5", nodes=1)
+    assert (tmp_path / "struck-13").exists() and not run.recoveries
+    assert run.hits_local == sound.hits_local > 0
+    assert (read(run.volumes[0]) == read(sound.volumes[0])).all()
+
+
+TOTAL_AND_MIRROR = "gradient*"
+
+
+@pytest.mark.parametrize("file", [TOTAL_AND_MIRROR, "narrow0"])
 def test_a_total_or_state_that_its_disk_has_damaged_is_recovered(file, tmp_path, monkeypatch):
     simulate(tmp_path / "scan.h5", size=64, slices=16)
     exact = solve(tmp_path, "exact.h5", no_cache=True)
@@ -120,7 +129,9 @@ def test_a_total_or_state_that_its_disk_has_damaged_is_recovered(file, tmp_path,
 
 def test_a_lasting_bad_spot_under_the_total_is_never_computed_on(tmp_path, monkeypatch):
     simulate(tmp_path / "scan.h5", size=64, slices=16)
-    hooks.use(monkeypatch, tmp_path, "offloaded", damage=(12,), on_disk="gradient", again=True)
+    hooks.use(
+        monkeypatch, tmp_path, "offloaded", damage=(12,), on_disk=TOTAL_AND_MIRROR, again=True
+    )
     with pytest.raises(NearhitError, match="gave back other bytes"):
         solve(tmp_path, "cached.h5", nodes=1)
 

@@ -40,7 +40,8 @@ class BandStore:
         budget = self.budget
         own = {"data": budget.data, "kernels": budget.kernels, "notes": 1 << 62}
         rows = shape[0] if name in (*own, "owed") else budget.rows_kept
-        return self.pager.array(name, shape, dtype, own.get(name), rows=rows)
+        mirrored = name == "gradient"  # postponed steps need it, so its damage can't be a miss
+        return self.pager.array(name, shape, dtype, own.get(name), rows=rows, mirrored=mirrored)
 
     def cold_array(self, name: str, shape: tuple[int, ...], dtype: DTypeLike) -> np.ndarray:
         """One that no iteration reads, and so gets no memory while the state lacks some."""

@@ -57,7 +57,7 @@ class Entries:
     def are_sound(self) -> bool:
         """As far as this node knows. It reads the total's rows in memory.
 
-        Those on disk are verified only as the step reads them, like the state's.
+        Those on disk are verified as the step reads them, and mended from their mirror.
         """
         begun, self._check = self._check, None
         if begun is None:

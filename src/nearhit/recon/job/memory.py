@@ -369,7 +369,8 @@ class MemoryNeeds:
             kept = bool(budget.postponed) * int(MOST_KEPT * (self.solver + self.totals))
             stacks = max(stacks, 2 * self.held + kept + self.solves * padded)
         passing = max(self.spectra + self.frames + self.planes, self.kernels + stacks)
-        return int(_PADDING * (self._changing + self.volume + self.fill + passing))
+        mirrors = self.totals
+        return int(_PADDING * (self._changing + mirrors + self.volume + self.fill + passing))
 
     def budget(self, limit: int, whose: str) -> Budget:
         """How to run within `limit`. `whose` says where the limit comes from, for a refusal."""

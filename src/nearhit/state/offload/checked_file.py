@@ -1,6 +1,7 @@
 """A scratch file that is moved by direct I/O, in pieces whose checksums stay in memory."""
 
 import errno
+import logging
 import os
 import weakref
 from collections.abc import Callable
@@ -12,6 +13,8 @@ from nearhit.state.offload import _pieces
 from nearhit.state.offload.transfers import Pieces, transfer
 
 DAMAGED = "it gave back other bytes than were written"
+
+log = logging.getLogger(__name__)
 
 
 def fail() -> None:
@@ -55,3 +58,41 @@ class CheckedFile:
             if write:
                 os.fdatasync(self.descriptor)
             os.posix_fadvise(self.descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+class MirroredFile(CheckedFile):
+    """Writes every piece to two files, and mends the first from the second where it must.
+
+    Only `write` may change it. Whatever reaches the first file in another way is damage.
+    """
+
+    def __init__(self, descriptor: int, mirror: CheckedFile) -> None:
+        super().__init__(descriptor)
+        self._mirror = mirror
+        self._has_warned = False
+
+    def read(self, buffer: memoryview, pieces: Pieces) -> None:
+        try:
+            super().read(buffer, pieces)
+        except OSError:
+            for piece in pieces[:, None]:  # the two files may be damaged in different pieces
+                self._read_or_mend(buffer, piece)
+
+    def write(self, buffer: memoryview, pieces: Pieces) -> None:
+        super().note(buffer, pieces)
+        for file in self, self._mirror:
+            file._move(buffer, pieces, write=True)
+
+    def note(self, buffer: memoryview, pieces: Pieces) -> None:
+        """The mirror would lack these bytes, so they are not accepted."""
+
+    def _read_or_mend(self, buffer: memoryview, piece: Pieces) -> None:
+        try:
+            super().read(buffer, piece)
+        except OSError as error:
+            self._mirror._move(buffer, piece, write=False)
+            self.verify(buffer, piece)
+            self._move(buffer, piece, write=True)
+            if not self._has_warned:
+                log.warning("a scratch file was mended from its mirror: %s", error.strerror)
+            self._has_warned = True

@@ -21,7 +21,7 @@ from nearhit.cluster.disk.space import reserve
 from nearhit.libc import advise
 from nearhit.state.errors import DiskFailed
 from nearhit.state.offload.banded import Banded
-from nearhit.state.offload.checked_file import CheckedFile
+from nearhit.state.offload.checked_file import CheckedFile, MirroredFile
 from nearhit.state.offload.mapping import Mapping
 from nearhit.state.offload.pipeline import HUGE_PAGE, Allocate, Disk, in_huge_pages
 from nearhit.state.offload.rows import RowPipeline
@@ -92,6 +92,7 @@ class Pager:
         own: int | None = None,
         *,
         rows: int | None = None,
+        mirrored: bool = False,
     ) -> np.ndarray:
         """An ordinary array, right to read and write at any time, for use in ranges of rows.
 
@@ -99,7 +100,8 @@ class Pager:
         With a budget of its `own`, it takes nothing from the pager's.
 
         For use in a `pipeline`, give the most `rows` to keep in memory. If any lie on disk, each
-        row is padded to whole pages.
+        row is padded to whole pages. A `mirrored` array has them there twice, so that it outlives
+        damage, and may be used only in pipelines.
         """
         size = math.prod(shape) * np.dtype(dtype).itemsize
         with self._lock:
@@ -113,7 +115,7 @@ class Pager:
             resident = room - room % pitch
             if rows is not None:
                 size, resident = shape[0] * pitch, min(resident, rows * pitch)
-            mapping = Mapping(self._open(name, size - resident), size, resident, pitch)
+            mapping = Mapping(self._open(name, size - resident, mirrored), size, resident, pitch)
             self._mappings[id(whole := mapping.as_bytes())] = mapping
             self._charge(whole, resident if own is None else 0)
         used = whole if rows is None else whole.reshape(shape[0], pitch)[:, :row]
@@ -247,7 +249,13 @@ class Pager:
                     mapping.pipelines -= 1
                 self._lock.notify_all()
 
-    def _open(self, name: str, size: int) -> CheckedFile:
+    def _open(self, name: str, size: int, mirrored: bool = False) -> CheckedFile:
+        if not mirrored:
+            return CheckedFile(self._create(name, size))
+        mirror = self._open(f"{name}.mirror", size)
+        return MirroredFile(self._create(name, size), mirror)
+
+    def _create(self, name: str, size: int) -> int:
         """A nameless file with its space reserved, so that the disk can't fill up under it."""
         path = self._folder / f"{name}-{os.urandom(8).hex()}"
         file = None
@@ -263,7 +271,7 @@ class Pager:
                 f"{self._folder} can't take {-(-size >> 20)} MiB for {name}: {error.strerror}. "
                 "Free some room there or allow more --memory, and run the command again to resume."
             ) from None
-        return CheckedFile(file)
+        return file
 
     def _room(self, own: int | None) -> int:
         budget = (1 << 62) if self.budget is None else self.budget
