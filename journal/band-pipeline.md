@@ -1,7 +1,7 @@
 ---
 topic: State larger than memory
 summary: Iterations use rings of buffers and direct I/O, and replay steps in place of writing them
-replaced: Its stacks on disk and their exchange, by [offloaded-planes-in-memory](offloaded-planes-in-memory.md)
+replaced: Its stacks on disk and their exchange, by [offloaded-planes-in-memory](offloaded-planes-in-memory.md); what a damaged total costs, by [bug-damaged-total-on-disk](bug-damaged-total-on-disk.md)
 ---
 
 # One band pipeline, and replayed steps

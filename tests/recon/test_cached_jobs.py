@@ -105,12 +105,13 @@ def test_entries_that_their_disk_has_damaged_are_misses(file, tmp_path, monkeypa
 def test_a_total_that_its_disk_keeps_damaging_is_mended_bit_for_bit(way, tmp_path, monkeypatch):
     simulate(tmp_path / "scan.h5", size=64, slices=16)
     hooks.use(monkeypatch, tmp_path, way)
-    sound = solve(tmp_path, "sound.h5", nodes=1)
+    sound = solve(tmp_path, "cached.h5", nodes=1)  # the same job has the same keys
+    volume = read(sound.volumes[0])
     hooks.use(monkeypatch, tmp_path, way, damage=(11, 12, 13), on_disk="gradient", again=True)
-    run = solve(tmp_path, "cached.h5", nodes=1)
+    run = solve(tmp_path, "cached.h5", nodes=1, overwrite=True)
     assert (tmp_path / "struck-13").exists() and not run.recoveries
     assert run.hits_local == sound.hits_local > 0
-    assert (read(run.volumes[0]) == read(sound.volumes[0])).all()
+    assert (read(run.volumes[0]) == volume).all()
 
 
 TOTAL_AND_MIRROR = "gradient*"

@@ -154,3 +154,42 @@ def test_damage_is_found_though_another_reader_has_cached_the_page(pager, tmp_pa
     use = pager.pipeline([[array]], 1) if reader == "pipeline" else pager.using([array])
     with pytest.raises(DiskFailed, match="other bytes"), use as pipeline:
         pipeline.take(0)
+
+
+def mirrored(pager):
+    """An array of rows that hold their number plus one, and the descriptors of its two files."""
+    array = pager.array("x", (ROWS, 3000), "f4", rows=0, mirrored=True)
+    with pager.pipeline([[array]], 1) as pipeline:
+        pipeline.take(0)[0][:] = np.arange(1, ROWS + 1)[:, None]
+        pipeline.give(0, True)
+    [mapped] = pager._mappings.values()
+    return array, mapped.file.descriptor, mapped.file._mirror.descriptor
+
+
+def spoil_row(descriptor, array, row):
+    with open(f"/proc/self/fd/{descriptor}", "r+b", buffering=0) as file:
+        os.pwrite(file.fileno(), b"rot", row * array.strides[0])
+        os.fsync(file.fileno())
+
+
+def is_intact(pager, array):
+    with pager.pipeline([[array]], 1) as pipeline:
+        return (pipeline.take(0)[0].T == np.arange(1, ROWS + 1)).all()
+
+
+def test_a_mirrored_array_is_lost_only_if_a_row_is_damaged_in_both_files(pager):
+    array, first, mirror = mirrored(pager)
+    spoil_row(first, array, 1)
+    spoil_row(mirror, array, 4)
+    assert is_intact(pager, array)
+    spoil_row(mirror, array, 1)  # the first file has been mended by now
+    assert is_intact(pager, array)
+    spoil_row(first, array, 4)
+    with pytest.raises(DiskFailed, match="other bytes"):
+        is_intact(pager, array)
+
+
+def test_a_mirror_also_stands_in_for_a_read_that_fails(pager):
+    array, first, _ = mirrored(pager)
+    os.ftruncate(first, 2 * array.strides[0])
+    assert is_intact(pager, array)
