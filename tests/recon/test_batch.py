@@ -138,6 +138,15 @@ def test_a_sweep_in_folders_is_skipped_only_if_whole(scans):
     assert "already exists" in batch(scans[:1], **sweep)[0].problem
 
 
+def test_a_zarr_volume_that_has_lost_a_chunk_is_not_skipped(scans):
+    zarr = {"out_dir": "new", "save_format": "zarr"}
+    assert states(batch(scans[:1], **zarr) + batch(scans[:1], **zarr)) == ["done", "skipped"]
+    os.remove(chunk := "new/scan.zarr/0/3/0/0")
+    (outcome,) = batch(scans[:1], **zarr)
+    assert outcome.state == "failed" and "files are missing" in outcome.problem
+    assert states(batch(scans[:1], **zarr, overwrite=True)) == ["done"] and os.path.exists(chunk)
+
+
 def test_bad_and_doubtful_scans_stop_no_other(scans):
     Path("bad.h5").write_text("no scan")
     degrees, sample = np.arange(120) * 3.0, np.r_[plate(), spots([0.03, -0.03])]

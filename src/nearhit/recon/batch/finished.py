@@ -33,6 +33,7 @@ class _Volume(NamedTuple):
     run: str
     job: str
     pixel_size: float | None
+    is_whole: bool
 
 
 def note_request(options: Options, job: str, identity: Identity) -> None:
@@ -51,7 +52,7 @@ def earlier_outcome(source: ScanSource, options: Options) -> Outcome | None:
 
     def is_asked_for(volume: _Volume) -> bool:
         is_alike = volume.job == job or folder.request_of(volume.job) == _request(identity)
-        return is_alike and volume.pixel_size == source.pixel_size
+        return is_alike and volume.pixel_size == source.pixel_size and volume.is_whole
 
     own = [volume for each in found if (volume := next(filter(is_asked_for, each), None))]
     if own and _has_steps_left(options, own[0]):
@@ -60,9 +61,11 @@ def earlier_outcome(source: ScanSource, options: Options) -> Outcome | None:
         return _outcome(source, options, own)
     for volume in () if options.overwrite else (volume for each in found for volume in each):
         if not (volume.is_doubtful or volume in own):
+            why = "was made with other options, or the scan has changed since"
+            if not volume.is_whole:
+                why = "already exists, but some of its files are missing or have another length"
             raise NearhitError(
-                f"{volume.path} was made with other options, or the scan has changed since; "
-                "pass --overwrite to replace it, or choose another --out-dir"
+                f"{volume.path} {why}; pass --overwrite to replace it, or choose another --out-dir"
             )
     return None
 
@@ -79,8 +82,9 @@ def _volumes(spec: VolumeSpec) -> list[_Volume]:
         if os.path.isfile(place.path) or os.path.isdir(place.path):
             with suppress(NearhitError), open_volume(place.path) as volume:
                 job, size = volume.parameters.get("job"), volume.parameters.get("pixel_size")
-                if volume.run and volume.shape[0] == volume.parameters.get("slices"):
-                    found.append(_Volume(place.path, place is not spec, volume.run, str(job), size))
+                if volume.run:
+                    facts = volume.run, str(job), size, volume.is_whole()
+                    found.append(_Volume(place.path, place is not spec, *facts))
     return found
 
 

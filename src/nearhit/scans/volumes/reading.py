@@ -1,6 +1,8 @@
 """Reading a finished volume, a few slices at a time."""
 
 import json
+import math
+import os
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Any, Self
@@ -10,6 +12,7 @@ import numpy as np
 from nearhit import waits
 from nearhit.errors import NearhitError
 from nearhit.scans.frames import Frames, Stack, read_at
+from nearhit.scans.volumes import pyramid
 from nearhit.scans.volumes.formats import DATASET, PARAMETERS_FILE, slice_file
 
 
@@ -31,6 +34,18 @@ class Volume:
 
     def __exit__(self, *_: object) -> None:
         self._files.close()
+
+    def is_whole(self) -> bool:
+        """Whether it has all the files that its job wrote, at full length. No voxel is read."""
+        if self.shape[0] != self.parameters.get("slices"):
+            return False
+        try:
+            if isinstance(self._stack, _ZarrStack):
+                return self._stack.has_every_chunk()
+            sizes = {os.path.getsize(path) for path in self.paths}  # slices have equal headers
+        except OSError:
+            return False
+        return len(sizes) == 1 and sizes.pop() > 4 * math.prod(self.shape[1:])
 
     def read(self, start: int = 0, stop: int | None = None) -> np.ndarray:
         """Slices `start` to `stop` as float32 `[z, y, x]`."""
@@ -102,6 +117,15 @@ class _ZarrStack(Stack):
     def __init__(self, path: Path, shape: tuple[int, int, int]) -> None:
         self.name, self.shape, self.dtype = str(path), shape, np.dtype("<f4")
         self.paths = [str(slice_file(path, "zarr", z)) for z in range(shape[0])]
+
+    def has_every_chunk(self) -> bool:
+        """On every level. Other readers take a missing chunk for zeros. Raises `OSError`."""
+        path = Path(self.name)
+        for level, (depth, height, width) in enumerate(pyramid.shapes(self.shape)):
+            sizes = {slice_file(path, "zarr", z, level).stat().st_size for z in range(depth)}
+            if sizes != {4 * height * width} or not (path / f"{level}/.zarray").exists():
+                return False
+        return True
 
     def read_into(self, out: np.ndarray, first: int, first_row: int) -> None:
         for z, frame in enumerate(out, first):
