@@ -66,9 +66,9 @@ class MirroredFile(CheckedFile):
     Only `write` may change it. Whatever reaches the first file in another way is damage.
     """
 
-    def __init__(self, descriptor: int, mirror: CheckedFile) -> None:
-        super().__init__(descriptor)
-        self._mirror = mirror
+    def __init__(self, first: CheckedFile, mirror: CheckedFile) -> None:
+        self._first, self._mirror = first, mirror  # each closes its own descriptor
+        self.descriptor, self.on_damage = first.descriptor, fail
         self._has_warned = False
 
     def read(self, buffer: memoryview, pieces: Pieces) -> None:
@@ -80,7 +80,7 @@ class MirroredFile(CheckedFile):
 
     def write(self, buffer: memoryview, pieces: Pieces) -> None:
         super().note(buffer, pieces)
-        for file in self, self._mirror:
+        for file in self._first, self._mirror:
             file._move(buffer, pieces, write=True)
 
     def note(self, buffer: memoryview, pieces: Pieces) -> None:

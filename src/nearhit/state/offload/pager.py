@@ -115,7 +115,10 @@ class Pager:
             resident = room - room % pitch
             if rows is not None:
                 size, resident = shape[0] * pitch, min(resident, rows * pitch)
-            mapping = Mapping(self._open(name, size - resident, mirrored), size, resident, pitch)
+            file = self._open(name, size - resident)
+            if mirrored:
+                file = MirroredFile(file, self._open(f"{name}.mirror", size - resident))
+            mapping = Mapping(file, size, resident, pitch)
             self._mappings[id(whole := mapping.as_bytes())] = mapping
             self._charge(whole, resident if own is None else 0)
         used = whole if rows is None else whole.reshape(shape[0], pitch)[:, :row]
@@ -249,13 +252,7 @@ class Pager:
                     mapping.pipelines -= 1
                 self._lock.notify_all()
 
-    def _open(self, name: str, size: int, mirrored: bool = False) -> CheckedFile:
-        if not mirrored:
-            return CheckedFile(self._create(name, size))
-        mirror = self._open(f"{name}.mirror", size)
-        return MirroredFile(self._create(name, size), mirror)
-
-    def _create(self, name: str, size: int) -> int:
+    def _open(self, name: str, size: int) -> CheckedFile:
         """A nameless file with its space reserved, so that the disk can't fill up under it."""
         path = self._folder / f"{name}-{os.urandom(8).hex()}"
         file = None
@@ -271,7 +268,7 @@ class Pager:
                 f"{self._folder} can't take {-(-size >> 20)} MiB for {name}: {error.strerror}. "
                 "Free some room there or allow more --memory, and run the command again to resume."
             ) from None
-        return file
+        return CheckedFile(file)
 
     def _room(self, own: int | None) -> int:
         budget = (1 << 62) if self.budget is None else self.budget
