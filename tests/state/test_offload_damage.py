@@ -174,7 +174,7 @@ def spoil_row(descriptor, array, row):
 
 def is_intact(pager, array):
     with pager.pipeline([[array]], 1) as pipeline:
-        return (pipeline.take(0)[0].T == np.arange(1, ROWS + 1)).all()
+        return (np.arange(1, ROWS + 1) == pipeline.take(0)[0].T).all()
 
 
 def test_a_mirrored_array_is_lost_only_if_a_row_is_damaged_in_both_files(pager):
