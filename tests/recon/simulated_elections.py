@@ -197,9 +197,11 @@ class World:
                 return election.Probed(
                     [self._probe(name, m.name, endpoint) for m, endpoint in workers]
                 )
-            case election.ProbeAll():
+            case election.ProbeAll(_, with_lost):
                 found = [self._probe(name, node.member.name, node.endpoint) for node in up]
-                return election.Probed(found, self.wanted)
+                seats = self.team.seats().items() if with_lost else ()
+                lost = [self._probe(name, *seat) for seat in seats if not self.nodes[seat[0]].up]
+                return election.Probed(found, self.wanted, lost=lost)
             case election.CheckSave(_, reachable):
                 held = self.holders & {member.name for member in reachable}
                 return election.SaveChecked([] if held else ["tile 0"], self.last_resort)

@@ -100,6 +100,32 @@ def test_a_spare_leaves_a_working_team_alone_though_no_beat_arrives():
         assert world.works() and len(world.raised_at) == 1, seed
 
 
+def wrongly_found_dead(seed):
+    """Of three nodes, one is cut off and has convicted another, whose worker still answers."""
+    world = World(seed, 3)
+    assert world.run(10, world.works), seed
+    cut_off, convicted, last = world.chance.sample(sorted(world.nodes), 3)
+    world.save([convicted, last])
+    world.isolate(cut_off)
+    world.nodes[convicted].up = False
+    return world, convicted, last
+
+
+def test_a_lone_worker_waits_for_a_node_that_was_wrongly_found_dead():
+    for seed in range(200):
+        world, convicted, last = wrongly_found_dead(seed)
+        world.run(world.chance.uniform(6, 16))
+        world.nodes[convicted].up = True
+        assert world.run(10, world.works), seed
+        assert (world.names(), len(world.raised_at)) == ({convicted, last}, 2), seed
+
+
+def test_but_goes_on_if_that_node_never_returns():
+    for seed in range(50):
+        world, _, last = wrongly_found_dead(seed)
+        assert world.run(25, world.works) and world.names() == {last}, seed
+
+
 def test_a_node_that_is_cut_off_yields_to_the_majority():
     for seed in range(200):
         world = running(seed)

@@ -52,6 +52,8 @@ GATHER_AFTER_FAILURE = 1.5
 TURN = 0.8
 """Workers take turns to propose, so that even in a long election few are probing at once."""
 MINORITY_DELAY = 5.0
+RETURN_DELAY = 15.0
+"""A minority waits this long for a node that was found dead, if its worker still answers."""
 SETTLING = 1.0
 """Nodes that come within this time of one another are offered to the team together."""
 LOST_AFTER = 30.0
@@ -123,6 +125,7 @@ class Election:
         self._over_at: float | None = None
         self._turn_from = -math.inf
         self._missing_at: float | None = None
+        self._is_minority = False
         self._outcast = False
         """Whether the team may be at work, but out of the cluster's reach and so unable to save."""
         self._news_at: float | None = self._now
@@ -211,7 +214,8 @@ class Election:
             self._over_at = self._turn_from = self._now
         if self._now - self._turn_from < TURN * self._place():
             return self._look_again()
-        return ProbeAll(self._record.epoch)
+        may_wait = self._now - self._over_at < RETURN_DELAY
+        return ProbeAll(self._record.epoch, with_lost=self._is_minority and may_wait)
 
     def _place(self) -> int:
         """In line among the team's nodes that are up, or if it isn't one, among the others."""
@@ -244,8 +248,9 @@ class Election:
         free = [dataclasses.replace(w, unreached=w.unreached - restarted) for w in free]
         connected = fully_connected({worker.node.name: worker.unreached for worker in free})
         before, size = len(self._team.endpoints), len(connected)
-        minority = 2 * size < before or (size == 1 and before > 1)
-        if not free or (minority and waited < MINORITY_DELAY):
+        self._is_minority = 2 * size < before or (size == 1 and before > 1)
+        delay = RETURN_DELAY if any(worker.endpoint for worker in probed.lost) else MINORITY_DELAY
+        if not free or (self._is_minority and waited < delay):
             return self._look_again()
         if self._outcast and (size < 2 or waited < MINORITY_DELAY):
             return self._look_again()

@@ -1,6 +1,6 @@
 """What an `Election` is told, and what it asks for in return."""
 
-from collections.abc import Set
+from collections.abc import Sequence, Set
 from dataclasses import dataclass
 from enum import Enum
 
@@ -70,6 +70,8 @@ class Probed:
     """The size of team that the user has asked for."""
     beat: tuple[int, int] | None = None
     """The leader's, read after the probes."""
+    lost: Sequence[Worker] = ()
+    """The team's workers on nodes that have been found dead, if they were asked for."""
 
 
 @dataclass(frozen=True)
@@ -107,6 +109,8 @@ class ProbeAll:
     """Probe the present worker of every node that could serve."""
 
     epoch: int
+    with_lost: bool = False
+    """Whether to try the team's workers on nodes that have been found dead too."""
 
 
 @dataclass(frozen=True)

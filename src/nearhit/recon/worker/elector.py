@@ -36,6 +36,8 @@ log = logging.getLogger(__name__)
 
 MOST_IN_RECORD = 16
 """A larger team is stored apart from the job's record."""
+_MOST_LOST = 8
+"""So many dead nodes are tried at most, since each level of a canvass waits for silent ones."""
 _INVITATION_SECONDS = 0.5
 """How long a worker that has read of a large team waits to be told who is in it."""
 _SEAT_SECONDS = 5.0
@@ -102,12 +104,8 @@ class Elector:
             case steps.ProbeTeam(epoch, workers):
                 self._retry_links(epoch)
                 return steps.Probed(self._canvass(epoch, list(workers), latest=False))
-            case steps.ProbeAll(epoch):
-                seats = self._team.seats()
-                nodes = [(node, seats.get(node.name)) for node in self._candidates()]
-                self._free = found = self._canvass(epoch, nodes, latest=True)
-                orders = self._job_records.orders.peek()
-                return steps.Probed(found, orders.settings.nodes if orders else None, self._beat())
+            case steps.ProbeAll(epoch, with_lost):
+                return self._probe_all(epoch, with_lost)
             case steps.CheckSave(record, reachable):
                 if not self._catches_up(record):
                     return self._check_save(record, reachable)
@@ -135,6 +133,16 @@ class Elector:
                 )
                 self._job_records.progress.post(waiting)
         return None
+
+    def _probe_all(self, epoch: int, with_lost: bool) -> steps.Probed:
+        seats, up = self._team.seats(), self._candidates()
+        names = {node.name for node in up}
+        lost = [node for node in self._team.members if with_lost and node.name not in names]
+        nodes = [(node, seats.get(node.name)) for node in up + lost[:_MOST_LOST]]
+        found = self._canvass(epoch, nodes, latest=True)
+        self._free, orders = found[: len(up)], self._job_records.orders.peek()
+        wanted = orders.settings.nodes if orders else None
+        return steps.Probed(self._free, wanted, self._beat(), found[len(up) :])
 
     def _beat(self) -> tuple[int, int] | None:
         progress = self._job_records.progress.peek()
