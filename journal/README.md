@@ -71,7 +71,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 
 | Entry | Summary | Replaced |
 |---|---|---|
-| [band-pipeline](band-pipeline.md) | Iterations use rings of buffers and direct I/O, and replay steps in place of writing them | Its stacks on disk and their exchange, by [offloaded-planes-in-memory](offloaded-planes-in-memory.md) |
+| [band-pipeline](band-pipeline.md) | Iterations use rings of buffers and direct I/O, and replay steps in place of writing them | Its stacks on disk and their exchange, by [offloaded-planes-in-memory](offloaded-planes-in-memory.md); what a damaged total costs, by [bug-damaged-total-on-disk](bug-damaged-total-on-disk.md) |
 | [entries-on-disk](entries-on-disk.md) | A separate table for entries on disk | Wholly, by [one-path](one-path.md) |
 | [entries-on-other-nodes](entries-on-other-nodes.md) | Cache-only nodes hold copies for an offloaded job | Wholly, by [one-path](one-path.md) |
 | [offloaded-planes-in-memory](offloaded-planes-in-memory.md) | An offloaded solve keeps its planes in memory before its state, exchanges them in lanes, and streams them if most of the state fits |  |
@@ -371,6 +371,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-cluster-down-stopped-nothing-on-a-full-disk](bug-cluster-down-stopped-nothing-on-a-full-disk.md) | On a full disk, `cluster down` stopped nothing |  |
 | [bug-connect-needs-the-registry](bug-connect-needs-the-registry.md) | `connect` stalled for ten seconds and raised while the registry was down |  |
 | [bug-damaged-entries-on-disk-dropped-the-node](bug-damaged-entries-on-disk-dropped-the-node.md) | An entry that its disk had damaged rolled `recon` back and cost the node its place |  |
+| [bug-damaged-total-on-disk](bug-damaged-total-on-disk.md) | The offloaded total of the results has a mirror on disk, so its damage costs no iteration and no node |  |
 | [bug-darks-in-sub-folders](bug-darks-in-sub-folders.md) | Darks in a TIFF scan's folder were silently taken as zero |  |
 | [bug-darks-of-another-exposure](bug-darks-of-another-exposure.md) | Darks of another exposure were subtracted in silence | Its short exposures, by [bug-what-the-files-recorded-was-ignored](bug-what-the-files-recorded-was-ignored.md) |
 | [bug-dead-blocks-taken-for-sample](bug-dead-blocks-taken-for-sample.md) | Dead or masked pixels that no flat showed were solved as sample, and gaps that hid the sample passed |  |

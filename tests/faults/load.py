@@ -73,6 +73,8 @@ class Looks:
     def __init__(self, waiting):
         self._thread, self.clock, self._waiting = threading.get_ident(), time.monotonic, waiting
         self._start = None
+        # Made once: a new object could start a garbage collection, as the real clock never does.
+        self._readings = zip(iter(self.clock, None), iter(time.thread_time, None), strict=True)
         time.monotonic = self._look
         self._look()
 
@@ -93,7 +95,7 @@ class Looks:
             return self.clock()
         # In this order: asking for the CPU time invites the kernel to switch to another thread.
         # Without a call, after which Python could switch threads where the cache's look does not.
-        for both in zip(iter(self.clock, None), iter(time.thread_time, None), strict=True):
+        for both in self._readings:
             self._now, self._used = both
             break
         if self._start:
