@@ -1,1 +1,1 @@
-"""Finding and mending bad frames before a solve."""
+"""Finding and correcting bad frames before a solve."""
