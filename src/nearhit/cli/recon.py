@@ -28,8 +28,8 @@ _VOLUME, _SOLVER, _NODES = "Geometry and output", "Solver", "Nodes and saving"
 _FOUND = "found, on a full turn"
 _AXIS = "Unbinned detector column. auto: accept the one found on less than a full turn."
 _SLICES = (
-    "The sample's thickness after binning, centred. A tilted sample that is wider than the "
-    "detector needs it. all: every slice that is seen, without such a sample's absolute density."
+    "The sample's thickness after binning, centred. A tilted solve stops and suggests one without "
+    "it. all: every slice that is seen, in which a flat, tilted sample's density reads too low."
 )
 _DEVICE = (
     "cuda: each node solves on an NVIDIA GPU, and a private cluster has one unless --nodes asks "
@@ -60,7 +60,7 @@ def recon(
     ] = None,
     slices: Annotated[
         str | None,
-        _option(_VOLUME, _SLICES, metavar="N|all", show_default="all, if the sample fits"),
+        _option(_VOLUME, _SLICES, metavar="N|all", show_default="all, if untilted"),
     ] = None,
     lamino_start_row: Annotated[int, _option(_VOLUME, "The slab's first unbinned slice.")] = 0,
     lamino_end_row: Annotated[int, _option(_VOLUME, "The slice after its last; -1: all.")] = -1,
@@ -95,7 +95,11 @@ def recon(
     ] = "1",
     weighting: Annotated[
         float | None,
-        _option(_SOLVER, "Power of the ramp filter on the misfit; 0 is plain least squares."),
+        _option(
+            _SOLVER,
+            "Power of the ramp filter on the misfit; 0 is plain least squares.",
+            show_default="0.5",
+        ),
     ] = None,
     allow_negative: Annotated[
         bool, _option(_SOLVER, "No non-negativity, for phase data.", "--allow-negative")
@@ -114,7 +118,8 @@ def recon(
     ] = False,
     no_cache: Annotated[bool, _option(_SOLVER, "The exact solve.", "--no-cache")] = False,
     tolerance: Annotated[
-        float | None, _option(_SOLVER, "Reuse a result only if its input is this close.")
+        float | None,
+        _option(_SOLVER, "Reuse a result only if its input is this close.", show_default="0.1"),
     ] = None,
     device: Annotated[Literal["cpu", "cuda"], _option(_NODES, _DEVICE)] = "cpu",
     nodes: Annotated[

@@ -66,11 +66,6 @@ def contrast_of_array(x: np.ndarray, squares: float = 0.0) -> np.ndarray:
     return np.concatenate([_sums(values), [0, 0], levels_of(values[1], x.size, squares)])
 
 
-def sums_of_norm(squares: float) -> np.ndarray:
-    """What a squared norm adds to the sums of rows that were measured without it."""
-    return np.concatenate([np.zeros(4), levels_of(np.zeros(0), 0, squares)])
-
-
 def levels_in(sums: np.ndarray) -> np.ndarray:
     return sums[4:]
 
