@@ -1,9 +1,9 @@
 ---
 topic: Bugs
-summary: A damaged entry sent `recon` back to its last save, although the brief says that it is a miss
+summary: A damaged entry sent `recon` back to its last save, although it is promised to be a miss
 ---
 
-# A damaged entry sent `recon` back to its last save, although the brief says that it is a miss
+# A damaged entry sent `recon` back to its last save, although it is promised to be a miss
 
 **Found by** the independent listing of the promises, made by a model. Repeated damage stopped the job.
 

@@ -5,7 +5,7 @@ summary: A large lookup was given more than the promised 5 ms
 
 # A large lookup was given more than the promised 5 ms
 
-**Found by** the review of the promises against the brief, run by a model.
+**Found by** the review of the promises, run by a model.
 
 **Showed as** 5 ms for each 4 MB of input or result, and six times that for an input that had to be converted.
 

@@ -13,6 +13,15 @@ def files(folder, *suffixes):
     return [path for path in (ROOT / folder).rglob("*") if path.suffix in suffixes]
 
 
+def pages():
+    return [*ROOT.glob("*.md"), *(page for folder in FOLDERS for page in files(folder, ".md"))]
+
+
+def anchors(page):
+    headings = re.findall(r"^#+ (.*)", page.read_text(), re.M)
+    return {re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings}
+
+
 def indexed(folder):
     """What the first cells of the index's tables link to."""
     text = (ROOT / folder / "README.md").read_text()
@@ -34,13 +43,21 @@ def test_every_experiment_or_its_folder_is_in_the_index():
 
 
 def test_links_lead_to_files():
-    pages = [*ROOT.glob("*.md"), *(page for folder in FOLDERS for page in files(folder, ".md"))]
     links = [
         page.parent / link
-        for page in pages
+        for page in pages()
         for link in re.findall(r"\]\(([\w./-]+)[#)]", page.read_text())
     ]
     assert links and not [link for link in links if not link.exists()]
+
+
+def test_links_lead_to_headings():
+    links = [
+        (page.parent / link if link else page, anchor)
+        for page in pages()
+        for link, anchor in re.findall(r"\]\(([\w./-]*)#([^)]+)\)", page.read_text())
+    ]
+    assert links and not [(page, anchor) for page, anchor in links if anchor not in anchors(page)]
 
 
 def test_named_journal_entries_exist():
