@@ -11,7 +11,7 @@ from benchmarks.reuse.scan_families import draw
 from benchmarks.reuse.trials import Case, Trial
 from nearhit.cache.policy.gates import Gates
 from nearhit.cache.split.planner import Planner
-from nearhit.engine.error_limits import DAMPING_TV_WEIGHT
+from nearhit.engine.error_limits import DAMPING_TV_WEIGHT, default_tolerance
 
 pytestmark = pytest.mark.usefixtures("one_blas_thread")
 
@@ -133,17 +133,21 @@ def test_small_scans_keep_room_in_the_contrast(case):
         assert outcome.contrast < 0.07, outcome
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a feature far under the noise")
+BEADS = Case("beads", contrast=0.003, bright=10, dose=3e3, slices=24)
+PLAIN_PART = pytest.mark.xfail(strict=False, raises=AssertionError, reason="no view shows it")
+
+
 @pytest.mark.parametrize(
     "case",
     [
-        Case("layers", 96, contrast=0.0005, seed=170),
+        pytest.param(Case("layers", 96, contrast=0.0005, seed=170), marks=PLAIN_PART),
+        pytest.param(replace(BEADS, seed=9), marks=PLAIN_PART),
         Case(
             "matrix", dose=3400, contrast=0.33, bright=1e4, markers=25, marker_radius=0.047,
             angles=96, arc=180, slices=24, seed=715,
         ),
     ],
-    ids=["a plain layer above a textured one", "at the edge of single precision"],
+    ids=["a plain layer above a textured one", "between beads", "at the edge of single precision"],
 )  # fmt: skip
 def test_the_faintest_features_keep_their_contrast(case):
     for outcome in Trial(case).on_both_routes():
@@ -259,8 +263,15 @@ def test_faint_features_in_line_with_small_markers_keep_their_contrast(tilt, bri
     assert outcome.on_course and outcome.hits > 0.4, outcome
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it ends while its errors still ring")
+@pytest.mark.parametrize(("tilt", "seed"), [(0, 4), (20, 16)])
+def test_features_under_the_noise_between_markers_keep_their_contrast(tilt, seed):
+    """Under the limits of a textured sample, they are 22 and 14% off."""
+    for outcome in Trial(replace(BEADS, tilt=tilt, seed=seed)).on_both_routes():
+        assert outcome.on_course and outcome.hits > 0.2, outcome
+
+
 @pytest.mark.parametrize("tilt", [0, 20])
 def test_a_short_solve_keeps_the_contrast_of_features_under_the_noise(tilt):
-    case = Case("beads", 128, tilt, contrast=0.003, bright=10, dose=3e3, slices=24, iterations=20)
-    assert Trial(replace(case, seed=2)).in_recon()[0].on_course
+    trial = Trial(replace(BEADS, tilt=tilt, iterations=20, seed=2))
+    for streamed in False, True:
+        assert trial.in_recon(default_tolerance(20), streamed=streamed)[0].on_course

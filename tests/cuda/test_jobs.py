@@ -82,6 +82,7 @@ def test_a_card_that_always_fails_stops_the_job(scan, tmp_path, monkeypatch, sta
 @pytest.mark.parametrize(("first", "then"), [("cpu", "cuda"), ("cuda", "cpu")])
 def test_a_job_resumes_on_the_other_device(scan, on_cpu, tmp_path, monkeypatch, first, then):
     options = OPTIONS | {"out": tmp_path / "v.h5", "no_cache": False, "save_every": 5}
+    options["tolerance"] = 0.1
     with monkeypatch.context() as patch, pytest.raises(NearhitError) as stopped:
         faults.use(patch, tmp_path, "stops_the_job")
         nearhit.reconstruct(scan, device=first, **options)

@@ -24,6 +24,7 @@ every_way = pytest.mark.parametrize("way", ["shared", "streamed", "offloaded"])
 
 def solve(folder, name, **options):
     common = {"lamino_angle": TILT, "slices": 16, "iterations": 24, "nodes": 2, "no_checks": True}
+    common["tolerance"] = None if options.get("no_cache") else 0.1  # that of a full-length job
     return nearhit.reconstruct(folder / "scan.h5", out=folder / name, **common | options)
 
 

@@ -7,6 +7,7 @@ import pytest
 
 import nearhit
 from benchmarks.reuse.samples import Case, simulator_of
+from benchmarks.reuse.trials import drifts
 from nearhit.engine.payoff import ALWAYS_CACHE_VARIABLE
 from nearhit.lamino.simulation.scan_file import write_scan
 from nearhit.scans.volumes.reading import open_volume
@@ -19,7 +20,7 @@ def as_for_users(monkeypatch):
 
 
 def solve(folder, name="volume.h5", **options):
-    common = {"lamino_angle": TILT, "slices": 8, "iterations": 4, "nodes": 2, "no_checks": True}
+    common = {"lamino_angle": TILT, "slices": 8, "iterations": 80, "nodes": 2, "no_checks": True}
     return nearhit.reconstruct(folder / "scan.h5", out=folder / name, **common | options)
 
 
@@ -68,12 +69,32 @@ def test_other_jobs_keep_the_cache(scan, memory, tmp_path):
     assert run.cache and run.lookups and not says_so(run)
 
 
+def test_a_short_job_is_solved_exactly_unless_it_has_a_tolerance(tmp_path):
+    write(tmp_path, 320)
+    run, asked = solve(tmp_path, iterations=4), solve(tmp_path, "b.h5", iterations=4, tolerance=0.1)
+    assert any("too few iterations" in notice for notice in run.notices) and not run.cache
+    assert asked.cache and asked.lookups and not says_so(asked)
+
+
+@pytest.mark.parametrize("tilt", [0, 20])
+def test_a_short_job_over_sockets_is_rounded_and_keeps_features_under_the_noise(tilt, tmp_path):
+    case = Case("beads", 256, tilt, contrast=0.003, bright=10, dose=3e3, angles=96, slices=24)
+    write_scan(simulator := simulator_of(case), tmp_path / "scan.h5")
+    job = {"lamino_angle": tilt, "rotation_axis": simulator.axis, "iterations": 20, "slices": 24}
+    run = solve(tmp_path, memory="1G", **job)
+    exact = solve(tmp_path, "exact.h5", no_cache=True, **job)
+    phantom, volumes = simulator.phantom, (read(each.volumes[0]) for each in (run, exact))
+    *_, contrast = drifts(*volumes, phantom, phantom.contrasts(simulator.truth()))
+    assert contrast < 0.03
+    assert run.near_misses == run.lookups > 0
+
+
 @pytest.mark.xfail(
     raises=AssertionError, strict=True, reason="that hits stay away shows only during the solve"
 )
 def test_a_job_that_gets_almost_no_hits_stops_paying_for_lookups(tmp_path):
     simulate(tmp_path / "scan.h5", size=320, slices=8, angles=32)
-    run = solve(tmp_path, tv_weight=0, iterations=30)
+    run = solve(tmp_path, tv_weight=0)
     assert run.hit_rate > 0.1 or run.lookups < len("".join(run.hits)) / 2
 
 

@@ -71,7 +71,8 @@ def test_a_recovery_before_the_first_saved_state_starts_from_it_again(
 @pytest.mark.parametrize("way", ["shared", "offloaded streamed"])
 def test_a_cached_sweep_stays_on_course(scan, first, warm, tmp_path, monkeypatch, way):
     hooks.use(monkeypatch, tmp_path, way)
-    _, report = solve(scan, tmp_path / "v.h5", initial=first, iterations=6, tv_weight=[2, 1])
+    job = {"iterations": 6, "tv_weight": [2, 1], "tolerance": 0.1}
+    _, report = solve(scan, tmp_path / "v.h5", initial=first, **job)
     assert report.cache and hooks.steps(tmp_path)[-1]["narrow"]
     assert distance(read(report.volumes[1]), warm) < 0.005
 

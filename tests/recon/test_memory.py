@@ -80,7 +80,7 @@ def test_the_cache_stays_on_while_state_is_offloaded(
     assert needs.budget(limit, "").window
     job = {"iterations": 40, "tv_weight": [1, 0]}
     exact = solve(tmp_path, "exact.h5", no_cache=True, **job)
-    limited = solve(tmp_path, "limited.h5", memory=limit, **job)
+    limited = solve(tmp_path, "limited.h5", memory=limit, tolerance=0.1, **job)
     first = "".join(limited.hits)
     assert first.count("1") > (0.15 if sockets else 0.17) * len(first) > 0  # early plans find fewer
     # Only the two fresh starts of the solve without TV travel whole.

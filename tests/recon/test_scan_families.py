@@ -27,29 +27,17 @@ LEAST_HITS = {
 """At 128 pixels. Larger scans get more."""
 
 
-class Unrounded(Exception):
-    """One iteration's misses travelled whole."""
-
-
-WIDENS = pytest.mark.xfail(raises=Unrounded, strict=True, reason="widening drops the entries")
-MARKS = dict.fromkeys(["regular-chip", "wide-board", "low-dose"], WIDENS)
-
-
 @pytest.mark.usefixtures("one_blas_thread")
 @pytest.mark.parametrize(
-    ("family", "seed"),
-    [*(pytest.param(each, 2, marks=MARKS.get(each, ())) for each in FAMILIES), ("scintillator", 3)],
+    ("family", "seed"), [*((each, 2) for each in FAMILIES), ("scintillator", 3)]
 )
 def test_each_family_keeps_its_course_its_hits_and_its_rounding(family, seed):
-    trial, unrounded = Trial(draw(family, 128, seed)), []
+    trial = Trial(draw(family, 128, seed))
     for streamed in False, True:
         outcome, tally, _ = trial.in_recon(streamed=streamed)
         assert outcome.on_course and outcome.hits >= LEAST_HITS[family], outcome
         assert not tally.discarded
-        unrounded.append(tally.lookups - tally.near_misses - tally.hits_local)
-    assert 0 <= min(unrounded) <= max(unrounded) <= trial.geometry.planes
-    if any(unrounded):
-        raise Unrounded(unrounded)
+        assert tally.near_misses == tally.lookups - tally.hits_local
 
 
 @pytest.mark.parametrize("dose", [25, 200])

@@ -3,9 +3,8 @@
 import numpy as np
 
 from nearhit.arrays.instrument import Frames, axis_of
-from nearhit.cache.policy.gates import DEFAULT_TOLERANCE
 from nearhit.checking import BadArgument, count, number
-from nearhit.engine.error_limits import check_tv_weights
+from nearhit.engine.error_limits import check_tv_weights, default_tolerance
 from nearhit.engine.payoff import reuse_pays
 from nearhit.engine.problem import Problem
 from nearhit.errors import NearhitError
@@ -41,8 +40,8 @@ def make_problem(
         check_tv_weights(found, weights)
     except NearhitError as error:
         raise BadArgument(str(error).replace("--tv-weight", "tv_weight")) from None
-    if tolerance is None and reuse_pays(solved, found, over_sockets=False):
-        tolerance = DEFAULT_TOLERANCE
+    if tolerance is None and reuse_pays(solved, found, iterations, over_sockets=False):
+        tolerance = default_tolerance(iterations)
     tolerance = None if no_cache else tolerance
     return Problem(solved, weights, int(iterations), not allow_negative, tolerance), found
 

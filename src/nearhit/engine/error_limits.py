@@ -9,6 +9,7 @@ from collections.abc import Sequence
 import numpy as np
 from msgspec.structs import replace
 
+from nearhit.cache.policy.gates import DEFAULT_TOLERANCE
 from nearhit.cache.split.allowance import Allowance
 from nearhit.engine.backend import Sums
 from nearhit.engine.problem import Problem
@@ -25,7 +26,12 @@ _STRONGEST_TV = 1.0
 _MOST_HELD = 3.0
 """TV's weight times noise over peak, up to which the wide dual's 16 bits are fine enough for the
 solve not to follow their rounding."""
-_FINEST_TOLERANCE = 0.01
+_FINE_TOLERANCE, _FINEST_ROUNDING = 0.01, 1 / 32
+"""Under this tolerance the state is wide, and rounding shrinks in proportion, to that share."""
+NO_HITS_TOLERANCE = 1e-5  # only identical inputs are within it
+_FEWEST_ITERATIONS = 80
+"""A shorter solve ends before errors fade: see
+`journal/bug-short-solves-move-features-under-the-noise.md`."""
 _NOISES, _FEWEST_NOISES = 26.0, 1.2
 _FAINTEST, _DENSEST = 1.5, 0.2
 """The most `_detail`: of the faintest shade, and of the densest."""
@@ -34,6 +40,9 @@ _CLEANEST = 0.15  # of the most; any less would cost a clean scan its hits
 _FEATURES = 6.0  # the most detail, and the most noise for a narrow state, in the features that show
 _SPARSE, _PLAINEST = 0.02, 0.004
 """Of the densest shade: the most detail between grains, and that where no feature shows at all."""
+_MASKED = 0.03
+"""The same where the views can't rule out a plain part, since stronger features cover it."""
+_STANDING_OUT = 1.2, 1.6  # small features over the faintest shade: from texture to markers
 _LIGHTEST_BODY, _LIGHTEST_BODY_IF_LEVEL = 1e-4, 3e-5
 """Of the densest shade. A body around markers is taken to be there, unless it must be lighter."""
 _DROWNING = 0.075  # of the densest shade: a noise whose clutter outweighs the errors in that body
@@ -53,6 +62,17 @@ whole line: see `journal/bug-small-markers-in-a-narrow-state.md`."""
 _DENSEST_MARKERS = 40.0
 """The same ratio as the views suggest it, which may be threefold. Over this a state starts wide."""
 _FEW_HITS = 0.008  # a `_detail` that is this share of the densest shade
+_NO_HITS = 8e-4  # the same, under which a tilted scan's last few hits would be most of its error
+
+
+def is_short(iterations: int) -> bool:
+    """Whether a solve is too short to bear hits, a narrow state or coarse rounding."""
+    return iterations < _FEWEST_ITERATIONS
+
+
+def default_tolerance(iterations: int) -> float:
+    """For a cached solve that was given none."""
+    return NO_HITS_TOLERANCE if is_short(iterations) else DEFAULT_TOLERANCE
 
 
 def allowance(problem: Problem, survey: Survey, tv_weight: float) -> Allowance:
@@ -63,7 +83,8 @@ def allowance(problem: Problem, survey: Survey, tv_weight: float) -> Allowance:
             survey, shades=replace(survey.shades, faintest=survey.shades.faintest_around)
         )
     for_rounding, for_hits = _details(g, survey, _has_streaks(problem, survey))
-    density, share = for_rounding / _longest_ray(g), for_hits / for_rounding if for_hits else 1.0
+    for_rounding *= min(max((problem.tolerance or 0.0) / _FINE_TOLERANCE, _FINEST_ROUNDING), 1.0)
+    density = for_rounding / _longest_ray(g)
     in_a_plane = density * math.sqrt(g.n**2 * g.nz * math.cos(g.tilt) / g.planes)
     is_tilted = abs(g.tilt) >= _LEVEL
     return Allowance(
@@ -72,14 +93,14 @@ def allowance(problem: Problem, survey: Survey, tv_weight: float) -> Allowance:
         rings=not is_tilted or g.weighting < DEFAULT_WEIGHTING,
         is_blind=is_tilted or _lacks_views(g),
         softness=_softness(g) if is_tilted else 1.0,
-        for_hits=share,
+        for_hits=for_hits / for_rounding if for_rounding else 1.0,
     )
 
 
 def starts_narrow(tolerance: float | None, tv_weights: Sequence[float]) -> bool:
     """Whether these settings allow a narrow state, if the scan does."""
     usual = all(DAMPING_TV_WEIGHT <= weight <= _STRONGEST_TV_WEIGHT for weight in tv_weights)
-    return usual and tolerance is not None and tolerance >= _FINEST_TOLERANCE
+    return usual and tolerance is not None and tolerance >= _FINE_TOLERANCE
 
 
 def is_even(survey: Survey, share: float = 1.0) -> bool:
@@ -135,7 +156,10 @@ def _details(geometry: Geometry, survey: Survey, has_streaks: bool) -> tuple[flo
     """For rounding, and for hits. The rounding's errors mostly average out over a feature."""
     detail = _detail(geometry, survey, has_streaks)
     unseen = min(detail, _unseen_detail(geometry, survey, has_streaks))
-    return detail ** (1 / 3) * unseen ** (2 / 3), unseen * _share_for_hits(geometry, survey)
+    for_hits = unseen * _share_for_hits(geometry, survey)
+    if abs(geometry.tilt) >= _LEVEL and for_hits < _NO_HITS * survey.shades.densest:
+        for_hits = 0.0
+    return detail ** (1 / 3) * unseen ** (2 / 3), for_hits
 
 
 def _unseen_detail(geometry: Geometry, survey: Survey, has_streaks: bool) -> float:
@@ -143,11 +167,17 @@ def _unseen_detail(geometry: Geometry, survey: Survey, has_streaks: bool) -> flo
 
     They do in a body that shows no others, in one too light to show between markers, and in the
     streaks of an arc that lacks directions. Without a tilt, those streaks fill whole slices.
+    They may also do so between markers, and in any untilted scan, whose rays cross so much.
     """
     shades, is_level = survey.shades, abs(geometry.tilt) < _LEVEL
     if not (densest := shades.densest):
         return 0.0
     share, lowest = max(_FEATURES * shades.features / densest, _PLAINEST), _CLEANEST * _PLAINEST
+    if is_level:
+        share = min(share, _MASKED)
+    elif not geometry.wide and shades.faintest and shades.features < densest:  # else unmeasured
+        standing_out = shades.features / shades.faintest
+        share = min(share, float(np.interp(standing_out, _STANDING_OUT, [_DENSEST, _MASKED])))
     if shades.has_gaps:
         share = _PLAINEST if has_streaks else _SPARSE
     lightest = (_LIGHTEST_BODY_IF_LEVEL if is_level else _LIGHTEST_BODY) * densest

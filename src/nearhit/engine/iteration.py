@@ -60,6 +60,7 @@ class Engine:
         self._start: Start | None = None
         self._turns = 0  # the steps in a row that have turned back
         self._is_judged = False
+        self._paces: dict[int, float] = {}  # of the cached solves that widening has just ended
 
     @property
     def last_iteration(self) -> int:
@@ -168,7 +169,8 @@ class Engine:
         step = Step(1 / norm, threshold, problem.nonnegative)
         if problem.tolerance is None:
             return ExactSolve(self.backend.exact(number, step))
-        return CachedSolve(problem, self._survey, self.backend, self.team, number, step)
+        pace = self._paces.pop(number, 0.0)
+        return CachedSolve(problem, self._survey, self.backend, self.team, number, step, pace)
 
     def _step(
         self, done: int, iterations: int, shortening: float, solves: int | None = None
@@ -192,6 +194,9 @@ class Engine:
         done, iterations = self._at
         self.bears_narrow &= not any(map(error_limits.has_outgrown_narrow, sums))
         if self.narrow and done < iterations and not self.bears_narrow:
+            for number, solve in enumerate(self._stepping):
+                if isinstance(solve, CachedSolve):
+                    self._paces[number] = solve.planner.pace
             with self.backend.timer.timed("widen"):
                 self._widen()
         return sums, total[mine.size :]
@@ -244,7 +249,7 @@ class Engine:
 
     def _reset(self) -> None:
         self.stop()
-        self._turns = 0
+        self._turns, self._paces = 0, {}
         self.backend.reset(self._start)
 
     def _widen(self) -> None:

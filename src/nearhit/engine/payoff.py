@@ -13,7 +13,7 @@ _LEAST_WIDTH, _LEAST_WIDTH_OVER_SOCKETS, _USUAL_SLICES = 320, 256, 64
 _LEAST_UNTILTED_VOXELS = 1 << 26  # such a scan has fewer hits, and its planes cost less
 
 
-def reuse_pays(geometry: Geometry, survey: Survey, over_sockets: bool) -> bool:
+def reuse_pays(geometry: Geometry, survey: Survey, iterations: int, over_sockets: bool) -> bool:
     """Where planes cross sockets, even a few hits and near misses do."""
     if os.environ.get(ALWAYS_CACHE_VARIABLE):
         return True
@@ -22,4 +22,5 @@ def reuse_pays(geometry: Geometry, survey: Survey, over_sockets: bool) -> bool:
     if geometry.n < width and voxels < width**2 * _USUAL_SLICES:
         return False
     is_large_enough = bool(geometry.tilt) or voxels >= _LEAST_UNTILTED_VOXELS
-    return over_sockets or (is_large_enough and not error_limits.has_few_hits(geometry, survey))
+    has_few_hits = error_limits.is_short(iterations) or error_limits.has_few_hits(geometry, survey)
+    return over_sockets or (is_large_enough and not has_few_hits)

@@ -35,6 +35,7 @@ class CachedSolve:
         team: Team,
         number: int,
         step: Step,
+        pace: float = 0.0,
     ) -> None:
         g, weight = problem.geometry, problem.tv_weights[number]
         assert problem.tolerance is not None
@@ -47,6 +48,7 @@ class CachedSolve:
             owners=self.passes.owners,
             bears_late_answers=error_limits.bears_late_answers(problem, survey, weight),
             bits_are_cheap=self.passes.owners is None and not self.passes.sends_early,
+            pace=pace,
         )
         self._team, self._timer, self._planes = team, backend.timer, g.planes
         self._verdict = Verdict(None, np.zeros(0, bool))

@@ -69,7 +69,8 @@ class _Inputs(NamedTuple):
 class Planner:
     """One solve's decisions. Every node calls `measure`, sums, and calls `judge` with the total.
 
-    `norm` is the operator's. With `owners`, misses are evened out among those.
+    `norm` is the operator's. With `owners`, misses are evened out among those. If the solve
+    has just lost its entries, the `pace` that it had lets the first misses be rounded too.
     """
 
     def __init__(
@@ -81,7 +82,10 @@ class Planner:
         owners: np.ndarray | None = None,
         bears_late_answers: bool = False,
         bits_are_cheap: bool = False,
+        pace: float = 0.0,
     ) -> None:
+        self.pace = pace
+        """The root mean square of the locations' last steps."""
         self.late_answers = 0
         self.hits: list[np.ndarray] = []
         self.audits: list[tuple[int, float]] = []
@@ -136,7 +140,9 @@ class Planner:
         scale = math.sqrt(own.mean()) if 1e-24 < own.max() < 1e34 else math.nan
         radius = accepted_distance(self._tolerance * scale, scale)
         least = ROUNDING**2 * own  # keys can't show that a distance is under their own rounding
-        distance, pace = np.sqrt(np.maximum(apart, least)), math.sqrt(step.mean())
+        if self.hits or step.any():
+            self.pace = math.sqrt(step.mean())
+        distance, pace = np.sqrt(np.maximum(apart, least)), self.pace
         with np.errstate(all="ignore"):
             straightness = float(np.clip(along.sum() / step.sum(), 0, 1))
         now = _Inputs(Moment(iteration, left), distance, radius, pace, straightness)

@@ -3,21 +3,21 @@
 from msgspec.structs import replace
 
 from nearhit.cluster.membership.member import Member
+from nearhit.engine.error_limits import is_short
 from nearhit.engine.payoff import reuse_pays
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.spec import JobSpec
 
-_NOTICE = (
-    "this scan is too small, too plain or too uneven in density for the cache to pay, so it is "
-    "solved exactly; --tolerance keeps the cache on in a new job"
-)
+_SCAN = "this scan is too small, too plain or too uneven in density"
+_SHORT = "this job has too few iterations"
+_EXACT = "so it is solved exactly; --tolerance keeps the cache on in a new job"
 
 
 def exact_unless_reuse_pays(spec: JobSpec, options: Options, nodes: list[Member]) -> JobSpec:
     """The job keeps its id, so a stored run of the same command goes on as it began."""
     over_sockets = len({n.host for n in nodes}) != 1 or any(n.memory for n in nodes)
     solved = (zoom.coarse, zoom.fine) if (zoom := spec.zoom) else (spec.problem.geometry,)
-    pays = any(reuse_pays(geometry, spec.survey, over_sockets) for geometry in solved)
+    pays = any(reuse_pays(g, spec.survey, spec.problem.iterations, over_sockets) for g in solved)
     if pays or options.tolerance is not None:
         return spec
     return replace(spec, problem=replace(spec.problem, tolerance=None))
@@ -25,4 +25,5 @@ def exact_unless_reuse_pays(spec: JobSpec, options: Options, nodes: list[Member]
 
 def notices(spec: JobSpec, options: Options) -> list[str]:
     is_exact = spec.problem.tolerance is None and not spec.problem.direct
-    return [_NOTICE] if is_exact and not options.no_cache else []
+    why = _SHORT if is_short(spec.problem.iterations) else _SCAN
+    return [f"{why} for the cache to pay, {_EXACT}"] if is_exact and not options.no_cache else []

@@ -5,7 +5,7 @@ from importlib.metadata import version
 import msgspec
 
 from nearhit.alignment.plan import Plan
-from nearhit.cache.policy.gates import DEFAULT_TOLERANCE
+from nearhit.engine.error_limits import default_tolerance
 from nearhit.engine.problem import Problem
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import default_slices, make_geometry
@@ -40,7 +40,8 @@ def make_job(
     window = written if rows != (0, -1) and options.lamino_angle and solves_all else None
     nz, z_offset = (depth, 0) if window else written
     weighting = survey.DEFAULT_WEIGHTING if options.weighting is None else options.weighting
-    tolerance = DEFAULT_TOLERANCE if options.tolerance is None else options.tolerance
+    usual = default_tolerance(options.iterations)
+    tolerance = usual if options.tolerance is None else options.tolerance
     roll, direct = options.rotation_axis_roll, options.reconstruction_type == "fbp"
     found, noise, gaps = look_at_views(scan, options.lamino_angle, needs_noise=not direct)
     grid, offset_scan = survey.choose_grid(
