@@ -1,23 +1,53 @@
 ---
 topic: Bugs
-summary: Open. A cached solve of 40 iterations or fewer can move a feature far under the noise by over a tenth
+summary: Short cached solves moved features under the noise by up to 83%, so by default they have no hits, a wide state and fine rounding
 ---
 # Short solves and features under the noise
 
-**Found by** an independent test, run by a model, on untilted solves of 20 iterations. It is wider than that. These are the worst changes of contrast on
-`Case("beads", 128, contrast=0.003, bright=10, dose=3e3, slices=24)`, over seeds 2, 4 and 6:
+**Found by** an independent test, run by a model, on untilted solves of 20 iterations. All figures are the worst change of contrast among the 132 features of
+`Case("beads", 128, contrast=0.003, bright=10, dose=3e3, slices=24)`.
 
-| Tilt | Iterations | As it is | Without hits | And a quarter of the detail | A sixteenth |
-|---|---|---|---|---|---|
-| 0° | 10 | 37% | 2.4% | 1.1% | 0.2% |
-| 0° | 20 | 83% | 9.3% | 3.6% | 1.0% |
-| 0° | 30 | 68% | 1.5% | 1.6% | 0.7% |
-| 0° | 40 | 22% | 1.4% | 0.7% | 0.3% |
-| 0° | 60 | 8.6% | 0.4% | 0.2% | 0.2% |
-| 0° | 80 | 8.0% | 1.0% | 0.2% | 0.2% |
-| 20° | 20 | 36% | 25% | 9.8% | 15% |
+## Three causes
 
-Untilted, the hits cause most of it. Tilted, a rest stays that the allowance doesn't govern, probably the narrow state's.
+Each alone breaks the limit of 10%. Over seeds 2 and 4:
 
-**Not mended.** Taking the hits and the narrow state from short solves goes against the tests' floors on hits. Solving them exactly would end rounding too, so that
-between machines 20 iterations would take about as long as 80 do now.
+| Tilt | Iterations | All | Only hits | Only rounding | Only the narrow state | None of them |
+|---|---|---|---|---|---|---|
+| 0° | 10 | 31% | No hits | 31% | Wide | 0.2% |
+| 0° | 20 | 83% | 73% | 36% | Wide | 0.5% |
+| 0° | 40 | 22% | 30% | 5.3% | Wide | 0.3% |
+| 0° | 80 | 8.0% | 5.5% | 2.2% | Wide | 0.2% |
+| 20° | 10 | 62% | No hits | 1.6% | 59% | 0.1% |
+| 20° | 20 | 36% | 41% | 1.5% | 15% | 0.1% |
+| 20° | 40 | 26% | 15% | 1.9% | 3.8% | 0.1% |
+| 20° | 80 | 19% | 12% | 1.3% | 3.0% | 0.1% |
+
+## Options
+
+| Option | Result |
+|---|---|
+| A quarter of the hits' limit | 37% at 30 iterations, with 19% of hits |
+| A sixteenth | Under 8%, but at most 3% of hits up to 30 iterations, and 16% at 40 |
+| No hits in the first twelve iterations | No better |
+| None in the last twelve | 23% at 40 iterations |
+| The exact solve everywhere | Right, but between machines it gives up rounding too |
+| **No hits, a wide state and a 32nd of the rounding's limit** | At most 1.0% on 30 scans of 5 to 59 iterations, stacked and streamed |
+
+A graded limit is safe only where it leaves too few hits to pay, so the last was chosen. It is the default tolerance of a solve under 80 iterations, since the
+tolerance already sets the hits and the state's width, and is stored with the job. Rounding now follows it too. On one machine such a job is solved exactly.
+A first cut at 60 iterations left 12 to 15% there. `--tolerance 0.1` still gives a short solve its hits, and their errors.
+
+## It was not only short solves
+
+The table's last row fails too. Over twelve fresh seeds at 80 iterations, on both routes:
+
+| Scan | Before | At 0.15 of the hits' limit and 0.28 of the rounding's | Hits |
+|---|---|---|---|
+| Untilted | 16% | 5.1% | 34 → 29% |
+| Tilted | 29%; ten scans over 10% | 15%; three | 46 → 40% |
+
+Those limits now hold for every untilted scan, and where small features cast more than the body's faintest shade. Lowering only the hits' limit left 15% untilted.
+A tilted scan that is left only a few percent of hits now gets none, which took one beside markers of 10,000 times from 13% to about 1%.
+
+**Still open:** tilted plain parts beside strong features. The views' median spot doesn't tell such a body from a board or a matrix with inclusions, and a limit
+low enough for all of them would cost ordinary scans much of their hits. A tenth of the limit and a wide state still left 15% on 0.05% features in a plain layer.

@@ -64,7 +64,7 @@ def test_an_exact_sweep_gives_the_bits_of_one_process(way):
 @every_way
 @pytest.mark.parametrize("weights", [(1.0, 3.0), (1.0, 0.0)], ids=["narrow", "wide"])
 def test_a_cached_sweep_keeps_each_weight_on_its_course(way, weights):
-    trial = trial_of(USUAL)
+    trial = trial_of(Case("particles", 64))
     volumes, tally, narrow = on_team(trial, way, tv_weights=weights)
     assert narrow == all(weights)
     assert "".join(tally.hits).count("1") > 0.13 * len("".join(tally.hits))
