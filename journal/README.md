@@ -483,7 +483,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-short-and-slowly-saving-jobs-repeated-too-much](bug-short-and-slowly-saving-jobs-repeated-too-much.md) | On several machines, a crash repeated over two fifths of a short job, or of one whose saves are slow |  |
 | [bug-short-and-unannounced-fistas-drifted](bug-short-and-unannounced-fistas-drifted.md) | A true FISTA ended up to 6% off over the sample if it was short, or long and unannounced |  |
 | [bug-short-end-steps-invent-a-tilt](bug-short-end-steps-invent-a-tilt.md) | A sound untilted half turn with short steps at its ends was told to use a tilt of about 4° |  |
-| [bug-short-solves-move-features-under-the-noise](bug-short-solves-move-features-under-the-noise.md) | Open. A cached solve of 40 iterations or fewer can move a feature far under the noise by over a tenth |  |
+| [bug-short-solves-move-features-under-the-noise](bug-short-solves-move-features-under-the-noise.md) | Short cached solves moved features under the noise by up to 83%, so by default they have no hits, a wide state and fine rounding |  |
 | [bug-short-untilted-arcs-were-stopped](bug-short-untilted-arcs-were-stopped.md) | Sound untilted scans over 160° to 175° were stopped as tilted, or as lying on their side |  |
 | [bug-sigpipe-ended-the-solver](bug-sigpipe-ended-the-solver.md) | A crash of etcd or of a cache node ended every solver in which SIGPIPE had its default action. |  |
 | [bug-sigterm-was-held-while-the-scan-hung](bug-sigterm-was-held-while-the-scan-hung.md) | `recon` ignored SIGTERM if the scan's mount hung as it started |  |
@@ -531,6 +531,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-what-the-files-recorded-was-ignored](bug-what-the-files-recorded-was-ignored.md) | Dropped frames that the camera had numbered, and darks that nothing named, gave wrong volumes with status 0 |  |
 | [bug-wide-plates-got-false-layers](bug-wide-plates-got-false-layers.md) | A uniform wide plate with its true slices got false layers at slight tilts, or off centre |  |
 | [bug-widening-overran-memory](bug-widening-overran-memory.md) | A job that widened its state took 20% more than `--memory` |  |
+| [bug-widening-sent-an-iteration-whole](bug-widening-sent-an-iteration-whole.md) | A solve that widened its state forgot its last step, and so sent one iteration's planes unrounded |  |
 | [bug-wrap-drops-the-location](bug-wrap-drops-the-location.md) | `wrap` kept `location=` from functions that take it, so every chunk was computed as location 0. | Its fix, by [keywords-by-signature](keywords-by-signature.md) |
 | [bug-wrap-forced-its-scale-on-callees](bug-wrap-forced-its-scale-on-callees.md) | `wrap` gave the cache's `scale=` to callees that had their own | Its fix, by [keywords-by-signature](keywords-by-signature.md) |
 | [bug-wrap-has-costs-that-it-does-not-count](bug-wrap-has-costs-that-it-does-not-count.md) | A large array as a further argument, or a result of compiled code, slows `wrap` even after it has stepped aside | The large argument, by [a-call-with-cold-caches](a-call-with-cold-caches.md) |

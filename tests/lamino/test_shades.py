@@ -1,9 +1,13 @@
 """The faintest and the densest shade of made-up projections."""
 
+import h5py
 import numpy as np
 import pytest
 from scipy.ndimage import gaussian_filter
 
+from benchmarks.instruments import FRINGES, filter_by_hand
+from nearhit.lamino.simulation.scan import Simulation, Simulator
+from nearhit.lamino.simulation.scan_file import write_scan
 from nearhit.lamino.solver.shades import Shades, measure_shades
 from nearhit.stages.phase import Paganin
 
@@ -127,3 +131,14 @@ def test_a_markers_density_follows_from_its_shade_and_its_width(photons):
     body = np.median(BODY[BODY > 0])
     assert 0.6 < 16 * body * measure_shades(views(1, 3, photons)).markers < 1.3
     assert 16 * body * measure_shades(views(1, 0, photons)).markers < 0.1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its bright rim passes for air")
+def test_a_wide_board_that_was_phase_filtered_with_repeated_edges_has_no_gaps(tmp_path):
+    """With gaps, it is taken for markers in a light body and gets no hits."""
+    board = {"size": 256, "slices": 40, "height": 112, "angles": 16, "sample_width": 2.7}
+    simulation = Simulation(phantom="board", dose=8000, seed=11, **board | FRINGES)
+    write_scan(Simulator(simulation), scan := tmp_path / "scan.h5")
+    filter_by_hand(scan, simulation)
+    with h5py.File(scan) as file:
+        assert not measure_shades(-np.log(file["by_hand"][:])).has_gaps
