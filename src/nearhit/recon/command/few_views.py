@@ -1,10 +1,14 @@
 """The few views that the command surveys, before the nodes read any."""
 
+import math
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
+from nearhit.checks.fringes import check_fringes, excess_light
 from nearhit.lamino.solver.shades import measure_shades
 from nearhit.lamino.solver.survey import Survey, survey, views_to_survey
 from nearhit.recon.job.spec import JobSpec
@@ -15,18 +19,38 @@ from nearhit.scans.frames import in_threads
 from nearhit.scans.prepare.noise_spread import noise_spread
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.scan import Scan
+from nearhit.stages.chain import Chain
 
 
-def look_at_views(scan: Scan, tilt: float, needs_noise: bool) -> tuple[Survey, float | None, float]:
-    """The survey, the `frame_noise` and the gaps' `wide_share`, which are measured side by side."""
+class Seen(NamedTuple):
+    survey: Survey
+    frame_noise: float | None
+    gaps: float
+    """Their `wide_share`."""
+    fringes: str
+    """What `check_fringes` says."""
+
+
+def look_at_views(scan: Scan, tilt: float, iterates: bool, checks: bool) -> Seen:
+    """Its parts are measured side by side. A backprojection needs neither noise nor fringes."""
     source, preparer = scan.source, Preparer(scan.source, scan.references())
-    with ThreadPoolExecutor(3, "survey") as beside:
-        alike = beside.submit(compare_alike, scan, preparer) if needs_noise else None
+    with ThreadPoolExecutor(4, "survey") as beside:
+        alike = beside.submit(compare_alike, scan, preparer) if iterates else None
+        light = beside.submit(fringe_light, scan, preparer, tilt) if iterates and checks else None
         gaps = beside.submit(wide_share, scan, preparer)
         spread = beside.submit(noise_spread, scan.flats, source.bin_factor)
         views = few_views(scan, preparer)
         found = survey(views, tilt, spread.result(), preparer.chain.phase_length)
-    return found, frame_noise(alike.result(), views, found.noise) if alike else None, gaps.result()
+    noise = frame_noise(alike.result(), views, found.noise) if alike else None
+    return Seen(found, noise, gaps.result(), check_fringes(light.result()) if light else "")
+
+
+def fringe_light(scan: Scan, preparer: Preparer, tilt: float) -> float:
+    """The scan's `excess_light`, or 0 if its phase is retrieved or its frames may be phases."""
+    if preparer.chain.phase_length or scan.source.normalised == "attenuation":
+        return 0.0
+    view = partial(preparer.view, scan, chain=Chain())  # the flats' pattern must stay in place
+    return excess_light(view, scan.angles, math.radians(tilt))
 
 
 def few_views(scan: Scan, preparer: Preparer) -> np.ndarray:

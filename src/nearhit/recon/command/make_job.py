@@ -43,7 +43,9 @@ def make_job(
     usual = default_tolerance(options.iterations)
     tolerance = usual if options.tolerance is None else options.tolerance
     roll, direct = options.rotation_axis_roll, options.reconstruction_type == "fbp"
-    found, noise, gaps = look_at_views(scan, options.lamino_angle, needs_noise=not direct)
+    found, noise, gaps, fringes = look_at_views(
+        scan, options.lamino_angle, iterates=not direct, checks=not options.no_checks
+    )
     grid, offset_scan = survey.choose_grid(
         found, scan.angles, options.lamino_angle, scan.width, axis, direct
     )
@@ -140,6 +142,8 @@ def make_job(
         problem=expected.problem,
         volumes=expected.solved_volumes,
         out_on_nodes=options.out_on_nodes,
+        notices=(fringes,) if fringes else (),
+        doubt="" if options.allow_negative else fringes,
         frame_noise=noise,
         gaps=gaps,
         cropped=scan.unbinned_height < frame_rows,
