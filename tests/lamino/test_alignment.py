@@ -83,6 +83,26 @@ def test_a_regular_chip_is_left_alone_if_steady_and_doubted_if_not():
     assert found(lattice(2))[0].doubt
 
 
+REPEATS = pytest.mark.xfail(raises=AssertionError, reason="a lattice leaves some shifts free")
+
+
+@pytest.mark.parametrize(
+    ("jitter", "limit"),
+    [(0, 0.15), pytest.param(0, 0, marks=REPEATS), pytest.param(2, 0.1, marks=REPEATS)],
+)
+def test_a_mesh_that_fills_the_corners_of_the_frame_feigns_no_wobble(jitter, limit):
+    line, rng = np.arange(-160, 160, 9.0), np.random.default_rng(0)
+    vias = np.stack(np.meshgrid(line, line, 0), -1).reshape(-1, 3)
+    parts = (
+        shapes(Kind.BOX, np.outer(line, [1, 0, 0]) - [0, 0, 5], [1.6, 160, 2], 5),
+        shapes(Kind.BOX, np.outer(line, [0, 1, 0]) - [0, 0, -5], [160, 1.6, 2], 5),
+        shapes(Kind.BOX, vias[rng.random(len(vias)) < 0.5], [1.5, 1.5, 3], 7),
+    )
+    simulator = Simulator(Simulation(**BOARD, jitter=jitter), volume_phantom(np.concatenate(parts)))
+    (shifts, doubt), _ = found(simulator)
+    assert not doubt and np.std(shifts - simulator.shifts) <= limit
+
+
 def test_the_search_takes_the_memory_that_its_plan_states():
     simulator = Simulator(Simulation(**BOARD, jitter=1))
     frames = simulator.attenuation()

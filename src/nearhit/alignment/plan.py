@@ -6,7 +6,7 @@ import numpy as np
 
 from nearhit.checks.geometry.sampling import choose_views
 from nearhit.errors import NearhitError
-from nearhit.lamino.geometry import Geometry, field_width, make_geometry
+from nearhit.lamino.geometry import Geometry, fast_length, field_width, make_geometry
 from nearhit.lamino.operators.planes import Planes
 from nearhit.lamino.solver.survey import wide_grid
 
@@ -15,6 +15,7 @@ _MOST_VIEWS, _FEWEST_VIEWS = 256, 16
 _ALWAYS_BINNED = 128  # columns, from which half the resolution is as exact and far quicker
 _FEWEST_COLUMNS, _FEWEST_ROWS = 20, 6  # of the coarsest copy
 _SPARE_SLICES = 2  # binning and smoothing thicken the sample
+_WIDEST = 5 / 3  # detector widths, of a grid that grows to hold all that is in view
 
 
 class Plan:
@@ -55,6 +56,10 @@ class Plan:
         field, grid = field_width(columns, axis, True), None
         if scan.wide or scan.offset_scan:
             grid = max(wide_grid(columns, tilt), field)
+        if scan.wide and scan.tilt:
+            # What the frame's corners see from outside the grid would pull a lattice's views askew.
+            seen = math.hypot(field, rows / math.sin(scan.tilt))
+            grid = max(grid or 0, 8 * fast_length(round(min(seen, _WIDEST * columns) / 8)))
         return make_geometry(
             self.angles[self.views], tilt, rows, columns, axis,
             slices=math.ceil(scan.nz / factor) + _SPARE_SLICES, weighting=1.0, grid=grid,
