@@ -1,4 +1,4 @@
-"""How often a volume is doubted for its misfit: of sound scans, and of scans with phase fringes.
+"""How often a volume is doubted: of sound scans, and of scans with phase fringes.
 
 python -m benchmarks.doubted_volumes --sound 400 --fringed 60
 """
@@ -16,6 +16,7 @@ from scipy import fft, ndimage
 
 import nearhit
 from benchmarks.reuse.samples import PLAIN_SAMPLES, Case, simulator_of
+from nearhit.checks.fringes import check_fringes, excess_light
 from nearhit.checks.geometry.unexplained import beyond_noise, check_explained
 from nearhit.lamino.simulation.phantoms import PHANTOMS
 
@@ -94,6 +95,8 @@ def solve(case: dict) -> dict:
         except nearhit.NearhitError as error:
             return case | {"stopped": str(error)}
     doubt = check_explained(run.misfit, run.noise_misfit, case["iterations"], case["tv_weight"])
+    light = excess_light((-seen).__getitem__, simulator.angles, simulator.tilt)
+    case |= {"light": light, "either": bool(doubt or check_fringes(light))}
     return case | {"misfit": run.misfit, "noise": run.noise_misfit, "doubted": bool(doubt)}
 
 
@@ -120,7 +123,9 @@ def main() -> None:
             print(
                 f"{name}: {len(solved)} solved, {sum(e['misfit'] > 0.8 for e in solved)} with a "
                 f"misfit over 0.8, {sum(e['doubted'] for e in solved)} doubted, and {due} if the "
-                f"true noise were known; the highest misfit beyond the noise is {highest:.2f}",
+                f"true noise were known; the highest misfit beyond the noise is {highest:.2f}. "
+                f"With the check for fringes, {sum(e['either'] for e in solved)} are doubted; the "
+                f"most excess light is {max(e['light'] for e in solved):.2f}",
                 flush=True,
             )
             everything += found

@@ -183,6 +183,12 @@ def test_a_volume_that_explains_little_of_its_scan_is_doubtful(tmp_path, flats):
     assert solve(no_checks=True).volumes == [str(tmp_path / "v.h5")]
 
 
+def test_fringes_are_doubted_by_their_light_where_the_misfit_is_not_judged(tmp_path):
+    solve = faint_chip(tmp_path, 300_000, fringes=25, flats=1)
+    assert doubted(lambda: solve(tv_weight=4), "brighter than the open beam.*paganin").path
+    assert any("paganin" in notice for notice in solve(allow_negative=True).notices)
+
+
 @pytest.mark.parametrize(
     ("blur", "flats", "dose"), [(0, 10, 1), (1.5, 10, 1), (1.5, 1, 1), (1.5, 4, 30), (0, 1, 0.3)]
 )

@@ -80,7 +80,8 @@ _MESSAGES: dict[Cause, str] = {
     "pass --angle-units degrees",
     "negative": "the sample is negative in the projections, as in phase data, and a volume without "
     "negative values can't explain that. For phase data, pass --allow-negative. If the frames are "
-    "counts, the flats are too dim: pass ones of the same beam and exposure with --flat-file-name",
+    "counts, the flats are too dim: pass ones of the same beam and exposure with --flat-file-name. "
+    "If they show phase fringes, pass --retrieve-phase-method paganin",
     "order": "the projections are not in the order of their angles: frames that look alike are "
     "given angles far apart; name the files, or list the angles, so that the two orders match",
     "half turn": "the angles span a full turn, but the scan fits a half turn much better{figures}; "
