@@ -334,6 +334,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-weak-denoiser-went-unnoticed](bug-a-weak-denoiser-went-unnoticed.md) | A FISTA with a denoiser that made it swing only late ended 1.5% off without the closing error |  |
 | [bug-a-weakly-kept-result-changed](bug-a-weakly-kept-result-changed.md) | A result changed afterwards if the wrapped function had kept a weak reference to it. |  |
 | [bug-a-worker-paused-at-the-start-cost-15-s](bug-a-worker-paused-at-the-start-cost-15-s.md) | A worker that was paused when its job was submitted held the job up for 15 s, not 5 |  |
+| [bug-align-gave-a-steady-mesh-a-wobble](bug-align-gave-a-steady-mesh-a-wobble.md) | --align gave a steady wide mesh a false wobble, because the frame's corners saw sample outside its grid |  |
 | [bug-an-earlier-commands-machine-split-the-volume](bug-an-earlier-commands-machine-split-the-volume.md) | A job whose command had once run on another node's machine could never write its volume |  |
 | [bug-an-early-signal-left-ranks-waiting](bug-an-early-signal-left-ranks-waiting.md) | A signal in a launch's first second left the surviving ranks waiting for 30 s, and their roll behind |  |
 | [bug-an-edge-or-a-fringe-taken-for-the-beam](bug-an-edge-or-a-fringe-taken-for-the-beam.md) | Screening took a strip's edge for a falling beam, and missed a beam that sagged and recovered |  |
@@ -400,6 +401,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-flush-trusted-its-own-view-of-the-shards](bug-flush-trusted-its-own-view-of-the-shards.md) | `flush()` said True after a cache process had restarted, or while only this client avoided one |  |
 | [bug-flush-was-true-beside-a-paused-shard](bug-flush-was-true-beside-a-paused-shard.md) | `flush()` said True while a node that indexes the results was paused |  |
 | [bug-fork-keeps-the-work-folders-lock](bug-fork-keeps-the-work-folders-lock.md) | A program that forked during `reconstruct` got an error for a finished job |  |
+| [bug-fringed-scans-passed-in-silence](bug-fringed-scans-passed-in-silence.md) | Most fringed scans got a poor volume without a word; light above the open beam, chosen in neighbouring views, now shows them without knowing the noise |  |
 | [bug-full-disk-blocks-cancel](bug-full-disk-blocks-cancel.md) | On a full disk, `jobs cancel` could not free it |  |
 | [bug-full-registry-leaks-saves](bug-full-registry-leaks-saves.md) | A job that finished while etcd was full left its saves on the disks for good |  |
 | [bug-futile-recoveries-were-miscounted](bug-futile-recoveries-were-miscounted.md) | After any earlier recovery, 25 recoveries from one save did not stop the job |  |

@@ -53,3 +53,9 @@ def test_a_sample_that_only_absorbs_is_not_doubted(fault, dose, attenuation):
 @pytest.mark.parametrize("shape", [(64, 1, 8), (64, 200, 200)])
 def test_nor_is_an_empty_view(shape):
     assert not doubt(np.zeros(shape, np.float32))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they stay under the open beam")
+def test_fringes_behind_a_plate_that_absorbs_are_found():
+    views = views_of(phantom="board", tilt=20.0, sample_width=3, **FRINGES)
+    assert doubt(views - views.min())
