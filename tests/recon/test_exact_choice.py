@@ -89,13 +89,11 @@ def test_a_short_job_over_sockets_is_rounded_and_keeps_features_under_the_noise(
     assert run.near_misses == run.lookups > 0
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="that hits stay away shows only during the solve"
-)
-def test_a_job_that_gets_almost_no_hits_stops_paying_for_lookups(tmp_path):
+@pytest.mark.parametrize("iterations", [30, 80])
+def test_a_job_without_tv_gets_hits_or_pays_for_no_lookups(iterations, tmp_path):
     simulate(tmp_path / "scan.h5", size=320, slices=8, angles=32)
-    run = solve(tmp_path, tv_weight=0)
-    assert run.hit_rate > 0.1 or run.lookups < len("".join(run.hits)) / 2
+    run = solve(tmp_path, tv_weight=0, iterations=iterations)
+    assert run.hit_rate > 0.1 or not run.lookups
 
 
 @pytest.mark.parametrize("began_cached", [True, False])
