@@ -1,5 +1,6 @@
 """Nodes on imitation machines. The registry stays in reach of both sides, so each can accuse."""
 
+import os
 import subprocess
 import time
 
@@ -33,8 +34,11 @@ def test_only_the_smaller_side_is_found_dead_and_it_returns(tmp_path, start, cut
         network.partition(cut_off, rest, one_way=one_way)
         eventually(lambda: up_names(cluster) == names(rest))
         settled = dict(cluster.roster.refresh().members)  # a second witness may repeat the verdict
+        verdicts = set(os.listdir(batches := tmp_path / "cluster/registry/roster"))
         time.sleep(10)  # longer than it takes a node with no witnesses to give its verdict
         assert cluster.roster.refresh().members == settled
+        repeated = {name for name in os.listdir(batches) if name.isdigit()} - verdicts
+        assert len(repeated) <= len(cut_off), "each node has two watchers"
         network.heal()
         eventually(lambda: up_names(cluster) == names(range(COUNT)))
         assert {m.name for m in cluster.members() if m.life != before[m.name].life} == names(
