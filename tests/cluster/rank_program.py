@@ -20,6 +20,9 @@ with ranks.cluster_of_ranks(folder, tasks.detect(), **options) as (cluster, rank
             eventually(lambda: told)
             jobs.activate(cluster, "save")
             eventually(lambda: all(seen(cluster, "save", m.name) for m in cluster.members()))
+        if until == "a file":
+            print(flush=True)
+            eventually(lambda: os.path.exists(f"{folder}/finish"))
         own = [c.laddr.ip for c in psutil.net_connections("tcp") if c.status == "LISTEN"]
         assert not os.environ.get("ALONE") or set(own) == {cluster.members()[0].control[0]}, own
         print(json.dumps({m.name: m.control[0] for m in live_members(cluster) if m.up}))

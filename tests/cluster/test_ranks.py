@@ -76,6 +76,33 @@ def test_the_others_outlast_rank_0_only_while_its_job_runs(tmp_path, start):
     assert [process.wait(60) for process in others] == [0, 0]
 
 
+@pytest.mark.parametrize("used_again", [False, True])
+def test_a_rank_that_was_paused_until_the_folder_was_cleared_ends(tmp_path, start, used_again):
+    leader, other, late = srun(start, 3, tmp_path, "a file")
+    leader.stdout.readline()
+    late.send_signal(signal.SIGSTOP)
+    (tmp_path / "finish").touch()
+    assert [leader.wait(60), other.wait(60)] == [0, 0]
+    cluster_folder.clear(tmp_path)
+    if used_again:
+        Cluster.open(tmp_path, create=True).registry.post("ranks/call", b"of another launch")
+    late.send_signal(signal.SIGCONT)
+    assert late.wait(30) == 0
+
+
+def test_a_missing_folder_is_no_end_while_rank_0_answers(tmp_path, start):
+    leader, _ = srun(start, 2, folder := tmp_path / "work", "a file")
+    leader.stdout.readline()
+    meeting = ranks._Meeting(folder, ranks.Ranks(1, 2), "", 10.0, StopSignal())
+    meeting._cluster = cluster = Cluster.open(folder)
+    assert len(cluster.members()) == 2
+    call = cluster.registry.peek("ranks/call")
+    folder.rename(tmp_path / "unmounted")
+    assert not meeting._has_missed_the_end(call)
+    leader.kill()
+    eventually(lambda: meeting._has_missed_the_end(call))
+
+
 @pytest.mark.parametrize(("rank", "missing"), [(0, "rank 1"), (1, "rank 0")])
 def test_a_missing_rank_is_named(tmp_path, rank, missing):
     meeting = ranks.cluster_of_ranks(tmp_path, ranks.Ranks(rank, 2), timeout=0.2)

@@ -21,12 +21,13 @@ from typing import Any, TypeVar
 import msgspec
 
 from nearhit.clock import awake
-from nearhit.cluster import jobs, resources
+from nearhit.cluster import cluster_folder, jobs, resources
 from nearhit.cluster.disk import nfs
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local, local_disks, networks
 from nearhit.cluster.launch.stop_signal import StopSignal
 from nearhit.cluster.launch.tasks import Ranks
+from nearhit.cluster.membership import control
 from nearhit.cluster.options import LOOPBACK, NodeOptions, Programs
 from nearhit.cluster.registry.base import Registry, RegistryUnavailable
 from nearhit.errors import NearhitError
@@ -227,7 +228,7 @@ class _Meeting:
         beat, heard_at = None, awake()
         while awake() - needed < _ORPHANED:
             with suppress(RegistryUnavailable):
-                if self._has_ended(call):
+                if self._has_ended(call) or self._has_missed_the_end(call):
                     return True
                 view = self._cluster.roster.refresh(max_age=self._cluster.poll_interval)
                 if view.members[_name(self._ranks.rank)].life in view.stopped:
@@ -309,6 +310,18 @@ class _Meeting:
             if mark.exists():
                 return True
         return self._registry.peek("ranks/end") == call
+
+    def _has_missed_the_end(self, call: bytes) -> bool:
+        """A rank that was paused or cut off may find the folder cleared, or another launch in it.
+
+        While rank 0's node answers, the folder is only missing for a while.
+        """
+        if self._registry.peek("ranks/call") == call:
+            return False
+        first = self._cluster.roster.view.members[_name(0)]
+        if not first.up:  # the job has gone on without it
+            return not cluster_folder.holds_cluster(self._folder)
+        return not control.probe(first, self._cluster.secret, _ORPHANED)
 
     def _end_mark(self, call: bytes) -> Path:
         """An empty file, for which a disk that is too full for a post still has room."""
