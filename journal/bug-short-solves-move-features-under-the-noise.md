@@ -33,9 +33,13 @@ Each alone breaks the limit of 10%. Over seeds 2 and 4:
 | The exact solve everywhere | Right, but between machines it gives up rounding too |
 | **No hits, a wide state and a 32nd of the rounding's limit** | At most 1.0% on 30 scans of 5 to 59 iterations, stacked and streamed |
 
-A graded limit is safe only where it leaves too few hits to pay, so the last was chosen. It is the default tolerance of a solve under 80 iterations, since the
-tolerance already sets the hits and the state's width, and is stored with the job. Rounding now follows it too. On one machine such a job is solved exactly.
-A first cut at 60 iterations left 12 to 15% there. `--tolerance 0.1` still gives a short solve its hits, and their errors.
+In such solves a graded limit is safe only where it leaves too few hits to pay, so the last was chosen. It is the default tolerance of a solve under 60 iterations, since the
+tolerance already sets the hits and the state's width, and is stored with the job. Both limits now follow it too. On one machine such a job is solved exactly.
+`--tolerance 0.1` still gives a short solve its hits, and their errors.
+
+The usual tolerance left 12 to 15% at 60 iterations, but no hits up to 80 made such a solve slower than a longer one. So between them it goes with the fifth power
+of the length. Over eight seeds, both tilts and both routes, that leaves 6.7% at 60 iterations and 11% at 70, which is less than at 80 (below). Three ordinary tilted
+scans keep 30 to 42% of hits at 60. At 50 it left the beads at most 10% of hits.
 
 ## It was not only short solves
 
