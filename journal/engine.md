@@ -63,5 +63,6 @@ of which 2.6 go to the contrast's sums. A job shares that among eight processes.
 - The coarse solve of `lamino/solver/coarse.py` has another operator, in real space on uneven cells, with a step for each voxel and no TV. Nothing of it is a plane, so it shares only the momentum.
   We looked again at putting it on the engine, and built nothing. Its loop is four lines. As a backend it would need planes, keys and a TV weight that it doesn't have,
   and the engine's one step size would replace SIRT's scaling, which moves every wide sample's margin. The coarse solve of a region has the engine's operator, and does run on it.
+- The geometry's refit (`checks/geometry/refit.py`) is conjugate gradients on a few layers, stopped by held-out views. It has no TV, floor or momentum to share.
 - The tilt check needs a backprojection and no solve. It uses `lamino/operators/whole.py`, which is what is left of the serial driver.
 - `reconstruct` writes its arrays to a temporary file. Workers must read the scan again after a failure, and a file brings screening, identity and relaying unchanged.
