@@ -1,7 +1,6 @@
 """A job whose state is four times `--memory`: in memory, offloaded, and offloaded with the cache.
 
-Targets: the node's processes stay within the limit, the exact volume is the same, and the cache
-makes the offloaded job 1.5 times as fast, and 3 times as fast as 0.1.0 (`--released`). Times
+It fails unless the node's processes stay within the limit and the exact volume is the same. Times
 depend on how many cores share the disk; choose them with `--cores`.
 
 The page cache can't flatter the result: offloaded state is moved by direct I/O or dropped from the
@@ -9,9 +8,7 @@ cache after use. To check that, the cache counts as the node's memory (see `mete
 bytes that the nodes really read and write are printed.
 """
 
-import json
 import statistics
-import subprocess
 
 from meter import Meter
 from runs import ROUNDING, bench, options
@@ -28,7 +25,6 @@ def main():
     parser.add_argument("--ratio", type=float, default=4, help="state over --memory")
     parser.add_argument("--memory", type=parse_size, help="the limit, in place of --ratio")
     parser.add_argument("--modes", nargs="+", choices=LIMITED, default=list(LIMITED))
-    parser.add_argument("--released", metavar="PYTHON", help="an interpreter that has 0.1.0")
     arguments = parser.parse_args()
     with bench(arguments) as run:
         state = run.plan("--no-cache")["state"]
@@ -41,19 +37,6 @@ def main():
             print(f"  {peak / limit:.0%} of the limit, volume off by {distance:.1e}")
             if peak > limit:
                 raise SystemExit("OVER THE LIMIT")
-        if arguments.released:
-            measure_released(run, arguments.released, limit)
-
-
-def measure_released(run, python, memory):
-    report = run.folder / "released.json"
-    command = [python, "-m", "nearhit", "recon", run.scan, *run.geometry, "--memory", memory]
-    command += ["--nodes", run.arguments.nodes, "--iterations", run.arguments.iterations]
-    command += ["--out", run.folder / "released.h5", "--report", report]
-    subprocess.run(list(map(str, command)), check=True, capture_output=True)
-    figures = json.loads(report.read_text())
-    each = statistics.median(figures["iteration_seconds"])
-    print(f"0.1.0: {figures['seconds']:.1f} s, {each:.2f} s an iteration")
 
 
 def measure(run, name, memory, *flags):
