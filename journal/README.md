@@ -277,6 +277,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-light-part-drifts-in-scans-of-few-views](bug-a-light-part-drifts-in-scans-of-few-views.md) | Under a bound at zero and with few views, a declared FISTA can end up to 10% off over a light part beside a dense one (open) |  |
 | [bug-a-light-plate-taken-for-air](bug-a-light-plate-taken-for-air.md) | A light plate was taken for air and erased, if the beam was ever stronger than in the flats |  |
 | [bug-a-login-never-rejoined-a-restored-etcd](bug-a-login-never-rejoined-a-restored-etcd.md) | With a login, no node rejoined an etcd that was restored from a backup | Its login after each timeout, by [bug-a-stall-started-a-storm-of-logins](bug-a-stall-started-a-storm-of-logins.md) |
+| [bug-a-lone-worker-did-not-wait](bug-a-lone-worker-did-not-wait.md) | The first whole fault campaign found a lone worker that went on without a healthy node; a minority now waits for one whose worker answers |  |
 | [bug-a-lost-registry-skipped-the-floors-check](bug-a-lost-registry-skipped-the-floors-check.md) | After a lost registry the floor's check was skipped, and with etcd down its refusal never came |  |
 | [bug-a-mark-in-the-flats-overflowed](bug-a-mark-in-the-flats-overflowed.md) | A bad pixel's mark in flats of a wider type than the projections gave a traceback |  |
 | [bug-a-mat-of-thin-fibres-is-refused](bug-a-mat-of-thin-fibres-is-refused.md) | A sound mat of thin fibres is refused after its solve, as if it had phase fringes | The refusal, by [doubtful-volumes](doubtful-volumes.md) |
