@@ -15,3 +15,49 @@ and what does a doubled team gain? Sixteen machines of 4 cores are the fewest th
 
 The slab's target and the README's row are stated for 64 machines, where the ends are nearly half of the job and the slowest machine is slower than that of 16. One pair had run there, and no exact solve.
 What do three pairs in turn and `--no-cache` take, and is the end really slower than 3bf9bc0's? The order within the pairs is reversed this time. The cube follows only if time is left.
+
+## The answers
+
+`docs/performance/machines.md` lists every run. The 16 machines ran 7e132ed5, and the 64 ran bbe1c515. The rule's later changes leave a tilted job of 80 iterations as it was.
+
+| Target | Result | The limit |
+|---|---|---|
+| The slab on 64: 1.5 times 3bf9bc0, and 45 s | **Missed:** 1.14 times, 77 s | 30 s pass outside the iterations, and those mostly wait |
+| The cube in memory: 1.5 times | **Missed:** 1.11 for the same load on 16 | The links |
+| The cube with `--memory 2G`: 2 times | **Missed:** 1.47 and 1.37 for the same load on 16 | The same waits, and the pass over the disk |
+| A node killed while offloaded: 1.25 times | **Not shown:** 1.05 and 1.40 of the two undisturbed runs | Those differ by more than the target allows. About 40 s passed before the job was back at iteration 35 |
+| A doubled team: 1.5 times | **Missed:** 1.03 | The change took about 20 s, and iterations gained only 1.26 times |
+
+### Why one machine's gain doesn't carry over
+
+The faster code does show. In the best pair on 16, the leader's own steps took 17.6 s against 24.3. But it waited 46 s for planes and sums, against 47.
+The workers send 128 GB against 139, since the safer rule spent what the packing saved. That is 8 GB a node, and its saves add about 6. At the 200 to 260 MB/s that a link reached,
+those bytes need 55 to 70 s of the job's 96, and the tunnels take their cores from the solver. Iterations beside a save take 1.1 to 1.6 s in place of 0.6.
+
+We changed nothing. The job makes three or four saves between its first and its last, and one fewer would gain about 2.5 s. But a kill already costs about all that its target allows.
+
+With `--memory 2G`, one node's cores were 47% idle while its disk moved about 300 MB/s in and 230 out, with hardly any time in I/O wait. We guessed that the budget allowed too few threads, but it allows all four.
+The leader spent 34 and 51 s in making misses, against 7 in memory. That stage reads and writes the held inputs. We did not profile it further.
+
+### The end that seemed 4 s slower
+
+| Seconds of writing | Now | 3bf9bc0 |
+|---|---|---|
+| 16 machines | 7.4, 3.7, 6.5 | 4.7, 7.6, 4.1 |
+| 64 machines | 11.7, 7.5, 9.2 | 4.1, 8.2, 10.3 |
+| 16 with `--memory 2G` | 16.3, 22.8 | 13.0, 14.3 |
+
+In memory each version won three pairs of six, and one version's runs differ by up to 6 s. In the earlier traces, both versions' writing settled at 320 to 440 MB/s, with the command's machine
+waiting for its disk or losing a third of its time to its host. 3bf9bc0 had kept a first burst of 700 MB/s for a few seconds longer, which explains the difference. So we take it for the disk's noise, and
+the code's differences gave no other cause. Both offloaded pairs were slower, though the run with a kill wrote in 12.4 s. Two pairs don't settle that.
+
+### Leaving slow machines behind may not pay
+
+Five runs dropped machines, one of them 3bf9bc0's. Four went at once on 64, which was that rule's first use on real machines. The three slab runs that dropped any were each the slowest of their three.
+Both jobs of 240 iterations dropped a node for a delay of 0.1 s, which blurs the doubled team's figure. A machine that was dropped on 16 served the next jobs without being dropped again.
+No run shows what keeping it would have cost, so the rule stayed as it is.
+
+### What was not measured
+
+Time ran out before a third offloaded pair, and during the cube on 64. The command's machine held more results than could be fetched, and we gave both clusters back without noticing.
+So after the first seven runs only the printed summaries remain, and the drift on 64 is known only through the distances from 3bf9bc0's volume.

@@ -5,7 +5,7 @@ summary: On 16 to 441 machines, send fewer bytes and drop slow machines together
 
 # The new engine on many machines
 
-Each question was written down before its machines were started. The figures that stand are in `docs/performance/machines.md`.
+Each question was written down before its machines were started. [Later runs](final-figures-on-machines.md) repeated the slab on the finished engine.
 
 ## The first question: 16 machines
 
@@ -94,6 +94,45 @@ That gives no ratio, but it is far from the aim of 2. No time was left for the e
 Nine imitation machines at 500 Mbit/s, one of them at 8. The job takes 11 s undisturbed, 59 s on the direct route, which drops the node, and 105 to 111 s in three groups, which never do.
 There two other nodes seem as late as the slow one, so none stands out. `test_a_slow_link_is_found_through_relays` holds the trace.
 On the direct route the node was dropped twice in a row, which we did not look into.
+
+## Single runs that were not repeated on the finished engine
+
+### Hundreds of machines of one core
+
+The cube. These runs had wider codes and boundary rows than the final version sends.
+
+| Machines | Planes travel | Seconds | An iteration | Cores idle | A worker's sockets, at most | etcd calls and KB, for each node |
+|---|---|---|---|---|---|---|
+| 256 | mostly directly | 226 | 1.79 | 45% | 433 | 154, 107 |
+| 441 | through relays | 169 | 1.31 | 55% | 103 | 88, 100 |
+| 441, one killed | through relays | 228 | 1.28 | 55% | 91 | 119, 111 |
+
+The three volumes agree to 0.05%. No job has run on 1,000 machines.
+
+### Failures
+
+| Job | A node is killed at | It goes back to iteration | Time over the undisturbed job's |
+|---|---|---|---|
+| The slab on 16 machines of 4 cores, also with wider codes | 48% | 17 | 1.24 of the median of three, and 1.17 to 1.34 of each |
+| The cube on 441 | 52% | 0 | 1.35 |
+
+Each took one recovery, which named the right machine, and its volume was within 0.05% of an undisturbed one.
+A crash costs the work since the last save, the loading, a few iterations in which everything misses, and the lost machine's share of the speed.
+
+### The cache, with failing nodes
+
+`benchmarks/cache/large.py` on 64 machines of one core, each with a cache-only node and a client, of which 4 failed. It is one run, beside other light programs.
+Half of the machines recorded their lookups under [other priorities](chores-on-one-core.md).
+
+| Measure | Result |
+|---|---|
+| Right hits, isolation | Held in 107,520 lookups |
+| Calls within 5 ms | **99.46%** on the other half, and 99.25% in all. Half of the slow ones had lost the core to another program or the host |
+| The checker's rule on the deadline | **Failed** at one client, where 1.1% of calls took over 6 ms |
+| Hits that reached the caller after 5 ms | 12 |
+| `wrap`'s time over no cache, useless inputs | 0.97 |
+| The same, drifting chunks of 5 ms | 0.70, with 72% hits |
+| The same, eight skewed jobs with results of 2 ms and up to 4 MB | 0.87, with 36% hits, of which 0.1% were remote. Private caches gave 0.77 |
 
 ## Not tried
 
