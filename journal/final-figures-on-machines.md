@@ -59,5 +59,5 @@ No run shows what keeping it would have cost, so the rule stayed as it is.
 
 ### What was not measured
 
-Time ran out before a third offloaded pair, and during the cube on 64. The command's machine held more results than could be fetched, and we gave both clusters back without noticing.
+Time ran out before a third offloaded pair, and during the cube on 64. The files of the command's machine failed to come back, and we gave both clusters back without noticing.
 So after the first seven runs only the printed summaries remain, and the drift on 64 is known only through the distances from 3bf9bc0's volume.
