@@ -14,3 +14,7 @@ In both, 11.9 and 7.8 ms were waits for a core before the lookup first read the 
 Test, expected to fail: `tests/cache/test_before_the_first_look.py`.
 
 **Cost.** None, since nothing was changed.
+
+**On 64 machines** with four failing, 12 of 67,748 calls returned a hit after over 5 ms by the caller's clock. In ten, the process stood still after the lookup's last look at the clock for about the excess or longer, and in one before its first.
+The twelfth took under 5.05 ms. Only two took over 6 ms, both on a machine whose host took its core away. The record shows no hit that the lookup itself could have seen to be late.
+The checker's one complaint there was of slow calls at one client: 11 of 973 took over 6 ms.
