@@ -46,10 +46,13 @@ def test_late_damage_sends_a_job_back_on_either_side_of_widening(way, tmp_path, 
     write_scan(simulator := simulator_of(case), tmp_path / "scan.h5")
     job = {"slices": simulator.slices, "rotation_axis": simulator.axis, "save_every": 5}
     exact = solve(tmp_path, "exact.h5", no_cache=True, **job)
-    hooks.use(monkeypatch, tmp_path, way, damage=(7, 13, 17), unseen=True, widen=10)
+    faults, reason = {"damage": (7, 13, 17)}, "did not match its checksum"
+    if way == "offloaded":  # the mirror mends such damage, so only other faults send the job back
+        faults, reason = {"damage": (6, 12, 16), "fail": (7, 13, 17)}, "a test ended the epoch"
+    hooks.use(monkeypatch, tmp_path, way, unseen=True, widen=10, **faults)
     run = solve(tmp_path, "cached.h5", **job)
     assert run.resumed_from == [5, 10, 15]
-    assert all("did not match its checksum" in each.reason for each in run.recoveries)
+    assert all(reason in each.reason for each in run.recoveries)
     assert all(step["narrow"] == (step["done"] < 10) for step in hooks.steps(tmp_path))
     assert len(run.hits) == len(run.change) == 24
     assert run.hits_local == "".join(run.hits).count("1")
