@@ -55,3 +55,7 @@ A tilted scan that is left only a few percent of hits now gets none, which took 
 
 **Still open:** tilted plain parts beside strong features. The views' median spot doesn't tell such a body from a board or a matrix with inclusions, and a limit
 low enough for all of them would cost ordinary scans much of their hits. A tenth of the limit and a wide state still left 15% on 0.05% features in a plain layer.
+
+## The graded tolerance was taken back
+
+The tolerance that gave 60 to 79 iterations some hits left one scan 11% off at 70. Its scaling also ended all hits at a tolerance of 0.004, which a test holds. So solves of under 80 iterations get no hits by default.

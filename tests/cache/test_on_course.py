@@ -275,11 +275,3 @@ def test_a_short_solve_keeps_the_contrast_of_features_under_the_noise(tilt):
     trial = Trial(replace(BEADS, tilt=tilt, iterations=20, seed=2))
     for streamed in False, True:
         assert trial.in_recon(default_tolerance(20), streamed=streamed)[0].on_course
-
-
-def test_a_somewhat_short_solve_keeps_them_too_and_some_hits():
-    """Under the usual tolerance they are 14% off."""
-    trial = Trial(replace(BEADS, iterations=60, seed=2))
-    for streamed in False, True:
-        outcome = trial.in_recon(default_tolerance(60), streamed=streamed)[0]
-        assert outcome.on_course and outcome.hits > 0.1, outcome

@@ -41,7 +41,7 @@ def make_problem(
     except NearhitError as error:
         raise BadArgument(str(error).replace("--tv-weight", "tv_weight")) from None
     if tolerance is None and reuse_pays(solved, found, iterations, over_sockets=False):
-        tolerance = default_tolerance(int(iterations))
+        tolerance = default_tolerance(iterations)
     tolerance = None if no_cache else tolerance
     return Problem(solved, weights, int(iterations), not allow_negative, tolerance), found
 

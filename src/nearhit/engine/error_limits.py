@@ -26,12 +26,11 @@ _STRONGEST_TV = 1.0
 _MOST_HELD = 3.0
 """TV's weight times noise over peak, up to which the wide dual's 16 bits are fine enough for the
 solve not to follow their rounding."""
-_FINE_TOLERANCE = 0.01  # under which the state is wide
-_LEAST_SHARE = 1 / 32
-"""Under the default tolerance, the detail shrinks in proportion, down to this share."""
+_FINE_TOLERANCE, _FINEST_ROUNDING = 0.01, 1 / 32
+"""Under this tolerance the state is wide, and rounding shrinks in proportion, to that share."""
 NO_HITS_TOLERANCE = 1e-5  # only identical inputs are within it
-_FEWEST_ITERATIONS, _ENOUGH_ITERATIONS = 60, 80
-"""For any hits, and for all of them. A short solve ends before errors fade: see
+_FEWEST_ITERATIONS = 80
+"""A shorter solve ends before errors fade: see
 `journal/bug-short-solves-move-features-under-the-noise.md`."""
 _NOISES, _FEWEST_NOISES = 26.0, 1.2
 _FAINTEST, _DENSEST = 1.5, 0.2
@@ -73,9 +72,7 @@ def is_short(iterations: int) -> bool:
 
 def default_tolerance(iterations: int) -> float:
     """For a cached solve that was given none."""
-    if is_short(iterations):
-        return NO_HITS_TOLERANCE
-    return round(DEFAULT_TOLERANCE * min(iterations / _ENOUGH_ITERATIONS, 1.0) ** 5, 3)
+    return NO_HITS_TOLERANCE if is_short(iterations) else DEFAULT_TOLERANCE
 
 
 def allowance(problem: Problem, survey: Survey, tv_weight: float) -> Allowance:
@@ -86,8 +83,8 @@ def allowance(problem: Problem, survey: Survey, tv_weight: float) -> Allowance:
             survey, shades=replace(survey.shades, faintest=survey.shades.faintest_around)
         )
     for_rounding, for_hits = _details(g, survey, _has_streaks(problem, survey))
-    share = min(max((problem.tolerance or 0.0) / DEFAULT_TOLERANCE, _LEAST_SHARE), 1.0)
-    density = share * for_rounding / _longest_ray(g)
+    for_rounding *= min(max((problem.tolerance or 0.0) / _FINE_TOLERANCE, _FINEST_ROUNDING), 1.0)
+    density = for_rounding / _longest_ray(g)
     in_a_plane = density * math.sqrt(g.n**2 * g.nz * math.cos(g.tilt) / g.planes)
     is_tilted = abs(g.tilt) >= _LEVEL
     return Allowance(
