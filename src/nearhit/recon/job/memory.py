@@ -13,12 +13,9 @@ from nearhit.cache.split.owed import owed_bytes
 from nearhit.checks.geometry.sampling import Sampling, is_arc
 from nearhit.engine.budget import (
     BATCH_BYTES,
-    FRESH_SLOTS,
-    LATE_SHARE,
     MOST_KEPT,
     PLANE_SLOTS,
     STREAMED_COPIES,
-    WINDOWS_AHEAD,
     Budget,
     Exchanges,
     Threads,
@@ -28,6 +25,7 @@ from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.native.fft import fast_length
 from nearhit.lamino.operators.planes import Planes, piece_width
+from nearhit.recon.job.offloading import BAND_BUFFERS, Offloading
 from nearhit.stages.chain import Chain
 from nearhit.state.packs import PAGE
 from nearhit.team.groups import MOST_UNGROUPED
@@ -61,39 +59,13 @@ _REFITTING, _MOST_REFITTING = 20, 40 << 20
 # A thread's scratch, in planes.
 _CONVOLVING, _ROUGHLY, _GRIDDING = 2.2, 1.3, 2.2
 
-_WINDOWS = WINDOWS_AHEAD + 5
-"""In the set-up: those being read, and others in use or being written."""
-_BAND_BUFFERS = 3
-"""Blocks of an array of planes: one being read, one in use and one being written."""
-_BANDS_OF_A_STEP, _ROWS_OF_A_REPLAY = 2, 8
-"""What its stages hold: bands of the state, and TV's fronts as rows of floats."""
-_MOVING, _LEAST_MOVING = 30 << 20, 1
-"""The bytes that keep a disk busy, and the fewest bands that are on their way."""
-_THREAD_VOXELS = 1 << 18
-"""A band has so many for each thread, so that handing it on is a small part of its time."""
-_THICK_BAND = 8
-"""Rows. A thinner band costs the cores more, since TV works on its first row apart."""
-_RIMS = 0.1
-"""What TV copies of such a band, since its tiles overlap."""
-_MOST_POSTPONED = 2
-"""A third replay costs more time than its bytes save. See journal/band-pipeline.md."""
-_LONG_TRANSFER, _SHORT_TRANSFER = 96 << 10, 16 << 10
-"""A plane's part of a block: of held inputs, and of a stack, whose planes move in groups."""
 _WIDE_SLACK = 8 << 20
 """A large cached solve that is wide from its start was measured just over the other figures."""
 _USUAL_MISSES, _USUAL_BITS = 0.5, 5
-_STACK_CROSSINGS = 3
-"""How many more times a byte of a stack goes to or from the disk if it has no memory."""
-_PHASE_SHARE = 0.4
-"""About the most of an offloaded job's room for bands and planes in turn. The rest holds state."""
-_BLOCK_SHARE = 0.15
-_THREAD_SHARE, _STREAM_SHARE = 0.3, 0.25
-_LEAST_KEPT_TO_STREAM = 0.6
 _SLACK = 1.025
 """For what the allocator keeps, and for small arrays that grow with the large ones."""
 _PADDING = 1.1
 """Thin bands on disk are rounded up to whole pages."""
-_LARGEST_WINDOW = 256 << 20
 
 
 def size_text(size: float, *, is_room: bool = False) -> str:
@@ -127,22 +99,6 @@ class _Binning(NamedTuple):
         raw = prepared * bin_factor**2
         more = max(raw - max(prepared, BATCH_BYTES), 0)
         return cls(_REFERENCES * (raw - prepared) >> 20 << 20, _FRAMES_PER_THREAD * more)
-
-
-class _Pass(NamedTuple):
-    """The shape of a pass over an offloaded state, as in `Budget`, and the memory that it takes."""
-
-    band_rows: int
-    joined_rows: int
-    slots: int
-    postponed: int
-    held_block: int
-    held_ring: int
-    stack_block: int
-    memory: int
-    """While it runs."""
-    lasting: int
-    """Between passes too."""
 
 
 @dataclass(frozen=True)
@@ -249,7 +205,7 @@ class MemoryNeeds:
         spectra = g.planes * angles * 8 * g.padded_width
         refilled = 1.0 if instrument.weighs_rays or (gaps and instrument.moves) else gaps
         in_gaps = bool(refilled) * spectra + int(_WITH_SHARES * refilled * angles * frame)
-        whole = (lanes + _BAND_BUFFERS + 2) * largest
+        whole = (lanes + BAND_BUFFERS + 2) * largest
         return cls(
             rows=rows,
             layers=g.planes,
@@ -273,8 +229,8 @@ class MemoryNeeds:
             row_thread=_ROW_THREAD,
             plane_thread=(convolving if operator.convolves else gridding + 2 * plane)
             + lanes * g.n * first,
-            paged_plane=PLANE_SLOTS * (kernel + owed) + (_BAND_BUFFERS + 1) * g.n * usual,
-            exchanging=Exchanges(whole, g.n * (lanes * first + (_BAND_BUFFERS + 1) * usual), whole),
+            paged_plane=PLANE_SLOTS * (kernel + owed) + (BAND_BUFFERS + 1) * g.n * usual,
+            exchanging=Exchanges(whole, g.n * (lanes * first + (BAND_BUFFERS + 1) * usual), whole),
             frame_thread=reading,
             setup_thread=max(filtering, gridding, reading) + (lanes + 1) * largest,
             plane=largest,
@@ -313,7 +269,7 @@ class MemoryNeeds:
     def state(self) -> int:
         """The arrays that iterations pass over."""
         exact = 0 if self.cached else self.volume + self.first_misses
-        return self._changing + self.kernels + exact
+        return self.changing + self.kernels + exact
 
     @property
     def saved(self) -> int:
@@ -341,7 +297,7 @@ class MemoryNeeds:
 
     @property
     def least_memory(self) -> int:
-        solving = min(self._in_memory(1), self.fixed + self._least_offloaded)
+        solving = min(self._in_memory(1), self.fixed + Offloading(self).least)
         widened = self.wide.least_memory if self.wide else 0
         before = max(_BEFORE_THE_SOLVE + self.examining, self.fixed + self.gap_solve)
         return max(solving, widened, before)
@@ -370,7 +326,7 @@ class MemoryNeeds:
             stacks = max(stacks, 2 * self.held + kept + self.solves * padded)
         passing = max(self.spectra + self.frames + self.planes, self.kernels + stacks)
         mirrors = self.totals
-        return int(_PADDING * (self._changing + mirrors + self.volume + self.fill + passing))
+        return int(_PADDING * (self.changing + mirrors + self.volume + self.fill + passing))
 
     def budget(self, limit: int, whose: str) -> Budget:
         """How to run within `limit`. `whose` says where the limit comes from, for a refusal."""
@@ -381,14 +337,14 @@ class MemoryNeeds:
             )
         cores = max(n for n in range(self.cores + 1) if not n or self._in_memory(n) <= limit)
         # The disk is so slow that half of the cores are worth more than all of them with it.
-        if 2 * cores < self.cores and limit - self.fixed >= self._least_offloaded:
-            budget = self._offloaded(limit - self.fixed)
+        if 2 * cores < self.cores and limit - self.fixed >= Offloading(self).least:
+            budget = Offloading(self).budget(limit - self.fixed)
         else:
             budget = self._resident(limit, cores)
         return replace(budget, wide=self.wide.budget(limit, whose)) if self.wide else budget
 
     @property
-    def _changing(self) -> int:
+    def changing(self) -> int:
         return self.solver + self.totals + self.held + self.owed
 
     @property
@@ -407,7 +363,7 @@ class MemoryNeeds:
 
     def _iterating(self, cores: int) -> int:
         """With the data term. Even if that is on disk, a step that reads it holds it."""
-        arrays = int(_SLACK * (self._changing + self.kernels + self.fill + self.volume))
+        arrays = int(_SLACK * (self.changing + self.kernels + self.fill + self.volume))
         return self.fixed + arrays + self._stack + cores * (self.row_thread + self.plane_thread)
 
     def _in_memory(self, cores: int) -> int:
@@ -442,173 +398,7 @@ class MemoryNeeds:
             streams=self.first_misses * self.cached + spare,
             snapshot=snapshot,
             roomy=setting_up - self.gap_solve
-            >= cores * self.setup_thread + self._changing + self.kernels,
-        )
-
-    @property
-    def _row(self) -> int:
-        """What a step reads and writes of each row."""
-        return (self.solver + self.totals) // self.rows
-
-    def _pass(
-        self,
-        band_rows: int,
-        postponed: int,
-        moving: int,
-        blocks: int,
-        resident: bool = False,
-        lanes: int = 0,
-    ) -> _Pass:
-        """With so many bytes `moving` to and from the disk, and for `blocks` of planes.
-
-        If the state is `resident`, only the data term's bands come from the disk.
-        """
-        data = self.volume // self.rows
-        row = self._row + data * (not self.cached)
-        slots = _BANDS_OF_A_STEP * (1 + postponed) + 2  # the follower's, and the last band
-        slots += max(moving // (band_rows * row), _LEAST_MOVING)
-        if resident:
-            row = int(FRESH_SLOTS * data) if self.cached else data
-        # A step fills a stack and reads one, and for each replay reads or writes another.
-        stacks = 2 * (2 + postponed)
-        stack = min(blocks // (1 + self.cached) // stacks, self.layers * _LONG_TRANSFER)
-        stack = min(stack, self.layers * _SHORT_TRANSFER) if self.cached else stack
-        solves, longest = max(self.solves, 1), self.layers * _LONG_TRANSFER
-        band = band_rows * self.held // solves // self.rows
-        ring = self.cached * max(min(blocks - stacks * stack, 2 * longest), 2 * band)
-        held, planes = min(ring // 2, longest), ring
-        widest = (1 + self.cached) * self.first_misses  # but such a stack is not replayed
-        planes += (stacks - 2 * postponed) * max(stack, band_rows * widest // self.rows)
-        planes += 2 * postponed * max(stack, band_rows * self.first_misses // self.rows)
-        planes = max(planes - lanes, ring)
-        bands = (slots * band_rows + 2 * (band_rows == 1)) * row  # the last has two rows
-        lasting = postponed * _ROWS_OF_A_REPLAY * data * solves
-        joined = bool(blocks) * max(min(self.rows // 8, 2 * _THICK_BAND), _THICK_BAND)
-        lasting += int(_RIMS * joined * self.solver / self.rows)
-        return _Pass(
-            band_rows, joined, slots, postponed, held, ring, stack, bands + planes, lasting
-        )
-
-    @property
-    def _least_pass(self) -> _Pass:
-        return self._pass(1, 0, 0, 0)
-
-    def _best_pass(self, room: int, threads: int, free: int, planes: int, lanes: int) -> _Pass:
-        """The one that moves the fewest bytes, if it and the `planes` take turns with some of the
-        `free` memory. A replay saves writes, but takes cores, and memory from the state.
-
-        A solve that streams has no replays, and its stacks' blocks use the memory of its `lanes`.
-        """
-
-        def spare(each: _Pass) -> int:
-            return free - max(each.memory, planes) - each.lasting
-
-        def moved(each: _Pass) -> float:
-            stack = min(spare(each), self.usual_misses)  # which gets memory first
-            on_disk = max(self.solver + self.totals - spare(each) + stack, 0)
-            planes = _STACK_CROSSINGS * (self.usual_misses - stack)
-            return planes + on_disk * (1 + 1 / (1 + each.postponed))
-
-        def thickest(postponed: int, resident: bool) -> _Pass:
-            """Bands grow into whatever the planes would leave unused."""
-            rows = range(band_rows, max(band_rows, min(_THICK_BAND, self.rows // 4)) + 1)
-            passes = [
-                self._pass(each, postponed, _MOVING, blocks, resident, lanes) for each in rows
-            ]
-            return max((each for each in passes if each.memory <= planes), default=passes[0])
-
-        wanted = _THREAD_VOXELS * threads * 4 * self.rows // self.volume
-        band_rows = max(min(wanted, int(_PHASE_SHARE * room) // self._least_pass.memory), 1)
-        blocks, most = int(_BLOCK_SHARE * room), self.cached * min(self.cores // 2, _MOST_POSTPONED)
-        most, ending = 0 if lanes else most, room - self._setup_on_disk
-        if self.cached and not moved(best := thickest(0, True)) and spare(best) <= ending:
-            return best
-        passes = [thickest(each, False) for each in range(most + 1)]
-        fitting = [each for each in passes if spare(each) >= 0]
-        return min(fitting, key=moved, default=self._least_pass)
-
-    @property
-    def _setup_on_disk(self) -> int:
-        return self.setup_thread + (_BAND_BUFFERS + 1) * self.plane
-
-    @property
-    def _least_offloaded(self) -> int:
-        phase = max(self._least_pass.memory, self.plane_thread + self.paged_plane)
-        return max(self.row_thread + phase, self._setup_on_disk)
-
-    def _offloaded_streams(self, room: int, rows: int, free: int, planes: int, lanes: int) -> int:
-        """Their share of the `free` memory, in place of a stack and the `planes`' `lanes`.
-
-        They rule out replays, so a solve gets none if much of its state would be on disk.
-        """
-        least = int((self.usual_misses + lanes) / (1 - LATE_SHARE))
-        most = int(min(_STREAM_SHARE * room, free - max(planes, self._least_pass.memory)))
-        if not (self.cached and self.saves and self.solves == 1 and least <= most):
-            return 0
-        streams = max(least, min(int(STREAMED_COPIES * self.usual_misses), most))
-        passing = self._best_pass(room, rows, free - streams, planes - lanes, lanes)
-        left = free - streams - max(passing.memory, planes - lanes)
-        return streams * (left >= _LEAST_KEPT_TO_STREAM * (self.solver + self.totals))
-
-    def _offloaded(self, room: int) -> Budget:
-        """Bands and planes take turns with one share of the memory."""
-
-        def threads(share: float, each: int) -> int:
-            return max(min(int(share * room) // each, self.cores), 1)
-
-        rows = threads(_THREAD_SHARE / 2, self.row_thread)
-        planes = min(
-            threads(_THREAD_SHARE, self.plane_thread), threads(_PHASE_SHARE, self.paged_plane)
-        )
-        free, each = room - rows * self.row_thread, self.plane_thread + self.paged_plane
-        if free < max(planes * each, self._least_pass.memory):
-            rows, planes, free = 1, 1, room - self.row_thread
-        convolving, lanes = planes * each, planes * self.exchanging.planes
-        if streams := self._offloaded_streams(room, rows, free, convolving, lanes):
-            free, convolving = free - streams + self.usual_misses, convolving - lanes
-            lanes = int((1 - LATE_SHARE) * streams) - self.usual_misses
-        passing = self._best_pass(room, rows, free, convolving, streams and lanes)
-        phase = max(passing.memory, convolving)
-        left = free - phase - passing.lasting
-        stack = min(left, self.usual_misses if self.cached else self.planes)
-        left = min(left - stack, room - self._setup_on_disk)  # one thread measures the misfit
-        arrays = min(left, self._changing)
-        data = min(left - arrays, self.volume * (not self.cached))
-        kernels = min(left - arrays - data, self.kernels)
-        spare = (left - arrays - data - kernels) * self.cached
-        stack, streams = stack + spare, streams and streams + spare
-        rows_kept = arrays // self._row if self.cached else self.rows
-        setting_up = room - kernels - data
-        # By the end the entries are gone, and only a refill's planes travel whole.
-        ending = setting_up - min(arrays, self.solver * min(rows_kept, self.rows) // self.rows)
-        measuring = self._setup_on_disk if self.fill else self.setup_thread
-        setup = max(min(setting_up // self._setup_on_disk, self.cores), 1)
-        misfit = max(min(ending // measuring, setup), 1)
-        exchanges = Exchanges(
-            setting_up - setup * (self._setup_on_disk - self.exchanging.setup),
-            lanes + phase - convolving,
-            ending - misfit * (self._setup_on_disk - self.exchanging.misfit),
-        )
-        windows = max(phase, min(exchanges.setup, exchanges.misfit, room - left, 2 * phase))
-        window = max(min(windows // 8, _LARGEST_WINDOW), self.plane)
-        frames = max(min((room - _WINDOWS * window) // self.frame_thread, self.cores), 1)
-        return Budget(
-            Threads(frames, setup, planes, rows, misfit),
-            arrays=arrays,
-            window=window,
-            band_rows=passing.band_rows,
-            joined_rows=passing.joined_rows,
-            slots=passing.slots,
-            held_block=passing.held_block,
-            held_ring=passing.held_ring,
-            stack_block=passing.stack_block,
-            exchanges=exchanges,
-            rows_kept=rows_kept,
-            postponed=passing.postponed,
-            kernels=kernels,
-            data=data,
-            stack=stack,
-            streams=streams,
+            >= cores * self.setup_thread + self.changing + self.kernels,
         )
 
 
