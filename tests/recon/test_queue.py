@@ -28,7 +28,7 @@ from nearhit.state.disks.store import PackStore
 from nearhit.state.ledger import Ledger, list_jobs
 from nearhit.state.saves.copies import Copies
 from nearhit.state.saves.placement import Placement, live_disks
-from nearhit.state.saves.saver import available
+from nearhit.state.saves.upkeep import available
 from tests.recon.jobs import TILT, command, distance, read, simulate, start_recon, wait_for
 
 ONE_JOB = 320 << 20

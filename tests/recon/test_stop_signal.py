@@ -20,7 +20,7 @@ from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch.ranks import _ORPHANED
 from nearhit.cluster.launch.stop_signal import _PATIENCE
 from nearhit.state.ledger import list_jobs
-from nearhit.state.saves.saver import available
+from nearhit.state.saves.upkeep import available
 from tests.recon.holds import HELD_AT, ITERATIONS, SAVE_EVERY
 from tests.recon.jobs import TILT, command, distance, read, wait_for
 

@@ -8,7 +8,7 @@ import threading
 import pytest
 
 from nearhit.state.disks import store
-from nearhit.state.saves.saver import available, discard
+from nearhit.state.saves.upkeep import available, discard
 from tests.state.rig import JOB
 
 

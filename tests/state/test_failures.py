@@ -16,7 +16,7 @@ from nearhit.state import steps
 from nearhit.state.disks import peers, protocol
 from nearhit.state.disks.store import PackStore
 from nearhit.state.errors import Fenced, SaveDelayed, StateLost
-from nearhit.state.saves.saver import available
+from nearhit.state.saves.upkeep import available
 from nearhit.wire import WireError, WireTimeout
 from nearhit.wire.connection import Connection
 from tests.state.rig import JOB, flip, no_space, on_disk, rows_at

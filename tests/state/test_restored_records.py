@@ -14,7 +14,7 @@ from nearhit.state.errors import Fenced
 from nearhit.state.ledger import finding_key
 from nearhit.state.saves.idle_guard import IdleGuard
 from nearhit.state.saves.recall import Recall
-from nearhit.state.saves.saver import delete_saves, discard
+from nearhit.state.saves.upkeep import delete_saves, discard
 from tests.state.rig import JOB, flip
 
 

@@ -18,8 +18,9 @@ from nearhit.state.offload.pager import Pager
 from nearhit.state.saves import loading
 from nearhit.state.saves import saver as saver_module
 from nearhit.state.saves.hand_off import hand_off
-from nearhit.state.saves.saver import Saver, available, discard
+from nearhit.state.saves.saver import Saver
 from nearhit.state.saves.staging import Snapshots
+from nearhit.state.saves.upkeep import available, discard
 from tests.state.rig import JOB, rows_at
 
 

@@ -29,7 +29,7 @@ def work_folder(options: Options) -> Path:
 
 def awaits_hand_off(folder: Path) -> bool:
     """Whether a job in this work folder has a save that the folder itself doesn't hold."""
-    from nearhit.state.saves.saver import available  # it would delay the start of the nodes
+    from nearhit.state.saves.upkeep import available  # it would delay the start of the nodes
 
     with suppress(OSError, NearhitError):
         if not holds_cluster(folder):

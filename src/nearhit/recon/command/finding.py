@@ -21,7 +21,7 @@ from nearhit.state.errors import UnknownJob
 from nearhit.state.ledger import list_jobs
 from nearhit.state.records import JobRecord
 from nearhit.state.saves.recall import Recall
-from nearhit.state.saves.saver import available
+from nearhit.state.saves.upkeep import available
 
 
 class Found(NamedTuple):

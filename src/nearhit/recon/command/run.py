@@ -38,7 +38,7 @@ from nearhit.state.errors import UnknownJob
 from nearhit.state.ledger import Ledger
 from nearhit.state.records import copies_to_keep
 from nearhit.state.saves.recall import Recall
-from nearhit.state.saves.saver import delete_in_folder, delete_saves
+from nearhit.state.saves.upkeep import delete_in_folder, delete_saves
 from nearhit.wire.server import Server
 
 

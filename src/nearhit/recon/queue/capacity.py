@@ -23,7 +23,7 @@ from nearhit.recon.job.region_memory import needs_with_zoom
 from nearhit.recon.job.spec import JobSpec
 from nearhit.scans.volumes.target import target_of
 from nearhit.state.records import LEAST_COPIES
-from nearhit.state.saves.saver import free_space
+from nearhit.state.saves.upkeep import free_space
 
 _OF_THE_MACHINE = 0.9
 """The share of a machine's memory that the jobs on its nodes may have between them."""

@@ -19,7 +19,7 @@ from nearhit.state.disks.store import PackStore
 from nearhit.state.errors import UnknownJob
 from nearhit.state.ledger import Ledger, list_jobs, may_delete
 from nearhit.state.saves.recall import Recall
-from nearhit.state.saves.saver import delete_in_folder, discard
+from nearhit.state.saves.upkeep import delete_in_folder, discard
 
 KEPT = 10
 """How many ended jobs stay, for `jobs list` and for other commands that were attached to them."""

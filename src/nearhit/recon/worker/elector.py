@@ -29,7 +29,7 @@ from nearhit.state.errors import Fenced
 from nearhit.state.ledger import Ledger
 from nearhit.state.records import JobRecord
 from nearhit.state.saves.recall import Recall
-from nearhit.state.saves.saver import available
+from nearhit.state.saves.upkeep import available
 from nearhit.team.groups import group_count
 
 log = logging.getLogger(__name__)

@@ -21,7 +21,7 @@ from nearhit.state.ledger import ALIAS, Ledger, job_of, may_delete
 from nearhit.state.records import JobRecord, Receipt, Saved
 from nearhit.state.saves.placement import disk_of
 from nearhit.state.saves.receipts import newest, sealed
-from nearhit.state.saves.saver import available
+from nearhit.state.saves.upkeep import available
 
 
 @waits.on(waits.PEER)

@@ -27,11 +27,11 @@ from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
 from nearhit.parallel import parallel_map
 from nearhit.state.disks import protocol
-from nearhit.state.disks.peers import CONNECT_SECONDS, FAN_OUT, STALL_SECONDS, Peers, cause
+from nearhit.state.disks.peers import FAN_OUT, STALL_SECONDS, Peers, cause
 from nearhit.state.disks.protocol import Disk
-from nearhit.state.disks.store import PackStore, handoff_store, is_pack_of, shared_stores
+from nearhit.state.disks.store import PackStore, handoff_store, is_pack_of
 from nearhit.state.errors import Fenced, SaveDelayed, StateLost
-from nearhit.state.ledger import Ledger, may_delete
+from nearhit.state.ledger import Ledger
 from nearhit.state.offload.pager import Pager
 from nearhit.state.packs import BLOCK_SIZE
 from nearhit.state.records import (
@@ -458,50 +458,3 @@ def _last_save(record: JobRecord) -> Saved:
     if record.saved is None:
         raise ValueError("The job has no save")
     return record.saved
-
-
-@waits.on(waits.PEER)
-def available(cluster: Cluster, job: str, record: JobRecord, reachable: list[Member]) -> list[str]:
-    """What the last save needs that neither `reachable` nor a shared folder holds."""
-    if record.saved is None:
-        return []
-    peers = Peers(cluster.secret, record.run, None)
-    disks = [disk_of(member) for member in reachable if not member.cache_only]
-    copies = Copies(peers, Placement(disks), cluster.folder)
-    try:
-        return copies.missing(by_pack(copies.manifest(record.saved).tiles))
-    except (StateLost, TimeoutError):
-        return [PackContents(record.saved.manifest.pack, [record.saved.manifest]).describe()]
-
-
-def free_space(cluster: Cluster, members: list[Member]) -> list[tuple[Member, protocol.Space]]:
-    """The space on the disks of those members that answer."""
-    peers = Peers(cluster.secret, "any.0", None)
-
-    def ask(member: Member) -> protocol.Space | None:
-        with suppress(OSError):
-            return peers.call(disk_of(member), protocol.Measure(), CONNECT_SECONDS).space
-        return None
-
-    answers = zip(members, parallel_map(ask, members, FAN_OUT), strict=True)
-    return [(member, space) for member, space in answers if space]
-
-
-def discard(cluster: Cluster, job: str, run: str | None = None) -> None:
-    """Delete a run's state, ending it if it is unfinished. Nodes that are down do so later."""
-    record = Ledger(cluster.registry, job).mark_discarded(run)
-    if may_delete(run := run or record.run, record):
-        delete_saves(cluster, run)
-
-
-def delete_saves(cluster: Cluster, run: str, finished: bool = False) -> None:
-    """Of a run whose record allows it, or that the caller has seen to be `finished`."""
-    peers = Peers(cluster.secret, run, None)
-    peers.broadcast(protocol.Sweep(finished), live_disks(cluster.members()))
-    delete_in_folder(cluster, run)
-
-
-def delete_in_folder(cluster: Cluster, run: str) -> None:
-    """Those of a run's saves that lie in the cluster's own folder, which takes no registry."""
-    for store in shared_stores(cluster.folder, run):
-        store.discard()

@@ -1,0 +1,62 @@
+"""Asking the disks about a job's saves, and deleting them, from outside its team."""
+
+from contextlib import suppress
+
+from nearhit import waits
+from nearhit.cluster.handle import Cluster, Member
+from nearhit.parallel import parallel_map
+from nearhit.state.disks import protocol
+from nearhit.state.disks.peers import CONNECT_SECONDS, FAN_OUT, Peers
+from nearhit.state.disks.store import shared_stores
+from nearhit.state.errors import StateLost
+from nearhit.state.ledger import Ledger, may_delete
+from nearhit.state.records import JobRecord, PackContents, by_pack
+from nearhit.state.saves.copies import Copies
+from nearhit.state.saves.placement import Placement, disk_of, live_disks
+
+
+@waits.on(waits.PEER)
+def available(cluster: Cluster, job: str, record: JobRecord, reachable: list[Member]) -> list[str]:
+    """What the last save needs that neither `reachable` nor a shared folder holds."""
+    if record.saved is None:
+        return []
+    peers = Peers(cluster.secret, record.run, None)
+    disks = [disk_of(member) for member in reachable if not member.cache_only]
+    copies = Copies(peers, Placement(disks), cluster.folder)
+    try:
+        return copies.missing(by_pack(copies.manifest(record.saved).tiles))
+    except (StateLost, TimeoutError):
+        return [PackContents(record.saved.manifest.pack, [record.saved.manifest]).describe()]
+
+
+def free_space(cluster: Cluster, members: list[Member]) -> list[tuple[Member, protocol.Space]]:
+    """The space on the disks of those members that answer."""
+    peers = Peers(cluster.secret, "any.0", None)
+
+    def ask(member: Member) -> protocol.Space | None:
+        with suppress(OSError):
+            return peers.call(disk_of(member), protocol.Measure(), CONNECT_SECONDS).space
+        return None
+
+    answers = zip(members, parallel_map(ask, members, FAN_OUT), strict=True)
+    return [(member, space) for member, space in answers if space]
+
+
+def discard(cluster: Cluster, job: str, run: str | None = None) -> None:
+    """Delete a run's state, ending it if it is unfinished. Nodes that are down do so later."""
+    record = Ledger(cluster.registry, job).mark_discarded(run)
+    if may_delete(run := run or record.run, record):
+        delete_saves(cluster, run)
+
+
+def delete_saves(cluster: Cluster, run: str, finished: bool = False) -> None:
+    """Of a run whose record allows it, or that the caller has seen to be `finished`."""
+    peers = Peers(cluster.secret, run, None)
+    peers.broadcast(protocol.Sweep(finished), live_disks(cluster.members()))
+    delete_in_folder(cluster, run)
+
+
+def delete_in_folder(cluster: Cluster, run: str) -> None:
+    """Those of a run's saves that lie in the cluster's own folder, which takes no registry."""
+    for store in shared_stores(cluster.folder, run):
+        store.discard()
