@@ -48,7 +48,8 @@ def test_late_damage_sends_a_job_back_on_either_side_of_widening(way, tmp_path, 
     exact = solve(tmp_path, "exact.h5", no_cache=True, **job)
     faults, reason = {"damage": (7, 13, 17)}, "did not match its checksum"
     if way == "offloaded":  # the mirror mends such damage, so only other faults send the job back
-        faults, reason = {"damage": (6, 12, 16), "fail": (7, 13, 17)}, "a test ended the epoch"
+        faults = {"damage": (6, 8, 12, 14, 16, 18), "fail": (7, 13, 17)}  # half are never redone
+        reason = "a test ended the epoch"
     hooks.use(monkeypatch, tmp_path, way, unseen=True, widen=10, **faults)
     run = solve(tmp_path, "cached.h5", **job)
     assert run.resumed_from == [5, 10, 15]
@@ -106,12 +107,16 @@ def test_entries_that_their_disk_has_damaged_are_misses(file, tmp_path, monkeypa
 
 
 @pytest.mark.parametrize("way", ["offloaded", "partly offloaded"])
-def test_a_total_that_its_disk_keeps_damaging_is_mended_bit_for_bit(way, tmp_path, monkeypatch):
+@pytest.mark.parametrize("late", [False, True])
+def test_a_total_that_its_disk_keeps_damaging_is_mended_bit_for_bit(
+    way, late, tmp_path, monkeypatch
+):
     simulate(tmp_path / "scan.h5", size=64, slices=16)
     hooks.use(monkeypatch, tmp_path, way)
     sound = solve(tmp_path, "cached.h5", nodes=1)  # the same job has the same keys
     volume = read(sound.volumes[0])
-    hooks.use(monkeypatch, tmp_path, way, damage=(11, 12, 13), on_disk="gradient", again=True)
+    damage = {"damage": (11, 12, 13), "on_disk": "gradient", "again": True, "unseen": late}
+    hooks.use(monkeypatch, tmp_path, way, **damage)
     run = solve(tmp_path, "cached.h5", nodes=1, overwrite=True)
     assert (tmp_path / "struck-13").exists() and not run.recoveries
     assert run.hits_local == sound.hits_local > 0

@@ -159,11 +159,13 @@ def test_diad_is_read_on_the_nodes(solve, outside_data):
     scan = outside_data / "k11_diad/k11-18014.nxs"
     options = {"lamino_angle": 0, "rotation_axis": 13, "iterations": 5}
     # Its fringes are up to a quarter brighter than the open beam, and its noise is under 1%.
-    with pytest.raises(nearhit.DoubtfulVolume, match="brighter than the open beam"):
+    with pytest.raises(nearhit.DoubtfulVolume, match="brighter than the open beam") as doubt:
         solve(scan, **options)
-    volume, _, _ = solve(scan, **options, allow_negative=True)
-    assert volume.shape == (22, 26, 26)
-    assert volume.mean() > 0
+    signed, _, _ = solve(scan, **options, allow_negative=True)
+    with open_volume(doubt.value.path) as doubtful:
+        for volume in doubtful.read(), signed:
+            assert volume.shape == (22, 26, 26)
+            assert volume.mean() > 0
 
 
 def virtual_without_source(scan, folder):
