@@ -61,3 +61,8 @@ No run shows what keeping it would have cost, so the rule stayed as it is.
 
 Time ran out before a third offloaded pair, and during the cube on 64. The files of the command's machine failed to come back, and we gave both clusters back without noticing.
 So after the first seven runs only the printed summaries remain, and the drift on 64 is known only through the distances from 3bf9bc0's volume.
+
+## The question for 1,000 machines
+
+One machine has counted a thousand nodes' connections, and 441 machines have run the cube. Neither says whether 1,000 one-core machines solve it twice as fast as 256 of them, or what a killed one costs there.
+No smaller cluster can. The plan is one job on all of them, one with a kill, and the cache's record. Then all but 256 are given back before the last job.
