@@ -66,3 +66,6 @@ So after the first seven runs only the printed summaries remain, and the drift o
 
 One machine has counted a thousand nodes' connections, and 441 machines have run the cube. Neither says whether 1,000 one-core machines solve it twice as fast as 256 of them, or what a killed one costs there.
 No smaller cluster can. The plan is one job on all of them, one with a kill, and the cache's record. Then all but 256 are given back before the last job.
+
+The request was refused, as it had been before: no cluster of over 500 machines could be had. We took no smaller one, since [441](on-many-machines.md) had already shown what that can.
+The row stays unmeasured. From 256 to 441 machines the time fell as the team's size to the power 0.53, which would give 2.07 times at 1,000. A fixed part plus a part that is shared out fits the same two runs, and gives 1.8.
