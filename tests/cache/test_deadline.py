@@ -10,6 +10,7 @@ import pytest
 
 import nearhit
 from nearhit.cache.local.entry import DEADLINE, PIECE
+from nearhit.cache.operator_entries import HANDING_OVER
 
 X = np.linspace(1, 2, 600)
 ONE_MORE = 1e-6
@@ -113,7 +114,14 @@ def test_a_pause_at_any_point_makes_a_miss(cache, clock, path, told_of_iteration
 def test_a_large_result_gets_no_more_time(cache, clock, monkeypatch, over, hit):
     operator = cache.operator("f")
     operator.put(X, np.zeros(2 * PIECE, np.uint8))
-    monkeypatch.setattr(
-        operator.context.store._own_entries, "note_hits", lambda _: clock.fill(DEADLINE + over)
-    )
+    ready = DEADLINE - HANDING_OVER + over
+    own = operator.context.store._own_entries
+    monkeypatch.setattr(own, "note_hits", lambda _: clock.fill(ready))
     assert (operator.lookup(X) is not None) == hit
+
+
+@pytest.mark.parametrize("path", PATHS)
+def test_a_result_with_no_time_left_for_returning_it_is_a_miss(cache, clock, path):
+    operator = cache.operator("f")
+    held_up(PATHS[path](operator), clock, 0, DEADLINE - 100 * ONE_MORE)
+    assert operator.stats()["hits_local"] == 0

@@ -14,6 +14,7 @@ from nearhit.cache.operator_entries import (
     Declaration,
     OperatorEntries,
     deadline_for,
+    entered_at_once,
     is_half_past,
     is_past,
 )
@@ -77,6 +78,7 @@ class Operator:
             yield y
         y.flags.writeable = False
 
+    @entered_at_once
     def lookup(
         self, x: Any, location: Hashable = None, scale: float | None = None, copy: bool = True
     ) -> Any:
@@ -92,16 +94,19 @@ class Operator:
         request = RawInput.of(x, location, scale)
         if self._gated:
             result, hit = self._pending.look_up(started, request, copy)
+            del x, request
             if hit and is_past(hit.due):
                 self._driver.withdraw(hit)
                 return None
             return result
         result, hits, due = self._direct.look_up(started, request, copy)
+        del x, request
         if hits and is_past(due):
             self._entries.withdraw(hits)
             return None
         return result
 
+    @entered_at_once
     def lookup_many(
         self,
         xs: Sequence[Any] | np.ndarray,
@@ -119,15 +124,17 @@ class Operator:
             raise NearhitError(f"{len(xs)} inputs were given with {len(locations)} locations")
         if self._gated:
             results, found, due = self._look_up_in_turn(started, xs, locations, scale, copy)
+            del xs
             if found and is_past(due):
                 for hit in found:
                     self._driver.withdraw(hit)
-                return [None] * len(xs)
+                return [None] * len(results)
             return results
         results, hits, due = self._direct.look_up_many(started, xs, locations, scale, copy)
+        del xs
         if hits and is_past(due):
             self._entries.withdraw(hits)
-            return [None] * len(xs)
+            return [None] * len(results)
         return results
 
     def _look_up_in_turn(

@@ -1,10 +1,11 @@
 """One operator's part of the store, which lookups with and without the gates use."""
 
+import dis
 import threading
 import time
-from collections.abc import Hashable
+from collections.abc import Callable, Hashable
 from contextlib import AbstractContextManager
-from typing import NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 import msgspec
 import numpy as np
@@ -29,6 +30,11 @@ from nearhit.cache.store import Draft
 from nearhit.cache.values import axis_order, read_only
 
 _SCOPES_KEPT = 2048  # clearing more than this would be a noticeable pause
+_AFTER_YIELD_FROM = 2  # as an argument of the instruction RESUME
+_Function = TypeVar("_Function", bound=Callable[..., Any])
+
+HANDING_OVER = 0.0005
+"""Seconds of the deadline that are kept for calling and returning, which a lookup can't time."""
 
 Hits = list[list[Entry]]
 """For each hit, the entries that it is made of."""
@@ -36,7 +42,19 @@ Hits = list[list[Entry]]
 
 def deadline_for(started: float) -> float:
     """When a lookup is due, whatever its size."""
-    return started + DEADLINE
+    return started + DEADLINE - HANDING_OVER
+
+
+def entered_at_once(function: _Function) -> _Function:
+    """For a function whose first statement looks at the clock: let nothing run before that.
+
+    As a function starts, Python runs other threads, signal handlers and the garbage collector,
+    unless its first instruction says that it resumes from `yield from`. So make it say that.
+    """
+    code = bytearray(function.__code__.co_code)
+    code[2 * code[::2].index(dis.opmap["RESUME"]) + 1] = _AFTER_YIELD_FROM
+    function.__code__ = function.__code__.replace(co_code=bytes(code))
+    return function
 
 
 def is_half_past(started: float) -> bool:
@@ -48,7 +66,7 @@ def is_past(due: float) -> bool:
     """A look at the clock that can be the last: return the hit without calling anything more.
 
     Python may hand the interpreter to another thread after any call, the clock's included, but not
-    after a step of an iterator or a return.
+    after a step of an iterator or a return. Freeing an object may do so too, so free first.
     """
     for now in iter(time.monotonic, None):
         return now > due

@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 
 from nearhit.cache import values
-from nearhit.cache.operator_entries import Declaration, is_past
+from nearhit.cache.operator_entries import Declaration, entered_at_once, is_past
 from nearhit.cache.solve.driver import Driver, Hit
 from nearhit.cache.solve.inputs import RawInput
 from nearhit.cache.solve.judge import Miss
@@ -31,6 +31,7 @@ class Wrapper:
         driver, admit, clock, plain = self._driver, admission.admit, time.perf_counter, np.ndarray
 
         @functools.wraps(function, updated=())
+        @entered_at_once
         def reusing(*args: Any, **kwargs: Any) -> Any:
             entered = time.monotonic()
             # Most calls give an array and a location alone. They run with cold processor caches,
@@ -55,7 +56,7 @@ class Wrapper:
                     return values.private(returned)
                 request, copying = RawInput([x], location), copy
             else:
-                call = Arguments(described, args, kwargs)
+                call = Arguments(described, args, kwargs.copy())
                 place, request = admit(call.site, call.unplaced), call.request
                 copying = copy and call.out is None  # what goes on to `out` is not copied twice
             own = place and (place.function is function or self._is_own(function, place))
@@ -69,11 +70,12 @@ class Wrapper:
             else:
                 result = values.rebuilt(outcome.stored, outcome.form)
             driver.count(outcome)
+            del call, request
             if is_past(outcome.due):
                 for array, before in overwritten:
                     values.fill(array, before)
                 driver.withdraw(outcome)
-                return self._compute(call or Arguments(described, args, kwargs), None)
+                return self._compute(Arguments(described, args, kwargs), None)
             return result
 
         del reusing.__wrapped__  # its signature is not the function's
