@@ -1,20 +1,40 @@
 ---
 topic: Bugs
-summary: On an overloaded machine, a rare hit comes late because of time that passed before the lookup's first instruction
+summary: Hits came after 5 ms by the caller's clock, because of time before the lookup's first look at the clock and after its last
 ---
 
-# On an overloaded machine, a rare hit comes late because of time that passed before the lookup's first instruction
+# Hits came after 5 ms by the caller's clock
 
-The project's fault campaign showed it in seeds 72 and 142, with 14 runs at a time on 32 cores: hits after 18.4 and 16.1 ms. An earlier whole campaign, under more load, had none. **It is not fixed.**
+**Found by** the fault campaign (seeds 72 and 142: hits after 18.4 and 16.1 ms), on 64 machines (12 of 67,748 calls), and by [a record from outside](checking-0.4.0-from-outside.md) (52 of 80,382 hits).
+That record's script is lost, so its 32 hits without a wait for a core can't be traced any more.
 
-In both, 11.9 and 7.8 ms were waits for a core before the lookup first read the clock, which the checker excuses. That leaves 6.5 and 8.2 ms, of which at most 5 lay between the lookup's first and last look. Our reading is that Python gave the interpreter to one of the client's background threads as the call was entered, and that this thread both waited for a core and worked. The history doesn't show that, so it is unproven.
+## Where the time went
 
-`lookup` reads the clock in its first statement, and Python may switch threads before it. A native entry point would only move the switch into the caller. Doing the chores in another process would remove the cache's own share, and was not tried. The checker was left as it is.
+`benchmarks.cache.deadline` notes the caller's two readings of the clock and the lookup's first and last. With 20 nodes and clients on four busy cores, 21 of 37,089 hits were late.
+None was late between the lookup's own looks, so no deadline grew, and garbage collection and page faults made only misses.
 
-Test, expected to fail: `tests/cache/test_before_the_first_look.py`.
+| Cause | Before | Fix | After |
+|---|---|---|---|
+| The last look passed at 4.99 ms. Calling and returning take 0.01 | 6 of those hits | A hit is due after 4.5 ms | 0 of 43,954 |
+| Python ran another thread as the lookup was entered | 31 of 264,904 hits, beside a thread that always wants the interpreter | The function's `RESUME` instruction says that it comes from `yield from`, where Python doesn't switch | 0 of 235,898 |
+| Inputs were freed after the last look, which can unmap memory or run a finalizer | Seen only in a test | They are freed before it | |
+| The kernel took the core in the microseconds outside the two looks | 15 of 37,089 | None | 14 of 43,954 |
 
-**Cost.** None, since nothing was changed.
+Half a millisecond is fifty times the usual need, and also covers a caller who frees its last result of 4 MB before reading the clock.
+The changed instruction was tried on Python 3.11, 3.12, 3.13 and 3.15. On each, a pending signal ran first in 5,000 of 5,000 calls without it, and in none with it.
 
-**On 64 machines** with four failing, 12 of 67,748 calls returned a hit after over 5 ms by the caller's clock. In ten, the process stood still after the lookup's last look at the clock for about the excess or longer, and in one before its first.
-The twelfth took under 5.05 ms. Only two took over 6 ms, both on a machine whose host took its core away. The record shows no hit that the lookup itself could have seen to be late.
-The checker's one complaint there was of slow calls at one client: 11 of 973 took over 6 ms.
+## What failed
+
+The last cause goes with the time outside the looks, so we tried to shorten that. Medians of 800 calls with cold processor caches:
+
+| Entry | Before the first look, µs | After the last |
+|---|---|---|
+| **A Python method** | 2.3 | 2.6 |
+| The same, with all work in an inner function and the last look in line | 2.0 | 1.5 |
+| A C function that takes both looks | 4.0 | 0.6 |
+| A callable made of `map`, `partial` and `property`, which reads the clock before any Python | 7.3 | 3.2 |
+
+None comes near zero, and after a C function Python may switch threads in the caller. No function can keep the kernel from taking the core between its return and the caller's next instruction.
+A caller that uses `lookup(*args)` has a switching point of its own there, too.
+
+**Tests.** `tests/cache/test_deadline.py`. The earlier expected failure held the call up in a profiler's hook, which runs before any first statement. A pending signal replaces it, since Python serves that exactly where it switches threads.

@@ -57,7 +57,7 @@ Over sockets a fetch of 1 MB took 1.5 ms, so at 2 ms a call there is nothing to 
 - **Wrong guess: the spin keeps the cache process off the core.** A remote hit took 1.71 ms with it, 1.74 when it yielded and 1.93 without it. It stays.
 - **Relaying was a chore on other solvers' cores**, and is gone. The rest still run in threads: 1% of a core, or 4% while remote hits pay for it.
 - **Idle priority is unmeasured.** On a one-core node it would stop fetches from being served while the solver runs. `experiments/cache_designs/idle_chores` is ready.
-- **The [late hit](bug-a-hit-can-be-late-before-the-first-look.md) has no fix by construction.** A call that was held up as it was entered looks the same, from inside, as one that was made later.
+- **The [late hit](bug-a-hit-can-be-late-before-the-first-look.md) has no fix by construction.** A call that was held up as it was entered looks the same, from inside, as one that was made later. That proved true only of the kernel's share.
 
 ## What only separate machines can answer
 

@@ -1,9 +1,13 @@
 """Promise 3: wherever a call is held up, it is not a hit."""
 
+import _thread
+import signal
 import sys
 import time
+import weakref
 from functools import partial
 from itertools import count
+from operator import call as invoke
 
 import numpy as np
 import pytest
@@ -125,3 +129,34 @@ def test_a_result_with_no_time_left_for_returning_it_is_a_miss(cache, clock, pat
     operator = cache.operator("f")
     held_up(PATHS[path](operator), clock, 0, DEADLINE - 100 * ONE_MORE)
     assert operator.stats()["hits_local"] == 0
+
+
+@pytest.mark.parametrize("seconds", [0, 2 * DEADLINE])
+@pytest.mark.parametrize("path", PATHS)
+def test_a_lookup_that_loses_the_interpreter_as_it_is_entered_is_a_miss(
+    cache, clock, path, seconds
+):
+    """A signal stands for another thread's request, since Python serves both at the same points."""
+    operator = cache.operator("f")
+    steps = [partial(_thread.interrupt_main, signal.SIGUSR1), PATHS[path](operator)]
+    before = signal.signal(signal.SIGUSR1, lambda *_: clock.fill(seconds))
+    try:
+        list(map(invoke, steps))  # no Python runs between the two
+    finally:
+        signal.signal(signal.SIGUSR1, before)
+    assert operator.stats()["hits_local"] == (not seconds)
+
+
+@pytest.mark.parametrize("seconds", [0, 2 * DEADLINE])
+@pytest.mark.parametrize("gated", [False, True])
+def test_the_time_for_freeing_an_input_counts(cache, clock, gated, seconds):
+    def slow_to_free():
+        weakref.finalize(x := X.copy(), np.add, clock, seconds, clock)
+        return x
+
+    operator = cache.operator("f")
+    if gated:
+        operator.next_iteration()
+    operator.put(X, 2 * X)
+    one, (many,) = operator.lookup(slow_to_free()), operator.lookup_many([slow_to_free()])
+    assert (one is None) == (many is None) == bool(seconds)
