@@ -10,9 +10,8 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from benchmarks import imitation
-from nearhit.cluster import jobs
+from benchmarks.state.timeline import Timeline, progress_of
 from nearhit.cluster.handle import Cluster
-from nearhit.recon.job.records import JobRecords
 from nearhit.scans.volumes import drift
 from nearhit.scans.volumes.reading import open_volume
 
@@ -27,6 +26,7 @@ def options(description):
     parser.add_argument("--memory", help="each node's limit")
     parser.add_argument("--scan", type=Path, help="keep the simulated scan here, for other runs")
     parser.add_argument("--python", default=sys.executable, help="with the nearhit to time")
+    parser.add_argument("--timeline", action="store_true", help="print each job's stages")
     imitation.add_arguments(parser)
     parser.set_defaults(gbit=1.0)
     return parser
@@ -36,6 +36,7 @@ class Job:
     def __init__(self, arguments, folder, machines):
         self.machines, self.cluster = machines, Cluster.open(folder / "cluster")
         self._folder, scan = folder, arguments.scan or folder / "scan.h5"
+        self._shows_timeline = arguments.timeline
         geometry = ["--lamino-angle", 20, "--slices", arguments.size // 4]
         if not scan.exists():
             line = [sys.executable, "-m", "nearhit", "simulate", scan, "--size", arguments.size]
@@ -48,18 +49,22 @@ class Job:
         report, volume = self._folder / "run.json", self._folder / f"{name}.h5"
         volume.unlink(missing_ok=True)
         line = list(map(str, [*self._line, "--out", volume, "--report", report, *flags]))
-        began = time.monotonic()
+        began, watchers = time.monotonic(), [watch, *[Timeline()] * self._shows_timeline]
         with tempfile.TemporaryFile("w+") as output:
             with subprocess.Popen(line, stdout=output, stderr=output) as command:
                 while command.poll() is None:
-                    job = next(iter(jobs.active(self.cluster)), None)
-                    progress = job and JobRecords(self.cluster.registry, job).progress.peek()
-                    watch(time.monotonic() - began, progress)
+                    progress = progress_of(self.cluster)
+                    for each in watchers:
+                        each(time.monotonic() - began, progress)
                     time.sleep(0.02)
             if command.returncode:
                 output.seek(0)
                 sys.exit(f"recon failed:\n{output.read()}")
-        return json.loads(report.read_text()) | {"seconds": time.monotonic() - began}
+        run = json.loads(report.read_text()) | {"seconds": time.monotonic() - began}
+        if self._shows_timeline:
+            print({name: round(seconds, 1) for name, seconds in run["phases"].items()})
+            print(*(f"{seconds:.2f}" for seconds in run["iteration_seconds"]))
+        return run
 
     def check(self, name, reference):
         """The distance between two volumes, which must be within the limits on drift."""
