@@ -4,6 +4,8 @@
 #
 #   separate_machines.sh etcd HOST FOLDER               on one machine, HOST, which must not be lost
 #   separate_machines.sh node URL FOLDER                on every machine; URL is etcd://HOST:2379/NAME
+#   separate_machines.sh late N URL FOLDER              a node that starts after a job's iteration N
+#   separate_machines.sh doomed N URL FOLDER            one that is then killed, and loses FOLDER
 #   separate_machines.sh recipe SIZE RESULTS            on every machine, or HOST makes all frames
 #   separate_machines.sh job URL NODES SIZE RESULTS NAME [OPTION...]      on HOST
 #   separate_machines.sh scan SIZE FILE                 on HOST, or on any machine that is to see it
@@ -14,8 +16,8 @@
 # `slab` is a chip a quarter as thick, from FILE to the one volume OUT, with OUT.json as its report.
 # The command serves whichever of the two paths the nodes don't see. To time the route through a
 # shared file system, put both in a folder that every machine has mounted under the same name.
-# Give each commit its own NAME in the URL. To measure a recovery, destroy a machine other than HOST
-# at three quarters of an undisturbed job's time.
+# Give each commit its own NAME in the URL. A job begins once NODES are up. To let late ones join,
+# give it `--nodes` with their total. `state/timeline.py URL` shows what each change of team takes.
 set -euo pipefail
 
 timed() { # URL NODES REPORT SCAN [OPTION...]
@@ -41,6 +43,15 @@ etcd)
   ;;
 node)
   exec python -m nearhit node --cluster "$2" --listen 0.0.0.0 --data-dir "$3" "${@:4}"
+  ;;
+late)
+  python "$(dirname "$0")/state/timeline.py" "$3" --until "$2"
+  exec "$0" node "${@:3}"
+  ;;
+doomed)
+  "$0" node "${@:3}" &
+  python "$(dirname "$0")/state/timeline.py" "$3" --until "$2" --kill $!
+  rm -rf "$4"
   ;;
 recipe)
   echo "{\"phantom\": \"chip\", \"size\": $2, \"slices\": $2, \"tilt\": 20, \"seed\": 7}" >"$3/scan$2.json"

@@ -1,12 +1,15 @@
 """Follow a job on any cluster: `python -m benchmarks.state.timeline CLUSTER [--until N]`.
 
 It prints the seconds at which each epoch reaches each state, its first iterations and its saves.
-With `--until` it prints nothing, and ends once a job has done so many iterations. A script can then
-start or kill a node.
+With `--until` it prints nothing, and ends once a job has done so many iterations. It first kills the
+process that `--kill` names, and its children.
 """
 
 import argparse
 import time
+from contextlib import suppress
+
+import psutil
 
 from nearhit.cluster import jobs
 from nearhit.cluster.handle import Cluster
@@ -45,6 +48,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("cluster")
     parser.add_argument("--until", type=int)
+    parser.add_argument("--kill", type=int, metavar="PID")
     arguments = parser.parse_args()
     cluster, timeline, began = Cluster.open(arguments.cluster), Timeline(), time.monotonic()
     while True:
@@ -52,8 +56,12 @@ def main():
         if arguments.until is None:
             timeline(time.monotonic() - began, progress)
         elif progress and progress.iteration >= arguments.until:
-            return
+            break
         time.sleep(0.2)
+    if arguments.kill:
+        for process in [root := psutil.Process(arguments.kill), *root.children(recursive=True)]:
+            with suppress(psutil.NoSuchProcess):
+                process.kill()
 
 
 if __name__ == "__main__":
