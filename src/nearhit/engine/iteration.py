@@ -60,7 +60,7 @@ class Engine:
         self._start: Start | None = None
         self._turns = 0  # the steps in a row that have turned back
         self._is_judged = False
-        self._paces: dict[int, float] = {}  # of the cached solves that widening has just ended
+        self._paces: dict[int, float] = {}  # of the cached solves that have just lost their entries
 
     @property
     def last_iteration(self) -> int:
@@ -96,6 +96,11 @@ class Engine:
     def resume(self, iteration: int, tally: Tally) -> None:
         """Go on from a state that has been loaded into the backend, given its `figures`."""
         self.iteration, self.tally = iteration, tally
+        # Rounded, the first misses have at most 16 bits, which is all that a narrow entry keeps.
+        self._paces = dict(enumerate(tally.paces)) if self.narrow else {}
+        for number, solve in enumerate(self.solves):
+            if isinstance(solve, CachedSolve):
+                solve.planner.pace = self._paces.pop(number, 0.0)
 
     def run(self, each: Callable[[int], object] = lambda iteration: None) -> Tally:
         """Iterate to the end, calling `each` after every iteration. Returns the `figures`."""
@@ -194,9 +199,7 @@ class Engine:
         done, iterations = self._at
         self.bears_narrow &= not any(map(error_limits.has_outgrown_narrow, sums))
         if self.narrow and done < iterations and not self.bears_narrow:
-            for number, solve in enumerate(self._stepping):
-                if isinstance(solve, CachedSolve):
-                    self._paces[number] = solve.planner.pace
+            self._paces = dict(enumerate(self._last_paces()))
             with self.backend.timer.timed("widen"):
                 self._widen()
         return sums, total[mine.size :]
@@ -258,9 +261,13 @@ class Engine:
             self.narrow = False
             self.backend.widen()
 
+    def _last_paces(self) -> list[float]:
+        return [each.planner.pace for each in self._stepping if isinstance(each, CachedSolve)]
+
     def _added_to(self, earlier: Tally) -> Tally:
         """`earlier`, with what the cache has done in this engine."""
         tally = self._count(earlier, self._counted)
+        tally.paces = self._last_paces()
         tally.hits = earlier.hits + self._counted.hits
         tally.audits = earlier.audits + self._counted.audits
         if self.solves and isinstance(first := self.solves[0], CachedSolve):

@@ -32,6 +32,8 @@ class Tally(msgspec.Struct):
 
     They come on top of those asked for, and are numbered too.
     """
+    paces: list[float] = []
+    """The size of each cached solve's last step, by which a resumed one rounds its first misses."""
     left_cache: bool = False
     """Whether an earlier release solved a part of it without the cache."""
 
