@@ -215,12 +215,31 @@ def test_where_links_set_the_pace_only_a_slower_one_costs_its_node(links):
     assert dropped == (set() if links.startswith("equal") else {links.split()[0]})
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="relays spread its lateness to others"
+RELAYED = json.loads(Path(__file__).with_name("relayed-slow-link.json").read_text())
+"""Real jobs on nine nodes in three groups, where one link fell to a sixtieth of the rate."""
+
+
+@pytest.mark.parametrize("links", RELAYED)
+def test_a_slow_link_is_found_through_relays(links):
+    mesh, saving = MagicMock(), MagicMock(saved=[])
+    mesh.rank, mesh.names = 0, [f"node{n}" for n in range(9)]
+    pace = Pace(mesh, MagicMock(), Team([], [], [], groups=3), saving, bool)
+    for seconds, figures, is_saving in RELAYED[links]:
+        saving.was_busy_within.return_value = is_saving
+        pace.judge(np.ravel(figures), seconds, 2000)
+    dropped = {call.args[0] for call in saving.regroup.mock_calls}
+    assert dropped == (set() if links == "equal" else {"node4"})
+
+
+@pytest.mark.parametrize(
+    ("delay", "spell", "iterations", "is_dropped"),
+    [(0.12, 240, 240, False), (0.2, 20, 240, False), (0.35, 80, 80, False), (0.2, 999, 999, True)],
 )
-def test_a_slow_link_is_found_through_relays():
-    """A real job on nine nodes in three groups, where one link had a sixtieth of the rate."""
-    trace = json.loads(Path(__file__).with_name("relayed-slow-link.json").read_text())
-    judge = Stragglers(0)
-    found = [judge.judge(s, np.array(late), np.array(steps), 2000) for s, late, steps, _ in trace]
-    assert {each.rank for each in found if each} == {4}
+def test_a_busy_host_costs_its_node_only_if_that_lastingly_repays(
+    delay, spell, iterations, is_dropped
+):
+    judge, found = Stragglers(0), None
+    for n in range(iterations):
+        lateness = 0.01 + delay * (n < spell) * (np.arange(NODES) == 5)
+        found = found or judge.judge(0.4 + lateness.max(), lateness, 0.1 + lateness, iterations - n)
+    assert bool(found) == is_dropped

@@ -32,6 +32,8 @@ _TURN_BYTES = 1 << 20
 """Once a connection has moved this much, the others that are ready get their turn."""
 _TCP_INFO = struct.Struct("=BxBB20xI28xI")
 """The state, retries, probes, unacknowledged segments, and milliseconds since the last answer."""
+_TCP_TIMES = struct.Struct("=168xQQ")
+"""Microseconds with data to deliver, and those of them in which the peer's reader was behind."""
 _ESTABLISHED = 1
 _WRITABLE = select.EPOLLOUT | select.EPOLLRDHUP
 _SENT: Future[None] = Future()
@@ -189,13 +191,7 @@ class Outbox:
         with self._lock:
             sock = self._socket or self.calling
             if sock and self._used and not self._error:
-                try:
-                    info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-                except OSError:  # a call has failed, and will be made again
-                    info = b""
-                state, retries, probes, in_flight, quiet = _TCP_INFO.unpack(
-                    info.ljust(_TCP_INFO.size, b"\0")
-                )
+                state, retries, probes, in_flight, quiet = _tcp_info(sock, _TCP_INFO)
                 self._used = bool(in_flight or probes or self._queue)
                 since = self._unanswered_since or awake()
                 if state != _ESTABLISHED:
@@ -205,6 +201,11 @@ class Outbox:
                 else:
                     self._unanswered_since = None
             return 0.0 if self._unanswered_since is None else awake() - self._unanswered_since
+
+    def seconds_in_transit(self) -> float:
+        """For how long so far the network has been carrying its bytes, by the kernel's count."""
+        busy, unread = _tcp_info(self._socket, _TCP_TIMES) if self._socket else (0, 0)
+        return (busy - unread) / 1e6
 
     def close(self, error: Callable[[], Exception]) -> None:
         """Call it before the poller's `close`, which takes the socket away."""
@@ -248,6 +249,15 @@ class Outbox:
         self._head_left -= of_head
         self.sent += count - of_head
         drop_front(self._queue[0][0], count)
+
+
+def _tcp_info(sock: socket.socket, fields: struct.Struct) -> tuple[int, ...]:
+    """Zeros for what the kernel doesn't tell, as after a call that has failed."""
+    try:
+        info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, fields.size)
+    except OSError:
+        info = b""
+    return fields.unpack(info.ljust(fields.size, b"\0"))
 
 
 class Inbox:

@@ -10,6 +10,7 @@ from nearhit.recon.worker.stragglers import Stragglers
 from nearhit.recon.worker.team import Team
 from nearhit.team.mesh import Mesh
 from nearhit.team.socket_exchange import SocketExchange
+from nearhit.team.transit import Transit
 
 _STEP = ("descend", "tv", "forward")
 """The phases in which a node waits for no other."""
@@ -37,6 +38,8 @@ class Pace:
         self._mesh, self._backend, self._saving = mesh, backend, saving
         self._is_apart = len({member.host for member in team.members}) > 1
         self._stragglers, self._unexcused = Stragglers(self._left_out), Stragglers(self._left_out)
+        self._transit = Transit(mesh) if team.groups > 1 else None
+        self._slow_links = Stragglers(self._left_out)
         self.wants_quiet = False
         """Leader: whether the next iteration should wait for the save, to see who is slow then."""
         self._without_saves, self._saves_at_pause = 0, len(saving.saved)
@@ -52,14 +55,14 @@ class Pace:
         now = self._seconds_stepping(), mesh.bytes_sent
         figures[1:, mesh.rank] = now[0] - self._stepping, now[1] - self._sent
         self._stepping, self._sent = now
-        return figures.ravel()
+        return np.append(figures, self._transit.take() if self._transit else [])
 
     def judge(self, total: np.ndarray, seconds: float, left: int) -> None:
         """Take in that sum, for an iteration of these `seconds` after which `left` are to come."""
         mesh = self._mesh
         if mesh.rank or not len(total):
             return
-        lateness, stepping, sent = total.reshape(3, -1)
+        lateness, stepping, sent, *transit = total.reshape(5 if self._transit else 3, -1)
         is_saving = self._saving.was_busy_within(seconds)
         suspect = self._unexcused.judge(seconds, lateness, stepping, left)
         self._consider_quiet(bool(suspect and suspect.rank <= 1), is_saving)
@@ -70,8 +73,12 @@ class Pace:
                 usual, max(lateness[1] - excused, min(lateness[1], usual)), lateness[2:]
             ]
         found = self._stragglers.judge(seconds, lateness, stepping, left)
+        if transit:
+            slower_way = np.minimum(np.max(transit, 0), seconds)
+            found = self._slow_links.judge(seconds, slower_way, stepping, left) or found
         if found and self._is_shared():
             self._stragglers = Stragglers(self._left_out)
+            self._slow_links = Stragglers(self._left_out)
         elif found:
             name, cause = mesh.names[found.rank], "link" if found.has_slow_link else "work"
             delay = f"{found.delay:.1f} s"

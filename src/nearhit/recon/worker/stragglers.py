@@ -4,6 +4,7 @@ Every iteration waits for the last node's rows, and going on without a node cost
 start. So a node is dropped only once it has cost a good part of that, and is set to cost more.
 """
 
+import math
 from collections import deque
 from typing import NamedTuple
 
@@ -23,6 +24,9 @@ _PATIENCE = 0.2
 _LASTING = 3.0
 """Seconds. Slowness that has lasted less is a hiccup. Twice this is remembered in any case."""
 _MARGIN = 1.2
+_FAULTY = 0.5
+"""A node that causes this share of each iteration is faulty, and expected to stay so. One that
+causes less may only share its host with a busy neighbour."""
 _SLOW_CORES = 1.5
 """A node whose step takes this many times the median's is short of cores, not of a link."""
 _STANDS_OUT = ((_RECENT, 8.0), (15, 3.0))
@@ -122,7 +126,16 @@ class Stragglers:
         caused, lasted = delays.clip(0, lasting)[held_up].sum(), times.clip(0, now)[held_up].sum()
         if lasting < _LEAST_SHARE * now or caused < self._patience * cost or lasted < _LASTING:
             return False
-        return bool(left * (lasting - usual / (one_in - 1)) >= _MARGIN * cost)
+        ahead = left if lasting >= _FAULTY * now else _likely_to_last(held_up.sum(), left)
+        return bool(ahead * (lasting - usual / (one_in - 1)) >= _MARGIN * cost)
+
+
+def _likely_to_last(lasted: int, left: int) -> float:
+    """The mean number of the iterations `left` that a spell of slowness will take up.
+
+    Spells have no typical length: whatever its age, one has an even chance to get twice as old.
+    """
+    return lasted * math.log1p(left / lasted)
 
 
 def _stands_out(late: np.ndarray, node: int) -> bool:
