@@ -1,8 +1,8 @@
 """Follow a job on any cluster: `python -m benchmarks.state.timeline CLUSTER [--until N]`.
 
 It prints the seconds at which each epoch reaches each state, its first iterations and its saves.
-With `--until` it prints nothing, and ends once a job has done so many iterations. It first kills the
-process that `--kill` names, and its children.
+With `--until` it prints nothing, and ends once a job has done so many iterations. It first kills
+the process that `--kill` names, and its children.
 """
 
 import argparse
