@@ -28,4 +28,7 @@ A start used to widen the state. Rounding it to the narrow state's 16 bits left 
 
 The start is not saved. A save of iteration 0 holds only the data term, and a restart for the step size needs the start at any time, so the nodes read the file again.
 They use their own view of it only while its inode, size and date are those that the command digested, and otherwise ask the command.
+That alone let through a file that was rewritten with its date put back. The inode's change time would show it, but not on every file system, and a `chmod` would end the job.
+The identity's digests are of whole slices, of which a node reads only some rows. So the command's one pass now also keeps 8 bytes for each row (32 MB for 2048³), and a node asks it
+to vouch for each block of 1 MB. Nothing new is stored, so stored jobs keep their identity.
 A job whose result has replaced its own start is recognised by the run that the file names, or a command that was killed at the very end would iterate twice.

@@ -100,6 +100,20 @@ def test_the_volumes_are_those_of_recon(made):
         np.testing.assert_array_equal(read(out), volume)
 
 
+def test_a_rerun_brings_back_a_deleted_list_of_shifts(tmp_path):
+    simulate(scan := tmp_path / "scan.h5", size=64, seed=1)
+    out, options = tmp_path / "out", {"align": True, "slices": 16}
+    assert states(batch([scan], out, **options)) == ["done"]
+    listed = (shifts := out / "scan.shifts.txt").read_text()
+    shifts.unlink()
+    assert states(batch([scan], out, **options)) == ["skipped"] and shifts.read_text() == listed
+    shifts.unlink()
+    (out / "scan.json").unlink()
+    assert "pass --overwrite" in batch([scan], out, **options)[0].problem
+    assert states(batch([scan], out, overwrite=True, **options)) == ["done"]
+    assert shifts.read_text() == listed
+
+
 def test_a_rerun_skips_only_what_is_finished_and_unchanged(scans):
     old = read("out/b_scan.h5")
     simulate(Path("new.h5"), size=32, seed=9)

@@ -1,6 +1,7 @@
 """Jobs that start from a volume."""
 
 import json
+import os
 import shutil
 
 import h5py
@@ -11,6 +12,7 @@ from scipy.ndimage import center_of_mass
 import nearhit
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.solver.placing import OnGrid, Place
+from nearhit.recon.command.run import Run
 from nearhit.recon.job.initial import given_initial, open_initial
 from nearhit.recon.job.options import Options
 from nearhit.scans import open_scan
@@ -139,7 +141,31 @@ def test_a_file_that_changes_is_read_no_further(first, tmp_path):
     shutil.copy2(first, path := tmp_path / "v.h5")
     with open_initial(str(path)) as file, pytest.raises(nearhit.NearhitError, match="has changed"):
         path.write_bytes(first.read_bytes())
-        file.read((slice(0, 1),) * 3)
+        file.read_unchecked((slice(0, 1),) * 3)
+
+
+@pytest.mark.parametrize("nodes_see_it", [True, False])
+def test_a_rewrite_that_keeps_the_size_and_date_is_not_used(
+    scan, first, warm, tmp_path, monkeypatch, nodes_see_it
+):
+    hooks.use(monkeypatch, tmp_path, "shared")
+    with open(tmp_path / "sitecustomize.py", "a") as file:
+        file.write("" if nodes_see_it else BLIND_NODES)
+    shutil.copy2(first, path := tmp_path / "start.h5")
+
+    def rewrite_and_submit(*arguments, submit=Run.submit):
+        with h5py.File(first) as file:
+            last = file["exchange/data"].id.get_offset() + file["exchange/data"].nbytes - 4
+        with open(path, "r+b") as file:
+            os.pwrite(file.fileno(), np.float32(9).tobytes(), last)
+        shutil.copystat(first, path)
+        return submit(*arguments)
+
+    with monkeypatch.context() as patch, pytest.raises(nearhit.NearhitError, match="has changed"):
+        patch.setattr(Run, "submit", rewrite_and_submit)
+        solve(scan, tmp_path / "v.h5", initial=path, **WARM)
+    shutil.copy2(first, path)
+    assert np.array_equal(solve(scan, tmp_path / "v.h5", initial=path, **WARM)[0], warm)
 
 
 @pytest.mark.parametrize(

@@ -12,6 +12,7 @@ from nearhit.cluster.handle import Cluster
 from nearhit.errors import NearhitError
 from nearhit.recon.batch.folder import OutputFolder
 from nearhit.recon.batch.messages import Outcome
+from nearhit.recon.command import found_shifts
 from nearhit.recon.command.choose_cluster import work_folder
 from nearhit.recon.job.identity import identity_of, job_id, outputs
 from nearhit.recon.job.initial import given_initial
@@ -58,7 +59,14 @@ def earlier_outcome(source: ScanSource, options: Options) -> Outcome | None:
     if own and _has_steps_left(options, own[0]):
         return None
     if len(own) == len(found):
-        return _outcome(source, options, own)
+        outcome = _outcome(source, options, own)
+        if found_shifts.restore(outcome.report, options):
+            return outcome
+        if not options.overwrite:
+            raise NearhitError(
+                f"{own[0].path} is finished, but its list of shifts and its report have gone; "
+                "pass --overwrite to solve it again"
+            )
     for volume in () if options.overwrite else (volume for each in found for volume in each):
         if not (volume.is_doubtful or volume in own):
             why = "was made with other options, or the scan has changed since"

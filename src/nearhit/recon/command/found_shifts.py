@@ -21,6 +21,19 @@ def check_place(options: Options) -> None:
         outputs.check(_path(options), "list of shifts", "--out")
 
 
+def restore(report: RunReport | None, options: Options) -> bool:
+    """Write a finished job's file again if it has gone. False if the report has gone too."""
+    if not options.align or _path(options).exists():
+        return True
+    if report and report.shifts:
+        _write(options, np.array(report.shifts))
+    return report is not None
+
+
+def _write(options: Options, table: np.ndarray) -> None:
+    outputs.write(_path(options), shifts_text(table).encode(), "list of shifts", "--out")
+
+
 def deliver(report: RunReport, spec: JobSpec, options: Options) -> None:
     """Put the report's shifts into the form that `--shifts-file` reads, and save found ones."""
     if not report.shifts:
@@ -28,7 +41,7 @@ def deliver(report: RunReport, spec: JobSpec, options: Options) -> None:
     table = as_listed(spec.source, spec.flips, np.array(report.shifts))
     report.shifts = list(map(tuple, table.tolist()))
     if options.align:
-        outputs.write(_path(options), shifts_text(table).encode(), "list of shifts", "--out")
+        _write(options, table)
         size = f"by {np.sqrt(np.mean(table**2)):.2f} pixels, and at most {np.abs(table).max():.1f}"
         found = f"the views had moved {size}" if table.any() else "the views had not moved"
         report.notices.append(f"{found}; their shifts are in {_path(options)}")

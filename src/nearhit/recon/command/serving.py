@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from nearhit.cluster.resources import machine_cores
 from nearhit.errors import NearhitError
 from nearhit.recon.job import relay_messages as asked
-from nearhit.recon.job.initial import InitialFile
+from nearhit.recon.job.initial import GivenInitial
 from nearhit.recon.job.packing import pack, unpack
 from nearhit.recon.job.records import Progress
 from nearhit.recon.job.run_report import RunReport
@@ -30,7 +30,7 @@ _BEAT_SECONDS = 1.0
 class ServedScan(NamedTuple):
     scan: Scan
     stamp: ScanStamp
-    initial: InitialFile | None = None
+    initial: GivenInitial | None = None
 
 
 class Relay:
@@ -85,10 +85,11 @@ class Relay:
             case asked.Read(start, stop):
                 with self._working:
                     return pack([self._files.scan.read_raw(start, stop)])
-            case asked.ReadInitial(content, (z, y, x)):
-                with self._working:
-                    box = slice(*z), slice(*y), slice(*x)
-                    return pack([self._initial_file(content).read(box)])
+            case asked.ReadInitial(content, (z, y, x), found):
+                given, box = self._initial_file(content), (slice(*z), slice(*y), slice(*x))
+                if not given.vouches_for(box, found):
+                    with self._working:
+                        return pack([given.read(box)])
             case asked.RenewStamp():
                 return self._files.stamp.renew(self._files.scan).encode()
             case asked.CheckScan(stamp):
@@ -122,7 +123,7 @@ class Relay:
             raise NearhitError(f"job {self._job} needs its scan; run its recon command again")
         return self._served
 
-    def _initial_file(self, content: str) -> InitialFile:
+    def _initial_file(self, content: str) -> GivenInitial:
         file = self._served.initial if self._served else None
         if not (file and self._initial and self._initial.content == content):
             raise NearhitError(

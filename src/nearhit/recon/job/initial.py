@@ -45,18 +45,64 @@ class InitialFile:
         self.stamp = digest([status for _, status in self._found])
         """Equal on machines that see the same files."""
 
-    def read(self, box: Box) -> np.ndarray:
+    def read_unchecked(self, box: Box) -> tuple[np.ndarray, str]:
+        """The values, and a digest of their whole rows, for which `GivenInitial` must vouch."""
+        rows = self.rows(box[0], box[1])
+        return rows[..., box[2]], digest(_row_digests(rows).tobytes())
+
+    def rows(self, z: slice, y: slice) -> np.ndarray:
         """A file that has gone is no change: it is either still open, or fails when it is read."""
         try:
-            return self.volume[box]
+            return self.volume[z, y]
         finally:
             has_one_each = len(self._found) == self.volume.shape[0]
-            for file, was in self._found[box[0]] if has_one_each else self._found:
+            for file, was in self._found[z] if has_one_each else self._found:
                 if file_status(file) not in (was, None):
-                    raise NearhitError(
-                        f"--initial {self.path} has changed since the job was submitted; "
-                        "run the command again"
-                    )
+                    raise _changed(self.path)
+
+
+@waits.on(waits.VOLUME)
+class GivenInitial:
+    """The volume as the command first read it, from which the job's identity was made.
+
+    A file's size and date can be put back, so every later read is compared with that one.
+    """
+
+    def __init__(self, file: InitialFile) -> None:
+        self._file, self._rows = file, np.empty(file.volume.shape[:2], "<u8")
+        self.slice_digests = in_threads(self._read_slice, list(range(len(self._rows))))
+        if not all(self.slice_digests):
+            raise NearhitError(
+                f"slice {self.slice_digests.index(b'')} of --initial {file.path} holds values that "
+                "are not finite; replace them, or start from another volume"
+            )
+
+    def vouches_for(self, box: Box, found: str) -> bool:
+        return found == digest(self._rows[box[:2]].tobytes())
+
+    def read(self, box: Box) -> np.ndarray:
+        values, found = self._file.read_unchecked(box)
+        if not self.vouches_for(box, found):
+            raise _changed(self._file.path)
+        return values
+
+    def _read_slice(self, z: int) -> bytes:
+        values = self._file.rows(slice(z, z + 1), slice(None))
+        if not np.isfinite(values).all():
+            return b""
+        self._rows[z] = _row_digests(values)
+        return xxhash.xxh3_128_digest(np.ascontiguousarray(values).data)
+
+
+def _row_digests(values: np.ndarray) -> np.ndarray:
+    rows = np.ascontiguousarray(values).reshape(-1, values.shape[-1])
+    return np.fromiter((xxhash.xxh3_64_intdigest(row.data) for row in rows), "<u8", len(rows))
+
+
+def _changed(path: str) -> NearhitError:
+    return NearhitError(
+        f"--initial {path} has changed since the job was submitted; run the command again"
+    )
 
 
 @contextmanager
@@ -74,7 +120,7 @@ def open_initial(path: str) -> Iterator[InitialFile]:
 
 
 @contextmanager
-def given_initial(scan: Scan, options: Options) -> Iterator[tuple[Initial, InitialFile] | None]:
+def given_initial(scan: Scan, options: Options) -> Iterator[tuple[Initial, GivenInitial] | None]:
     """The command's side. It reads the volume through, and refuses one that can't be used."""
     if options.initial is None:
         yield None
@@ -82,24 +128,9 @@ def given_initial(scan: Scan, options: Options) -> Iterator[tuple[Initial, Initi
     with open_initial(os.path.abspath(os.path.expanduser(options.initial))) as file:
         labels = _labels(file, scan, options)
         place = _place(file, labels, scan, options)
-        content = digest(msgspec.structs.astuple(labels), place.shape, _slice_digests(file))
-        yield Initial(file.path, content, file.stamp, place, file.volume.run or ""), file
-
-
-def _slice_digests(file: InitialFile) -> list[bytes]:
-    def of_slice(z: int) -> bytes:
-        values = file.read((slice(z, z + 1), slice(None), slice(None)))
-        if not np.isfinite(values).all():
-            return b""
-        return xxhash.xxh3_128_digest(np.ascontiguousarray(values).data)
-
-    digests = in_threads(of_slice, list(range(file.volume.shape[0])))
-    if not all(digests):
-        raise NearhitError(
-            f"slice {digests.index(b'')} of --initial {file.path} holds values that are not "
-            "finite; replace them, or start from another volume"
-        )
-    return digests
+        given = GivenInitial(file)
+        content = digest(msgspec.structs.astuple(labels), place.shape, given.slice_digests)
+        yield Initial(file.path, content, file.stamp, place, file.volume.run or ""), given
 
 
 def _labels(file: InitialFile, scan: Scan, options: Options) -> _Labels:

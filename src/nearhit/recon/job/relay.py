@@ -193,14 +193,16 @@ class Files:
 
     @contextmanager
     def initial(self, wanted: Initial) -> Iterator[Callable[[Box], np.ndarray]]:
-        """What reads the volume that was submitted: here, as long as this node sees it so."""
+        """What reads the volume that was submitted: here, if the command vouches for the values."""
 
         def read(box: Box) -> np.ndarray:
+            values, found = np.empty(0), ""
             if own and own.stamp == wanted.stamp:
                 with suppress(NearhitError):
-                    return own.read(box)
-            request = asked.ReadInitial(wanted.content, [(each.start, each.stop) for each in box])
-            return unpack(self._commands.ask(request).content)[0]
+                    values, found = own.read_unchecked(box)
+            spans = [(each.start, each.stop) for each in box]
+            sent = self._commands.ask(asked.ReadInitial(wanted.content, spans, found)).content
+            return unpack(sent)[0] if sent else values
 
         with ExitStack() as stack:
             own = None

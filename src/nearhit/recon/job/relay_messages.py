@@ -25,6 +25,8 @@ class Read(msgspec.Struct, tag=True):
 class ReadInitial(msgspec.Struct, tag=True):
     content: str
     box: list[tuple[int, int]]
+    found: str = ""
+    """The digest of what the node has read there itself. If that is right, the answer is empty."""
 
 
 class RenewStamp(msgspec.Struct, tag=True):
