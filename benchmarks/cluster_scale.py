@@ -23,13 +23,12 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
 from functools import partial
 from http.client import HTTPConnection
 from pathlib import Path
 
-import numpy as np
 import psutil
 
 from nearhit.cluster.agent import children
@@ -61,7 +60,10 @@ def launched(folder: Path, nodes: int, cache_nodes: int) -> Iterator[Cluster]:
 
 @contextmanager
 def joined_alone(place: str, folder: Path, nodes: int, cache_nodes: int) -> Iterator[Cluster]:
-    """Every node joins by itself, as under `nearhit node`. They are forked only to save time."""
+    """Every node joins by itself, as under `nearhit node`. They are forked only to save time.
+
+    So this script's modules count in their memory, and it must not import NumPy.
+    """
 
     def serve(index: int) -> None:
         os.dup2(os.open(folder / "log", os.O_WRONLY | os.O_CREAT | os.O_APPEND), 2)
@@ -189,7 +191,7 @@ def measure_job(cluster: Cluster, folder: Path) -> None:
         title = f"job on {run['nodes']} with {kills} recoveries in {run['seconds']:.1f} s"
         title += f", at most {threads} threads in a worker"
         if not cluster.folder:
-            calls, sent = (etcd_load(cluster.spec) - load) / len(before)
+            calls, sent = etcd_load(cluster.spec, load, len(before))
             title += f", {calls:.0f} etcd calls and {sent / 1e3:.1f} KB a node"
         report(title, before, read_counts(cluster))
 
@@ -203,9 +205,9 @@ def job_records(cluster: Cluster) -> list[JobRecord]:
     return list(list_jobs(cluster.registry).values())
 
 
-def etcd_load(url: str) -> np.ndarray:
+def etcd_load(url: str, since: Sequence[float] = (0, 0), nodes: int = 1) -> list[float]:
     """The transactions that etcd's members have handled and the bytes they sent, as they count."""
-    total = np.zeros(2)
+    text = ""
     patterns = (
         r'^grpc_server_handled_total\{.*grpc_method="Txn".*\} (\S+)$',
         r"^etcd_network_client_grpc_sent_bytes_total (\S+)$",
@@ -214,9 +216,9 @@ def etcd_load(url: str) -> np.ndarray:
     for member in members if url.startswith("etcd://") else ():
         with closing(HTTPConnection(member, timeout=30)) as connection:
             connection.request("GET", "/metrics")
-            text = connection.getresponse().read().decode()
-        total += [sum(map(float, re.findall(each, text, re.MULTILINE))) for each in patterns]
-    return total
+            text += connection.getresponse().read().decode()
+    totals = (sum(map(float, re.findall(each, text, re.MULTILINE))) for each in patterns)
+    return [(total - earlier) / nodes for total, earlier in zip(totals, since, strict=True)]
 
 
 def measure_failures(cluster: Cluster, rng: random.Random) -> None:
@@ -256,7 +258,7 @@ def run(nodes: int, cache_nodes: int, arguments: argparse.Namespace) -> None:
             report("start", {}, read_counts(cluster))
             time.sleep(arguments.settle)
             if arguments.etcd:
-                calls, sent = (etcd_load(arguments.etcd) - load) / (nodes + cache_nodes)
+                calls, sent = etcd_load(arguments.etcd, load, nodes + cache_nodes)
                 print(
                     f"  to join and settle: {calls:.0f} etcd calls and {sent / 1e3:.1f} KB a node"
                 )
