@@ -233,6 +233,41 @@ def test_a_fetch_that_costs_more_than_recomputing_is_not_made(join, monkeypatch)
     assert hits(user, range(40), MB) == 40
 
 
+@pytest.mark.parametrize("more_cores", [False, True])
+def test_a_lookup_brings_in_no_new_memory_to_keep_what_it_fetched(join, monkeypatch, more_cores):
+    maker, user, touchers = join(0), join(1), set()
+    fill(maker, range(20))
+    user._own_entries.arena._has_more_cores = more_cores
+    monkeypatch.setattr(
+        "nearhit.libc.populate_huge", lambda *_: touchers.add(threading.get_ident())
+    )
+    eventually(lambda: hits(user, range(20)) == user.stats()["entries"] == 20)
+    assert touchers and threading.get_ident() not in touchers
+
+
+def test_a_paused_shard_gets_one_request_in_all_unless_a_chore_overlaps_it(
+    own_cluster, join, monkeypatch
+):
+    maker, user = join(0), join(1)
+    fill(maker, range(60), 10)
+    victim, first_wait_ended = user._remote.placement.peers["node2"], threading.Event()
+    ready, failed, caller = victim.ready, victim.failed, threading.get_ident()
+
+    def holding_chores(patient=False):
+        if threading.get_ident() != caller:
+            first_wait_ended.wait(60)
+        return ready(patient)
+
+    monkeypatch.setattr(victim, "ready", holding_chores)
+    assert hits(user, range(60), 10) == 60
+    monkeypatch.setattr(victim, "failed", lambda link: (failed(link), first_wait_ended.set()))
+    with paused(own_cluster.members()[2].pids.cache):
+        asked = victim.requests
+        assert 20 < hits(user, range(60), 10, seconds=0.2) < 60
+        eventually(lambda: hits(user, range(60), 10, seconds=0.2) == 60)
+        assert victim.requests == asked + 1
+
+
 def test_a_paused_shard_is_asked_once_and_then_moves(own_cluster, join, monkeypatch):
     maker, user = join(0), join(1)
     fill(maker, range(60), 10)

@@ -24,6 +24,7 @@ _UNCACHED = 16 << 20  # a batch this large would only flush the CPU caches
 _UNCACHED_ALONE = 2 << 20  # nor would one such result stay in a core's own
 _KEPT_SCRATCH = 16 << 20
 _MOST_BORROWED = 1024
+_ADOPTING, _ADOPTING_RATE = 0.0005, 4e9  # seconds and bytes a second, to keep a fetched payload
 _Result = TypeVar("_Result")
 
 
@@ -115,7 +116,7 @@ class Reader:
         good = self._settle(sets, outcomes)
         if self.remote is not None:
             if foreign[0].size > INLINE and usage.adopts:
-                self._adopt_distant(compress(sources, good), started, usage)
+                self._adopt_distant(compress(sources, good), deadline, usage)
             self._borrow(compress(sources, good))
             hits = sum(entries[0].holder is not holder for entries in compress(sets, good))
             self.remote.note_hits(hits, usage.recompute)
@@ -231,10 +232,10 @@ class Reader:
                     self._borrowed.popitem(last=False)
 
     def _adopt_distant(
-        self, hits: Iterable[list[Source]], started: float, usage: StoreUsage
+        self, hits: Iterable[list[Source]], deadline: float, usage: StoreUsage
     ) -> None:
         for source in hits:
             for entry, payload, extents in source:
-                in_time = time.monotonic() - started < DEADLINE / 2
+                in_time = time.monotonic() + _ADOPTING + entry.size / _ADOPTING_RATE < deadline
                 if extents is None and in_time and entry.size <= PIECE:
                     self._adopt(entry, payload, usage)

@@ -356,7 +356,10 @@ class EntryStore:
         }
 
     def _adopt(self, entry: Entry, payload: Any, usage: StoreUsage) -> None:
-        """Keep a payload that came over the network: it need not come again, and may be served."""
+        """Keep a payload that came over the network: it need not come again, and may be served.
+
+        A lookup is waiting, and one new page can take all its time. So only resident ones are used.
+        """
         own_entries = self._own_entries
         if any(e.key_bytes == entry.key_bytes for e in own_entries.index.items(entry.bucket, 8)):
             return
@@ -370,8 +373,11 @@ class EntryStore:
             stored=False,
         )
         with own_entries.unless_busy() as free:
-            if free:
-                self._keep([copy], [payload], usage, None)
+            if free and own_entries.admit([copy])[0]:
+                if own_entries.arena.prepare(copy.extents):
+                    self._write([copy], [payload], usage, None)
+                else:
+                    own_entries.abandon([copy])
 
     def _offer(
         self, scope: bytes, key: np.ndarray, size: int, metadata: bytes, usage: StoreUsage

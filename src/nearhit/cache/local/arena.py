@@ -33,6 +33,10 @@ def footprint(size: int) -> int:
     return max(size + -size % GRANULE, GRANULE)
 
 
+def _pages(start: int, size: int) -> tuple[int, int]:
+    return start // HUGE_PAGE, -(-(start + size) // HUGE_PAGE)
+
+
 def is_open_here(holder: Holder) -> bool:
     """Whether the arena's client is running on this machine."""
     try:
@@ -151,11 +155,27 @@ class Arena:
             if not self._touching and self._next_page() >= 0:
                 self._touching = try_to_start(self._touch)
 
+    def prepare(self, extents: bytes) -> bool:
+        """Whether these extents are resident. If not, `touch_wanted` will make them so."""
+        ranges = [_pages(*extent) for extent in EXTENT.iter_unpack(extents)]
+        if ends := [end for first, end in ranges if self.resident.find(0, first, end) >= 0]:
+            with self._lock:
+                self._wanted = max(self._wanted, max(ends) * HUGE_PAGE)
+        return not ends
+
+    def touch_wanted(self) -> None:
+        """For a thread that nobody waits for."""
+        with self._lock:
+            if self._touching:
+                return
+            self._touching = True
+        self._touch()
+
     def make_resident(self, extents: bytes) -> None:
         """Bring in the pages of these extents, which is much faster than touching them."""
         memory, resident = self.memory, self.resident
         for start, size in EXTENT.iter_unpack(extents):
-            first, end = start // HUGE_PAGE, -(-(start + size) // HUGE_PAGE)
+            first, end = _pages(start, size)
             while len(memory) and (page := resident.find(0, first, end)) >= 0:
                 seconds = self._populate(memory, resident, page)
                 self.filler.touching_in_puts += seconds

@@ -319,6 +319,7 @@ class Remote:
             if not busy or now - reported > _IDLE_TICK - _TICK / 2 or not self.tenancy.up_to_date:
                 self.tenancy.report((reported := now) + 2 * _TICK, self.publisher.published)
             self._resize()
+            self._own_entries.arena.touch_wanted()
             self.fetcher.forget_departed()
             self.boards.forget_departed()
             self._measure_again()
