@@ -142,8 +142,18 @@ def test_a_lasting_bad_spot_under_the_total_is_never_computed_on(tmp_path, monke
     hooks.use(
         monkeypatch, tmp_path, "offloaded", damage=(12,), on_disk=TOTAL_AND_MIRROR, again=True
     )
-    with pytest.raises(NearhitError, match="gave back other bytes"):
+    with pytest.raises(NearhitError, match=r"on node node0, .* gave back other bytes"):
         solve(tmp_path, "cached.h5", nodes=1)
+
+
+@pytest.mark.parametrize("damage", [(7, 13, 17), (11, 12, 13)])
+def test_a_job_that_needs_its_node_outlasts_repeated_damage(damage, tmp_path, monkeypatch):
+    simulate(tmp_path / "scan.h5", size=64, slices=16)
+    exact = solve(tmp_path, "exact.h5", no_cache=True)
+    hooks.use(monkeypatch, tmp_path, "offloaded", damage=damage, on_disk="narrow0")
+    run = solve(tmp_path, "cached.h5", save_every=5)
+    assert ["gave back other bytes" in each.reason for each in run.recoveries] == [True] * 3
+    assert_on_course(run, exact)
 
 
 def test_a_job_saves_its_way_past_entries_that_are_always_damaged_in_use(tmp_path, monkeypatch):

@@ -19,5 +19,9 @@ class DiskFailed(NearhitError):
     """This node's own disk can't hold what the solve needs there. Other nodes' disks may."""
 
 
+class TransferFailed(DiskFailed):
+    """One read or write of offloaded state failed, or gave other bytes. The next may succeed."""
+
+
 class StateLost(NearhitError):
     """No intact copy of something in the last save can be reached."""

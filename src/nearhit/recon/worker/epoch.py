@@ -60,7 +60,7 @@ from nearhit.recon.worker.saved_rows import CONSTANT, SavedRows
 from nearhit.recon.worker.saving import Order, Saving
 from nearhit.recon.worker.standstill import Standstill
 from nearhit.recon.worker.team import Team
-from nearhit.state.errors import DiskFailed, Fenced, StateLost
+from nearhit.state.errors import DiskFailed, Fenced, StateLost, TransferFailed
 from nearhit.state.ledger import Ledger
 from nearhit.state.records import JobRecord, copies_to_keep
 from nearhit.state.saves.saver import Saver
@@ -256,15 +256,21 @@ class Epoch:
         # If the team has had to take this node back, no other team can do the job.
         is_unfit = isinstance(error, DiskFailed | DeviceUnfit)
         leave_out = is_unfit and node.life not in self._team.left_out
-        if not (leave_out or isinstance(error, RECOVERABLE)):
+        may_pass = isinstance(error, TransferFailed) and not self._gains_nothing()
+        if not (leave_out or may_pass or isinstance(error, RECOVERABLE)):
             # Before the peers notice, so that they don't start another epoch.
             cause = str(error) if isinstance(error, NearhitError) else repr(error)
-            cause = f"on node {node.name}, {cause}" if isinstance(error, DeviceUnfit) else cause
+            cause = f"on node {node.name}, {cause}" if is_unfit else cause
             with suppress(*RECOVERABLE):
                 self._files.tell_failure(cause, self._record.epoch)
             with suppress(*RECOVERABLE):
                 self._ledger.set_status(self._record.epoch, "failed", cause, self._record.run)
         self._mesh.end(f"node {node.name}: {error}", node.name, leave_out=leave_out)
+
+    def _gains_nothing(self) -> bool:
+        """Whether this is the third failure without a new save, which the second has hurried."""
+        has_saved = self._started and self._saving.saved != self._record.saves
+        return self._team.failures_since_save > 1 and not has_saved
 
     def _rows(self, order: Order, data: np.ndarray | None = None) -> SavedRows:
         arrays = self._backend.arrays() if Order.STATE in order else {}

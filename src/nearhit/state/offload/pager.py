@@ -19,7 +19,7 @@ from numpy.typing import DTypeLike
 from nearhit.cluster.disk.direct import open_direct
 from nearhit.cluster.disk.space import reserve
 from nearhit.libc import advise
-from nearhit.state.errors import DiskFailed
+from nearhit.state.errors import DiskFailed, TransferFailed
 from nearhit.state.offload.banded import Banded
 from nearhit.state.offload.checked_file import CheckedFile, MirroredFile
 from nearhit.state.offload.mapping import Mapping
@@ -328,7 +328,7 @@ class Pager:
 
     def _check(self) -> None:
         if error := self._failure:
-            raise DiskFailed(f"the disk of {self._folder} failed: {error.strerror}")
+            raise TransferFailed(f"the disk of {self._folder} failed: {error.strerror}")
 
     def _release_abandoned(self) -> None:
         with suppress(IndexError):

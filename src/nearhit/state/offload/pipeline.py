@@ -6,7 +6,7 @@ from concurrent.futures import Executor
 from typing import NamedTuple, Self
 
 from nearhit.parallel import split
-from nearhit.state.errors import DiskFailed
+from nearhit.state.errors import TransferFailed
 from nearhit.state.offload.checked_file import CheckedFile
 from nearhit.state.offload.transfers import AT, SIZE, Pieces
 from nearhit.state.packs import aligned_buffer
@@ -41,7 +41,7 @@ class Pipeline:
     reads get further ahead whenever the writes keep up. Steps may be taken in any order: one that
     finds no buffer, and no write to wait for, gets memory of its own. So does one that is larger.
 
-    The `with` block ends once every transfer has. A failed one raises `DiskFailed`.
+    The `with` block ends once every transfer has. A failed one raises `TransferFailed`.
     """
 
     def __init__(
@@ -133,7 +133,7 @@ class Pipeline:
             if not self._error:
                 move(self._buffers[step], task)
         except OSError as error:
-            self._error = DiskFailed(f"the disk of offloaded state failed: {error.strerror}")
+            self._error = TransferFailed(f"the disk of offloaded state failed: {error.strerror}")
         except BaseException as error:
             self._error = error
         with self._changed:
