@@ -65,6 +65,18 @@ def by_thread() -> dict[int, Wait]:
         return {ident: _waits_of(top) for ident, top in sys._current_frames().items()}
 
 
+def threads_in_our_code() -> list[threading.Thread]:
+    """Those that are now inside any function of this package."""
+
+    def is_inside(top: FrameType) -> bool:
+        modules = (frame.f_globals.get("__name__", "") for frame, _ in traceback.walk_stack(top))
+        return any(module.startswith(f"{__package__}.") for module in modules)
+
+    with _looking, uncollected():
+        inside = {ident for ident, top in sys._current_frames().items() if is_inside(top)}
+    return [thread for thread in threading.enumerate() if thread.ident in inside]
+
+
 def threads_by_id() -> dict[int, threading.Thread]:
     """By the kernel's ids. Python keeps the parent's for the main thread of a forked worker."""
     main = threading.main_thread()

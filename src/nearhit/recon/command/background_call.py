@@ -3,7 +3,9 @@
 Nothing interrupts such a wait. The `nearhit` command ends its process then, but a library must not.
 """
 
+import atexit
 import ctypes
+import gc
 import queue
 import sys
 import threading
@@ -11,9 +13,11 @@ import time
 import traceback
 from collections.abc import Callable
 from concurrent.futures import Future
+from concurrent.futures import thread as pool_threads
 from contextlib import suppress
 from typing import Generic, TypeVar
 
+from nearhit import waits
 from nearhit.clock import awake
 from nearhit.errors import NearhitError
 from nearhit.recon.job import file_waits
@@ -56,6 +60,22 @@ def _let_it_start_threads(ident: int, patience: float) -> None:
             break
 
 
+def _let_the_program_exit() -> None:
+    """Python waits at its exit for every thread of a pool, and has no public way to except one."""
+    joined = vars(pool_threads).get("_threads_queues", {})
+    for thread in waits.threads_in_our_code():
+        joined.pop(thread, None)
+    atexit.register(_keep_hdf5_handles)
+
+
+def _keep_hdf5_handles() -> None:
+    """Freeing one takes h5py's lock, which the thread may hold. HDF5 closes them itself at last."""
+    if objects := sys.modules.get("h5py._objects"):
+        for each in gc.get_objects():
+            if issubclass(type(each), objects.ObjectID):
+                ctypes.pythonapi.Py_IncRef(ctypes.py_object(each))
+
+
 class _Call(Generic[Result]):
     def __init__(self, task: Callable[[Watcher], Result]) -> None:
         self._news = queue.SimpleQueue[tuple[Progress, Future[None]] | None]()
@@ -95,6 +115,7 @@ class _Call(Generic[Result]):
             self.thread.join(grace)
             if self.thread.is_alive():
                 file_waits.disregard_those_waiting()
+                _let_the_program_exit()
         elif self.thread.ident:  # or the interpreter's exit could stop it while it holds a lock
             self.thread.join(grace)
 
