@@ -5,6 +5,7 @@ the work folder of a job that was stopped after saving iteration 20. `refused` r
 the checks refused its volume. Never remake the archive with a later version.
 """
 
+import re
 import shutil
 from pathlib import Path
 
@@ -166,3 +167,12 @@ def test_no_other_command_gets_the_job(saved, monkeypatch, case):
 def test_a_later_format_names_its_release():
     with pytest.raises(NearhitError, match=r"nearhit 9\.0 in format 4"):
         read_spec(b'{"format": 4, "release": "9.0"}')
+
+
+def test_a_job_goes_on_under_a_limit_that_is_now_a_little_too_low(saved):
+    with pytest.raises(NearhitError, match="needs at least") as refusal:
+        solve("half", memory="64M")
+    least = int(re.search(r"at least (\d+) MiB", str(refusal.value))[1])
+    run = solve("half", memory=f"{least - 5}M")
+    assert run.resumed_from == [20] and any("5 MiB over its limit" in n for n in run.notices)
+    assert distance(read(run.volumes[0]), read(FOLDER / "half-whole.h5")) < 0.01

@@ -91,7 +91,7 @@ def drive(
             notices = conflicts.check_conflicts(cluster, asked, spec, job, options.restart)
             notices += [*spec.notices, *exact_choice.notices(spec, options)]
             notices += new.objections_to(spec)
-            run.check_room(nodes)
+            notices += run.check_room(nodes)
             relay = Relay(job, spec, ServedScan(scan, stamp, start[1] if start else None))
             stalls.follow(watch := stack.enter_context(run.serving(relay, watcher)))
             run.submit(watch, aliases.alias_of(asked, spec))

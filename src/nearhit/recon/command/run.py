@@ -113,13 +113,14 @@ class Run:
         if not (self._resumed or self.spec.problem.direct):
             check_tv_weights(self.spec.survey, self.spec.problem.tv_weights)
 
-    def check_room(self, nodes: list[Member]) -> None:
+    def check_room(self, nodes: list[Member]) -> list[str]:
+        """Returns notices for the user."""
         others = Queue(self._cluster).holdings(but=self.job)
         resumes = bool(self._seen and self._seen.needs_state)
         if not self._resumed:
             check_copies(self._copies, len(nodes))
         team = nodes[: self._most_nodes]
-        check_nodes(self._cluster, self.as_solved(), team, others, resumes, self._copies)
+        return check_nodes(self._cluster, self.as_solved(), team, others, resumes, self._copies)
 
     def _ticket(self) -> Ticket | None:
         if not self._options.cluster:

@@ -170,7 +170,7 @@ def agree_on_budget(
     needs = capacity.needs_of(spec, team)
     if mesh.size == 1:
         needs = capacity.with_disks(needs, len(capacity.solving_nodes(cluster)))
-    return capacity.budget_within(needs, limit, tightest)
+    return capacity.budget_within(spec, needs, limit, tightest)
 
 
 def _joined(tickets: list[Ticket], new: Ticket) -> list[Ticket]:

@@ -29,6 +29,8 @@ _OF_THE_MACHINE = 0.9
 """The share of a machine's memory that the jobs on its nodes may have between them."""
 _SPARE_WORKER = 64 << 20
 """A job also has a waiting worker on each node that is not in its team."""
+_LEEWAY = 64 << 20
+"""What releases have added to the least memory: the cipher, the checks and a wide state's slack."""
 _OUTPUT_DISK = "the disk of --out"
 _MOST_UNSEEN = 4
 """A slab may be this many times as thick as all that the detector can see."""
@@ -95,7 +97,17 @@ def _on(nodes: list[Member], needs: MemoryNeeds) -> MemoryNeeds:
 
 
 def fits(spec: JobSpec, team: list[Member]) -> bool:
-    return needs_of(spec, team).least_memory <= memory_left(team, team)[0]
+    needs = needs_of(spec, team)
+    return needs.least_memory <= _with_leeway(spec, needs, memory_left(team, team)[0])
+
+
+def _with_leeway(spec: JobSpec, needs: MemoryNeeds, limit: int) -> int:
+    """An earlier release's job goes on under the limit that sufficed for that release."""
+    if not limit < needs.least_memory <= limit + _LEEWAY:
+        return limit
+    from importlib.metadata import version  # it would delay every worker's start
+
+    return limit if spec.release == version("nearhit") else needs.least_memory
 
 
 def team_for(spec: JobSpec, nodes: list[Member], most: int) -> list[Member]:
@@ -189,9 +201,9 @@ def share_of(spec: JobSpec, team: list[Member], node: Member) -> tuple[int, int]
     return min(needs_of(spec, team).useful_memory, memory_left(team, team)[0]), whole
 
 
-def budget_within(needs: MemoryNeeds, limit: int, node: Member) -> Budget:
+def budget_within(spec: JobSpec, needs: MemoryNeeds, limit: int, node: Member) -> Budget:
     whose = "--memory" if node.memory else f"the share of its machine that {node.name} has"
-    return needs.budget(limit, whose)
+    return needs.budget(_with_leeway(spec, needs, limit), whose)
 
 
 def saves_disk(needs: MemoryNeeds, copies: int) -> int:
@@ -212,7 +224,8 @@ def reserve(
 ) -> Reservation:
     """As much of `limit` as the job has a use for, and the disk that it then needs."""
     memory = max(min(needs.useful_memory, limit), needs.least_memory)
-    disk = saves_disk(needs, copies) + needs.scratch_disk(budget_within(needs, memory, team[0]))
+    budget = budget_within(spec, needs, memory, team[0])
+    disk = saves_disk(needs, copies) + needs.scratch_disk(budget)
     disk += spec.out_on_nodes * _output_bytes(spec) // len(team)
     return Reservation(tuple(node.name for node in team), memory, disk)
 
@@ -252,15 +265,18 @@ def check_nodes(
     others: Sequence[Holding],
     resumes: bool,
     copies: int,
-) -> None:
-    """Refuse now a job that no team of this size or less could hold, even after the `others`."""
+) -> list[str]:
+    """Refuse now a job that no team of this size or less could hold, even after the `others`.
+
+    Returns notices for the user.
+    """
     nodes = solving_nodes(cluster)
     names = {node.name for node in team}
     team = team_for(spec, [*team, *(node for node in nodes if node.name not in names)], len(team))
     needs = with_disks(needs_of(spec, team), len(nodes))
     limit, tightest = memory_left(team, nodes)
     try:
-        budget_within(needs, limit, tightest)
+        budget_within(spec, needs, limit, tightest)
     except NearhitError as refusal:
         is_open = spec.request.roll is None and not spec.settled
         least = needs_of(spec, team, any_roll=is_open).least_memory
@@ -268,6 +284,11 @@ def check_nodes(
         raise NearhitError(f"{refusal}{more * (least > needs.least_memory)}") from None
     if not resumes:  # or else its own files take up the space
         _check_disks(cluster, spec, team, limit, copies, others)
+    notice = (
+        f"this job from nearhit {spec.release} may now take {size_text(needs.least_memory)} on "
+        f"each node, which is {size_text(needs.least_memory - limit)} over its limit"
+    )
+    return [notice] * (needs.least_memory > limit)
 
 
 def check_any_team_fits(spec: JobSpec, memory: int, nodes: int | None) -> None:
