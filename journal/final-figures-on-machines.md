@@ -69,3 +69,9 @@ No smaller cluster can. The plan is one job on all of them, one with a kill, and
 
 The request was refused, as it had been before: no cluster of over 500 machines could be had. We took no smaller one, since [441](on-many-machines.md) had already shown what that can.
 The row stays unmeasured. From 256 to 441 machines the time fell as the team's size to the power 0.53, which would give 2.07 times at 1,000. A fixed part plus a part that is shared out fits the same two runs, and gives 1.8.
+
+## The question for 32 small machines
+
+The doubled team and the offloaded kill were each run once, beside dropped nodes, and the first on only 8 nodes. Since then a resumed solve rounds its first misses, and a busy host is borne for longer.
+Processes on one machine share its cores and its disk, so more of them gain nothing. What does a long job gain when 16 nodes become 32, what does an offloaded kill cost on 16, and is any healthy node dropped?
+Machines of one core are the smallest that can say.
