@@ -11,6 +11,7 @@ from nearhit.cache.local.codes import (
     Table,
     code_bytes,
     kept_bytes,
+    narrow_values,
     pass_rows,
     slots_of,
     spread,
@@ -252,3 +253,18 @@ def test_units_hide_no_value_that_is_not_finite(value):
     values[1, 2, 3] = value
     pass_rows(values, codes._replace(units=np.float32([1, 1e30, 1])).writer(), write=False)
     assert not np.isfinite(opened(codes)[1, 2]).all()
+
+
+@pytest.mark.parametrize("bits", [3, 8])
+def test_a_holder_keeps_the_sum_of_its_codes(bits):
+    """A `sender`'s roundings would add up to several counts."""
+    end, codes, x = End(PIECE, 16), new_codes(PIECE, bits), random(PIECE)
+    total = np.zeros(x.shape)
+    for turn in range(100):
+        x += random(PIECE, turn, 0.002)
+        pass_rows(x.copy(), end.table.update().holder(end.kept, codes), write=True)
+        total += opened(codes)
+    counts, units = narrow_values(end.kept)
+    count = abs(x).max() / 32767
+    assert abs((counts * units[..., None]).reshape(x.shape) - total).max() <= count
+    assert abs(total - x).max() <= 2 * count + 0.01 / 2**bits

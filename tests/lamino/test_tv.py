@@ -66,6 +66,24 @@ def test_a_narrow_step_is_the_formulas_rounded_once(shape, nonnegative, dither):
         np.testing.assert_allclose(sums, [((x - x_old) ** 2).sum(), (x**2).sum()], rtol=ROUGH)
 
 
+def test_a_dense_voxel_costs_its_narrow_line_little_precision():
+    shape, every = (2, 3, 200), slice(None)
+    x = np.random.default_rng(2).uniform(1, 2, shape)
+    x[..., 150] = 200  # in another piece of the gradient than the first 128 columns
+    state = State(shape, True, in_memory)
+    step(state, 0.0, 0.0, True, narrow_gradient(-x, 1.0))
+    assert abs(state.volume.floats(every) - x)[..., :128].max() < 200 / 32767 / 16
+    assert state.narrow_peak() == pytest.approx(200, rel=1e-4)
+
+
+def test_a_step_reads_the_signed_counts_that_earlier_releases_saved():
+    shape, every = (2, 3, 70), slice(None)
+    state, counts = State(shape, True, in_memory), np.arange(70) * 400
+    state.volume.values[...], state.volume.units[...] = counts, 0.5
+    step(state, 0.0, 0.0, True, narrow_gradient(np.full(shape, -1.0), 1.0))
+    np.testing.assert_allclose(state.volume.floats(every)[1, 2], 0.5 * counts + 1, atol=0.25)
+
+
 @pytest.mark.parametrize("shape", SHAPES)
 def test_widening_keeps_every_value(shape):
     narrow, wide, every = narrow_state(shape), State(shape, False, in_memory), slice(None)

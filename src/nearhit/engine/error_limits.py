@@ -56,9 +56,9 @@ _LEVEL_RANGE = 12.0  # level rays are longer, so a dense part stands out less in
 _NARROW_NOISE = 0.002
 """Of the densest shade, with as many views as columns. Under less noise, features can show that are
 finer than 16 bits of a dense wall around them."""
-_NARROW_RANGE = 20.0
+_NARROW_RANGE = 30.0
 """The most that a narrow volume's peak is over its body's density. A peak sets the unit of its
-whole line: see `journal/bug-small-markers-in-a-narrow-state.md`."""
+whole line: see `journal/squared-counts.md`."""
 _DENSEST_MARKERS = 40.0
 """The same ratio as the views suggest it, which may be threefold. Over this a state starts wide."""
 _FEW_HITS = 0.008  # a `_detail` that is this share of the densest shade

@@ -294,7 +294,7 @@ class NearMisses(Misses):
     def _make(self, rows: slice, lines: Lines, held: Any, block: np.ndarray) -> None:
         codes = Codes(block, self._entries.width, self._bits.inputs, self._slots, self._units(0))
         kept, packed = held
-        port: Any = self._update.sender(kept, codes, (0, rows.start), packed)
+        port: Any = self._update.holder(kept, codes, (0, rows.start), packed)
         super()._make(rows, lines, held, port)
         if self._update.damaged.any():
             self._entries.met_damage = True

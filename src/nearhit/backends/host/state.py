@@ -14,6 +14,8 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import DTypeLike
 
+from nearhit import line_counts
+
 Allocate = Callable[[str, tuple[int, ...], DTypeLike], np.ndarray]
 """Makes a zeroed array, given its name, shape and type."""
 
@@ -21,7 +23,6 @@ NARROW = "narrow"
 """Starts the name of a narrow state's one array."""
 _RUN = 64  # narrow lines are padded to a multiple of this, as in `lines.h`
 _WIDE_DUAL, _NARROW_DUAL = 32767, 510  # the stored length of a dual vector of length 1
-_NARROW_VOLUME, _LEAST_UNIT = 32767, 1e-35
 
 
 def row_bytes(nz: int, n: int, narrow: bool) -> int:
@@ -30,7 +31,7 @@ def row_bytes(nz: int, n: int, narrow: bool) -> int:
 
 
 class Volume(NamedTuple):
-    """Rows `[y, z, x]` as a solve holds them: floats, or integers with a unit for each line."""
+    """Rows `[y, z, x]` as a solve holds them: floats, or `line_counts` and their units."""
 
     values: np.ndarray
     units: np.ndarray | None = None
@@ -46,7 +47,7 @@ class Volume(NamedTuple):
         """`lines` indexes the first axis, or the first two. Floats may come as a view."""
         if self.units is None:
             return self.values[lines]
-        return self.values[lines] * self.units[lines][..., None]
+        return line_counts.to_floats(self.values[lines], self.units[lines])
 
 
 class State:
@@ -65,7 +66,7 @@ class State:
             x, momentum, units = x.view(np.int16), momentum.view(np.int8), units.view("f")[..., :2]
             self.dual = dual.view(np.int32)
             self.volume = Volume(x[..., :n], units[..., 0])
-            self._momentum = Volume(momentum[..., :n], units[..., 1])
+            self._momentum, self._momentum_units = momentum[..., :n], units[..., 1:]
             self._parts = [momentum, x, self.dual, units]
         else:
             self.arrays = {
@@ -93,19 +94,19 @@ class State:
     def ahead(self, lines: Any) -> np.ndarray:
         """As `Volume.floats`."""
         if self.narrow:
-            return self.volume.floats(lines) + self._momentum.floats(lines)
+            return self.volume.floats(lines) + self.momentum(lines)
         return self._parts[0][lines]
 
     def momentum(self, lines: Any) -> np.ndarray:
         """`ahead` less the volume."""
         if self.narrow:
-            return self._momentum.floats(lines)
+            return self._momentum[lines] * self._momentum_units[lines]
         return self.ahead(lines) - self.volume.values[lines]
 
     def narrow_peak(self) -> float:
         """The volume's largest magnitude, which its lines' units tell."""
         assert self.volume.units is not None
-        return _NARROW_VOLUME * float(self.volume.units.max(initial=0))
+        return line_counts.peak(self.volume.units)
 
     def begin_at(self, lines: tuple[slice, slice], values: np.ndarray) -> None:
         """Give these rows and slices of a state of zeros their volume."""
@@ -113,9 +114,7 @@ class State:
             for volume in self.floats:
                 volume[lines] = values
             return
-        units = np.abs(values).max(axis=2) / np.float32(_NARROW_VOLUME)
-        self.volume.units[lines] = units
-        self.volume.values[lines] = np.rint(values / np.maximum(units, _LEAST_UNIT)[..., None])
+        self.volume.values[lines], self.volume.units[lines] = line_counts.to_counts(values)
 
     def widen(self, narrow: "State", row: int) -> None:
         """Give a row of this wide state the values of a narrow one."""

@@ -19,7 +19,7 @@ from nearhit.cache.native import _codes
 from nearhit.cache.policy.rounding import WHOLE
 
 PIECE = 128
-_OPEN, _SEND, _ANSWER, _ADD = range(4)
+_OPEN, _SEND, _ANSWER, _ADD, _HOLD = range(5)
 _NO_CODES = 0, None, None, None
 _NO_TABLE = 0, None, None, 0, None, (0, 0), False
 _NARROW = np.dtype([("counts", np.int16, PIECE), ("unit", np.float32), ("checksum", np.uint32)])
@@ -127,15 +127,20 @@ class Update:
         self.damaged = np.zeros(len(old), bool)
         """The places at which a port has met damage so far. It has read those pieces as zeros."""
 
-    def sender(
+    def sender(self, kept: np.ndarray, codes: Codes, origin: tuple[int, int] = (0, 0)) -> Port:
+        """`codes = round(values - kept)`, `kept += codes`, and `values = kept`."""
+        return codes._port(_SEND, self._arguments(kept, origin), None, None)
+
+    def holder(
         self, kept: np.ndarray, codes: Codes, origin: tuple[int, int] = (0, 0), packed: bool = False
     ) -> Port:
-        """`codes = round(values - kept)`, `kept += codes`, and `values = kept`.
+        """A `sender` whose receiver keeps no copy, and so can't repeat the roundings of `kept`.
 
+        In a table of 16 bits, the codes are multiples of its unit, which leaves nothing to round.
         If `packed`, `kept` holds only the codes' places, in their slots.
         """
         table = self._arguments(kept, origin, len(codes.slots) if packed else None)
-        return codes._port(_SEND, table, None, None)
+        return codes._port(_HOLD, table, None, None)
 
     def adder(self, kept: np.ndarray, origin: tuple[int, int] = (0, 0)) -> Port:
         """`kept += values`, and `values = kept`."""

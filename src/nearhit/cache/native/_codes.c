@@ -5,9 +5,9 @@
 #include "../../ports.h"
 #include "native.h"
 
-enum { OPEN, SEND, ANSWER, ADD };
+enum { OPEN, SEND, ANSWER, ADD, HOLD };
 enum { CODES, SLOTS, KEPT, VERSIONS, DAMAGED, FIGURES, UNITS, ARRAYS };
-enum { WHOLE = 32, RUN = 8, TINY = 0x05000000, NARROWER = 0x8000 };
+enum { WHOLE = 32, RUN = 8, TINY = 0x05000000, NARROWER = 0x8000, MANTISSA = 0x7FFFFF };
 
 #define EACH_VALUE for (int i = 0; i < PIECE; i++)
 #define NEAREST 12582912.0f /* adding it to a float leaves the nearest integer in the low bits */
@@ -113,8 +113,8 @@ INLINE int width_in(uint32_t head, int room) { return head & NARROWER ? Py_MIN((
 
 /* Codes are the top 16 bits of a unit, then levels that count units from the lowest. `values`
  * become what `decode` will give, bit for bit: a level times a unit fits a float's 24 bits, so it
- * doesn't matter which products a compiler fuses. */
-INLINE void encode(const Coder *c, Where at, float *restrict values, char *codes) {
+ * doesn't matter which products a compiler fuses. They are multiples of `grid`, a power of two or 0. */
+INLINE void encode(const Coder *c, Where at, float *restrict values, char *codes, float grid) {
     if (c->bits == WHOLE) {
         EACH_VALUE ((Float *)codes)[i] = values[i];
         return;
@@ -125,6 +125,8 @@ INLINE void encode(const Coder *c, Where at, float *restrict values, char *codes
     const float half = (1 << bits) * 0.5f, middle = half - 0.5f;
     const uint32_t cut = is_narrower ? 0xFFFFF : 0xFFFF;
     Word unit = {.value = bits ? top * (1.001f / half) : 0};
+    if (unit.value && unit.value < 256 * grid) /* a larger one is a multiple once it is cut */
+        unit.value = 2 * grid * (1 + (int)(unit.value / (2 * grid)));
     unit.bits = unit.bits < TINY ? 0 : (Py_MIN(unit.bits, 0x7FC00000u) + cut) & INT32_MAX & ~cut;
     const float inverse = unit.bits ? 1 / unit.value : 0;
     EACH_VALUE {
@@ -184,8 +186,9 @@ INLINE void load_kept(const char *kept, float *restrict values, const int bits) 
     }
 }
 
-INLINE void store_kept(char *kept, const float *restrict values, const int bits) {
-    const float unit = bits == WHOLE ? 1 : largest(values) * (1 / (bits == 16 ? 32767.0f : 127.0f));
+INLINE void store_kept(char *kept, const float *restrict values, const int bits, const int on_grid) {
+    float unit = bits == WHOLE ? 1 : largest(values) * (1 / (bits == 16 ? 32767.0f : 127.0f));
+    if (on_grid && unit == unit) unit = (Word){((Word){.value = unit}.bits + MANTISSA) & ~MANTISSA}.value;
     const float inverse = unit > 1e-35f ? 1 / unit : 0;
     EACH_VALUE {
         uint32_t count = (Word){.value = values[i] * inverse + NEAREST}.bits;
@@ -215,24 +218,26 @@ INLINE int update(const Coder *c, Where at, float *restrict given, const int act
     if (slot < 0) return 0;
     char *codes = address(&c->codes, slot, at), *kept = kept_at(c, at);
     const uint32_t place = mixed_place(c, at), version = c->version;
-    load_kept(bits && is_sound(c, at, kept, bits) ? kept : zeros, old, bits ? bits : WHOLE);
+    const int on_grid = action == HOLD && bits == 16;
+    const char *before = bits && is_sound(c, at, kept, bits) ? kept : zeros;
+    load_kept(before, old, bits ? bits : WHOLE);
     if (action == ANSWER) {
         double *figures = (double *)c->views[FIGURES].buf + at.piece * c->figures_apart;
         const float sample = given[(at.row * 37u + at.piece * 59u) % PIECE], lead = c->lead;
         figures[0] += sum_of_squares(given), figures[1 + at.row] += mix(at.piece) & 1 ? sample : -sample;
         EACH_VALUE old[i] += given[i], values[i] = old[i] + lead * given[i];
-        encode(c, at, values, codes);
+        encode(c, at, values, codes, 0);
         EACH_VALUE values[i] = old[i] - values[i];
-    } else if (action == SEND) {
+    } else if (action != ADD) {
         EACH_VALUE values[i] = given[i] - old[i];
-        encode(c, at, values, codes);
+        encode(c, at, values, codes, on_grid ? *(const Float *)(before + 2 * PIECE) : 0);
     }
     if (action != ANSWER) {
         __asm__("" : "+m"(old)); /* or only one end might fuse its product with this sum */
         EACH_VALUE given[i] = values[i] = (action == ADD ? given : values)[i] + old[i];
     }
     if (!bits) return 1;
-    store_kept(kept, values, bits);
+    store_kept(kept, values, bits, on_grid);
     *(uint32_t *)(kept + kept_bytes(bits) - 4) = checksum(place, version, kept, bits);
     return 1;
 }
@@ -245,6 +250,7 @@ INLINE int update_any(const Port *port, Where at, float *values, const int actio
 }
 
 FOR_EACH_CPU static int pass_send(const Port *p, Where at, float *v) { return update_any(p, at, v, SEND); }
+FOR_EACH_CPU static int pass_hold(const Port *p, Where at, float *v) { return update_any(p, at, v, HOLD); }
 FOR_EACH_CPU static int pass_answer(const Port *p, Where at, float *v) { return update_any(p, at, v, ANSWER); }
 FOR_EACH_CPU static int pass_add(const Port *p, Where at, float *v) { return update_any(p, at, v, ADD); }
 
@@ -310,7 +316,7 @@ static PyObject *port(PyObject *self, PyObject *args) {
     if (made) {
         c->also = (const Coder *)port_of(c->held = Py_NewRef(also));
         c->port.pass = c->action == OPEN ? pass_open : c->action == SEND ? pass_send
-                       : c->action == ANSWER ? pass_answer : pass_add;
+                       : c->action == HOLD ? pass_hold : c->action == ANSWER ? pass_answer : pass_add;
         c->port.touches = touches;
         c->figures_apart = c->views[FIGURES].ndim == 2 ? 1 + c->port.rows : 0;
     }

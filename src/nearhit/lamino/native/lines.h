@@ -37,9 +37,19 @@ INLINE Line next_line(Line line, LineStep step) {
                   (float *)((char *)line.units + step.units)};
 }
 
-INLINE vec narrow_x(Line line, idx i) {
-    return widened(*(shorts *)((int16_t *)line.x + i)) * line.units[0];
+/* Under a negative unit, counts are unsigned and stand for their squares. See `line_counts.py`. */
+INLINE vec from_counts(shorts counts, float unit) {
+    if (!(unit < 0)) return widened(counts) * unit;
+    vec root = widened_unsigned(counts);
+    return root * root * -unit;
 }
+
+INLINE shorts to_counts(vec values, float inverse_unit) {
+    if (!(inverse_unit < 0)) return rounded(values * inverse_unit);
+    return as_shorts(nearest(square_root(values * -inverse_unit)) + INT16_MIN) ^ INT16_MIN;
+}
+
+INLINE vec narrow_x(Line line, idx i) { return from_counts(*(shorts *)((int16_t *)line.x + i), line.units[0]); }
 
 INLINE vec narrow_ahead(Line line, idx i) {
     return narrow_x(line, i) + widened_bytes(*(bytes *)((int8_t *)line.ahead + i)) * line.units[1];

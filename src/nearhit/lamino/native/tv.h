@@ -194,16 +194,17 @@ INLINE float top_of(ivec bits) {
 }
 
 /* Rounds the new x and step, which are `fresh`, and leaves the new `ahead` in place of x. */
-INLINE void store_narrow(Line line, float *fresh, idx n, float momentum, ivec tops[2]) {
-    float units[2] = {top_of(tops[0]) / 32767, top_of(tops[1]) / 127}, inverse[2];
-    for (int i = 0; i < 2; i++) inverse[i] = units[i] > 1e-35f ? 1 / units[i] : 0;
+INLINE void store_narrow(Line line, float *fresh, idx n, float momentum, ivec tops[2], int nonnegative) {
+    float units[2] = {top_of(tops[0]) / (nonnegative ? -65535.0f * 65535 : 32767), top_of(tops[1]) / 127}, inverse[2];
+    for (int i = 0; i < 2; i++) inverse[i] = fabsf(units[i]) > 1e-35f ? 1 / units[i] : 0;
     line.units[0] = units[0], line.units[1] = units[1] *= momentum;
     const float *steps = fresh + line_floats(n);
     for (idx i = 0; i < n; i += LANES) {
-        ivec x = nearest(load(fresh + i) * inverse[0]), step = nearest(load(steps + i) * inverse[1]);
-        *(shorts *)((int16_t *)line.x + i) = as_shorts(x);
+        shorts x = to_counts(load(fresh + i), inverse[0]);
+        ivec step = nearest(load(steps + i) * inverse[1]);
+        *(shorts *)((int16_t *)line.x + i) = x;
         *(bytes *)((int8_t *)line.ahead + i) = as_bytes(step);
-        store(fresh + i, as_floats(x) * units[0] + as_floats(step) * units[1]);
+        store(fresh + i, from_counts(x, units[0]) + as_floats(step) * units[1]);
     }
 }
 
@@ -266,7 +267,7 @@ INLINE void update_line(const State s, Line line, const Front f, double sums[2],
             }
         )
     }
-    if (narrow) prefetch(f.upcoming.units, 1), store_narrow(line, f.fresh, n, s.momentum, tops);
+    if (narrow) prefetch(f.upcoming.units, 1), store_narrow(line, f.fresh, n, s.momentum, tops, !s.floor);
     sums[0] += total(change), sums[1] += total(size);
 }
 

@@ -88,6 +88,8 @@ INLINE void transpose(vec rows[LANES]) {
 #include <immintrin.h>
 #if LANES == 16
 INLINE vec widened(shorts s) { return _mm512_cvtepi32_ps(_mm512_cvtepi16_epi32((__m256i)s)); }
+INLINE vec widened_unsigned(shorts s) { return _mm512_cvtepi32_ps(_mm512_cvtepu16_epi32((__m256i)s)); }
+INLINE vec square_root(vec v) { return _mm512_sqrt_ps(v); }
 INLINE ivec nearest(vec v) { return (ivec)_mm512_cvtps_epi32(v); }
 INLINE shorts as_shorts(ivec whole) { return (shorts)_mm512_cvtsepi32_epi16((__m512i)whole); }
 INLINE vec widened_bytes(bytes b) { return _mm512_cvtepi32_ps(_mm512_cvtepi8_epi32((__m128i)b)); }
@@ -98,6 +100,8 @@ INLINE vec at_most(vec v, float top) { return _mm512_min_ps(_mm512_set1_ps(top),
 INLINE vec rough_inverse_root(vec v) { return _mm512_rsqrt14_ps(v); }
 #else
 INLINE vec widened(shorts s) { return _mm256_cvtepi32_ps(_mm256_cvtepi16_epi32((__m128i)s)); }
+INLINE vec widened_unsigned(shorts s) { return _mm256_cvtepi32_ps(_mm256_cvtepu16_epi32((__m128i)s)); }
+INLINE vec square_root(vec v) { return _mm256_sqrt_ps(v); }
 INLINE ivec nearest(vec v) { return (ivec)_mm256_cvtps_epi32(v); }
 INLINE shorts as_shorts(ivec whole) {
     return (shorts)_mm_packs_epi32(_mm256_castsi256_si128((__m256i)whole),
@@ -120,6 +124,8 @@ INLINE vec over_root(float top, vec v) {
 }
 #else
 INLINE vec widened(shorts s) { return (vec){s[0], s[1], s[2], s[3]}; }
+INLINE vec widened_unsigned(shorts s) { return (vec){s[0] & 65535, s[1] & 65535, s[2] & 65535, s[3] & 65535}; }
+INLINE vec square_root(vec v) { return (vec){sqrtf(v[0]), sqrtf(v[1]), sqrtf(v[2]), sqrtf(v[3])}; }
 INLINE ivec nearest(vec v) { return (ivec)(v + NEAREST) - (ivec)((vec){0} + NEAREST); }
 INLINE shorts as_shorts(ivec whole) { return (shorts){whole[0], whole[1], whole[2], whole[3]}; }
 INLINE vec widened_bytes(bytes b) { return (vec){b[0], b[1], b[2], b[3]}; }

@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from nearhit import waits
+from nearhit import line_counts, waits
 from nearhit.cluster.disk import nfs
 from nearhit.cluster.disk.direct import is_direct, open_direct, write_at
 from nearhit.errors import NearhitError
@@ -36,7 +36,7 @@ _DIRECT_FROM = 256 << 20
 class Block(NamedTuple):
     """`values[y, z, x]` from the volume's row `y0` and slice `z0` on.
 
-    They are the voxels, or integers that give the voxels when multiplied by `scales[y, z]`.
+    They are the voxels, or their `line_counts` with the units `scales[y, z]`.
     """
 
     y0: int
@@ -83,7 +83,7 @@ class Writer:
         if scales is None:
             voxels[...] = values
         else:
-            np.multiply(values, scales[..., None], out=voxels)
+            line_counts.to_floats(values, scales, out=voxels)
         part = pyramid.Rows(y0, z0, voxels)
         with explained(self._spec):
             for level in range(len(self._levels)):
