@@ -65,6 +65,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [one-path](one-path.md) | Two routes over one table, one codec and one exchange |  |
 | [slow-machines](slow-machines.md) | Drop a lasting straggler, and don't move its rows |  |
 | [small-state](small-state.md) | A cached solve keeps 7 bytes a voxel | Its guard, by [one-rule](one-rule.md) |
+| [squared-counts](squared-counts.md) | A narrow volume holds square roots, and held inputs lie on a grid; that halves the narrow state's error, so regular chips stay narrow |  |
 | [the-limit-on-32-cores](the-limit-on-32-cores.md) | Idle threads share the last planes and verify the total; fusing the gradient step with TV gained nothing |  |
 
 ## State larger than memory
@@ -494,7 +495,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-sigterm-was-held-while-the-scan-hung](bug-sigterm-was-held-while-the-scan-hung.md) | `recon` ignored SIGTERM if the scan's mount hung as it started |  |
 | [bug-slab-rows-under-binning](bug-slab-rows-under-binning.md) | Under binning, `--lamino-start-row` and `--lamino-end-row` chose other slices |  |
 | [bug-small-jobs-paid-for-the-cache](bug-small-jobs-paid-for-the-cache.md) | Small or very noisy jobs took up to 1.14 times as long as with `--no-cache` |  |
-| [bug-small-markers-in-a-narrow-state](bug-small-markers-in-a-narrow-state.md) | Small, dense markers passed for an even sample, and a narrow state spoilt faint features in line with them |  |
+| [bug-small-markers-in-a-narrow-state](bug-small-markers-in-a-narrow-state.md) | Small, dense markers passed for an even sample, and a narrow state spoilt faint features in line with them | Its limit of 20, in part, by [squared-counts](squared-counts.md) |
 | [bug-small-solves-favoured-steeper-tilts](bug-small-solves-favoured-steeper-tilts.md) | The second look stopped sound scans, and named a tilt that was 1 to 4° too steep |  |
 | [bug-sound-tiffs-refused](bug-sound-tiffs-refused.md) | Sound TIFF scans were refused |  |
 | [bug-spread-noise-passed-for-little-noise](bug-spread-noise-passed-for-little-noise.md) | Behind a scintillator, a noisy scan passed for a clean one, and a faint feature changed by 14% | Its cap, by [one-rule](one-rule.md) |

@@ -1,6 +1,7 @@
 ---
 topic: Bugs
 summary: Small, dense markers passed for an even sample, and a narrow state spoilt faint features in line with them
+replaced: Its limit of 20, in part, by [squared-counts](squared-counts.md)
 ---
 
 # Small markers in a narrow state

@@ -103,8 +103,9 @@ def test_a_packed_table_holds_the_bytes_of_a_whole_one(kept_bits):
     kept = packed.kept[chosen]
     for seed in 1, 2:
         values, codes = random(200, seed), new_codes(200, 4, chosen)
-        expected, update = whole.send(values, codes), packed.table.update(chosen)
-        pass_rows(values, update.sender(kept, codes, packed=True), write=True)
+        expected, update = values.copy(), packed.table.update(chosen)
+        pass_rows(expected, whole.table.update(chosen).holder(whole.kept, codes), write=True)
+        pass_rows(values, update.holder(kept, codes, packed=True), write=True)
         update.check("the packed table")
         assert np.array_equal(values, expected) and np.array_equal(kept, whole.kept[chosen])
 

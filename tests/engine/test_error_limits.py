@@ -39,10 +39,11 @@ def test_none_does_in_which_its_rounding_spoilt_faint_features(scan):
 
 @pytest.mark.usefixtures("one_blas_thread")
 @pytest.mark.parametrize("way", WAYS)
-@pytest.mark.parametrize(("phantom", "stays"), [("chip", True), ("cells", False)])
+@pytest.mark.parametrize(("phantom", "stays"), [("chip", True), ("cells", True), ("beads", False)])
 def test_all_nodes_widen_once_the_volume_shows_a_dense_part(phantom, stays, way):
-    """Their densest parts have 9 and 16 times the plate's density."""
-    trial, widths = Trial(Case(phantom, 64, iterations=20)), {}
+    """Their densest parts have 9, 16 and 16 times the plate's density. Only beads stand out."""
+    beads = {"bright": 15, "contrast": 0.03, "slices": 24} if phantom == "beads" else {}
+    trial, widths = Trial(Case(phantom, 96 if beads else 64, iterations=20, **beads)), {}
     solved = on_team(trial, way, each=lambda engine, done: widths.update({done: engine.narrow}))
     assert widths[1] and solved.narrow == stays
     assert trial.judge(trial.output(solved.volumes[0]), 0, 0).on_course

@@ -56,7 +56,7 @@ _LEVEL_RANGE = 12.0  # level rays are longer, so a dense part stands out less in
 _NARROW_NOISE = 0.002
 """Of the densest shade, with as many views as columns. Under less noise, features can show that are
 finer than 16 bits of a dense wall around them."""
-_NARROW_RANGE = 30.0
+_NARROW_RANGE, _SHARE_IF_UNSEEN = 30.0, 2 / 3
 """The most that a narrow volume's peak is over its body's density. A peak sets the unit of its
 whole line: see `journal/squared-counts.md`."""
 _DENSEST_MARKERS = 40.0
@@ -124,10 +124,16 @@ def has_room(problem: Problem, survey: Survey) -> bool:
     )
 
 
-def has_outgrown_narrow(sums: Sums) -> bool:
+def narrow_range(problem: Problem, survey: Survey) -> float:
+    """For `has_outgrown_narrow`. It is lower where features may lie far under the noise."""
+    scan = problem.geometry, survey, _has_streaks(problem, survey)
+    return _NARROW_RANGE * (_SHARE_IF_UNSEEN if _unseen_detail(*scan) < _detail(*scan) else 1)
+
+
+def has_outgrown_narrow(sums: Sums, most: float) -> bool:
     """The body's density is a mean in which neither air nor a few dense parts count for much."""
     body = (sums.roots / sums.fourth_roots) ** 4 if sums.fourth_roots else 0.0
-    return sums.peak > _NARROW_RANGE * body
+    return sums.peak > most * body
 
 
 def bears_late_answers(problem: Problem, survey: Survey, tv_weight: float) -> bool:

@@ -197,7 +197,9 @@ class Engine:
         added, peaks = np.hsplit(total[: mine.size].reshape(mine.shape), [-self.team.size])
         sums = [Sums(*each) for each in np.c_[added, peaks.max(axis=1)].tolist()]
         done, iterations = self._at
-        self.bears_narrow &= not any(map(error_limits.has_outgrown_narrow, sums))
+        if self.bears_narrow:
+            most = error_limits.narrow_range(self.problem, self._survey)
+            self.bears_narrow = not any(error_limits.has_outgrown_narrow(s, most) for s in sums)
         if self.narrow and done < iterations and not self.bears_narrow:
             self._paces = dict(enumerate(self._last_paces()))
             with self.backend.timer.timed("widen"):
