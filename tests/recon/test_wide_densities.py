@@ -3,7 +3,6 @@
 import numpy as np
 import pytest
 
-from nearhit import DoubtfulVolume
 from nearhit.lamino.simulation import projector
 from nearhit.scans.volumes.writing import open_volume
 from tests.recon.fringes import plate, spots
@@ -47,7 +46,6 @@ def test_so_does_that_of_a_light_plate_beside_dense_grains(tmp_path):
     assert report.parameters.get("mean_density_estimated")
 
 
-@pytest.mark.xfail(strict=True, raises=DoubtfulVolume, reason="its air passes for an emptied layer")
 def test_a_mat_of_fibres_a_pixel_thick_goes_on(tmp_path):
     rng = np.random.default_rng(0)
     centres, turns = rng.uniform(-1, 1, (600, 3)) * [130, 130, 3], rng.uniform(0, np.pi, 600)

@@ -18,6 +18,14 @@ _SPARE_SLICES = 2  # binning and smoothing thicken the sample
 _WIDEST = 5 / 3  # detector widths, of a grid that grows to hold all that is in view
 
 
+def can_align(scan: Geometry) -> bool:
+    try:
+        Plan(np.array(scan.angles), scan.height, scan.width)
+    except NearhitError:
+        return False
+    return True
+
+
 class Plan:
     """`views` make up the copies. The finest is binned by `factor`, and `levels` further."""
 

@@ -9,10 +9,11 @@ Fringes are a few pixels wide, and a binned copy has none. So only the solved vo
 
 import numpy as np
 
-_EXCESS = 0.07  # of the projections' mean
+EXCESS = 0.07  # of the projections' mean
 _SOME, _SURE = 0.2, 0.35  # of a pixel's noise, which the floor also turns into mass
 _PLAIN = 0.5  # the projections' median over their mean; sparse parts in air have no layer to lose
 _EMPTY = 1 / 3  # of a slice's voxels
+_MOVED = 2 / 3  # of them, between the emptiest slice and the fullest; grains leave air in every one
 
 
 def check_floor(
@@ -31,7 +32,7 @@ def check_floor(
         f"the floor at zero emptied much of {np.sum(zeros > _EMPTY)} of the {len(zeros)} slices, "
         f"and left the volume {excess / level:.0%} denser than the scan allows"
     )
-    if excess > max(_EXCESS * level, _SURE * noise):
+    if excess > max(EXCESS * level, _SURE * noise) and np.ptp(zeros) > _MOVED:
         remedy = "pass --allow-negative, or retrieve the phase first"
         return f"{seen}. The scan needs negative values, as phase fringes do; {remedy}", ""
     return "", (

@@ -33,7 +33,9 @@ def is_negative(views: np.ndarray) -> bool:
     """Whether much of the sample needs negative values to explain it."""
     means, pixels = block_means(views, _BLOCKS)
     noise = float(np.median(abs(np.diff(views[:: len(views) // 8, ::2], 2)))) * 0.6
-    doubt = 5 * noise / math.sqrt(pixels)
+    # A scintillator hides noise from neighbouring pixels, but not from neighbouring views.
+    between_views = float(np.median(abs(np.diff(means, 2, axis=0)))) * 0.6
+    doubt = max(5 * noise / math.sqrt(pixels), 3 * between_views)
 
     def energy(values: np.ndarray) -> float:
         return float(np.sum(np.maximum(values - doubt, 0) ** 2))

@@ -6,6 +6,7 @@ import numpy as np
 
 _SHOWN = 0.65  # of half a pixel's jitter: the volume takes up the rest, and more of a larger one
 _BLOCK = 6  # sampled pixels a side, whose noise may be shared, as after phase retrieval
+_BEYOND_CHANCE = 3.0  # times the square that noise gives, which the volume's own noise can double
 _NOTICED = 0.3  # pixels, so that half a pixel is noticed in a noisy scan too
 
 
@@ -22,8 +23,9 @@ def disagreement(residual: np.ndarray, slopes: np.ndarray) -> float:
         chance = (inverse * (misfit - slope @ shift)).reshape(2, *residual.shape[1:])
         for axis in (1, 2):
             chance = np.add.reduceat(chance, np.arange(0, chance.shape[axis], _BLOCK), axis)
-        squares.append(np.mean(shift**2 - np.sum(chance**2, axis=(1, 2))))
-    return math.sqrt(max(float(np.mean(squares)), 0))
+        squares.append([shift**2, np.sum(chance**2, axis=(1, 2))])
+    seen, by_chance = np.mean(squares, axis=(0, 2))
+    return math.sqrt(seen - by_chance) if seen > _BEYOND_CHANCE * by_chance else 0.0
 
 
 def shaking_notice(residual: np.ndarray, slopes: np.ndarray, bin_factor: int) -> str:

@@ -6,11 +6,12 @@ from typing import NamedTuple
 
 import numpy as np
 
+from nearhit.alignment.plan import can_align
 from nearhit.backends.host.backend import HostBackend
 from nearhit.backends.host.measuring import project_columns, share_of_zeros
 from nearhit.checks.geometry.floor import check_floor
 from nearhit.checks.geometry.shaking import shaking_notice
-from nearhit.checks.geometry.unexplained import check_explained
+from nearhit.checks.geometry.unexplained import check_bright_detail, check_explained
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.lamino.solver.misfit import Probe
 from nearhit.lamino.solver.view_lines import ViewLines
@@ -51,21 +52,24 @@ def _measure(backend: HostBackend, spec: JobSpec, findings: Findings, number: in
     if samples is None:
         return Measured()
     misfit, survey, doubt, notice = probe.misfit(samples, columns), spec.survey, "", ""
+    measured, residual = samples[:, 0], probe.residual(samples, columns)
     if zeros is not None:
         noise = max(survey.tv_noise, survey.whole_noise)
-        doubt, notice = check_floor(samples[:, 0], probe.residual(samples, columns), noise, zeros)
-    if not (notice or spec.request.aligns):
-        fit = probe.residual(samples, columns), probe.slopes(columns)
-        notice = shaking_notice(*fit, spec.source.bin_factor)
+        doubt, notice = check_floor(measured, residual, noise, zeros)
+    shaking = shaking_notice(residual, probe.slopes(columns), spec.source.bin_factor)
+    if shaking and not spec.request.aligns and can_align(backend.geometry):
+        notice = shaking  # views that disagree also make the floor add mass
     by_view = zip(backend.geometry.angles, lines.residuals(kept or b"", values), strict=False)
     residuals = tuple((round(math.degrees(at), 3), float(f"{rms:.3g}")) for at, rms in by_view)
-    size = float(np.sqrt(np.square(samples[:, 0], dtype="f8").mean()))
+    size = float(np.sqrt(np.square(measured, dtype="f8").mean()))
     if spec.frame_noise is None or not size:
         return Measured(misfit, None, doubt, notice, residuals)
     noise_misfit, problem = spec.frame_noise / size, spec.problem
     if spec.request.checks:
         solve = problem.iterations, problem.tv_weights[number]
         doubt = doubt or check_explained(misfit, noise_misfit, *solve)
+        if problem.nonnegative and zeros is None and not shaking:
+            doubt = doubt or check_bright_detail(measured, residual, spec.frame_noise, *solve)
     return Measured(misfit, noise_misfit, doubt, notice, residuals)
 
 

@@ -1,0 +1,57 @@
+"""Fringes and noise both need negative values. Only fringes are a reason to doubt or to stop."""
+
+import pytest
+
+import nearhit
+from nearhit.lamino.simulation.phantoms import volume_phantom
+from nearhit.lamino.simulation.scan import Simulation, Simulator
+from nearhit.lamino.simulation.scan_file import write_scan
+from tests.recon.fringes import spots
+
+FRINGES = {"attenuation": 0.3, "propagation_distance": 50.0, "dose": 3e4}
+NOISE = {"phantom": "tissue", "attenuation": 0.001, "dose": 25}
+
+
+@pytest.fixture
+def solve(tmp_path):
+    def solve(sample=None, **fields):
+        simulation = Simulation(size=64, **fields)
+        write_scan(Simulator(simulation, sample), scan := tmp_path / "scan.h5")
+        given = {"lamino_angle": simulation.tilt, "rotation_axis": 32, "out": tmp_path / "v.h5"}
+        try:
+            return nearhit.reconstruct(scan, **given, slices=simulation.height or 16, nodes=1)
+        except nearhit.DoubtfulVolume as doubted:
+            return doubted.report
+
+    return solve
+
+
+@pytest.mark.parametrize("phantom", ["chip", "particles", "tissue"])
+def test_fringes_are_doubted_where_the_volume_fits_only_their_dark_half(solve, phantom):
+    [why] = solve(phantom=phantom, tilt=0.0, **FRINGES).doubts.values()
+    assert "but not the bright" in why and "paganin" in why
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="fine grains leave such a misfit too")
+def test_so_are_fringes_in_a_wide_plate_that_absorbs(solve):
+    assert solve(phantom="particles", sample_width=3, **FRINGES | {"attenuation": 0.8}).doubts
+
+
+@pytest.mark.parametrize(
+    ("tilt", "width", "blur", "seed"), [(20.0, 3, 0.7, 0), (20.0, 3, 1.5, 0), (0.0, 0.8, 1.5, 1)]
+)
+def test_blurred_noise_is_neither_a_negative_sample_nor_jitter(solve, tilt, width, blur, seed):
+    report = solve(**NOISE, tilt=tilt, sample_width=width, detector_blur=blur, seed=seed)
+    assert not report.doubts and "--align" not in " ".join(report.notices)
+
+
+@pytest.mark.parametrize(("attenuation", "blur"), [(0.03, 1.5), (2.0, 0.0)])
+def test_a_wide_layer_of_grains_at_25_photons_is_not_doubted(solve, attenuation, blur):
+    layer = volume_phantom(spots([1.0]))
+    assert not solve(layer, tilt=10.0, dose=25, attenuation=attenuation, detector_blur=blur).doubts
+
+
+@pytest.mark.parametrize(("rows", "is_named"), [(2, False), (16, True)])
+def test_align_is_named_only_if_the_scan_has_enough_rows_for_it(solve, rows, is_named):
+    report = solve(phantom="tissue", tilt=0.0, height=rows, jitter=0.7)
+    assert ("--align" in " ".join(report.notices)) == is_named
