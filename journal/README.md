@@ -452,6 +452,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-oblong-pixels](bug-oblong-pixels.md) | Pixels that were declared oblong were recorded as cubes |  |
 | [bug-odd-tiff-names-were-stopped](bug-odd-tiff-names-were-stopped.md) | Sound TIFF scans, numbered in blocks or named with a temperature or a time, were refused with `--angle-step` |  |
 | [bug-offloaded-state-had-no-checksums](bug-offloaded-state-had-no-checksums.md) | A bit that flipped in offloaded state was computed on, and saved with a good checksum |  |
+| [bug-old-jobs-at-their-least-memory-were-refused](bug-old-jobs-at-their-least-memory-were-refused.md) | An earlier release's job at its least `--memory` did not resume under its own command |  |
 | [bug-one-damaged-dark-displaced-the-others](bug-one-damaged-dark-displaced-the-others.md) | One torn or half-level dark made screening leave out all the sound ones |  |
 | [bug-one-dead-disk-stopped-every-recovery](bug-one-dead-disk-stopped-every-recovery.md) | One dead or stalled disk under the cluster's folder stopped every recovery |  |
 | [bug-one-disk-and-a-silent-registry-crawled](bug-one-disk-and-a-silent-registry-crawled.md) | With one disk up and etcd down, every iteration took 10 s |  |
@@ -473,6 +474,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-records-hide-attributes-from-scopes](bug-records-hide-attributes-from-scopes.md) | Two geometries shared results if a dataclass held more than its declared fields. |  |
 | [bug-remembered-answers-outgrew-memory](bug-remembered-answers-outgrew-memory.md) | The answers kept for repeated calls took 101 MiB under `memory=` of 16 MiB |  |
 | [bug-repeated-calls-differ](bug-repeated-calls-differ.md) | A call that was repeated within an iteration got another answer. |  |
+| [bug-repeated-damage-stopped-a-job](bug-repeated-damage-stopped-a-job.md) | Repeated damage to offloaded state stopped some jobs and not others, and named no node |  |
 | [bug-report-follows-a-change-of-folder](bug-report-follows-a-change-of-folder.md) | A relative `report` followed the calling program's change of folder |  |
 | [bug-residuals-of-wide-samples](bug-residuals-of-wide-samples.md) | Each view's residual counted a wide sample's filled rows, so neighbouring planes now make a window over the measured ones |  |
 | [bug-restored-registry-loses-saves](bug-restored-registry-loses-saves.md) | After a registry was restored, a job that had saved since could not resume |  |

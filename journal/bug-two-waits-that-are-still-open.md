@@ -19,7 +19,12 @@ This costs one write to the registry in each epoch of such a job. If a team of o
 The work now runs on a thread that can be left behind (`recon/command/errand.py`). The caller's thread still runs `progress` and takes signals, and passes them on.
 Waking the stuck thread with a signal was rejected: that works for the test's pipe, but not on NFS.
 
-**What is left.** The thread stays until the disk answers. If it holds h5py's lock, or a pool's thread is stuck too, the program's own use of h5py or its exit waits with it.
+**The program's exit** then waited for the disk, in two places. Python joins every pool's threads, and freeing an HDF5 handle takes h5py's lock, which the stuck thread may hold.
+So after giving up we take our threads off Python's list, and at the exit keep all handles alive. HDF5 still closes and flushes the program's own files. Both steps use private names,
+for want of public ones. `os._exit` was rejected, since a library doesn't know the exit status and would skip the program's clean-up. `tests/recon/test_stalled_thread.py` stalls HDF5 itself, on a pipe.
+
+**What is left.** If the thread is stuck inside HDF5, the program's own calls of h5py wait with it, since HDF5 has one lock for a process. Frames that lie whole and uncompressed in the file are read without it.
+Only reading in a second process would mend the rest. That was not tried, for lack of time.
 The work folder is still opened and closed on the caller's thread.
 
 **Tests.** The last three of `tests/recon/test_outside_waits.py`, and `tests/recon/test_bounded_waits.py`.

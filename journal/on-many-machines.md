@@ -89,10 +89,11 @@ Its end took 4 s longer than 3bf9bc0's on both clusters, on the second with the 
 The offloaded pair was spoilt by our own time limits. They ended the commands at iteration 67 after 400 s, and for 3bf9bc0 at 68 after 450 s, and the first job went on beside the second for 80 s.
 That gives no ratio, but it is far from the aim of 2. No time was left for the exact slab.
 
-## A slow link behind relays: open
+## A slow link behind relays
 
+It has since been [mended](slow-machines.md#a-slow-link-behind-relays).
 Nine imitation machines at 500 Mbit/s, one of them at 8. The job takes 11 s undisturbed, 59 s on the direct route, which drops the node, and 105 to 111 s in three groups, which never do.
-There two other nodes seem as late as the slow one, so none stands out. `test_a_slow_link_is_found_through_relays` holds the trace.
+There two other nodes seem as late as the slow one, so none stands out.
 On the direct route the node was dropped twice in a row, which we did not look into.
 
 ## Single runs that were not repeated on the finished engine
@@ -137,4 +138,3 @@ Half of the machines recorded their lookups under [other priorities](chores-on-o
 ## Not tried
 
 - Sending the first half of a node's rows while it transforms the second. The trace leaves about 0.1 s of 1.1 for that.
-- Judging a link by how long its own outboxes stay full, which relays can't blur.

@@ -67,3 +67,38 @@ Every one of these passed on imitation machines, and failed on real ones.
 
 Machines that share a host are sometimes really slow. With medians, three of about ten undisturbed jobs on 64 still dropped one. In the exact job
 iterations then fell from 11 s to 4.4. The cached slab took 89 s, where others took 68 to 72; we can't say what it would have taken otherwise.
+
+## Hosts that are busy in spells
+
+[Four of 14 undisturbed jobs](final-figures-on-machines.md) on virtual machines dropped a node, two of them for 0.1 s an iteration. The rule took any slowness of 3 s to last to the job's end.
+But a busy host recovers, while the dropped node's work stays with the others.
+
+`python -m experiments.cluster.busy_hosts` models that with the real rule. Its spells are a guess that fits the share of time that we saw machines lose; no trace of them was kept.
+Each cell has the share of jobs that dropped a machine, and the mean time over that of never dropping one. There were 100 jobs, or 40 of the longest.
+
+| Rule | 80 iterations | 240 | 1,000 | Time with one machine at half speed for good: 240, 1,000 |
+|---|---|---|---|---|
+| Slowness lasts to the end | 11%, 1.000 | 64%, 1.022 | 100%, 1.048 | 0.86, 0.77 |
+| A delay under half of an iteration is a spell, with an even chance to get twice as old | 2%, 1.007 | 23%, 0.999 | 65%, 1.013 | 0.90, 0.76 |
+| The same under 0.6 | 0, 1.000 | 21%, 1.000 | 65%, 1.014 | 0.90, 0.76 |
+| **And it must repay at half of its likely length** | 0, 1.000 | 0, 1.000 | 25%, 1.001 | 1.00, 0.79 |
+
+Under the old rule, 45 of the 64 jobs of 240 iterations that dropped a machine lost by it. The price of the new one is that such a job now bears a machine at half speed.
+A node that causes over 0.6 of each iteration goes as soon as before. Our first version charged for the dropped node's work only during the spell, and 84% of the longest jobs still dropped one.
+
+## A slow link behind relays
+
+A slow relay makes the owners that it serves late, so three nodes of nine seemed equally slow. The kernel counts for how long each connection has had data to deliver, and how much of that
+was the reader's fault. Relays can't blur this: all of the slow node's connections are slow, and only one of each partner's. A team with relays now adds those seconds to the iteration's sum,
+and the same rule judges them beside the lateness.
+
+Nine imitation machines in three groups at 500 Mbit/s, on four cores. One link falls to 8 Mbit/s at iteration 8. Medians of the last five iterations, one run each:
+
+| Slow | Its lateness, and the others' highest | Its time in transit, and theirs | Dropped after | The job, s |
+|---|---|---|---|---|
+| Neither way | 0.00, 0.05 | 0.03, 0.06 | | 22 |
+| Both ways | 0.18, 0.19 | 0.81, 0.05 | Iteration 13 | 31 |
+| Inwards | 0.08, 0.48 | 1.02, 0.05 | 14 | 33 |
+| Outwards | 0.34, 0.23 | 0.95, 0.09 | 12 | 29 |
+
+It costs one system call for each partner and iteration. It has not run on separate machines.

@@ -24,9 +24,11 @@ _PATIENCE = 0.2
 _LASTING = 3.0
 """Seconds. Slowness that has lasted less is a hiccup. Twice this is remembered in any case."""
 _MARGIN = 1.2
-_FAULTY = 0.5
+_FAULTY = 0.6
 """A node that causes this share of each iteration is faulty, and expected to stay so. One that
 causes less may only share its host with a busy neighbour."""
+_CLEARLY = 2.0
+"""Dropping such a node must repay even if its spell is so many times shorter than is likely."""
 _SLOW_CORES = 1.5
 """A node whose step takes this many times the median's is short of cores, not of a link."""
 _STANDS_OUT = ((_RECENT, 8.0), (15, 3.0))
@@ -59,6 +61,8 @@ class Stragglers:
         self._patience, self._warm = _PATIENCE * 2**left_out, -_COLD
         self._history = deque[tuple[float, np.ndarray, np.ndarray]]()
         self._span = 0.0  # the seconds in it
+        self._ages = np.zeros(1, int)
+        """For each node, the iterations in which it was late, less those since without that."""
 
     def judge(
         self, seconds: float, lateness: np.ndarray, stepping: np.ndarray, left: int
@@ -73,6 +77,8 @@ class Stragglers:
         while len(self._history) > _REMEMBERED and self._span > 2 * _LASTING:
             self._span -= self._history.popleft()[0]
         self._warm, nodes = self._warm + 1, len(lateness)
+        is_late = lateness - np.median(lateness) >= _LEAST_SHARE * seconds
+        self._ages = (self._ages + np.where(is_late, 1, -1)).clip(0)
         if nodes < _LEAST_NODES or self._warm < _LEAST_RECENT:
             return None
         times, late, steps = map(np.array, zip(*self._history, strict=True))
@@ -91,7 +97,7 @@ class Stragglers:
         excess = longest - np.delete(steps, slow, 1).max(1)
         delays = excess * np.minimum(_STEPS, times / longest)  # their planes are as slow
         usual = now - (lasting := float(np.median(delays[-_RECENT:])))
-        if not self._repays(times, delays, lasting, now, usual, left, nodes / len(slow)):
+        if not self._repays(times, delays, lasting, now, usual, left, slow):
             return None
         return Straggler(slow[0], lasting, False, float(usual), tuple(slow[1:]))
 
@@ -111,23 +117,25 @@ class Stragglers:
         has_slow_link = bool(steps[last] < _SLOW_CORES * np.median(steps))
         if has_slow_link:  # it makes others late too, so all of its own lateness counts
             usual = min(usual, max(now - np.median(late[recent, last]), _STEPS * np.median(steps)))
-        if not self._repays(times, delays, lasting, now, usual, left, nodes):
+        if not self._repays(times, delays, lasting, now, usual, left, [last]):
             return None
         return Straggler(last, lasting, has_slow_link, float(usual))
 
     def _repays(
         self, times: np.ndarray, delays: np.ndarray, lasting: float, now: float, usual: float,
-        left: int, one_in: float,
+        left: int, ranks: list[int],
     ) -> bool:  # fmt: skip
-        """Whether to drop `one_in` so many nodes, which have added `delays` to the `times`."""
+        """Whether to drop these `ranks`, which have added `delays` to the `times`."""
         cost = _REGROUPING * usual + _REGROUPING_SECONDS
         # One long pause is no evidence that a later hiccup will last.
         held_up = delays >= _LEAST_SHARE * times
         caused, lasted = delays.clip(0, lasting)[held_up].sum(), times.clip(0, now)[held_up].sum()
         if lasting < _LEAST_SHARE * now or caused < self._patience * cost or lasted < _LASTING:
             return False
-        ahead = left if lasting >= _FAULTY * now else _likely_to_last(held_up.sum(), left)
-        return bool(ahead * (lasting - usual / (one_in - 1)) >= _MARGIN * cost)
+        age = max(held_up.sum(), self._ages[ranks].min())
+        ahead = left if lasting >= _FAULTY * now else _likely_to_last(age, left) / _CLEARLY
+        their_work = usual * len(ranks) / (len(self._ages) - len(ranks))
+        return bool(ahead * lasting - left * their_work >= _MARGIN * cost)
 
 
 def _likely_to_last(lasted: int, left: int) -> float:
