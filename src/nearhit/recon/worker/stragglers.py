@@ -133,7 +133,8 @@ class Stragglers:
         if lasting < _LEAST_SHARE * now or caused < self._patience * cost or lasted < _LASTING:
             return False
         age = max(held_up.sum(), self._ages[ranks].min())
-        ahead = left if lasting >= _FAULTY * now else _likely_to_last(age, left) / _CLEARLY
+        is_faulty = now - usual >= _FAULTY * now
+        ahead = left if is_faulty else _likely_to_last(age, left) / _CLEARLY
         their_work = usual * len(ranks) / (len(self._ages) - len(ranks))
         return bool(ahead * lasting - left * their_work >= _MARGIN * cost)
 
