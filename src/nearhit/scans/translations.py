@@ -10,6 +10,7 @@ import numpy as np
 from nearhit.scans.frames import in_threads
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.scan import Scan
+from nearhit.stages.shifts import measure_shift
 
 _HARMLESS = 0.2  # pixels from its usual place, within which a stage counts as still
 _CLOSE, _CLOSE_SHARE = 0.3, 0.03  # pixels, or of the move: how well the frames must bear it out
@@ -69,8 +70,6 @@ def _effects(scan: Scan, places: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
 
     Changes of pace are compared, because the turning sample also moves its image steadily.
     """
-    from nearhit.stages.shifts import measure_shift  # SciPy is slow to import
-
     order = np.argsort(scan.angles, kind="stable")
     jerks = np.diff(places[order], 2, axis=0)
     largest = np.argsort(-np.abs(jerks), axis=0, kind="stable")[: _MOST_TRIPLES // places.shape[1]]

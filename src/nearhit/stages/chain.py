@@ -13,6 +13,7 @@ from numpy.typing import ArrayLike
 
 from nearhit.stages.phase import Paganin
 from nearhit.stages.roll import Roll
+from nearhit.stages.shifts import Shifts
 
 MOST_SHIFT = 1 / 4
 """Of the frame. Beyond this, too much of a placed view would be made up."""
@@ -70,8 +71,6 @@ class Chain:
         """The same filters, and then these `[view, 2]` shifts undone, in the output's pixels."""
         if not np.any(shifts):
             return replace(self, moves=())
-        from nearhit.stages.shifts import Shifts  # SciPy is slow to import
-
         return replace(self, moves=(Shifts(np.asarray(shifts, np.float64)),))
 
     def rolled(self, axis: float, roll: float) -> "Chain":

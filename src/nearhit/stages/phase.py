@@ -7,9 +7,16 @@ still attenuation per pixel.
 
 import math
 from dataclasses import dataclass
-from functools import lru_cache
 
 import numpy as np
+
+from nearhit.stages.transforms import (
+    cosine_frequencies,
+    from_cosines,
+    strip_size,
+    strips,
+    to_cosines,
+)
 
 _KEV_NANOMETRES = 1.23984198  # a photon's energy times its wavelength
 _REACH = 8  # lengths, beyond which the filter has a thousandth of its weight
@@ -37,20 +44,21 @@ class Paganin:
         return math.ceil(_REACH * self.length)
 
     def apply(self, frames: np.ndarray, first: int = 0) -> np.ndarray:
-        from scipy import fft  # slow to import
-
+        down, across = ((self.length * cosine_frequencies(n)) ** 2 for n in frames.shape[1:])
+        cosines = np.empty((frames.shape[1], len(across)), np.float32)
         for frame in frames:
             darkest = frame.min()  # the filter's slight ringing must not reach zero
-            spectrum = fft.dctn(frame)
-            spectrum *= _gains(self.length, *frame.shape)
-            np.maximum(fft.idctn(spectrum, overwrite_x=True), darkest, out=frame)
+            for rows in strips(frame):
+                cosines[rows] = to_cosines(frame[rows])
+            for columns in strips(cosines.T):
+                spectrum = to_cosines(cosines.T[columns])
+                spectrum /= (1 + across[columns, None]) + down
+                from_cosines(spectrum, cosines.T[columns])
+            for rows in strips(frame):
+                from_cosines(cosines[rows], frame[rows])
+            np.maximum(frame, darkest, out=frame)
         return frames
 
     def memory(self, rows: int, columns: int) -> int:
-        return 8 * rows * columns
-
-
-@lru_cache(1)
-def _gains(length: float, rows: int, columns: int) -> np.ndarray:
-    down, across = ((np.pi * length / n * np.arange(n, dtype="f4")) ** 2 for n in (rows, columns))
-    return 1 / (1 + down[:, None] + across)
+        """The rows' transforms, and four copies of a strip."""
+        return 4 * rows * (columns + 2) + 16 * strip_size(rows + 2, columns + 2)

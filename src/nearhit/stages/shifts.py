@@ -6,7 +6,9 @@ A shift is how far a view's image has moved, in pixels: along the columns and th
 from dataclasses import dataclass
 
 import numpy as np
-from scipy import fft
+from numpy import fft
+
+from nearhit.stages.transforms import fast_length, strip_size, strips
 
 _SEAM = 16  # pixels over which a frame's two edges are blended, to make it periodic
 _BAND = 0.02, 0.2  # cycles a pixel; below is the sample's outline, and above is mostly noise
@@ -24,8 +26,8 @@ class Shifts:
         return moved(frames, self.table[first : first + len(frames)])
 
     def memory(self, rows: int, columns: int) -> int:
-        """The result, the frame moved one way, and a padded copy with its spectrum."""
-        return 20 * _period(rows) * _period(columns)
+        """The result, and two strips in turn, each with a padded copy and its spectrum."""
+        return 4 * rows * columns + 16 * strip_size(_period(rows), _period(columns))
 
 
 def moved(frames: np.ndarray, shifts: np.ndarray) -> np.ndarray:
@@ -35,26 +37,32 @@ def moved(frames: np.ndarray, shifts: np.ndarray) -> np.ndarray:
     """
     out = np.empty(frames.shape, np.float32)
     for frame, (across, down), result in zip(frames, shifts.tolist(), out, strict=True):
-        result[...] = _along_lines(_along_lines(frame.T, down).T, across)
+        _along_lines(frame.T, down, result.T)
+        _along_lines(result, across, result)
     return out
 
 
 def _period(length: int) -> int:
-    return int(fft.next_fast_len(length + _SEAM, real=True))
+    return fast_length(length + _SEAM)
 
 
-def _along_lines(lines: np.ndarray, shift: float) -> np.ndarray:
-    length, whole = lines.shape[1], round(shift)
-    if shift != whole:
-        period = _period(length)
-        blend = np.sin(np.linspace(0, np.pi / 2, period - length, dtype=np.float32)) ** 2
-        seam = lines[:, -1:] * (1 - blend) + lines[:, :1] * blend
-        spectrum = fft.rfft(np.concatenate([lines, seam], axis=1))
-        spectrum *= np.exp(-2j * np.pi * (shift - whole) * fft.rfftfreq(period)).astype("c8")
-        lines = fft.irfft(spectrum, period, overwrite_x=True)[:, :length]
-    whole = max(1 - length, min(whole, length - 1))
+def _along_lines(source: np.ndarray, shift: float, out: np.ndarray) -> None:
+    length, fraction = source.shape[1], shift - round(shift)
+    period, whole = _period(length), max(1 - length, min(round(shift), length - 1))
     before, after = max(whole, 0), max(-whole, 0)
-    return np.pad(lines[:, after : length - before], ((0, 0), (before, after)), "edge")
+    blend = np.sin(np.linspace(0, np.pi / 2, period - length, dtype=np.float32)) ** 2
+    phases = np.exp(-2j * np.pi * fraction * fft.rfftfreq(period)).astype(np.complex64)
+    for strip in strips(source):
+        lines: np.ndarray = source[strip].astype(np.float32)  # a compact copy transposes quickly
+        if fraction:
+            ring = np.empty((len(lines), period), np.float32)
+            ring[:, :length] = lines
+            ring[:, length:] = lines[:, -1:] * (1 - blend) + lines[:, :1] * blend
+            spectrum = fft.rfft(ring, norm="ortho")
+            spectrum *= phases
+            lines = fft.irfft(spectrum, period, norm="ortho")[:, :length]
+        out[strip, :before], out[strip, length - after :] = lines[:, :1], lines[:, -1:]
+        out[strip, before : length - after] = lines[:, after : length - before]
 
 
 def measure_shift(frame: np.ndarray, reference: np.ndarray) -> np.ndarray:

@@ -6,6 +6,7 @@ from functools import cache
 import numpy as np
 
 from nearhit.lamino.native import builds
+from nearhit.stages.transforms import fast_length
 
 _PRIMES = (2, 3, 5, 7)
 _PASS_COST = {2: 14, 3: 15, 4: 15, 5: 17, 6: 17, 7: 20, 8: 18, 9: 20, 10: 22, 12: 24}
@@ -65,11 +66,3 @@ def _plan(
             rest += spills * _SPILL_COST.get(radix, 0)
             best = (cost + rest, (radix, *inner)) if cost + rest <= best[0] else best
     return best
-
-
-def fast_length(least: int, primes: tuple[int, ...] = (2, 3, 5)) -> int:
-    """The smallest product of `primes` that is at least `least`."""
-    length = max(least, 1)
-    while pow(math.prod(primes), length.bit_length(), length):
-        length += 1
-    return length
