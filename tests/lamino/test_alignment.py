@@ -83,22 +83,37 @@ def test_a_regular_chip_is_left_alone_if_steady_and_doubted_if_not():
     assert found(lattice(2))[0].doubt
 
 
-REPEATS = pytest.mark.xfail(raises=AssertionError, reason="a lattice leaves some shifts free")
+@pytest.mark.parametrize(("jitter", "limit"), [(0, 0), (1, 0.5)])
+def test_noise_is_not_aligned_but_a_shaky_stage_is_found_under_it(jitter, limit):
+    faint = {"phantom": "particles", "sample_width": 0.8, "dose": 300, "attenuation": 0.03}
+    simulator = Simulator(Simulation(**BOARD | faint, jitter=jitter))
+    (shifts, doubt), _ = found(simulator)
+    assert not doubt and np.std(shifts - simulator.shifts) <= limit
 
 
-@pytest.mark.parametrize(
-    ("jitter", "limit"),
-    [(0, 0.15), pytest.param(0, 0, marks=REPEATS), pytest.param(2, 0.1, marks=REPEATS)],
-)
-def test_a_mesh_that_fills_the_corners_of_the_frame_feigns_no_wobble(jitter, limit):
-    line, rng = np.arange(-160, 160, 9.0), np.random.default_rng(0)
+def mesh(jitter, pitch=9.0):
+    line, rng = np.arange(-160, 160, pitch), np.random.default_rng(0)
     vias = np.stack(np.meshgrid(line, line, 0), -1).reshape(-1, 3)
     parts = (
         shapes(Kind.BOX, np.outer(line, [1, 0, 0]) - [0, 0, 5], [1.6, 160, 2], 5),
         shapes(Kind.BOX, np.outer(line, [0, 1, 0]) - [0, 0, -5], [160, 1.6, 2], 5),
         shapes(Kind.BOX, vias[rng.random(len(vias)) < 0.5], [1.5, 1.5, 3], 7),
     )
-    simulator = Simulator(Simulation(**BOARD, jitter=jitter), volume_phantom(np.concatenate(parts)))
+    return Simulator(Simulation(**BOARD, jitter=jitter), volume_phantom(np.concatenate(parts)))
+
+
+STOPS = pytest.mark.xfail(raises=AssertionError, reason="a run of views fits two places alike")
+
+
+@pytest.mark.parametrize("pitch", [10.0, 12.0, 15.0, pytest.param(13.0, marks=STOPS)])
+def test_no_view_of_a_mesh_stays_a_period_away(pitch):
+    (shifts, doubt), _ = found(simulator := mesh(3, pitch))
+    assert not doubt and np.abs(shifts - simulator.shifts).max() < 1
+
+
+@pytest.mark.parametrize(("jitter", "limit"), [(0, 0), (2, 0.1)])
+def test_a_mesh_that_fills_the_corners_of_the_frame_feigns_no_wobble(jitter, limit):
+    simulator = mesh(jitter)
     (shifts, doubt), _ = found(simulator)
     assert not doubt and np.std(shifts - simulator.shifts) <= limit
 

@@ -13,6 +13,7 @@ import numpy as np
 from msgspec.structs import replace
 from scipy import fft, ndimage
 
+from nearhit.alignment.repeats import without_repeats
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.operators.spectra import pad, unpad
 from nearhit.lamino.operators.whole import Operator
@@ -29,6 +30,9 @@ _MOMENTUM = 0.4, 0.8
 _MOST_UNEXPLAINED = 0.85  # of most views' energy, by the first volume
 _STRAY = 0.5  # of its energy: a view that is left with more, and twice the usual, may be far off
 _RIDGE = 0.003  # of a view's contrast: along a direction that shows less, it hardly moves
+_CREEPING = 4.0  # how much smaller a step must get, if it goes on where the last one went
+_BEYOND_CHANCE = 1.5  # smaller shifts than this, in units of their noise, do more harm than good
+_SQUARE = 4  # pixels a side, of the chequerboard that divides a view in two
 _VIEWS_PER_TASK = 16
 RESOLUTION = 0.03
 """Pixels. Smaller shifts may be only the method's own error."""
@@ -63,6 +67,10 @@ class Views:
         frames = ndimage.gaussian_filter(frames, (0, _SMOOTHING, _SMOOTHING), mode="wrap")
         return np.asarray(fft.rfft2(np.roll(frames, -before, (1, 2))))
 
+    def unmoved(self) -> np.ndarray:
+        placed = (self._placed(each, np.zeros((len(each), 2)))[0] for each in self._spectra)
+        return np.concatenate(list(placed))
+
     def misfits(self, shifts: np.ndarray, shadows: np.ndarray) -> np.ndarray:
         """The placed views less the shadows, and zero where a view measured nothing."""
         return self._each(lambda views, seen, shadows: (views - shadows) * seen, shifts, shadows)
@@ -70,6 +78,12 @@ class Views:
     def corrections(self, shifts: np.ndarray, shadows: np.ndarray) -> np.ndarray:
         """What to add to each view's shift."""
         return self._each(_corrections, shifts, shadows)
+
+    def agree(self, shifts: np.ndarray, shadows: np.ndarray) -> bool:
+        """Whether the shifts that they ask for differ no more than those of one view's halves."""
+        whole, halves = (self._each(f, shifts, shadows) for f in (_gauss_newton, _between_halves))
+        moves, chance = np.std([whole, halves], axis=1)
+        return bool(np.all(moves <= _BEYOND_CHANCE * chance))
 
     def _each(
         self, task: Callable[..., np.ndarray], shifts: np.ndarray, shadows: np.ndarray
@@ -105,6 +119,7 @@ def _derivative(size: int) -> np.ndarray:
 
 def _corrections(views: np.ndarray, seen: np.ndarray, shadows: np.ndarray) -> np.ndarray:
     """A step of at most a pixel, or a jump for a stray view whose slopes lead nowhere."""
+    views, shadows = without_repeats(np.where(seen > 0, views, shadows), shadows)
     steps, left = _gauss_newton(views, seen, shadows).clip(-1, 1), _left(views, seen, shadows)
     for at in np.flatnonzero(left > max(_STRAY, 2 * np.median(left))).tolist():
         jump = measure_shift(views[at] * seen[at], shadows[at])[None]
@@ -112,6 +127,12 @@ def _corrections(views: np.ndarray, seen: np.ndarray, shadows: np.ndarray) -> np
         if _left(view, measured, shadows[at][None])[0] < min(left[at], 1) / 2:
             steps[at] = jump[0]
     return steps
+
+
+def _between_halves(views: np.ndarray, seen: np.ndarray, shadows: np.ndarray) -> np.ndarray:
+    white = (np.indices(views.shape[1:]) // _SQUARE).sum(axis=0) % 2 == 0
+    one, other = (_gauss_newton(views, seen * half, shadows) for half in (white, ~white))
+    return np.asarray((one - other) / 2)
 
 
 def _left(views: np.ndarray, seen: np.ndarray, shadows: np.ndarray) -> np.ndarray:
@@ -155,25 +176,31 @@ class Model:
         views, operator = Views(frames, g, self._pool), Operator(g, self._pool)
         shadows, step = np.zeros_like(frames), np.zeros_like(shifts)
         left: list[np.ndarray] = []
+        is_steady = False
         for done in range(most_rounds):
             check()
             misfits = views.misfits(shifts, shadows)
             left.append(np.einsum("vyx,vyx->v", misfits, misfits))
             if done == 1 and not _is_explained(*left):
                 return None
-            _add_fit(operator, pad(g, misfits), self._volume)
+            is_steady &= bool(left[-1].max() < 2 * np.median(left[-1]))  # unless a view is stray
+            add_fit(operator, pad(g, misfits), self._volume)
             if not g.wide and frames.mean() > 0:
                 np.maximum(self._volume, 0, out=self._volume)
             shadows = unpad(g, operator.project(self._volume))
             pull = views.corrections(shifts, shadows)
             if not shifts.any() and is_negligible(pull):
                 return shifts, 0.0
+            if is_steady:  # only the axis may move, or the rounds would align the noise
+                shifts, step, pull = (0 * each + each.mean(axis=0) for each in (shifts, step, pull))
+            elif not done and is_negligible(shifts - shifts.mean(axis=0)):
+                is_steady = views.agree(shifts, shadows)
             # The volume follows a slow wobble, so that each round shows only a little more of it.
             persistence = np.sum(pull * step) / (math.sqrt(np.sum(pull**2) * np.sum(step**2)) or 1)
             step = pull + np.clip(persistence, *_MOMENTUM) * step
             step = without_rigid_moves(step, np.array(g.angles), g.tilt, keep_axis=True)
             shifts, change = shifts + step, math.sqrt(np.mean(step**2))
-            if done and change < settled:
+            if done and change < settled / (_CREEPING if persistence > _MOMENTUM[0] else 1):
                 break
         return shifts, change
 
@@ -193,7 +220,7 @@ def _is_explained(energies: np.ndarray, left: np.ndarray) -> bool:
     return bool(better > 0.5 and worse < 0.1)
 
 
-def _add_fit(operator: Operator, padded: np.ndarray, volume: np.ndarray) -> None:
+def add_fit(operator: Operator, padded: np.ndarray, volume: np.ndarray) -> None:
     """Add what a few steps of conjugate gradients make of these projections."""
     residual = operator.backproject(padded)
     direction, size = residual.copy(), _dot(residual, residual)

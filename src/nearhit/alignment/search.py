@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from nearhit.alignment.matching import RESOLUTION, Model, is_negligible
 from nearhit.alignment.plan import Plan
+from nearhit.alignment.strays import cross_checked
 from nearhit.checks.geometry.examine import Given, Verdict, examine
 from nearhit.checks.geometry.examiner import Examiner
 from nearhit.checks.geometry.sampling import Sampling, binned_by
@@ -23,7 +24,7 @@ from nearhit.parallel import parallel_map
 from nearhit.stages.shifts import moved
 
 _SETTLED, _ROUGHLY_SETTLED = 0.004, 0.012  # pixels of a copy: the finest, and the others
-_MOST_ROUNDS = 24
+_MOST_ROUNDS, _MOST_FITS = 32, 4
 _AXIS_COLUMNS = 40  # on a copy so narrow, jitter doesn't hide the axis
 
 
@@ -58,19 +59,29 @@ def find_shifts(
 
     models: dict[int, Model] = {}
     shifts = np.zeros((len(plan.angles), 2))  # in pixels of the finest copy
-    change = math.inf
+    change, has_strays = math.inf, False
     for level in plan.levels:
         frames, start = _binned(finest, level, pool), shifts[plan.views] / level
         if level == 1 and not knows_roll:
             verdict = _examined(moved(frames, -start), angles, Given(math.degrees(scan.tilt)), pool)
             scan = replace(scan, roll=math.radians(verdict.roll))
             start = _turned(start, -scan.roll)
-        model = Model(plan.geometry(scan, level), pool)
+        geometry = plan.geometry(scan, level)
         limit = _SETTLED if level == 1 else _ROUGHLY_SETTLED
         # Fine detail alone may repeat, so it can show that views haven't moved but not how far.
         only_looks = level == 1 < len(plan.levels) and not models
-        if fitted := model.fit(frames, start, limit, 1 if only_looks else _MOST_ROUNDS, check):
-            models[level], shifts[plan.views], change = model, fitted[0] * level, fitted[1]
+        for _ in range(_MOST_FITS):
+            model = Model(geometry, pool)
+            fitted = model.fit(frames, start, limit, 1 if only_looks else _MOST_ROUNDS, check)
+            if not fitted:
+                break
+            found, change = fitted
+            models[level], shifts[plan.views] = model, found * level
+            if only_looks or is_negligible(found - found.mean(axis=0)):
+                break
+            start = cross_checked(frames, found, geometry, pool)
+            if not (has_strays := not np.array_equal(start, found)):
+                break
     del finest, frames
     for views, copy in zip(plan.batches()[1:], copies, strict=True):
         for level, model in models.items():
@@ -85,7 +96,7 @@ def find_shifts(
         shifts[:] = 0
     elif only_looks:
         doubt = "they have moved, but share only fine detail, which a regular sample repeats"
-    elif change > RESOLUTION:
+    elif change > RESOLUTION or has_strays:
         doubt = "their shifts don't settle"
     return Found(_turned(shifts, scan.roll) * plan.factor, doubt)
 
