@@ -133,7 +133,7 @@ class Fista:
             gradient.retire(this.bands)
         numbers, slots = range(len(domain.cuts)), self._slots(gradient.total, gradient.data_term)
         order = [numbers[-1], *numbers[:-1]] if AFTER in sides else [*numbers]
-        sweep = Sweep(recipe, order, domain.z, self._pool_for)
+        sweep = Sweep(recipe, order, domain.z, self.pool_for)
         with self._pass(order, gradient.total, gradient.data_term) as (take, give):
             with domain.timed("descend"):
                 edges = {side: take(0 if side == BEFORE else numbers[-1]) for side in sides}
@@ -165,7 +165,7 @@ class Fista:
             self._replay(self._postponed[0].bands, lambda _: None, write=True)
             self._postponed = []
 
-    def _pool_for(self, band: Band) -> Executor | None:
+    def pool_for(self, band: Band) -> Executor | None:
         """For the work within a band, unless the stages' own threads are about as many."""
         cuts, (_, nz, n) = self.domain.cuts, self.state.shape
         few = len(cuts) > 1 and threads_of(self.domain.pool) <= _FEW_THREADS
@@ -267,7 +267,7 @@ class Fista:
                 yield band
 
         for recipe, behind, fronts in self._postponed:
-            sweep = Sweep(recipe, [*behind], self.domain.z, self._pool_for)
+            sweep = Sweep(recipe, [*behind], self.domain.z, self.pool_for)
             sweep.front = fronts.get(behind.start)
             if behind.stop in fronts:
                 sweep.known[self.domain.cuts[behind.stop].start] = fronts[behind.stop].trial

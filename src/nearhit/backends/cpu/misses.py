@@ -14,7 +14,7 @@ import math
 import threading
 from collections import deque
 from collections.abc import Callable, Iterator
-from concurrent.futures import Future
+from concurrent.futures import Executor, Future
 from contextlib import AbstractContextManager, nullcontext, suppress
 from functools import partial
 from itertools import repeat
@@ -65,6 +65,7 @@ class Misses:
         self._owners = local.partition.owner_of(self.planes)
         self._sent = self._answered = Layout(local.partition.rows, (2, g.n), np.float32)
         self._unsent: list[tuple[slice, np.ndarray]] = []
+        self._sending: Future[None] | None = None
         self._limits: Limits | None = None
         self._leaving = deque[tuple[int, list[Future[None]]]]()  # bytes of rows, and their messages
         self._blocks: Iterator[np.ndarray] = iter(())
@@ -104,9 +105,12 @@ class Misses:
         copies += self._local.team.size > MOST_UNGROUPED  # one is at the relays
         return self._node.is_streaming and copies * self.size <= room
 
-    def stream(self) -> None:
-        """Collective. Begin to stream. The step then calls `make` for each band in turn."""
-        exchange, back = self._node.exchange, self._answered
+    def stream(self, courier: Executor) -> None:
+        """Collective. Begin to stream. The step then calls `make` for each band in turn.
+
+        The `courier` sends each band while the next is made.
+        """
+        exchange, back, self._courier = self._node.exchange, self._answered, courier
         assert isinstance(exchange, SocketExchange)
         if self._local.store.budget.roomy:
             self._empty = exchange.recycler.empty
@@ -125,17 +129,19 @@ class Misses:
         self._blocks = self.answers.bands(read=False, write=True)
         self._begin()
 
-    def make(self, rows: slice, lines: Lines) -> None:
+    def make(self, rows: slice, lines: Lines, pool: Executor | None) -> None:
         """Thin bands are sent together, since a message costs as much as many kilobytes."""
         shape, dtype = (len(self.planes), length(rows), *self._sent.tail), self._sent.dtype
         block = self._empty(shape, dtype) if self.trip else next(self._blocks)
-        self._make(rows, lines, next(self._held), block)
+        self._make(rows, lines, next(self._held), block, pool)
         self._rows_left -= length(rows)
         if self.trip:
             self._unsent.append((rows, block))
             waiting = sum(block.nbytes for _, block in self._unsent)
             is_enough = waiting >= _LEAST_MESSAGE * self._local.team.size
-            if is_enough if self._rows_left else not self._local.store.is_on_disk:
+            if self._rows_left and is_enough:
+                self._sending = self._courier.submit(self._send, self._take_unsent(), self._limits)
+            elif not (self._rows_left or self._local.store.is_on_disk):
                 self.send_the_rest()
         if not self._rows_left:  # let them finish writing
             next(self._held, None)
@@ -143,15 +149,8 @@ class Misses:
 
     def send_the_rest(self) -> None:
         """Call it after an offloaded step, whose bands' memory the owners' work then takes over."""
-        if not (self.trip and self._unsent):
-            return
-        blocks, self._unsent = self._unsent, []
-        messages = self.trip.send(blocks)
-        if self._limits and self._rows_left:
-            self._leaving.append((sum(block.nbytes for _, block in blocks), messages))
-            while sum(size for size, _ in self._leaving) > self._limits.backlog:
-                for message in self._leaving.popleft()[1]:
-                    message.result()
+        if blocks := self._take_unsent():
+            self._send(blocks, None)
 
     def exchange(self, taken: int = 0) -> None:
         """Collective. Once every band of the stack has been made. Others have `taken` some room."""
@@ -166,13 +165,30 @@ class Misses:
         self.begin_stack(self._local.store.budget.stack)
         with self._local.timed("forward"):
             for rows in self._local.stream(self._local.cuts, views):
-                self.make(rows, lines)
+                self.make(rows, lines, self._local.pool)
         self.exchange()
         return self.answers
 
     def results(self, band: int, block: np.ndarray, earlier: Any, step: int) -> Any:
         """What the z transform takes, given this band of the `answers`. A replay gets the same."""
         return block
+
+    def _take_unsent(self) -> list[tuple[slice, np.ndarray]]:
+        """Once the courier has sent the last."""
+        if self._sending:
+            self._sending.result()
+        blocks, self._unsent = self._unsent, []
+        return blocks
+
+    def _send(self, blocks: list[tuple[slice, np.ndarray]], limits: Limits | None) -> None:
+        assert self.trip
+        messages = self.trip.send(blocks)
+        if limits:
+            self._leaving.append((sent := sum(block.nbytes for _, block in blocks), messages))
+            room = max(limits.backlog - sent, 0)  # as much again is being made
+            while sum(size for size, _ in self._leaving) > room:
+                for message in self._leaving.popleft()[1]:
+                    message.result()
 
     def _size_of(self, layout: Layout) -> int:
         row = int(np.prod(layout.tail)) * np.dtype(layout.dtype).itemsize
@@ -188,9 +204,10 @@ class Misses:
     def _held_bands(self) -> Iterator[Any]:
         return repeat(None)
 
-    def _make(self, rows: slice, lines: Lines, held: Any, block: np.ndarray) -> None:
-        local = self._local
-        local.z.forward(lines(rows), self.planes, block, local.pool)
+    def _make(
+        self, rows: slice, lines: Lines, held: Any, block: np.ndarray, pool: Executor | None
+    ) -> None:
+        self._local.z.forward(lines(rows), self.planes, block, pool)
 
     def _work(self, plane: int, source: np.ndarray, target: np.ndarray) -> None:
         if plane not in self._on_disk:
@@ -234,9 +251,9 @@ class NearMisses(Misses):
         """The planes whose answers some band still lacks."""
         return self.planes[~self._added.all(0)]
 
-    def stream(self) -> None:
+    def stream(self, courier: Executor) -> None:
         with self._packed():
-            super().stream()
+            super().stream(courier)
 
     def exchange(self, taken: int = 0) -> None:
         with self._packed():
@@ -291,11 +308,13 @@ class NearMisses(Misses):
         room = self._local.store.budget.held_ring
         return self._entries.held_rows.update(self.planes, not self.plan.fresh, room)
 
-    def _make(self, rows: slice, lines: Lines, held: Any, block: np.ndarray) -> None:
+    def _make(
+        self, rows: slice, lines: Lines, held: Any, block: np.ndarray, pool: Executor | None
+    ) -> None:
         codes = Codes(block, self._entries.width, self._bits.inputs, self._slots, self._units(0))
         kept, packed = held
         port: Any = self._update.holder(kept, codes, (0, rows.start), packed)
-        super()._make(rows, lines, held, port)
+        super()._make(rows, lines, held, port, pool)
         if self._update.damaged.any():
             self._entries.met_damage = True
 

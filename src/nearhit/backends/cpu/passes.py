@@ -50,7 +50,7 @@ class Stepper:
         """
         misses.begin_stack(max(room, 0))
         with self.local.timed("forward"):
-            self.fista.each_band(partial(_make, misses))
+            self.fista.each_band(partial(_make, misses, self.local.pool))
         misses.exchange(taken=max(-room, 0))
 
     def step(
@@ -66,8 +66,8 @@ class Stepper:
         return sums
 
 
-def _make(misses: Misses, band: Band) -> None:
-    misses.make(band.rows, lambda _: band.state.lines(slice(None)))
+def _make(misses: Misses, pool: Executor | None, band: Band) -> None:
+    misses.make(band.rows, lambda _: band.state.lines(slice(None)), pool)
 
 
 def _results(local: NodeRows, used: Sequence[Misses], step: int, order: list[int]) -> Iterator[Any]:
@@ -118,7 +118,7 @@ class Exact:
 
     def finished(self, band: Band) -> None:
         assert self._made
-        _make(self._made, band)
+        _make(self._made, self._stepper.fista.pool_for(band), band)
 
 
 class Cached:
@@ -248,7 +248,7 @@ class Cached:
             self._coming.fit_into(self._stream_room)
         if self._coming and self._coming.can_stream(self._room):
             stacks.release()  # the memory plan has room for a stack or a stream
-            self._coming.stream()
+            self._coming.stream(self._stepper.couriers)
         elif self._coming and store.is_on_disk:
             self._coming.begin_stack(self._stack)
         self._keys = []
@@ -260,7 +260,7 @@ class Cached:
 
     def finished(self, band: Band) -> None:
         if self._coming and self._coming.has_begun:
-            _make(self._coming, band)
+            _make(self._coming, self._stepper.fista.pool_for(band), band)
 
     def _in_memory(self, misses: NearMisses) -> int:
         """The most that an offloaded solve holds of their answers, in bytes."""
