@@ -12,6 +12,7 @@ typedef struct {
 typedef struct {
     void *ahead, *x, *dual;
     float *units;
+    int is_squared; /* only `FOR_ITS_FORM` sets it */
 } Line;
 
 INLINE idx narrow_length(idx n) { return (n + NARROW_RUN - 1) / NARROW_RUN * NARROW_RUN; }
@@ -37,19 +38,31 @@ INLINE Line next_line(Line line, LineStep step) {
                   (float *)((char *)line.units + step.units)};
 }
 
-/* Under a negative unit, counts are unsigned and stand for their squares. See `line_counts.py`. */
-INLINE vec from_counts(shorts counts, float unit) {
-    if (!(unit < 0)) return widened(counts) * unit;
+/* Under a negative unit, counts are unsigned and stand for their squares: see `line_counts.py`.
+ * This compiles a body for each form. Asking at every vector made TV a third slower. */
+#define FOR_ITS_FORM(line, ...)       \
+    if ((line).units[0] < 0) {        \
+        (line).is_squared = 1;        \
+        __VA_ARGS__;                  \
+    } else {                          \
+        (line).is_squared = 0;        \
+        __VA_ARGS__;                  \
+    }
+
+INLINE vec from_counts(shorts counts, float unit, int is_squared) {
+    if (!is_squared) return widened(counts) * unit;
     vec root = widened_unsigned(counts);
     return root * root * -unit;
 }
 
-INLINE shorts to_counts(vec values, float inverse_unit) {
-    if (!(inverse_unit < 0)) return rounded(values * inverse_unit);
+INLINE shorts to_counts(vec values, float inverse_unit, int is_squared) {
+    if (!is_squared) return rounded(values * inverse_unit);
     return as_shorts(nearest(square_root(values * -inverse_unit)) + INT16_MIN) ^ INT16_MIN;
 }
 
-INLINE vec narrow_x(Line line, idx i) { return from_counts(*(shorts *)((int16_t *)line.x + i), line.units[0]); }
+INLINE vec narrow_x(Line line, idx i) {
+    return from_counts(*(shorts *)((int16_t *)line.x + i), line.units[0], line.is_squared);
+}
 
 INLINE vec narrow_ahead(Line line, idx i) {
     return narrow_x(line, i) + widened_bytes(*(bytes *)((int8_t *)line.ahead + i)) * line.units[1];

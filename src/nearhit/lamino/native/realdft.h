@@ -129,10 +129,10 @@ INLINE void load_slices(const Dft z, idx y, idx first, const idx width, const in
     const LineStep step = line_step(&z.rows);
     for (idx k = 0; k < z.nz; k++, line = next_line(line, step)) {
         float units[2] = {narrow ? line.units[0] : 0, narrow ? line.units[1] : 0};
-        const Line kept = {line.ahead, line.x, NULL, units};
-        EACH_PANEL (z, width)
+        Line kept = {line.ahead, line.x, NULL, units};
+        FOR_ITS_FORM(kept, EACH_PANEL (z, width)
             panel[k] = narrow ? (cvec){narrow_ahead(kept, first + x), narrow_ahead(kept, first + x + LANES)}
-                              : load_pair((float *)line.ahead + first, x, width);
+                              : load_pair((float *)line.ahead + first, x, width))
         if (z.gains) EACH_PANEL (z, width) panel[k] = times(panel[k], z.before + 2 * k);
     }
 }

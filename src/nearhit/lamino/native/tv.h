@@ -172,8 +172,8 @@ NOT_INLINED void trial(const State *s, Line old, Slope g, const void *y_before, 
                        float *u) {
     float units[2] = {s->lines.narrow ? old.units[0] : 0, s->lines.narrow ? old.units[1] : 0};
     old.units = units; /* which the stores cannot alias */
-    if (s->lines.narrow) trial_line(*s, old, g, y_before, z_before, u, 1);
-    else trial_line(*s, old, g, y_before, z_before, u, 0);
+    if (!s->lines.narrow) trial_line(*s, old, g, y_before, z_before, u, 0);
+    else FOR_ITS_FORM(old, trial_line(*s, old, g, y_before, z_before, u, 1))
 }
 
 /* What `update` is given besides a line. `py` and `pz` hold those components of the lines before it,
@@ -199,13 +199,13 @@ INLINE void store_narrow(Line line, float *fresh, idx n, float momentum, ivec to
     for (int i = 0; i < 2; i++) inverse[i] = fabsf(units[i]) > 1e-35f ? 1 / units[i] : 0;
     line.units[0] = units[0], line.units[1] = units[1] *= momentum;
     const float *steps = fresh + line_floats(n);
-    for (idx i = 0; i < n; i += LANES) {
-        shorts x = to_counts(load(fresh + i), inverse[0]);
+    FOR_ITS_FORM(line, for (idx i = 0; i < n; i += LANES) {
+        shorts x = to_counts(load(fresh + i), inverse[0], line.is_squared);
         ivec step = nearest(load(steps + i) * inverse[1]);
         *(shorts *)((int16_t *)line.x + i) = x;
         *(bytes *)((int8_t *)line.ahead + i) = as_bytes(step);
-        store(fresh + i, from_counts(x, units[0]) + as_floats(step) * units[1]);
-    }
+        store(fresh + i, from_counts(x, units[0], line.is_squared) + as_floats(step) * units[1]);
+    })
 }
 
 /* The dual's step on one vector. Returns the new dual's divergence. */
@@ -229,18 +229,12 @@ INLINE vec step_dual(const State *s, Line line, const Front *f, vec *px_before, 
     return divergence;
 }
 
-/* Two loops keep the chains of dependent steps short. The dual's step must have only one copy: a
- * compiler may round two differently, and the result would then depend on the tiles. */
-INLINE void update_line(const State s, Line line, const Front f, double sums[2], const int narrow) {
+/* The volume's step, given the new dual's divergence in `fresh`. */
+INLINE void step_x(const State s, Line line, const Front f, double sums[2], const int narrow) {
     const idx n = s.lines.n;
-    vec px_before = {0}, change = {0}, size = {0};
-    {
-        const idx first = 0, end = n;
-        EACH_VECTOR(store(f.fresh + i, step_dual(&s, line, &f, &px_before, i, count, narrow));)
-    }
-    if (!f.stores_x) return;
+    vec change = {0}, size = {0};
     float units[2] = {narrow ? line.units[0] : 0, narrow ? line.units[1] : 0};
-    const Line old = {line.ahead, line.x, line.dual, units};
+    const Line old = {line.ahead, line.x, line.dual, units, line.is_squared};
     ivec tops[2] = {{0}, {0}};
     float *steps = f.fresh + line_floats(n);
     EACH_PIECE (n, narrow) {
@@ -269,6 +263,17 @@ INLINE void update_line(const State s, Line line, const Front f, double sums[2],
     }
     if (narrow) prefetch(f.upcoming.units, 1), store_narrow(line, f.fresh, n, s.momentum, tops, !s.floor);
     sums[0] += total(change), sums[1] += total(size);
+}
+
+/* Two loops keep the chains of dependent steps short. The dual's step must have only one copy: a
+ * compiler may round two differently, and the result would then depend on the tiles. */
+INLINE void update_line(const State s, Line line, const Front f, double sums[2], const int narrow) {
+    const idx first = 0, end = s.lines.n;
+    vec px_before = {0};
+    EACH_VECTOR(store(f.fresh + i, step_dual(&s, line, &f, &px_before, i, count, narrow));)
+    if (!f.stores_x) return;
+    if (!narrow) step_x(s, line, f, sums, 0);
+    else FOR_ITS_FORM(line, step_x(s, line, f, sums, 1))
 }
 
 /* p = shorten(p + gain grad u), and from it the new x and `ahead`. */
