@@ -48,3 +48,6 @@ So a limit of 30 now lets through less than 20 did. Regular chips read 25 to 29.
 
 We first gave every scan 30. One scan of beads that used to widen then changed a feature by 16%. So 20 stays wherever [the rule](bug-features-under-the-noise.md) expects features under the noise.
 Telling chips from beads by the share of the mass in dense parts failed: 17 to 23% against 1 to 16%, by the size of the scan.
+
+An independent test, run by a model, then found two wide plates with dense wires at 15%, which had been at 3 and 8%. One had 150 iterations, and the other strong TV at 300 photons.
+Widening had hidden the dual's rounding from them. So 20 also stays for wide samples, longer solves and strong TV.

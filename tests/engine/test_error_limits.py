@@ -47,3 +47,10 @@ def test_all_nodes_widen_once_the_volume_shows_a_dense_part(phantom, stays, way)
     solved = on_team(trial, way, each=lambda engine, done: widths.update({done: engine.narrow}))
     assert widths[1] and solved.narrow == stays
     assert trial.judge(trial.output(solved.volumes[0]), 0, 0).on_course
+
+
+@pytest.mark.parametrize("risk", [{"iterations": 100}, {"tv": 3, "dose": 3000}], ids=str)
+def test_a_regular_chip_widens_where_a_narrow_state_rounds_more(risk):
+    trial = Trial(Case("cells", 64, **risk))
+    outcome, _, narrow = trial.in_recon()
+    assert has_room(trial.problem(), trial.survey) and not narrow and outcome.on_course

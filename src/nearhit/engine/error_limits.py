@@ -56,9 +56,10 @@ _LEVEL_RANGE = 12.0  # level rays are longer, so a dense part stands out less in
 _NARROW_NOISE = 0.002
 """Of the densest shade, with as many views as columns. Under less noise, features can show that are
 finer than 16 bits of a dense wall around them."""
-_NARROW_RANGE, _SHARE_IF_UNSEEN = 30.0, 2 / 3
+_NARROW_RANGE, _SHARE_IF_AT_RISK = 30.0, 2 / 3
 """The most that a narrow volume's peak is over its body's density. A peak sets the unit of its
 whole line: see `journal/squared-counts.md`."""
+_MILD_TV = 0.25  # of `_STRONGEST_TV`
 _DENSEST_MARKERS = 40.0
 """The same ratio as the views suggest it, which may be threefold. Over this a state starts wide."""
 _FEW_HITS = 0.008  # a `_detail` that is this share of the densest shade
@@ -125,9 +126,17 @@ def has_room(problem: Problem, survey: Survey) -> bool:
 
 
 def narrow_range(problem: Problem, survey: Survey) -> float:
-    """For `has_outgrown_narrow`. It is lower where features may lie far under the noise."""
+    """For `has_outgrown_narrow`. It is lower where features may lie far under the noise, which the
+    views of a wide sample can't rule out, and where strong TV or a long solve adds to the rounding.
+    """
     scan = problem.geometry, survey, _has_streaks(problem, survey)
-    return _NARROW_RANGE * (_SHARE_IF_UNSEEN if _unseen_detail(*scan) < _detail(*scan) else 1)
+    is_at_risk = (
+        _unseen_detail(*scan) < _detail(*scan)
+        or problem.geometry.wide
+        or max(problem.tv_weights) * survey.tv_noise > _MILD_TV * survey.shades.faintest
+        or problem.iterations > _FEWEST_ITERATIONS
+    )
+    return _NARROW_RANGE * (_SHARE_IF_AT_RISK if is_at_risk else 1)
 
 
 def has_outgrown_narrow(sums: Sums, most: float) -> bool:
