@@ -76,6 +76,10 @@ class Boards:
         self._neighbours: dict[Holder, _Board] = {}  # replaced, never changed
         self._met: set[int] = set()  # arenas
 
+    @property
+    def has_neighbours(self) -> bool:
+        return bool(self._neighbours)
+
     def post(self, entry: Entry) -> None:
         """Show one of this client's entries, if there is room and anybody to see it."""
         if not self._neighbours:

@@ -45,6 +45,7 @@ _RETRY = 0.02
 _TRIAL = 3  # times what an iteration's local misses take, for which a trial of prompt news lasts
 _EXPECTING = 8  # iterations for which a scope's next result is awaited
 _FETCH_WORK, _FETCH_RATE = 0.001, 5e8  # a fetch's CPU seconds at both ends, and bytes a CPU second
+_FIRST_FETCHES = 0.02  # seconds that fetching ahead may take before any has hit
 # Shares of the time that a lookup has left:
 _SEARCH_TIME = 0.6  # after which a search is given up, so that the miss too is prompt
 _LONGEST_TRIP = 0.5  # of a round trip that is waited for, and also of the recompute time
@@ -75,6 +76,10 @@ class Remote:
         self._charged = 0  # bytes of news, that count in the client's memory
         self._strays = Strays(job, self.placement)
         self._missed = 0.0  # seconds that this iteration's lookups here were worth
+        self._computed = self._gainable = (
+            0.0  # seconds for its results, and what sharing could save
+        )
+        self._fetching_ahead = LossBudget(grace=_FIRST_FETCHES)
         self._has_missed = False  # since the last tick
         self.fetcher = Fetcher(job, self.placement)
         self._mirrors = Mirrors(job, self.placement, self._aside)
@@ -154,6 +159,10 @@ class Remote:
         """Make new entries known, to this node and to the index."""
         for entry in entries:
             self.publisher.budget.record(entry.cost or _UNTIMED)
+            self._fetching_ahead.record(entry.cost)
+            self._computed += entry.cost
+            is_mapped = self.boards.has_neighbours
+            self._gainable += entry.cost if is_mapped else max(entry.cost - _fetch_work(entry), 0)
             self._has_large |= entry.size > protocol.INLINE
         self._active = True
         self.tenancy.add(entries)
@@ -172,7 +181,8 @@ class Remote:
         self._expected = {s: at for s, at in self._expected.copy().items() if now - at < _EXPECTING}
         missed, self._missed = self._missed, 0.0
         if now > 1 and now.bit_count() == 1 and missed:  # all clients together, ever more seldom
-            self.publisher.try_harder(_TRIAL * missed)
+            gainable = self._gainable / self._computed if self._computed else 1.0
+            self.publisher.try_harder(_TRIAL * missed * gainable)
         self.publisher.hurry()
 
     def claim(self, size: int) -> None:
@@ -184,6 +194,7 @@ class Remote:
     def note_hits(self, count: int, recompute: float) -> None:
         """Other clients' entries were used, so sharing is worth more work."""
         self.publisher.budget.record(saved=_SHARED_GAIN * count * (recompute or _UNTIMED))
+        self._fetching_ahead.record(saved=(1 - _SHARED_GAIN) * count * recompute)
 
     def reachable(self, entries: list[Entry], deadline: float, worth: float) -> list[Entry]:
         """The latest of the entries, as many as can all be fetched in time."""
@@ -254,8 +265,9 @@ class Remote:
 
     def _fetch_if_expected(self, entry: Entry) -> None:
         """A lookup that could not fetch its result in time has the scope's next one sent ahead."""
-        pays = entry.cost > _FETCH_WORK + entry.size / _FETCH_RATE
+        pays = entry.cost > (work := _fetch_work(entry)) and self._fetching_ahead.balance > 0
         if pays and entry.payload is None and self._expected.pop(entry.scope, None) is not None:
+            self._fetching_ahead.record(spent=work)
             self.deferred.fetch_ahead(entry)
 
     def _forget(self, entry: Entry) -> None:
@@ -346,6 +358,11 @@ class Remote:
             doubted = [peer for peer in peers if peer.round_trip.doubted]
             with charged(self._measuring):
                 _time_round_trips(random.sample(doubted, min(len(doubted), _MEASURED)))
+
+
+def _fetch_work(entry: Entry) -> float:
+    """A small result needs no fetch, since it travels with its key."""
+    return _FETCH_WORK + entry.size / _FETCH_RATE if entry.size > protocol.INLINE else 0.0
 
 
 def _wait_for(worth: float, left: float) -> Wait:
