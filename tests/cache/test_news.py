@@ -82,3 +82,35 @@ def test_a_solve_takes_anothers_result_for_its_very_input_once(tmp_path, monkeyp
         assert all(np.array_equal(other(x, location=0), 2 * x) for _ in range(3))
         assert len(computed) == before == 2
         assert scrape(cluster.members()[0])["fetches"] == 1
+        assert (second.stats()["hits_remote"], second.stats()["hits_local"]) == (1, 2)
+
+
+def test_fetching_ahead_stops_until_what_it_brings_has_hit(tmp_path, monkeypatch):
+    with joining(tmp_path, monkeypatch, 1) as (_, join):
+        remote, fetched = join(0)._remote, []
+        monkeypatch.setattr(remote.deferred, "fetch_ahead", fetched.append)
+
+        def fetches_of_a_thousand():
+            fetched.clear()
+            for i in range(1000):
+                remote._expected[scope(0)] = 0
+                holder = Holder("elsewhere", 1, 1, 1)
+                remote._take_news(Entry(i, scope(0), b"", b"", 64 << 10, holder, 7, cost=0.002))
+            return len(fetched)
+
+        assert 0 < fetches_of_a_thousand() < 30
+        assert fetches_of_a_thousand() == 0
+        remote.note_hits(100, 0.002)
+        assert fetches_of_a_thousand() > 50
+
+
+@pytest.mark.parametrize(("seconds", "pays"), [(0.002, False), (0.02, True)])
+def test_prompt_news_is_tried_only_where_a_fetch_could_pay(tmp_path, monkeypatch, seconds, pays):
+    with joining(tmp_path, monkeypatch, 1) as (_, join):
+        store, usage, trials = join(0), costing(seconds), []
+        monkeypatch.setattr(store._remote.publisher, "try_harder", trials.append)
+        for i in range(2):
+            get(store, scope(i), floats(i), MB, usage=usage, reach="paying")
+            store.put(scope(i), floats(i), floats(i, MB), usage=usage)
+            store.next_iteration()
+        assert [each > 0 for each in trials] == [pays]

@@ -304,6 +304,7 @@ class Driver:
     def _look_up(self, place: Location, x: Input, deadline: float, copy: bool) -> Hit | Miss:
         admission, offers, handover = self.admission, self._offers, self._handover
         now, iteration, is_shared = admission.round, admission.iteration, False
+        read: list[Entry] = []  # before this client's copies have taken their place
         place.size = x.keyed.nbytes
         with self._lock:
             answer = offers.repeated(place, x, now)
@@ -317,7 +318,7 @@ class Driver:
                 return Miss(place, x, offer, promising=True, is_first=is_first)
             is_first = False if offer.identical and not place.unplaced else is_first
         elif is_first is not None:
-            offer, stored = self._look_up_exactly(place, x, deadline, copy, is_first)
+            offer, stored, read = self._look_up_exactly(place, x, deadline, copy, is_first)
             with self._lock:
                 answer = self._remember(
                     place, x.scope, x.encoded, None if stored is None else offer
@@ -338,7 +339,7 @@ class Driver:
             reuse = miss.decision and miss.decision.reuse
             stored = offers.read(x, offer, deadline, copy) if reuse else None
             if stored is not None and searching and not store.owns(offer.entries[0]):
-                is_shared = offer.identical
+                is_shared, read = offer.identical, offer.used
                 offer = offer._replace(entries=list(map(store.own_copy, offer.entries)))
                 self.keeper.borrow(place, offer.entries[0])
             with self._lock:
@@ -351,17 +352,18 @@ class Driver:
                 return miss
             handover.leave(place, x, place.streak + 1)
         form = offer.described[0].form
-        return Hit(stored, form, deadline, place, offer.used, answer, is_first, is_shared)
+        return Hit(stored, form, deadline, place, read or offer.used, answer, is_first, is_shared)
 
     def _look_up_exactly(
         self, place: Location, x: Input, deadline: float, copy: bool, is_first: bool
-    ) -> tuple[Offer, np.ndarray | None]:
+    ) -> tuple[Offer, np.ndarray | None, list[Entry]]:
         """Without the gates. No such hit is audited, so there is none after a bad audit."""
         store = self._context.store
         offer = self._offers.identical(x, deadline) if self._policy.trust == 1 else NO_OFFER
-        stored = self._entries.read(offer.entries[0], deadline, copy) if offer.entries else None
+        read = offer.entries
+        stored = self._entries.read(read[0], deadline, copy) if read else None
         if stored is not None and not store.owns(offer.entries[0]):
             offer = offer._replace(entries=[store.own_copy(offer.entries[0])])
             self.keeper.make_room(place, NO_OFFER, is_first)
             self.keeper.borrow(place, offer.entries[0])
-        return offer, stored
+        return offer, stored, read
