@@ -138,6 +138,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 |---|---|---|
 | [a-call-with-cold-caches](a-call-with-cold-caches.md) | A call's arithmetic on keys is native, and its digest comes from the key's pass |  |
 | [a-common-beat](a-common-beat.md) | Ranks whose hits don't shorten their iterations hit on a common beat, and dear trials need more evidence |  |
+| [a-hits-roofline](a-hits-roofline.md) | Memory bounds the gain on 2 ms calls, and over sockets a client spends on sharing only what a fetch could save |  |
 | [arena-and-checksum](arena-and-checksum.md) | Each client owns its memory, and verifies as it copies |  |
 | [channels-are-declared](channels-are-declared.md) | A FISTA names its channels with `channels=`, and none is detected |  |
 | [cheap-calls](cheap-calls.md) | One loss budget and one probe schedule decide which calls use the cache |  |
@@ -159,6 +160,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [boards](boards.md) | Clients on one machine post their keys in shared memory, and a moving chunk keeps its scout |  |
 | [chores-on-one-core](chores-on-one-core.md) | Chores stay in threads of low priority; short turns and idle priority help only if a lookup never sleeps |  |
 | [hot-shard](hot-shard.md) | Mirror a busy scope's keys in its clients |  |
+| [late-misses](late-misses.md) | A lookup brings in no pages of its arena, and what is left of late misses is mostly waiting for a core |  |
 | [not-waiting-for-the-network](not-waiting-for-the-network.md) | Measured round trips decide who waits, and requests follow a grid | The grid, by [sharing-in-a-large-cluster](sharing-in-a-large-cluster.md) |
 | [partitioning-one-large-scope](partitioning-one-large-scope.md) | A fixed grid spreads keys over the shards |  |
 | [sharing-a-node-among-jobs](sharing-a-node-among-jobs.md) | Equal quotas, from a referee that may die |  |
@@ -515,6 +517,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-the-plan-left-out-the-cipher](bug-the-plan-left-out-the-cipher.md) | Between machines a node could exceed `--memory` by the cipher's library |  |
 | [bug-the-projector-aliased-at-steep-tilts](bug-the-projector-aliased-at-steep-tilts.md) | At steep tilts the projector read frequencies beyond the grid's band |  |
 | [bug-the-rim-was-judged-by-the-wrong-noise-and-peak](bug-the-rim-was-judged-by-the-wrong-noise-and-peak.md) | Air passed for a wide sample behind a scintillator, and a light plate passed for air beside dense grains |  |
+| [bug-the-scale-benchmark-counted-numpy](bug-the-scale-benchmark-counted-numpy.md) | An idle cache node seemed to take 67 MB, because the benchmark forked it with NumPy loaded |  |
 | [bug-the-slurm-example-ended-with-a-machine](bug-the-slurm-example-ended-with-a-machine.md) | With `examples/slurm.sh`, Slurm cancelled the whole job when one machine crashed |  |
 | [bug-the-step-depended-on-the-cache](bug-the-step-depended-on-the-cache.md) | With angles in sectors, only the cached solve shortened its step |  |
 | [bug-the-views-agreement-was-too-blunt](bug-the-views-agreement-was-too-blunt.md) | Wrong tilts and axes passed, and sound plain shapes stopped, where a small solve can tell |  |
