@@ -79,7 +79,7 @@ Each cell has the share of jobs that dropped a machine, and the mean time over t
 | Rule | 80 iterations | 240 | 1,000 | Time with one machine at half speed for good: 240, 1,000 |
 |---|---|---|---|---|
 | Slowness lasts to the end | 11%, 1.000 | 64%, 1.022 | 100%, 1.048 | 0.86, 0.77 |
-| A delay under half of an iteration is a spell, with an even chance to get twice as old | 2%, 1.007 | 23%, 0.999 | 65%, 1.013 | 0.90, 0.76 |
+| A delay under half of an iteration is a spell, with an even chance to get twice as old | 2%, 1.007 | 24%, 1.000 | 65%, 1.013 | 0.90, 0.76 |
 | The same under 0.6 | 0, 1.000 | 21%, 1.000 | 65%, 1.014 | 0.90, 0.76 |
 | **And it must repay at half of its likely length** | 0, 1.000 | 0, 1.000 | 25%, 1.001 | 1.00, 0.79 |
 
