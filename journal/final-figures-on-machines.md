@@ -55,7 +55,7 @@ the code's differences gave no other cause. Both offloaded pairs were slower, th
 
 Five runs dropped machines, one of them 3bf9bc0's. Four went at once on 64, which was that rule's first use on real machines. The three slab runs that dropped any were each the slowest of their three.
 Both jobs of 240 iterations dropped a node for a delay of 0.1 s, which blurs the doubled team's figure. A machine that was dropped on 16 served the next jobs without being dropped again.
-No run shows what keeping it would have cost, so the rule stayed as it is.
+No run shows what keeping it would have cost, so a [model](slow-machines.md#hosts-that-are-busy-in-spells) later chose a stricter rule.
 
 ### What was not measured
 
@@ -75,3 +75,40 @@ The row stays unmeasured. From 256 to 441 machines the time fell as the team's s
 The doubled team and the offloaded kill were each run once, beside dropped nodes, and the first on only 8 nodes. Since then a resumed solve rounds its first misses, and a busy host is borne for longer.
 Processes on one machine share its cores and its disk, so more of them gain nothing. What does a long job gain when 16 nodes become 32, what does an offloaded kill cost on 16, and is any healthy node dropped?
 Machines of one core are the smallest that can say.
+
+## Changes of team, a second time
+
+### What processes on one machine showed
+
+**A resumed solve sent its first iteration unrounded,** since its new planner knew no step. The save now holds the last step's size, which a narrow solve rounds by.
+One node's bytes in that iteration, on three nodes at 96 pixels, as a share of those before. Drift stayed under 0.02%.
+
+| Resumed at iteration | 10 | 40 | 70 | 79 |
+|---|---|---|---|---|
+| A chip | 54% | 62% | 78% | 88% |
+| Tissue | 48% | 57% | 72% | 81% |
+
+Its gain in seconds was not timed by itself. A wide solve still sends that iteration whole, since 16 bits may be too few for it.
+
+**Part of an iteration doesn't shrink with the team.** A node gets one answer for each missed plane, however few rows it has, and its halos keep their size. A 640²×160 chip took 135, 84 and 66 ms
+of each worker's core an iteration on 8, 15 and 32 nodes. So only a job with much work for each node can gain 1.5 times, and the earlier one had iterations of under half a second.
+
+### The question for 32 machines
+
+With iterations of over a second, what does doubling from 16 nodes gain, and what does an offloaded kill cost? Both are promised from 16 nodes on, and machines of one core are the smallest that can say. They ran d23c7029.
+
+| Target | Result |
+|---|---|
+| A node killed while offloaded: 1.25 times | **1.22,** at one moment, 19 iterations after a save. At the end of the longest gap that we saw, of 28, it would be about 1.29 |
+| A doubled team: 1.5 times | **Missed:** 1.37 |
+| No healthy node dropped | None in five jobs, where 100 were asked for. The rule has become stricter since |
+
+Iterations gained 1.66 times, from 1.15 s to 0.69. But 50 s of either job lie outside them, the first twelve took 29 s on the small team, and the change took 22: 9.5 for its save and election, 5.4 for loading,
+and 7 for three iterations in which most planes miss. A change that cost nothing would have given 1.48. At these paces the job reaches 1.5 from about 630 iterations on, which we did not run.
+
+| Not built | Why |
+|---|---|
+| Saving the cache's entries too, so that a new team starts warm | It would spare those 7 s, but make every save of every job larger |
+| Handing the state straight to the new team, without a save | At most 9.5 s, for 1.42, and a second way to move state |
+| Saves twice as often, so that a kill at any moment meets 1.25 | Each cost the offloaded job about 2 s, so every undisturbed job would take about 5% longer |
+| Telling a new epoch how long saves take | It guesses too little, and so saves once early, for 1 to 2.5 s |
