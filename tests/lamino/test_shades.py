@@ -1,11 +1,15 @@
 """The faintest and the densest shade of made-up projections."""
 
+from dataclasses import replace
+
 import h5py
 import numpy as np
 import pytest
 from scipy.ndimage import gaussian_filter
 
 from benchmarks.instruments import FRINGES, filter_by_hand
+from benchmarks.reuse.samples import simulator_of
+from benchmarks.reuse.scan_families import draw
 from nearhit.lamino.simulation.scan import Simulation, Simulator
 from nearhit.lamino.simulation.scan_file import write_scan
 from nearhit.lamino.solver.shades import Shades, measure_shades
@@ -133,7 +137,6 @@ def test_a_markers_density_follows_from_its_shade_and_its_width(photons):
     assert 16 * body * measure_shades(views(1, 0, photons)).markers < 0.1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its bright rim passes for air")
 def test_a_wide_board_that_was_phase_filtered_with_repeated_edges_has_no_gaps(tmp_path):
     """With gaps, it is taken for markers in a light body and gets no hits."""
     board = {"size": 256, "slices": 40, "height": 112, "angles": 16, "sample_width": 2.7}
@@ -142,3 +145,28 @@ def test_a_wide_board_that_was_phase_filtered_with_repeated_edges_has_no_gaps(tm
     filter_by_hand(scan, simulation)
     with h5py.File(scan) as file:
         assert not measure_shades(-np.log(file["by_hand"][:])).has_gaps
+
+
+def beside_a_block(share, photons):
+    return views(photons=photons) + ((abs(X) < 80) & (abs(Y) < 30)) * np.where(X > 0, 1, share)
+
+
+@pytest.mark.parametrize(("share", "photons"), [(0.01, 1e3), (0.01, 1e6), (0.08, 1e2), (0.08, 1e6)])
+@pytest.mark.parametrize("drift", [0, 0.01])
+def test_a_light_part_beside_a_dense_one_is_found_even_under_the_noise(share, photons, drift):
+    found = measure_shades(beside_a_block(share, photons) + drift).lightest_part
+    assert 0.2 * share < found < 1.2 * share
+
+
+@pytest.mark.parametrize("photons", [1e2, 1e6])
+@pytest.mark.parametrize("flaw", [0, 0.01, 0.01 * np.sin(Y / 12), X / 1e4], ids=range(4))
+def test_neither_a_bodys_rim_nor_an_uneven_beam_is_a_light_part(photons, flaw):
+    for frames in views(1, photons=photons), beside_a_block(1, photons):
+        assert measure_shades(frames + flaw).lightest_part > 0.3
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_a_scintillators_blur_between_crowded_grains_is_no_body(seed):
+    grains = simulator_of(replace(draw("scintillator", 256, seed), angles=16, voxels=False))
+    shades = measure_shades(grains.attenuation())
+    assert shades.has_gaps and shades.faintest > 0.1 * shades.densest

@@ -13,9 +13,11 @@ import numpy as np
 
 from nearhit.lamino.solver.blocks import in_blocks, largest_around
 from nearhit.lamino.solver.features import marker_density, measure_features
+from nearhit.lamino.solver.light_parts import lightest_share
 
 _SIGMAS, _SIGMAS_OF_SUM = 4.5, 3.5
 _DRIFT = 0.02  # of the densest: air may read this much, since the beam drifts after the flats
+_BELOW_ZERO = 0.05  # the least share of noisy air, which is a half unless the beam has drifted
 _SOLID = 0.9  # the share of its outline that a solid body's shadow fills
 _LIGHTEST = 0.1  # a quantile of the shadow
 _LEAST_BODY = 0.05  # the share of the detector that a body's shadow covers
@@ -50,6 +52,8 @@ class Shades(msgspec.Struct, frozen=True):
     """The deepest that such a body can be."""
     markers: float = 0.0
     """The share of the shadow's median shade that one voxel of its small, dense parts casts."""
+    lightest_part: float = 1.0
+    """The shade of the lightest large part, as a share of the bulk's."""
 
 
 def measure_shades(projections: np.ndarray, spread: float = 1.0, tail: float = 0.0) -> Shades:
@@ -64,8 +68,7 @@ def measure_shades(projections: np.ndarray, spread: float = 1.0, tail: float = 0
     # Only noise takes air below zero. Where there is no air, none is mistaken for matter.
     noise = -1.4826 * float(np.median(negative)) if len(negative) else 0.0
     noise = max(noise, _LIGHTEST_BODY * densest / _SIGMAS)
-    patches = -float(largest_around(blocks).min())  # of filtered noise, which is smooth
-    in_shadow = depths > (air := max(_DRIFT * densest, noise, min(patches, _SIGMAS * noise)))
+    in_shadow = depths > (air := max(_DRIFT * densest, _reach_of_noise(blocks, noise)))
     outline = _outline(in_shadow)
     # One marker's shadow is solid too, but small.
     is_solid = outline.mean() > _LEAST_BODY and in_shadow[outline].mean() >= _SOLID
@@ -80,7 +83,20 @@ def measure_shades(projections: np.ndarray, spread: float = 1.0, tail: float = 0
     hidden = _most_hidden(blocks, pixels, noise, densest) if has_gaps else 0.0
     typical = float(np.median(depths[in_shadow])) if in_shadow.any() else math.inf
     around, markers = min(faintest, around), marker_density(projections) / typical
-    return Shades(faintest, densest, finest, around, features, has_gaps, hidden, markers)
+    part = lightest_share(blocks, _DRIFT * densest)
+    return Shades(faintest, densest, finest, around, features, has_gaps, hidden, markers, part)
+
+
+def _reach_of_noise(blocks: np.ndarray, noise: float) -> float:
+    """The shade that noise can give air, judged by how far some blocks are below zero.
+
+    Noise goes both ways. If hardly any of the blocks within that reach are below zero, those are
+    flaws in a faint body, such as a filter leaves at the detector's rim.
+    """
+    patches = -float(largest_around(blocks).min())  # of filtered noise, which is smooth
+    reach = max(noise, min(patches, _SIGMAS * noise))
+    below, within = np.count_nonzero(blocks <= 0), np.count_nonzero(blocks <= reach)
+    return reach if below >= _BELOW_ZERO * within else 0.0
 
 
 def _beam_changes(blocks: np.ndarray) -> np.ndarray:
@@ -121,7 +137,8 @@ def _lightest_among_grains(
     found, limit = [_lightest(wider[np.abs(blocks) > _SIGMAS * noise])], _SIGMAS * noise
     light = max(limit, _LIGHT * densest)
     clear, between = wider <= limit, (around <= light) & outline
-    most_between = sum(_level(blocks, between & (wider <= light), np.median))
+    further_off = between & (wider <= light), between & (around <= limit)
+    most_between = min(sum(_level(blocks, rays, np.median)) for rays in further_off)
     for rays, average, most in (clear, np.mean, math.inf), (between, np.median, most_between):
         level, doubt = _level(blocks, rays, average)
         bias = pixels * noise**2  # twice that of a count's logarithm in air
