@@ -20,7 +20,7 @@ _MARKERS_ATTENUATION = 2.5
 class Case:
     """A sample, its scan and the settings of its solve."""
 
-    phantom: str = "chip"  # `simulate`'s, `PLAIN_SAMPLES`, `HIDDEN_SAMPLES`, "beads" or "head"
+    phantom: str = "chip"  # `simulate`'s, or any other that `simulator_of` knows
     size: int = 128
     tilt: float = 20.0
     weighting: float = survey.DEFAULT_WEIGHTING
@@ -140,6 +140,18 @@ def _beads(case: Case, disc: phantoms.Phantom) -> phantoms.Phantom:
     return replace(disc, shapes=np.concatenate([plate, markers, features]), faint=faint)
 
 
+def _halves(case: Case, disc: phantoms.Phantom) -> phantoms.Phantom:
+    """A dense block beside one with `contrast` of its density, which holds features of 0.5%."""
+    rng, side, half = np.random.default_rng([case.seed, 6]), 0.65 * disc.radius, disc.thickness / 2
+    centres, size = [[side / 2, 0, 0], [-side / 2, 0, 0]], [side / 2, side, half]
+    blocks = projector.shapes(projector.Kind.BOX, centres, size, np.array([1, case.contrast]))
+    places = np.meshgrid(side * np.linspace(-0.85, -0.2, 4), side * np.linspace(-0.85, 0.85, 9))
+    faint = np.c_[np.reshape(places, (2, -1)).T, half * rng.uniform(-0.5, 0.5, 36), np.full(36, 2)]
+    ball, density = projector.Kind.ELLIPSOID, 0.005 * case.contrast
+    features = projector.shapes(ball, faint[:, :3], faint[:, 3:], density)
+    return replace(disc, shapes=np.concatenate([blocks, features]), faint=faint)
+
+
 def _balls(
     plate: phantoms.Phantom, rng: np.random.Generator, share: float, density: float
 ) -> np.ndarray:
@@ -193,6 +205,8 @@ def simulator_of(case: Case) -> Simulator:
     phantom = Simulator(simulation).phantom
     if case.phantom == "beads":
         return Simulator(simulation, _beads(case, phantom))
+    if case.phantom == "halves":
+        return Simulator(simulation, _halves(case, phantom))
     if case.phantom in HIDDEN_SAMPLES:
         return Simulator(simulation, _hidden(case, phantom))
     shapes = phantom.shapes.copy()

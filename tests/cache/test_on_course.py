@@ -275,3 +275,36 @@ def test_a_short_solve_keeps_the_contrast_of_features_under_the_noise(tilt):
     trial = Trial(replace(BEADS, tilt=tilt, iterations=20, seed=2))
     for streamed in False, True:
         assert trial.in_recon(default_tolerance(20), streamed=streamed)[0].on_course
+
+
+@pytest.mark.parametrize(
+    ("case", "least"),
+    [
+        (replace(BEADS, iterations=60, seed=2), 0.15),
+        (replace(BEADS, iterations=70, seed=2), 0.25),
+        (replace(BEADS, tilt=0, iterations=60, seed=2), 0.15),
+        (Case("layers", 96, contrast=0.003, iterations=40, seed=2), 0.1),
+        (Case("chip", iterations=60, seed=2), 0.33),
+    ],
+    ids=str,
+)
+def test_a_somewhat_short_solve_keeps_them_too_and_some_hits(case, least):
+    trial = Trial(case)
+    for streamed in False, True:
+        outcome, _, narrow = trial.in_recon(default_tolerance(case.iterations), streamed=streamed)
+        assert outcome.on_course and outcome.hits > least, outcome
+        assert case.iterations > 60 or not narrow
+
+
+@pytest.mark.parametrize(("density", "dose", "least"), [(0.02, 1e4, 0.05), (0.1, 5e4, 0.25)])
+def test_a_light_part_beside_a_dense_one_keeps_its_faint_features(density, dose, least):
+    """Under the dense part's limits, they are 70 and 16% off."""
+    for outcome in Trial(Case("halves", contrast=density, dose=dose, seed=2)).on_both_routes():
+        assert outcome.on_course and outcome.hits > least, outcome
+
+
+def test_a_body_whose_features_the_noise_hides_keeps_them_and_its_hits():
+    trial = Trial(Case("beads", dose=25, contrast=0.03, bright=0.03, slices=24, seed=1))
+    assert trial.survey.shades.features == 0
+    for outcome in trial.on_both_routes():
+        assert outcome.on_course and outcome.hits > 0.35, outcome

@@ -185,7 +185,8 @@ def test_a_hit_counts_for_more_at_either_end_of_a_solve_and_in_a_short_one():
         at, one = Moment(iteration, iterations - 1 - iteration), np.ones(1)
         return Allowance(1.0).loads(one, 0.1 * one, one, at, step=1e9)[0]
 
-    assert load(2, 80) > 4 * load(40, 80) < load(79, 80) == pytest.approx(load(19, 20), rel=0.01)
+    assert load(2, 80) > 4 * load(40, 80) < load(79, 80)
+    assert 4 * load(40, 80) < load(78, 79) == pytest.approx(load(19, 20), rel=0.01)
 
 
 def test_only_planes_that_have_owners_are_rounded_part_by_part():

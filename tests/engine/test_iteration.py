@@ -132,11 +132,11 @@ def test_a_step_that_is_too_long_is_shortened_as_in_the_exact_solve(way, monkeyp
 def test_by_the_true_planes_no_hit_or_late_answer_is_outside_the_tolerance(
     way, wrongly, monkeypatch
 ):
-    """So fine a tolerance is the tightest gate."""
-    trial, tolerance = trial_of(USUAL), 0.004
+    """So fine a tolerance is the tightest gate, unless the solve is short."""
+    trial, tolerance = trial_of(Case("particles", 64)), 0.004
     monkeypatch.setattr(planner, "_MARGIN", 10.0 if wrongly else planner._MARGIN)
-    g, late = trial.geometry, np.zeros((31, trial.geometry.planes), bool)
-    inputs = np.zeros((31, g.n, g.nz, g.n), np.float32)
+    g, late = trial.geometry, np.zeros((81, trial.geometry.planes), bool)
+    inputs = np.zeros((81, g.n, g.nz, g.n), np.float32)
 
     def note(engine, iteration):
         inputs[iteration, engine.backend.local.rows] = engine.backend.states[0].ahead(slice(None))

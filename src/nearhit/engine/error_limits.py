@@ -29,9 +29,10 @@ solve not to follow their rounding."""
 _FINE_TOLERANCE, _FINEST_ROUNDING = 0.01, 1 / 32
 """Under this tolerance the state is wide, and rounding shrinks in proportion, to that share."""
 NO_HITS_TOLERANCE = 1e-5  # only identical inputs are within it
-_FEWEST_ITERATIONS = 80
-"""A shorter solve ends before errors fade: see
+_FEWEST_ITERATIONS, _SHORTNESS = 80, 3
+"""A shorter solve ends before errors fade, so its limits fall with that power of its length: see
 `journal/bug-short-solves-move-features-under-the-noise.md`."""
+_NARROW_SHARE = 0.5  # under so much of those limits, a narrow state's errors would be the largest
 _NOISES, _FEWEST_NOISES = 26.0, 1.2
 _FAINTEST, _DENSEST = 1.5, 0.2
 """The most `_detail`: of the faintest shade, and of the densest."""
@@ -42,10 +43,16 @@ _SPARSE, _PLAINEST = 0.02, 0.004
 """Of the densest shade: the most detail between grains, and that where no feature shows at all."""
 _MASKED = 0.03
 """The same where the views can't rule out a plain part, since stronger features cover it."""
+_GRIDS, _ANYWHERE = (128, 256), (_DENSEST, 0.1)
+"""The same in any sample, by the grid's width. A small grid's stiffer planes would lose too many
+hits, and it is solved exactly by default."""
 _STANDING_OUT = 1.2, 1.6  # small features over the faintest shade: from texture to markers
+_LIGHT_PARTS, _IN_LIGHT_PARTS = (0.005, 0.09, 0.13), (0.0015, 0.008, _DENSEST)
+"""A part's shade over the bulk's, and the most detail for it, of the densest shade. The bulk's
+errors spread into it: see `journal/bug-a-light-part-beside-a-dense-one.md`."""
 _LIGHTEST_BODY, _LIGHTEST_BODY_IF_LEVEL = 1e-4, 3e-5
 """Of the densest shade. A body around markers is taken to be there, unless it must be lighter."""
-_DROWNING = 0.075  # of the densest shade: a noise whose clutter outweighs the errors in that body
+_DROWNING = 0.075  # of the densest shade: a noise whose clutter outweighs errors in a plain body
 _LEVEL = math.radians(5)  # a smaller tilt counts as none
 _UNWEIGHTED = 0.04  # of the detail, with neither a tilt nor a weighting
 _USUAL_WAVES, _SOFTEST = 7.0, 2.0
@@ -67,13 +74,14 @@ _NO_HITS = 8e-4  # the same, under which a tilted scan's last few hits would be 
 
 
 def is_short(iterations: int) -> bool:
-    """Whether a solve is too short to bear hits, a narrow state or coarse rounding."""
+    """Whether a solve is too short to bear the usual errors."""
     return iterations < _FEWEST_ITERATIONS
 
 
 def default_tolerance(iterations: int) -> float:
     """For a cached solve that was given none."""
-    return NO_HITS_TOLERANCE if is_short(iterations) else DEFAULT_TOLERANCE
+    share = min(iterations / _FEWEST_ITERATIONS, 1.0) ** _SHORTNESS
+    return max(float(f"{share * DEFAULT_TOLERANCE:.2g}"), NO_HITS_TOLERANCE)
 
 
 def allowance(problem: Problem, survey: Survey, tv_weight: float) -> Allowance:
@@ -84,7 +92,9 @@ def allowance(problem: Problem, survey: Survey, tv_weight: float) -> Allowance:
             survey, shades=replace(survey.shades, faintest=survey.shades.faintest_around)
         )
     for_rounding, for_hits = _details(g, survey, _has_streaks(problem, survey))
-    for_rounding *= min(max((problem.tolerance or 0.0) / _FINE_TOLERANCE, _FINEST_ROUNDING), 1.0)
+    tolerance, share = problem.tolerance or 0.0, _share_if_short(problem)
+    for_rounding *= max(min(tolerance / _FINE_TOLERANCE, share), _FINEST_ROUNDING)
+    for_hits *= share
     density = for_rounding / _longest_ray(g)
     in_a_plane = density * math.sqrt(g.n**2 * g.nz * math.cos(g.tilt) / g.planes)
     is_tilted = abs(g.tilt) >= _LEVEL
@@ -115,6 +125,8 @@ def has_room(problem: Problem, survey: Survey) -> bool:
     strongest_tv = min(_STRONGEST_TV * shades.faintest, _FEATURES * shades.features)
     return (
         is_even(survey)
+        and _share_if_short(problem) >= _NARROW_SHARE
+        and shades.lightest_part >= _LIGHT_PARTS[-1]
         and abs(g.tilt) >= _LEVEL  # long level rays hide small markers, which set a line's units
         and shades.markers * _longest_ray(g) <= _DENSEST_MARKERS
         and not (shades.has_gaps or _has_streaks(problem, survey))
@@ -151,10 +163,12 @@ def bears_late_answers(problem: Problem, survey: Survey, tv_weight: float) -> bo
     return usual and has_room(problem, survey)
 
 
-def has_few_hits(geometry: Geometry, survey: Survey) -> bool:
-    """Whether a dense part makes the steps far longer than the errors that the rest can bear."""
+def has_few_hits(geometry: Geometry, survey: Survey, iterations: int) -> bool:
+    """Whether a dense part or a short solve makes the steps far longer than the allowed errors."""
     _, detail = _details(geometry, survey, _lacks_views(geometry))
-    return detail < _FEW_HITS * survey.shades.densest
+    if (tolerance := default_tolerance(iterations)) < _FINE_TOLERANCE:
+        return True
+    return detail * tolerance / DEFAULT_TOLERANCE < _FEW_HITS * survey.shades.densest
 
 
 def check_tv_weights(survey: Survey, tv_weights: Sequence[float]) -> None:
@@ -167,6 +181,13 @@ def check_tv_weights(survey: Survey, tv_weights: Sequence[float]) -> None:
         )
 
 
+def _share_if_short(problem: Problem) -> float:
+    """Of the detail. A short solve's follows its tolerance, so that a user can overrule it."""
+    if problem.tolerance is None or not is_short(problem.iterations):
+        return 1.0
+    return min(problem.tolerance / DEFAULT_TOLERANCE, 1.0)
+
+
 def _details(geometry: Geometry, survey: Survey, has_streaks: bool) -> tuple[float, float]:
     """For rounding, and for hits. The rounding's errors mostly average out over a feature."""
     detail = _detail(geometry, survey, has_streaks)
@@ -174,7 +195,9 @@ def _details(geometry: Geometry, survey: Survey, has_streaks: bool) -> tuple[flo
     for_hits = unseen * _share_for_hits(geometry, survey)
     if abs(geometry.tilt) >= _LEVEL and for_hits < _NO_HITS * survey.shades.densest:
         for_hits = 0.0
-    return detail ** (1 / 3) * unseen ** (2 / 3), for_hits
+    share = float(np.interp(survey.shades.lightest_part, _LIGHT_PARTS, _IN_LIGHT_PARTS))
+    most = share * survey.shades.densest
+    return min(detail ** (1 / 3) * unseen ** (2 / 3), most), min(for_hits, most)
 
 
 def _unseen_detail(geometry: Geometry, survey: Survey, has_streaks: bool) -> float:
@@ -187,7 +210,9 @@ def _unseen_detail(geometry: Geometry, survey: Survey, has_streaks: bool) -> flo
     shades, is_level = survey.shades, abs(geometry.tilt) < _LEVEL
     if not (densest := shades.densest):
         return 0.0
-    share, lowest = max(_FEATURES * shades.features / densest, _PLAINEST), _CLEANEST * _PLAINEST
+    drowned, lowest = _SPARSE * (_noise(survey) / densest / _DROWNING) ** 2, _CLEANEST * _PLAINEST
+    share = max(_FEATURES * shades.features / densest, _PLAINEST, drowned)
+    share = min(share, float(np.interp(geometry.n, _GRIDS, _ANYWHERE)))
     if is_level:
         share = min(share, _MASKED)
     elif not geometry.wide and shades.faintest and shades.features < densest:  # else unmeasured
@@ -197,9 +222,8 @@ def _unseen_detail(geometry: Geometry, survey: Survey, has_streaks: bool) -> flo
         share = _PLAINEST if has_streaks else _SPARSE
     lightest = (_LIGHTEST_BODY_IF_LEVEL if is_level else _LIGHTEST_BODY) * densest
     if shades.hidden > lightest:
-        drowned = (_noise(survey) / densest / _DROWNING) ** 2
         unlikely = (lightest / shades.hidden) ** 8  # one that is all but ruled out costs little
-        share = min(share, max(_SPARSE * max(drowned, unlikely), lowest))
+        share = min(share, max(drowned, _SPARSE * unlikely, lowest))
     if _lacks_directions(geometry):
         share = min(share, lowest if is_level else _PLAINEST)
     return share * densest

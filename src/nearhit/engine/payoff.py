@@ -22,5 +22,5 @@ def reuse_pays(geometry: Geometry, survey: Survey, iterations: int, over_sockets
     if geometry.n < width and voxels < width**2 * _USUAL_SLICES:
         return False
     is_large_enough = bool(geometry.tilt) or voxels >= _LEAST_UNTILTED_VOXELS
-    has_few_hits = error_limits.is_short(iterations) or error_limits.has_few_hits(geometry, survey)
+    has_few_hits = error_limits.has_few_hits(geometry, survey, iterations)
     return over_sockets or (is_large_enough and not has_few_hits)

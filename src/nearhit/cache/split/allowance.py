@@ -5,7 +5,7 @@ errors shrink as it settles. A share of the faintest detail that matters keeps t
 that, however long a dense part makes the steps. The norm of the input plays no part.
 
 Errors are norms over one location, in the units of its input: the operator's norm counts as 1.
-`journal/one-rule.md` says how the constants were measured.
+`journal/one-rule.md` and `journal/errors-in-plain-parts.md` say how the constants were measured.
 """
 
 import math
@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-_HIT_STEP, _HIT_DETAIL = 0.55, 0.075
+_HIT_STEP, _HIT_DETAIL = 0.55, 0.076
 _ROUNDING_STEP, _ROUNDING_DETAIL = 0.11, 0.01
 _BLIND = 0.5  # a factor on those
 _SETTLING = 10  # iterations; an error's weight doubles over the first so many
@@ -25,7 +25,6 @@ _LEAST_GAIN = 0.05  # a difference may turn towards stiffer modes before its gai
 _WHITE_GAIN = 0.1  # that which an input's rounding meets
 _OWN_SHARE = 0.12  # of an input's difference: the most that its rounding may lose
 _LONGEST_LIFE = 5  # iterations for which one result is used
-_LEAD = 0.85  # of the lag
 _WEAKEST_DAMPING, _RINGING = 0.01, 0.65
 
 
@@ -40,6 +39,13 @@ class Moment(NamedTuple):
     def lateness(self) -> float:
         """A weight on its errors, which partly fade if many iterations follow."""
         return max(self.iteration, _USUAL_LENGTH - 1 - self.left) + _SETTLING
+
+    @property
+    def progress(self) -> float:
+        """A further weight on a hit's error. It is 1 halfway, and throughout a short solve."""
+        if self.iteration + self.left < _USUAL_LENGTH - 1:
+            return 1.0
+        return (self.iteration + _SETTLING) / (_USUAL_LENGTH / 2 + _SETTLING)
 
     @property
     def ending(self) -> float:
@@ -79,7 +85,7 @@ class Allowance:
         with np.errstate(all="ignore"):
             error = distance * gain**2 * age
             unsteady = error / (_HIT_STEP * (1 + damping) / 2 * step)
-            lasting = error * age**2 * at.lateness / (_HIT_DETAIL * self.detail)
+            lasting = error * age**2 * at.lateness * at.progress / (_HIT_DETAIL * self.detail)
             loads = np.maximum(unsteady, lasting / (self.for_hits * self.softness))
             loads *= at.ending + (_START / max(at.iteration, 1)) ** 4
         return np.where((age < _LONGEST_LIFE) & ~np.isnan(loads), loads, np.inf)
@@ -100,7 +106,7 @@ class Allowance:
 def leads(age: np.ndarray) -> np.ndarray:
     """The share to add in advance to an answer whose change took `age` iterations.
 
-    A result that is held for `k` iterations lags by `(k - 1) / 2` of them on average. If its next
-    life is like its last, the lead makes it right near the middle of that life.
+    After a hit it is half an iteration's change, which cancels the lag of a result that is used
+    twice. A longer life lags by more, but a longer lead would make stiff modes ring.
     """
-    return _LEAD * (age - 1) / (2 * age)
+    return (age > 1) / (2 * age)
