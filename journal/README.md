@@ -37,6 +37,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [a-fistas-first-hits](a-fistas-first-hits.md) | A lone chunk stores no results until its path is smooth; trying all chunks early did not pay |  |
 | [capping-the-results-error](capping-the-results-error.md) | A user's FISTA gets a cap on the error in the result, and seldom two hits in a row |  |
 | [closed-loop](closed-loop.md) | Gates that close when the solver's steps wobble | In `recon`, by [one-rule](one-rule.md) |
+| [errors-in-plain-parts](errors-in-plain-parts.md) | Nothing tells a risky plain part from an ordinary sample, and no scheme leaves the curve of error against hits by much, so the limit was halved for all |  |
 | [key-and-tolerance](key-and-tolerance.md) | A key is a linear sketch, compared by distance |  |
 | [one-rule-first-try](one-rule-first-try.md) | A first rule gave most scans over half their planes as hits, but spoilt faint contrast in hidden parts | By [one-rule](one-rule.md) |
 | [one-rule](one-rule.md) | One rule weighs a hit's lasting error by its gain and age, so that ordinary scans hit and hidden parts keep their contrast | In part, by [bug-features-under-the-noise](bug-features-under-the-noise.md) and [a-width-for-each-piece](a-width-for-each-piece.md) |
@@ -278,6 +279,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-leaning-plate-taken-for-the-beam](bug-a-leaning-plate-taken-for-the-beam.md) | A wide plate that was not level was "corrected" as a changing beam | By [fitting-the-beam](fitting-the-beam.md) |
 | [bug-a-light-half-drifted-under-an-l1-prior](bug-a-light-half-drifted-under-an-l1-prior.md) | A long L1 FISTA drifted by up to 5% over a light half beside a dense one |  |
 | [bug-a-light-half-drifts-under-a-soft-threshold](bug-a-light-half-drifts-under-a-soft-threshold.md) | Under a soft threshold, a light half beside a far denser one can drift by over 1% | Its open case, by [bug-a-light-half-drifted-under-an-l1-prior](bug-a-light-half-drifted-under-an-l1-prior.md) |
+| [bug-a-light-part-beside-a-dense-one](bug-a-light-part-beside-a-dense-one.md) | Faint features in a light part beside a dense one changed by up to 373%, so the views are searched for a level, light shade |  |
 | [bug-a-light-part-drifts-in-scans-of-few-views](bug-a-light-part-drifts-in-scans-of-few-views.md) | Under a bound at zero and with few views, a declared FISTA can end up to 10% off over a light part beside a dense one (open) |  |
 | [bug-a-light-plate-taken-for-air](bug-a-light-plate-taken-for-air.md) | A light plate was taken for air and erased, if the beam was ever stronger than in the flats |  |
 | [bug-a-login-never-rejoined-a-restored-etcd](bug-a-login-never-rejoined-a-restored-etcd.md) | With a login, no node rejoined an etcd that was restored from a backup | Its login after each timeout, by [bug-a-stall-started-a-storm-of-logins](bug-a-stall-started-a-storm-of-logins.md) |
