@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks.reuse.trials import Case, Trial
-from nearhit.engine.error_limits import has_room
+from nearhit.engine.error_limits import allowance, has_room, narrow_range
 from nearhit.engine.problem import Problem
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.solver.shades import Shades
@@ -54,3 +54,13 @@ def test_a_regular_chip_widens_where_a_narrow_state_rounds_more(risk):
     trial = Trial(Case("cells", 64, **risk))
     outcome, _, narrow = trial.in_recon()
     assert has_room(trial.problem(), trial.survey) and not narrow and outcome.on_course
+
+
+def test_a_large_grid_has_a_lower_limit_for_hits_but_the_same_narrow_range():
+    def limits(width):
+        geometry = make_geometry(np.arange(width) * 2 * np.pi / width, 20, 64, width, weighting=0.5)
+        scan = Problem(geometry, (1.0,), 80, True, 0.1), Survey(None, 0.01, 1.0, shades=TISSUE)
+        return allowance(*scan, 1.0).for_hits, narrow_range(*scan)
+
+    (small, small_range), (large, large_range) = limits(128), limits(512)
+    assert large < small == pytest.approx(1) and large_range == small_range

@@ -191,7 +191,8 @@ def _share_if_short(problem: Problem) -> float:
 def _details(geometry: Geometry, survey: Survey, has_streaks: bool) -> tuple[float, float]:
     """For rounding, and for hits. The rounding's errors mostly average out over a feature."""
     detail = _detail(geometry, survey, has_streaks)
-    unseen = min(detail, _unseen_detail(geometry, survey, has_streaks))
+    anywhere = float(np.interp(geometry.n, _GRIDS, _ANYWHERE)) * survey.shades.densest
+    unseen = min(detail, anywhere, _unseen_detail(geometry, survey, has_streaks))
     for_hits = unseen * _share_for_hits(geometry, survey)
     if abs(geometry.tilt) >= _LEVEL and for_hits < _NO_HITS * survey.shades.densest:
         for_hits = 0.0
@@ -212,7 +213,6 @@ def _unseen_detail(geometry: Geometry, survey: Survey, has_streaks: bool) -> flo
         return 0.0
     drowned, lowest = _SPARSE * (_noise(survey) / densest / _DROWNING) ** 2, _CLEANEST * _PLAINEST
     share = max(_FEATURES * shades.features / densest, _PLAINEST, drowned)
-    share = min(share, float(np.interp(geometry.n, _GRIDS, _ANYWHERE)))
     if is_level:
         share = min(share, _MASKED)
     elif not geometry.wide and shades.faintest and shades.features < densest:  # else unmeasured
