@@ -47,6 +47,21 @@ def test_an_untouched_scan_resumes_without_being_read(interrupted, monkeypatch):
     assert solve(interrupted).resumed_from
 
 
+def test_a_rewrite_with_the_date_put_back_is_not_resumed(interrupted):
+    was = os.stat(interrupted)
+
+    def add(counts):
+        with h5py.File(interrupted, "a") as file:
+            file["exchange/data"][37, 11, 30] = int(file["exchange/data"][37, 11, 30]) + counts
+        os.utime(interrupted, ns=(was.st_atime_ns, was.st_mtime_ns))
+
+    add(1)
+    with pytest.raises(NearhitError, match=r"other projections.*--restart"):
+        solve(interrupted)
+    add(-1)
+    assert solve(interrupted).resumed_from
+
+
 def test_a_resumed_job_keeps_its_corrections_without_screening_again(
     scan, tmp_path, monkeypatch, gate
 ):

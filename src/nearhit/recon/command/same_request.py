@@ -13,6 +13,7 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from nearhit.cluster.handle import Cluster
+from nearhit.errors import NearhitError
 from nearhit.recon.command.few_views import with_shades
 from nearhit.recon.job import migration
 from nearhit.recon.job.findings import Findings
@@ -20,7 +21,7 @@ from nearhit.recon.job.home import is_a_copy
 from nearhit.recon.job.identity import job_id, outputs
 from nearhit.recon.job.migration import OldJob, read_spec
 from nearhit.recon.job.options import Options
-from nearhit.recon.job.scan_stamp import ScanStamp
+from nearhit.recon.job.scan_stamp import ScanStamp, change_times
 from nearhit.recon.job.spec import FORMAT, Identity, Initial, JobSpec
 from nearhit.scans.content import content
 from nearhit.scans.corrections import Corrections
@@ -51,6 +52,7 @@ class Asked:
         self._cluster, self._registry, self._initial = cluster, cluster.registry, initial
         self.scan, self._options, self._identity = scan, options, identity
         self._stamp, self._home = ScanStamp(scan).text, str(cluster.folder or "")
+        self._change_times = change_times(scan)
         self.job = job_id(identity, options)
         """The id of a new job."""
         self._differences: dict[str, str | None] = {}
@@ -86,6 +88,8 @@ class Asked:
             return None
         if is_old:
             spec = self._old_job(encoded, record).migrated(record)
+        else:
+            self._check_not_rewritten(spec, record)
         if not in_use:
             spec = with_shades(spec, self.scan)
         return self.placed(spec, job)
@@ -101,6 +105,7 @@ class Asked:
                 replace(volume, path=path, format=kind, overwrite=self._options.overwrite)
             )
         spec = replace(spec, source=source, scan_stamp=self._stamp, identity=self._identity)
+        spec = replace(spec, change_times=self._change_times)
         spec = replace(spec, home=self._home, decoding=self.scan.decoding_bytes)
         return named(replace(spec, volumes=tuple(volumes), initial=self._initial), job)
 
@@ -157,9 +162,21 @@ class Asked:
             or theirs.scan.items() - ours.scan.items()
         ):
             return False
-        if theirs.files == ours.files:
-            return True
-        read = Findings(self._registry, record.run).content.get()
-        return bool(read) and read == content(
-            self.scan.with_corrections(stored.source.corrections or Corrections())
-        )
+        return theirs.files == ours.files or bool(self._has_frames_of(stored, record))
+
+    def _check_not_rewritten(self, stored: JobSpec, record: JobRecord) -> None:
+        """A large scan counts by its files' sizes and dates, which can be put back."""
+        goes_by_dates = self.scan.is_large and stored.identity.files == self._identity.files
+        may_differ = goes_by_dates and stored.change_times != self._change_times
+        if may_differ and self._has_frames_of(stored, record) is False:
+            raise NearhitError(
+                f"{self.scan.source.path} has the same size and date as when this job began, but "
+                "other projections; put the earlier ones back, or pass --restart to begin again"
+            )
+
+    def _has_frames_of(self, stored: JobSpec, record: JobRecord) -> bool | None:
+        """Reads the scan through. None if that run has not."""
+        if not (read := Findings(self._registry, record.run).content.get()):
+            return None
+        corrections = stored.source.corrections or Corrections()
+        return read == content(self.scan.with_corrections(corrections))

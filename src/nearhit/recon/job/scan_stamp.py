@@ -69,14 +69,24 @@ class ScanStamp:
         self.check()
 
 
+@waits.on(waits.SCAN)
+def change_times(scan: Scan) -> str:
+    """A digest of the times that nobody can put back. A `chmod` or a new link changes it too."""
+    return digest([found and found.st_ctime_ns for found in map(_stat, scan.paths())])
+
+
 def file_status(path: str) -> _Status:
+    found = _stat(path)
+    return (found.st_ino, found.st_size, found.st_mtime_ns) if found else None
+
+
+def _stat(path: str) -> os.stat_result | None:
     try:
         # Opening a file makes an NFS client ask the server, rather than trust what it remembers.
         file = os.open(path, os.O_RDONLY)
     except OSError:
         return None
     try:
-        found = os.fstat(file)
+        return os.fstat(file)
     finally:
         os.close(file)
-    return found.st_ino, found.st_size, found.st_mtime_ns

@@ -137,6 +137,8 @@ class JobSpec(msgspec.Struct, frozen=True):
     flips: tuple[bool, bool] = (False, False)
     """Those of the scan's layout, with which its shifts can be listed without the scan."""
     initial: Initial | None = None
+    change_times: str = ""
+    """Those of the scan's files, as the latest command found them."""
 
     def settle(self, settled: Settled | None) -> "JobSpec":
         """The same job with this geometry. `volumes` stay as the command staged them."""
