@@ -77,13 +77,12 @@ def warm(folder: Path, seed: int = 31, size: int = 384) -> None:
         truth, weights = scan.simulator.truth(), [0.5, 1.5, 2]
         cold = scan.solve(tv_weight=weights)
         short = {"tv_weight": weights, "initial": first, "iterations": 15}
-        found, exact = scan.solve(tolerance=0.1, **short), scan.solve(no_cache=True, **short)
-        drifts = list(map(measure_drift, found, exact))
-        found += scan.solve(tv_weight=2, initial=first, iterations=40)
+        stronger = {"tv_weight": 2, "initial": first}
+        found = scan.solve(**short) + scan.solve(iterations=40, **stronger)
+        drift = measure_drift(*scan.solve(**stronger), *scan.solve(no_cache=True, **stronger))
         pairs = zip(found, [*cold, cold[-1]], strict=True)
         ratios = " | ".join(f"{error(a, truth) / error(b, truth):.2f}" for a, b in pairs)
-        whole, sample = max(each.whole for each in drifts), max(each.sample for each in drifts)
-        print(f"| {scan.name} | {ratios} | {whole:.2%} | {sample:.2%} |", flush=True)
+        print(f"| {scan.name} | {ratios} | {drift.whole:.2%} | {drift.sample:.2%} |", flush=True)
 
 
 def regions(folder: Path, seed: int = 31, size: int = 512) -> None:

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from benchmarks import layered_scans
-from benchmarks.slab_hints import judge, stop_of
+from benchmarks.slab_hints import judge, stop_of, try_board
 from nearhit.lamino.simulation import projector
 from tests.recon.jobs import read
 from tests.recon.known_geometries import balls, solve, write
@@ -75,11 +75,19 @@ def test_a_faint_layer_that_only_full_resolution_shows_is_kept(tmp_path):
     assert options["slices"] == pytest.approx(24, rel=0.1)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the strong layer's blur in depth hides it")
-def test_a_thin_faint_layer_that_touches_a_strong_one_is_found(tmp_path):
+@pytest.mark.parametrize(("tilt", "roll"), [(25, 0), (15, 1), (-20, 3)])
+def test_a_thin_faint_layer_that_touches_a_strong_one_is_found(tmp_path, tilt, roll):
     sample = np.r_[layers_of_beads([-8, 0], 40, 100), layers_of_beads([4], 40, 50, 0.003)]
-    options = options_in(stop(write(tmp_path / "scan.h5", sample, height=72)))
+    options = options_in(stop(write(tmp_path / "scan.h5", sample, tilt, 72, roll=roll), tilt))
     assert options["slices"] == pytest.approx(16, rel=0.1)
+
+
+BLURRED = pytest.mark.xfail(raises=AssertionError, reason="a wide board's pores stay blurred")
+
+
+@pytest.mark.parametrize("seed", [60, pytest.param(61, marks=BLURRED)])
+def test_a_boards_porous_faces_are_found(seed):
+    assert try_board(192, seed)[2] == "good"
 
 
 def test_a_round_rim_shows_a_plain_layer(tmp_path):

@@ -7,8 +7,8 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from nearhit.alignment.plan import Plan
-from nearhit.arrays.blas import one_blas_thread
 from nearhit.arrays.geometry import Geometry
+from nearhit.blas import one_blas_thread
 from nearhit.checking import BadArgument, finite_stack, number
 from nearhit.checks.geometry.sampling import binned_by
 from nearhit.cluster.resources import machine_cores

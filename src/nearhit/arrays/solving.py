@@ -8,7 +8,6 @@ import numpy as np
 import psutil
 from numpy.typing import ArrayLike
 
-from nearhit.arrays.blas import one_blas_thread
 from nearhit.arrays.geometry import Geometry
 from nearhit.arrays.instrument import (
     Frames,
@@ -22,6 +21,7 @@ from nearhit.backends.alone import engine_alone
 from nearhit.backends.host.backend import HostBackend
 from nearhit.backends.host.data_term import DataTerm
 from nearhit.backends.host.refill import Distrust
+from nearhit.blas import one_blas_thread
 from nearhit.checking import BadArgument, count, finite_stack
 from nearhit.cluster.resources import machine_cores, machine_memory, parse_size
 from nearhit.engine.error_limits import starts_narrow

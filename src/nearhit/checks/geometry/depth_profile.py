@@ -18,6 +18,7 @@ from nearhit.parallel import parallel_map
 _FAINTEST, _FAINTEST_RIM = 9e-4, 0.02
 """Of the strongest depth's energy. The method's own ripples stay under these."""
 
+_LOBE = 1.5e-3  # of thin layers' energy: the most that their side lobes add up to
 _BAND = 0.35  # the lowest frequency that is used, over the highest: lower ones blur in depth
 _EMPTY = 0.2  # the share of the depths that gives the floor
 _RIPPLE = 0.003  # of a ring's peak, which counts as its noise
@@ -51,7 +52,8 @@ class DepthProfile(NamedTuple):
 
         after = away(1)
         bulge = 2 * energy - np.minimum(away(-1) + after, away(-0.5) + away(0.5))
-        stands_out = np.minimum(energy - after, bulge) > self.least
+        lobes = _LOBE * np.maximum(away(-1.5), away(-2))
+        stands_out = np.minimum(energy - after, bulge) > np.maximum(self.least, lobes)
         is_peak_passed = np.arange(len(rows)) >= energy.argmax()
         shoulders = np.flatnonzero(stands_out & (after < energy / 2) & is_peak_passed)
         if not len(shoulders):

@@ -10,8 +10,10 @@ from nearhit.checks.geometry.depth_profile import DepthProfile, depth_profiles
 from nearhit.checks.geometry.examine import Given, Verdict, examine
 from nearhit.checks.geometry.examiner import Examiner
 from nearhit.checks.geometry.sampling import Sampling, binned_by, is_arc
+from nearhit.checks.geometry.solved_faces import widened
 from nearhit.lamino.geometry import default_slices
-from nearhit.parallel import parallel_map
+from nearhit.parallel import parallel_map, threads_of
+from nearhit.recon.command.rough_volume import rough_volume
 from nearhit.recon.job.slab_rows import rows_as_binned
 from nearhit.recon.job.spec import JobSpec
 from nearhit.scans.prepare.preparer import Preparer
@@ -20,6 +22,7 @@ from nearhit.scans.slab import choose_slab
 
 _MOST_VIEWS, _MOST_THREADS = 512, 8
 _THIN = 32  # rows of the copy: a thinner sample's faces are looked at more closely
+_SOLVED = 128  # the most rows and columns that are solved
 _CENTRED = 0.03  # of the thickness
 _CHART = 6, 64  # lines and columns
 _BY_EYE = "--reconstruction-type fbp shows in which slices the structure lies"
@@ -42,7 +45,7 @@ def slab_hint(scan: Scan, spec: JobSpec) -> str:
         profiles = depths.profiles(verdict, sampling.factor, 0, shows_rim)
         if not (faces := _outermost(profiles)):
             return _BY_EYE
-        faces = depths.refine(verdict, faces)
+        faces = depths.widen(verdict, depths.refine(verdict, faces))
     depth, cos = default_slices(scan.height, asked.tilt), math.cos(math.radians(asked.tilt))
     low, high = (face / cos + depth // 2 + 0.5 for face in faces)
     start, end, options = _as_options(scan, asked.tilt, low, high)
@@ -67,7 +70,7 @@ class _Depths:
 
     def examine(self, given: Given) -> Verdict:
         sampling = self._sampling
-        copy = self._read(sampling.views, sampling.factor, 0, 0)
+        copy = self._read(sampling.views, sampling.factor, sampling.shape)
         return examine(sampling, given, Examiner(sampling, copy, self._pool).do)
 
     def profiles(
@@ -76,14 +79,9 @@ class _Depths:
         """Of as much of the frames as the copy holds, around the axis at the depth `middle`."""
         if found.axis is None:
             return []
-        scan, roll = self._scan, math.radians(found.roll)
-        pivot = complex(found.axis, scan.height // 2) + 1j * middle * np.exp(1j * roll)
-        rows, columns = (factor * count for count in self._sampling.shape)
-        top = int(np.clip(pivot.imag - rows / 2, 0, scan.height - rows))
-        left = int(np.clip(pivot.real - columns / 2, 0, scan.width - columns))
-        pivot = (pivot - complex(left, top) + 0.5 + 0.5j) / factor - 0.5 - 0.5j
-        views, angles = self._read(self._views, factor, top, left), scan.angles[self._views]
-        where = math.radians(self._tilt), roll, pivot
+        views, pivot = self._around(found, factor, middle, self._sampling.shape)
+        angles = self._scan.angles[self._views]
+        where = math.radians(self._tilt), math.radians(found.roll), pivot
         return [
             each._replace(rows=middle + factor * each.rows, blur=factor * each.blur)
             for each in depth_profiles(views, angles, where, shows_rim, self._pool)
@@ -100,9 +98,41 @@ class _Depths:
             high if high > faces[1] - 2 * coarse else faces[1],
         )
 
-    def _read(self, views: np.ndarray, factor: int, top: int, left: int) -> np.ndarray:
-        rows, columns = (factor * count for count in self._sampling.shape)
-        copy = np.empty((len(views), *self._sampling.shape), np.float32)
+    def widen(self, found: Verdict, faces: tuple[float, float]) -> tuple[float, float]:
+        """By what a solve shows around the axis. TV removes the blur that hides a faint layer."""
+        assert found.axis is not None
+        scan, middle, thickness = self._scan, sum(faces) / 2, faces[1] - faces[0]
+        factor = max(int(thickness / _THIN), 1)
+        seen = int(2 * min(found.axis, scan.width - found.axis))
+        shape = min(scan.height // factor, _SOLVED), min(seen // factor, _SOLVED)
+        if min(shape) < _THIN:
+            return faces
+        views, pivot = self._around(found, factor, middle, shape)
+        below = pivot.imag - shape[0] // 2
+        axis = pivot.real + below * math.tan(math.radians(found.roll))
+        angles, cores = scan.angles[self._views], threads_of(self._pool)
+        volume = rough_volume(views, angles, self._tilt, axis, found.roll, cores)
+        rows = (np.arange(len(volume)) - len(volume) // 2) * math.cos(math.radians(self._tilt))
+        return widened(faces, volume, middle + factor * (rows - below))
+
+    def _around(
+        self, found: Verdict, factor: int, middle: float, shape: tuple[int, int]
+    ) -> tuple[np.ndarray, complex]:
+        """Binned views of this `shape`, and the column + i row in them of the axis at `middle`."""
+        assert found.axis is not None
+        scan, roll = self._scan, math.radians(found.roll)
+        pivot = complex(found.axis, scan.height // 2) + 1j * middle * np.exp(1j * roll)
+        rows, columns = (factor * count for count in shape)
+        top = int(np.clip(pivot.imag - rows / 2, 0, scan.height - rows))
+        left = int(np.clip(pivot.real - columns / 2, 0, scan.width - columns))
+        pivot = (pivot - complex(left, top) + 0.5 + 0.5j) / factor - 0.5 - 0.5j
+        return self._read(self._views, factor, shape, top, left), pivot
+
+    def _read(
+        self, views: np.ndarray, factor: int, shape: tuple[int, int], top: int = 0, left: int = 0
+    ) -> np.ndarray:
+        rows, columns = (factor * count for count in shape)
+        copy = np.empty((len(views), *shape), np.float32)
 
         def shrink(at: int) -> None:
             frame = self._preparer.view(self._scan, int(views[at]))
