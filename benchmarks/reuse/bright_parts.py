@@ -1,10 +1,12 @@
 """Drift of a truly declared FISTA on samples with bright parts, with the cost rule off.
 
-    python -m benchmarks.reuse.bright_parts [--solves 400] [--seed 0]
+    python -m benchmarks.reuse.bright_parts [--solves 400] [--seed 0] [--large-parts]
 
 Each solve draws its own sample, scan and settings: no bright part, markers, half of the sample or
 a background at 10 to 10,000 times the sample's density, limited arcs, few views, and a lower bound,
 a box or no bound. It runs through `wrap` and through a split operator, with and without blends.
+With `--large-parts`, 10 to 75% of each sample is 100 to 10,000 times as dense, under a bound, and
+most scans have few views.
 Fails if any solve ends over 1% from its exact answer, or over 2% away from the bright parts
 with the mean removed.
 """
@@ -24,6 +26,7 @@ from benchmarks.reuse.trials import on_each_core
 from nearhit.scans.volumes.drift import DRIFT_LIMIT, SAMPLE_DRIFT_LIMIT
 
 KINDS = ("plain", "markers", "plate", "background", "half")
+LARGE_PARTS = ("half", "most", "lumps")
 WAYS = ("wrap", "split", "blend")
 
 
@@ -40,6 +43,7 @@ class Setting(NamedTuple):
     iterations: int = 150
     side: int = 3  # of a marker
     seed: int = 0
+    step: float = 1.0  # of the usual one
 
     @classmethod
     def drawn(cls, seed: int) -> "Setting":
@@ -51,6 +55,18 @@ class Setting(NamedTuple):
         density = round(10 ** (1 + 3 * rng.random() ** 2))
         drawn = (each[rng.integers(len(each))] for each in choices)
         return cls(KINDS[seed % len(KINDS)], density, *drawn, seed)
+
+    @classmethod
+    def with_a_large_part(cls, seed: int) -> "Setting":
+        rng = np.random.default_rng(seed)
+        choices = (
+            (48, 64, 64, 96), (8, 8, 12, 16, 24, 45), (120.0, 180.0, 180.0),
+            (False, False, False, True), ("positive", "positive", "box"),
+            (60, 80, 80, 80, 120, 150, 300), (3,), (seed,), (1.0, 1.0, 0.4),
+        )  # fmt: skip
+        density = round(100 * 100 ** rng.random())
+        drawn = (each[rng.integers(len(each))] for each in choices)
+        return cls(LARGE_PARTS[seed % len(LARGE_PARTS)], density, *drawn)
 
 
 class Outcome(NamedTuple):
@@ -73,8 +89,12 @@ def _sample(setting: Setting) -> tuple[np.ndarray, np.ndarray]:
         markers[y : y + side, x : x + side] = True
     bright = {"plate": disc, "background": True}.get(setting.kind, markers)
     truth = (0.3 + (grains > 0.5 * grains.std())) * disc + setting.density * bright
-    if setting.kind in ("half", "most"):  # with its own texture
+    if setting.kind in ("half", "most"):
         markers[:, : n * (2 if setting.kind == "half" else 3) // 4 - 5] = True
+    elif setting.kind == "lumps":
+        field = gaussian_filter(rng.standard_normal((n, n)), n / 6)
+        markers = field < np.quantile(field[disc], rng.uniform(0.1, 0.75))
+    if setting.kind in LARGE_PARTS:  # with their own texture
         truth = np.where(markers, setting.density * truth, truth)
     return truth, disc & ~binary_dilation(markers, iterations=3)
 
@@ -89,7 +109,7 @@ class Solve:
         probe = np.random.default_rng(0).random(self._truth.shape)
         for _ in range(20):
             probe = self._normal(probe / np.linalg.norm(probe))
-        self._norm = 1.05 * float(np.linalg.norm(probe))
+        self._norm = 1.05 * float(np.linalg.norm(probe)) / setting.step
         self._exact = self._solve(self._normal, lambda: None)
 
     def through(self, way: str) -> Outcome:
@@ -133,15 +153,17 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--solves", type=int, default=400)
     parser.add_argument("--seed", type=int, default=0, help="of the first solve")
+    parser.add_argument("--large-parts", action="store_true")
     options = parser.parse_args()
-    settings = [Setting.drawn(options.seed + i) for i in range(options.solves)]
+    draw = Setting.with_a_large_part if options.large_parts else Setting.drawn
+    settings = [draw(options.seed + i) for i in range(options.solves)]
     results = list(zip(settings, on_each_core(measure, settings), strict=True))
     for setting, outcomes in results:
         for way, outcome in zip(WAYS, outcomes, strict=True):
             if not outcome.on_course:
                 print(f"OFF COURSE {way} {setting}: {np.round(outcome, 4)}")
     print("| Sample | Through | Hits | Worst drift | Over the sample |\n|---|---|---|---|---|")
-    for kind in KINDS:
+    for kind in dict.fromkeys(setting.kind for setting in settings):
         tables = np.array([outcomes for setting, outcomes in results if setting.kind == kind])
         for way, (hits, drift, inside) in zip(WAYS, tables.transpose(1, 2, 0), strict=True):
             print(

@@ -121,19 +121,43 @@ def test_a_declared_fista_keeps_its_course_beside_bright_parts(setting):
         assert (outcome := solve.through(way)).on_course, (way, outcome)
 
 
+@pytest.mark.parametrize("way", ["wrap", "blend"])
+@pytest.mark.parametrize(("views", "seed"), [(8, 2), (12, 2), (24, 1)])
+def test_corrected_blends_keep_a_light_part_on_course_in_a_scan_of_few_views(way, views, seed):
+    outcome = Solve(Setting("most", 1000, 64, views, iterations=80, seed=seed)).through(way)
+    assert outcome.on_course and outcome.hits > 0.1, outcome
+
+
+@pytest.mark.parametrize("way", WAYS)
+@pytest.mark.parametrize(
+    "setting",
+    [
+        Setting("lumps", 4902, 64, 45, ramp=True, iterations=80, seed=1187),
+        Setting("most", 941, 48, 45, ramp=True, bound="box", iterations=300, seed=2047),
+        Setting("most", 967, 96, 8, iterations=80, seed=73),
+    ],
+    ids=["among zeros", "rising from them", "never resolved"],
+)
+def test_a_light_part_too_small_to_pass_for_a_dim_one_keeps_its_course(way, setting):
+    assert (outcome := Solve(setting).through(way)).on_course, outcome
+
+
 # Not strict: the last bits of the arithmetic change which calls hit, and so the drift.
 AS_AIR = pytest.mark.xfail(
     strict=False, raises=AssertionError, reason="a light part looks like air"
 )
 
 
-@AS_AIR
+@pytest.mark.parametrize("way", ["wrap", "blend"])
+def test_a_light_half_keeps_its_course_in_a_scan_of_eight_views(way):
+    assert Solve(Setting("half", 1000, 64, 8, iterations=80, seed=3)).through(way).on_course
+
+
 def test_a_light_rim_keeps_its_course_beside_a_dense_part_that_fills_most_of_the_image():
     setting = Setting("most", 3000, 64, 12, iterations=80, seed=227)
     assert Solve(setting).through("wrap").on_course
 
 
-@AS_AIR
 def test_a_light_part_at_the_bound_keeps_its_course_in_a_scan_of_few_views():
     assert Solve(Setting("half", 471, 64, 12, iterations=80, seed=8009)).through("wrap").on_course
 
@@ -153,11 +177,8 @@ def test_a_dim_part_that_a_large_bright_one_pushes_against_the_bound_keeps_its_c
         ("wrap", Setting("half", 219, 64, 24, bound="box", iterations=600, seed=8017)),
         ("wrap", Setting("half", 390, 48, 12, bound="box", iterations=600, seed=20010)),
         ("blend", Setting("half", 203, 64, 12, bound="positive", iterations=600, seed=20025)),
-        pytest.param(
-            "wrap",
-            Setting("half", 340, 48, 12, bound="positive", iterations=600, seed=30007),
-            marks=AS_AIR,
-        ),
+        ("wrap", Setting("half", 340, 48, 12, bound="positive", iterations=600, seed=30007)),
+        pytest.param("wrap", Setting("most", 3402, 64, 8, iterations=300, seed=2335), marks=AS_AIR),
     ],
 )
 def test_a_long_solve_that_does_not_announce_its_length_keeps_its_course(monkeypatch, way, setting):

@@ -66,6 +66,14 @@ def dim_share(levels: np.ndarray, air: float = 0.0) -> float:
     return min(_figures(levels, air)[1] / _ORDINARY_DIM, 1.0)
 
 
+def haze_level(levels: np.ndarray, share: float) -> float:
+    """The magnitude under which this `share` of all values lie, zeros aside, over the RMS value."""
+    if not 0 < mean_square(levels) < math.inf:
+        return math.inf
+    place = np.searchsorted(np.cumsum(levels[_ZEROS + 1 : -1]), share * levels[_SIZE])
+    return float(_MAGNITUDES[place + 1]) / math.sqrt(mean_square(levels))
+
+
 def _figures(levels: np.ndarray, air: float) -> list[float]:
     """The two quantiles and the clipped root mean square, as shares of the true one."""
     return _figures_of(np.asarray(levels, float).tobytes(), air)

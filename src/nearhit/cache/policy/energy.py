@@ -14,6 +14,7 @@ import numpy as np
 
 from nearhit.cache.keys.key import as_floats
 from nearhit.cache.native import _key
+from nearhit.cache.policy.each import Each
 
 # An entry's input times its own result and those of earlier entries, by their inputs' digests.
 Products = tuple[tuple[bytes, float], ...]
@@ -55,7 +56,7 @@ def is_unrelated(product: float, bound: float, size: int) -> bool:
     return abs(product) < min(_CHANCE / math.sqrt(size or 1), _LEAST_COSINE) * bound
 
 
-def may_be_symmetric(new: float, across: float, old: float, bound: float, dtype: np.dtype) -> bool:
+def may_be_symmetric(new: Each, across: Each, old: Each, bound: Each, dtype: np.dtype) -> Each:
     """Judge by `xᵀA x`, `xᵀA z` and `zᵀA z`, where `bound` is `‖x − z‖ ‖A x − A z‖`."""
     rounding = _ROUNDING * float(np.finfo(dtype).eps) * abs(new)
     return abs(new - 2 * across + old) <= _SLACK * bound + rounding

@@ -7,6 +7,9 @@ applies to the result, and is in proportion to the input's faintest structure.
 Hits that alternate with misses are stable. Two in a row make the operator's strongest directions
 ring, unless the solver's step is short, and the ringing spreads from bright parts into dim ones.
 `journal/capping-the-results-error.md` has the measurements.
+
+A bound at zero can hide a light part, and turns errors into directions that the operator doesn't
+see, where they last. `journal/bug-a-light-part-drifts-in-scans-of-few-views.md` measures that.
 """
 
 from typing import Annotated
@@ -14,7 +17,7 @@ from typing import Annotated
 import msgspec
 import numpy as np
 
-from nearhit.cache.keys.bulk import bulk_share, dim_share, empty_share, rarer_sign_share
+from nearhit.cache.keys.bulk import bulk_share, dim_share, empty_share, haze_level, rarer_sign_share
 from nearhit.cache.keys.contrast import levels_in, share_for_lasting_errors
 from nearhit.cache.keys.key import ROUNDING
 from nearhit.cache.policy.each import Each
@@ -22,11 +25,16 @@ from nearhit.cache.policy.gates import Fit, Gates
 from nearhit.cache.policy.solver_path import SolverPath
 
 _EMPTY = 0.3  # of the values: if more are zero, a bound may be holding a light part there
+_SOME_EMPTY = 0.1  # reached sooner, as a blend's entries must be measured before it is used
 _BESIDE_EMPTY = 0.4  # of the cap, that such an input then gets at the most
 _MOSTLY_EMPTY = 0.52  # of the values. Any less would cost ordinary solves too many hits
 _UNBLENDED = 0.4  # of the cap: one entry always lags the same way, so its errors add up
 _FAINT = 0.4  # a share under this is steepened
 _LEAST_GAIN = 0.05  # one miss can show far less than the next hit has
+_LEAST_HIDING_GAIN = 0.4  # an operator that passes on less also takes less of an error back
+_HAZE, _HIDING_HAZE = 0.15, 0.08  # of the values: the faintest, whose level limits the errors
+_CLEAR_HAZE = 0.158  # a `haze_level` that bears the whole cap
+_NO_DIM_PART, _NEVER_DIM = 0.8, 0.45  # a mean `dim_share`: now, and at its lowest
 _IN_A_ROW = 1.5  # what a second hit adds to its error's weight, where ringing does least harm
 _SHORT_STEP = 0.45  # of the inverse of the operator's norm
 _SHRUNK, _START_FADES = 0.95, 0.05  # of the first norm that was seen; a power of time
@@ -49,6 +57,11 @@ def share_beside_zeros(levels: np.ndarray, ramp: float = 1e-9) -> float:
     return 1 - (1 - _BESIDE_EMPTY) * min(max(empty_share(levels) - _EMPTY, 0.0) / ramp, 1.0)
 
 
+def has_met_a_bound(levels: np.ndarray) -> bool:
+    """Whether a bound has begun to hold values at zero, so that blends are worth correcting."""
+    return empty_share(levels) > _SOME_EMPTY
+
+
 def is_mostly_at_a_bound(levels: np.ndarray) -> bool:
     """Whether most values are zero, and the others have one sign."""
     return empty_share(levels) > _MOSTLY_EMPTY and rarer_sign_share(levels) <= _BOTH_SIGNS
@@ -68,6 +81,9 @@ class Structure(msgspec.Struct, array_like=True):
     _count: Annotated[int, msgspec.Meta(ge=0)] = 0
     _has_both_signs: bool = False
     _is_mostly_empty: bool = False
+    _least_dim: float = 1.0
+    haze: float = 1.0  # the share that a light part too small for `dim_share` can bear
+    may_hide: bool = False  # whether a light part may lie among many zeros, unseen by `dim_share`
 
     def measure(self, sums: np.ndarray) -> None:
         """Take in an input's sums of `contrast`.
@@ -86,8 +102,21 @@ class Structure(msgspec.Struct, array_like=True):
             bulk_share(levels) ** 2,
             _steepened(max(dim, self._dim)) * share_beside_zeros(levels),
         )
+        self._least_dim = min(self._least_dim, self._dim)
+        shows_no_dim_part = self._dim > _NO_DIM_PART
+        self.may_hide = empty_share(levels) > _EMPTY and (
+            shows_no_dim_part or self._least_dim > _NEVER_DIM
+        )
+        level = haze_level(levels, _HIDING_HAZE if self.may_hide else _HAZE) / _CLEAR_HAZE
+        self.haze = min(level, 1.0) ** 2 if self.may_hide or shows_no_dim_part else 1.0
+        self.share = min(self.share, self.haze)
         if self._has_both_signs and self._dim < _DIM_AT_MOST:
             self.share = 0.0  # under an L1 prior, even one hit can spoil such a part
+
+    @property
+    def least_gain(self) -> float:
+        """The share of a blend's residual that counts as its error, whatever has been measured."""
+        return _LEAST_HIDING_GAIN if self.may_hide else _LEAST_GAIN
 
     def is_fragile(self, iterations: int) -> bool:
         """Whether a prior may amplify the least error over a dim part, in so many `iterations`.
@@ -142,9 +171,7 @@ class ResultErrors:
         stride = gates.blend_stride * share
         cap = gates.gain * stride * path.norm * now * each.where(fit.several, 1.0, _UNBLENDED)
         harm = 1.0 if self._step_size * norm < _SHORT_STEP else each.maximum(share, 1e-9) ** -3
-        error = (
-            fit.residual * each.maximum(gain, _LEAST_GAIN) * (1 + _IN_A_ROW * harm * path.run**2)
-        )
+        error = fit.residual * gain * (1 + _IN_A_ROW * harm * path.run**2)
         # Where rounding alone could fill the cap, any other result may change the solve's course.
         shut = stride * at_end < ROUNDING / 2
         return each.where(shut, np.inf, each.ratio(error, cap))

@@ -78,6 +78,7 @@ class Decision(NamedTuple):
     allowed_rounding: Each  # in the input of a near miss
     pooled: bool  # whether the locations share their allowances
     load: Each  # the share of its allowance that a hit would use
+    gain: Each = 1.0  # the share of a residual that the operator passes on
 
 
 Lessons = tuple[float, bool, bool]
@@ -168,7 +169,8 @@ class ReusePolicy:
                 load = each.full(path.locations, np.inf)
             elif structure:
                 bearable, fading = self._over_time(each, each.fmin(structure.share, channel), done)
-                capped = errors.load(gates, path, fit, gain, bearable, fading, self._norm)
+                counted = each.maximum(gain, structure.least_gain)
+                capped = errors.load(gates, path, fit, counted, bearable, fading, self._norm)
                 load = each.maximum(load, capped / self.trust)
         passed = ((load <= 1) & (not searching)) | identical
         audited = self._choose_audits(path, passed, load)
@@ -176,7 +178,9 @@ class ReusePolicy:
         path.reused = reuse & (not identical)
         path.has_reused |= gates.lag and bool(each.any(path.reused))
         allowed = each.full(path.locations, 0.0) if identical else gates.gain * single * unit
-        return Decision(path, iteration, fit, reuse, audited, allowed, rounding, gates.lag, load)
+        return Decision(
+            path, iteration, fit, reuse, audited, allowed, rounding, gates.lag, load, gain
+        )
 
     def learn(
         self,

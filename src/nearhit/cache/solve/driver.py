@@ -334,6 +334,8 @@ class Driver:
             with self._lock:
                 miss = self._judge.decide(place, x, offer)
                 offer = offers.as_returned(place, offer)
+                if miss.decision and miss.decision.reuse:
+                    offer = offers.repaying(place, x, offer, miss.decision.gain, now)
                 if doubt := self._policy.doubt:
                     self.warn("less is reused, since %s", doubt)
             reuse = miss.decision and miss.decision.reuse

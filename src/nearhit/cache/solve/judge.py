@@ -7,7 +7,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from nearhit.cache.keys import channels
-from nearhit.cache.keys.contrast import contrast_of_array
+from nearhit.cache.keys.contrast import contrast_of_array, levels_in
 from nearhit.cache.native._vectors import moments
 from nearhit.cache.operator_entries import Declaration
 from nearhit.cache.policy.declaration import (
@@ -20,6 +20,7 @@ from nearhit.cache.policy.declaration import (
 )
 from nearhit.cache.policy.each import Each
 from nearhit.cache.policy.gates import CAUTIOUS
+from nearhit.cache.policy.result_errors import has_met_a_bound
 from nearhit.cache.policy.reuse import Decision, ReusePolicy
 from nearhit.cache.policy.slow_drift import steps_of_lag
 from nearhit.cache.policy.solver_path import SolverPath
@@ -127,6 +128,9 @@ class Judge:
                 place.contrast = policy.share_of_cap(sums)
                 if not policy.gates.forgets:
                     place.structure.measure(sums)
+                    # A chunk that moves would have to fetch its earlier results at every miss.
+                    is_at_a_bound = place.is_at_a_bound or has_met_a_bound(levels_in(sums))
+                    place.is_at_a_bound = is_at_a_bound and not admission.moving
             if not place.channel or place.streak % channels.lifetime(admission.round) == 0:
                 place.channel = self._share_for_channels(x)
             size = norm * min(place.contrast, place.channel)

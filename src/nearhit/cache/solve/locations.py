@@ -13,6 +13,7 @@ from nearhit.cache.local.metadata import Metadata
 from nearhit.cache.policy.budget import ProbeSchedule
 from nearhit.cache.policy.gates import Fit
 from nearhit.cache.policy.momentum import MomentumWatch
+from nearhit.cache.policy.repayment import Repayment
 from nearhit.cache.policy.result_errors import Structure
 from nearhit.cache.policy.solver_path import LineSearchWatch, SolverPath
 from nearhit.cache.solve.drifting import Drifting
@@ -52,6 +53,7 @@ class InputSequence:
 
     scope: bytes
     path: SolverPath = field(default_factory=SolverPath)
+    repayment: Repayment = field(default_factory=Repayment)
     round: int = -1  # of its last input
     unseen: int = 0  # its location's count of bypassed calls, at that time
 
@@ -96,11 +98,12 @@ class Location:
     began_at_zero: bool = False
     symmetric: bool = True  # as far as its results have shown
     bears_lag: bool = False  # whether its last call had the gates for FISTA
+    is_at_a_bound: bool = False  # whether a bound has been seen to hold values at zero
 
     @property
     def corrects_energy(self) -> bool:
-        """Whether blends must suit a line search, as they must until a declaration is believed."""
-        return self.symmetric and not self.bears_lag
+        """Blends must suit a line search until a FISTA is believed, and then a bound at zero."""
+        return self.symmetric and (not self.bears_lag or self.is_at_a_bound)
 
     def sequence_of(self, x: Input) -> InputSequence:
         """The sequence that an input continues, or a new one."""

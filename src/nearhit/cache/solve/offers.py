@@ -176,8 +176,24 @@ class Offers:
         """The offer, saying whether a hit on it would now be corrected."""
         if offer.identical or not (self._blends and offer.entries and place.corrects_energy):
             return offer
-        used = compress(offer.described, offer.fit.used)
-        return offer._replace(corrects=any(each.products for each in used))
+        used = [(e.input_digest, e.products) for e in compress(offer.described, offer.fit.used)]
+        if place.bears_lag:  # which can do without, as when its earlier inputs had few zeros
+            return offer._replace(
+                corrects=math.isfinite(energy.blend_energy(used, [1] * len(used)))
+            )
+        return offer._replace(corrects=any(products for _, products in used))
+
+    def repaying(self, place: Location, x: Input, offer: Offer, gain: float, now: int) -> Offer:
+        """The offer for a hit of round `now`, with the weights of a `repayment`. Hold the lock."""
+        if not (place.bears_lag and offer.corrects and (fit := offer.fit).several):
+            return offer
+        repayment, key = place.sequences[-1].repayment, x.encoded.key
+        stored = np.array([np.frombuffer(entry.key_bytes, key.dtype) for entry in offer.entries])
+        aimed = fit_blends(gram([repayment.aim(key, now), *stored]), x.encoded.radius, linear=True)
+        repayment.record(np.array(True), key, stored, np.array(fit.weights), gain, now)
+        if aimed.used != fit.used:
+            return offer
+        return offer._replace(fit=fit._replace(weights=aimed.weights))
 
     def for_audit(self, x: Input, offer: Offer, deadline: float) -> Offer:
         """The offer with the key of what a hit would return, if its entries' keys don't give it."""

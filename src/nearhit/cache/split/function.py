@@ -80,6 +80,7 @@ class SplitFunction:
             out,
             lambda missed: exchange(missed.tolist(), values, self._compute, out),
             stages=Stages(make, exchange, lambda p, whole: self._compute(p, whole, whole)),
+            inputs=values,
         )
         return out.reshape(-1).view(x.dtype).reshape(x.shape).copy()
 

@@ -17,7 +17,7 @@ import numpy as np
 
 from nearhit.cache.context import Context
 from nearhit.cache.keys.channels import channel_sums, lifetime, shares_for_channels
-from nearhit.cache.keys.contrast import SUMS, contrast_of_array, contrast_of_rows
+from nearhit.cache.keys.contrast import SUMS, contrast_of_array, contrast_of_rows, levels_in
 from nearhit.cache.keys.key import RESOLUTION, accepted_distance, fingerprint
 from nearhit.cache.local.codes import PIECE
 from nearhit.cache.operator_entries import Declaration
@@ -33,9 +33,11 @@ from nearhit.cache.policy.declaration import (
 from nearhit.cache.policy.each import Each
 from nearhit.cache.policy.gates import Fit, fit_blends, inner_products
 from nearhit.cache.policy.momentum import OPENING
+from nearhit.cache.policy.result_errors import has_met_a_bound
 from nearhit.cache.policy.reuse import Decision, ReusePolicy
 from nearhit.cache.policy.solver_path import SolverPath
 from nearhit.cache.policy.solver_watch import SolverWatch
+from nearhit.cache.split.bounded import BoundedBlends
 from nearhit.cache.split.group import Group, sums
 from nearhit.cache.split.near_misses import NearMisses, Stages, time_link
 from nearhit.cache.split.payoff import Payoff
@@ -47,6 +49,7 @@ from nearhit.errors import NearhitError
 log = logging.getLogger("nearhit.cache")
 
 _DIGEST = 16  # bytes
+_HIDING_ROUNDING = 1 / 16  # of the usual, where a bound may hide a light part
 
 
 class _Measurements(NamedTuple):
@@ -107,6 +110,7 @@ class SplitOperator:
         self._payoff = Payoff(
             context, gates.lag, OPENING if solver == FIXED_STEP else 0, bool(shared)
         )
+        self._bounded: BoundedBlends | None = None
         self._unsummed: _Measurements | None = None
         self._key_seconds = 0.0
         self._contrast = np.zeros(SUMS)  # of the rows whose keys were made last
@@ -176,6 +180,7 @@ class SplitOperator:
         pool: Executor | None = None,
         stream: int = 0,
         stages: Stages | None = None,
+        inputs: np.ndarray | None = None,
     ) -> None:
         """Fill `out[locations, r, ...]` with this node's rows of every result. Collective.
 
@@ -183,6 +188,8 @@ class SplitOperator:
         Pass a stream the same `out` each time: a result that is no longer there is a miss.
         With `stages`, which every node must give alike, misses go through those instead if their
         exchange proves slow. Results that are blended, or of no declared solver, can't use them.
+        A FISTA under a bound gets better blends if every call gives its float32 `inputs`, which
+        are shaped like `out`, and which `compute` must leave alone.
         """
         started = time.perf_counter()
         solve, count = self._streams[stream], len(out)
@@ -200,7 +207,7 @@ class SplitOperator:
             solve.near = None
         elif keys is not None and not solve.near:
             self._start_near_misses(solve, out, stages)
-        decision = None if keys is None else self._decide(solve, keys, digests)
+        decision = None if keys is None else self._decide(solve, keys, digests, inputs)
         if keys is None or decision is None:
             self._bypass(solve, count)
             compute(np.arange(count))
@@ -219,6 +226,8 @@ class SplitOperator:
         else:
             done = solve.by_computing(decision, keys, out, compute, pool)
         hit, measured, squares, computing = done
+        if self._bounded and inputs is not None:
+            self._bounded.keep(measured, inputs, out)
         approximate = bool(hit.any() or solve.near)
         if digests is not None:
             solve.digests = digests.copy()
@@ -300,7 +309,7 @@ class SplitOperator:
         self._payoff.bypass()
 
     def _decide(
-        self, solve: Stream, keys: np.ndarray, digests: np.ndarray | None
+        self, solve: Stream, keys: np.ndarray, digests: np.ndarray | None, inputs: np.ndarray | None
     ) -> Decision | None:
         """Sum what the nodes know, and ask the policy. None if the keys are out of range."""
         last, self._unsummed = self._unsummed, None
@@ -308,6 +317,11 @@ class SplitOperator:
         now = self._iteration or len(solve.hits)
         iteration = (self._context.iterations or range(0)).start + now
         swings = watch.swings if watch and rules_out_swings(self._solver, iteration) else None
+        products = []
+        if inputs is None:
+            self._bounded = None
+        elif self._bounded:
+            products = self._bounded.measure(inputs, keys, now)
         gram, travel, contrast, retreat, moments, swing, changed, channels, *measured = sums(
             self._group,
             inner_products(keys, solve.results.keys),
@@ -319,6 +333,7 @@ class SplitOperator:
             np.zeros(0) if digests is None else 1.0 * (digests != solve.digests).any(1),
             self._channels,
             *((last.squares, last.seconds) if last else ()),
+            *products,
         )
         if last:
             # The sums are the same bits on every node, so the nodes' policies stay alike.
@@ -339,6 +354,10 @@ class SplitOperator:
         if not self._gated:
             return self._without_gates(solve, fit, changed)
         solve.contrast = solve.policy.share_of_cap(contrast, solve.results.blends)
+        if watch and fit.used.any():  # until then it is mostly blur
+            watch.structure.measure(contrast)
+        if watch and watch.check and not solve.results.blends:
+            solve.contrast = min(solve.contrast, watch.structure.haze)
         faintness: Each = 1.0
         of_locations: Each = 1.0
         if channels.size:
@@ -361,8 +380,6 @@ class SplitOperator:
         is_wary = self._solver == FIXED_STEP and watch.swings.is_wary
         waits = watch.line_search.seen or watch.swings.seen or is_wary
         structure = watch.structure if solve.results.blends else None
-        if structure and fit.used.any():  # until then it is mostly blur
-            structure.measure(contrast)
         decision = decide(
             again=watch.again, searching=waits, structure=structure, channel=of_locations
         )
@@ -370,6 +387,19 @@ class SplitOperator:
             # It may not be FISTA, and unlike `wrap`'s, these blends can fail a line search.
             solve.path.reused = decision.reuse & ~np.asarray(fit.several)
             decision = decision._replace(reuse=solve.path.reused.copy())
+        corrected = np.zeros(len(keys), bool)
+        if self._bounded:
+            corrected, fit = self._bounded.correct(decision, radius, measured[-len(products) :])
+        if watch.check and watch.structure.may_hide:
+            solve.path.reused = decision.reuse & corrected
+            finer = _HIDING_ROUNDING * decision.allowed_rounding
+            decision = decision._replace(reuse=solve.path.reused.copy(), allowed_rounding=finer)
+        if self._bounded:
+            self._bounded.count_hits(keys, decision, now)
+            decision = decision._replace(fit=fit)
+        elif watch.check and isinstance(solve.results, Stored) and len(self._streams) == 1:
+            is_bounded = has_met_a_bound(levels_in(contrast))
+            self._bounded = BoundedBlends(solve.results) if is_bounded else None
         if solve.path.has_reused and solve.policy.is_restless(solve.path, done):
             watch.keep_watching()
         if watch.swings.seen:

@@ -16,6 +16,7 @@ from nearhit.cache.keys.scope import digest
 from nearhit.cache.local.codes import flat_rows
 from nearhit.cache.local.entry import DEADLINE, Entry, StoreUsage
 from nearhit.cache.local.rows import SealedRows
+from nearhit.cache.policy import energy
 from nearhit.cache.policy.gates import Fit, compare_results
 from nearhit.parallel import in_runs
 
@@ -60,8 +61,13 @@ class SplitResults:
         self._context, self._layout = context, layout
         shape = (layout.locations, slots)
         self.keys = np.zeros((*shape, layout.images * context.sketch.size), np.float32)
-        self._result_keys = np.zeros((*shape, context.gauge.size), np.float32)
+        self.result_keys = np.zeros((*shape, context.gauge.size), np.float32)
         self._next_slot = np.zeros(layout.locations, np.int64)
+
+    @property
+    def newest_slots(self) -> np.ndarray:
+        slots: np.ndarray = (self._next_slot - 1) % self.keys.shape[1]
+        return slots
 
     def fetch(
         self, places: np.ndarray, fit: Fit, out: np.ndarray, pool: Executor | None
@@ -78,12 +84,12 @@ class SplitResults:
         """
         result_keys = self._seal(places, out, pool)
         squares = compare_results(
-            result_keys, self._result_keys[places], fit.weights[places], fit.nearest[places]
+            result_keys, self.result_keys[places], fit.weights[places], fit.nearest[places]
         )
         slots = self._next_slot[places]
         self._next_slot[places] = (slots + 1) % self.keys.shape[1]
         self.keys[places, slots] = keys[places]
-        self._result_keys[places, slots] = result_keys
+        self.result_keys[places, slots] = result_keys
         self._hold(places, slots, out, pool)
         return squares
 
@@ -150,6 +156,20 @@ class Stored(SplitResults):
         slots = layout.depth * layout.streams
         entry = layout.piece_bytes + 8 * layout.images * context.sketch.size + _ENTRY_OVERHEAD
         return slots <= 16 and layout.locations * slots * entry <= context.store.assured
+
+    def products_with(self, inputs: np.ndarray) -> np.ndarray:
+        """Each of `inputs[locations]` times the result in each slot. NaN where there is none.
+
+        An entry needs no check here: its product is used only in a blend, which verifies it.
+        """
+        products = np.full(self.keys.shape[:2], np.nan)
+        for p, entries in enumerate(self._entries):
+            for slot, entry in enumerate(entries):
+                if not inputs[p].size:
+                    products[p, slot] = 0.0
+                elif entry and (pinned := self._context.store.pin(entry)) is not None:
+                    products[p, slot] = energy.product(inputs[p], pinned.view(np.float32))
+        return products
 
     def fetch(
         self, places: np.ndarray, fit: Fit, out: np.ndarray, pool: Executor | None
