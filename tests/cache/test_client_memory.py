@@ -188,3 +188,11 @@ def test_an_operator_that_finds_no_room_computes_and_says_why(caplog):
         assert last.stats().keys() == cache.operator("0").stats().keys()
         assert last.stats()["bypassed"] == 4 and "memory=" in last.stats()["stepped_aside"]
     assert caplog.text.count("no room for more operators") == 1
+
+
+def test_memory_may_be_given_as_a_size():
+    options = {"job": "j", "geometry": {}, "tolerance": 0.1}
+    with nearhit.connect(None, memory="32M", **options) as cache:
+        assert cache._context.store.room_for_records == 16 << 20
+    with pytest.raises(nearhit.NearhitError, match="not a size"):
+        nearhit.connect(None, memory="plenty", **options)

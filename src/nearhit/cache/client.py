@@ -27,6 +27,7 @@ from nearhit.cache.split.results import SplitLayout
 from nearhit.cache.store import EntryStore
 from nearhit.cache.uncached import NO_ROOM, UncachedOperator
 from nearhit.cluster.handle import Cluster
+from nearhit.cluster.resources import parse_size
 from nearhit.errors import NearhitError
 
 log = logging.getLogger("nearhit.cache")
@@ -41,7 +42,7 @@ def connect(
     geometry: object,
     tolerance: float,
     node: str | None = None,
-    memory: int | None = None,
+    memory: int | str | None = None,
     iterations: int | range | None = None,
     gates: Gates | None = None,
     cost_rule: bool = True,
@@ -55,7 +56,7 @@ def connect(
             is plain data (numbers, text, arrays, lists, dicts): all that the operators depend on.
         tolerance: a stored result is used only if `‖x − stored‖ ≤ tolerance × scale`.
         node: the node that holds this client's results; by default one on this machine.
-        memory: bytes of results that this client may hold.
+        memory: bytes of results that this client may hold, or a size such as "16G".
         iterations: how many the solver will run, or their range if it resumes. Early errors fade,
             so knowing this allows more reuse. Without it any iteration may be the last.
         gates, cost_rule, key_folds: for studies of the reuse rule. Without the cost rule, hits
@@ -69,6 +70,8 @@ def connect(
         iterations = range(iterations)
     if iterations is not None and not isinstance(iterations, range):
         raise NearhitError(f"iterations must be a whole number or a range, not {iterations!r}")
+    if isinstance(memory, str):
+        memory = parse_size(memory)
     identity = digest(job, geometry, key_folds)
     seed = int.from_bytes(identity[:8], "little")
     if isinstance(cluster, str | os.PathLike):

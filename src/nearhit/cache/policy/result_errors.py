@@ -82,6 +82,7 @@ class Structure(msgspec.Struct, array_like=True):
     _has_both_signs: bool = False
     _is_mostly_empty: bool = False
     _least_dim: float = 1.0
+    _has_hidden: bool = False
     haze: float = 1.0  # the share that a light part too small for `dim_share` can bear
     may_hide: bool = False  # whether a light part may lie among many zeros, unseen by `dim_share`
 
@@ -108,7 +109,9 @@ class Structure(msgspec.Struct, array_like=True):
             shows_no_dim_part or self._least_dim > _NEVER_DIM
         )
         level = haze_level(levels, _HIDING_HAZE if self.may_hide else _HAZE) / _CLEAR_HAZE
-        self.haze = min(level, 1.0) ** 2 if self.may_hide or shows_no_dim_part else 1.0
+        self._has_hidden |= self.may_hide
+        is_unseen = self.may_hide or (self._has_hidden and shows_no_dim_part)
+        self.haze = min(level, 1.0) ** 2 if is_unseen else 1.0
         self.share = min(self.share, self.haze)
         if self._has_both_signs and self._dim < _DIM_AT_MOST:
             self.share = 0.0  # under an L1 prior, even one hit can spoil such a part
