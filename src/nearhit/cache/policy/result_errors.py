@@ -35,6 +35,7 @@ _LEAST_HIDING_GAIN = 0.4  # an operator that passes on less also takes less of a
 _HAZE, _HIDING_HAZE = 0.15, 0.08  # of the values: the faintest, whose level limits the errors
 _CLEAR_HAZE = 0.158  # a `haze_level` that bears the whole cap
 _NO_DIM_PART, _NEVER_DIM = 0.8, 0.45  # a mean `dim_share`: now, and at its lowest
+_HIDING_ROUNDING = 1 / 16  # of the usual
 _IN_A_ROW = 1.5  # what a second hit adds to its error's weight, where ringing does least harm
 _SHORT_STEP = 0.45  # of the inverse of the operator's norm
 _SHRUNK, _START_FADES = 0.95, 0.05  # of the first norm that was seen; a power of time
@@ -83,7 +84,7 @@ class Structure(msgspec.Struct, array_like=True):
     _is_mostly_empty: bool = False
     _least_dim: float = 1.0
     _has_hidden: bool = False
-    haze: float = 1.0  # the share that a light part too small for `dim_share` can bear
+    _haze: float = 1.0  # the share that a light part too small for `dim_share` can bear
     may_hide: bool = False  # whether a light part may lie among many zeros, unseen by `dim_share`
 
     def measure(self, sums: np.ndarray) -> None:
@@ -111,8 +112,8 @@ class Structure(msgspec.Struct, array_like=True):
         level = haze_level(levels, _HIDING_HAZE if self.may_hide else _HAZE) / _CLEAR_HAZE
         self._has_hidden |= self.may_hide
         is_unseen = self.may_hide or (self._has_hidden and shows_no_dim_part)
-        self.haze = min(level, 1.0) ** 2 if is_unseen else 1.0
-        self.share = min(self.share, self.haze)
+        self._haze = min(level, 1.0) ** 2 if is_unseen else 1.0
+        self.share = min(self.share, self._haze)
         if self._has_both_signs and self._dim < _DIM_AT_MOST:
             self.share = 0.0  # under an L1 prior, even one hit can spoil such a part
 
@@ -120,6 +121,15 @@ class Structure(msgspec.Struct, array_like=True):
     def least_gain(self) -> float:
         """The share of a blend's residual that counts as its error, whatever has been measured."""
         return _LEAST_HIDING_GAIN if self.may_hide else _LEAST_GAIN
+
+    @property
+    def share_of_rounding(self) -> float:
+        """Of what a near miss may usually have."""
+        return min(_HIDING_ROUNDING if self.may_hide else 1.0, self._haze)
+
+    def bears_uncorrected(self, gain: Each) -> Each:
+        """Whether a hit may do without the correction of `energy`, at the operator's `gain`."""
+        return (self._haze == 1) & ((gain >= _LEAST_HIDING_GAIN) | (not self.may_hide))
 
     def is_fragile(self, iterations: int) -> bool:
         """Whether a prior may amplify the least error over a dim part, in so many `iterations`.

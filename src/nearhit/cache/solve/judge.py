@@ -146,7 +146,9 @@ class Judge:
             channel=place.channel or 0.0,
         )
         if decision.reuse and not offer.identical:
-            if only_watched or decision.load > admission.bearable_load:
+            is_corrected = place.symmetric and place.is_at_a_bound
+            is_safe = is_corrected or place.structure.bears_uncorrected(decision.gain)
+            if only_watched or decision.load > admission.bearable_load or not is_safe:
                 decision, path.reused = decision._replace(reuse=False), False
             elif decision.pooled:
                 place.watched_until = admission.round + REACTION

@@ -49,7 +49,6 @@ from nearhit.errors import NearhitError
 log = logging.getLogger("nearhit.cache")
 
 _DIGEST = 16  # bytes
-_HIDING_ROUNDING = 1 / 16  # of the usual, where a bound may hide a light part
 
 
 class _Measurements(NamedTuple):
@@ -354,10 +353,6 @@ class SplitOperator:
         if not self._gated:
             return self._without_gates(solve, fit, changed)
         solve.contrast = solve.policy.share_of_cap(contrast, solve.results.blends)
-        if watch and fit.used.any():  # until then it is mostly blur
-            watch.structure.measure(contrast)
-        if watch and watch.check and not solve.results.blends:
-            solve.contrast = min(solve.contrast, watch.structure.haze)
         faintness: Each = 1.0
         of_locations: Each = 1.0
         if channels.size:
@@ -380,6 +375,8 @@ class SplitOperator:
         is_wary = self._solver == FIXED_STEP and watch.swings.is_wary
         waits = watch.line_search.seen or watch.swings.seen or is_wary
         structure = watch.structure if solve.results.blends else None
+        if fit.used.any():  # until then it is mostly blur
+            watch.structure.measure(contrast)
         decision = decide(
             again=watch.again, searching=waits, structure=structure, channel=of_locations
         )
@@ -390,10 +387,11 @@ class SplitOperator:
         corrected = np.zeros(len(keys), bool)
         if self._bounded:
             corrected, fit = self._bounded.correct(decision, radius, measured[-len(products) :])
-        if watch.check and watch.structure.may_hide:
-            solve.path.reused = decision.reuse & corrected
-            finer = _HIDING_ROUNDING * decision.allowed_rounding
-            decision = decision._replace(reuse=solve.path.reused.copy(), allowed_rounding=finer)
+        if watch.check:
+            is_safe = corrected | watch.structure.bears_uncorrected(decision.gain)
+            solve.path.reused = decision.reuse & is_safe
+            decision = decision._replace(reuse=solve.path.reused.copy())
+            solve.finer = min(solve.finer, watch.structure.share_of_rounding)
         if self._bounded:
             self._bounded.count_hits(keys, decision, now)
             decision = decision._replace(fit=fit)
