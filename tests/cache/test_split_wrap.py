@@ -2,6 +2,7 @@
 
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import numpy as np
 import pytest
@@ -168,10 +169,10 @@ def test_a_solver_that_stops_as_it_restarts_is_noticed_on_closing():
     [
         ("FISTA with restarts", False, None, "error"),
         ("FISTA with restarts", False, False, None),
-        ("FISTA with restarts, never stopping", True, False, "warning"),
+        ("FISTA with restarts, never stopping", True, False, None),
     ],
 )
-def test_a_restart_is_noticed_or_does_no_harm(family, told, blend, sign, caplog):
+def test_a_restart_is_noticed_or_does_no_harm(family, told, blend, sign):
     """Which problems restart after a hit depends on the gates."""
     problems = [(kind, seed) for kind in ("tomography", "ramp-weighted") for seed in range(2, 8)]
     outcomes = [
@@ -180,7 +181,18 @@ def test_a_restart_is_noticed_or_does_no_harm(family, told, blend, sign, caplog)
     ]
     assert all(each.refused or each.on_course for each in outcomes)
     assert sign != "error" or any(each.refused for each in outcomes)
-    assert sign != "warning" or "solver restarts" in caplog.text
+
+
+@pytest.mark.parametrize("blend", [None, False])
+def test_a_restart_after_a_hit_gets_a_warning(blend, caplog):
+    data = np.array(OPERATORS) @ TRUTH
+    with suppress(nearhit.NearhitError), connect() as cache:
+        normal = cache.split_operator("planes", None, blend=blend, **FISTA).wrap(operate)
+        x = ahead = np.zeros_like(data)
+        for since in (*range(65), *range(15)):
+            last, x = x, ahead - normal(ahead) + data
+            ahead = x + since / (since + 3) * (x - last)
+    assert "solver restarts" in caplog.text
 
 
 @pytest.mark.parametrize("told", [True, False])

@@ -34,7 +34,8 @@ _LEAST_GAIN = 0.05  # one miss can show far less than the next hit has
 _LEAST_HIDING_GAIN = 0.4  # an operator that passes on less also takes less of an error back
 _HAZE, _HIDING_HAZE = 0.15, 0.08  # of the values: the faintest, whose level limits the errors
 _CLEAR_HAZE = 0.158  # a `haze_level` that bears the whole cap
-_NO_DIM_PART, _NEVER_DIM = 0.8, 0.45  # a mean `dim_share`: now, and at its lowest
+_NO_DIM_PART = 0.8  # a mean `dim_share`
+_ONCE_DIM, _CLEARLY_DIM = 0.45, 0.2  # the same, at its lowest
 _HIDING_ROUNDING = 1 / 16  # of the usual
 _IN_A_ROW = 1.5  # what a second hit adds to its error's weight, where ringing does least harm
 _SHORT_STEP = 0.45  # of the inverse of the operator's norm
@@ -106,9 +107,8 @@ class Structure(msgspec.Struct, array_like=True):
         )
         self._least_dim = min(self._least_dim, self._dim)
         shows_no_dim_part = self._dim > _NO_DIM_PART
-        self.may_hide = empty_share(levels) > _EMPTY and (
-            shows_no_dim_part or self._least_dim > _NEVER_DIM
-        )
+        has_shown_one = self._least_dim <= (_CLEARLY_DIM if shows_no_dim_part else _ONCE_DIM)
+        self.may_hide = empty_share(levels) > _EMPTY and not has_shown_one
         level = haze_level(levels, _HIDING_HAZE if self.may_hide else _HAZE) / _CLEAR_HAZE
         self._has_hidden |= self.may_hide
         is_unseen = self.may_hide or (self._has_hidden and shows_no_dim_part)
