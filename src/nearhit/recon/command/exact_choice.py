@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from nearhit.cluster.membership.member import Member
-from nearhit.engine.error_limits import is_short
+from nearhit.engine.error_limits import has_few_hits, is_short
 from nearhit.engine.payoff import reuse_pays
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.spec import JobSpec
@@ -25,5 +25,6 @@ def exact_unless_reuse_pays(spec: JobSpec, options: Options, nodes: list[Member]
 
 def notices(spec: JobSpec, options: Options) -> list[str]:
     is_exact = spec.problem.tolerance is None and not spec.problem.direct
-    why = _SHORT if is_short(spec.problem.iterations) else _SCAN
+    geometry, length = spec.problem.geometry, spec.problem.iterations
+    why = _SHORT if is_short(length) and has_few_hits(geometry, spec.survey, length) else _SCAN
     return [f"{why} for the cache to pay, {_EXACT}"] if is_exact and not options.no_cache else []
