@@ -16,7 +16,7 @@ On 64 machines, 99.46% of lookups answered within 5 ms, against a target of 99.9
 ## The change
 
 A lookup keeps a fetched result only in pages that are resident, and only if its deadline leaves the time. Otherwise a background thread brings the pages in, for the next fetch.
-Fetches also end 0.5 ms sooner, since [a hit is due then](bug-a-hit-can-be-late-before-the-first-look.md).
+In these runs fetches also ended 0.5 ms sooner, as [a hit is now due](bug-a-hit-can-be-late-before-the-first-look.md) after 4.5 ms.
 
 Twelve nodes and clients on four cores of an overloaded machine, about 45,000 lookups a run, old and new in turn:
 
@@ -27,6 +27,20 @@ Twelve nodes and clients on four cores of an overloaded machine, about 45,000 lo
 | Of the second kind | 4, 3 | 0, 3 |
 | Even without the thread's waits for a core | 32, 28 | 9, 26 |
 | By the wall clock, in all four | 1.8–4.1% | 1.1–4.1% |
+
+## Shorter waits for the network lost
+
+The earlier due time also cut by a tenth the longest round trip that a lookup waits for, and its time for a search. On a busy machine that cost many hits.
+Medians of `benchmarks.cache.found --nodes 64 --results 1500`, in turn; each cell has the share found and the share within 5 ms:
+
+| Waits | 7 runs | 9 runs, under more load |
+|---|---|---|
+| The old code | 98.5%, 99.73% | |
+| All a tenth shorter | 93.9%, 99.93% | 71.5%, 99.67% |
+| Only the round trip as before | | 91.9%, 99.73% |
+| **The search too, and fetches end only 0.2 ms sooner** | 98.8%, 99.87% | 96.5%, 99.73% |
+
+The chosen one's worst run found 53%, and the old code's 78%.
 
 ## The limit
 

@@ -47,9 +47,9 @@ _EXPECTING = 8  # iterations for which a scope's next result is awaited
 _FETCH_WORK, _FETCH_RATE = 0.001, 5e8  # a fetch's CPU seconds at both ends, and bytes a CPU second
 _FIRST_FETCHES = 0.02  # seconds that fetching ahead may take before any has hit
 # Shares of the time that a lookup has left:
-_SEARCH_TIME = 0.6  # after which a search is given up, so that the miss too is prompt
+_SEARCH_TIME = 0.67  # after which a search is given up, so that the miss too is prompt
 _LONGEST_TRIP = 0.5  # of a round trip that is waited for, and also of the recompute time
-_LONGEST_BLIND_TRIP = 0.25  # the same where nobody knows what a hit would save
+_LONGEST_BLIND_TRIP = 0.28  # the same where nobody knows what a hit would save
 
 
 class Remote:

@@ -111,7 +111,7 @@ class Fetcher:
         if not distant:
             return outcomes
         verifying = sum(entry.size for entry in entries) / _VERIFY_RATE
-        deadline -= min(max(verifying, DEADLINE / 8), DEADLINE / 5)
+        deadline -= min(max(verifying, DEADLINE / 16), DEADLINE / 5)
         calls, rows_of = [], []
         for peer, all_rows in distant.items():
             rows = all_rows[: protocol.MOST_KEYS]
