@@ -112,3 +112,8 @@ and 7 for three iterations in which most planes miss. A change that cost nothing
 | Handing the state straight to the new team, without a save | At most 9.5 s, for 1.42, and a second way to move state |
 | Saves twice as often, so that a kill at any moment meets 1.25 | Each cost the offloaded job about 2 s, so every undisturbed job would take about 5% longer |
 | Telling a new epoch how long saves take | It guesses too little, and so saves once early, for 1 to 2.5 s |
+
+## The question for the cube on 64 machines
+
+The full job, with more state than memory, has never finished on this engine. The slab on 16 machines was meant to stand in for it, but the one cut-off run on 64 was nearly twice as slow as that.
+Does the cube finish with `--memory 2G`, with the volume that it gives in memory, and how do both compare with 3bf9bc0? The targets name 64 machines of 4 cores, and fewer have not predicted them.
