@@ -59,5 +59,5 @@ class CpuBackend(HostBackend):
 
     @cached_property
     def _couriers(self) -> ThreadPoolExecutor:
-        """They wait for the neighbours' rows, and then send a step's misses."""
+        """They wait for the neighbours' rows."""
         return ThreadPoolExecutor(2, "halo")

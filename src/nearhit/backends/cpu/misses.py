@@ -65,7 +65,6 @@ class Misses:
         self._owners = local.partition.owner_of(self.planes)
         self._sent = self._answered = Layout(local.partition.rows, (2, g.n), np.float32)
         self._unsent: list[tuple[slice, np.ndarray]] = []
-        self._sending: Future[None] | None = None
         self._limits: Limits | None = None
         self._leaving = deque[tuple[int, list[Future[None]]]]()  # bytes of rows, and their messages
         self._blocks: Iterator[np.ndarray] = iter(())
@@ -105,12 +104,9 @@ class Misses:
         copies += self._local.team.size > MOST_UNGROUPED  # one is at the relays
         return self._node.is_streaming and copies * self.size <= room
 
-    def stream(self, courier: Executor) -> None:
-        """Collective. Begin to stream. The step then calls `make` for each band in turn.
-
-        The `courier` sends each band while the next is made.
-        """
-        exchange, back, self._courier = self._node.exchange, self._answered, courier
+    def stream(self) -> None:
+        """Collective. Begin to stream. The step then calls `make` for each band in turn."""
+        exchange, back = self._node.exchange, self._answered
         assert isinstance(exchange, SocketExchange)
         if self._local.store.budget.roomy:
             self._empty = exchange.recycler.empty
@@ -139,9 +135,7 @@ class Misses:
             self._unsent.append((rows, block))
             waiting = sum(block.nbytes for _, block in self._unsent)
             is_enough = waiting >= _LEAST_MESSAGE * self._local.team.size
-            if self._rows_left and is_enough:
-                self._sending = self._courier.submit(self._send, self._take_unsent(), self._limits)
-            elif not (self._rows_left or self._local.store.is_on_disk):
+            if is_enough if self._rows_left else not self._local.store.is_on_disk:
                 self.send_the_rest()
         if not self._rows_left:  # let them finish writing
             next(self._held, None)
@@ -149,8 +143,15 @@ class Misses:
 
     def send_the_rest(self) -> None:
         """Call it after an offloaded step, whose bands' memory the owners' work then takes over."""
-        if blocks := self._take_unsent():
-            self._send(blocks, None)
+        if not (self.trip and self._unsent):
+            return
+        blocks, self._unsent = self._unsent, []
+        messages = self.trip.send(blocks)
+        if self._limits and self._rows_left:
+            self._leaving.append((sum(block.nbytes for _, block in blocks), messages))
+            while sum(size for size, _ in self._leaving) > self._limits.backlog:
+                for message in self._leaving.popleft()[1]:
+                    message.result()
 
     def exchange(self, taken: int = 0) -> None:
         """Collective. Once every band of the stack has been made. Others have `taken` some room."""
@@ -172,23 +173,6 @@ class Misses:
     def results(self, band: int, block: np.ndarray, earlier: Any, step: int) -> Any:
         """What the z transform takes, given this band of the `answers`. A replay gets the same."""
         return block
-
-    def _take_unsent(self) -> list[tuple[slice, np.ndarray]]:
-        """Once the courier has sent the last."""
-        if self._sending:
-            self._sending.result()
-        blocks, self._unsent = self._unsent, []
-        return blocks
-
-    def _send(self, blocks: list[tuple[slice, np.ndarray]], limits: Limits | None) -> None:
-        assert self.trip
-        messages = self.trip.send(blocks)
-        if limits:
-            self._leaving.append((sent := sum(block.nbytes for _, block in blocks), messages))
-            room = max(limits.backlog - sent, 0)  # as much again is being made
-            while sum(size for size, _ in self._leaving) > room:
-                for message in self._leaving.popleft()[1]:
-                    message.result()
 
     def _size_of(self, layout: Layout) -> int:
         row = int(np.prod(layout.tail)) * np.dtype(layout.dtype).itemsize
@@ -251,9 +235,9 @@ class NearMisses(Misses):
         """The planes whose answers some band still lacks."""
         return self.planes[~self._added.all(0)]
 
-    def stream(self, courier: Executor) -> None:
+    def stream(self) -> None:
         with self._packed():
-            super().stream(courier)
+            super().stream()
 
     def exchange(self, taken: int = 0) -> None:
         with self._packed():

@@ -248,7 +248,7 @@ class Cached:
             self._coming.fit_into(self._stream_room)
         if self._coming and self._coming.can_stream(self._room):
             stacks.release()  # the memory plan has room for a stack or a stream
-            self._coming.stream(self._stepper.couriers)
+            self._coming.stream()
         elif self._coming and store.is_on_disk:
             self._coming.begin_stack(self._stack)
         self._keys = []
