@@ -110,6 +110,8 @@ class _Depths:
         views, pivot = self._around(found, factor, middle, shape)
         below = pivot.imag - shape[0] // 2
         axis = pivot.real + below * math.tan(math.radians(found.roll))
+        if not 0 < axis < shape[1]:  # it leans out of the frame at this depth
+            return faces
         angles, cores = scan.angles[self._views], threads_of(self._pool)
         volume = rough_volume(views, angles, self._tilt, axis, found.roll, cores)
         rows = (np.arange(len(volume)) - len(volume) // 2) * math.cos(math.radians(self._tilt))
