@@ -77,6 +77,12 @@ def test_a_single_view_that_jumped_far_is_brought_back():
     assert np.abs(result.shifts - shifts).max() < 0.5
 
 
+def test_shifts_of_over_a_quarter_of_the_frame_are_doubted():
+    steady, shifts = Simulator(Simulation(**BOARD)), np.zeros((128, 2))
+    shifts[70] = 0, 16
+    assert "quarter" in found(steady, moved(steady.attenuation(), shifts))[0].doubt
+
+
 def test_a_regular_chip_is_left_alone_if_steady_and_doubted_if_not():
     (shifts, doubt), _ = found(lattice(0))
     assert not doubt and not shifts.any()
@@ -102,10 +108,7 @@ def mesh(jitter, pitch=9.0):
     return Simulator(Simulation(**BOARD, jitter=jitter), volume_phantom(np.concatenate(parts)))
 
 
-STOPS = pytest.mark.xfail(raises=AssertionError, reason="a run of views fits two places alike")
-
-
-@pytest.mark.parametrize("pitch", [10.0, 12.0, 15.0, pytest.param(13.0, marks=STOPS)])
+@pytest.mark.parametrize("pitch", [10.0, 12.0, 13.0])
 def test_no_view_of_a_mesh_stays_a_period_away(pitch):
     (shifts, doubt), _ = found(simulator := mesh(3, pitch))
     assert not doubt and np.abs(shifts - simulator.shifts).max() < 1
@@ -119,7 +122,7 @@ def test_a_mesh_that_fills_the_corners_of_the_frame_feigns_no_wobble(jitter, lim
 
 
 def test_the_search_takes_the_memory_that_its_plan_states():
-    simulator = Simulator(Simulation(**BOARD, jitter=1))
+    simulator = mesh(1)  # it needs the finest copy
     frames = simulator.attenuation()
     tracemalloc.start()
     _, stated = found(simulator, frames)

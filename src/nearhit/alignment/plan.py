@@ -12,7 +12,7 @@ from nearhit.lamino.solver.survey import wide_grid
 
 _MOST_PIXELS, _MOST_COLUMNS = 32_768, 256  # of the finest copy
 _MOST_VIEWS, _FEWEST_VIEWS = 256, 16
-_ALWAYS_BINNED = 128  # columns, from which half the resolution is as exact and far quicker
+_HALVED = 128  # columns, from which half the resolution is far quicker, and as exact but for a mesh
 _FEWEST_COLUMNS, _FEWEST_ROWS = 20, 6  # of the coarsest copy
 _SPARE_SLICES = 2  # binning and smoothing thicken the sample
 _WIDEST = 5 / 3  # detector widths, of a grid that grows to hold all that is in view
@@ -34,7 +34,6 @@ class Plan:
         self.factor = max(
             math.ceil(math.sqrt(height * width / _MOST_PIXELS)),
             math.ceil(width / _MOST_COLUMNS),
-            1 + (width >= _ALWAYS_BINNED),
         )
         self.shape = rows, columns = height // self.factor, width // self.factor
         self.levels = [
@@ -48,6 +47,8 @@ class Plan:
                 f"rows and {_FEWEST_COLUMNS} columns after binning, and this scan has "
                 f"{len(angles)} of {height} by {width}; choose more, or pass --shifts-file"
             )
+        self.enough = 2 if self.factor == 1 and width >= _HALVED and 2 in self.levels else 1
+        """The last level that most samples need."""
         self.views = choose_views(angles, _MOST_VIEWS)
 
     def batches(self) -> list[np.ndarray]:

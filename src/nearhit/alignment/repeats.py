@@ -9,6 +9,18 @@ from scipy import fft, ndimage
 
 _PEAK = 2.0  # times the power of nearby frequencies, to which a lattice's peaks are cut
 _OUTLINE = 0.2  # of the highest frequency; the peak below it is a plain sample's outline, and stays
+_MOSTLY = (
+    1 / 3
+)  # of the power of a view's slopes, which is the most that a mesh keeps without peaks
+_SOME_VIEWS = 13
+
+
+def is_mostly_lattice(frames: np.ndarray) -> bool:
+    views = frames[:: max(len(frames) // _SOME_VIEWS, 1)]
+    whole, left = (
+        np.var(np.gradient(each, axis=(1, 2))) for each in (views, *without_repeats(views))
+    )
+    return bool(left < _MOSTLY * whole)
 
 
 def without_repeats(views: np.ndarray, *others: np.ndarray) -> np.ndarray:

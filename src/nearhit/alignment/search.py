@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from nearhit.alignment.matching import RESOLUTION, Model, is_negligible
 from nearhit.alignment.plan import Plan
+from nearhit.alignment.repeats import is_mostly_lattice
 from nearhit.alignment.strays import cross_checked
 from nearhit.checks.geometry.examine import Given, Verdict, examine
 from nearhit.checks.geometry.examiner import Examiner
@@ -21,6 +22,7 @@ from nearhit.checks.geometry.sampling import Sampling, binned_by
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.rigid_moves import without_rigid_moves
 from nearhit.parallel import parallel_map
+from nearhit.stages.chain import MOST_SHIFT
 from nearhit.stages.shifts import moved
 
 _SETTLED, _ROUGHLY_SETTLED = 0.004, 0.012  # pixels of a copy: the finest, and the others
@@ -60,16 +62,22 @@ def find_shifts(
     models: dict[int, Model] = {}
     shifts = np.zeros((len(plan.angles), 2))  # in pixels of the finest copy
     change, has_strays = math.inf, False
+    only_looks = False
     for level in plan.levels:
+        # Binning folds a lattice's harmonics into false patterns, which pull its views askew.
+        if level < plan.enough and (
+            only_looks or _is_still(shifts[plan.views] / 2) or not is_mostly_lattice(finest)
+        ):
+            break
         frames, start = _binned(finest, level, pool), shifts[plan.views] / level
-        if level == 1 and not knows_roll:
+        if level == plan.enough and not knows_roll:
             verdict = _examined(moved(frames, -start), angles, Given(math.degrees(scan.tilt)), pool)
             scan = replace(scan, roll=math.radians(verdict.roll))
             start = _turned(start, -scan.roll)
         geometry = plan.geometry(scan, level)
-        limit = _SETTLED if level == 1 else _ROUGHLY_SETTLED
+        limit = _SETTLED if level <= plan.enough else _ROUGHLY_SETTLED
         # Fine detail alone may repeat, so it can show that views haven't moved but not how far.
-        only_looks = level == 1 < len(plan.levels) and not models
+        only_looks = level == plan.enough < plan.levels[0] and not models
         for _ in range(_MOST_FITS):
             model = Model(geometry, pool)
             fitted = model.fit(frames, start, limit, 1 if only_looks else _MOST_ROUNDS, check)
@@ -77,7 +85,7 @@ def find_shifts(
                 break
             found, change = fitted
             models[level], shifts[plan.views] = model, found * level
-            if only_looks or is_negligible(found - found.mean(axis=0)):
+            if only_looks or _is_still(found):
                 break
             start = cross_checked(frames, found, geometry, pool)
             if not (has_strays := not np.array_equal(start, found)):
@@ -90,15 +98,21 @@ def find_shifts(
 
     shifts = without_rigid_moves(shifts, plan.angles, scan.tilt, keep_axis=knows_axis)
     doubt = ""
-    if 1 not in models:
+    if plan.enough not in models:
         doubt = "they share no detail"
-    elif is_negligible(shifts / (1 + only_looks)):
+    elif is_negligible(shifts / plan.enough / (1 + only_looks)):
         shifts[:] = 0
     elif only_looks:
         doubt = "they have moved, but share only fine detail, which a regular sample repeats"
     elif change > RESOLUTION or has_strays:
         doubt = "their shifts don't settle"
+    elif np.any(np.abs(shifts) > MOST_SHIFT * np.array(plan.shape[::-1])):
+        doubt = "some would move by over a quarter of the frame"
     return Found(_turned(shifts, scan.roll) * plan.factor, doubt)
+
+
+def _is_still(shifts: np.ndarray) -> bool:
+    return is_negligible(shifts - shifts.mean(axis=0))
 
 
 def _binned(frames: np.ndarray, level: int, pool: Executor) -> np.ndarray:
