@@ -30,3 +30,21 @@ Among many chunks the scout's stores cost little, and delaying them lost three p
 So the target of 45% and 1.3 times is missed under the cost rule. A call costs over 1 ms, spread over many small steps in Python, beside a transform of 4 to 6 ms.
 
 **Test.** `tests/cache/test_fista_hits.py`.
+
+## What each guard costs
+
+This is the manual's load at 128 pixels: 16 chunks of discs in air, on a simulated clock with a transform of 4 ms. Cells are hits and speed.
+
+| | A call costs 0.8 ms | 0.4 ms |
+|---|---|---|
+| **As it is** | 38%, 1.29 | 38%, 1.43 |
+| No renewal in every fourth iteration | 36%, 1.27 | 39%, 1.46 |
+| All chunks tried from iteration 10, without waiting for the scout | 38%, 1.26 | 39%, 1.43 |
+| Neither | 42%, 1.33 | 43%, 1.52 |
+| No cost rule: the gates alone | 43%, 1.29 | 43%, 1.48 |
+
+So the whole cost rule takes five points, and at most 6% of the speed. Both guards must go to gain that, and then ranks in lockstep lose, as does any solve that never hits. Halving a call's cost gains more.
+
+The gates take the rest. No hit comes before about iteration 14, and two in a row are unstable under a full step: with corrected blends, that pattern sent 48 of 48 light parts off course.
+Alternating from there gives 41%. Only a short step allows more, so 45% is out of reach for a FISTA in general.
+[The cap's guards](capping-the-results-error.md#which-guard-cost-what) and [those for hidden parts](bug-a-light-part-drifts-in-scans-of-few-views.md#the-mend) have their own tables.

@@ -83,7 +83,9 @@ def _sample(setting: Setting) -> tuple[np.ndarray, np.ndarray]:
     """Grains in a disc, and where that is clear of the markers."""
     n, side, rng = setting.size, setting.side, np.random.default_rng([setting.seed, 1])
     grains = gaussian_filter(rng.standard_normal((n, n)), n / 40)
-    disc = np.hypot(*np.indices((n, n)) - (n - 1) / 2) < 0.45 * n
+    disc = np.hypot(*np.indices((n, n)) - (n - 1) / 2) < (
+        n if setting.kind == "frame" else 0.45 * n
+    )
     markers = np.zeros((n, n), bool)
     for y, x in rng.integers(n // 4, 3 * n // 4, (4, 2)) if setting.kind == "markers" else ():
         markers[y : y + side, x : x + side] = True
@@ -91,10 +93,12 @@ def _sample(setting: Setting) -> tuple[np.ndarray, np.ndarray]:
     truth = (0.3 + (grains > 0.5 * grains.std())) * disc + setting.density * bright
     if setting.kind in ("half", "most"):
         markers[:, : n * (2 if setting.kind == "half" else 3) // 4 - 5] = True
+    elif setting.kind == "frame":  # which it fills, with no air around it
+        markers[:, : 3 * n // 4] = True
     elif setting.kind == "lumps":
         field = gaussian_filter(rng.standard_normal((n, n)), n / 6)
         markers = field < np.quantile(field[disc], rng.uniform(0.1, 0.75))
-    if setting.kind in LARGE_PARTS:  # with their own texture
+    if setting.kind in (*LARGE_PARTS, "frame"):  # with their own texture
         truth = np.where(markers, setting.density * truth, truth)
     return truth, disc & ~binary_dilation(markers, iterations=3)
 

@@ -153,6 +153,16 @@ def test_a_light_half_keeps_its_course_in_a_scan_of_eight_views(way):
     assert Solve(Setting("half", 1000, 64, 8, iterations=80, seed=3)).through(way).on_course
 
 
+@AS_AIR
+def test_a_light_quarter_keeps_its_course_in_a_sample_with_no_air_around_it():
+    assert Solve(Setting("frame", 2486, 48, 8, iterations=80, seed=27)).through("wrap").on_course
+
+
+@AS_AIR
+def test_a_light_half_keeps_its_course_in_a_ramp_weighted_solve_without_blends():
+    assert Solve(Setting("half", 5749, ramp=True, seed=50244)).through("split").on_course
+
+
 def test_a_light_rim_keeps_its_course_beside_a_dense_part_that_fills_most_of_the_image():
     setting = Setting("most", 3000, 64, 12, iterations=80, seed=227)
     assert Solve(setting).through("wrap").on_course
