@@ -280,7 +280,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-light-half-drifted-under-an-l1-prior](bug-a-light-half-drifted-under-an-l1-prior.md) | A long L1 FISTA drifted by up to 5% over a light half beside a dense one |  |
 | [bug-a-light-half-drifts-under-a-soft-threshold](bug-a-light-half-drifts-under-a-soft-threshold.md) | Under a soft threshold, a light half beside a far denser one can drift by over 1% | Its open case, by [bug-a-light-half-drifted-under-an-l1-prior](bug-a-light-half-drifted-under-an-l1-prior.md) |
 | [bug-a-light-part-beside-a-dense-one](bug-a-light-part-beside-a-dense-one.md) | Faint features in a light part beside a dense one changed by up to 373%, so the views are searched for a level, light shade |  |
-| [bug-a-light-part-drifts-in-scans-of-few-views](bug-a-light-part-drifts-in-scans-of-few-views.md) | Under a bound at zero and with few views, a declared FISTA can end up to 10% off over a light part beside a dense one (open) |  |
+| [bug-a-light-part-drifts-in-scans-of-few-views](bug-a-light-part-drifts-in-scans-of-few-views.md) | A bounded FISTA ended up to 10% off over a light part beside a dense one; mended where air surrounds the sample, and open where none does |  |
 | [bug-a-light-plate-taken-for-air](bug-a-light-plate-taken-for-air.md) | A light plate was taken for air and erased, if the beam was ever stronger than in the flats |  |
 | [bug-a-login-never-rejoined-a-restored-etcd](bug-a-login-never-rejoined-a-restored-etcd.md) | With a login, no node rejoined an etcd that was restored from a backup | Its login after each timeout, by [bug-a-stall-started-a-storm-of-logins](bug-a-stall-started-a-storm-of-logins.md) |
 | [bug-a-lone-worker-did-not-wait](bug-a-lone-worker-did-not-wait.md) | The first whole fault campaign found a lone worker that went on without a healthy node; a minority now waits for one whose worker answers |  |

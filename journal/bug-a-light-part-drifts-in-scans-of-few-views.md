@@ -1,8 +1,8 @@
 ---
 topic: Bugs
-summary: Under a bound at zero and with few views, a declared FISTA can end up to 10% off over a light part beside a dense one (open)
+summary: A bounded FISTA ended up to 10% off over a light part beside a dense one; mended where air surrounds the sample, and open where none does
 ---
-# A light part drifts in scans of few views (open)
+# A light part drifts in scans of few views (partly open)
 
 ## How often
 
@@ -47,7 +47,7 @@ We measured ten figures of iterations 14 to 40. On each, the 52 solves that ende
 | The step's Rayleigh quotient, times the iteration squared | 9–17 | 9–14 |
 | Neighbours of which only one is zero | 0.08–0.16 | 0.13–0.22 |
 
-## Better blends halve the drift, but are not in the product
+## Better blends halve the drift
 
 Most of a hit's error lies along the operator's strongest direction. The correction in `cache/policy/energy.py` removes that, but is off once a FISTA is believed.
 With it on, a hit can also repay the last one: its blend is fitted to its key plus half of the last hit's residual.
@@ -62,7 +62,52 @@ With it on, a hit can also repay the last one: its blend is fitted to its key pl
 On a harder set of 112, both took 53 to 13, and the worst to 2.7%. Blends of six were no better. Also multiplying the cap by `(t/35)³` until iteration 35, beside over 30% of zeros,
 took 28 of 48 to 1, and a split operator's 24 to 2, for two to five points of hits. These sets also chose the constants.
 
-Neither was taken. Both changes together leave a FISTA without `iterations=` 21.85% of hits, from 22.12%, under its floor of 22%. One other test failed and was not traced.
-The five more inner products at each miss were not timed. Limiting them to solves that announce their length is untried.
+At first neither was taken, since both together left a FISTA without `iterations=` 21.85% of hits, under its floor of 22%. A falsely declared solve also ended 2.6% off in silence.
+Repaying is wrong where the operator is strong, as the solver takes that error back itself. With a share of `0.6 × (1 − gain)` the hits are 22.2%. The false solve passes under the final gates; its cause was not traced.
 
-**Tests.** The expected failures marked `AS_AIR` in `tests/cache/test_bright_parts.py`.
+## The mend
+
+A wider set showed that few views are not needed. With a ramp filter and 45 views, a light part that is fully resolved ended 5.8% off, even with better blends.
+It holds under 40% of the values that aren't zero, so `dim_share` misses it. But it shows as *haze*: 8% of all values lie far under the RMS value.
+
+`Structure` now says that a light part *may hide* if over 30% of the values are zero, and no dim part has clearly shown. Then:
+
+- the cap falls with the square of the haze's level;
+- at least 0.4 of a blend's residual counts as its error. Few views give a gain of 0.05, but an operator that sees little of an error also takes little back;
+- a hit that can't be corrected needs a gain of 0.4 and no haze, and near misses are rounded 16 times more finely.
+
+| Through `wrap`, each on top of the last | Off course | Worst |
+|---|---|---|
+| Better blends | 30 of 500 | 5.8% |
+| The haze's level, and a cap times `(t/40)⁴` | 2 of 500 | 6.7% |
+| Also where a dim part has shown but gone | 1 of 750 | 2.7% |
+| The least gain in place of `(t/40)⁴` | 1 of 218, with the hardest so far | 4.4% |
+| The haze still counts once the zeros have become fewer | That one gets no hits | |
+
+Those sets chose the constants. These seeds are fresh (`python -m benchmarks.reuse.bright_parts --large-parts --seed 50000 --solves 600`):
+
+| Through | Before: off course, of the first 150 | Worst | Hits | After, of 600 | Worst | Hits |
+|---|---|---|---|---|---|---|
+| `wrap` | 10 | 4.9% | 30% | 0 | 1.6% | 12% |
+| The same, with `iterations=` left out | 6 | 3.0% | 23% | 0 | 1.8% | 8% |
+| A split operator | 15 | 3.3% | 31% | 0 | 1.3% | 11% |
+| The same, with `blend=False` | 6 | 10.9% | 1% | 1 | 3.6% | 0% |
+
+**Cost.** Every floor holds. Discs go from 47.5 to 46% of hits, a chip of 128 pixels from 32.5 to 31%, markers from 25 to 17%, and dense halves from 26 to 11%. The further inner products were not timed by themselves.
+
+| What failed | Result |
+|---|---|
+| Fitting blends in the operator's norm, with up to 12 entries | A median drift of 0.83%, from 0.89% |
+| Repaying exactly, by changing the next miss's input | 1.13% |
+| No hits in the last 20 iterations | 0.84%. One hit at iteration 15 can leave 2.0% by itself |
+| The haze's rule for every input with many zeros | The discs fall to 36%, and 24% in a split operator |
+| The haze's rule for inputs without zeros | A flat phantom falls from 46 to 32%, and a true FISTA gets the closing error for swinging |
+
+## Still open
+
+- **A sample with no air around it.** With a light quarter, under 30% of the values are zero. Of 48 such solves, 42 end over 2% off there, and the worst 10.5% (before: 43, and 15%). The whole image is within 0.15%.
+  The calls are those of an ordinary sample with a little air. Applying the mend from 4% of zeros left 5 of 48, at up to 4.7%, but broke six floors: the chip fell from 34 to 24% of hits, and a plain sample from 49 to 43%.
+- **A solve of 300 iterations that doesn't announce them** reached 2.5% in two of about 1,000 solves of the tuning sets. Such solves amplify any error: in a like one, noise of 1e-7 left 0.16%.
+- **`blend=False`** has the one solve above. Time ran out before it was traced.
+
+**Tests.** `tests/cache/test_bright_parts.py`, whose expected failures are marked `AS_AIR`.
