@@ -142,12 +142,16 @@ PLAIN_PART = pytest.mark.xfail(strict=False, raises=AssertionError, reason="no v
     [
         pytest.param(Case("layers", 96, contrast=0.0005, seed=170), marks=PLAIN_PART),
         pytest.param(replace(BEADS, seed=9), marks=PLAIN_PART),
+        pytest.param(replace(BEADS, size=256, slices=48, seed=209), marks=PLAIN_PART),
         Case(
             "matrix", dose=3400, contrast=0.33, bright=1e4, markers=25, marker_radius=0.047,
             angles=96, arc=180, slices=24, seed=715,
         ),
     ],
-    ids=["a plain layer above a textured one", "between beads", "at the edge of single precision"],
+    ids=[
+        "a plain layer above a textured one", "between beads", "between beads, larger",
+        "at the edge of single precision",
+    ],
 )  # fmt: skip
 def test_the_faintest_features_keep_their_contrast(case):
     for outcome in Trial(case).on_both_routes():
