@@ -115,8 +115,10 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 
 | Entry | Summary | Replaced |
 |---|---|---|
+| [aligning-meshes-and-noise](aligning-meshes-and-noise.md) | A mesh is aligned by what doesn't repeat, against volumes of other views, and unbinned; views that disagree only by their noise stay where they are |  |
 | [aligning-the-views](aligning-the-views.md) | Views are aligned by projection matching on copies of at most 256 columns and views, never at full resolution |  |
 | [blur-and-starved-rays](blur-and-starved-rays.md) | The detector's blur is a factor in each plane's kernel, and starved rays are refilled from a rough solve, so both keep the convolution and the cache |  |
+| [fringes-or-noise](fringes-or-noise.md) | A volume that fits only the dark half of the detail is doubted, and three checks no longer take noise for a fault |  |
 | [one-chain-of-stages](one-chain-of-stages.md) | Every reader passes frames through one chain of stages, in which shifts are Fourier phases and Paganin's filter comes before the logarithm |  |
 
 ## Checking the geometry

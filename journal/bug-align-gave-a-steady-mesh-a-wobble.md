@@ -19,5 +19,5 @@ The false shifts repeated 2, 6, 10 and 14 times a turn.
 
 The search takes about a fifth longer. A board's shifts improve from 0.023 to 0.013 pixels.
 
-**Still open.** With 128 views of 128 columns, a steady mesh keeps 0.1 pixels (before, 0.3 to 0.4), and under 2 pixels of jitter a few views end over a pixel off.
-`tests/lamino/test_alignment.py` has both as expected failures.
+**What that left.** With 128 views of 128 columns, a steady mesh keeps 0.1 pixels (before, 0.3 to 0.4), and under 2 pixels of jitter a few views end over a pixel off.
+[Both were mended later](aligning-meshes-and-noise.md).

@@ -36,4 +36,6 @@ On 300 fresh scans, through `reconstruct`:
 **Still open.** Behind a body that absorbs, fringes stay under the open beam, and look like dense rims. Thick or untilted samples with few views move too far between views.
 The sound scan that was doubted is a wide layer of grains at 25 photons, by the floor's check. The six stops are scans of almost pure noise behind a blur, taken for a negative sample.
 
+[A later check](fringes-or-noise.md) finds about half of those, and the sound scans now pass.
+
 **Tests.** `tests/scans/test_fringes.py`, `tests/recon/test_doubtful_volumes.py`.
