@@ -184,3 +184,8 @@ def test_a_solve_stays_on_course_beside_a_chunk_that_jumps_about(family):
 def test_a_line_search_is_reported_although_another_location_had_seemed_to_be_one():
     setting = Setting("Line search that only shortens, never needed", "tomography", 302)
     assert measure(setting, misdeclare="plain-fista", beside=True).refused
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="it swings as under a denoiser")
+def test_a_true_fista_that_swings_late_gets_no_closing_error():
+    assert not measure(Setting("FISTA, declared", "undersampled", 712)).refused
