@@ -47,3 +47,8 @@ Under the cap on the result's error, that trade seemed to have turned. The error
 That was a mistake. Our usual restarting solver tests the gradient, which hits hardly disturb. One that restarts when its objective or residual rises is tripped by its first hit, and the short step then meets its stopping rule. Of 240 solves with these three tests, 51 got only the warning, and 27 of those were off course, by up to 22%. So the error is back, and none of the 240 ends off course without it. A solve that announces its length may still call once more, now also with several locations and no `next_iteration`.
 
 Tests: `test_plain_fista_on_a_few_unknowns_gets_no_closing_error` and those around it.
+
+## A true FISTA that swings (open)
+
+Of 100 true solves that announce their length, 3 are told that they "kept swinging". All are on course, and all are of the undersampled problem. No mend has been tried, for lack of time.
+The test is `test_a_true_fista_that_swings_late_gets_no_closing_error`.
