@@ -497,7 +497,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-short-and-slowly-saving-jobs-repeated-too-much](bug-short-and-slowly-saving-jobs-repeated-too-much.md) | On several machines, a crash repeated over two fifths of a short job, or of one whose saves are slow |  |
 | [bug-short-and-unannounced-fistas-drifted](bug-short-and-unannounced-fistas-drifted.md) | A true FISTA ended up to 6% off over the sample if it was short, or long and unannounced |  |
 | [bug-short-end-steps-invent-a-tilt](bug-short-end-steps-invent-a-tilt.md) | A sound untilted half turn with short steps at its ends was told to use a tilt of about 4° |  |
-| [bug-short-solves-move-features-under-the-noise](bug-short-solves-move-features-under-the-noise.md) | Short cached solves moved features under the noise by up to 83%, so by default they have no hits, a wide state and fine rounding |  |
+| [bug-short-solves-move-features-under-the-noise](bug-short-solves-move-features-under-the-noise.md) | Short cached solves moved features under the noise by up to 83%, so their default tolerance and their limits fall with the length |  |
 | [bug-short-untilted-arcs-were-stopped](bug-short-untilted-arcs-were-stopped.md) | Sound untilted scans over 160° to 175° were stopped as tilted, or as lying on their side |  |
 | [bug-sigpipe-ended-the-solver](bug-sigpipe-ended-the-solver.md) | A crash of etcd or of a cache node ended every solver in which SIGPIPE had its default action. |  |
 | [bug-sigterm-was-held-while-the-scan-hung](bug-sigterm-was-held-while-the-scan-hung.md) | `recon` ignored SIGTERM if the scan's mount hung as it started |  |

@@ -67,6 +67,9 @@ All but the last two ran in an emulation of the plane stage, on five to eleven s
 - A phase filter's tail passed for a light part, and its smooth noise for gaps. The shades now skip two lengths of the tail, and take the air's level from its deepest
   negative patch. Filtered bodies in air went from 6–13% to 50–55% of hits. Measuring before the filter fails on real fringes, which outweigh the attenuation.
 - The blur between crowded grains passed for a body. The rays further off now overrule it: 0 → 42–47%.
+  Behind a scintillator too few are that far off, so those beside which no shade shows count too. That cleared both such scans of 256 pixels.
+- A filter with repeated edges took a wide board's rim below zero, which passed for the noise of air. Noise must now take a twentieth of the air below zero: 0 → 51%.
+- At 39 photons no feature shows, so a chip counted as a plain body. That limit now grows with the square of the noise, as between grains: 26 → 54%.
 
 ## What is left
 

@@ -1,6 +1,6 @@
 ---
 topic: Bugs
-summary: Short cached solves moved features under the noise by up to 83%, so by default they have no hits, a wide state and fine rounding
+summary: Short cached solves moved features under the noise by up to 83%, so their default tolerance and their limits fall with the length
 ---
 # Short solves and features under the noise
 
@@ -59,3 +59,19 @@ low enough for all of them would cost ordinary scans much of their hits. A tenth
 ## The graded tolerance was taken back
 
 The tolerance that gave 60 to 79 iterations some hits left one scan 11% off at 70. Its scaling also ended all hits at a tolerance of 0.004, which a test holds. So solves of under 80 iterations get no hits by default.
+
+## Graded again
+
+The tolerance now falls with the cube of the length, and scales the limits only in a short solve. The state is wide under 64 iterations, since at 40 it alone moved one scan's beads by 8%.
+That holds a short solve's errors near those of a full one, whose [own fault](errors-in-plain-parts.md) it shares. Twelve fresh seeds, stacked, with that entry's E:
+
+| Iterations | 30 | 40 | 50 | 60 | 70 | 80 |
+|---|---|---|---|---|---|---|
+| Beads: hits | 0% | 0% | 13% | 30% | 35% | 39% |
+| E | 0.0 | 0.0 | 1.0 | 2.2 | 2.8 | 3.0 |
+| Worst feature, on either route | 0.2% | 0.6% | 4.8% | 6.8% | 16% | 16% |
+| Layers with features of 0.3%: hits | 1% | 26% | 36% | 44% | 48% | 51% |
+| E | 0.2 | 2.2 | 4.8 | 7.3 | 6.1 | 4.9 |
+| Worst feature | 0.2% | 2.0% | 5.1% | 5.0% | 6.6% | 3.1% |
+
+A matrix of 320 pixels gets 8, 29 and 48% at 30, 40 and 60 iterations. The fourth power cost 10 points at 40, and gained a tenth of the error at 60.

@@ -49,5 +49,16 @@ Smaller grids keep 0.2. They would lose 2 to 6 points, and are solved exactly by
 
 ## What is left
 
+**The bug is smaller, but open.** These are twelve fresh scans of the beads at 256 pixels, stacked and streamed:
+
+| | Hits | E | Worst feature | Scans over 10% |
+|---|---|---|---|---|
+| Before | 52, 51% | 8.7, 9.1 | 18, 26% | 7, 7 |
+| Now | 53, 52% | 8.3, 9.5 | 14, 19% | 2, 6 |
+| Now, streamed with a wide state | 52% | 8.2 | 13% | 2 |
+
+The gain is far less than at 448 pixels, and is used up because this sample now keeps its narrow state, as regular chips do. The views' measure of markers doesn't tell them apart: it is 12 here, and 9 to 18 for chips.
+A limit of 0.03 and a wide state leave an E of 4.4, with 46% of hits.
+
 Features of 0.05% need a tenth of the layers' error. At 448 pixels that takes a thirtieth of the limit, which leaves 40% of hits, and also a wide state and two more bits on every code.
 No view or iterate shows such features, so every scan would pay that, and miss its targets for hits and bytes. Features of 0.01% would then still fail.

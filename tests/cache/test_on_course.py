@@ -307,6 +307,11 @@ def test_a_light_part_beside_a_dense_one_keeps_its_faint_features(density, dose,
         assert outcome.on_course and outcome.hits > least, outcome
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no view shows it")
+def test_a_light_part_that_is_not_found_keeps_them_too():
+    assert Trial(Case("halves", contrast=0.0003, dose=1e4, seed=2)).in_recon()[0].on_course
+
+
 def test_a_body_whose_features_the_noise_hides_keeps_them_and_its_hits():
     trial = Trial(Case("beads", dose=25, contrast=0.03, bright=0.03, slices=24, seed=1))
     assert trial.survey.shades.features == 0
