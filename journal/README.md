@@ -120,6 +120,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [blur-and-starved-rays](blur-and-starved-rays.md) | The detector's blur is a factor in each plane's kernel, and starved rays are refilled from a rough solve, so both keep the convolution and the cache |  |
 | [fringes-or-noise](fringes-or-noise.md) | A volume that fits only the dark half of the detail is doubted, and three checks no longer take noise for a fault |  |
 | [one-chain-of-stages](one-chain-of-stages.md) | Every reader passes frames through one chain of stages, in which shifts are Fourier phases and Paganin's filter comes before the logarithm |  |
+| [stages-without-scipy](stages-without-scipy.md) | Shifts and Paganin's filter use NumPy's transforms in strips, since importing SciPy was most of their cost in a small job |  |
 
 ## Checking the geometry
 
