@@ -133,7 +133,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [misfit-without-a-solve](misfit-without-a-solve.md) | Compare geometries by how well pairs of views agree | Its slab, by [asking-for-the-slab](asking-for-the-slab.md); its fallback axis, by [checking-the-tilt](checking-the-tilt.md) |
 | [settling-the-geometry](settling-the-geometry.md) | The first leader settles the geometry, once | Its slab, by [asking-for-the-slab](asking-for-the-slab.md); its fallback axis, by [checking-the-tilt](checking-the-tilt.md) |
 | [sharpness-of-trial-slices](sharpness-of-trial-slices.md) | Rank trial slices by how sparse their gradients are |  |
-| [suggesting-the-slab](suggesting-the-slab.md) | The stop for a missing thickness names the outermost shoulders of the fine structure's energy by depth |  |
+| [suggesting-the-slab](suggesting-the-slab.md) | The stop for a missing thickness names the outermost shoulders of the fine structure's energy by depth, widened by a short solve |  |
 | [tilt-from-two-halves](tilt-from-two-halves.md) | How `try_lamino` finds the tilt of small and faint scans |  |
 
 ## The cache in users' solvers

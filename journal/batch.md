@@ -42,6 +42,10 @@ workers' imports 1.6 of a job's 62 CPU seconds. That is 5%.
 For that, a worker would have to outlive its job. Today its death is what ends every thread, frees the memory and guarantees that no entry crosses jobs.
 Kernels would also stay through the next job's set-up, whose memory is planned without them. We kept neither. A batch on `--cluster` does keep its nodes.
 
+With the faster solver this was measured again, in three runs on 3 nodes and 3 busy cores. A job took 30 to 37 CPU seconds. Its kernels took 2% of its time, and a worker's
+imports, timed in a fresh interpreter, 0.7 to 1.0 CPU seconds. So keeping both could save at most a tenth, from 0.59 of a loop to about 0.53, and most of that is imports.
+That is a bound from the parts: kept workers were still not built.
+
 ## The design
 
 - Each scan is `recon`'s own job, in its own work folder. So either command resumes it, and nothing about saves or failures is new.

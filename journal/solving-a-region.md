@@ -39,6 +39,33 @@ So the factor is 2 up to 512 columns and 3 from 768, where the coarse solve take
   and 3 on an untilted one.
 - **`--slices all` on a wide board** was 10% off, mostly in the slices' levels, which such a scan doesn't measure. The region was the closer to the truth.
 
+## The two targets that are missed
+
+**5% at a wide sample's edges.** On a wide chip of 512 columns, with the distance from the truth in brackets:
+
+| | At the edge | Corner |
+|---|---|---|
+| The whole volume | (31%) | (55%) |
+| The region | 7.7% (30%) | 14.2% (51%) |
+| With a rim of 64 | 7.8% (29%) | 14.3% (51%) |
+| With an exterior of fine voxels, which costs a whole solve | 11.1% (33%) | 14.7% (52%) |
+
+So no better exterior or rim helps. Many views miss these voxels. The whole solve fills those rays from the margin's very coarse solve, which leaves arcs and faded tracks.
+The region fills them from its first solve, and its tracks are brighter and its arcs weaker. To come within 5% it would have to copy the whole solve's artefacts.
+
+**A quarter of the time.** For a sixteenth of a 1024²×256 chip on 3 nodes, one run each, the whole took 245 CPU seconds, the region 64 (0.26), and a region
+of one iteration 31. So half of a region's work is starting, screening, examining, and passing twice over every frame. On 32 cores the ratio is 0.4.
+The largest part is the coarse solve, a third, so it was cut short, on scans of 512 columns:
+
+| Coarse iterations | Chip | Particles | Wide board | Wide chip |
+|---|---|---|---|---|
+| 80 | 3.6% | 2.9% | 2.6% | 2.6% |
+| 40 | 3.7% | 5.0% | 9.7% | 4.6% |
+| 25 | 5.6% | 8.7% | 14.8% | 6.6% |
+
+Forty would save about a tenth of the time, and break the 5%, as coarser voxels do. Keeping each frame's window from the first pass would spare the second reading,
+which is at most 8% of the time. That was not built, for lack of time. Both together would still leave over 0.3.
+
 ## One job, not two
 
 A binned job whose volume a second job reads would need no second engine. But it would screen and examine twice, might settle on two axes, and would leave a file and a second identity to

@@ -1,6 +1,6 @@
 ---
 topic: Checking the geometry
-summary: The stop for a missing thickness names the outermost shoulders of the fine structure's energy by depth
+summary: The stop for a missing thickness names the outermost shoulders of the fine structure's energy by depth, widened by a short solve
 ---
 # Suggesting the slab
 
@@ -30,6 +30,25 @@ Four boards of 24 slices from another projector get 16 or 17. Their porous resin
 of the rings gave one of them 22, and changed none of 68 other scans, so it was left out.
 
 The chart is text in the error. A picture would be a file that the user did not ask for, on a machine that often has no viewer.
+
+## A short solve widens the hint
+
+The energy by depth is that of a backprojection, whose tails hide a faint layer beside a strong one. TV and non-negativity remove those: a touching layer of a tenth of the density
+stood 30 dB over what lay beyond it. But TV also erases faint films that the old profile finds, and a whole copy took up to 94 CPU seconds. So only 128×128 pixels around
+the axis are solved, in 4 to 7 CPU seconds and 100 to 300 MB, and the result can only move a face outwards.
+
+| Rule | Result |
+|---|---|
+| The outermost fall of a slice's fine energy by 2 to 5 times | 15 to 52 of 80 hints too thick, against 2: TV smears a sample's outline along z |
+| The profile's own rule for shoulders | 8 more good ones of 80, and 6 more too thick |
+| A peak in the change between slices, 8 times all beyond it; weight 2 | 7 more good ones and none spoilt, but none of 24 fresh boards: TV had erased the pores |
+| Weight 1, smoothed slopes to the fourth power, and 4 times (taken) | 10 more good ones of 56, and none spoilt |
+
+Of 24 fresh boards, those within the view went from 0 to 10 good hints of 12, and wide ones from 0 to 1. A wide board's pores stand only 4 to 6 dB over what lies beyond, as noise's
+peaks do elsewhere. Of 50 fresh layered scans, two with single grains were mended and two others spoilt. One of those had a false face where the frames end, so a sixth of the
+slices at each end no longer counts. On the next 38, from seed 5000, no verdict changed. Their misses are faint layers and grains that neither method lifts over the noise.
+
+Two thin layers' side lobes had added up to 9e-4, and passed for a layer 13 rows away. A shoulder must now exceed 1.5e-3 of the energy there. That changed no verdict of 74.
 
 ## Each view's residual
 
