@@ -186,7 +186,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 
 | Entry | Summary | Replaced |
 |---|---|---|
-| [checking-0.4.0-from-outside](checking-0.4.0-from-outside.md) | Before 0.4.0, 88 runs under faults on another projector's scans were checked against each promise |  |
+| [checking-0.4.0-from-outside](checking-0.4.0-from-outside.md) | Before 0.4.0, two checks held records of clients and jobs under faults, and another projector's scans, against each promise |  |
 | [failures-that-repeat](failures-that-repeat.md) | A node is left out after its second loss, for longer each time, and saves follow the observed rate of failures |  |
 | [fault-testing](fault-testing.md) | Record system calls, and hold the job at a gate |  |
 | [jobs-that-nobody-watches](jobs-that-nobody-watches.md) | Agents look after jobs that have no worker or command |  |
