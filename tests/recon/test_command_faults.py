@@ -104,6 +104,7 @@ def test_a_scan_with_a_new_date_and_the_same_content_is_read(
         if how == "copied again":
             os.replace(shutil.copyfile(scans[0], tmp_path / "copy.h5"), scans[0])
         os.utime(scans[0], (1, 1))
+        return []
 
     monkeypatch.setattr("nearhit.recon.command.run.check_nodes", renew)
     solve(cluster, scans[0], tmp_path / "v.h5", iterations=5)

@@ -153,6 +153,7 @@ def test_a_job_that_ends_as_its_command_returns_is_collected(cluster, solve, lea
     def end_first(*_):
         Watch(cluster, job, None, None, None, None).start()
         ended.append(finished(cluster, job))
+        return []
 
     monkeypatch.setattr("nearhit.recon.command.run.check_nodes", end_first)
     assert solve().job == job

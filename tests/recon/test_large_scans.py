@@ -116,7 +116,12 @@ def test_one_changed_pixel_makes_another_job_and_keeps_the_first(interrupted, tm
 
 def test_a_change_before_the_nodes_read_is_refused(scan, tmp_path, monkeypatch):
     path = shutil.copy(scan, tmp_path / "scan.h5")
-    monkeypatch.setattr("nearhit.recon.command.run.check_nodes", lambda *_: os.utime(path, (1, 1)))
+
+    def touch(*_):
+        os.utime(path, (1, 1))
+        return []
+
+    monkeypatch.setattr("nearhit.recon.command.run.check_nodes", touch)
     with pytest.raises(NearhitError, match=r"scan\.h5 has changed"):
         solve(path)
 
