@@ -80,6 +80,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [offloading-the-small-state](offloading-the-small-state.md) | One pass over the state, which also makes the next misses | Its paging, by [band-pipeline](band-pipeline.md) |
 | [offloading](offloading.md) | Page the state in bands of rows, by direct I/O | Its routes, by [one-path](one-path.md) |
 | [saves-on-one-small-disk](saves-on-one-small-disk.md) | Where one machine's disk lacks the room for two copies of a save, its nodes share the files |  |
+| [where-the-disk-idles](where-the-disk-idles.md) | A settled offloaded iteration keeps the disk busy for three quarters of its time; five changes gained 3% or less there, and half of 3bf9bc0's time is out of this design's reach |  |
 
 ## The start and the end of a job
 

@@ -51,3 +51,9 @@ Telling chips from beads by the share of the mass in dense parts failed: 17 to 2
 
 An independent test, run by a model, then found two wide plates with dense wires at 15%, which had been at 3 and 8%. One had 150 iterations, and the other strong TV at 300 photons.
 Widening had hidden the dual's rounding from them. So 20 also stays for wide samples, longer solves and strong TV.
+
+## Seconds
+
+The regular chip now takes 26.1, 23.3 and 22.8 s on 32 cores, in turn with 36.7, 31.1 and 31.0 for 3bf9bc0. It took 32 to 35.
+Asking for a line's form at every vector made TV 32% slower on one core with AVX2. With a loop for each form it is about 5% slower.
+The simulated chip's iterations are 1.23 times as fast as 3bf9bc0's, [as before](the-limit-on-32-cores.md).

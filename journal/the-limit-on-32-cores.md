@@ -86,3 +86,4 @@ In turn on one host, with the fused step and without the smaller passes:
 **The aim is missed:** iterations are 1.23 times as fast, and the job is 2.0 times `--no-cache`, not 2.5. What remains is fewer misses, or a smaller state.
 
 Twelve iterations at 2048²×192 took 19.2 s against 31.3, in one run each. But 3bf9bc0 got no hits in them, so that is not the comparison asked for.
+A full comparison at 2048 pixels on one machine was left out for lack of time.
