@@ -202,6 +202,15 @@ def test_without_a_bright_part_it_still_hits():
     assert outcome.on_course and outcome.hits > 0.45, outcome
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the guards for light parts shut it")
+def test_plain_blocks_in_air_hit_too(monkeypatch):
+    y, x = np.indices((96, 96)) / 96 - 0.5
+    blocks = (abs(x - 0.2) < 0.14) & (abs(y) < 0.25) | (abs(x + 0.17) < 0.18) & (abs(y) < 0.3)
+    truth = blocks + 0.2 * (np.hypot(x + 0.17, y) < 0.04)
+    monkeypatch.setattr("benchmarks.reuse.bright_parts._sample", lambda _: (truth, blocks))
+    assert Solve(Setting("plain", 0, 96, 48, 120, seed=1)).through("wrap").hits > 0.3
+
+
 def among_markers(size, seed, **options):
     """The exact solve doesn't resolve its features, which are a millionth as dense as those."""
     usual = {"bright": 10_000, "markers": 25, "marker_radius": 0.05, "dose": 1e7, "arc": 180}

@@ -10,7 +10,9 @@ import pytest
 import nearhit
 from nearhit import NearhitError
 from nearhit.checks.screening import screen as screening
+from nearhit.recon.batch.finished import earlier_outcome
 from nearhit.recon.command import new_job, same_request
+from nearhit.recon.job.options import Options
 from nearhit.scans import frames, open_scan
 from nearhit.scans import scan as scans
 from nearhit.scans.source import ScanSource
@@ -60,6 +62,20 @@ def test_a_rewrite_with_the_date_put_back_is_not_resumed(interrupted):
         solve(interrupted)
     add(-1)
     assert solve(interrupted).resumed_from
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it goes by size and date")
+def test_a_batch_does_not_skip_a_finished_scan_after_such_a_rewrite(scan, tmp_path):
+    path = shutil.copy(scan, tmp_path / "scan.h5")
+    asked = {"lamino_angle": TILT, "out": str(tmp_path / "v.h5"), "slices": 16, "iterations": 2}
+    nearhit.reconstruct(path, **asked)
+    job, was = (ScanSource(str(path)), Options(**asked)), os.stat(path)
+    assert earlier_outcome(*job).state == "skipped"
+    with h5py.File(path, "a") as file:
+        file["exchange/data"][37, 11, 30] += 1
+    os.utime(path, ns=(was.st_atime_ns, was.st_mtime_ns))
+    with pytest.raises(NearhitError, match="has changed"):
+        earlier_outcome(*job)
 
 
 def test_a_resumed_job_keeps_its_corrections_without_screening_again(
