@@ -40,3 +40,9 @@ None comes near zero, and after a C function Python may switch threads in the ca
 A caller that uses `lookup(*args)` has a switching point of its own there, too.
 
 **Tests.** `tests/cache/test_deadline.py`. The earlier expected failure held the call up in a profiler's hook, which runs before any first statement. A pending signal replaces it, since Python serves that exactly where it switches threads.
+
+## Still open
+
+In the fault campaign at 749d70d5, with eleven runs side by side, seeds 162, 178 and 167 each got one late hit: after 6.1, 22.9 and 39.7 ms.
+Waits for a core before the first look explain 0, 11.3 and 32.1 ms of those, which is not enough. All three came within 34 s, at a load of about 80.
+A stall of the virtual machine, which a thread's CPU clock can count as work, would look like that, but nothing recorded one. They stand as failures.

@@ -117,3 +117,14 @@ and 7 for three iterations in which most planes miss. A change that cost nothing
 
 The full job, with more state than memory, has never finished on this engine. The slab on 16 machines was meant to stand in for it, but the one cut-off run on 64 was nearly twice as slow as that.
 Does the cube finish with `--memory 2G`, with the volume that it gives in memory, and how do both compare with 3bf9bc0? The targets name 64 machines of 4 cores, and fewer have not predicted them.
+
+It finished, at 2a349208; `docs/performance/machines.md` has the runs. They are single pairs, and 3bf9bc0 dropped a slow node in both of its own, where this version kept all 64.
+
+| Target | Result | An iteration's median, before and after widening | 3bf9bc0's at those iterations |
+|---|---|---|---|
+| In memory: 1.5 times | **Missed:** 0.95 | 1.40 s, 1.73 | 2.27 with its slow node, 1.21 |
+| `--memory 2G`: 2 times | **Missed:** 1.76, or 1.71 by the commands' exits | 3.49, 4.92 | 8.91, 8.98 |
+
+The slab had not predicted that the cube would widen. That took 12 s, its saves then took up to 39 s each, and an iteration sent 4.8 GB on average, against 3.2 to 3.6 in 3bf9bc0's last epochs. Had the offloaded job kept its narrow pace, it would have met the target.
+The limit on a narrow state's range mends [a wrong answer](bug-small-markers-in-a-narrow-state.md), so we did not raise it without measuring drift at this size. Smaller chips didn't reproduce the widening.
+The command's survey of the generated views also took 18 s against 8. Neither has had a real attempt yet.
