@@ -46,3 +46,4 @@ A caller that uses `lookup(*args)` has a switching point of its own there, too.
 In the fault campaign at 749d70d5, with eleven runs side by side, seeds 162, 178 and 167 each got one late hit: after 6.1, 22.9 and 39.7 ms.
 Waits for a core before the first look explain 0, 11.3 and 32.1 ms of those, which is not enough. All three came within 34 s, at a load of about 80.
 A stall of the virtual machine, which a thread's CPU clock can count as work, would look like that, but nothing recorded one. They stand as failures.
+The other 482 seeds passed, with 167 late hits that waits for a core explain, in about 470,000. No hit was wrong.
