@@ -1,0 +1,72 @@
+"""What 0.4.0 (commit c0dbacf1) stored opens, whole, in this release.
+
+For each of `CASES` the archive holds that release's volume `NAME-whole.h5`, and the work folder of
+a job that was stopped after saving iteration 30. It also holds a volume in each format, a report, a
+parameter file, two batches' folders and a standing cluster. Never remake it with a later version.
+"""
+
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import nearhit
+from nearhit.cluster.launch import local
+from nearhit.scans.volumes.reading import open_volume
+from tests.recon.archives import run, unpacked
+from tests.recon.jobs import distance, read
+
+ARCHIVE = Path(__file__).with_name("saved-by-0.4.0.tar.xz")
+FOLDER = Path("/tmp/nearhit-saved-0.4.0")
+USUAL = {"lamino_angle": 20.0, "slices": 8, "nodes": 2}
+EXACT = USUAL | {"no_cache": True}
+CASES = {
+    "narrow": USUAL | {"tolerance": 0.1},
+    "sweep": USUAL | {"tolerance": 0.1, "tv_weight": [1, 2]},
+    "exact": EXACT,
+    "warm": EXACT | {"initial": "volume.h5"},
+    "weighted": EXACT | {"ray_weights": "counts"},
+}
+
+
+@pytest.fixture(autouse=True)
+def saved(monkeypatch):
+    with unpacked(ARCHIVE, FOLDER), monkeypatch.context() as patch:
+        patch.chdir(FOLDER)
+        yield
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_a_job_resumes_unasked_and_gives_its_own_releases_volume(case):
+    report = nearhit.reconstruct("raw/one.h5", out=f"{case}-out.h5", **CASES[case])
+    assert (report.resumed_from, report.discarded) == ([30], 0)
+    for path in report.volumes:
+        theirs = read(path.replace("-out", "-whole"))
+        assert distance(read(path), theirs) < (0.01 if "tolerance" in CASES[case] else 1e-4)
+
+
+def test_a_standing_cluster_finishes_its_job():
+    local.up(FOLDER / "cluster", 2)
+    try:
+        report = nearhit.reconstruct("raw/one.h5", out="standing.h5", cluster="cluster", **EXACT)
+    finally:
+        local.down(FOLDER / "cluster")
+    assert (report.resumed_from[0], report.discarded) == (30, 0)
+    assert distance(read("standing.h5"), read("exact-whole.h5")) < 1e-4
+
+
+def test_a_batch_skips_what_it_finished_and_resumes_the_rest():
+    one, two = nearhit.reconstruct_batch(["raw/one.h5", "raw/two.h5"], out_dir="batch", **EXACT)
+    assert (one.state, two.state, two.report.resumed_from) == ("skipped", "done", [30])
+
+
+def test_volumes_reports_and_parameter_files_open():
+    for kind in ("tiff", "zarr"):
+        with open_volume(f"volume.{kind}") as volume:
+            assert volume.is_whole()
+            np.testing.assert_array_equal(volume.read(), read("volume.h5"))
+    run(FOLDER, "report run.json")
+    assert Path("run.html").stat().st_size
+    nearhit.reconstruct(config="run.toml", overwrite=True)
+    with open_volume("volume.zarr") as volume:
+        assert distance(volume.read(), read("volume.h5")) < 1e-4
