@@ -95,6 +95,21 @@ def test_the_command_line_wins(asked):
         ("memory = '1G'", "--cluster c"),
         ("angles-file = 'a.txt'\nangles-column = 2", "--angle-step 1"),
         ("retrieve-phase-method = 'paganin'\nenergy = 20", "--retrieve-phase-method none"),
+        ("retrieve-phase-method = 'paganin'\nenergy = 20", "--normalised attenuation"),
+        (
+            "tv-weight = [2, 3]\ninitial = 'a.h5'\nray-weights = 'counts'",
+            "--reconstruction-type fbp",
+        ),
+        ("reconstruction-type = 'fbp'", "--tv-weight 2"),
+        ("save-format = 'tiff'", "--out v.h5"),
+        ("dark-path = 'none'", "--dark-file-name d.h5"),
+        ("dark-file-name = 'd.h5'", "--dark-path none"),
+        ("cluster = 'c'\nout-on-nodes = true", "--memory 1G"),
+        ("flat-file-name = 'f.h5'\nbright-ratio = 2", "--normalised transmission"),
+        ("normalised = 'transmission'", "--flat-file-name f.h5"),
+        ("flat-path = 'a/b'", "--flat-file-name f.tif"),
+        ("angles-file = 'a.txt'\nangle-units = 'radians'", "--angle-step 1"),
+        ("angles-file = 'a.txt'\nangle-units = 'radians'\nskip-angles = 3", "--angles-path a/b"),
     ],
 )
 def test_it_also_wins_over_options_that_cannot_go_with_it(asked, text, words):
@@ -197,3 +212,35 @@ def test_it_repeats_a_trial_too():
     words = "--lamino-angle 20 --reconstruction-type try --center-search-width 1"
     first = invoke(f"recon scan.h5 --out v.h5 {words} --write-config c.toml").stdout
     assert "5 slices" in first and invoke("recon --config c.toml").stdout == first
+
+
+def test_a_refused_run_leaves_the_file_that_describes_the_volume():
+    simulate(Path("scan.h5"), size=32)
+    given = {"lamino_angle": 20, "slices": 8, "iterations": 2, "write_config": "c.toml"}
+    nearhit.reconstruct_batch(["scan.h5"], out_dir="out", nodes=2, **given)
+    written, given["iterations"] = Path("c.toml").read_text(), 3
+    assert not nearhit.reconstruct_batch(["scan.h5"], out_dir="out", **given)[0].ok
+    with pytest.raises(NearhitError, match="already exists"):
+        nearhit.reconstruct("scan.h5", out="out/scan.h5", nodes=2, **given)
+    assert Path("c.toml").read_text() == written
+
+
+IN_PLACE_OF_ARRAYS = {
+    "angle_step": 2.0, "angles_file": "a.txt", "flat_file_name": "f.h5", "dark_path": "none",
+    "dark_file_name": "d.h5", "normalised": "transmission", "data_path": "a/b", "skip_angles": 1,
+}  # fmt: skip
+ARRAYS = {"scan": np.ones((4, 2, 8)), "flats": np.ones((2, 8)), "darks": np.zeros((2, 8))}
+ARRAYS |= {"angles": np.arange(4.0), "lamino_angle": 20, "out": "v.h5"}
+
+
+@pytest.mark.parametrize("name, value", [*IN_PLACE_OF_ARRAYS.items(), ("angle_units", "radians")])
+def test_a_calls_arrays_win_over_the_file(asked, name, value):
+    Path("c.toml").write_text(f"{name} = {value!r}")
+    source, _ = asked(config="c.toml", **ARRAYS)
+    assert getattr(source, name) is None
+
+
+@pytest.mark.parametrize("name", IN_PLACE_OF_ARRAYS)
+def test_a_keyword_that_would_replace_a_given_array_is_refused(asked, name):
+    with pytest.raises(NearhitError, match=f"leave out {name}"):
+        asked(**ARRAYS, **{name: IN_PLACE_OF_ARRAYS[name]})

@@ -194,3 +194,10 @@ def test_a_backprojection_refuses_it_and_so_does_its_own_place(scan, first, tmp_
         solve(scan, tmp_path / "v.h5", initial=first, reconstruction_type="fbp")
     with pytest.raises(nearhit.NearhitError, match="pass --overwrite"):
         solve(scan, first, initial=first)
+
+
+def test_a_volume_that_has_lost_slices_is_refused(scan, tmp_path):
+    solve(scan, start := tmp_path / "v.tiff", iterations=1, nodes=1)
+    (start / "recon_00015.tiff").unlink()
+    with pytest.raises(nearhit.NearhitError, match="has 15 slices, but was written with 16"):
+        solve(scan, tmp_path / "warm.h5", initial=start, nodes=1, **WARM)

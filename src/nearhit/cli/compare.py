@@ -32,6 +32,8 @@ def compare(
     from nearhit.scans.volumes.reading import open_volume
 
     with open_volume(volume) as first, open_volume(reference) as second:
+        for each in first, second:
+            each.check_slices()
         found = drift.measure_drift(first, second)
         faint = _faint_change(simulation, first, second) if simulation else None
     if as_json:

@@ -174,16 +174,17 @@ def recon(
     from nearhit.recon.job import config
 
     options = parse_options(given)
-    if write_config:
-        config.write(write_config, asdict(source) | asdict(options))
     if options.cluster:
         stop_signal.release()
     if not options.memory:  # every frame and block of rows passes through a few arrays
         limit_heaps(2 * machine_cores())
         keep_freed_arrays()
     noticed: set[str] = set()
-    with progress_bar(cluster=options.cluster, noticed=noticed) as watcher:
-        result = run(source, options, watcher, began)
+    with (
+        progress_bar(cluster=options.cluster, noticed=noticed) as bar,
+        config.Pending(write_config, asdict(source) | asdict(options)) as pending,
+    ):
+        result = run(source, options, pending.watching(bar), began)
     if result:
         print(summary(result, noticed), file=lossy(sys.stdout), flush=True)
         result.raise_doubts()

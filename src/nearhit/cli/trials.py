@@ -11,6 +11,7 @@ from nearhit.cluster.launch import stop_signal
 from nearhit.garbage import uncollected
 from nearhit.libc import keep_freed_arrays
 from nearhit.recon.command.task_group import task_group
+from nearhit.recon.job import config
 from nearhit.recon.job.options import given_column, parse_axis
 from nearhit.scans.slab import parse_slices
 from nearhit.scans.source import ScanSource
@@ -44,12 +45,11 @@ def with_trials(command: Command) -> Command:
             given["slices"] = parse_slices(given["slices"])
             given["rotation_axis"] = given_column(parse_axis(given["rotation_axis"]))
             options = TrialOptions(**{name: given[name] for name in TrialOptions.__struct_fields__})
-            if given["write_config"]:
-                from nearhit.recon.job import config
-
-                used = asdict(given["source"]) | asdict(options) | {"out": given["out"]}
-                config.write(given["write_config"], used)
-            with task_group(given["source"], options, given["out"], together=False) as group:
+            used = asdict(given["source"]) | asdict(options) | {"out": given["out"]}
+            with (
+                config.Pending(given["write_config"], used),
+                task_group(given["source"], options, given["out"], together=False) as group,
+            ):
                 if group.place:
                     _try(given["source"], options, given["out"])
 

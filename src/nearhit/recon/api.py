@@ -26,6 +26,7 @@ from nearhit.recon.command.choose_cluster import awaits_hand_off, cluster_for, w
 from nearhit.recon.command.full_disk import make_room
 from nearhit.recon.command.task_group import task_group
 from nearhit.recon.job import config as parameter_files
+from nearhit.recon.job import giving_way
 from nearhit.recon.job.modes import TRIAL_OPTIONS, check_modes
 from nearhit.recon.job.options import PATH_OPTIONS, SIZE_OPTIONS, Options
 from nearhit.recon.job.records import Progress
@@ -36,6 +37,8 @@ if TYPE_CHECKING:
     from numpy.typing import ArrayLike
 
     from nearhit.recon.driver import AwaitTurn
+
+_ARRAYS = ("angles", "flats", "darks")
 
 
 def reconstruct(
@@ -67,12 +70,13 @@ def reconstruct(
     began = time.monotonic()
     if progress is not None and not callable(progress):
         raise NearhitError(f"progress must be a function, not {type(progress).__name__}")
+    options |= {"angles": angles, "flats": flats, "darks": darks}
     options = with_config(
         config, options, parameter_files.BATCH_KINDS, path=scan, lamino_angle=lamino_angle, out=out
     )
     scan = options["path"]
-    arrays = {"angles": angles, "flats": flats, "darks": darks}
-    if not (hasattr(scan, "shape") or isinstance(scan, list | tuple)) or isinstance(scan, str):
+    arrays = {name: options.pop(name) for name in _ARRAYS}
+    if not _is_array(scan):
         for name in (name for name, array in arrays.items() if array is not None):
             raise NearhitError(
                 f"`{name}` goes with a scan that is an array. With a file, name other files by "
@@ -108,13 +112,29 @@ def with_config(
 
     One of the two must give the `required`.
     """
-    found = {} if config is None else parameter_files.read(config)
-    passed_over = (*TRIAL_OPTIONS, *unused, *parameter_files.displaced_by(options))
-    found = {name: value for name, value in found.items() if name not in passed_over}
-    found |= options | {name: value for name, value in required.items() if value is not None}
+    found = options | {name: value for name, value in required.items() if value is not None}
+    if config is not None:
+        file = parameter_files.read(config)
+        passed_over = (*TRIAL_OPTIONS, *unused, *giving_way.displaced(_as_typed(found), file))
+        found = {name: value for name, value in file.items() if name not in passed_over} | found
     if missing := ["scan" if name == "path" else name for name in required if name not in found]:
         raise NearhitError(f"give {' and '.join(missing)}, in the call or in its config file")
     return found
+
+
+def _is_array(scan: object) -> bool:
+    return (hasattr(scan, "shape") or isinstance(scan, list | tuple)) and not isinstance(scan, str)
+
+
+def _as_typed(given: dict[str, Any]) -> dict[str, Any]:
+    """With paths as text. Frames that are an array are `scan`, and have no `path`."""
+    typed = {}
+    for name, value in given.items():
+        if name == "path" and _is_array(value):
+            typed["scan"] = value
+        else:
+            typed[name] = value if name in _ARRAYS else _plain(name, value)
+    return typed
 
 
 def parse_request(given: dict[str, Any]) -> tuple[ScanSource, Options]:
@@ -133,11 +153,11 @@ def _from_file(
 ) -> RunReport | None:
     with limits.heeding():
         source, options = parse_request(given)
-        check_modes(asdict(source) | asdict(options))
-        if write_config:
-            parameter_files.write(write_config, asdict(source) | asdict(options))
+        check_modes(used := asdict(source) | asdict(options))
         try:
-            return run(source, options, progress or (lambda _: None), began, background_call.run)
+            with parameter_files.Pending(write_config, used) as pending:
+                watch = pending.watching(progress or (lambda _: None))
+                return run(source, options, watch, began, background_call.run)
         except background_call.DiskStalled as error:
             raise NearhitError(str(error)) from None
 

@@ -12,6 +12,7 @@ import numpy as np
 
 from nearhit.checking import BadArgument, real_array
 from nearhit.errors import NearhitError
+from nearhit.scans.source import IN_PLACE_OF_ARRAYS
 
 NAME = "the given arrays"
 """What messages and reports call such a scan."""
@@ -26,6 +27,9 @@ def saved_as_scan(given: dict[str, Any], options: dict[str, Any]) -> Iterator[st
     Workers are other processes, perhaps on other machines, and read the scan again after a failure.
     """
     arrays = _checked(given)
+    for name in arrays:
+        for other in (n for n in IN_PLACE_OF_ARRAYS[name] if options.get(n) is not None):
+            raise BadArgument(f"leave out {other}, or the array `{name}` would not be used")
     for name, others in _STAND_INS.items():
         if name not in arrays and all(options.get(other) is None for other in others):
             raise BadArgument(f"a scan that is an array needs {name}, or {' or '.join(others)}")

@@ -20,7 +20,7 @@ from nearhit.scans.prepare.pixel_values import why_no_flats
 from nearhit.scans.prepare.references import References, measure_references
 from nearhit.scans.read.angles import projection_angles
 from nearhit.scans.read.layout import Layout
-from nearhit.scans.source import ScanSource, selected_range
+from nearhit.scans.source import ScanSource, absolute, selected_range
 
 LARGE_SCAN = 1 << 30
 """Bytes of projections from which on one process should not read them all before a job starts."""
@@ -104,7 +104,7 @@ class Scan:
         for frames in (layout.projections, layout.flats, layout.darks):
             found += frames.stack.paths if frames else ()
         found += [layout.angles.path] if layout.angles and layout.angles.path else []
-        return list(dict.fromkeys(map(os.path.abspath, found)))
+        return list(dict.fromkeys(map(absolute, found)))
 
     @property
     def decoding_bytes(self) -> int:

@@ -1,6 +1,7 @@
 """Where a scan is and how to read it. Light to import, and small enough to send to every node."""
 
 import os
+from pathlib import Path
 from typing import Literal
 
 import msgspec
@@ -19,6 +20,13 @@ StripeMethod = Literal["none", "fw", "ti", "vo-all"]
 LEAST_FITTED_TILT = 4.0
 """Degrees. Below this, a beam that no air shows is fitted only with `--beam changing`."""
 FILE_FIELDS = ("path", "flat_file_name", "dark_file_name", "angles_file", "shifts_file")
+IN_PLACE_OF_ARRAYS = {
+    "scan": ("data_path", "image_key_path", "angles_path"),
+    "angles": ("angles_file", "angles_column", "angle_step", "skip_angles"),
+    "flats": ("flat_file_name", "flat_path", "normalised"),
+    "darks": ("dark_file_name", "dark_path", "normalised"),
+}
+"""For each array that a program may give, the options under which it would not be used."""
 
 
 @waits.on(waits.SCAN)
@@ -72,7 +80,7 @@ class ScanSource(msgspec.Struct, frozen=True):
         fields["mends"] = msgspec.to_builtins(fields.pop("corrections"))
         for field in FILE_FIELDS:
             if (path := fields[field]) is not None:
-                fields[field] = os.path.abspath(os.path.expanduser(as_path(field, path)))
+                fields[field] = absolute(os.path.expanduser(as_path(field, path)))
         check_recordable(
             *(
                 text
@@ -124,6 +132,16 @@ def as_path(field: str, value: object) -> str:
         f"{name} must be a file's path, not {type(value).__name__}. Only reconstruct takes "
         "arrays, as its scan, angles, flats and darks"
     )
+
+
+def absolute(path: str | os.PathLike[str]) -> str:
+    """Unlike `os.path.abspath`, it takes `LINK/..` as the system does. Other links stay."""
+    found = ""
+    for part in Path(path).absolute().parts:
+        found = os.path.join(found, part)
+        if part == os.pardir:
+            found = os.path.realpath(found)
+    return found
 
 
 def selected_range(start: int, end: int, count: int, option: str, things: str) -> range:

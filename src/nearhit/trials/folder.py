@@ -17,6 +17,7 @@ import tifffile
 
 from nearhit import outputs
 from nearhit.errors import NearhitError
+from nearhit.scans.volumes.spec import bare_name
 from nearhit.trials.options import TrialOptions
 
 SHEET = "contact_sheet.png"
@@ -52,7 +53,7 @@ def folder_beside(out: str | os.PathLike[str], options: TrialOptions) -> Path:
     """Where trials go, given the path that the full volume will have."""
     if not (out := Path(out).absolute()).name:
         raise NearhitError(f"--out {out} names no file; add a name such as volume.h5")
-    return out.with_name(f"{out.stem}_{options.varied.folder}")
+    return out.with_name(f"{bare_name(out)}_{options.varied.folder}")
 
 
 class TrialFolder:

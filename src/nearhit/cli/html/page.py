@@ -4,6 +4,7 @@ import base64
 import re
 import statistics
 from collections.abc import Iterable
+from contextlib import ExitStack
 from html import escape
 from pathlib import Path
 
@@ -124,11 +125,13 @@ def _row_of_cards(cards: list[tuple[str, str]]) -> _Html:
 
 
 def _open_own(path: Path, job: str) -> Volume:
-    volume = open_volume(path)
-    if volume.parameters.get("job") == job:
-        return volume
-    with volume:
-        raise NearhitError(f"{path} now holds the volume of another run")
+    with ExitStack() as unless_sound:
+        volume = unless_sound.enter_context(open_volume(path))
+        if volume.parameters.get("job") != job:
+            raise NearhitError(f"{path} now holds the volume of another run")
+        volume.check_slices()
+        unless_sound.pop_all()
+    return volume
 
 
 def _find_own(path: Path, folder: Path, job: str) -> Volume:

@@ -10,6 +10,7 @@ import typer
 from nearhit.cli.options.scan import Command, extend, parameter
 from nearhit.cluster.registry.etcd_url import move_login_to_environment
 from nearhit.recon.job import config as parameter_files
+from nearhit.recon.job import giving_way
 
 PANEL = "Parameter files"
 _HELP = (
@@ -46,12 +47,13 @@ def _extended(command: Command, adapt: Adapt) -> Command:
     def run(context: typer.Context, config: None, **given: Any) -> None:
         origins = {name: getattr(context.get_parameter_source(name), "name", "") for name in given}
         typed = {name: given[name] for name in given if origins[name] == "COMMANDLINE"}
-        displaced = parameter_files.displaced_by(typed)
+        in_file = {name: given[name] for name in given if origins[name] == "DEFAULT_MAP"}
+        displaced = giving_way.displaced(typed, in_file)
         for name, flag in flags.items():
             if given.pop(f"not_{name}"):
                 if name in typed:
                     context.fail(f"Pass only one of {flag} and {_opposite(flag)}.")
-                displaced.append(name)
+                displaced.add(name)
         given |= {n: own[n].default for n in displaced if origins.get(n) == "DEFAULT_MAP"}
         command(**given)
 

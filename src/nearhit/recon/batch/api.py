@@ -2,6 +2,7 @@
 
 import os
 from collections.abc import Callable, Iterable
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -15,7 +16,7 @@ from nearhit.recon.batch.schedule import Schedule
 from nearhit.recon.job import config as parameter_files
 from nearhit.recon.job.options import AT_ONCE, ONE_SCAN_OPTIONS
 from nearhit.recon.job.records import Progress
-from nearhit.scans.source import as_path
+from nearhit.scans.source import absolute, as_path
 
 _MOST_AT_ONCE = 16
 _OF_ONE_SCAN = {"path", *ONE_SCAN_OPTIONS}
@@ -74,10 +75,11 @@ class Batch:
         names = OutputFolder(self.folder).claim_names(usable)
         self.names = {str(path): names[path] for path in usable}
         """For each scan that can be run, what its outputs are called."""
-        if write_config:
-            own: dict[str, Any] = {"scans": [*self._outcomes], "out_dir": str(self.folder)}
-            own |= {"at_once": self._at_once} if at_once != AT_ONCE else {}
-            parameter_files.write(write_config, common | dict.fromkeys(stand_ins) | own)
+        own: dict[str, Any] = {"scans": [*self._outcomes], "out_dir": str(self.folder)}
+        own |= {"at_once": self._at_once} if at_once != AT_ONCE else {}
+        self._config = parameter_files.Pending(
+            write_config, common | dict.fromkeys(stand_ins) | own
+        )
 
     @property
     def outcomes(self) -> list[Outcome]:
@@ -89,9 +91,14 @@ class Batch:
     ) -> None:
         def note(outcome: Outcome) -> None:
             self._outcomes[outcome.scan] = outcome
+            if outcome.volumes:
+                self._config.write()
             ended(outcome)
 
-        Schedule(map(self._task, self.names), self._at_once, progress, note).run()
+        def watch(scan: str, told: Progress) -> None:
+            self._config.watching(partial(progress, scan))(told)
+
+        Schedule(map(self._task, self.names), self._at_once, watch, note).run()
 
     def _task(self, scan: str) -> Task:
         name, options = self.names[scan], self._options
@@ -109,7 +116,7 @@ def _scan_paths(scans: Iterable[str | os.PathLike[str]], folder: Path) -> list[P
     """Each scan once, however its folder was spelt."""
     if isinstance(scans, str | bytes | os.PathLike) or not isinstance(scans, Iterable):
         raise NearhitError("scans must be a list of paths, such as sorted(glob.glob('*.h5'))")
-    given = (Path(os.path.abspath(os.path.expanduser(as_path("path", scan)))) for scan in scans)
+    given = (Path(absolute(os.path.expanduser(as_path("path", scan)))) for scan in scans)
     paths = dict.fromkeys(Path(os.path.realpath(path.parent), path.name) for path in given)
     if not (found := OutputFolder(folder).without_outputs(list(paths))):
         raise NearhitError("the batch has no scans")

@@ -7,7 +7,7 @@ import difflib
 import os
 from collections.abc import Callable, Mapping
 from pathlib import Path
-from typing import Any, Literal, get_args, get_origin
+from typing import TYPE_CHECKING, Any, Literal, Self, get_args, get_origin
 
 import msgspec
 
@@ -18,28 +18,19 @@ from nearhit.errors import NearhitError, refusing_other_encodings
 from nearhit.recon.job.modes import TRIAL_OPTIONS, TrialType
 from nearhit.recon.job.options import (
     PATH_OPTIONS,
-    PRIVATE_OPTIONS,
     SIZE_OPTIONS,
     Options,
     parse_weights,
 )
 from nearhit.scans.source import FILE_FIELDS, ScanSource, as_path
 
+if TYPE_CHECKING:
+    from nearhit.recon.job.records import Progress
+
 BATCH_KINDS = {"scans": list[str], "out_dir": str, "at_once": int}
 _PATHS = (*FILE_FIELDS, *PATH_OPTIONS, "scans", "out_dir")
 _NEVER_WRITTEN = ("corrections", "overwrite", "restart")
 """A file that is used again must not delete a volume or a save unasked."""
-_ANGLES = ("angles_file", "angles_path", "angle_step")
-_DISPLACED = {
-    "shape": ScanSource.__struct_fields__,
-    "path": ("shape",),
-    "cluster": PRIVATE_OPTIONS,
-    "angles_file": _ANGLES,
-    "angles_path": (*_ANGLES, "angles_column"),
-    "angle_step": (*_ANGLES, "angles_column", "skip_angles"),
-}
-"""For an option that is given, those of the file that can't go with it and so give way."""
-_OF_PHASE = ("retrieve_phase_delta_beta", "energy", "propagation_distance")
 _MOST_CHARACTERS = 1 << 20
 _WORDS = {bool: "true or false", int: "a whole number", float: "a number", str: "text in quotes"}
 
@@ -76,17 +67,47 @@ def read(file: str | os.PathLike[str], more: Mapping[str, Any] | None = None) ->
     return found
 
 
-def displaced_by(given: Mapping[str, Any]) -> list[str]:
-    """The options of a file that give way to those of a command line or a call."""
-    names = [n for name in given if given[name] is not None for n in _DISPLACED.get(name, ())]
-    return [*names, *_OF_PHASE] if given.get("retrieve_phase_method") == "none" else names
+class Pending:
+    """The file of `--write-config`, if any. It is checked at once, but written only once the run
+    is accepted, so that a refusal leaves the file that describes the earlier volume.
+
+    As a context, it is written at the latest when the block succeeds.
+    """
+
+    def __init__(self, file: str | os.PathLike[str] | None, given: Mapping[str, Any]) -> None:
+        self._due: tuple[Path, bytes] | None = None
+        if file:
+            path = Path(as_path("write_config", file)).expanduser().absolute()
+            self._due = path, _encoded(str(path), given)
+            outputs.check(path, "parameter file", "--write-config")
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, error: object, *_: object) -> None:
+        if not error:
+            self.write()
+
+    def write(self) -> None:
+        if self._due:
+            outputs.write(*self._due, "parameter file", "--write-config")
+            self._due = None
+
+    def watching(self, watcher: "Callable[[Progress], None]") -> "Callable[[Progress], None]":
+        """The same watcher, which first writes the file if a job has begun."""
+
+        def watch(progress: "Progress") -> None:
+            if progress.id:
+                self.write()
+            watcher(progress)
+
+        return watch
 
 
-def write(file: str | os.PathLike[str], given: Mapping[str, Any]) -> None:
-    """Save the options that differ from their defaults, so that `read` gives them back."""
+def _encoded(path: str, given: Mapping[str, Any]) -> bytes:
+    """The options that differ from their defaults, so that `read` gives them back."""
     import tomli_w
 
-    path = os.path.expanduser(as_path("write_config", file))
     defaults = {field.name: field.default for field in _fields()}
     table = {}
 
@@ -103,8 +124,7 @@ def write(file: str | os.PathLike[str], given: Mapping[str, Any]) -> None:
         value = _each_path(name, value, relative)
         table[key_of(name)] = value[0] if name == "tv_weight" and len(value) == 1 else value
     with refusing_other_encodings():
-        content = f"{outputs.CONFIG_MARK}\n{tomli_w.dumps(table)}".encode()
-    outputs.write(Path(path), content, "parameter file", "--write-config")
+        return f"{outputs.CONFIG_MARK}\n{tomli_w.dumps(table)}".encode()
 
 
 def _fields() -> list[msgspec.structs.FieldInfo]:

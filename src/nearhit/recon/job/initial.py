@@ -19,7 +19,7 @@ from nearhit.recon.job.slab_rows import written_slab
 from nearhit.recon.job.spec import Initial, digest
 from nearhit.scans.frames import in_threads
 from nearhit.scans.scan import Scan
-from nearhit.scans.source import ScanSource
+from nearhit.scans.source import ScanSource, absolute
 from nearhit.scans.volumes.reading import Volume, open_volume
 
 
@@ -113,6 +113,7 @@ def open_initial(path: str) -> Iterator[InitialFile]:
     except NearhitError as error:
         raise NearhitError(f"--initial must name a volume: {error}") from None
     with volume:
+        volume.check_slices()
         file = InitialFile(path, volume)
         if file_status(path) != before:
             raise NearhitError(f"--initial {path} is being written; run the command again")
@@ -125,7 +126,7 @@ def given_initial(scan: Scan, options: Options) -> Iterator[tuple[Initial, Given
     if options.initial is None:
         yield None
         return
-    with open_initial(os.path.abspath(os.path.expanduser(options.initial))) as file:
+    with open_initial(absolute(os.path.expanduser(options.initial))) as file:
         labels = _labels(file, scan, options)
         place = _place(file, labels, scan, options)
         given = GivenInitial(file)

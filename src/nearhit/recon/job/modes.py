@@ -21,6 +21,8 @@ class _Mode(NamedTuple):
     reason: str
     refused: tuple[str, ...] = ()
     idle: tuple[str, ...] = ()
+    chosen_by: tuple[str, ...] = ("path",)
+    """The options that lead to a mode that refuses others."""
 
 
 def _is_tiff(path: str) -> bool:
@@ -57,16 +59,28 @@ _MODES = (
         lambda given: given.get("normalised"),
         "with --normalised, no flats or darks are used",
         _REFERENCES,
+        chosen_by=("normalised",),
     ),
     _Mode(lambda given: _is_tiff(given["path"]), "a TIFF scan has no datasets", _DATASETS),
-    _Mode(_from_tiff("flat"), "the flats are TIFF unless --flat-file-name is HDF5", ("flat_path",)),
-    _Mode(_from_tiff("dark"), "the darks are TIFF unless --dark-file-name is HDF5", ("dark_path",)),
+    _Mode(
+        _from_tiff("flat"),
+        "the flats are TIFF unless --flat-file-name is HDF5",
+        ("flat_path",),
+        chosen_by=("path", "flat_file_name"),
+    ),
+    _Mode(
+        _from_tiff("dark"),
+        "the darks are TIFF unless --dark-file-name is HDF5",
+        ("dark_path",),
+        chosen_by=("path", "dark_file_name"),
+    ),
     _Mode(_has_no_text, "the angles come from no --angles-file", ("angles_column",)),
     _Mode(
         _type_is("fbp"),
         "--reconstruction-type fbp has no solver and no TV",
         ("tv_weight", "ray_weights", "initial"),
         (*_ITERATING, "weighting"),
+        chosen_by=("reconstruction_type",),
     ),
     _Mode(lambda given: given.get("no_cache"), "--no-cache reuses nothing", idle=("tolerance",)),
     _Mode(_type_is("full", "fbp"), "this is no trial", idle=TRIAL_OPTIONS),
@@ -79,6 +93,7 @@ _MODES = (
         _type_is("try", "try_lamino", "try_roll"),
         "a trial has no solver. It can use the --shifts-file that a full run's --align saves",
         ("align",),
+        chosen_by=("reconstruction_type",),
     ),
     _Mode(
         _type_is("try", "try_lamino", "try_roll"),
@@ -102,16 +117,30 @@ _NEUTRAL = {
 def check_modes(given: Given) -> list[str]:
     """Refuse what can't be honoured, and return a notice for the rest. Leave out defaults."""
 
-    if isinstance(weight := given.get("tv_weight"), str):
-        with suppress(ValueError):
-            given = {**given, "tv_weight": (float(weight),)}
-
     def flags(names: tuple[str, ...]) -> str:
-        asked = [n for n in names if given.get(n) not in (None, *_NEUTRAL.get(n, ()))]
-        return ", ".join("--" + name.replace("_", "-") for name in asked)
+        return ", ".join("--" + name.replace("_", "-") for name in _asked(given, names))
 
     modes = [mode for mode in _MODES if mode.applies(given)]
     for mode in modes:
         if refused := flags(mode.refused):
             raise NearhitError(f"leave out {refused}: {mode.reason}")
     return [f"{idle} has no effect: {mode.reason}" for mode in modes if (idle := flags(mode.idle))]
+
+
+def clashing(typed: Given, others: Given) -> list[str]:
+    """The options that must not be among the `others` if the `typed` ones are to be honoured."""
+    names, given = list[str](), {**others, **typed}
+    given["path"] = given.get("path") or ""
+    for mode in (mode for mode in _MODES if mode.applies(given)):
+        if _asked(typed, mode.chosen_by):
+            names += _asked(others, mode.refused)
+        elif _asked(typed, mode.refused) and "path" not in mode.chosen_by:
+            names += mode.chosen_by
+    return names
+
+
+def _asked(given: Given, names: tuple[str, ...]) -> list[str]:
+    if isinstance(weight := given.get("tv_weight"), str):
+        with suppress(ValueError):
+            given = {**given, "tv_weight": (float(weight),)}
+    return [name for name in names if given.get(name) not in (None, *_NEUTRAL.get(name, ()))]

@@ -10,6 +10,7 @@ import numpy as np
 from nearhit.errors import NearhitError
 from nearhit.scans.frames import read_at
 from nearhit.scans.read import hdf5
+from nearhit.scans.source import absolute
 
 
 class RawFiles:
@@ -25,7 +26,7 @@ class RawFiles:
         prefix = os.environ.get("HDF5_EXTFILE_PREFIX", "").replace("${ORIGIN}", str(folder))
         for name, offset, size in dataset.external:
             beside = not (prefix or by_library) and os.path.exists(folder / name)
-            path, size = os.path.abspath(Path(folder if beside else prefix, name)), min(size, left)
+            path, size = absolute(Path(folder if beside else prefix, name)), min(size, left)
             if size and not (os.path.isfile(path) and os.path.getsize(path) >= offset + size):
                 fault = "cut short" if os.path.isfile(path) else "missing"
                 raise NearhitError(f"{hdf5.describe(dataset)} needs {path}, which is {fault}")

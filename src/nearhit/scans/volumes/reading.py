@@ -47,6 +47,14 @@ class Volume:
             return False
         return len(sizes) == 1 and sizes.pop() > 4 * math.prod(self.shape[1:])
 
+    def check_slices(self) -> None:
+        """Raise if it has lost or gained any, since the rest would then lie elsewhere."""
+        if (written := self.parameters.get("slices")) not in (None, self.shape[0]):
+            raise NearhitError(
+                f"{self._stack.name} has {self.shape[0]} slices, but was written with {written}; "
+                "copy the whole volume again"
+            )
+
     def read(self, start: int = 0, stop: int | None = None) -> np.ndarray:
         """Slices `start` to `stop` as float32 `[z, y, x]`."""
         return self[start:stop]

@@ -1,6 +1,6 @@
 """What describes an output volume. Light to import."""
 
-import os
+from pathlib import Path
 from typing import Any, Literal
 
 import msgspec
@@ -26,9 +26,18 @@ class VolumeSpec(msgspec.Struct, frozen=True):
     """The range of slices that is written, if not all. The others are zero."""
 
 
+def named_format(path: str) -> SaveFormat | None:
+    return SUFFIXES.get(Path(path).suffix.lower())
+
+
+def bare_name(path: Path) -> str:
+    """Without a format's suffix. The end of a name such as `cell_3.2V` is none."""
+    return path.stem if named_format(path.name) else path.name
+
+
 def format_for(path: str, asked: SaveFormat | None = None) -> SaveFormat:
     """The format that was asked for, or else the one that the path's suffix names, or HDF5."""
-    named = SUFFIXES.get(os.path.splitext(os.path.normpath(path))[1].lower())
+    named = named_format(path)
     if asked not in (None, *SUFFIXES.values()):
         raise NearhitError(f"--save-format must be h5, tiff or zarr, not {asked!r}")
     if asked and named and asked != named:

@@ -14,7 +14,7 @@ from nearhit import libc, outputs, waits
 from nearhit.cluster.disk import nfs
 from nearhit.errors import NearhitError
 from nearhit.scans.volumes.formats import PARAMETERS_FILE
-from nearhit.scans.volumes.spec import SUFFIXES, VolumeSpec
+from nearhit.scans.volumes.spec import VolumeSpec, bare_name
 
 _REPLACEABLE = re.compile(r"recon_[0-9]+\.tiff|\.z(group|attrs|metadata)|\.DS_Store|\.(_|nfs).*")
 """In a volume's folder: its own files, and the litter of file browsers and of NFS."""
@@ -29,8 +29,8 @@ def target_of(spec: VolumeSpec) -> Path:
 
 def doubtful_name(path: Path, number: int = 1) -> str:
     """`NAME.doubtful.h5` for `NAME.h5`, and then `NAME.doubtful-2.h5`."""
-    suffix = path.suffix if path.suffix.lower() in SUFFIXES else ""
-    stem = path.name.removesuffix(suffix).encode()[:_LONGEST_STEM].decode(errors="ignore")
+    suffix = path.name.removeprefix(bare_name(path))
+    stem = bare_name(path).encode()[:_LONGEST_STEM].decode(errors="ignore")
     mark = "doubtful" if number == 1 else f"doubtful-{number}"
     return str(path.parent / f"{stem}.{mark}{suffix}")
 
