@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 import nearhit
+from nearhit.cache.policy.gates import Gates
 from nearhit.cache.split.near_misses import Stages
 from tests.cache.split_nodes import (
     CUTS,
@@ -61,7 +62,12 @@ def solve(
     def node(rank):
         group, rows = Node(rank, board, barrier), slice(*CUTS[rank : rank + 2])
         out = np.full((PLANES, len(DATA[rows]), 1, NX), np.nan, np.float32)
-        settings = {"tolerance": 0.1, "iterations": 80, "cost_rule": False} | options
+        settings = {
+            "tolerance": 0.1,
+            "iterations": 80,
+            "cost_rule": False,
+            "gates": Gates(),
+        } | options
         damped, calls = settings.pop("damped", False), []
 
         def operate(p, whole, *_):

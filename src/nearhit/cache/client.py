@@ -164,14 +164,12 @@ class Cache:
             rows, shape: with `locations`, the range of rows that this node holds of each input,
                 which is a float32 array of `shape`.
             streams: with `locations`, how many solves run in lockstep through the operator.
-            watch: False skips the checks on the solver, for one that is known to be as declared,
-                and allows it larger errors.
+            watch: False skips the checks on the solver, for one that is known to be as declared.
         """
         if name in self._operators:
             raise NearhitError(f"the operator {name!r} has already been declared")
         solver, channels = options.pop("solver", None), options.pop("channels", NOT_GIVEN)
-        watch = options.get("watch", True)
-        declared = declare(name, True, True, solver, channels, self._context.gates, watch)
+        declared = declare(name, True, True, solver, channels, self._context.gates)
         if is_communicator(group):
             self._groups.append(group := MpiGroup(group))
         group = OneNode() if group is None else group

@@ -103,14 +103,13 @@ def declare(
     solver: str | None,
     channels: object,
     fista_gates: Gates | None,
-    watch: bool = True,
 ) -> Declaration:
     """Check what the user has said. A FISTA that doesn't name its channels counts as undeclared."""
-    gates, why_exact = gates_for(solver, fista_gates, known=not watch), PASSED_UP
+    gates, why_exact = gates_for(solver, fista_gates), PASSED_UP
     if solver == PLAIN_FISTA and linear and channels is NOT_GIVEN:
         solver, gates, why_exact = None, CAUTIOUS, NO_CHANNELS
     named = None if channels is NOT_GIVEN else checked(channels)
-    if not (linear and solver == PLAIN_FISTA):  # other gates are too narrow to spoil a channel
+    if not is_gated(solver, linear):
         gates, named = CAUTIOUS, None
     return Declaration(name, linear, per_location, gates, solver, named, why_exact)
 

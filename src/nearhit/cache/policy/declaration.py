@@ -81,8 +81,8 @@ _OUTWARD, _STILL = 0.5, 0.01  # the growth of the norm: of a step, and of its fa
 _SLOWING = 0.6  # of the last step; FISTA slows down before it turns back, and a search does not
 
 
-def gates_for(solver: str | None, fista: Gates | None, known: bool = False) -> Gates:
-    """The gates for an operator that is declared, or `known`, to be used by `solver`.
+def gates_for(solver: str | None, fista: Gates | None) -> Gates:
+    """The gates for an operator that is declared to be used by `solver`.
 
     `fista` replaces the usual gates for plain FISTA.
     """
@@ -90,7 +90,7 @@ def gates_for(solver: str | None, fista: Gates | None, known: bool = False) -> G
         raise NearhitError(
             f"solver={solver!r} is not known. Give {_CHOICES}. Leave it out for any other solver"
         )
-    return (fista or (Gates() if known else CHECKED)) if solver == PLAIN_FISTA else CAUTIOUS
+    return (fista or CHECKED) if solver == PLAIN_FISTA else CAUTIOUS
 
 
 def is_gated(solver: str | None, linear: bool) -> bool:

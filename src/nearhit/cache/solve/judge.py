@@ -74,7 +74,7 @@ class Judge:
 
     def decide(self, place: Location, x: Input, offer: Offer) -> Miss:
         """The call as a miss. If its decision is to reuse, a good read turns it into a hit."""
-        admission, policy, (key, norm, radius, exact, _) = self._admission, self._policy, x.encoded
+        admission, policy, (key, norm, radius, exact) = self._admission, self._policy, x.encoded[:4]
         was_drifting = place.drifting is not None
         path, travel, again = self._follow(place, x)
         step, turn = math.sqrt(travel[0]), math.sqrt(travel[2])
