@@ -43,7 +43,8 @@ def answer(way: str, x: np.ndarray, stored: np.ndarray, other: np.ndarray) -> np
 
 def _move(out: np.ndarray, sources: list[np.ndarray]) -> np.ndarray:
     weights = None if len(sources) == 1 else [0.5, 0.5]
-    _copy.run(out, None, [(None, each, None) for each in sources], [1, 1], weights, 0, PIECE, True)
+    _copy.run(out, None, [(None, each, None) for each in sources], weights, 0, PIECE)
+    _SKETCH.digest(*(sources if weights else [out]))
     return out
 
 

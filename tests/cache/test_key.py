@@ -84,8 +84,7 @@ def test_the_digest_notices_the_last_bit_of_any_value(dtype, size):
 
 @pytest.mark.parametrize("dtype", "fFdD")
 @pytest.mark.parametrize("size", [1, 127, 2048, 2049, 100_003])
-def test_the_digest_from_the_keys_pass_is_that_of_a_pass_of_its_own(dtype, size):
+def test_the_key_of_a_whole_input_is_that_of_its_one_row(dtype, size):
     sketch, x = Sketch(3), (1 + np.random.default_rng(size).random(size)).astype(dtype)
-    both = sketch.encode(x, 0.1, None, True)
-    assert both.digest == sketch.digest(x)
-    assert np.array_equal(both.key, sketch.of_rows(x.view(x.real.dtype)[None, None], 0)[0])
+    key = sketch.encode(x, 0.1, None).key
+    assert np.array_equal(key, sketch.of_rows(x.view(x.real.dtype)[None, None], 0)[0])

@@ -150,7 +150,7 @@ def test_codes_are_those_of_the_cpu(card, bits):
     plane, zero = random(g.n, g.n, 2), card.zeros((1,), "i")
     codes = card.empty((1, g.n, code_bytes(width, bits)))
     held, taken, checks = (card.zeros(plane.shape, "f") for _ in range(3))
-    grid, shared = codec.grid(g.n, 1), (g.n, 1, zero, codes, bits)
+    grid, shared = codec.grid(g.n, 1), (0, g.n, 1, zero, codes, bits)
     codec.send(grid, card.array(plane, "f"), *shared, held, True, checks)
     codec.take(grid, taken, *shared, True, None, None)
     pieces = np.empty((1, g.n, width), "f")

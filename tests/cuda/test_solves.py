@@ -190,21 +190,35 @@ def test_entries_must_fit_the_card_or_between_machines_the_host(share, one_host,
         assert ("solved exactly" in backend.notice) != is_cached
 
 
+def flip_a_bit(rows):
+    rows[-1, 4] ^= 1
+
+
+def flip_two_signs(rows):
+    rows[-1, [4, 8]] ^= 1 << 31
+
+
+def swap_two_rows(rows):
+    rows[[0, -1]] = rows[[-1, 0]]
+
+
 @pytest.mark.parametrize(
     ("nodes", "entry", "what"),
     [
-        (1, lambda route: route._planes[5, -1], "a plane's result"),
+        (1, lambda route: route._planes[5], "a plane's result"),
         (1, lambda route: route._exact.take(0)[0], "last result"),
         (2, lambda route: route._results.take(0)[0], "a plane's result"),
         (2, lambda route: route._held.take(0)[0], "last input"),
         (2, lambda route: route._owed.take(0)[0], "had to answer"),
     ],
 )
-def test_no_step_that_builds_on_a_damaged_entry_returns(nodes, entry, what):
+@pytest.mark.parametrize("harm", [flip_a_bit, flip_two_signs, swap_two_rows])
+def test_no_step_that_builds_on_a_damaged_entry_returns(nodes, entry, what, harm):
     def damage(engine):
         if engine.iteration == 3 and engine.team.rank == 0:
             card, array = engine.backend.node.card, entry(engine.solves[0].passes.route)
-            (content := to_host(card, array)).view(np.uint8)[16] ^= 1
+            content = to_host(card, array)
+            harm(content.reshape(-1).view(np.uint32).reshape(-1, 2 * engine.backend.geometry.n))
             card.upload(array, content)
 
     with pytest.raises(Damaged, match=what):

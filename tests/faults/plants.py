@@ -107,9 +107,7 @@ def skipped_message_checksum(module):
 
 @plant("nearhit.cache.local.payloads")
 def skipped_entry_checksum(module):
-    @around(module, "outcome_of")
-    def _(judge, *arguments):
-        return module.GOOD if (outcome := judge(*arguments)) == module.CORRUPT else outcome
+    module.is_sound = lambda *_: True
 
 
 @plant("nearhit.cache.client")

@@ -14,14 +14,12 @@ from nearhit import libc
 from nearhit.cache.local.entry import DEADLINE, EXTENT, PIECE, Entry, StoreUsage
 from nearhit.cache.local.index import within
 from nearhit.cache.local.own_entries import OwnEntries
-from nearhit.cache.local.payloads import CORRUPT, GOOD, LATE, Source, read_payloads, read_piece
+from nearhit.cache.local.payloads import GOOD, Outcome, Source, read_payload
 from nearhit.cache.remote.cluster_side import Remote
 from nearhit.cache.remote.transport.protocol import INLINE
 from nearhit.parallel import parallel_map
 
 _TASK = 4 << 20  # bytes of output for each task given to a pool
-_UNCACHED = 16 << 20  # a batch this large would only flush the CPU caches
-_UNCACHED_ALONE = 2 << 20  # nor would one such result stay in a core's own
 _KEPT_SCRATCH = 16 << 20
 _MOST_BORROWED = 1024
 _ADOPTING, _ADOPTING_RATE = 0.0005, 4e9  # seconds and bytes a second, to keep a fetched payload
@@ -74,20 +72,15 @@ class Reader:
             # One from a neighbour's board owes nothing to the index, so no budget is credited.
             from_board = entry.prefetched and not entry.published
             memory = self.remote.fetcher.arena(entry.holder) if self.remote and from_board else None
-        if memory is None or entry.size > PIECE:
+        if memory is None:
             return self.read(sets, [None], [out], None, deadline, usage)[0]
-        bypass = entry.size >= _UNCACHED_ALONE
-        outcome = read_piece((entry, memory, entry.extents), out, deadline, bypass)
+        outcome = read_payload([(entry, memory, entry.extents)], None, out, deadline)
         return self._settle(sets, [outcome])[0]
 
     def confirm(self, entry: Entry, copy: Any, deadline: float) -> bool:
         """`read_one` for a copy that was made earlier, and may have been changed since."""
-        sets, source = [[entry]], (entry, copy, None)
-        if entry.size > PIECE:
-            (outcome,) = self._verify([[source]], [None], [copy], None, deadline)
-        else:
-            outcome = read_piece(source, copy, deadline, False)
-        return outcome != CORRUPT and self._settle(sets, [outcome])[0]
+        outcome = read_payload([(entry, copy, None)], None, copy, deadline)
+        return not outcome.spoilt and self._settle([[entry]], [outcome])[0]
 
     def read(
         self,
@@ -131,27 +124,22 @@ class Reader:
         outs: list[Any],
         pool: Executor | None,
         deadline: float | None,
-    ) -> Sequence[int]:
-        if not sources:
-            return []
-        size = memoryview(outs[0]).nbytes
-        bypass = size >= _UNCACHED_ALONE or size * len(outs) >= _UNCACHED
-        return in_tasks(
-            lambda part: read_payloads(
-                sources[part], weights[part], outs[part], deadline, DEADLINE, bypass
-            ),
-            len(outs),
-            size,
-            pool,
-        )
+    ) -> Sequence[Outcome]:
+        """Without a `deadline`, each set has a lookup's time from when its turn comes."""
+
+        def read_part(part: slice) -> list[Outcome]:
+            tasks = zip(sources[part], weights[part], outs[part], strict=True)
+            return [read_payload(*task, deadline or time.monotonic() + DEADLINE) for task in tasks]
+
+        return in_tasks(read_part, len(outs), memoryview(outs[0]).nbytes, pool)
 
     def _gather(
         self, sets: list[list[Entry]], weights: list[Any], outs: list[Any], deadline: float
-    ) -> tuple[list[list[Source]], dict[int, int]]:
+    ) -> tuple[list[list[Source]], dict[int, Outcome]]:
         """Find each entry's payload, in an arena or as a copy. Also says which sets lack one."""
         holder, memory = self._own_entries.arena.holder, self._own_entries.arena.memory
         sources: list[list[Source]] = [[(e, e.payload, None) for e in each] for each in sets]
-        missing: dict[int, int] = {}
+        missing: dict[int, Outcome] = {}
         rows, entries, buffers, scratch_used = [], [], [], 0
         for i, source in enumerate(sources):
             for j, (entry, payload, _) in enumerate(source):
@@ -161,7 +149,7 @@ class Reader:
                     source[j] = entry, memory, entry.extents
                     continue
                 if entry.size != (out := memoryview(outs[i])).nbytes or self.remote is None:
-                    missing[i] = CORRUPT
+                    missing[i] = Outcome(spoilt=[entry])
                     continue
                 if (arena := self.remote.fetcher.arena(entry.holder)) is not None:
                     source[j] = entry, arena, entry.extents
@@ -176,10 +164,8 @@ class Reader:
                 entries.append(entry)
                 buffers.append(buffer)
         if entries and self.remote is not None:
-            filled = self.remote.fetcher.fetch(entries, buffers, deadline)
-            for i, outcome in zip(rows, filled, strict=True):
-                if not outcome:
-                    missing[i] = LATE
+            fetched = self.remote.fetcher.fetch(entries, buffers, deadline)
+            missing |= {i: each for i, each in zip(rows, fetched, strict=True) if each != GOOD}
         for i in missing:
             sources[i] = [(sets[i][0], b"", None)] * len(sets[i])  # fails at once
         return sources, missing
@@ -192,15 +178,15 @@ class Reader:
             self._thread.scratch = np.empty(_KEPT_SCRATCH, np.uint8).data
         return self._thread.scratch[offset : offset + size]
 
-    def _settle(self, sets: list[list[Entry]], outcomes: Sequence[int]) -> list[bool]:
+    def _settle(self, sets: list[list[Entry]], outcomes: Sequence[Outcome]) -> list[bool]:
         """Count the outcomes, tell the eviction policy of hits, and get rid of bad entries."""
         holder, own, good = self._own_entries.arena.holder, [], []
         for entries, outcome in zip(sets, outcomes, strict=True):
             good.append(outcome == GOOD)
-            if outcome == LATE:
+            if outcome.late:
                 self.counts["late"] += 1
-            elif outcome == CORRUPT:
-                self._discard(entries)
+            elif outcome.spoilt:
+                self._discard(outcome.spoilt)
             elif (source := entries[0].holder) is holder:
                 own.append(entries)
             else:
@@ -210,8 +196,8 @@ class Reader:
             self._own_entries.note_hits(own)
         return good
 
-    def _discard(self, entries: list[Entry]) -> None:
-        """One of these was overwritten or damaged; none is to be proposed again."""
+    def _discard(self, entries: Sequence[Entry]) -> None:
+        """These were replaced or damaged; none is to be proposed again."""
         own = [entry for entry in entries if entry.holder is self._own_entries.arena.holder]
         if not all(entry.stored for entry in own):
             return  # it was evicted while it was being read

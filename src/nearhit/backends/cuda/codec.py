@@ -30,5 +30,5 @@ class Codec:
     def plane_of(self, codes: Array, bits: int) -> Array:
         n = self._n
         plane = self._card.empty((n, n), np.complex64)
-        self.take(self.grid(n, 1), plane, n, 1, self.only_plane, codes, bits, True, None, None)
+        self.take(self.grid(n, 1), plane, 0, n, 1, self.only_plane, codes, bits, True, None, None)
         return plane

@@ -60,8 +60,9 @@ class CardDft:
         data_term: Array | None,
         step: float,
         checks: Array | None = None,
+        top: int = 0,
         part: int = 0,
     ) -> None:
         """`ahead -= step * (adjoint(planes) - data_term)`. See `z_back`."""
         grid = self._blocks, len(rows)
-        self._back(grid, planes, rows, part, data_term, float(step), checks, *self._tables)
+        self._back(grid, planes, rows, part, data_term, float(step), checks, top, *self._tables)

@@ -91,7 +91,7 @@ class Exchanged:
         grid, coded = self._codec.grid(n, 1), (self._codec.only_plane, codes, plan.bits)
         normal.of_plane(plane, p)
         if not self._entries:
-            self._codec.send(grid, plane, n, 1, *coded, None, True, None)
+            self._codec.send(grid, plane, 0, n, 1, *coded, None, True, None)
             return codes
         owed = self._owed.take(place := normal.batch_of(p), () if plan.fresh else None)
         sums = self._owed_checks[p], self._entries.squares.array[p]
@@ -118,5 +118,6 @@ class Exchanged:
 
     def _layout(self, band: int, plan: CardPlan) -> tuple[tuple[int, int], tuple]:
         """The grid for a band's codes, and the arguments that say where its planes are."""
-        rows = length(self._node.cuts[band])
-        return self._codec.grid(rows, len(plan.missed)), (rows, self._geometry.planes, plan.wanted)
+        rows = length(cut := self._node.cuts[band])
+        which = cut.start, rows, self._geometry.planes, plan.wanted
+        return self._codec.grid(rows, len(plan.missed)), which

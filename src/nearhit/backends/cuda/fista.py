@@ -73,7 +73,9 @@ class CardFista:
                 band, planes = next(coming)
                 descended[band], data = state.take(band), self._data_term.take(band)
                 rows = state.inner(descended[band])
-                node.depth.descend(planes, rows, data, shortening * size, checks)
+                node.depth.descend(
+                    planes, rows, data, shortening * size, checks, node.cuts[band].start
+                )
             return descended[wanted]
 
         if halos.has_after:

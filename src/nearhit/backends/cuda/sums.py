@@ -29,8 +29,8 @@ class Checksums(CardSums):
     """For each plane of an array: the checksums of what kernels read, and of what they wrote."""
 
     def __init__(self, card: Card, planes: int, what: str) -> None:
-        super().__init__(card, (planes, 2), np.uint32)
-        self._what, self._expected = what, np.zeros(planes, np.uint32)
+        super().__init__(card, (planes, 2), np.uint64)
+        self._what, self._expected = what, np.zeros(planes, np.uint64)
 
     def forget(self, planes: np.ndarray) -> None:
         """These were overwritten without being read."""
@@ -46,8 +46,8 @@ class Checksums(CardSums):
         """Some planes were added to, and then all were read together."""
         read, added = self.values().T
         self._expected += added
-        self._check(read.sum(dtype=np.uint32), self._expected.sum(dtype=np.uint32))
+        self._check(read.sum(dtype=np.uint64), self._expected.sum(dtype=np.uint64))
 
-    def _check(self, read: np.ndarray, expected: np.ndarray | np.uint32) -> None:
+    def _check(self, read: np.ndarray, expected: np.ndarray | np.uint64) -> None:
         if not np.array_equal(read, expected):
             raise Damaged(f"{self._what} did not match its checksum")

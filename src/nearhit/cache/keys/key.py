@@ -40,7 +40,7 @@ class Encoded(NamedTuple):
     norm: float
     radius: float  # stored keys within this distance have inputs within the tolerance
     exact: bool  # the key is a digest of the input's bytes, not a sketch
-    digest: bytes = b""  # its `Sketch.digest`, if that was taken with the key
+    digest: bytes = b""
 
 
 class Sketch:
@@ -57,20 +57,15 @@ class Sketch:
 
     def of(self, x: np.ndarray) -> tuple[np.ndarray, float]:
         """The key and the norm of a whole array."""
-        return self._fold(x, False)[:2]
-
-    def _fold(self, x: np.ndarray, with_digest: bool) -> tuple[np.ndarray, float, bytes]:
-        """The digest is empty unless it is wanted, and can come from the same pass."""
         key, item, flags = np.empty(self.size, _FLOATS[0]), _REAL_BYTES.get(x.dtype), x.flags
         if not (item and flags.c_contiguous and flags.aligned):
-            x, with_digest = as_floats(x), False
+            x = as_floats(x)
             item = x.itemsize
-        norm, digest = _key.fold_whole(x, item, self.signs, self.seed, key, with_digest)
-        return key, norm, digest.to_bytes(8) if with_digest else b""
+        return key, _key.fold_whole(x, item, self.signs, self.seed, key)
 
     def digest(self, *arrays: np.ndarray) -> bytes:
-        """Tells arrays whose keys are equal apart, in less than half the time of a key."""
-        return b"".join([_key.digest(as_bytes(x), self.seed).to_bytes(8) for x in arrays])
+        """Tells arrays whose keys are equal apart."""
+        return b"".join([xxhash.xxh3_128_digest(as_bytes(x).data, self.seed) for x in arrays])
 
     def of_rows(self, rows: np.ndarray, y0: int, pool: Executor | None = None) -> np.ndarray:
         """Keys `[m, K]` of the images `rows[:, m, :]`, whose first row is row `y0` of the whole.
@@ -90,12 +85,9 @@ class Sketch:
         """A native reader that adds the lines that it is shown to `keys`, as `of_rows` would."""
         return _key.folder(y0, self.signs, self.seed, self.size // WIDTH, keys)
 
-    def encode(
-        self, x: np.ndarray, tolerance: float, scale: float | None, with_digest: bool = False
-    ) -> Encoded | None:
+    def encode(self, x: np.ndarray, tolerance: float, scale: float | None) -> Encoded | None:
         """The key of `x` and how far a stored key may be from it. None if `x` is not finite."""
-        key, norm, digest = self._fold(x, with_digest)
-        return self._encoded(x, key, norm, tolerance, scale, digest)
+        return self._encoded(x, *self.of(x), tolerance, scale)
 
     def encode_alike(
         self, xs: np.ndarray, tolerance: float, scale: float | None
@@ -122,14 +114,13 @@ class Sketch:
         norm: float,
         tolerance: float,
         scale: float | None,
-        digest: bytes = b"",
     ) -> Encoded | None:
         if scale is not None and not 0 <= scale < math.inf:
             raise NearhitError(f"scale must be finite and not negative, not {scale}")
         if is_in_range(norm):
             reach = tolerance * (norm if scale is None else scale)
             if reach >= RESOLUTION * norm:
-                return Encoded(key, norm, accepted_distance(reach, norm), False, digest)
+                return Encoded(key, norm, accepted_distance(reach, norm), False)
         elif not np.isfinite(x).all():
             return None
         return self.exact(fingerprint(x))

@@ -1,7 +1,7 @@
 """The shared memory that holds one client's payloads.
 
 It is a nameless file, so the kernel frees it when the last process that has it open ends, however
-that happens. Only its client writes to it and nobody waits for it: readers rely on the checksum.
+that happens. Only its client writes to it and nobody waits for it: readers verify what they read.
 """
 
 import contextlib
@@ -17,7 +17,7 @@ from collections.abc import Sequence
 from typing import Any
 
 from nearhit import libc
-from nearhit.cache.local.entry import EXTENT, Holder, StoreUsage
+from nearhit.cache.local.entry import EXTENT, STAMP, Holder, StoreUsage, stamp_place
 from nearhit.cache.local.remains import Remains, forks_so_far
 from nearhit.cache.local.threads import try_to_start
 from nearhit.libc import HUGE_PAGE
@@ -30,7 +30,8 @@ _READING, _ALONE = (struct.pack("hhqqi4x", k, 0, 0, 0, 0) for k in (fcntl.F_RDLC
 
 
 def footprint(size: int) -> int:
-    return max(size + -size % GRANULE, GRANULE)
+    """Of a payload and its stamp."""
+    return -(-(size + STAMP) // GRANULE) * GRANULE
 
 
 def _pages(start: int, size: int) -> tuple[int, int]:
@@ -179,6 +180,11 @@ class Arena:
             while len(memory) and (page := resident.find(0, first, end)) >= 0:
                 seconds = self._populate(memory, resident, page)
                 self.filler.touching_in_puts += seconds
+
+    def set_stamp(self, extents: bytes, stamp: bytes = bytes(STAMP)) -> None:
+        """Say whose these extents are, or by default that they are nobody's."""
+        if len(memory := self.memory):
+            memory[stamp_place(extents)] = stamp
 
     def release_above(self, offset: int) -> bool:
         """Return to the system the last huge page beyond `offset`. False if there was none."""

@@ -2,7 +2,7 @@
 
 Arrays are `[places, rows, ...]`, and each row is cut into pieces of 128 values. A piece of *codes*
 is one unit and 128 integers of a few bits, or plain floats at `WHOLE` bits. It may use fewer bits
-than it has room for. A piece of a *table* is kept in 8, 16 or 32 bits with a checksum, which is
+than it has room for. A piece of a *table* is kept in 8, 16 or 32 bits with a CRC-32C, which is
 verified whenever the piece is built on.
 
 The work is done by *ports* (`ports.h`). A native transform can use one as its input or output, so

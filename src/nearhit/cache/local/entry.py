@@ -24,6 +24,9 @@ DEADLINE = 0.005
 """Seconds that a lookup may take, whatever its size."""
 
 EXTENT = struct.Struct("=QQ")
+STAMP = 8
+"""Bytes at the end of an entry's extents that say whose they are."""
+
 _MEMORY = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
 _SEARCH_SHARE = 0.01  # of the compute time, that may go on searches that find nothing
 _BOOKKEEPING = 700  # bytes of Python objects and index records for each entry
@@ -77,6 +80,10 @@ class Entry(msgspec.Struct, array_like=True, gc=False, eq=False):
     def node(self) -> str:
         return self.holder.node
 
+    @property
+    def stamp(self) -> bytes:
+        return (self.id % (1 << 8 * STAMP)).to_bytes(STAMP)
+
     def description_sum(self) -> int:
         return xxhash.xxh3_64_intdigest(self.scope + self.key_bytes + self.metadata, self.size)
 
@@ -106,6 +113,12 @@ def spans(extents: bytes, size: int) -> Iterator[tuple[int, int]]:
     for offset, length in EXTENT.iter_unpack(extents):
         yield offset, min(length, size)
         size -= min(length, size)
+
+
+def stamp_place(extents: bytes) -> slice:
+    """Where in its arena an entry's stamp lies."""
+    end = sum(EXTENT.unpack(extents[-EXTENT.size :])) if extents else 0
+    return slice(max(end - STAMP, 0), end)
 
 
 @dataclass(eq=False)

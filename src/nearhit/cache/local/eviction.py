@@ -12,6 +12,7 @@ Time is counted in accesses (hits and offers), so it needs no notice of where an
 import mmap
 
 from nearhit.cache.local import cells
+from nearhit.cache.local.arena import footprint
 from nearhit.cache.local.entry import Entry
 
 CROWD = 4
@@ -76,7 +77,7 @@ class CyclePolicy:
             for worth, slot in sorted((self._worth(each), each.slot) for each in candidates):
                 if worth < ceiling and slot not in chosen:
                     chosen[slot] = victim = self.entries[slot]
-                    needed -= victim.size + victim.overhead
+                    needed -= footprint(victim.size) + victim.overhead
                     if needed <= 0:
                         return list(chosen.values())
             if needed == before and candidates is not siblings:

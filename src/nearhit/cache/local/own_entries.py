@@ -247,6 +247,8 @@ class OwnEntries:
             self._dropped_pins[entry.id] = pinned
             weakref.finalize(pinned, self._unpinned.append, entry)
             return
+        if entry.sums:  # or else it has no stamp, and its pages may not be resident
+            self.arena.set_stamp(entry.extents)
         self._space.give_back(entry.extents)
         self.used -= footprint(entry.size) + (overhead := entry.overhead)
         self._overhead -= overhead

@@ -1,11 +1,13 @@
 """Checksums for the rows of arrays `[locations, rows, ...]` that stay where they are."""
 
+import time
 from typing import NamedTuple
 
 import numpy as np
+import xxhash
 
 from nearhit.cache.local.codes import flat_rows
-from nearhit.cache.native import _rows
+from nearhit.cache.local.entry import PIECE
 
 
 class Found(NamedTuple):
@@ -32,5 +34,11 @@ class SealedRows:
 
 def _checksums(kept: np.ndarray, places: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
     sums, seconds = np.zeros((len(places), kept.shape[1]), np.uint64), np.zeros(len(places))
-    _rows.checksums(flat_rows(kept), np.ascontiguousarray(places, np.int64), sums, seconds)
+    rows = flat_rows(kept)
+    step = max(PIECE // (rows.shape[2] * rows.itemsize or 1), 1)
+    for i, place in enumerate(places):
+        for start in range(0, rows.shape[1], step):
+            part, began = slice(start, start + step), time.monotonic()
+            sums[i, part] = list(map(xxhash.xxh3_64_intdigest, rows[place, part]))
+            seconds[i] = max(seconds[i], time.monotonic() - began)
     return sums, seconds

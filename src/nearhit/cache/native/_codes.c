@@ -3,7 +3,7 @@
 #pragma GCC optimize("no-tree-loop-distribute-patterns")
 #endif
 #include "../../ports.h"
-#include "native.h"
+#include "crc32c.h"
 
 enum { OPEN, SEND, ANSWER, ADD, HOLD };
 enum { CODES, SLOTS, KEPT, VERSIONS, DAMAGED, FIGURES, UNITS, ARRAYS };
@@ -153,26 +153,23 @@ INLINE void decode(const Coder *c, float *restrict values, char *codes) {
     }
 }
 
-/* Each word is mixed one-to-one, so no change to a single word escapes. The place and the version
- * count too, which catches a piece that is misplaced, out of date or was never written. */
-INLINE uint32_t checksum(uint32_t place, uint32_t version, const char *kept, const int bits) {
-    const Bits *words = (const Bits *)kept;
-    uint32_t sum = 0;
-    for (uint32_t i = 0; i < PIECE / 32u * bits; i++)
-        sum += (words[i] ^ (uint32_t)words[i] >> 15) * (0x9E3779B1u + i * 0x85EBCA6Au);
-    return sum + place + version * 0x27D4EB2Fu + (bits == WHOLE ? 0 : words[PIECE * bits / 32]);
-}
-
-INLINE uint32_t mixed_place(const Coder *c, Where at) {
-    return (c->origin.place + at.place) * 0x2545F491u + (c->origin.row + at.row) * 0x1B873593u +
-           at.piece * 0xCC9E2D51u;
+/* The CRC-32C of a piece's place, version and bytes. The first two catch a piece that is
+ * misplaced, out of date or was never written. */
+INLINE uint32_t checksum(const Coder *c, Where at, uint32_t version, const char *kept, const int bits) {
+    typedef uint64_t Long __attribute__((may_alias, aligned(1)));
+    const uint32_t unit = bits == WHOLE ? 0 : ((const Bits *)kept)[PIECE * bits / 32];
+    uint64_t crc = crc32c(UINT32_MAX, c->origin.place + at.place);
+    crc = crc32c(crc, (uint64_t)(c->origin.row + at.row) << 32 | (uint32_t)at.piece);
+    crc = crc32c(crc, (uint64_t)version << 32 | unit);
+    UNROLLED for (int i = 0; i < PIECE / 64 * bits; i++) crc = crc32c(crc, ((const Long *)kept)[i]);
+    return ~crc;
 }
 
 /* Whether there is a piece to build on. One that is damaged is noted. */
 INLINE int is_sound(const Coder *c, Where at, const char *kept, const int bits) {
     uint32_t version = ((uint32_t *)c->views[VERSIONS].buf)[at.place];
     if (!version) return 0;
-    uint32_t sum = checksum(mixed_place(c, at), version, kept, bits);
+    uint32_t sum = checksum(c, at, version, kept, bits);
     if (__builtin_expect(sum == *(uint32_t *)(kept + kept_bytes(bits) - 4), 1)) return 1;
     ((char *)c->views[DAMAGED].buf)[at.place] = 1;
     return 0;
@@ -217,7 +214,6 @@ INLINE int update(const Coder *c, Where at, float *restrict given, const int act
     const Py_ssize_t slot = action == ADD ? 0 : slot_of(c, at);
     if (slot < 0) return 0;
     char *codes = address(&c->codes, slot, at), *kept = kept_at(c, at);
-    const uint32_t place = mixed_place(c, at), version = c->version;
     const int on_grid = action == HOLD && bits == 16;
     const char *before = bits && is_sound(c, at, kept, bits) ? kept : zeros;
     load_kept(before, old, bits ? bits : WHOLE);
@@ -238,7 +234,7 @@ INLINE int update(const Coder *c, Where at, float *restrict given, const int act
     }
     if (!bits) return 1;
     store_kept(kept, values, bits, on_grid);
-    *(uint32_t *)(kept + kept_bytes(bits) - 4) = checksum(place, version, kept, bits);
+    *(uint32_t *)(kept + kept_bytes(bits) - 4) = checksum(c, at, c->version, kept, bits);
     return 1;
 }
 

@@ -1,7 +1,8 @@
-/* Copies or blends stretches of memory and checksums them in the same pass. */
-#include "checksum.h"
+/* Copies or blends payloads that may be scattered over an arena, in one pass over the output. */
+#include "native.h"
 
-enum { BLOCK = 4096, MAX_DEPTH = 16 };
+enum { BLOCK = 1024, GRANULE = 64, MAX_DEPTH = 16 };
+typedef enum { COPY, SINGLES, DOUBLES } Action;
 
 /* Bytes that may be scattered over extents of a buffer, and a position in them. */
 typedef struct {
@@ -22,25 +23,34 @@ static size_t advance(Cursor *cursor, size_t bytes) {
     return cursor->left -= bytes;
 }
 
+/* No version for x86 can fuse a product with its sum, so all give the same bits. */
+#define WEIGH(name, type)                                                                            \
+    ALSO_FOR("avx2") static void name(const char *from, char *to, size_t size, type weight, int adds) { \
+        typedef type Value __attribute__((aligned(1), may_alias));                                   \
+        const Value *source = (const Value *)from;                                                   \
+        Value *target = (Value *)to;                                                                 \
+        if (adds) for (size_t i = 0; i < size / sizeof(type); i++) target[i] += weight * source[i];  \
+        else for (size_t i = 0; i < size / sizeof(type); i++) target[i] = weight * source[i];        \
+    }
+WEIGH(weigh_singles, float)
+WEIGH(weigh_doubles, double)
+
 /* Acts on the bytes from `step` up to `stop`. The `depth` sources follow their `target`. */
-static void pass(Action action, Cursor *target, int depth, Checksum *checksums, size_t step,
-                 size_t stop, int bypass) {
-    _Alignas(STRIPE) char partial[BLOCK];
-    Cursor *sources = target + 1;
+static void pass(Action action, Cursor *target, int depth, size_t step, size_t stop) {
     for (size_t done = step; done < stop; done += step) {
         size_t run = depth > 1 ? Py_MIN(stop - done, BLOCK) : stop - done;
         for (int i = 0; i <= depth; i++) {
             size_t contiguous = advance(target + i, step);
             run = Py_MIN(run, contiguous);
         }
-        for (int i = 0, last = depth - 1; i <= last; i++)
-            consume(checksums + i, sources[i].at, run,
-                    action == COPY && sources[i].at == target->at ? VERIFY : action,
-                    sources[i].weight, i ? partial : NULL, i == last ? target->at : partial,
-                    i == last && bypass);
+        for (int i = 1; i <= depth; i++) {
+            const Cursor *source = target + i;
+            if (action == SINGLES) weigh_singles(source->at, target->at, run, source->weight, i > 1);
+            else if (action == DOUBLES) weigh_doubles(source->at, target->at, run, source->weight, i > 1);
+            else if (source->at != target->at) memmove(target->at, source->at, run);
+        }
         step = run;
     }
-    if (bypass) finish_stores();
 }
 
 /* Borrows the memory, and clears `fits` if an extent lies outside it. */
@@ -53,18 +63,17 @@ static int open_cursor(Cursor *cursor, PyObject *memory, PyObject *extents, int 
     cursor->at = cursor->memory.buf, cursor->left = cursor->total = cursor->extents ? 0 : limit;
     for (Py_ssize_t i = 0; i + 16 <= size; i += 16, cursor->total += extent[1]) {
         memcpy(extent, cursor->extents + i, sizeof extent);
-        *fits &= extent[0] <= limit && extent[1] <= limit - extent[0] && !(extent[1] % STRIPE);
+        *fits &= extent[0] <= limit && extent[1] <= limit - extent[0] && !(extent[1] % GRANULE);
     }
     return 1;
 }
 
 /* Opens the cursors that it needs, from `target` on, and leaves them to be closed. */
 static PyObject *run_with(Cursor *target, PyObject *args) {
-    PyObject *memory, *extents, *sources, *seeds, *weights;
+    PyObject *memory, *extents, *sources, *weights;
     Py_ssize_t start, stop, size = 0;
-    int bypass, fits = 1;
-    if (!PyArg_ParseTuple(args, "OOOOOnnp", &memory, &extents, &sources, &seeds, &weights, &start,
-                          &stop, &bypass) ||
+    int fits = 1;
+    if (!PyArg_ParseTuple(args, "OOOOnn", &memory, &extents, &sources, &weights, &start, &stop) ||
         !open_cursor(target, memory, extents, PyBUF_CONTIG | PyBUF_FORMAT, &fits))
         return NULL;
     const char *kind = target->memory.format + (*target->memory.format == 'Z');
@@ -74,32 +83,27 @@ static PyObject *run_with(Cursor *target, PyObject *args) {
     Py_ssize_t depth = PyList_Size(sources);
     if (depth < 1 || depth > (action == COPY ? 1 : MAX_DEPTH))
         return PyErr_Format(PyExc_ValueError, "a blend takes 1 to %d entries", MAX_DEPTH);
-    Checksum checksums[MAX_DEPTH];
     for (int i = 0; i < depth; i++) {
         PyObject *source = PyList_GetItem(sources, i);
         Cursor *cursor = target + 1 + i;
         if (!open_cursor(cursor, PyTuple_GetItem(source, 1), PyTuple_GetItem(source, 2), 0, &fits))
             return NULL;
-        uint64_t seed = PyLong_AsUnsignedLongLong(PyList_GetItem(seeds, i));
-        checksum_start(checksums + i, mix(seed + start));
         cursor->weight = action == COPY ? 1 : PyFloat_AsDouble(PyList_GetItem(weights, i));
         size = target->extents ? cursor->total : target->total;
         fits &= (size_t)size <= Py_MIN(cursor->total, target->total);
     }
-    if (PyErr_Occurred() || !fits) return PyErr_Occurred() ? NULL : PyBytes_FromString("");
+    if (PyErr_Occurred() || !fits) return PyErr_Occurred() ? NULL : Py_NewRef(Py_False);
     PyThreadState *thread = size > BRIEF ? PyEval_SaveThread() : NULL;
-    pass(action, target, depth, checksums, start, Py_MIN(stop, size), bypass);
+    pass(action, target, depth, start, Py_MIN(stop, size));
     if (thread) PyEval_RestoreThread(thread);
-    uint64_t sums[MAX_DEPTH];
-    for (int i = 0; i < depth; i++) sums[i] = checksum_end(checksums + i, size);
-    return PyBytes_FromStringAndSize((char *)sums, depth * sizeof *sums);
+    Py_RETURN_TRUE;
 }
 
 static PyObject *run(PyObject *self, PyObject *args) {
     Cursor cursors[1 + MAX_DEPTH] = {0};
-    PyObject *sums = run_with(cursors, args);
+    PyObject *made = run_with(cursors, args);
     for (int i = 0; i <= MAX_DEPTH; i++) PyBuffer_Release(&cursors[i].memory);
-    return sums;
+    return made;
 }
 
 MODULE(_copy, METHOD(run))

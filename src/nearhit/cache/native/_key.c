@@ -1,4 +1,4 @@
-/* The hot loops of deciding: an input's key and digest, and inner products. */
+/* The hot loops of deciding: an input's key, and inner products. */
 #include "dot.h"
 #include "fold.h"
 
@@ -28,40 +28,24 @@ static PyObject *fold(PyObject *self, PyObject *args) {
                 &sketch, (char *)data.buf + y * data.strides[0] + m * data.strides[1],
                 Py_MIN(rows, data.shape[0] - y), data.strides[0], data.shape[2],
                 data.itemsize, (first_line + y) * segments,
-                (float *)keys.buf + m * sketch.folds * WIDTH, NULL);
+                (float *)keys.buf + m * sketch.folds * WIDTH);
     if (thread) PyEval_RestoreThread(thread);
     return PyFloat_FromDouble(squares);
-}
-
-static PyObject *digest(PyObject *self, PyObject *args) {
-    Py_buffer BORROWED(data);
-    unsigned long long seed;
-    if (!PyArg_ParseTuple(args, "y*K", &data, &seed)) return NULL;
-    Checksum checksum;
-    checksum_start(&checksum, seed);
-    PyThreadState *thread = data.len > BRIEF ? PyEval_SaveThread() : NULL;
-    consume(&checksum, data.buf, data.len, VERIFY, 0, NULL, NULL, 0);
-    if (thread) PyEval_RestoreThread(thread);
-    return PyLong_FromUnsignedLongLong(checksum_end(&checksum, data.len));
 }
 
 static PyObject *fold_whole(PyObject *self, PyObject *args) {
     Py_buffer BORROWED(data), BORROWED(signs), BORROWED(key);
     unsigned long long seed;
-    int item, with_digest;
-    if (!PyArg_ParseTuple(args, "y*iy*Kw*p", &data, &item, &signs, &seed, &key, &with_digest))
-        return NULL;
+    int item;
+    if (!PyArg_ParseTuple(args, "y*iy*Kw*", &data, &item, &signs, &seed, &key)) return NULL;
     Sketch sketch = {signs.buf, seed, key.len / (WIDTH * sizeof(float))};
     if ((item != 4 && item != 8) || signs.len != SIGN_BYTES || sketch.folds > MAX_FOLDS)
         return PyErr_Format(PyExc_ValueError, "fold_whole needs floats and a key");
-    Checksum checksum;
-    checksum_start(&checksum, seed);
     memset(key.buf, 0, key.len);
     PyThreadState *thread = data.len > BRIEF ? PyEval_SaveThread() : NULL;
-    double squares = fold_lines(&sketch, data.buf, 1, 0, data.len / item, item, 0, key.buf,
-                                with_digest ? &checksum : NULL);
+    double squares = fold_lines(&sketch, data.buf, 1, 0, data.len / item, item, 0, key.buf);
     if (thread) PyEval_RestoreThread(thread);
-    return Py_BuildValue("dK", sqrt(squares), (unsigned long long)checksum_end(&checksum, data.len));
+    return PyFloat_FromDouble(sqrt(squares));
 }
 
 /* Another module's loop can have lines folded while they are in the CPU's cache. It gets a capsule
@@ -79,7 +63,7 @@ static void fold_line(const Folder *f, Py_ssize_t y, Py_ssize_t m, const float *
     if ((m + 1) * size * (Py_ssize_t)sizeof(float) > f->keys.len) return;
     const uint64_t first = (f->first_row + y) * segments;
     float *key = (float *)f->keys.buf + m * size;
-    if (n % WIDTH) fold_lines(&f->sketch, (const char *)line, 1, 0, n, sizeof(float), first, key, NULL);
+    if (n % WIDTH) fold_lines(&f->sketch, (const char *)line, 1, 0, n, sizeof(float), first, key);
     else fold_near_line(&f->sketch, line, segments, first, key);
 }
 
@@ -119,4 +103,4 @@ static PyObject *product(PyObject *self, PyObject *args) {
                                       : dot(a.buf, b.buf, size / sizeof(float)));
 }
 
-MODULE(_key, METHOD(fold), METHOD(fold_whole), METHOD(digest), METHOD(folder), METHOD(product))
+MODULE(_key, METHOD(fold), METHOD(fold_whole), METHOD(folder), METHOD(product))

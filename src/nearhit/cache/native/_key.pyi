@@ -6,12 +6,9 @@ def fold(
     """Add the folds of `lines[:, m]` to `keys[m]`, and return the sum of all squares."""
 
 def fold_whole(
-    data: np.ndarray, item: int, signs: np.ndarray, seed: int, key: np.ndarray, with_digest: bool, /
-) -> tuple[float, int]:
-    """Set `key` from contiguous floats of `item` bytes. Returns their norm, and their `digest`."""
-
-def digest(data: np.ndarray, seed: int, /) -> int:
-    """The checksum of a contiguous array's bytes."""
+    data: np.ndarray, item: int, signs: np.ndarray, seed: int, key: np.ndarray, /
+) -> float:
+    """Set `key` from contiguous floats of `item` bytes. Returns their norm."""
 
 def folder(first_row: int, signs: np.ndarray, seed: int, folds: int, keys: np.ndarray, /) -> object:
     """A native line reader that adds the folds of line `[y, m]` to `keys[m]`."""

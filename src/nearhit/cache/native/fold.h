@@ -1,5 +1,5 @@
 /* Folding values into a key. `key.py` describes the method. */
-#include "checksum.h"
+#include "native.h"
 
 enum {
     WIDTH = 128,    /* buckets of one fold, and values of one segment */
@@ -72,11 +72,10 @@ ALSO_FOR("fma") static void fold_near_line(const Sketch *sketch, const float *li
 }
 
 /* Adds `lines` lines of `length` values to a key, and returns the sum of their squares. Each line
- * starts a new segment, and `segment` numbers the first within the whole input.
- * A `digest` takes in a lone line's bytes, each batch while it is still in the nearest cache. */
+ * starts a new segment, and `segment` numbers the first within the whole input. */
 ALSO_FOR("fma") static double fold_lines(const Sketch *sketch, const char *data, Py_ssize_t lines,
                                          Py_ssize_t stride, Py_ssize_t length, Py_ssize_t item,
-                                         uint64_t segment, float *key, Checksum *digest) {
+                                         uint64_t segment, float *key) {
     Batch batch;
     _Alignas(64) float converted[WIDTH];
     Vector squares = {0};
@@ -101,10 +100,6 @@ ALSO_FOR("fma") static double fold_lines(const Sketch *sketch, const char *data,
             }
             gather(sketch, &batch, values, segment++, &squares);
             if (batch.count < BATCH && (line + 1 < lines || start + WIDTH < length)) continue;
-            if (digest) {
-                size_t earlier = (batch.count - 1) * WIDTH * item;
-                consume(digest, source - earlier, earlier + taken * item, VERIFY, 0, NULL, NULL, 0);
-            }
             if (!streaming)
                 fold_batch(sketch, &batch, key, NULL, 0);
             else if (item == 4)

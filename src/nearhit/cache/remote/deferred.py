@@ -16,6 +16,7 @@ import numpy as np
 
 from nearhit.cache.local.entry import Entry
 from nearhit.cache.local.index import Index
+from nearhit.cache.local.payloads import GOOD
 from nearhit.cache.remote.background import in_background
 from nearhit.cache.remote.fetch import Fetcher
 from nearhit.cache.remote.search import Lookups, Search
@@ -111,7 +112,7 @@ class Deferred:
         entry = msgspec.structs.replace(entry, prefetched=True)
         if not self._fetcher.is_direct(entry):  # or else only the search is worth saving
             buffer, deadline = np.empty(entry.size, np.uint8).data, time.monotonic() + _PATIENCE
-            if self._fetcher.fetch([entry], [buffer], deadline, patient=True) != [True]:
+            if self._fetcher.fetch([entry], [buffer], deadline, patient=True) != [GOOD]:
                 return
             entry, self.used = msgspec.structs.replace(entry, payload=buffer), True
         with self._lock:

@@ -1,7 +1,7 @@
 """Reaches the payloads in other clients' arenas, and learns what that costs.
 
 An arena on this machine is mapped, so its readers need nothing of its node's cache process
-and never queue. Any other is read over a socket. Neither way verifies: the caller does.
+and never queue. Any other is read over a socket. The caller verifies the checksums.
 """
 
 import os
@@ -9,9 +9,11 @@ import time
 from collections import defaultdict
 from collections.abc import Sequence
 from functools import partial
+from itertools import compress
 
 from nearhit.cache.local.arena import is_open_here, view_arena
-from nearhit.cache.local.entry import DEADLINE, Entry, Holder
+from nearhit.cache.local.entry import DEADLINE, STAMP, Entry, Holder
+from nearhit.cache.local.payloads import GOOD, LATE, Outcome
 from nearhit.cache.remote.shard_ring import ShardRing
 from nearhit.cache.remote.transport import protocol
 from nearhit.cache.remote.transport.peers import Call, Peer, exchange
@@ -101,9 +103,9 @@ class Fetcher:
         buffers: Sequence[memoryview],
         deadline: float,
         patient: bool = False,
-    ) -> list[bool]:
-        """Whether each buffer was filled in time."""
-        outcomes = [False] * len(entries)
+    ) -> list[Outcome]:
+        """Whether each buffer was filled in time, from memory that was still its entry's."""
+        outcomes, stamps = [LATE] * len(entries), [memoryview(bytearray(STAMP)) for _ in entries]
         distant: dict[Peer, list[int]] = defaultdict(list)
         for i, entry in enumerate(entries):
             if (peer := self._placement.peers.get(entry.node)) is not None:
@@ -117,7 +119,7 @@ class Fetcher:
             rows = all_rows[: protocol.MOST_KEYS]
             places = [(entries[i].holder.arena, entries[i].extents, entries[i].size) for i in rows]
             request = protocol.Fetch(self._job, deadline - time.monotonic(), places)
-            sinks = partial(sinks_for, [buffers[i] for i in rows])
+            sinks = partial(sinks_for, [(buffers[i], stamps[i]) for i in rows])
             calls.append(Call(peer, request, sinks=sinks))
             rows_of.append(rows)
         exchange(calls, deadline, patient=patient)
@@ -125,8 +127,10 @@ class Fetcher:
             arrived = call.received
             if isinstance(call.reply, protocol.Payloads):
                 for i, present in zip(rows, call.reply.present, strict=False):
-                    arrived -= entries[i].size * present
-                    outcomes[i] = present and arrived >= 0
+                    arrived -= (entries[i].size + STAMP) * present
+                    if present and arrived >= 0:
+                        is_it = stamps[i] == entries[i].stamp
+                        outcomes[i] = GOOD if is_it else Outcome(spoilt=[entries[i]])
                     if not present:
                         self._absent[entries[i].holder] = time.monotonic() + _ABSENCE
             if call.seconds and not patient:
@@ -136,7 +140,9 @@ class Fetcher:
         return outcomes
 
 
-def sinks_for(buffers: list[memoryview], reply: protocol.Reply) -> list[memoryview]:
+def sinks_for(
+    pairs: list[tuple[memoryview, memoryview]], reply: protocol.Reply
+) -> list[memoryview]:
     if not isinstance(reply, protocol.Payloads):
         return []
-    return [buffer for buffer, present in zip(buffers, reply.present, strict=False) if present]
+    return [sink for pair in compress(pairs, reply.present) for sink in pair]

@@ -221,10 +221,11 @@ class Publisher:
         return [entry for entry, owner in zip(added, owners, strict=False) if owner in unheard]
 
     def _sealed(self, entry: Entry) -> Entry:
-        """As it is sent. If a small one's payload has just been overwritten, readers will see."""
+        """As it is sent: a small one with its payload, unless it was replaced meanwhile."""
         entry.published, entry.seal = True, entry.description_sum()
         if entry.size > INLINE:
             return entry
         memory = self._own_entries.arena.memory
         parts = [memory[start : start + size] for start, size in spans(entry.extents, entry.size)]
-        return msgspec.structs.replace(entry, payload=b"".join(parts))
+        whole = msgspec.structs.replace(entry, payload=b"".join(parts))
+        return whole if entry.stored else entry

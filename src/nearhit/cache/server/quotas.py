@@ -11,7 +11,7 @@ from collections.abc import Sequence
 from contextlib import suppress
 
 from nearhit.cache.local.arena import is_open_here, view_arena
-from nearhit.cache.local.entry import EXTENT, Entry, Holder, spans
+from nearhit.cache.local.entry import EXTENT, STAMP, Entry, Holder, spans, stamp_place
 from nearhit.cache.remote.transport.protocol import (
     LINGER,
     MOST_KEYS,
@@ -162,12 +162,13 @@ class Tenants:
         self._make_room(budget)
 
     def payload(self, job: str, arena: int, extents: bytes, size: int) -> list[memoryview] | None:
-        """Views of the arena. They may change at any time; the reader verifies its own copy."""
+        """Views of it and then of its stamp. They may change, so the reader verifies its copy."""
         tenant = self._arenas.get(arena)
         if tenant is None or tenant.report.job != job or len(extents) % EXTENT.size:
             return None
         views = [tenant.memory[start : start + length] for start, length in spans(extents, size)]
-        return views if sum(map(len, views)) == size else None
+        views.append(tenant.memory[stamp_place(extents)])
+        return views if sum(map(len, views)) == size + STAMP else None
 
     def bytes_by_job(self) -> dict[str, int]:
         used: Counter[str] = Counter()

@@ -7,6 +7,7 @@ from typing import Any
 import numpy as np
 
 from nearhit.cache import values
+from nearhit.cache.identity import name_of
 from nearhit.cache.local.entry import PIECE, Entry
 from nearhit.cache.local.metadata import Metadata, read_metadata
 from nearhit.cache.operator_entries import Hits, OperatorEntries, deadline_for, is_half_past
@@ -141,9 +142,9 @@ class Direct:
         if (stack := values.stacked(xs)) is not None and (
             alike := context.sketch.encode_alike(stack, context.tolerance, scale)
         ):
-            first = stack[0]
-            known = {location: scope(first, location, False) for location in set(locations)}
-            return range(len(xs)), [known[each] for each in locations], *alike
+            first, names = stack[0], list(map(name_of, locations))
+            known = {name: scope(first, name, False) for name in set(names)}
+            return range(len(xs)), [known[name] for name in names], *alike
         requests = [RawInput.of(*each, scale) for each in zip(xs, locations, strict=True)]
         keyed = {i: x for i, each in enumerate(requests) if (x := Input.of(each, self._entries))}
         return (

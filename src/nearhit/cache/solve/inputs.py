@@ -6,19 +6,11 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from nearhit.cache.identity import name_of
 from nearhit.cache.keys.key import Encoded, Sketch, as_floats, fingerprint, is_in_range
 from nearhit.cache.keys.scope import digest
 from nearhit.cache.operator_entries import OperatorEntries
 from nearhit.cache.values import as_array, in_memory_order, take_apart
-from nearhit.errors import NearhitError
-
-
-def site_of(location: Hashable) -> tuple[Hashable]:
-    if type(location).__hash__ is None:
-        raise NearhitError(
-            f"a location must be a number, text or a tuple of those, not {location!r}"
-        )
-    return (location,)
 
 
 @dataclass(slots=True)
@@ -40,6 +32,11 @@ class RawInput:
             return cls([as_array(x, "the input")], location, scale)
         arrays, form = take_apart(x, "the input")
         return cls(arrays, location, scale, (digest(form),))
+
+    @property
+    def site(self) -> tuple[Hashable, ...]:
+        """What a solve's calls at one place have in common."""
+        return name_of(self.location), *self.identity
 
     def copy_arrays(self) -> None:
         """Before they are overwritten."""
@@ -66,19 +63,19 @@ class Input:
         if len(request.arrays) == 1:
             (x,), identity = request.arrays, request.identity
             keyed = x if x.flags.c_contiguous else in_memory_order(x)
-            encoded = encoded or sketch.encode(keyed, tolerance, request.scale, True)
+            encoded = encoded or sketch.encode(keyed, tolerance, request.scale)
         else:
             x, encoded, scaling = _encode_together(request, sketch, tolerance)
             keyed, identity = x, (*request.identity, scaling)
         if encoded is None:
             return None
-        scope = entries.scope(x, request.location, encoded.exact, *identity)
+        scope = entries.scope(x, name_of(request.location), encoded.exact, *identity)
         return cls(request, scope, encoded, keyed, sketch)
 
     def digest(self) -> bytes:
-        """Of its bytes when it was keyed, or at the latest when this was first called."""
+        """Of its bytes when this was first called."""
         if not self._digest:
-            self._digest = self.encoded.digest or self.digest_of(self.request.arrays)
+            self._digest = self.digest_of(self.request.arrays)
         return self._digest
 
     @property
@@ -96,7 +93,7 @@ class Input:
             return False
         # The identity of a tuple has its layout.
         alike = request.identity or self.scope == entries.scope(
-            request.arrays[0], request.location, self.encoded.exact
+            request.arrays[0], name_of(request.location), self.encoded.exact
         )
         return bool(alike) and self.digest_of(request.arrays) == self._digest
 

@@ -12,9 +12,9 @@ import numpy as np
 from nearhit.cache import values
 from nearhit.cache.local.metadata import Form, Metadata
 from nearhit.cache.operator_entries import OperatorEntries
-from nearhit.cache.solve.admission import MAX_LOCATIONS, Site
+from nearhit.cache.solve.admission import MAX_LOCATIONS
 from nearhit.cache.solve.driver import Driver, Hit
-from nearhit.cache.solve.inputs import Input, RawInput, site_of
+from nearhit.cache.solve.inputs import Input, RawInput
 from nearhit.cache.solve.judge import Miss
 from nearhit.cache.solve.keeping import Result
 
@@ -35,7 +35,7 @@ class Pending:
     ) -> tuple[Any, Hit | None]:
         """Follow a hit with the last look at the clock. With `skip`, the call bypasses."""
         driver, outcome = self._driver, None
-        if place := driver.admission.admit(_site(request), request.location is None):
+        if place := driver.admission.admit(request.site, request.location is None):
             if skip:
                 driver.pass_by(place)
             else:
@@ -128,16 +128,12 @@ class Pending:
             return None, seconds
         keyed.digest()
         with self._entries.lock:
-            place = admission.place(_site(request), request.location is None)
+            place = admission.place(request.site, request.location is None)
         if place is None:
             return None, seconds
         return Miss(place, keyed, promising=True, spent=time.perf_counter() - started), seconds
 
 
-def _site(request: RawInput) -> Site:
-    return *site_of(request.location), *request.identity
-
-
 def _waiter(request: RawInput) -> Hashable:
     """What pairs a put with its lookup. Without a location, that is the thread."""
-    return threading.get_ident() if request.location is None else _site(request)
+    return threading.get_ident() if request.location is None else request.site

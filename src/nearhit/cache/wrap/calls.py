@@ -1,7 +1,7 @@
 """One call of a wrapped function: which argument is what."""
 
 import inspect
-from collections.abc import Callable, Hashable, Iterator
+from collections.abc import Callable, Iterator
 from functools import partial
 from itertools import chain, count
 from typing import Any
@@ -10,15 +10,15 @@ import msgspec
 import numpy as np
 
 from nearhit.cache import values
+from nearhit.cache.identity import Read, described, has_numpy_part
 from nearhit.cache.keys.key import fingerprint
-from nearhit.cache.keys.scope import digest, record_state
+from nearhit.cache.keys.scope import digest
 from nearhit.cache.local.metadata import Form
-from nearhit.cache.solve.inputs import RawInput, site_of
+from nearhit.cache.solve.inputs import RawInput
 from nearhit.cache.wrap import signatures
 from nearhit.errors import NearhitError
 
 _Parameter = inspect.Parameter
-_Read = Callable[[np.ndarray], bytes]
 _LARGE = 512 << 10  # bytes that take as long to hash as the sample takes to gather
 _SAMPLE = np.sort(np.arange(1024) * (5**0.5 - 1) / 2 % 1)  # places that follow no grid
 
@@ -67,10 +67,6 @@ class Arguments:
             self.request = self._sort(args, kwargs)
 
     @property
-    def site(self) -> tuple[Hashable, ...]:
-        return *site_of(self.request.location), *self.request.identity
-
-    @property
     def unplaced(self) -> bool:
         return self.request.location is None and self._others.keys() <= {"out"}
 
@@ -101,6 +97,8 @@ class Arguments:
         self.out = given.pop("out", None)
         if lacks_second:
             rest.append(location)
+        if (lacks_second or "location" in function.names) and has_numpy_part(location):
+            given["location"] = location  # the function may compute otherwise than with Python's
         self._args = tuple(rest)
         arrays, form = values.take_apart(self._x, function.input_label)
         form = Form() if type(self._x) is np.ndarray else form  # its scope describes it
@@ -185,13 +183,13 @@ class Arguments:
 
 
 def _identity(
-    operator: str, others: dict[Any, Any], form: Form, modes: tuple[object, ...], read: _Read
+    operator: str, others: dict[Any, Any], form: Form, modes: tuple[object, ...], read: Read
 ) -> tuple[bytes]:
     parts = {}
     for name, value in others.items():
         what = f"the argument {name!r} of {operator}"
         try:
-            parts[str(name)] = digest(_described(value, what, read))
+            parts[str(name)] = digest(described(value, what, read))
         except NearhitError as error:
             raise NearhitError(
                 f"{what} is a {type(value).__name__} that the cache can't compare between "
@@ -226,25 +224,3 @@ def _arrays_in(value: Any) -> Iterator[np.ndarray]:
     elif isinstance(value, list | tuple | dict):
         for each in value.values() if isinstance(value, dict) else value:
             yield from _arrays_in(each)
-
-
-def _described(value: Any, what: str, read: _Read) -> Any:
-    """`value` as plain data that also tells its types apart. `read` gives an array's digest."""
-    if isinstance(value, np.ndarray | np.generic) or values.is_tensor(value):
-        array = values.as_array(value, what)
-        layout = array.dtype.str, array.shape, (order := values.axis_order(array))
-        as_it_lies = array.transpose(order) if order else array
-        return type(value).__name__, layout, read(as_it_lies)
-    if type(value) in (list, tuple):
-        return type(value).__name__, [_described(each, what, read) for each in value]
-    if type(value) is dict:
-        return "dict", [
-            (_described(k, what, read), _described(v, what, read)) for k, v in value.items()
-        ]
-    if (state := record_state(value)) is not None:
-        return type(value).__qualname__, _described(state, what, read)
-    if isinstance(value, np.dtype) or (
-        isinstance(value, type) and issubclass(value, (np.generic, float, complex, int))
-    ):
-        return "dtype", str(np.dtype(value).descr)
-    return type(value).__name__, value

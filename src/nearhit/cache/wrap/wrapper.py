@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 
 from nearhit.cache import values
+from nearhit.cache.identity import OWN_NAMES, has_numpy_part, name_of
 from nearhit.cache.operator_entries import Declaration, entered_at_once, is_past
 from nearhit.cache.solve.driver import Driver, Hit
 from nearhit.cache.solve.inputs import RawInput
@@ -43,11 +44,12 @@ class Wrapper:
                 and x.dtype in _FLOATS
                 and not x.dtype.metadata
                 and len(kwargs) == ("location" in kwargs)
-                and (alone or (placed and kwargs))
-                and type(location := kwargs.get("location")).__hash__ is not None
+                and (alone or (placed and kwargs and not has_numpy_part(kwargs["location"])))
                 and not values.torch_modes()
             ):
-                if (place := admit((location,), location is None)) is None:
+                location = kwargs.get("location")
+                name = location if type(location) in OWN_NAMES else name_of(location)
+                if (place := admit((name,), location is None)) is None:
                     began = clock()
                     returned = [function(x) if alone else function(x, **kwargs)]
                     admission.bypassed_seconds += clock() - began
@@ -57,7 +59,7 @@ class Wrapper:
                 request, copying = RawInput([x], location), copy
             else:
                 call = Arguments(described, args, kwargs.copy())
-                place, request = admit(call.site, call.unplaced), call.request
+                place, request = admit(call.request.site, call.unplaced), call.request
                 copying = copy and call.out is None  # what goes on to `out` is not copied twice
             own = place and (place.function is function or self._is_own(function, place))
             own = own and not (call and call.stays_out)

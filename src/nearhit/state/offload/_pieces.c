@@ -1,6 +1,6 @@
-/* Moving and checking many pieces of one buffer, each in one call without the interpreter's lock.
- * `transfers.py` and `checked_file.py` describe them. */
-#include "../../cache/native/checksum.h"
+/* Moving many pieces of one buffer in one call, without the interpreter's lock.
+ * `transfers.py` describes them. */
+#include "../../cache/native/native.h"
 #include <errno.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -22,44 +22,15 @@ typedef struct {
     int64_t data, request, result, unused;
 } Event;
 
-/* Their number, or -1 with an error set unless they lie in the buffer and have one of the `sums`. */
-static Py_ssize_t count_of(const Py_buffer *pieces, const Py_buffer *buffer, const Py_buffer *sums) {
+/* Their number, or -1 with an error set unless they lie in the buffer. */
+static Py_ssize_t count_of(const Py_buffer *pieces, const Py_buffer *buffer) {
     const Py_ssize_t count = pieces->len / sizeof(Piece);
     int usable = pieces->len % sizeof(Piece) == 0;
     for (const Piece *p = pieces->buf, *end = p + count; p < end; p++) {
         usable &= p->at >= 0 && p->size >= 0 && p->size <= buffer->len - p->at;
-        usable &= !sums || (uint64_t)p->number < sums->len / sizeof(uint64_t);
     }
     if (!usable) PyErr_SetString(PyExc_ValueError, "the pieces do not match their buffers");
     return usable ? count : -1;
-}
-
-static uint64_t checksum_of(const char *bytes, size_t size) {
-    Checksum checksum;
-    checksum_start(&checksum, 0);
-    consume(&checksum, bytes, size, VERIFY, 0, NULL, NULL, 0);
-    return checksum_end(&checksum, size);
-}
-
-static int is_zeros(const char *bytes, size_t size) {
-    return !size || (!bytes[0] && !memcmp(bytes, bytes + 1, size - 1));
-}
-
-static PyObject *check(PyObject *self, PyObject *args) {
-    Py_buffer BORROWED(buffer), BORROWED(pieces), BORROWED(sums);
-    int notes, sound = 1;
-    if (!PyArg_ParseTuple(args, "y*y*w*p", &buffer, &pieces, &sums, &notes)) return NULL;
-    const Py_ssize_t count = count_of(&pieces, &buffer, &sums);
-    if (count < 0) return NULL;
-    Py_BEGIN_ALLOW_THREADS
-    for (const Piece *p = pieces.buf, *end = p + count; p < end; p++) {
-        const char *bytes = (char *)buffer.buf + p->at;
-        uint64_t *noted = (uint64_t *)sums.buf + p->number;
-        if (notes) *noted = checksum_of(bytes, p->size);
-        else sound &= (!*noted && is_zeros(bytes, p->size)) || *noted == checksum_of(bytes, p->size);
-    }
-    Py_END_ALLOW_THREADS
-    return PyBool_FromLong(sound);
 }
 
 static PyObject *open_queue(PyObject *self, PyObject *args) {
@@ -105,7 +76,7 @@ static PyObject *move(PyObject *self, PyObject *args) {
     long long moved = 0;
     int file, write, error = 0;
     if (!PyArg_ParseTuple(args, "kiw*y*p", &queue, &file, &buffer, &pieces, &write)) return NULL;
-    const Py_ssize_t count = count_of(&pieces, &buffer, NULL);
+    const Py_ssize_t count = count_of(&pieces, &buffer);
     if (count < 0) return NULL;
     Py_BEGIN_ALLOW_THREADS
     for (const Piece *p = pieces.buf, *end = p + count; p < end && !error;) {
@@ -124,4 +95,4 @@ static PyObject *move(PyObject *self, PyObject *args) {
     return (errno = error) ? PyErr_SetFromErrno(PyExc_OSError) : PyLong_FromLongLong(moved);
 }
 
-MODULE(_pieces, METHOD(check), METHOD(open_queue), METHOD(close_queue), METHOD(move))
+MODULE(_pieces, METHOD(open_queue), METHOD(close_queue), METHOD(move))

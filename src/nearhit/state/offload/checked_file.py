@@ -4,12 +4,12 @@ import errno
 import logging
 import os
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 import numpy as np
+import xxhash
 
 from nearhit.cluster.disk.direct import is_direct
-from nearhit.state.offload import _pieces
 from nearhit.state.offload.transfers import Pieces, transfer
 
 DAMAGED = "it gave back other bytes than were written"
@@ -20,6 +20,13 @@ log = logging.getLogger(__name__)
 def fail() -> None:
     """What damage leads to, unless the array's owner can make it again."""
     raise OSError(errno.EIO, DAMAGED)
+
+
+def _contents(buffer: memoryview, pieces: Pieces) -> Iterator[tuple[int, memoryview]]:
+    """Each piece's number and bytes."""
+    flat = np.frombuffer(buffer, np.uint8).data
+    for _, at, size, number in pieces.reshape(-1, 4).tolist():
+        yield number, flat[at : at + size]
 
 
 class CheckedFile:
@@ -45,12 +52,18 @@ class CheckedFile:
 
     def note(self, buffer: memoryview, pieces: Pieces) -> None:
         """Take these for what the file will hold from now on."""
-        _pieces.check(buffer, pieces, self._checksums, True)
+        for number, content in _contents(buffer, pieces):
+            self._checksums[number] = xxhash.xxh3_64_intdigest(content)
 
     def verify(self, buffer: memoryview, pieces: Pieces) -> None:
         """Calls `on_damage` unless they are as last noted, or zeros if they never were."""
-        if not _pieces.check(buffer, pieces, self._checksums, False):
+        if not all(self._is_sound(*each) for each in _contents(buffer, pieces)):
             self.on_damage()
+
+    def _is_sound(self, number: int, content: memoryview) -> bool:
+        if (noted := self._checksums.item(number)) == xxhash.xxh3_64_intdigest(content):
+            return True
+        return not noted and not np.frombuffer(content, np.uint8).max(initial=0)
 
     def _move(self, buffer: memoryview, pieces: Pieces, write: bool) -> None:
         transfer(self.descriptor, buffer, pieces, write)

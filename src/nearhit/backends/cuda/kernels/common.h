@@ -3,6 +3,7 @@
  */
 typedef float2 cf;
 typedef long long idx;
+typedef unsigned long long Check;
 #define UNROLLED _Pragma("unroll")
 #define SHARED(type, name) type *name = (type *)shared_memory
 /* Shares `count` items out among the blocks along x, which have 256 threads each. */
@@ -16,9 +17,20 @@ INLINE cf conjugate(cf a) { return {a.x, -a.y}; }
 INLINE cf over_i(cf a) { return {a.y, -a.x}; }
 INLINE float squared(cf a) { return a.x * a.x + a.y * a.y; }
 
-/* A value's term in a checksum. Its column `x` counts too, and any change to one word shows. */
-INLINE unsigned check_of(cf a, unsigned x) {
-    return (__float_as_uint(a.x) + __float_as_uint(a.y) * 0x85EBCA6Bu) * (0x9E3779B1u + 2 * x);
+/* The output function of SplitMix64. */
+INLINE unsigned long long mix(unsigned long long z) {
+    z = (z ^ (z >> 30)) * 0xBF58476D1CE4E5B9ull;
+    z = (z ^ (z >> 27)) * 0x94D049BB133111EBull;
+    return z ^ (z >> 31);
+}
+
+/* A pixel's term in a checksum, which is NH, the hash of UMAC (RFC 4418), less its value for zeros.
+ * Over random keys, two different arrays have equal sums with a chance of at most 2^-32, whatever
+ * they hold. Each pixel's key is its own output of SplitMix64. Terms may be added in any order. */
+INLINE Check check_of(cf a, unsigned plane, unsigned y, unsigned x) {
+    const Check key = mix(((Check)(plane + 1) << 32 | y << 16 | x) * 0x9E3779B97F4A7C15ull);
+    const unsigned low = key, high = key >> 32;
+    return (Check)(__float_as_uint(a.x) + low) * (__float_as_uint(a.y) + high) - (Check)low * high;
 }
 
 /* Adds every thread's value to sum `number`, which has SLOTS parts so that blocks seldom collide. */

@@ -46,9 +46,10 @@ KERNEL(LINES * THREADS, BLOCKS) z_forward(const char *__restrict__ rows, float4 
 }
 
 /* rows -= step (adjoint(planes) - data), on `ahead` or, if `part` is 1, on the volume. Null planes or
- * data are zeros. Unless `checks` is null, its even sums get the checksum of all that was read. */
+ * data are zeros. Unless `checks` is null, its even sums get the checksum of all that was read,
+ * whose first row has the number `top`. */
 KERNEL(LINES * THREADS, BLOCKS) z_back(const float4 *__restrict__ planes, char *__restrict__ rows, int part,
-                                       const cf *__restrict__ data, float step, unsigned *checks,
+                                       const cf *__restrict__ data, float step, Check *checks, int top,
                                        const cf *__restrict__ factors, const cf *roots, const cf *chirps,
                                        const cf *gains) {
     SHARED(cf, cells);
@@ -56,12 +57,12 @@ KERNEL(LINES * THREADS, BLOCKS) z_back(const float4 *__restrict__ planes, char *
     const bool is_real = PAIRS % LINES == 0 || pair < PAIRS;
     const idx first = (idx)y * PLANES * PAIRS + pair;
     float4 loaded[(HALF + THREADS - 1) / THREADS];
-    unsigned check = 0;
+    Check check = 0;
     EACH(p, HALF) loaded[p_ / THREADS] = planes && is_real && p < PLANES ? planes[first + p * PAIRS] : float4{0, 0, 0, 0};
     EACH(p, HALF) {
         const float4 both = loaded[p_ / THREADS];
         const cf left = {both.x, both.y}, right = {both.z, both.w};
-        check += check_of(left, 2 * pair) + check_of(right, 2 * pair + 1);
+        if (checks) check += check_of(left, p, top + y, 2 * pair) + check_of(right, p, top + y, 2 * pair + 1);
         const cf factor = p < PLANES ? conjugate(factors[p]) : cf{0, 0};
         const cf a = left * factor, b = over_i(right * factor);
         cf one = conjugate(a - b), other = a + b;

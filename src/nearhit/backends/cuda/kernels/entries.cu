@@ -8,14 +8,14 @@
 /* For results that no convolution has made. */
 KERNEL(256, 4) keep_results(cf *__restrict__ planes, const int *wanted, KEEPING) {
     const int plane = wanted[blockIdx.y];
-    Keeper keeper = {leads[plane], fresh != 0};
+    Keeper keeper = {plane, leads[plane], fresh != 0};
     exact += (idx)(plane - first) * WIDTH * WIDTH;
     _Pragma("unroll 4") EACH_ITEM(i, WIDTH * WIDTH) {
         const unsigned y = (unsigned)i / WIDTH, x = (unsigned)i % WIDTH;
         cf &result = planes[((idx)y * PLANES + plane) * WIDTH + x];
-        result = keeper.keep(result, exact[i], x);
+        result = keeper.keep(result, exact[i], y, x);
     }
-    keeper.finish(plane, checks, result_checks, squares);
+    keeper.finish(checks, result_checks, squares);
 }
 
 /* Codes are [wanted plane, row, piece], as `_codes.c` has them. Eight lanes share a piece of 64
@@ -24,14 +24,17 @@ enum { PIECES = (WIDTH + 63) / 64, WHOLE = 32 };
 #define EACH_PIXEL UNROLLED for (int r = 0; r < 8; r++) if (const int x = lane.x + 8 * r; lane.is_real && x < WIDTH)
 
 struct Lane {
-    int number, plane, x;
+    int number, plane, y, x;
     bool is_real;
     idx row, piece; /* where they begin, in planes and in codes */
+
+    METHOD Check check(cf value, int column) const { return check_of(value, plane, y, column); }
 };
 
-INLINE Lane own_lane(int rows, int count, const int *wanted, int bits) {
+/* `top` is the number of the first of the `rows`. */
+INLINE Lane own_lane(int top, int rows, int count, const int *wanted, int bits) {
     const int piece = blockIdx.x * 32 + threadIdx.x / 8, number = threadIdx.x % 8, plane = wanted[blockIdx.y];
-    return {number, plane, piece % PIECES * 64 + number, piece < rows * PIECES,
+    return {number, plane, top + piece / PIECES, piece % PIECES * 64 + number, piece < rows * PIECES,
             ((idx)(piece / PIECES) * count + plane) * WIDTH,
             ((idx)blockIdx.y * rows * PIECES + piece) * (bits == WHOLE ? 512 : 2 + 16 * bits)};
 }
@@ -80,51 +83,51 @@ INLINE void unpack(const Lane &lane, float *values, const char *codes, int bits)
 }
 
 /* Step 1 of `owed.py`. If `held` is null, the planes are sent as they are. */
-KERNEL(256, 3) send_planes(const cf *__restrict__ planes, int rows, int count, const int *wanted, char *codes,
-                           int bits, cf *__restrict__ held, int fresh, unsigned *checks) {
-    const Lane lane = own_lane(rows, count, wanted, bits);
+KERNEL(256, 3) send_planes(const cf *__restrict__ planes, int top, int rows, int count, const int *wanted, char *codes,
+                           int bits, cf *__restrict__ held, int fresh, Check *checks) {
+    const Lane lane = own_lane(top, rows, count, wanted, bits);
     float values[16] = {};
     cf old[8] = {};
-    unsigned read = 0, written = 0;
+    Check read = 0, written = 0;
     EACH_PIXEL {
-        if (held && !fresh) old[r] = held[lane.row + x], read += check_of(old[r], x);
+        if (held && !fresh) old[r] = held[lane.row + x], read += lane.check(old[r], x);
         const cf change = planes[lane.row + x] - old[r];
         values[r] = change.x, values[r + 8] = change.y;
     }
     pack(lane, values, codes, bits);
     if (!held) return;
-    EACH_PIXEL written += check_of(held[lane.row + x] = old[r] + cf{values[r], values[r + 8]}, x);
+    EACH_PIXEL written += lane.check(held[lane.row + x] = old[r] + cf{values[r], values[r + 8]}, x);
     add_up(checks, 2 * lane.plane, read), add_up(checks, 2 * lane.plane + 1, written);
 }
 
 /* Step 2, for one plane. */
 KERNEL(256, 3) answer_plane(const cf *__restrict__ plane, const int *zero, char *codes, int bits,
-                            cf *__restrict__ owed, float lead, int fresh, unsigned *checks, double *squares) {
-    const Lane lane = own_lane(WIDTH, 1, zero, bits);
+                            cf *__restrict__ owed, float lead, int fresh, Check *checks, double *squares) {
+    const Lane lane = own_lane(0, WIDTH, 1, zero, bits);
     float values[16] = {}, changes = 0;
     cf due[8] = {};
-    unsigned read = 0, written = 0;
+    Check read = 0, written = 0;
     EACH_PIXEL {
         const cf change = plane[lane.row + x], old = fresh ? cf{0, 0} : owed[lane.row + x];
-        read += check_of(old, x), changes += squared(change), due[r] = old + change;
+        read += lane.check(old, x), changes += squared(change), due[r] = old + change;
         values[r] = due[r].x + lead * change.x, values[r + 8] = due[r].y + lead * change.y;
     }
     pack(lane, values, codes, bits);
-    EACH_PIXEL written += check_of(owed[lane.row + x] = due[r] - cf{values[r], values[r + 8]}, x);
+    EACH_PIXEL written += lane.check(owed[lane.row + x] = due[r] - cf{values[r], values[r + 8]}, x);
     add_up(checks, 0, read), add_up(checks, 1, written), add_up(squares, 0, (double)changes);
 }
 
 /* Step 3. The odd sums of `checks` get the change in each result's checksum. They may be null. */
-KERNEL(256, 3) take_planes(cf *__restrict__ planes, int rows, int count, const int *wanted, const char *codes,
-                           int bits, int fresh, unsigned *checks, double *squares) {
-    const Lane lane = own_lane(rows, count, wanted, bits);
+KERNEL(256, 3) take_planes(cf *__restrict__ planes, int top, int rows, int count, const int *wanted, const char *codes,
+                           int bits, int fresh, Check *checks, double *squares) {
+    const Lane lane = own_lane(top, rows, count, wanted, bits);
     float values[16], sizes = 0;
-    unsigned change = 0;
+    Check change = 0;
     unpack(lane, values, codes, bits);
     EACH_PIXEL {
         cf value = {values[r], values[r + 8]}, &result = planes[lane.row + x];
-        if (!fresh) change -= check_of(result, x), value = value + result;
-        result = value, change += check_of(value, x), sizes += squared(value);
+        if (!fresh) change -= lane.check(result, x), value = value + result;
+        result = value, change += lane.check(value, x), sizes += squared(value);
     }
     if (checks) add_up(checks, 2 * lane.plane + 1, change), add_up(squares, 2 * lane.plane + 1, (double)sizes);
 }

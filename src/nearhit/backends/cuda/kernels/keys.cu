@@ -1,12 +1,6 @@
 /* The key of every slice of `ahead`, as `Sketch.of_rows` makes it. See `fold.h`. */
 enum { SEGMENTS = (WIDTH + 127) / 128, KEYS = DEPTH * FOLDS * 128 };
 
-INLINE unsigned long long mix(unsigned long long z) {
-    z = (z ^ (z >> 30)) * 0xBF58476D1CE4E5B9ull;
-    z = (z ^ (z >> 27)) * 0x94D049BB133111EBull;
-    return z ^ (z >> 31);
-}
-
 /* A block folds SLICES slices of KEY_ROWS rows. `parts` gets the keys of each such run of rows. */
 KERNEL(128, 4) fold_rows(const char *__restrict__ rows, int y0, int count, const float *__restrict__ signs,
                          unsigned long long seed, float *__restrict__ parts) {

@@ -70,9 +70,9 @@ KERNEL(LINES * THREADS, BLOCKS) rows_back_keeping(cf *__restrict__ planes, int c
                                                   const cf *__restrict__ work, const cf *roots, KEEPING) {
     const int y = blockIdx.x * LINES + LINE, plane = wanted[blockIdx.y];
     cf *row = ROW(y), *last = exact + ((idx)(plane - first) * LENGTH + y) * LENGTH;
-    Keeper keeper = {leads[plane], fresh != 0};
+    Keeper keeper = {plane, leads[plane], fresh != 0};
     row_back(work, y, roots, [&](int x, int more, cf value) {
-        (row + x)[more] = keeper.keep(value, (last + x)[more], x + more);
+        (row + x)[more] = keeper.keep(value, (last + x)[more], y, x + more);
     });
-    keeper.finish(plane, checks, result_checks, squares);
+    keeper.finish(checks, result_checks, squares);
 }

@@ -169,7 +169,7 @@ class Changes(Message):
 
 
 class Payloads(Message):
-    """Its payload is those of the places that are still there, one after another."""
+    """Its payload is those of the places that are still there, each followed by its stamp."""
 
     present: list[bool]
 

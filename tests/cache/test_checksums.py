@@ -1,0 +1,176 @@
+"""No checksum or digest takes one structured array for another, and a replaced entry is a miss."""
+
+import contextlib
+import os
+
+import numpy as np
+import pytest
+
+import nearhit
+from nearhit.cache.keys.key import Sketch
+from nearhit.cache.local.codes import WHOLE, Table, pass_rows
+from nearhit.cache.local.entry import spans
+from nearhit.cache.local.rows import SealedRows
+from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
+from nearhit.cache.store import EntryStore
+from nearhit.cluster.launch import local
+from nearhit.state.offload.checked_file import CheckedFile
+from tests.cache.remote_rig import COUNT, MB
+from tests.cache.storage_rig import eventually, floats, scope, soon
+from tests.cache.structured import PAIRS, pairs
+
+each_kind = pytest.mark.parametrize("kind", PAIRS)
+
+
+@pytest.fixture
+def store():
+    with contextlib.closing(EntryStore(None, "job", memory=32 * MB)) as store:
+        yield store
+
+
+@each_kind
+def test_a_payload_that_has_changed_in_place_is_a_miss(store, kind):
+    for seed, (one, other) in enumerate(pairs(kind)):
+        entry, out = store.put(scope(seed), floats(0), one), np.empty_like(one)
+        assert store.read(entry, out, soon())
+        ((start, size),) = spans(entry.extents, entry.size)
+        store._own_entries.arena.memory[start : start + size] = other.tobytes()
+        if seed % 2 and one.dtype.kind == "f":
+            assert not store.blend([entry, entry], [0.5, 0.5], out, soon())
+        else:
+            assert not store.read(entry, out, soon())
+
+
+@each_kind
+def test_inputs_have_their_own_digests(kind):
+    for seed, (one, other) in enumerate(pairs(kind)):
+        sketch = Sketch(seed * 0x1234567)
+        assert sketch.digest(one) != sketch.digest(other)
+
+
+def test_an_undeclared_operator_never_answers_for_a_near_input():
+    with nearhit.connect(None, job="masks", geometry={}, tolerance=0.1) as cache:
+        operator, hits = cache.operator("same"), 0
+        for number, (one, other) in enumerate(pairs("on a level ground", 500)):
+            assert operator.put(one, one, location=number)
+            assert operator.lookup(other, location=number) is None
+            hits += operator.lookup(one, location=number) is not None
+        assert hits > 250 and cache.stats()["near"] == 1000
+
+
+@each_kind
+def test_a_changed_row_of_a_split_operator_is_found(kind):
+    ones, others = np.stack(list(pairs(kind, 500)), 1)[:, None]
+    sums, place = SealedRows(1, 500), np.arange(1)
+    sums.seal(ones, place)
+    assert [sums.check(each, place).damaged[0] for each in (ones, others)] == [0, 500]
+
+
+@each_kind
+def test_a_changed_piece_of_offloaded_state_is_found(kind, tmp_path):
+    file = CheckedFile(os.open(tmp_path / "scratch", os.O_CREAT | os.O_RDWR))
+    for one, other in pairs(kind):
+        file.cut(1)
+        piece = np.array([[0, 0, one.nbytes, 0]])
+        file.verify(memoryview(bytes(one.nbytes)), piece)
+        for _ in "before it is written", "after":
+            with pytest.raises(OSError, match="other bytes"):
+                file.verify(memoryview(other.tobytes()), piece)
+            file.note(memoryview(one.tobytes()), piece)
+            file.verify(memoryview(one.tobytes()), piece)
+
+
+def table_of(values, bits):
+    table = Table(1, values.shape[2], bits)
+    kept = np.zeros((*values.shape[:2], table.row_bytes), np.uint8)
+    pass_rows(values, table.update().adder(kept), write=False)
+    assert table.is_sound(kept, 0)
+    return table, kept
+
+
+@pytest.mark.parametrize("bits", [8, 16, WHOLE])
+@pytest.mark.parametrize("level", [0, 1])
+def test_a_few_flips_of_one_bit_of_a_tables_words_are_found(bits, level):
+    table, kept = table_of(np.full((1, 1, 128), level, np.float32), bits)
+    for seed in range(3000):
+        random, damaged = np.random.default_rng(seed), kept.copy()
+        words = random.choice(4 * bits, random.integers(1, 5), replace=False)
+        damaged.view(np.uint32)[0, 0, words] ^= 1 << seed % 32
+        assert not table.is_sound(damaged, 0)
+
+
+@pytest.mark.parametrize("bits", [8, 16, WHOLE])
+def test_marks_that_have_moved_within_a_tables_piece_are_found(bits):
+    for seed in range(1000):
+        random, values = np.random.default_rng(seed), np.zeros((1, 1, 128), np.float32)
+        values[0, 0, 4 * random.choice(32, 2, replace=False)] = 1
+        table, kept = table_of(values, bits)
+        random.shuffle((moved := kept.copy()).view(np.uint32)[0, 0, : 4 * bits])
+        assert table.is_sound(moved, 0) == np.array_equal(moved, kept)
+
+
+def crc32c(data):
+    crc = 0xFFFFFFFF
+    for byte in data:
+        crc ^= byte
+        for _ in range(8):
+            crc = crc >> 1 ^ 0x82F63B78 * (crc & 1)
+    return crc ^ 0xFFFFFFFF
+
+
+def test_a_tables_checksum_is_the_standard_crc():
+    assert crc32c(b"123456789") == 0xE3069283
+    values = floats(0, 128)
+    _, kept = table_of(values[None, None], WHOLE)
+    place_and_version = np.array([0, 0, 1 << 32], "<u8").tobytes()
+    assert kept.view(np.uint32)[0, 0, -1] == crc32c(place_and_version + values.tobytes())
+
+
+@pytest.mark.parametrize("size", [0, 56, 57, 64, 5 * MB])
+def test_a_replaced_entry_is_a_miss_even_if_its_bytes_are_the_same(store, size):
+    payload = np.ones(size, np.uint8)
+    old = store.put(scope(1), floats(1), payload)
+    store.supersede(old)
+    assert not store.read(old, payload.copy(), soon())
+    new = store.put(scope(1), floats(1), payload)
+    assert (new.extents, new.sums) == (old.extents, old.sums)
+    assert not store.read(old, payload.copy(), soon())
+    assert store.read(new, payload.copy(), soon())
+
+
+def test_a_scattered_payload_is_blended_and_verified():
+    with contextlib.closing(EntryStore(None, "job", memory=12 * MB)) as store:
+        fillers = [store.put(scope(i), floats(i), floats(i, MB // 4)) for i in range(11)]
+        for filler in fillers[::2]:
+            store.supersede(filler)
+        payload = floats(20, 5 * MB // 4 + 3)
+        entry, out = store.put(scope(20), floats(20), payload), np.empty_like(payload)
+        *others, (start, _) = spans(entry.extents, entry.size)
+        assert len(others) > 1 and store.blend([entry, entry], [1, 1], out, soon())
+        assert np.array_equal(out, 2 * payload)
+        store._own_entries.arena.memory[start] ^= 1
+        assert not store.blend([entry, entry], [1, 1], out, soon())
+
+
+def test_a_damaged_entry_of_a_blend_takes_no_other_with_it(store):
+    sound, damaged = (store.put(scope(1), floats(i), floats(i)) for i in (1, 2))
+    store._own_entries.arena.memory[next(spans(damaged.extents, 1))[0]] ^= 1
+    assert not store.blend([sound, damaged], [1, 1], floats(0), soon())
+    assert (sound.stored, damaged.stored) == (True, False)
+
+
+@pytest.mark.parametrize("sockets", ["", "1"])
+def test_another_client_misses_a_replaced_entry_too(tmp_path, monkeypatch, sockets):
+    monkeypatch.setenv(SOCKETS_ONLY_VARIABLE, sockets)
+    with (
+        local.private(tmp_path, 2, cache_memory=64 * MB) as cluster,
+        contextlib.closing(EntryStore(cluster, "job", "node0")) as writer,
+        contextlib.closing(EntryStore(cluster, "job", "node1")) as reader,
+    ):
+        own = writer.put(scope(1), floats(1), payload := floats(2, COUNT))
+        assert writer.flush(20)
+        (seen,) = eventually(lambda: reader.find(scope(1), floats(1), 0.0, 1, soon()))
+        assert reader.read(seen, payload.copy(), soon())
+        writer.supersede(own)
+        assert writer.put(scope(2), floats(1), payload).extents == own.extents
+        assert not reader.read(seen, payload.copy(), soon())
