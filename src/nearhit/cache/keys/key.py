@@ -40,7 +40,6 @@ class Encoded(NamedTuple):
     norm: float
     radius: float  # stored keys within this distance have inputs within the tolerance
     exact: bool  # the key is a digest of the input's bytes, not a sketch
-    digest: bytes = b""
 
 
 class Sketch:

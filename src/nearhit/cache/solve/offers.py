@@ -102,7 +102,7 @@ class Offers:
 
     def find(self, place: Location, x: Input, deadline: float, reach: Reach) -> Offer:
         """Among the location's own entries if any is near, and otherwise as far as `reach`."""
-        store, usage, (key, _, radius, exact) = self._store, self._entries.usage, x.encoded[:4]
+        store, usage, (key, _, radius, exact) = self._store, self._entries.usage, x.encoded
         earlier = []
         if self._per_location and place.round < 0 and not place.entries:
             # Its results will replace any that were put before the solve began.
