@@ -548,7 +548,6 @@ def test_momentum_that_makes_no_swing_is_noticed(split, caplog):
     assert "momentum" in caplog.text and outcome.hits == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a miss is computed exactly")
 def test_a_repeated_call_that_is_late_gets_the_same_answer(monkeypatch):
     def apply(x):
         if not np.array_equal(y := wrapped(x), exact(x)):

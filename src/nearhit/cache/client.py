@@ -26,6 +26,7 @@ from nearhit.cache.split.operator import SplitOperator
 from nearhit.cache.split.results import SplitLayout
 from nearhit.cache.store import EntryStore
 from nearhit.cache.uncached import NO_ROOM, UncachedOperator
+from nearhit.cache.untraced import untraced
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.resources import parse_size
 from nearhit.errors import NearhitError
@@ -214,6 +215,7 @@ class Cache:
         for _ in range(self._context.store.iteration):
             operator.next_iteration()
 
+    @untraced
     def next_iteration(self) -> None:
         """Say that the solver has finished an iteration."""
         with self._lock:

@@ -2,7 +2,7 @@
 
 import time
 from collections.abc import Callable, Hashable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 from typing import Any
 
 import numpy as np
@@ -10,18 +10,13 @@ from numpy.typing import DTypeLike
 
 from nearhit.cache.context import Context
 from nearhit.cache.local.metadata import Metadata
-from nearhit.cache.operator_entries import (
-    Declaration,
-    OperatorEntries,
-    deadline_for,
-    entered_at_once,
-    is_half_past,
-    is_past,
-)
+from nearhit.cache.operator_entries import Declaration, OperatorEntries, is_past
+from nearhit.cache.solve.batch_clock import BatchClock
 from nearhit.cache.solve.direct import Direct
 from nearhit.cache.solve.driver import Driver, Hit
 from nearhit.cache.solve.inputs import RawInput
 from nearhit.cache.solve.pending import Pending
+from nearhit.cache.untraced import UntracedBlock, eagerly, is_traced, untraced
 from nearhit.cache.values import as_array, check_result
 from nearhit.cache.wrap.wrapper import Wrapper
 from nearhit.errors import NearhitError
@@ -50,12 +45,13 @@ class Operator:
         """
         return self._wrapper.wrap(function, copy)
 
+    @untraced
     def put(self, x: Any, y: Any, location: Hashable = None, scale: float | None = None) -> bool:
         """Store a copy of `y` as the result for `x`. False if the cache did not take it."""
         request, result = RawInput.of(x, location, scale), check_result(y, "the result")
         return (self._pending if self._gated else self._direct).put(request, result)
 
-    @contextmanager
+    @untraced
     def putting(
         self,
         x: Any,
@@ -63,11 +59,22 @@ class Operator:
         dtype: DTypeLike,
         location: Hashable = None,
         scale: float | None = None,
-    ) -> Iterator[np.ndarray]:
+    ) -> AbstractContextManager[np.ndarray]:
         """`put` without a copy: gives an array in the cache's memory, to fill with `x`'s result.
 
         When the block ends without an error the result is stored, and the array is read-only.
         """
+        return UntracedBlock(self._putting(x, shape, dtype, location, scale))
+
+    @contextmanager
+    def _putting(
+        self,
+        x: Any,
+        shape: int | Sequence[int],
+        dtype: DTypeLike,
+        location: Hashable,
+        scale: float | None,
+    ) -> Iterator[np.ndarray]:
         request = RawInput.of(x, location, scale)
         try:
             like = np.broadcast_to(np.empty((), dtype), shape)
@@ -78,7 +85,6 @@ class Operator:
             yield y
         y.flags.writeable = False
 
-    @entered_at_once
     def lookup(
         self, x: Any, location: Hashable = None, scale: float | None = None, copy: bool = True
     ) -> Any:
@@ -91,6 +97,8 @@ class Operator:
         as it was verified for as long as it is referred to, and takes that much of `memory`.
         """
         started = time.monotonic()
+        if is_traced():
+            return eagerly(Operator.lookup)(self, x, location, scale, copy)
         request = RawInput.of(x, location, scale)
         if self._gated:
             result, hit = self._pending.look_up(started, request, copy)
@@ -106,7 +114,6 @@ class Operator:
             return None
         return result
 
-    @entered_at_once
     def lookup_many(
         self,
         xs: Sequence[Any] | np.ndarray,
@@ -119,6 +126,8 @@ class Operator:
         Those for which no time is left are misses.
         """
         started = time.monotonic()
+        if is_traced():
+            return eagerly(Operator.lookup_many)(self, xs, locations, scale, copy)
         locations = [None] * len(xs) if locations is None else locations
         if len(locations) != len(xs):
             raise NearhitError(f"{len(xs)} inputs were given with {len(locations)} locations")
@@ -146,17 +155,24 @@ class Operator:
         copy: bool,
     ) -> tuple[list[Any], list[Hit], float]:
         """Through the gates."""
-        results, hits = [], list[Hit]()
+        results, hits, clock = list[Any](), list[Hit](), BatchClock(started)
+        # A lookup that began this much earlier gives up at the cutoff.
+        hurried = started - (clock.due - clock.cutoff)
         for x, location in zip(xs, locations, strict=True):
-            request, skip = RawInput.of(x, location, scale), bool(hits) and is_half_past(started)
-            result, hit = self._pending.look_up(started, request, copy, skip)
+            if hits and clock.is_over():
+                break
+            request = RawInput.of(x, location, scale)
+            skip = bool(hits) and not clock.can_take_on(request.size)
+            result, hit = self._pending.look_up(hurried if hits else started, request, copy, skip)
             results.append(result)
             if hit:
                 hits.append(hit)
-        return results, hits, deadline_for(started)
+        self._entries.count_late(left := len(xs) - len(results))
+        return results + [None] * left, hits, clock.due
 
     def next_iteration(self) -> None:
         self._gated = self.declared.checked
+        self._direct.next_iteration()
         self._pending.next_iteration()
         self._driver.next_iteration()
 

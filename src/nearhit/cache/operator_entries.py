@@ -1,11 +1,10 @@
 """One operator's part of the store, which lookups with and without the gates use."""
 
-import dis
 import threading
 import time
-from collections.abc import Callable, Hashable
+from collections.abc import Hashable
 from contextlib import AbstractContextManager
-from typing import Any, NamedTuple, TypeVar
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -30,8 +29,6 @@ from nearhit.cache.store import Draft
 from nearhit.cache.values import axis_order, read_only
 
 _SCOPES_KEPT = 2048  # clearing more than this would be a noticeable pause
-_AFTER_YIELD_FROM = 2  # as an argument of the instruction RESUME
-_Function = TypeVar("_Function", bound=Callable[..., Any])
 
 HANDING_OVER = 0.0005
 """Seconds of the deadline that are kept for calling and returning, which a lookup can't time."""
@@ -43,23 +40,6 @@ Hits = list[list[Entry]]
 def deadline_for(started: float) -> float:
     """When a lookup is due, whatever its size."""
     return started + DEADLINE - HANDING_OVER
-
-
-def entered_at_once(function: _Function) -> _Function:
-    """For a function whose first statement looks at the clock: let nothing run before that.
-
-    As a function starts, Python runs other threads, signal handlers and the garbage collector,
-    unless its first instruction says that it resumes from `yield from`. So make it say that.
-    """
-    code = bytearray(function.__code__.co_code)
-    code[2 * code[::2].index(dis.opmap["RESUME"]) + 1] = _AFTER_YIELD_FROM
-    function.__code__ = function.__code__.replace(co_code=bytes(code))
-    return function
-
-
-def is_half_past(started: float) -> bool:
-    """Whether a batch should start on no more inputs, so that the hits it has are in time."""
-    return time.monotonic() > started + DEADLINE / 2
 
 
 def is_past(due: float) -> bool:
@@ -167,6 +147,12 @@ class OperatorEntries:
                     break
         self.counts.hits_remote += sign * remote
         self.counts.hits_local += sign * (len(hits) - remote)
+
+    def count_late(self, lookups: int) -> None:
+        """Count those of a batch for which no time was left."""
+        with self.lock:
+            self.counts.lookups += lookups
+            self.counts.late += lookups
 
     def withdraw(self, hits: Hits) -> None:
         """Count as late the hits that the last look at the clock has refused."""

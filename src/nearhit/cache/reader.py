@@ -70,7 +70,7 @@ class Reader:
         memory: memoryview | None = arena.memory
         if entry.holder is not arena.holder:
             # One from a neighbour's board owes nothing to the index, so no budget is credited.
-            from_board = entry.prefetched and not entry.published
+            from_board = entry.prefetched and not entry.published and entry.payload is None
             memory = self.remote.fetcher.arena(entry.holder) if self.remote and from_board else None
         if memory is None:
             return self.read(sets, [None], [out], None, deadline, usage)[0]
@@ -223,5 +223,5 @@ class Reader:
         for source in hits:
             for entry, payload, extents in source:
                 in_time = time.monotonic() + _ADOPTING + entry.size / _ADOPTING_RATE < deadline
-                if extents is None and in_time and entry.size <= PIECE:
+                if extents is None and in_time and entry.size <= PIECE and entry.key_bytes:
                     self._adopt(entry, payload, usage)

@@ -18,6 +18,7 @@ from nearhit.cache.local import cells
 from nearhit.cache.local.entry import DEADLINE, Entry, StoreUsage
 from nearhit.cache.local.own_entries import OwnEntries
 from nearhit.cache.local.payloads import write_payloads
+from nearhit.cache.local.repeatable import Repeatable
 from nearhit.cache.reader import Reader, in_tasks
 from nearhit.cache.remote.cluster_side import Remote
 from nearhit.cache.remote.membership import Membership
@@ -57,6 +58,7 @@ class EntryStore:
         self._plain = StoreUsage()
         self._own_entries = OwnEntries(home.name if home else "", capacity)
         self._reader = Reader(self._own_entries, self._adopt)
+        self.repeatable = Repeatable(self._own_entries)
         self._iterations_began = -1, -1  # the last and this, by the count of accesses
         self.iteration = 0
         self.in_cluster = cluster is not None
@@ -92,8 +94,7 @@ class EntryStore:
 
     @property
     def room_for_records(self) -> int:
-        """Bytes that may still be charged. Half of the capacity is kept for results."""
-        return self._own_entries.capacity // 2 - self._own_entries.records
+        return self._own_entries.room_for_records
 
     def charge(self, size: int) -> None:
         """Count the caller's records in this client's memory, or with a negative size, no more."""
@@ -168,6 +169,10 @@ class EntryStore:
 
     def owns(self, entry: Entry) -> bool:
         return entry.holder is self._own_entries.arena.holder
+
+    def is_here(self, entry: Entry) -> bool:
+        """Whether its payload can be read without a fetch."""
+        return self.owns(entry) or self._remote is None or self._remote.fetcher.is_direct(entry)
 
     def own_copy(self, entry: Entry) -> Entry:
         """This client's copy of another's entry, if reading it has left one. Or else that entry."""
@@ -313,12 +318,13 @@ class EntryStore:
             self._reader.counts["hits_local" if entry.node == self.node else "hits_remote"] -= 1
 
     def supersede(self, entry: Entry) -> None:
-        """Free the entry, if it is this client's. The next put reuses its memory."""
-        self._own_entries.drop(entry)
+        """Free the entry, if it is this client's, as soon as no repeated call can need it."""
+        self.repeatable.supersede(entry)
 
     def next_iteration(self) -> None:
         """Publish what is pending."""
         self.iteration += 1
+        self.repeatable.next_iteration()
         self._iterations_began = self._iterations_began[-1], self._own_entries.policy.clock
         if self._remote is not None:
             self._remote.next_iteration()

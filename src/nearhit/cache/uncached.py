@@ -11,6 +11,7 @@ from numpy.typing import DTypeLike
 from nearhit.cache.context import Context
 from nearhit.cache.operator import Operator
 from nearhit.cache.operator_entries import Declaration
+from nearhit.cache.untraced import untraced
 from nearhit.cache.wrap.calls import Arguments, Function
 
 NO_ROOM = "the client's memory has no room for more operators; give `connect` more `memory=`"
@@ -26,6 +27,7 @@ class UncachedOperator(Operator):
         described = Function(function, self.declared.name)
 
         @functools.wraps(function, updated=())
+        @untraced
         def computing(*args: Any, **kwargs: Any) -> Any:
             self._bypassed += 1
             call = Arguments(described, args, kwargs)
@@ -38,13 +40,13 @@ class UncachedOperator(Operator):
         return False
 
     @contextmanager
-    def putting(
+    def _putting(
         self,
         x: Any,
         shape: int | Sequence[int],
         dtype: DTypeLike,
-        location: Hashable = None,
-        scale: float | None = None,
+        location: Hashable,
+        scale: float | None,
     ) -> Iterator[np.ndarray]:
         yield (y := np.empty(shape, dtype))
         y.flags.writeable = False

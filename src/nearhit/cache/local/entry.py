@@ -18,7 +18,7 @@ if TYPE_CHECKING:
     import numpy as np
 
 PIECE = 4 << 20
-"""Bytes of a payload that have one checksum. A read looks at the clock after each."""
+"""Bytes of a payload that have one checksum."""
 
 DEADLINE = 0.005
 """Seconds that a lookup may take, whatever its size."""

@@ -49,6 +49,11 @@ class OwnEntries:
         # Filled by the garbage collector, which may run while the lock is held.
         self._unpinned: deque[Entry] = deque()
 
+    @property
+    def room_for_records(self) -> int:
+        """Bytes that may still be charged. Half of the capacity is kept for results."""
+        return self.capacity // 2 - self.records
+
     def admit(self, entries: Sequence[Entry]) -> list[bool]:
         """Give extents to the entries worth keeping. Follow with `shelve` or `abandon`."""
         with self._lock:

@@ -28,6 +28,7 @@ class Outcome(NamedTuple):
 
 
 GOOD, LATE = Outcome(), Outcome(late=True)
+_STEP = PIECE // 8  # bytes between looks at the clock, as new memory is slow to fill
 
 
 def write_payloads(arena: Arena, entries: Sequence[Entry], payloads: Sequence[Any]) -> list[bytes]:
@@ -48,11 +49,13 @@ def read_payload(
     sources: list[Source], weights: list[float] | None, out: Any, deadline: float
 ) -> Outcome:
     """Blend the sources into `out`, or copy the only one if there are no weights."""
-    for start in range(0, sources[-1][0].size or 1, PIECE):
-        if time.monotonic() > deadline:
-            return LATE
-        if not _copy.run(out, None, sources, weights, start, start + PIECE):
-            return Outcome(spoilt=[entry for entry, _, _ in sources])
+    size = sources[-1][0].size or 1
+    for start in range(0, size, PIECE):
+        for at in range(start, min(start + PIECE, size), _STEP):
+            if time.monotonic() > deadline:
+                return LATE
+            if not _copy.run(out, None, sources, weights, at, at + _STEP):
+                return Outcome(spoilt=[entry for entry, _, _ in sources])
         if spoilt := [s[0] for s in sources if not is_sound(s, out, weights is None, start)]:
             return Outcome(spoilt=spoilt)
     return LATE if time.monotonic() > deadline else GOOD
@@ -74,7 +77,8 @@ def checksum(source: Source, start: int) -> bytes:
     entry, memory, extents = source
     seed, stop = entry.description_sum(), start + PIECE
     if extents is None:
-        return xxhash.xxh3_64_digest(np.frombuffer(memory, np.uint8).data[start:stop], seed)
+        piece = memory if entry.size <= PIECE else np.frombuffer(memory, np.uint8).data[start:stop]
+        return xxhash.xxh3_64_digest(piece, seed)
     if len(extents) == EXTENT.size:
         offset, _ = EXTENT.unpack(extents)
         return xxhash.xxh3_64_digest(memory[offset : offset + entry.size][start:stop], seed)

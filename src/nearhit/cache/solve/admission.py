@@ -164,7 +164,9 @@ class Admission:
             elif repeats and place.round == self.round:
                 return place
             elif not (streak and place.round >= self.round - 1):
-                if self._starts >= 1 and place.waited >= self._turn:
+                # Once a call has bypassed, its repeat must not get a near hit.
+                was_called = self.told and place.iteration == self.iteration
+                if self._starts >= 1 and place.waited >= self._turn and not was_called:
                     self._starts, self._promised = self._starts - 1, self._promised + TRIAL - 1
                     return place
             elif streak < TRIAL and not self._is_overdrawn():

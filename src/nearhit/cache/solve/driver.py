@@ -5,6 +5,7 @@ which the caller hands back to `tell` with the result that it has computed.
 """
 
 import logging
+import math
 import time
 from dataclasses import dataclass
 from typing import Any
@@ -48,6 +49,7 @@ class Hit:
     answer: Answer | None
     is_first: bool | None = None  # as in `Miss`
     is_shared: bool = False  # whether it is another client's result for the same input
+    was_given: bool = False  # whether it repeats a near hit of this iteration
     worth: float = 0.0
     since: float = 0.0  # by `perf_counter`: its time from then on has yet to be counted
 
@@ -145,7 +147,7 @@ class Driver:
         """Undo a late hit. The policy still counts it as reused, which errs safely."""
         self._entries.withdraw([hit.used])
         with self._lock:
-            if hit.answer:
+            if hit.answer and not hit.was_given:
                 hit.answer.offer = None
             self.admission.withdraw(time.perf_counter() - hit.since, hit.worth)
 
@@ -282,6 +284,8 @@ class Driver:
         with self._lock:
             sequence = place.sequences[-1]
             again = self.admission.told and sequence.round == now
+            if again and self._offers.has_answered(place, entry.scope, encoded, now):
+                return None
             if not drifting.drift.continues(encoded.key, encoded.radius, again):
                 return None
             if again and place.approximated != now:  # its first call was computed
@@ -303,7 +307,7 @@ class Driver:
 
     def _look_up(self, place: Location, x: Input, deadline: float, copy: bool) -> Hit | Miss:
         admission, offers, handover = self.admission, self._offers, self._handover
-        now, iteration, is_shared = admission.round, admission.iteration, False
+        now, iteration, is_shared, was_given = admission.round, admission.iteration, False, False
         read: list[Entry] = []  # before this client's copies have taken their place
         place.size = x.keyed.nbytes
         with self._lock:
@@ -313,7 +317,8 @@ class Driver:
             self._sees_repeats = True
             if (offer := answer.offer) is None:
                 return Miss(place, x, promising=True, is_first=is_first)
-            if (stored := offers.read(x, offer, deadline, copy)) is None:
+            was_given = not offer.identical and self._context.store.repeatable.hold(offer.used)
+            if (stored := offers.read(x, offer, math.inf if was_given else deadline, copy)) is None:
                 answer.offer = None
                 return Miss(place, x, offer, promising=True, is_first=is_first)
             is_first = False if offer.identical and not place.unplaced else is_first
@@ -344,17 +349,16 @@ class Driver:
                 is_shared, read = offer.identical, offer.used
                 offer = offer._replace(entries=list(map(store.own_copy, offer.entries)))
                 self.keeper.borrow(place, offer.entries[0])
+            kept = offers.lasting(offer, stored) if admission.told and stored is not None else None
             with self._lock:
-                answer = self._remember(
-                    place, x.scope, x.encoded, None if stored is None else offer
-                )
+                answer = self._remember(place, x.scope, x.encoded, kept)
             if stored is None:
                 if miss.is_audit:
                     miss.offer = offers.for_audit(x, offer, deadline)
                 return miss
             handover.leave(place, x, place.streak + 1)
-        form = offer.described[0].form
-        return Hit(stored, form, deadline, place, read or offer.used, answer, is_first, is_shared)
+        form, used = offer.described[0].form, read or offer.used
+        return Hit(stored, form, deadline, place, used, answer, is_first, is_shared, was_given)
 
     def _look_up_exactly(
         self, place: Location, x: Input, deadline: float, copy: bool, is_first: bool

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Callable, Hashable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -38,6 +38,10 @@ class RawInput:
         """What a solve's calls at one place have in common."""
         return name_of(self.location), *self.identity
 
+    @property
+    def size(self) -> int:
+        return sum([x.nbytes for x in self.arrays])
+
     def copy_arrays(self) -> None:
         """Before they are overwritten."""
         self.arrays = [x.copy("K") for x in self.arrays]
@@ -50,7 +54,7 @@ class Input:
     request: RawInput
     scope: bytes
     encoded: Encoded
-    keyed: np.ndarray  # its arrays as one
+    keyed: np.ndarray  # its arrays as one, until it has been looked up
     sketch: Sketch
     _digest: bytes = b""
 
@@ -71,6 +75,10 @@ class Input:
             return None
         scope = entries.scope(x, name_of(request.location), encoded.exact, *identity)
         return cls(request, scope, encoded, keyed, sketch)
+
+    def let_go(self) -> None:
+        """Keep no array alive. Its `request` must be replaced before those are needed again."""
+        self.request, self.keyed = replace(self.request, arrays=[]), np.empty(0)
 
     def digest(self) -> bytes:
         """Of its bytes when this was first called."""

@@ -82,7 +82,6 @@ class Location:
     approximated: int = -1  # the last round in which one was not exact
     watched_until: int = -1  # the last round that may show how the solver takes a stale result
     only_watched: int = -1  # the last round in which nothing else kept it from bypassing the cache
-    held: list[Entry] = field(default_factory=list)  # replaced, but part of such an answer
     drifting: Drifting | None = None
     note: int | None = None  # the id under which its history was last passed on
 

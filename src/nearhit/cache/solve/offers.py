@@ -62,6 +62,18 @@ class Offers:
             answer.repeats += 1
         return answer
 
+    def has_answered(self, place: Location, scope: bytes, encoded: Encoded, now: int) -> bool:
+        """Whether an input with this key has come before in round `now`. Hold the lock."""
+        return place.answered == now and _question(scope, encoded) in place.answers
+
+    def lasting(self, offer: Offer, result: np.ndarray) -> Offer:
+        """An offer that gives this one's result again, whatever other clients do meanwhile."""
+        repeatable = self._store.repeatable
+        if offer.identical or repeatable.hold(offer.used):
+            return offer
+        copy = repeatable.copy(offer.used[0], result)
+        return Offer([copy], [read_metadata(copy.metadata)], EXACT_FIT, False) if copy else offer
+
     def remember(
         self, place: Location, scope: bytes, encoded: Encoded, offer: Offer | None, now: int
     ) -> Answer:
@@ -76,29 +88,19 @@ class Offers:
         place.answered = now
         if offer and not offer.identical:
             place.approximated = now
+            self._store.repeatable.hold(offer.used)
         answer = place.answers[question] = Answer(offer)
         return answer
 
     def retire(self, place: Location, entry: Entry) -> None:
         """Free an entry, as soon as no repeated call can need it. Hold the lock."""
-        offers = (answer.offer for answer in place.answers.values())
-        if place.approximated == place.answered and any(
-            each is entry
-            for offer in offers
-            if offer and not offer.identical
-            for each in offer.used
-        ):
-            place.held.append(entry)
-        else:
-            self._store.supersede(entry)
+        self._store.supersede(entry)
 
     def forget(self, place: Location) -> None:
-        """Drop a round's answers, and what was kept only for them. Hold the lock."""
+        """Drop a round's answers. Hold the lock."""
         if (charged := len(place.answers) - _FREE_ANSWERS) > 0:
             self._store.charge(-charged * _ANSWER)
         place.answers.clear()
-        while place.held:
-            self._store.supersede(place.held.pop())
 
     def find(self, place: Location, x: Input, deadline: float, reach: Reach) -> Offer:
         """Among the location's own entries if any is near, and otherwise as far as `reach`."""

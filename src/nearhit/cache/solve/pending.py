@@ -44,6 +44,8 @@ class Pending:
             result = values.rebuilt(outcome.stored, outcome.form)
             driver.count(outcome)
             return result, outcome
+        if outcome:
+            outcome.x.let_go()  # no put may ever come
         if len(self._misses) >= MAX_LOCATIONS:
             self.next_iteration()
         with self._lock:

@@ -9,6 +9,7 @@ from nearhit.cache.policy.counts import Counts
 from nearhit.cache.split.group import ExchangingGroup
 from nearhit.cache.split.near_misses import Stages, Take
 from nearhit.cache.split.operator import SplitOperator
+from nearhit.cache.untraced import untraced
 from nearhit.cache.values import as_array
 from nearhit.errors import NearhitError
 
@@ -56,6 +57,7 @@ class SplitFunction:
     def stats(self) -> dict[str, Any]:
         return self._split.stats() if self._split else Counts().as_dict()
 
+    @untraced
     def _call(self, given: np.ndarray) -> np.ndarray:
         x = np.ascontiguousarray(as_array(given, "the input"))
         if self._split is None:

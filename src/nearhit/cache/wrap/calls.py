@@ -39,10 +39,10 @@ class Function:
         self.takes_input_alone = not (
             self.needs_second or self.takes_any_keyword or "location" in self.names
         )
-        self.takes_location_alone = "location" in self.names and (
+        self.by_place = {p.name for p in positional if p.kind == _Parameter.POSITIONAL_ONLY}
+        self.takes_location_alone = "location" in self.names - self.by_place and (
             not self.needs_second or self.positional[0] == "location"
         )
-        self.by_place = {p.name for p in positional if p.kind == _Parameter.POSITIONAL_ONLY}
         self.input_label, self.result_label = f"the input of {name}", f"the result of {name}"
 
 
@@ -168,6 +168,11 @@ class Arguments:
         read = [*self.request.arrays, *_arrays_in(self._others)]
         outs = zip(values.members(self.out), self._outs(), strict=True)
         return [(out, y.copy()) for out, y in outs if any(np.may_share_memory(y, x) for x in read)]
+
+    def saved_outs(self) -> list[tuple[Any, np.ndarray]]:
+        """Each part of `out`, with a copy as it is now."""
+        outs = () if self.out is None else values.members(self.out)
+        return [(out, values.as_array(out, "`out`").copy()) for out in outs]
 
     def deliver(self, stored: np.ndarray, form: Form) -> Any:
         """Return, and write to `out`, what the function would have."""

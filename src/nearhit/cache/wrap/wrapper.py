@@ -9,11 +9,12 @@ import numpy as np
 
 from nearhit.cache import values
 from nearhit.cache.identity import OWN_NAMES, has_numpy_part, name_of
-from nearhit.cache.operator_entries import Declaration, entered_at_once, is_past
+from nearhit.cache.operator_entries import Declaration, is_past
 from nearhit.cache.solve.driver import Driver, Hit
 from nearhit.cache.solve.inputs import RawInput
 from nearhit.cache.solve.judge import Miss
 from nearhit.cache.solve.locations import Location
+from nearhit.cache.untraced import eagerly, is_traced
 from nearhit.cache.wrap.calls import Arguments, Function
 
 _FLOATS = tuple(map(np.dtype, "fdFD"))
@@ -32,9 +33,10 @@ class Wrapper:
         driver, admit, clock, plain = self._driver, admission.admit, time.perf_counter, np.ndarray
 
         @functools.wraps(function, updated=())
-        @entered_at_once
         def reusing(*args: Any, **kwargs: Any) -> Any:
             entered = time.monotonic()
+            if is_traced():
+                return eagerly(reusing)(*args, **kwargs)
             # Most calls give an array and a location alone. They run with cold processor caches,
             # where each function costs microseconds, so only a miss sorts their arguments.
             call, overwritten = None, []
@@ -74,14 +76,26 @@ class Wrapper:
             driver.count(outcome)
             del call, request
             if is_past(outcome.due):
-                for array, before in overwritten:
-                    values.fill(array, before)
-                driver.withdraw(outcome)
-                return self._compute(Arguments(described, args, kwargs), None)
+                return self._miss_late(
+                    Arguments(described, args, kwargs), outcome, result, overwritten
+                )
             return result
 
         del reusing.__wrapped__  # its signature is not the function's
         return reusing
+
+    def _miss_late(
+        self, call: Arguments, hit: Hit, result: Any, overwritten: list[tuple[Any, np.ndarray]]
+    ) -> Any:
+        """Compute after all. A call that has had a near hit in this iteration keeps that answer."""
+        delivered = call.saved_outs() if hit.was_given else []
+        for array, before in overwritten:
+            values.fill(array, before)
+        self._driver.withdraw(hit)
+        computed = self._compute(call, None)
+        for array, answer in delivered:
+            values.fill(array, answer)
+        return result if hit.was_given else computed
 
     def _compute(self, call: Arguments, miss: Miss | None) -> Any:
         if miss and self._driver.keeper.needs_input(miss.place) and call.overwrites_input():

@@ -1,0 +1,146 @@
+"""Within an iteration, a repeated call gets the same answer."""
+
+import weakref
+
+import numpy as np
+import pytest
+
+import nearhit
+from nearhit.cache import operator_entries
+from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
+from nearhit.cluster.launch import local
+from tests.cache.remote_rig import MB
+
+X = np.random.default_rng(0).random(4096)
+JOB = {"geometry": {}, "tolerance": 0.1, "cost_rule": False}
+
+
+@pytest.fixture(autouse=True)
+def _ample_time(monkeypatch):
+    monkeypatch.setattr(operator_entries, "DEADLINE", 60.0)
+
+
+@pytest.fixture
+def cache():
+    with nearhit.connect(None, job="j", **JOB) as cache:
+        cache.next_iteration()
+        yield cache
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with local.private(tmp_path_factory.mktemp("cluster"), 2, cache_memory=256 * MB) as cluster:
+        yield cluster
+
+
+def double(x, out=None):
+    return np.multiply(x, 2, out=out)
+
+
+def caller(operator, way):
+    def call(x, location=0):
+        if way == "lookup_many":
+            y = operator.lookup_many([x] * 4, [location] * 4)[-1]
+        else:
+            y = operator.lookup(x, location)
+        if y is None:
+            operator.put(x, y := double(x), location)
+        return y
+
+    wrapped = operator.wrap(double)
+    return (lambda x, location=0: wrapped(x, location=location)) if way == "wrap" else call
+
+
+each_way = pytest.mark.parametrize("way", ["wrap", "lookup", "lookup_many"])
+
+
+@each_way
+def test_a_nearer_result_serves_only_from_the_next_iteration(cache, way):
+    call = caller(cache.operator("f", solver="unchecked"), way)
+    call(X), cache.next_iteration()
+    assert np.array_equal(call(1.06 * X), 2 * X)
+    assert np.array_equal(call(1.1 * X), 2 * (1.1 * X))
+    assert np.array_equal(call(1.06 * X), 2 * X)
+    cache.next_iteration()
+    assert np.array_equal(call(1.06 * X), 2 * (1.1 * X))
+
+
+def test_a_put_or_a_tighter_scale_overrules_an_earlier_answer(cache):
+    operator = cache.operator("f", solver="unchecked")
+    operator.put(X, 2 * X)
+    assert np.array_equal(operator.lookup(1.05 * X), 2 * X)
+    assert operator.lookup(1.05 * X, scale=0.1 * np.linalg.norm(X)) is None
+    operator.put(1.05 * X, 2.1 * X)
+    assert np.array_equal(operator.lookup(1.05 * X), 2.1 * X)
+
+
+def test_an_answer_outlasts_the_location_that_it_came_from(cache):
+    call = caller(cache.operator("f", solver="unchecked", per_location=False), "wrap")
+    call(X, 0), cache.next_iteration()
+    assert np.array_equal(call(1.02 * X, 1), 2 * X)
+    call(5 * X, 0)
+    assert np.array_equal(call(1.02 * X, 1), 2 * X)
+    cache.next_iteration()
+    assert cache.stats()["store"]["entries"] == 1
+
+
+@each_way
+@pytest.mark.parametrize("sockets", ["", "1"])
+def test_an_answer_outlasts_the_client_that_it_came_from(cluster, way, sockets, monkeypatch):
+    monkeypatch.setenv(SOCKETS_ONLY_VARIABLE, sockets)
+    with (
+        nearhit.connect(cluster, job=way + sockets, node="node0", **JOB) as writer,
+        nearhit.connect(cluster, job=way + sockets, node="node1", **JOB) as reader,
+    ):
+        write = caller(writer.operator("f", solver="unchecked"), "wrap")
+        read = caller(reader.operator("f", solver="unchecked"), way)
+        writer.next_iteration(), reader.next_iteration(), write(X)
+        assert writer.flush(20)
+        assert np.array_equal(first := read(1.02 * X), 2 * X)
+        first[:] = 0
+        writer.next_iteration(), write(5 * X)
+        assert np.array_equal(read(1.02 * X), 2 * X)
+
+
+@pytest.mark.parametrize("out", [None, "apart", "input"])
+def test_a_late_repeat_counts_as_a_miss_but_keeps_its_answer(cache, monkeypatch, out):
+    wrapped = cache.operator("f", solver="unchecked").wrap(double)
+
+    def call(x):
+        return wrapped(x, location=0, out={"apart": np.empty_like(x), "input": x}.get(out))
+
+    call(X.copy()), cache.next_iteration()
+    for seconds in 60.0, -1.0, -1.0, 60.0:
+        monkeypatch.setattr(operator_entries, "DEADLINE", seconds)
+        assert np.array_equal(call(1.02 * X), 2 * X)
+    assert (cache.stats()["hits_local"], cache.stats()["late"]) == (2, 2)
+
+
+@pytest.mark.parametrize("shape", [lambda x: x, lambda x: x[::2], lambda x: (x, x + 1)])
+def test_a_miss_keeps_no_input_alive_while_it_awaits_its_put(cache, shape):
+    operator, x = cache.operator("f"), X.copy()
+    assert operator.lookup(shape(x), 0) is operator.lookup_many([shape(x)], [1])[0] is None
+    alive = weakref.ref(x)
+    del x
+    assert alive() is None
+    assert not any(miss.x.keyed.size for miss in operator._pending._misses.values())
+    assert operator.put(shape(X), 2 * X, 0)
+    assert np.array_equal(operator.lookup(shape(X), 0), 2 * X)
+
+
+@pytest.mark.parametrize(
+    "function", [lambda x, location, /: x + location, lambda x, location=0, /: x + location]
+)
+def test_a_positional_only_location_is_passed_on_when_the_call_bypasses(cache, function):
+    operator = cache.operator("f")
+    operator._driver.admission._starts = 0  # as when no further trial can be afforded
+    assert np.array_equal(operator.wrap(function)(X, location=3), X + 3)
+    assert cache.stats()["bypassed"] == 1
+
+
+def test_the_repeat_of_a_call_that_bypassed_gets_no_near_hit(cache):
+    operator = cache.operator("f", solver="unchecked", per_location=False)
+    call, admission = caller(operator, "wrap"), operator._driver.admission
+    call(9 * X, 1), cache.next_iteration(), call(X, 0), cache.next_iteration()
+    admission._turn = 1  # a trial starts only where a location has waited
+    assert all(np.array_equal(call(1.02 * X, 1), 2 * (1.02 * X)) for _ in range(2))
