@@ -96,7 +96,8 @@ def test_an_answer_outlasts_the_client_that_it_came_from(cluster, way, sockets, 
         read = caller(reader.operator("f", solver="unchecked"), way)
         writer.next_iteration(), reader.next_iteration(), write(X)
         assert writer.flush(20)
-        assert np.array_equal(first := read(1.02 * X), 2 * X)
+        first = read(1.02 * X)
+        assert np.array_equal(first, 2 * X)
         first[:] = 0
         writer.next_iteration(), write(5 * X)
         assert np.array_equal(read(1.02 * X), 2 * X)
