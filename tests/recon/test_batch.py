@@ -4,7 +4,7 @@ import os
 import shutil
 import signal
 import subprocess
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from pathlib import Path
 
 import h5py
@@ -16,10 +16,14 @@ import nearhit
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local
 from nearhit.lamino.simulation import projector
+from nearhit.recon.batch.api import Batch
+from nearhit.recon.batch.folder import OutputFolder
+from nearhit.scans.volumes.reading import open_volume
 from nearhit.state.ledger import list_jobs
 from tests.recon.fringes import plate, spots
 from tests.recon.gate import Gate
 from tests.recon.jobs import TILT, command, read, simulate, wait_for
+from tests.scans.making import write_tiffs
 
 OPTIONS = {"lamino_angle": TILT, "slices": 8, "iterations": 12, "nodes": 2}
 DIES_BEFORE_THE_REPORT = """
@@ -49,7 +53,9 @@ def made(tmp_path_factory):
 def scans(made, tmp_path, monkeypatch):
     """Their paths, from within a copy of that folder."""
     monkeypatch.chdir(shutil.copytree(made[0], tmp_path / "copy"))
-    return ["a/scan.h5", "b/scan.h5", "a/other.h5"]
+    paths = ["a/scan.h5", "b/scan.h5", "a/other.h5"]
+    OutputFolder(Path("out").absolute()).claim_names([Path(path).absolute() for path in paths])
+    return paths
 
 
 @pytest.fixture
@@ -297,3 +303,75 @@ def test_a_launchers_tasks_solve_each_scan_together(scans):
 def test_a_mistake_that_concerns_every_scan_is_refused_at_once(scans, options, message):
     with pytest.raises(nearhit.NearhitError, match=message):
         batch(**{"scans": scans} | options)
+
+
+def interrupt(*told):
+    if told[-1].saved_iteration:
+        raise KeyboardInterrupt
+
+
+@pytest.mark.parametrize("name", ["other.5", "other_tv2", "other.tiff", "other.h5.work"])
+def test_a_scan_in_a_folder_that_is_named_like_an_output_is_not_dropped(scans, name):
+    os.renames(scans[0], scan := f"out/{name}/new.h5")
+    assert Batch([scans[2], scan], "out", **OPTIONS).names.keys() == {
+        os.path.abspath(path) for path in (scans[2], scan)
+    }
+
+
+def test_nor_is_a_scan_that_is_the_output_folder(scans):
+    write_tiffs(Path("frames"), np.ones((2, 4, 4), "u2"), "p_{}.tif")
+    with pytest.raises(nearhit.NearhitError, match="holds the scan frames"):
+        batch([scans[0], "frames"], "frames")
+
+
+def test_a_corrected_pixel_size_in_the_file_is_a_change(scans):
+    with h5py.File(scans[2], "a") as file:
+        field = "measurement/instrument/detection_system/objective/resolution"
+        file.pop(field, None)
+        file.create_dataset(field, data=0.65).attrs["units"] = "um"
+    assert states(batch(scans[2:]) + batch(scans[2:], overwrite=True)) == ["failed", "done"]
+    with open_volume("out/other.h5") as volume:
+        assert volume.pixel_size == 0.65
+
+
+@pytest.mark.parametrize("cluster", [{"cluster": "cluster"}, {}])
+def test_a_volume_that_a_running_job_will_replace_is_not_confirmed(scans, gate, cluster):
+    words = [scans[2], "--out-dir=out", "--tv-weight=3", "--overwrite", "--save-every=2"]
+    with (
+        local.private("cluster", 2) if cluster else nullcontext(),
+        gate.shut(6),
+        started(*words, *["--cluster=cluster"] * len(cluster)),
+    ):
+        wait_for(lambda: has_a_save("cluster" if cluster else "out/other.h5.work"), "a save")
+        (outcome,) = batch(scans[2:], **cluster)
+        assert outcome.state == "failed" and "is still making" in outcome.problem
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_recon_and_a_batch_find_each_others_saves_in_a_work_folder(scans, gate, order):
+    def alone(**more):
+        return nearhit.reconstruct(scans[0], out="new/scan.h5", work_dir="w", **OPTIONS | more)
+
+    def in_a_batch(**more):
+        return batch(scans[:1], "new", work_dir="w", **more)[0].report
+
+    os.mkdir("new")
+    first, second = (alone, in_a_batch)[::order]
+    with gate.shut(6), pytest.raises(KeyboardInterrupt):
+        first(save_every=2, progress=interrupt)
+    assert second().resumed_from and not list(Path().rglob("*.pack"))
+
+
+def test_a_start_from_a_copy_of_a_warm_starts_result_is_another_job(scans):
+    with local.private("cluster", 2):
+        given = {"out_dir": "new", "cluster": "cluster", "overwrite": True}
+        (first,) = batch(scans[2:], initial="out/other.h5", **given)
+        (second,) = batch(scans[2:], initial=shutil.copy("new/other.h5", "step.h5"), **given)
+        assert first.report.job != second.report.job
+        assert states(batch(scans[2:], initial="out/other.h5", **given)) == ["done"]
+
+
+def test_a_volume_keeps_its_report_when_another_format_joins_it(scans):
+    (folder,) = batch(scans[2:], save_format="zarr", iterations=3)
+    (again,), (first,) = batch(scans[2:], save_format="zarr", iterations=3), batch(scans[2:])
+    assert (again.report.job, first.report.iterations) == (folder.report.job, 12)

@@ -1,5 +1,7 @@
 """What a batch calls each scan's outputs."""
 
+import json
+import os
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -49,3 +51,35 @@ def test_damaged_names_are_not_guessed(tmp_path):
     (tmp_path / "out/.nearhit-batch/names.json").write_text("{")
     with pytest.raises(NearhitError, match="is damaged"):
         names(tmp_path, "b/s.h5")
+
+
+def put(path, content):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.write_text(content)
+    return path
+
+
+def as_in_0_4_0(out):
+    owners = json.loads((path := out / ".nearhit-batch/names.json").read_text())
+    path.write_text(json.dumps({name: each | {"sample": ""} for name, each in owners.items()}))
+
+
+@pytest.mark.parametrize("moved", [".", "out"])
+@pytest.mark.parametrize("file", ["", "frames/1.tif"])
+def test_after_a_move_only_the_same_scan_has_its_name(tmp_path, moved, file):
+    old, new = tmp_path / "current", tmp_path / "monday"
+    put(old / "raw/s" / file, "Monday's")
+    assert names(old, "raw/s") == ["s"]
+    os.renames(old / moved, new / moved)
+    owner, other = (new, old) if moved == "." else (old, new)
+    put(other / "raw/s" / file, "Tuesday's")
+    assert names(new, other / "raw/s") == ["raw_s"]
+    assert names(new, other / "raw/s", owner / "raw/s") == ["raw_s", "s"]
+
+
+def test_a_name_of_0_4_0_follows_its_scan_but_goes_to_no_other(tmp_path):
+    old, new = tmp_path / "current", tmp_path / "monday"
+    assert names(old, put(old / "raw/s.h5", "1"), put(old / "raw/t.h5", "2")) == ["s", "t"]
+    as_in_0_4_0(old / "out")
+    old.rename(new)
+    assert names(new, put(old / "raw/s.h5", "3"), "raw/t.h5") == ["raw_s", "t"]

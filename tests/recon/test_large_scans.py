@@ -11,7 +11,8 @@ import nearhit
 from nearhit import NearhitError
 from nearhit.checks.screening import screen as screening
 from nearhit.recon.batch.finished import earlier_outcome
-from nearhit.recon.command import new_job, same_request
+from nearhit.recon.command import new_job
+from nearhit.recon.job import read_frames
 from nearhit.recon.job.options import Options
 from nearhit.scans import frames, open_scan
 from nearhit.scans import scan as scans
@@ -45,7 +46,7 @@ def interrupted(scan, tmp_path, gate):
 
 
 def test_an_untouched_scan_resumes_without_being_read(interrupted, monkeypatch):
-    monkeypatch.setattr(same_request, "content", None)
+    monkeypatch.setattr(read_frames, "content", None)
     assert solve(interrupted).resumed_from
 
 
@@ -64,12 +65,13 @@ def test_a_rewrite_with_the_date_put_back_is_not_resumed(interrupted):
     assert solve(interrupted).resumed_from
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it goes by size and date")
 def test_a_batch_does_not_skip_a_finished_scan_after_such_a_rewrite(scan, tmp_path):
     path = shutil.copy(scan, tmp_path / "scan.h5")
     asked = {"lamino_angle": TILT, "out": str(tmp_path / "v.h5"), "slices": 16, "iterations": 2}
     nearhit.reconstruct(path, **asked)
     job, was = (ScanSource(str(path)), Options(**asked)), os.stat(path)
+    assert earlier_outcome(*job).state == "skipped"
+    os.chmod(path, 0o640)
     assert earlier_outcome(*job).state == "skipped"
     with h5py.File(path, "a") as file:
         file["exchange/data"][37, 11, 30] += 1
@@ -175,3 +177,18 @@ def test_screening_finds_a_lone_bad_frame_from_a_few_rows(tmp_path, monkeypatch,
         ) == [41]
         np.testing.assert_array_equal(scan.projections.read_every(25, 3, 6), data[3:6, 7::25])
     assert len(whole_frames) < 10
+
+
+def test_projections_that_arrive_after_they_were_left_out_make_another_job(scan, tmp_path, gate):
+    def interrupt(progress):
+        if progress.saved_iteration:
+            raise KeyboardInterrupt
+
+    with h5py.File(path := shutil.copy(scan, tmp_path / "scan.h5"), "a") as file:
+        late, file["exchange/data"][41] = file["exchange/data"][41], 0
+    with gate.shut(200), pytest.raises(KeyboardInterrupt):
+        solve(path, progress=interrupt)
+    with h5py.File(path, "a") as file:
+        file["exchange/data"][41] = late
+    report = solve(path)
+    assert not (report.resumed_from or report.left_out)

@@ -1,4 +1,4 @@
-"""Jobs that 0.3.0 (commit 3bf9bc0) saved go on with what they began with, and ask nothing again.
+"""Jobs that 0.3.0 (commit 3bf9bc0) saved go on with what they began with, if that was sound.
 
 For each of `CASES` the archive holds the scan `NAME.h5`, that release's volume `NAME-whole.h5`, and
 the work folder of a job that was stopped after saving iteration 20. `refused` ran to its end, where
@@ -22,7 +22,7 @@ from nearhit.recon.job.migration import read_spec
 from nearhit.recon.job.options import Options
 from nearhit.scans import open_scan
 from nearhit.scans import scan as scans
-from nearhit.scans.corrections import Corrections
+from nearhit.scans.corrections import Corrections, LeftOut
 from nearhit.scans.source import ScanSource
 from nearhit.scans.volumes.reading import open_volume
 from nearhit.state.ledger import Ledger, list_jobs
@@ -46,14 +46,21 @@ del settling.settle, JobSpec._choose_geometry
 """
 
 
+def refuse(*_, **__):
+    raise NearhitError("today's screening refuses it")
+
+
+def screening(**each_views):
+    def corrected(scan, **_):
+        found = {name: (value,) * len(scan.angles) for name, value in each_views.items()}
+        return scan.with_corrections(Corrections(**found))
+
+    return corrected
+
+
 @pytest.fixture
 def saved(tmp_path, monkeypatch, gate):
-    """With a release that refuses every scan, and can find no axis and no grid."""
-
-    def refuse(*_, **__):
-        raise NearhitError("today's screening refuses it")
-
-    monkeypatch.setattr(new_job, "corrected", refuse)
+    """With a release whose nodes can find no axis and no grid."""
     (tmp_path / "sitecustomize.py").write_text(gate.code + NO_EXAMINATION)
     monkeypatch.setenv("PYTHONPATH", str(tmp_path))
     with unpacked(ARCHIVE, FOLDER):
@@ -86,7 +93,7 @@ def check_volume(case, path):
             assert ours.parameters[name] == theirs.parameters[name]
 
 
-@pytest.mark.parametrize("case", CASES)
+@pytest.mark.parametrize("case", ["half", "arc", "far", "large"])
 def test_a_job_gives_the_volume_that_its_own_release_would(saved, monkeypatch, case):
     if case == "large":
         monkeypatch.setattr(scans, "LARGE_SCAN", 0)
@@ -94,20 +101,32 @@ def test_a_job_gives_the_volume_that_its_own_release_would(saved, monkeypatch, c
     assert (run.resumed_from, run.discarded) == ([20], 0)
     assert ("1" in "".join(run.hits[20:])) == (case == "half")
     assert any("nearhit 0.3.0 began" in notice for notice in run.notices)
-    assert any("screening refuses it" in notice for notice in run.notices) == (case != "large")
-    assert any("followed the flicker" in notice for notice in run.notices) == (case == "plate")
     check_volume(case, run.volumes[0])
     assert [path.name for path in FOLDER.glob(f"*{case}-out*")] == [f"{case}-out.h5"]
 
 
-def test_a_job_that_ignores_declared_translations_says_so(saved, monkeypatch):
-    def with_translations(scan, **_):
-        return scan.with_corrections(Corrections(shifts=((1.0, 0.0),) * len(scan.angles)))
-
-    monkeypatch.setattr(new_job, "corrected", with_translations)
-    run = solve("arc")
-    assert "ignores the translations" in " ".join(run.notices)
-    check_volume("arc", run.volumes[0])
+@pytest.mark.parametrize(
+    "case, today, why",
+    [
+        ("arc", refuse, "a new job would stop: today's screening"),
+        ("arc", screening(shifts=(1.0, 0.0)), "frames differ by"),
+        ("arc", screening(left_out=LeftOut("projection", 3, "dark")), "uses projection 3"),
+        ("large", refuse, "a new job would stop: today's screening"),
+        ("plate", new_job.corrected, "frames differ by"),  # today's volume is 3.5% from that one
+        ("half", screening(beam=0.9), "frames differ by"),
+    ],
+)
+def test_a_job_whose_scan_now_reads_otherwise_goes_on_only_without_checks(
+    saved, monkeypatch, case, today, why
+):
+    monkeypatch.setattr(new_job, "corrected", today)
+    if case == "large":
+        monkeypatch.setattr(scans, "LARGE_SCAN", 0)
+    with pytest.raises(NearhitError, match=f"{why}.*--restart.*--no-checks"):
+        solve(case)
+    run = solve(case, no_checks=True)
+    assert run.resumed_from == [20] and why in " ".join(run.notices)
+    check_volume(case, run.volumes[0])
 
 
 def test_it_is_migrated_once_and_then_outlasts_its_registry(saved, gate):
@@ -116,15 +135,15 @@ def test_it_is_migrated_once_and_then_outlasts_its_registry(saved, gate):
             raise KeyboardInterrupt
 
     with gate.shut(45), pytest.raises(KeyboardInterrupt):
-        solve("plate", save_every=10, progress=interrupt)
-    registry = Cluster.open(work := FOLDER / "plate-out.h5.work").registry
+        solve("arc", save_every=10, progress=interrupt)
+    registry = Cluster.open(work := FOLDER / "arc-out.h5.work").registry
     [job] = list_jobs(registry)
     spec = read_spec(Ledger(registry, job).spec())
-    assert (spec.format, spec.release, spec.settled.axis) == (3, "0.3.0", 16)
+    assert (spec.format, spec.release, spec.settled.axis) == (4, "0.3.0", 15)
     shutil.rmtree(work / "registry")
-    run = solve("plate")
+    run = solve("arc")
     assert run.job == job and run.resumed_from[-1] >= 30
-    check_volume("plate", run.volumes[0])
+    check_volume("arc", run.volumes[0])
 
 
 def test_a_refused_job_gives_its_volume_as_doubtful(saved):
@@ -139,8 +158,9 @@ def test_or_under_its_own_name_with_no_checks_as_that_release_advised(saved):
     check_volume("refused", FOLDER / "refused-out.h5")
 
 
-def test_a_restart_meets_todays_screening_and_keeps_the_save_until_it_passes(saved):
-    with pytest.raises(NearhitError, match="today's screening"):
+def test_a_restart_meets_todays_screening_and_keeps_the_save_until_it_passes(saved, monkeypatch):
+    with monkeypatch.context() as patch, pytest.raises(NearhitError, match="today's screening"):
+        patch.setattr(new_job, "corrected", refuse)
         solve("arc", restart=True)
     assert solve("arc").resumed_from == [20]
 
@@ -165,8 +185,8 @@ def test_no_other_command_gets_the_job(saved, monkeypatch, case):
 
 
 def test_a_later_format_names_its_release():
-    with pytest.raises(NearhitError, match=r"nearhit 9\.0 in format 4"):
-        read_spec(b'{"format": 4, "release": "9.0"}')
+    with pytest.raises(NearhitError, match=r"nearhit 9\.0 in format 5"):
+        read_spec(b'{"format": 5, "release": "9.0"}')
 
 
 def test_a_job_goes_on_under_a_limit_that_is_now_a_little_too_low(saved):

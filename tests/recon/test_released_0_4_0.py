@@ -5,6 +5,7 @@ a job that was stopped after saving iteration 30. It also holds a volume in each
 parameter file, two batches' folders and a standing cluster. Never remake it with a later version.
 """
 
+from importlib.metadata import version
 from pathlib import Path
 
 import numpy as np
@@ -70,3 +71,16 @@ def test_volumes_reports_and_parameter_files_open():
     nearhit.reconstruct(config="run.toml", overwrite=True)
     with open_volume("volume.zarr") as volume:
         assert distance(volume.read(), read("volume.h5")) < 1e-4
+
+
+def test_overwrite_solves_again_what_that_release_finished():
+    local.up(FOLDER / "cluster", 2)
+    try:
+        given = EXACT | {"overwrite": True}
+        nearhit.reconstruct("raw/one.h5", out="uncollected.h5", cluster="cluster", **given)
+    finally:
+        local.down(FOLDER / "cluster")
+    with open_volume("uncollected.h5") as volume:
+        assert volume.parameters["release"] == version("nearhit")
+    for state in ("done", "skipped"):
+        assert nearhit.reconstruct_batch(["raw/one.h5"], out_dir="batch", **given)[0].state == state

@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterable
 from contextlib import nullcontext
 from functools import partial
 from operator import call
+from pathlib import Path
 from typing import TYPE_CHECKING, Any, cast
 
 import msgspec
@@ -22,6 +23,7 @@ from nearhit.errors import NearhitError, check_recordable
 from nearhit.garbage import uncollected
 from nearhit.recon.command import background_call
 from nearhit.recon.command.background_call import Watcher
+from nearhit.recon.command.begun_work import with_begun_work
 from nearhit.recon.command.choose_cluster import awaits_hand_off, cluster_for, work_folder
 from nearhit.recon.command.full_disk import make_room
 from nearhit.recon.command.task_group import task_group
@@ -169,6 +171,7 @@ def run(
     began: float,
     do: Callable[[Callable[[Watcher], Any], Watcher], Any] = call,
     await_turn: "AwaitTurn" = lambda *_: False,
+    report_place: Callable[[RunReport], Path] | None = None,
 ) -> RunReport | None:
     """Tasks that come late are taken in by stopping at a save, and resuming with them.
 
@@ -176,6 +179,7 @@ def run(
     """
     together = not options.cluster
     do(lambda _: _check_paths(source, options), watcher)
+    options = do(lambda _: with_begun_work(options), watcher)
     stop = StopSignal(partial(awaits_hand_off, work_folder(options)))
     with (
         stop.caught() if together else nullcontext(),  # on a standing cluster the job just goes on
@@ -198,7 +202,7 @@ def run(
                     step = partial(
                         drive, ready, source, options,
                         began=began, stop=stop, has_latecomers=group.has_latecomers, is_new=is_new,
-                        await_turn=await_turn,
+                        await_turn=await_turn, report_place=report_place,
                     )  # fmt: skip
                     with stop.interrupting():
                         if report := do(step, watcher):

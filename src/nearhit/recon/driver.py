@@ -46,6 +46,7 @@ def drive(
     has_latecomers: Callable[[], bool],
     is_new: bool,
     await_turn: AwaitTurn,
+    report_place: Callable[[RunReport], Path] | None,
 ) -> RunReport | None:
     """None if the job has been stopped at a save, so that it can take in late tasks.
 
@@ -74,11 +75,11 @@ def drive(
                 new.early_reading = stack.enter_context(closing(early))
             with stamp.unchanged():
                 asked = Asked(cluster, scan, options, new.identity, initial)
-                found = find_run(cluster, asked, new, options.restart)
+                found = find_run(cluster, asked, new, options)
                 laps.end("submit")
                 while await_turn(cluster, found):
                     began += laps.skip()
-                    found = find_run(cluster, asked, new, options.restart)
+                    found = find_run(cluster, asked, new, options)
         job, spec, run = found.job, found.spec, Run(cluster, found, options)
         corrections = spec.source.corrections or Corrections()
         scan = new.scan_with(corrections)
@@ -90,7 +91,6 @@ def drive(
             run.check_outputs(source.files)
             notices = conflicts.check_conflicts(cluster, asked, spec, job, options.restart)
             notices += [*spec.notices, *exact_choice.notices(spec, options)]
-            notices += new.objections_to(spec)
             notices += run.check_room(nodes)
             relay = Relay(job, spec, ServedScan(scan, stamp, start[1] if start else None))
             stalls.follow(watch := stack.enter_context(run.serving(relay, watcher)))
@@ -105,12 +105,13 @@ def drive(
             report.notices += notices + _repeated(spec, report)
             laps.end("team", watch.started_at)
             report.phases = laps.seconds | report.phases
+        report.notices += [notice for notice in spec.notices if notice not in report.notices]
         report.left_out = list(corrections.left_out)
         report.notices += corrections.describe() + run.saves_out_of_reach()
         found_shifts.deliver(report, spec, options)
         report.seconds = time.monotonic() - began
         if options.report:
-            _write_report(Path(options.report), report)
+            _write_report(report_place(report) if report_place else Path(options.report), report)
         run.clean_up()
     return report
 

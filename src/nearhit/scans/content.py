@@ -3,6 +3,7 @@
 import numpy as np
 import xxhash
 
+from nearhit.scans.corrections import Corrections
 from nearhit.scans.frames import in_threads
 from nearhit.scans.scan import Scan
 
@@ -27,3 +28,19 @@ def content(scan: Scan) -> bytes:
         return content_part(scan.read_raw(*batch), batch[0])
 
     return added(in_threads(part, scan.projections.batches())).tobytes()
+
+
+def left_out_content(scan: Scan) -> str:
+    """A digest of the projections of a large scan that its corrections keep out of `content`."""
+    numbers = (scan.source.corrections or Corrections()).dropped("projection")
+    if not (numbers and scan.is_large):
+        return ""
+    return content_at(
+        scan.with_corrections(Corrections()), {n - scan.chosen.start for n in numbers}
+    )
+
+
+def content_at(scan: Scan, places: set[int]) -> str:
+    """A digest of the projections at these places among those in use."""
+    parts = in_threads(lambda at: content_part(scan.read_raw(at, at + 1), at), sorted(places))
+    return added(parts).tobytes().hex()

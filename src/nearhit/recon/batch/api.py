@@ -13,6 +13,7 @@ from nearhit.recon.api import parse_request, with_config
 from nearhit.recon.batch.folder import OutputFolder
 from nearhit.recon.batch.messages import Outcome, Task
 from nearhit.recon.batch.schedule import Schedule
+from nearhit.recon.command.begun_work import batch_work_folder
 from nearhit.recon.job import config as parameter_files
 from nearhit.recon.job.options import AT_ONCE, ONE_SCAN_OPTIONS
 from nearhit.recon.job.records import Progress
@@ -107,7 +108,7 @@ class Batch:
             options,
             out=str(self.folder / volume),
             report=str(self.folder / f"{name}.json"),
-            work_dir=options.work_dir and os.path.join(options.work_dir, f"{volume}.work"),
+            work_dir=options.work_dir and batch_work_folder(options.work_dir, volume),
         )
         return Task(replace(self._source, path=scan), options)
 
@@ -120,7 +121,7 @@ def _scan_paths(scans: Iterable[str | os.PathLike[str]], folder: Path) -> list[P
     paths = dict.fromkeys(Path(os.path.realpath(path.parent), path.name) for path in given)
     if not (found := OutputFolder(folder).without_outputs(list(paths))):
         raise NearhitError("the batch has no scans")
-    for path in (path for path in found if path.parent == folder):
+    for path in (path for path in found if folder in (path.parent, Path(os.path.realpath(path)))):
         raise NearhitError(
             f"--out-dir holds the scan {path.name}, and volumes are named after their scans; "
             "choose another folder"

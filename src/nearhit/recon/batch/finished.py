@@ -2,6 +2,7 @@
 
 import os
 from contextlib import suppress
+from importlib.metadata import version
 from pathlib import Path
 from typing import NamedTuple
 
@@ -12,17 +13,20 @@ from nearhit.cluster.handle import Cluster
 from nearhit.errors import NearhitError
 from nearhit.recon.batch.folder import OutputFolder
 from nearhit.recon.batch.messages import Outcome
-from nearhit.recon.command import found_shifts
+from nearhit.recon.command import conflicts, found_shifts
+from nearhit.recon.command.begun_work import with_begun_work
 from nearhit.recon.command.choose_cluster import work_folder
-from nearhit.recon.job.identity import identity_of, job_id, outputs
+from nearhit.recon.command.companions import Companion
+from nearhit.recon.command.same_request import is_volume_of
+from nearhit.recon.job.identity import identity_of, outputs, request_digest
 from nearhit.recon.job.initial import given_initial
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.records import JobRecords
 from nearhit.recon.job.run_report import DoubtfulVolume, RunReport
-from nearhit.recon.job.spec import Identity, digest
+from nearhit.recon.job.spec import Identity
 from nearhit.recon.job.synthetic import open_any
 from nearhit.scans.source import ScanSource
-from nearhit.scans.volumes.reading import open_volume
+from nearhit.scans.volumes.reading import Volume, open_volume
 from nearhit.scans.volumes.spec import VolumeSpec
 from nearhit.scans.volumes.target import doubtful_places
 from nearhit.state.ledger import Ledger
@@ -31,15 +35,18 @@ from nearhit.state.ledger import Ledger
 class _Volume(NamedTuple):
     path: str
     is_doubtful: bool
-    run: str
-    job: str
-    pixel_size: float | None
     is_whole: bool
+    labels: Volume
+    """Closed."""
+
+    @property
+    def job(self) -> str:
+        return str(self.labels.parameters.get("job"))
 
 
 def note_request(options: Options, job: str, identity: Identity) -> None:
     """Before the job begins. Its id would not do, since that changes if the folder moves."""
-    OutputFolder(Path(options.out).parent).note_request(job, _request(identity))
+    OutputFolder(Path(options.out).parent).note_request(job, request_digest(identity))
 
 
 def earlier_outcome(source: ScanSource, options: Options) -> Outcome | None:
@@ -47,20 +54,24 @@ def earlier_outcome(source: ScanSource, options: Options) -> Outcome | None:
     found = [_volumes(VolumeSpec(path, kind, (0, 0, 0))) for path, kind in outputs(options)]
     if not any(found) or (options.restart and options.overwrite):
         return None
+    folder = OutputFolder(Path(options.out).parent)
     with open_any(source) as scan, given_initial(scan, options) as start:
         identity = identity_of(scan, options, start[0] if start else None)
-    job, folder = job_id(identity, options), OutputFolder(Path(options.out).parent)
 
-    def is_asked_for(volume: _Volume) -> bool:
-        is_alike = volume.job == job or folder.request_of(volume.job) == _request(identity)
-        return is_alike and volume.pixel_size == source.pixel_size and volume.is_whole
+        def is_asked_for(volume: _Volume) -> bool:
+            if options.overwrite and volume.labels.parameters.get("release") != version("nearhit"):
+                return False  # it may have a fault that has been mended since
+            noted = folder.request_of(volume.job)
+            return volume.is_whole and is_volume_of(volume.labels, scan, options, identity, noted)
 
-    own = [volume for each in found if (volume := next(filter(is_asked_for, each), None))]
-    if own and _has_steps_left(options, own[0]):
-        return None
+        own = [volume for each in found if (volume := next(filter(is_asked_for, each), None))]
+    if own and (cluster := _cluster_of(options)):
+        if _has_steps_left(cluster, own[0]):
+            return None
+        conflicts.check_none_will_replace(cluster, options, but=own[0].job)
     if len(own) == len(found):
         outcome = _outcome(source, options, own)
-        if found_shifts.restore(outcome.report, options):
+        if found_shifts.restore(outcome.volumes, outcome.report, options):
             return outcome
         if not options.overwrite:
             raise NearhitError(
@@ -78,9 +89,16 @@ def earlier_outcome(source: ScanSource, options: Options) -> Outcome | None:
     return None
 
 
-def _request(identity: Identity) -> str:
-    scan = {name: value for name, value in identity.scan.items() if value}
-    return digest(msgspec.msgpack.encode((identity.options, scan, identity.files), order="sorted"))
+def report_file(volumes: list[str], options: Options) -> Companion:
+    return Companion(
+        options, volumes, ".json", lambda path: (_report_in(path) or RunReport()).volumes
+    )
+
+
+def _report_in(path: Path) -> RunReport | None:
+    with suppress(OSError, ValueError, msgspec.DecodeError):
+        return msgspec.json.decode(path.read_bytes(), type=RunReport)
+    return None
 
 
 def _volumes(spec: VolumeSpec) -> list[_Volume]:
@@ -89,29 +107,30 @@ def _volumes(spec: VolumeSpec) -> list[_Volume]:
     for place in (spec, *doubtful_places(spec)):
         if os.path.isfile(place.path) or os.path.isdir(place.path):
             with suppress(NearhitError), open_volume(place.path) as volume:
-                job, size = volume.parameters.get("job"), volume.parameters.get("pixel_size")
                 if volume.run:
-                    facts = volume.run, str(job), size, volume.is_whole()
-                    found.append(_Volume(place.path, place is not spec, *facts))
+                    found.append(_Volume(place.path, place is not spec, volume.is_whole(), volume))
     return found
 
 
-def _has_steps_left(options: Options, volume: _Volume) -> bool:
+def _cluster_of(options: Options) -> Cluster | None:
+    folder = work_folder(with_begun_work(options))
+    if not (options.cluster or holds_cluster(folder)):
+        return None
+    return Cluster.open(options.cluster or folder, as_it_is=True)
+
+
+def _has_steps_left(cluster: Cluster, volume: _Volume) -> bool:
     """Whether its command ended before it could write the report and delete the saves."""
-    if not (options.cluster or holds_cluster(work_folder(options))):
+    record = Ledger(cluster.registry, volume.job).read()
+    if not record or record.run != volume.labels.run or record.status == "cancelled":
         return False
-    registry = Cluster.open(options.cluster or work_folder(options), as_it_is=True).registry
-    record = Ledger(registry, volume.job).read()
-    if not record or record.run != volume.run or record.status == "cancelled":
-        return False
-    return not JobRecords(registry, volume.job).collected(record).peek()
+    return not JobRecords(cluster.registry, volume.job).collected(record).peek()
 
 
 def _outcome(source: ScanSource, options: Options, volumes: list[_Volume]) -> Outcome:
     outcome = Outcome(source.path, "skipped", [volume.path for volume in volumes])
-    with suppress(OSError, ValueError, msgspec.DecodeError):
-        report = msgspec.json.decode(Path(str(options.report)).read_bytes(), type=RunReport)
-        outcome.report = report if report.job == volumes[0].job else None
+    report = _report_in(report_file(outcome.volumes, options).path())
+    outcome.report = report if report and report.job == volumes[0].job else None
     if doubted := [volume.path for volume in volumes if volume.is_doubtful]:
         outcome.state, outcome.problem = "doubtful", f"an earlier run doubted {doubted[0]}"
         if outcome.report and outcome.report.doubts:

@@ -9,29 +9,29 @@ origin is unknown.
 
 import os
 import re
-from collections import Counter
-from collections.abc import Iterator
+from collections import Counter, defaultdict
+from collections.abc import Collection, Iterator
 from contextlib import contextmanager
 from itertools import count
+from operator import attrgetter
 from pathlib import Path
 
 import msgspec
 
 from nearhit import outputs, waits
-from nearhit.cluster import data_folder
+from nearhit.cluster import cluster_folder, data_folder
 from nearhit.cluster.disk import files, nfs
 from nearhit.errors import NearhitError
+from nearhit.recon.batch.owner import Owner
 
 _LONGEST_NAME = 180  # bytes, which leaves room for a weight, a mark and suffixes
 _ADDED_TO_NAMES = re.compile(r"(_tv\d+[.e][\de+-]+|\.doubtful(-\d+)?)$", re.IGNORECASE)
 """A name that ended so could be that of another scan's sweep, or of its doubtful volume."""
-
-
-class _Owner(msgspec.Struct, frozen=True):
-    """A scan. Its path from the output folder still finds it if both are moved together."""
-
-    absolute: str
-    relative: str
+_ENDING = re.compile(
+    r"((_tv[\d.e+-]+)?(\.doubtful(-\d+)?)?\.(h5|tiff|zarr))?(\.work|\.json|\.shifts\.txt)?"
+)
+"""What follows a scan's name in those of its outputs."""
+_MARKS_OF_FOLDERS = ("parameters.json", ".zattrs", cluster_folder.MARKER)
 
 
 @waits.on(waits.VOLUME)
@@ -44,12 +44,13 @@ class OutputFolder:
     def claim_names(self, scans: list[Path]) -> dict[Path, str]:
         """A name for each scan's outputs. It keeps that name, and no other scan ever gets it."""
         busy = f"another batch has been choosing names in {self.path} for a minute"
+        given = {scan: Owner.of(scan, self.path) for scan in scans}
         with self._explained():
             files.make_folder(self._records)
             with data_folder.lock(self._records / "lock", busy, patience=60.0):
                 owners = self._read_owners()
-                names = self._choose_names(scans, owners)
-                claimed = {name: self._owner(scan) for scan, name in names.items()}
+                names = self._choose_names(given, owners)
+                claimed = {name: given[scan] for scan, name in names.items()}
                 if owners | claimed != owners:
                     self._write("names.json", msgspec.json.encode(owners | claimed))
         return names
@@ -58,9 +59,12 @@ class OutputFolder:
         """On a rerun, a pattern such as `data/*/*.h5` may match this folder or its volumes too."""
         with self._explained():
             names = self._read_owners() if self._records.is_dir() else {}
-        starts = tuple(f"{self.path / name}{mark}" for name in names for mark in (".", "_tv"))
-        others = (path for path in paths if os.path.realpath(path) != str(self.path))
-        return [path for path in others if not str(path).startswith(starts)]
+            return [
+                path
+                for path in paths
+                if not self._is_output(path, names)
+                and (os.path.realpath(path) != str(self.path) or self._holds_frames(names))
+            ]
 
     def note_request(self, job: str, request: str) -> None:
         if self.request_of(job) != request:
@@ -72,14 +76,17 @@ class OutputFolder:
             path = self._records / job
             return path.read_text(errors="replace") if job.isalnum() and path.exists() else None
 
-    def _choose_names(self, scans: list[Path], owners: dict[str, _Owner]) -> dict[Path, str]:
+    def _choose_names(self, scans: dict[Path, Owner], owners: dict[str, Owner]) -> dict[Path, str]:
         names: dict[Path, str] = {}
-        for way in _Owner.__struct_fields__:
-            given = set(names.values())
-            free = {getattr(o, way): name for name, o in owners.items() if name not in given}
-            for scan in scans:
-                if scan not in names and (name := free.get(getattr(self._owner(scan), way))):
-                    names[scan] = name
+        for way in ("absolute", "relative"), ("relative",), ("absolute",):
+            given, place = set(names.values()), attrgetter(*way)
+            free = defaultdict(list)
+            for name in (name for name in owners if name not in given):
+                free[place(owners[name])].append(name)
+            for scan, now in scans.items():
+                for name in free[place(now)]:
+                    if scan not in names and owners[name].is_now(now, self.path):
+                        names[scan] = name
         # Some file systems ignore case. A name that would suit several scans goes to none.
         taken = {name.casefold() for name in owners}
         wanted = {scan: _names_for(scan) for scan in scans if scan not in names}
@@ -91,15 +98,29 @@ class OutputFolder:
             taken.add(names[scan].casefold())
         return names
 
-    def _owner(self, scan: Path) -> _Owner:
-        return _Owner(str(scan), os.path.relpath(scan, self.path))
+    def _is_output(self, path: Path, names: Collection[str]) -> bool:
+        """Or a part of one."""
+        if self.path not in path.parents:
+            return False
+        entry = self.path / path.relative_to(self.path).parts[0]
+        endings = (entry.name.removeprefix(name) for name in names if entry.name.startswith(name))
+        if not any(ending and _ENDING.fullmatch(ending) for ending in endings):
+            return False
+        if entry.is_dir():
+            return any((entry / mark).exists() for mark in _MARKS_OF_FOLDERS)
+        return entry.suffix != ".h5" or (entry.is_file() and outputs.is_a(entry, "h5 volume"))
 
-    def _read_owners(self) -> dict[str, _Owner]:
+    def _holds_frames(self, names: Collection[str]) -> bool:
+        found = (path for depth in ("*", "*/*") for path in self.path.glob(depth))
+        frames = (path for path in found if path.suffix.lower() in (".tif", ".tiff"))
+        return any(path.is_file() and not self._is_output(path, names) for path in frames)
+
+    def _read_owners(self) -> dict[str, Owner]:
         nfs.refresh(self._records)
         if not (path := self._records / "names.json").exists():
             return {}
         try:
-            return msgspec.json.decode(path.read_bytes(), type=dict[str, _Owner])
+            return msgspec.json.decode(path.read_bytes(), type=dict[str, Owner])
         except (msgspec.DecodeError, UnicodeDecodeError):
             raise NearhitError(
                 f"{path} is damaged; remove it, or choose another --out-dir"

@@ -13,6 +13,7 @@ import threading
 import time
 import traceback
 from contextlib import suppress
+from pathlib import Path
 
 import msgspec
 
@@ -30,7 +31,7 @@ from nearhit.recon.command.finding import Found
 from nearhit.recon.command.stopping import Suspended
 from nearhit.recon.job.modes import check_modes
 from nearhit.recon.job.records import Progress
-from nearhit.recon.job.run_report import DoubtfulVolume
+from nearhit.recon.job.run_report import DoubtfulVolume, RunReport
 
 
 class _Batch:
@@ -67,10 +68,14 @@ def _reconstruct(task: Task, batch: _Batch) -> Outcome:
             raise NearhitError("the batch has ended")
         return (has_turn := True)
 
+    def report_place(report: RunReport) -> Path:
+        return finished.report_file(report.volumes, options).claim()
+
     check_modes(msgspec.structs.asdict(source) | msgspec.structs.asdict(options))
     if earlier := background_call.run(lambda _: finished.earlier_outcome(source, options), watch):
         return earlier
-    if not (report := api.run(source, options, watch, began, background_call.run, await_turn)):
+    report = api.run(source, options, watch, began, background_call.run, await_turn, report_place)
+    if not report:
         return Outcome(source.path, "helped")
     if report.doubts:
         return Outcome(source.path, "doubtful", report.volumes, str(DoubtfulVolume(report)), report)

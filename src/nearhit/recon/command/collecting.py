@@ -99,7 +99,7 @@ def _collectable(cluster: Cluster, job: str) -> tuple[JobSpec, JobRecord]:
         raise NearhitError(f"job {job} has finished, and wrote {', '.join(paths)}")
     if not (record and record.needs_state):
         raise NearhitError(f"job {job} was cancelled, and its state is deleted")
-    if spec.format < FORMAT:
+    if spec.format < migration.WITH_IDENTITY:
         raise NearhitError(f"job {job}: {migration.HELD}")
     if spec.out_on_nodes:
         raise NearhitError(f"job {job} has --out-on-nodes, so its nodes keep the volume")
@@ -122,7 +122,10 @@ def _finish(
         volume.path: replace(volume, path=path, format=kind, overwrite=options.overwrite)
         for volume, (path, kind) in zip(stored.volumes, identity.outputs(options), strict=True)
     }
-    spec, disks = replace(stored, volumes=(*moved.values(),)), Recall(cluster, job, [])
+    spec, disks = (
+        replace(stored, volumes=(*moved.values(),), format=FORMAT),
+        Recall(cluster, job, []),
+    )
     run = Run(cluster, Found(job, spec, disks, record, Step.RESUME, []), options)
     run.check_outputs(spec.source.files)
     run.check_room(run.nodes())

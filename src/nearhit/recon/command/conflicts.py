@@ -3,16 +3,19 @@
 import shlex
 from contextlib import suppress
 
-from nearhit.cluster import jobs
+from nearhit.cluster import data_folder, jobs
 from nearhit.cluster.handle import Cluster
 from nearhit.errors import NearhitError
 from nearhit.recon.command.same_request import OTHER, Asked
 from nearhit.recon.job import migration, relay_messages
+from nearhit.recon.job.identity import outputs
 from nearhit.recon.job.migration import read_spec
+from nearhit.recon.job.options import Options
 from nearhit.recon.job.records import JobRecords
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.queue import endings
 from nearhit.recon.queue.admission import Queue
+from nearhit.scans.volumes.spec import VolumeSpec
 from nearhit.scans.volumes.target import target_of
 from nearhit.state.errors import UnknownJob
 from nearhit.state.ledger import Ledger, list_jobs
@@ -72,6 +75,27 @@ def _check_job(
             f"state, which stays on disk until `{_cancel_command(cluster, job)}`"
         )
     return ""
+
+
+def jobs_making(cluster: Cluster, options: Options) -> dict[str, str]:
+    """For each unfinished job that has one of these outputs, its path."""
+    ours = {str(target_of(VolumeSpec(path, kind, (0, 0, 0)))) for path, kind in outputs(options)}
+    found = {}
+    for job, record in list_jobs(cluster.registry).items():
+        with suppress(UnknownJob):
+            if record.needs_state:
+                found[job] = ours & _places(read_spec(Ledger(cluster.registry, job).spec()))
+    return {job: min(paths) for job, paths in found.items() if paths}
+
+
+def check_none_will_replace(cluster: Cluster, options: Options, but: str) -> None:
+    """Raise if a job that goes on without a further command has one of these outputs."""
+    if options.cluster or (cluster.folder and data_folder.in_use(cluster.folder)):
+        for job, path in jobs_making(cluster, options).items():
+            record = Ledger(cluster.registry, job).read()
+            is_running = job != but and record and record.status == "running"
+            if is_running and (job in jobs.active(cluster) or job in Queue(cluster).waiting()):
+                raise output_taken(cluster, job, path, None)
 
 
 def output_taken(cluster: Cluster, job: str, path: str, difference: str | None) -> NearhitError:

@@ -1,14 +1,17 @@
 """What the registry and the nodes' disks hold of the job that a command asks for."""
 
 from contextlib import suppress
+from importlib.metadata import version
 from typing import NamedTuple
 
 from nearhit.cluster.handle import Cluster
-from nearhit.recon.command import aliases, decisions
+from nearhit.recon.command import aliases, decisions, earlier_work
 from nearhit.recon.command.decisions import Step
 from nearhit.recon.command.new_job import NewJob
 from nearhit.recon.command.same_request import Asked
 from nearhit.recon.job import migration
+from nearhit.recon.job.findings import Findings
+from nearhit.recon.job.options import Options
 from nearhit.recon.job.records import JobRecords
 from nearhit.recon.job.run_report import RunReport
 from nearhit.recon.job.spec import JobSpec
@@ -42,15 +45,24 @@ class Found(NamedTuple):
         return self.record if self.step is Step.RESUME else None
 
 
-def find_run(cluster: Cluster, asked: Asked, new: NewJob, restart: bool) -> Found:
+def find_run(cluster: Cluster, asked: Asked, new: NewJob, options: Options) -> Found:
     job, record, disks = _read(cluster, asked)
     job_records, earlier, stored = JobRecords(cluster.registry, job), list[VolumeSpec](), None
     is_collected = bool(record and record.status == "done" and job_records.collected(record).peek())
-    step = decisions.next_step(record, restart, is_collected)
+    step = decisions.next_step(record, options.restart, is_collected)
     if record:
         with suppress(UnknownJob):  # another command may have forgotten it by now
             earlier += migration.read_spec(job_records.ledger.spec()).volumes
             stored = None if step is Step.BEGIN else asked.resuming(job, record)
+    if not (stored and stored.read_by == version("nearhit")):
+        if not new.is_made:  # a large scan takes long, in which the job may change
+            new.begin()
+            return find_run(cluster, asked, new, options)
+        if step is Step.REPORT and options.overwrite:
+            stored = None  # the user may be solving it again because of that release's faults
+        elif stored and record:
+            findings = Findings(cluster.registry, record.run)
+            stored = earlier_work.reviewed(stored, new, findings, not options.no_checks)
     if stored:
         found = Found(
             job, stored, disks, record, step, decisions.superseded(earlier, stored.volumes)
@@ -59,9 +71,6 @@ def find_run(cluster: Cluster, asked: Asked, new: NewJob, restart: bool) -> Foun
             return found
         if report := _report_of(found, job_records):
             return found._replace(report=report)
-    if not new.is_made:  # a large scan takes long, in which the job may change
-        new.begin()
-        return find_run(cluster, asked, new, restart)
     spec = asked.placed(new.spec_for(solving_nodes(cluster)), job)
     step = Step.BEGIN if step is Step.REPORT else step
     return Found(job, spec, disks, record, step, decisions.superseded(earlier, spec.volumes))

@@ -1,37 +1,52 @@
 """The file in which `--align` leaves the shifts that it found."""
 
+from contextlib import suppress
 from pathlib import Path
 
+import msgspec
 import numpy as np
 
 from nearhit import outputs
 from nearhit.checks.instrument import as_listed
+from nearhit.recon.command.companions import Companion
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.run_report import RunReport
 from nearhit.recon.job.spec import JobSpec
 from nearhit.scans.read.shift_text import shifts_text
 
-
-def _path(options: Options) -> Path:
-    return options.outputs[0].with_name(f"{Path(options.out).stem}.shifts.txt")
+_VOLUMES = b"# nearhit: for the volumes "
+"""Begins the last line, which goes on with their names in JSON."""
 
 
 def check_place(options: Options) -> None:
     if options.align:
-        outputs.check(_path(options), "list of shifts", "--out")
+        path = _file_of([*map(str, options.outputs)], options).path()
+        outputs.check(path, "list of shifts", "--out")
 
 
-def restore(report: RunReport | None, options: Options) -> bool:
+def restore(volumes: list[str], report: RunReport | None, options: Options) -> bool:
     """Write a finished job's file again if it has gone. False if the report has gone too."""
-    if not options.align or _path(options).exists():
+    if not options.align or (file := _file_of(volumes, options)).path().exists():
         return True
     if report and report.shifts:
-        _write(options, np.array(report.shifts))
+        _write(file, np.array(report.shifts))
     return report is not None
 
 
-def _write(options: Options, table: np.ndarray) -> None:
-    outputs.write(_path(options), shifts_text(table).encode(), "list of shifts", "--out")
+def _file_of(volumes: list[str], options: Options) -> Companion:
+    return Companion(options, volumes, ".shifts.txt", _volumes_in)
+
+
+def _volumes_in(path: Path) -> list[str] | None:
+    with suppress(OSError, ValueError, msgspec.DecodeError):
+        return msgspec.json.decode(path.read_bytes().partition(_VOLUMES)[2], type=list[str])
+    return None
+
+
+def _write(file: Companion, table: np.ndarray) -> Path:
+    content = shifts_text(table).encode() + _VOLUMES + msgspec.json.encode(file.volumes) + b"\n"
+    outputs.write(path := file.claim(), content, "list of shifts", "--out")
+    return path
 
 
 def deliver(report: RunReport, spec: JobSpec, options: Options) -> None:
@@ -41,10 +56,10 @@ def deliver(report: RunReport, spec: JobSpec, options: Options) -> None:
     table = as_listed(spec.source, spec.flips, np.array(report.shifts))
     report.shifts = list(map(tuple, table.tolist()))
     if options.align:
-        _write(options, table)
+        path = _write(_file_of(report.volumes, options), table)
         size = f"by {np.sqrt(np.mean(table**2)):.2f} pixels, and at most {np.abs(table).max():.1f}"
         found = f"the views had moved {size}" if table.any() else "the views had not moved"
-        report.notices.append(f"{found}; their shifts are in {_path(options)}")
+        report.notices.append(f"{found}; their shifts are in {path}")
         if table.any() and report.parameters.get("mean_density_estimated"):
             report.notices.append(
                 "views of a wide sample with so little tilt hardly check one another, so slow "

@@ -18,6 +18,7 @@ from nearhit.recon.job.options import Options, given_column, parse_region
 from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.job.slab_rows import written_slab
 from nearhit.recon.job.spec import Identity, JobSpec, Request, Settled
+from nearhit.scans.content import left_out_content
 from nearhit.scans.scan import Scan
 from nearhit.scans.source import ScanSource
 from nearhit.scans.volumes.spec import VolumeSpec, format_for
@@ -95,6 +96,7 @@ def make_job(
         )
     parameters = {
         "job": "",
+        "release": version("nearhit"),
         "lamino_angle": options.lamino_angle,
         "rotation_axis": options.rotation_axis,
         "slices": written[0],
@@ -149,5 +151,7 @@ def make_job(
         cropped=scan.unbinned_height < frame_rows,
         off_middle=frame_rows // 2 - source.start_row not in range(scan.unbinned_height),
         decoding=scan.decoding_bytes,
+        left_out_content=left_out_content(scan),
+        read_by=spec.release,
     )
     return (job := job_id(identity, options)), named(spec, job)

@@ -45,7 +45,7 @@ class Laps:
 
 
 class NewJob:
-    """The job that follows from today's screening. A command that finds a stored one needs none."""
+    """The job that follows from today's screening. This release's stored jobs need none."""
 
     def __init__(
         self,
@@ -75,11 +75,11 @@ class NewJob:
 
     @contextmanager
     def refusal_first(self) -> Iterator[None]:
-        """A refusal of the scan or of the options comes before any error in the block."""
+        """A refusal of the scan or of the options comes before any other error in the block."""
         try:
             yield
-        except NearhitError:
-            if self._refusal:
+        except NearhitError as error:
+            if self._refusal and error.__cause__ is not self._refusal:
                 raise self._refusal from None
             raise
 
@@ -94,16 +94,11 @@ class NewJob:
         self._spec = self._spec or self._make()
         return exact_choice.exact_unless_reuse_pays(self._spec, self._options, nodes)
 
-    def objections_to(self, stored: JobSpec) -> list[str]:
-        """What this screening, if it has run, holds against a stored job that goes on anyway."""
-        found = self._screened.source.corrections or Corrections()
-        if self._refusal:
-            why = f"a new job would stop: {self._refusal}"
-        elif found.shifts and not (stored.source.corrections or Corrections()).shifts:
-            why = "it ignores the translations that the scan declares, which --restart would undo"
-        else:
-            return []
-        return [f"this job's volume may be wrong, since {why}"]
+    def outcome(self) -> JobSpec | NearhitError:
+        """Once it `is_made`."""
+        made = self._refusal or self._spec
+        assert made
+        return made
 
     def scan_with(self, corrections: Corrections) -> Scan:
         """The screened one if it will do, since that has its mean flat and dark already."""

@@ -1,4 +1,4 @@
-"""Whether a stored job is the one that a command asks for. Nothing else decides that.
+"""Whether a stored job or a volume is what a command asks for. Nothing else decides that.
 
 A command may resume, join or collect only such a job, and takes its specification as it is stored.
 
@@ -10,6 +10,7 @@ after the files have been touched or copied.
 import os
 from contextlib import suppress
 
+import msgspec
 from msgspec.structs import replace
 
 from nearhit.cluster.handle import Cluster
@@ -18,16 +19,17 @@ from nearhit.recon.command.few_views import with_shades
 from nearhit.recon.job import migration
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.home import is_a_copy
-from nearhit.recon.job.identity import job_id, outputs
+from nearhit.recon.job.identity import job_id, outputs, request_digest
 from nearhit.recon.job.migration import OldJob, read_spec
 from nearhit.recon.job.options import Options
+from nearhit.recon.job.read_frames import LABEL, ReadFrames
+from nearhit.recon.job.records import JobRecords
 from nearhit.recon.job.scan_stamp import ScanStamp, change_times
 from nearhit.recon.job.spec import FORMAT, Identity, Initial, JobSpec
-from nearhit.scans.content import content
-from nearhit.scans.corrections import Corrections
 from nearhit.scans.scan import Scan
+from nearhit.scans.volumes.reading import Volume
 from nearhit.state.errors import UnknownJob
-from nearhit.state.ledger import Ledger
+from nearhit.state.ledger import Ledger, job_of
 from nearhit.state.records import JobRecord
 
 OTHER = "another scan or other options"
@@ -36,6 +38,24 @@ OTHER = "another scan or other options"
 def named(spec: JobSpec, job: str) -> JobSpec:
     volumes = (replace(v, parameters=v.parameters | {"job": job}) for v in spec.volumes)
     return replace(spec, volumes=tuple(volumes))
+
+
+def is_volume_of(
+    volume: Volume, scan: Scan, options: Options, identity: Identity, noted: str | None
+) -> bool:
+    """Whether a new job would give this volume again, labels included.
+
+    `noted` is the `request_digest` of the volume's job, if that was kept.
+    """
+    labels = volume.parameters
+    if labels.get("job") != job_id(identity, options) and noted != request_digest(identity):
+        return False
+    if (volume.pixel_size, labels.get("pixel_size")) != (scan.pixel_size, scan.source.pixel_size):
+        return False
+    if labels.get("initial") != identity.options.get("initial"):
+        return False
+    read = msgspec.convert(labels.get(LABEL), ReadFrames | None)
+    return not read or read.change_times == change_times(scan) or bool(read.are_in(scan))
 
 
 class Asked:
@@ -86,10 +106,10 @@ class Asked:
         in_use = record.status == "done" or (record.status == "running" and not is_old)
         if not (in_use or record.saved or Findings(self._registry, record.run).settled.get()):
             return None
-        if is_old:
+        if spec.format < migration.WITH_IDENTITY:
             spec = self._old_job(encoded, record).migrated(record)
         else:
-            self._check_not_rewritten(spec, record)
+            self._check_not_rewritten(spec := replace(spec, format=FORMAT), record)
         if not in_use:
             spec = with_shades(spec, self.scan)
         return self.placed(spec, job)
@@ -127,13 +147,14 @@ class Asked:
 
     def _compare(self, job: str, record: JobRecord) -> str | None:
         stored = read_spec(encoded := Ledger(self._registry, job).spec())
-        old = self._old_job(encoded, record) if stored.format < FORMAT else None
+        old = self._old_job(encoded, record) if stored.format < migration.WITH_IDENTITY else None
         if not self._has_same_outputs(stored, record):
             return OTHER
         if not (old.is_this_commands(job, record) if old else self._is_alike(stored, record)):
             return OTHER
         checked = old.has_checks if old else "no_checks" not in stored.identity.options
-        if checked == self._options.no_checks:
+        suits_either = Findings(self._registry, record.run).misread.get()
+        if checked == self._options.no_checks and not suits_either:
             return "the checks on" if checked else "--no-checks"
         if stored.out_on_nodes != self._options.out_on_nodes:
             return "--out-on-nodes" if stored.out_on_nodes else "no --out-on-nodes"
@@ -155,8 +176,8 @@ class Asked:
         """Apart from the two options that `_compare` names to the user."""
         theirs, ours = stored.identity, self._identity
         apart = dict.fromkeys(("no_checks", "out_on_nodes"))
-        if "initial" in theirs.options and self._initial and self._initial.run == record.run:
-            apart["initial"] = None  # that run has put its result in the place of its start
+        if self._has_replaced_its_start(stored, record):
+            apart["initial"] = None
         if (
             theirs.options | apart != ours.options | apart
             or theirs.scan.items() - ours.scan.items()
@@ -176,7 +197,14 @@ class Asked:
 
     def _has_frames_of(self, stored: JobSpec, record: JobRecord) -> bool | None:
         """Reads the scan through. None if that run has not."""
-        if not (read := Findings(self._registry, record.run).content.get()):
-            return None
-        corrections = stored.source.corrections or Corrections()
-        return read == content(self.scan.with_corrections(corrections))
+        read = ReadFrames.of(stored, Findings(self._registry, record.run))
+        return read.are_in(self.scan) if read else None
+
+    def _has_replaced_its_start(self, stored: JobSpec, record: JobRecord) -> bool:
+        """Whether `--initial` now holds the result of that run, which no command has had yet."""
+        if not (stored.initial and self._initial and self._initial.run == record.run):
+            return False
+        written = {os.path.realpath(path) for path, _ in outputs(self._options)}
+        if self._options.restart or os.path.realpath(self._initial.path) not in written:
+            return False
+        return not JobRecords(self._registry, job_of(record.run)).collected(record).peek()

@@ -68,6 +68,8 @@ class Findings:
         self.settled = _Finding(registry, finding_key(run, "settled"), Settled)
         self.doubt = _Finding(registry, finding_key(run, "doubt"), str)
         """What the checks hold against an inherited geometry. Empty if it has passed them."""
+        self.misread = _Finding(registry, finding_key(run, "misread"), str)
+        """Why a command would not go on from an earlier release's save. `--no-checks` then does."""
         self.samples = _Finding(registry, finding_key(run, "samples"), bytes)
         """The pixels for the misfit, so that the end of the job need not read the scan."""
         self.lines = _Finding(registry, finding_key(run, "lines"), bytes)

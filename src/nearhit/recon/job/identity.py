@@ -18,9 +18,8 @@ from nearhit.lamino.solver.survey import DEFAULT_WEIGHTING
 from nearhit.recon.job.options import Options, parse_region
 from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.job.spec import Identity, Initial, digest
-from nearhit.scans.content import added, content_part
+from nearhit.scans.content import content_at
 from nearhit.scans.corrections import Corrections
-from nearhit.scans.frames import in_threads
 from nearhit.scans.scan import Scan
 from nearhit.scans.source import ScanSource
 from nearhit.scans.translations import Unsettled, moving
@@ -102,8 +101,13 @@ def _translations(raw: Scan) -> str:
 
 def job_id(identity: Identity, options: Options) -> str:
     """The id of a new job. A stored job keeps its own, so only `Asked` says what is the same."""
+    return request_digest(identity, outputs(options))
+
+
+def request_digest(identity: Identity, *more: object) -> str:
+    """Without the outputs, it stays the same when they are moved."""
     scan = {name: value for name, value in identity.scan.items() if value}
-    parts = identity.options, scan, identity.files, outputs(options)
+    parts = identity.options, scan, identity.files, *more
     return digest(msgspec.msgpack.encode(parts, order="sorted"))
 
 
@@ -155,8 +159,7 @@ def scan_digests(raw: Scan) -> dict[str, str]:
 def sample_digest(scan: Scan) -> str:
     """Of a few projections that are evenly spread in time."""
     chosen = {len(scan.angles) * index // _SAMPLED_FRAMES for index in range(_SAMPLED_FRAMES)}
-    parts = in_threads(lambda at: content_part(scan.read_raw(at, at + 1), at), sorted(chosen))
-    return added(parts).tobytes().hex()
+    return content_at(scan, chosen)
 
 
 def frame_choice(source: ScanSource) -> tuple[object, ...]:

@@ -7,8 +7,8 @@
 | 2 | 0.3.0 | A digest of that `family` and a few options |
 
 They don't hold the options as they were typed, nor a digest of the raw scan. So such a job opens at
-once, but waits for a command from which its old digest comes out again. That command stores it as
-format 3, with the grid, axis, roll and corrections that it began with.
+once, but waits for a command from which its old digest comes out again. That command stores it in
+today's format, with the grid, axis, roll and corrections that it began with.
 
 The rules below are frozen copies of 0.3.0's. They must not follow changes elsewhere.
 """
@@ -43,6 +43,8 @@ from nearhit.scans.volumes.reading import open_volume
 from nearhit.state.ledger import Ledger, finding_key
 from nearhit.state.records import JobRecord
 
+WITH_IDENTITY = 3
+"""From this format on, a job differs from today's only in fields that have defaults."""
 HELD = "an earlier release began this job, so it waits until its command is run again"
 MISREAD = "a scan that nearhit 0.1.0 read without today's corrections"
 NO_TV = "noise-free air, for which an earlier release turned TV off"
@@ -61,14 +63,14 @@ _Slab = tuple[int, int]
 
 
 def read_spec(stored: bytes) -> JobSpec:
-    """Of any format, which it keeps. An earlier one has an empty `identity`."""
+    """Of any format, which it keeps. One of format 1 or 2 has an empty `identity`."""
     fields = msgspec.json.decode(stored)
     if fields["format"] > FORMAT:
         raise NearhitError(
             f"the job was stored by nearhit {fields.get('release')} in format {fields['format']}, "
             "which needs a newer nearhit"
         )
-    if fields["format"] < FORMAT:
+    if fields["format"] < WITH_IDENTITY:
         g = fields["problem"]["geometry"]
         as_solved = {"tilt": math.degrees(g["tilt"]), "axis": g["axis"], "roll": 0.0}
         as_solved |= {"slab": (g["nz"], g["z_offset"]), "checks": False, "columns": (0.0, 1.0)}
@@ -169,7 +171,7 @@ class OldJob:
         return MISFILLED if is_slab and margin.needs_wider_cells(g) else None
 
     def migrated(self, record: JobRecord) -> JobSpec:
-        """As format 3."""
+        """In today's format."""
         spec = self._as_solved()
         if record.saved and not self._has_family:
             spec = replace(spec, inherited=record.saved.iteration)

@@ -25,8 +25,9 @@ from nearhit.scans.volumes.writing import VolumeSpec
 from nearhit.spans import length
 from nearhit.stages.chain import Chain
 
-FORMAT = 3
-"""A new field needs no new format if its default means what happened before it existed."""
+FORMAT = 4
+"""A new field needs no new format if its default means what happened before it existed. A job of
+an earlier format waits for its command, so a release that reads scans differently raises it."""
 _NEARLY_LEVEL = math.radians(5)
 _UNFITTED_BEAM = "; if the beam changed with no air in view to show it, pass --beam changing"
 
@@ -139,6 +140,10 @@ class JobSpec(msgspec.Struct, frozen=True):
     initial: Initial | None = None
     change_times: str = ""
     """Those of the scan's files, as the latest command found them."""
+    left_out_content: str = ""
+    """Of a large scan, the digest of the projections that the nodes don't read."""
+    read_by: str = ""
+    """The latest version of nearhit whose own reading of the scan agrees with the job's."""
 
     def settle(self, settled: Settled | None) -> "JobSpec":
         """The same job with this geometry. `volumes` stay as the command staged them."""

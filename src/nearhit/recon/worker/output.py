@@ -18,6 +18,7 @@ from nearhit.errors import NearhitError
 from nearhit.parallel import parallel_map
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.parts import Parts
+from nearhit.recon.job.read_frames import labelled_volumes
 from nearhit.recon.job.relay import Files, RelayedWriter, VolumeSink
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.worker.misfit import Measured, measure_volumes
@@ -53,8 +54,9 @@ def write_and_measure(
 
     Writing waits for disks and measuring for the network, so they overlap where memory allows.
     """
-    solved, pairs = backend.volumes, zip(drafts, spec.solved_volumes, strict=True)
-    begun = [files.begin(*pair) for pair in pairs] if spec.gathered and not mesh.rank else []
+    solved, begun = backend.volumes, []
+    if spec.gathered and not mesh.rank:
+        begun = list(map(files.begin, drafts, labelled_volumes(spec, findings)))
     begun = mesh.share(begun, list[bool])
 
     mine = [_Rows(backend, spec, volume) for volume in solved]
