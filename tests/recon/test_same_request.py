@@ -211,6 +211,8 @@ def test_a_job_is_found_though_its_result_has_replaced_its_initial_volume(cluste
     job, later = command(initial="ones.h5").store(), command(initial="zeros.h5")
     assert later.find() != job
     later.initial = replace(later.initial, run=list_jobs(cluster.registry)[job].run)
+    assert later.find() != job  # a copy of the result is a new start
+    later.initial = replace(later.initial, path=later.spec.volumes[0].path)
     assert later.find() == job
 
 
