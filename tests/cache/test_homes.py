@@ -257,7 +257,7 @@ def test_flush_notices_a_restarted_cache_process_without_the_registry(pair, monk
     eventually(lambda: maker._remote._membership._error)
     os.kill(old, signal.SIGKILL)
     eventually(lambda: members()[node].pids.cache not in (old, None) and members()[node].cache)
-    eventually(maker.flush)
+    eventually(lambda: not maker.flush() and maker._remote.publisher.flush(2))
     user = join(1)
     eventually(lambda: hits(user, range(40)) == 40)
     maker.close()

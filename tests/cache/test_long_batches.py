@@ -58,3 +58,15 @@ def test_only_the_inputs_for_which_no_time_is_left_miss(batch, solver, iteration
         assert 0 < len(hits) < len(found) == count and all(np.all(found[i] == i) for i in hits)
         stats = cache.stats()
         assert (stats["hits_local"], stats["lookups"] + stats["bypassed"]) == (len(hits), count)
+
+
+@pytest.mark.parametrize("solver", [None, "fixed-step"])
+def test_a_batch_of_misses_in_a_solve_ends_in_time_too(solver):
+    options = {"tolerance": 0.1, "iterations": 9, "cost_rule": False}
+    with nearhit.connect(None, job="j", geometry={}, **options) as cache:
+        operator = cache.operator("f", linear=True, solver=solver)
+        xs = list(np.random.default_rng(0).random((60, 1 << 18), "f"))
+        assert operator.lookup_many(xs, range(60)) == [None] * 60
+        assert time.monotonic() < 0.005
+        stored = [operator.put(x, x[:9], location=i) for i, x in enumerate(xs)]
+        assert stored[0] and stored[-1] == (solver is None)  # gates must have seen an input

@@ -17,7 +17,7 @@ from tests.cache.storage_rig import eventually, scope, scrape
 
 
 def ring_of(nodes, job="job"):
-    members = [Member(name=f"n{i}", cache=("127.0.0.1", 1)) for i in range(nodes)]
+    members = [Member(name=f"n{i}", cache=("127.0.0.1", 1), cache_memory=MB) for i in range(nodes)]
     return ShardRing(members, b"", "n0", job).ring
 
 
@@ -39,9 +39,12 @@ def test_a_shard_hands_over_just_the_keys_that_are_no_longer_its_own():
         shard, strays = Shard(64 * MB, lambda *_: None), []
         holder = Holder("n", 1, 1, 1)
         shard.add("job", [Entry(i, b"", b"", b"", 0, holder, b) for i, b in enumerate(buckets)])
-        while (more := shard.pop_strays("job", ring.arcs(peer))) is not None:
+        while (more := shard.strays("job", ring.arcs(peer))) is not None:
             strays += [entry.id for entry in more]
         assert strays == [i for i, owner in enumerate(ring.owners(buckets)) if owner is not peer]
+        assert shard.keys_by_job()["job"] == 700
+        for moved in strays:
+            shard.drop_moved("job", ring.arcs(peer), b"", moved)
         assert shard.keys_by_job()["job"] == 700 - len(strays)
 
 

@@ -159,11 +159,11 @@ class Operator:
         # A lookup that began this much earlier gives up at the cutoff.
         hurried = started - (clock.due - clock.cutoff)
         for x, location in zip(xs, locations, strict=True):
-            if hits and clock.is_over():
-                break
             request = RawInput.of(x, location, scale)
-            skip = bool(hits) and not clock.can_take_on(request.size)
-            result, hit = self._pending.look_up(hurried if hits else started, request, copy, skip)
+            if results and not clock.can_take_on(request.size):
+                self._pending.leave_out(locations[len(results) :])
+                break
+            result, hit = self._pending.look_up(hurried if hits else started, request, copy)
             results.append(result)
             if hit:
                 hits.append(hit)

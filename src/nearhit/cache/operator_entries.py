@@ -29,6 +29,7 @@ from nearhit.cache.store import Draft
 from nearhit.cache.values import axis_order, read_only
 
 _SCOPES_KEPT = 2048  # clearing more than this would be a noticeable pause
+_SPREAD = MARGIN * 0.1  # for the usual tolerance, since all of a job's clients need the same grid
 
 HANDING_OVER = 0.0005
 """Seconds of the deadline that are kept for calling and returning, which a lookup can't time."""
@@ -100,7 +101,7 @@ class OperatorEntries:
     def __init__(self, context: Context, declared: Declaration) -> None:
         self.context, self.declared = context, declared
         self.usage = StoreUsage(
-            spread=None if declared.per_location else MARGIN * context.tolerance,
+            spread=None if declared.per_location else _SPREAD,
             accepts=lambda entry: describes_payload(entry, 4 * context.gauge.size),
         )
         self.counts = Counts()

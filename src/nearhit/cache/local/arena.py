@@ -181,6 +181,10 @@ class Arena:
                 seconds = self._populate(memory, resident, page)
                 self.filler.touching_in_puts += seconds
 
+    def offset_of(self, array: Any) -> int:
+        """Of an array that lies in this arena."""
+        return array.ctypes.data - self._address
+
     def set_stamp(self, extents: bytes, stamp: bytes = bytes(STAMP)) -> None:
         """Say whose these extents are, or by default that they are nobody's."""
         if len(memory := self.memory):

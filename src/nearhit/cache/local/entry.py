@@ -108,6 +108,20 @@ class Entry(msgspec.Struct, array_like=True, gc=False, eq=False):
         return _BOOKKEEPING + len(self.key_bytes) + len(self.metadata) + len(self.payload or b"")
 
 
+class Unreachable(msgspec.Struct, array_like=True, frozen=True):
+    """Where a client can't fetch from. Such entries must not take the places of others."""
+
+    arenas: frozenset[int] = frozenset()
+    nodes: frozenset[str] = frozenset()
+
+    def __bool__(self) -> bool:
+        return bool(self.arenas or self.nodes)
+
+    def holds(self, entry: Entry) -> bool:
+        holder = entry.holder
+        return entry.payload is None and (holder.arena in self.arenas or holder.node in self.nodes)
+
+
 def spans(extents: bytes, size: int) -> Iterator[tuple[int, int]]:
     """The offset and length of each stretch of a payload in its arena."""
     for offset, length in EXTENT.iter_unpack(extents):

@@ -8,12 +8,12 @@ import math
 from array import array
 from collections import defaultdict
 from collections.abc import Collection, Iterable
-from itertools import chain, islice
+from itertools import chain, filterfalse, islice
 from typing import Any
 
 import msgspec
 
-from nearhit.cache.local.entry import Entry
+from nearhit.cache.local.entry import Entry, Unreachable
 from nearhit.cache.native._scan import nearest
 
 MAX_LIMIT = 64
@@ -140,7 +140,12 @@ class Index:
         return None
 
     def find(
-        self, probes: list[list[int]], keys: Any, radii: list[float], limit: int
+        self,
+        probes: list[list[int]],
+        keys: Any,
+        radii: list[float],
+        limit: int,
+        without: Unreachable | None = None,
     ) -> list[list[Entry]]:
         """For each key, its buckets' entries within its radius: nearest, then newest, first."""
         if not (probes and self._count):
@@ -153,7 +158,15 @@ class Index:
                 for name in names:
                     if bucket := parts.get(name % _PARTS, _NO_PART).get(name):
                         searched.append(bucket.searched)
-            found.append(nearest(searched, flat[row * size : (row + 1) * size], radius, limit))
+            key = flat[row * size : (row + 1) * size]
+            near = nearest(searched, key, radius, limit)
+            if without and any(map(without.holds, near)):
+                if len(near) == limit:  # they may be hiding others
+                    near = nearest(searched, key, radius, MAX_LIMIT)
+                if len(near) == MAX_LIMIT and all(map(without.holds, near)):
+                    near = [entry for name in names for entry in self.items(name, self._count)]
+                near = within(filterfalse(without.holds, near), key, radius, limit)
+            found.append(near)
         return found
 
     @property

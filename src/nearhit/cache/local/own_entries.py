@@ -46,6 +46,7 @@ class OwnEntries:
         self._trimming: Iterator[bool] | None = None
         self._pins = weakref.WeakValueDictionary[int, np.ndarray]()  # by the entry's id
         self._dropped_pins = weakref.WeakValueDictionary[int, np.ndarray]()
+        self._may_pin = True
         # Filled by the garbage collector, which may run while the lock is held.
         self._unpinned: deque[Entry] = deque()
 
@@ -124,7 +125,9 @@ class OwnEntries:
         if not self._lock.acquire(timeout=-1 if admitted else _LOOKUPS_WAIT):
             return None
         try:
-            here = entry.holder is self.arena.holder and (entry.stored or admitted)
+            here = (
+                entry.holder is self.arena.holder and (entry.stored or admitted) and self._may_pin
+            )
             if not (here and len(entry.extents) == EXTENT.size and len(self.arena.memory)):
                 return None
             if (pinned := self._pins.get(entry.id)) is None:
@@ -134,6 +137,13 @@ class OwnEntries:
             return pinned
         finally:
             self._lock.release()
+
+    def end_pinning(self) -> list[tuple[int, int]]:
+        """Hand out no more results in place. Returns the start and end of those still in use."""
+        with self._lock:
+            self._may_pin = False
+            pins = [*self._pins.values(), *self._dropped_pins.values()]
+            return [(start := self.arena.offset_of(pin), start + pin.nbytes) for pin in pins]
 
     def note_hits(self, sets: Sequence[list[Entry]]) -> None:
         self._soon(self._note_hits, sets)

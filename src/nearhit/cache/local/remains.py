@@ -6,7 +6,7 @@ They keep the whole mapping alive, so all other pages are given back one stretch
 import mmap
 import os
 import weakref
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
 from nearhit import libc
@@ -17,6 +17,16 @@ os.register_at_fork(before=lambda: _forks.append(_forks.pop() + 1))
 
 def forks_so_far() -> int:
     return _forks[0]
+
+
+def pages_between(kept: Iterable[tuple[int, int]], size: int) -> Iterator[tuple[int, int]]:
+    """The start and end of each run of whole pages below `size` that no kept stretch touches."""
+    start = 0
+    for first, end in [*sorted(kept), (size, size)]:
+        start, stop = start + -start % mmap.PAGESIZE, min(first - first % mmap.PAGESIZE, size)
+        if start < stop:
+            yield start, stop
+        start = max(start, end)
 
 
 class Remains:
@@ -38,10 +48,8 @@ class Remains:
         """Call it once no other process reads the arena."""
         self._unread = True
         if (memory := self._memory) is not None:
-            start = 0
-            for first, end in [*sorted(self._kept.copy().items()), (len(memory), 0)]:
-                self._free(start, first)
-                start = end
+            for start, end in pages_between(self._kept.copy().items(), len(memory)):
+                self._free(start, end)
 
     def _drop(self, start: int) -> None:
         memory = self._memory

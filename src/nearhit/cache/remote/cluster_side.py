@@ -34,7 +34,7 @@ from nearhit.cache.remote.transport.peers import Call, Peer, exchange
 
 _TICK = 0.25
 _SPARE_CANDIDATES = 3  # some may be this client's own, out of reach, or copies of one another
-_MOST_ASIDE = 64 << 20  # each for mirrors, for news, and for what deferred lookups fetch
+_MOST_ASIDE = 64 << 20  # each for mirrors, news, inherited keys and what deferred lookups fetch
 _MEASURED = 2  # round trips in one tick
 _MEASURING_SHARE = 0.0025  # of the compute time of the lookups that came here
 _SHARED_GAIN = 0.5  # of what other clients' entries have saved, that may go on publishing
@@ -67,13 +67,13 @@ class Remote:
         self._holder = own_entries.arena.holder
         self._members = membership.members
         self.placement = ShardRing(self._members, membership.cluster.secret, self._holder.node, job)
-        self.tenancy = Tenancy(job, self.placement, own_entries, counters)
+        self.tenancy = Tenancy(job, self.placement, own_entries, counters, _aside)
         self._news = News(self._holder.arena, self._aside, self._take_news)
         self.boards = Boards(own_entries)
         self._expected: dict[bytes, int] = {}  # scopes, with the iteration that last wanted one
         self.prefetched = 0  # lookups whose candidates had come ahead of them
         self.publisher = Publisher(job, self.placement, own_entries, self._news, self._forget)
-        self._charged = 0  # bytes of news, that count in the client's memory
+        self._charged = 0  # bytes of news and inherited keys, that count in the client's memory
         self._strays = Strays(job, self.placement)
         self._missed = 0.0  # seconds that this iteration's lookups here were worth
         self._computed = self._gainable = (
@@ -83,7 +83,7 @@ class Remote:
         self._has_missed = False  # since the last tick
         self.fetcher = Fetcher(job, self.placement)
         self._mirrors = Mirrors(job, self.placement, self._aside)
-        self.search = Search(job, self.placement, self._mirrors)
+        self.search = Search(job, self.placement, self._mirrors, self.fetcher)
         self.deferred = Deferred(
             own_entries.index, self.search, self.fetcher, self._aside, self._worth_fetching
         )
@@ -110,7 +110,7 @@ class Remote:
         asked_for = min(limit + _SPARE_CANDIDATES, MAX_LIMIT)
         found: list[list[Entry] | None] = [*self._arrived(lookups, asked_for, frugal)]
         if inherited := self.tenancy.inherited:
-            kept = inherited.find(*lookups.query, asked_for)
+            kept = inherited.find(*lookups.query, asked_for, self.fetcher.unreachable)
             found = [first or second for first, second in zip(found, kept, strict=True)]
         searches.record(len(found) * worth)
         self._missed += len(found) * worth
@@ -221,7 +221,8 @@ class Remote:
         deadline = time.monotonic() + timeout
         self._active = True
         self._stirred.set()
-        tenancy, published = self.tenancy, self.publisher.flush(timeout)
+        knows_shards = not len(self._own_entries.index) or self._has_followed_roster(deadline)
+        tenancy, published = self.tenancy, self.publisher.flush(deadline - time.monotonic())
         if self._has_large or not tenancy.up_to_date:  # its node may have restarted
             tenancy.report(deadline, self.publisher.published)
         while self._has_large and not tenancy.is_served:
@@ -229,7 +230,18 @@ class Remote:
                 return False
             time.sleep(_RETRY)
             tenancy.report(deadline, self.publisher.published)
-        return published
+        return published and knows_shards
+
+    def _has_followed_roster(self, deadline: float) -> bool:
+        """With an old roster, keys go where other clients no longer look."""
+        deadline = (time.monotonic() + deadline) / 2  # the rest is for publishing
+        if not self._membership.confirm(_TICK, deadline):
+            return False
+        while self._members != self._membership.members:
+            self._stirred.set()
+            if time.monotonic() > deadline or self._closed.wait(_RETRY):
+                return False
+        return True
 
     def close(self) -> None:
         """Leave the arena to this node's cache process, which serves it while it has room."""
@@ -251,7 +263,7 @@ class Remote:
         found = self.deferred.take(lookups, limit)
         if in_solve:
             self.publisher.start()
-            for row, news in enumerate(self._news.find(lookups, limit)):
+            for row, news in enumerate(self._news.find(lookups, limit, self.fetcher.unreachable)):
                 if news:
                     both = {entry.id: entry for entry in news + found[row]}.values()
                     found[row] = within(both, lookups.keys[row], lookups.radii[row], limit)
@@ -272,6 +284,7 @@ class Remote:
 
     def _forget(self, entry: Entry) -> None:
         self._news.forget(entry)
+        self._mirrors.forget(entry)
         self.deferred.forget(entry)
         self.tenancy.forget(entry)
 
@@ -299,12 +312,12 @@ class Remote:
         return entry.holder.arena != self._holder.arena and self.fetcher.can_reach(entry, True)
 
     def _aside(self) -> int:
-        return min(self.tenancy.quota // 4, _MOST_ASIDE)
+        return _aside(self.tenancy.quota)
 
     def _resize(self) -> None:
         aside = self._aside() * (self._mirrors.used + self.deferred.used)
         self._own_entries.resize(self.tenancy.quota - aside)
-        charged, self._charged = self._charged, self._news.size
+        charged, self._charged = self._charged, self._news.size + self.tenancy.inherited_bytes
         self._own_entries.charge(self._charged - charged)
 
     def _settle(self) -> None:
@@ -358,6 +371,10 @@ class Remote:
             doubted = [peer for peer in peers if peer.round_trip.doubted]
             with charged(self._measuring):
                 _time_round_trips(random.sample(doubted, min(len(doubted), _MEASURED)))
+
+
+def _aside(quota: int) -> int:
+    return min(quota // 4, _MOST_ASIDE)
 
 
 def _fetch_work(entry: Entry) -> float:

@@ -53,7 +53,7 @@ class Deferred:
 
     def take(self, lookups: Lookups, limit: int) -> list[list[Entry]]:
         """What has been found for these lookups."""
-        return self._found.find(*lookups.query, limit)
+        return self._found.find(*lookups.query, limit, self._fetcher.unreachable)
 
     def add(self, lookups: Lookups) -> None:
         self._waiting.append(replace(lookups, keys=lookups.keys.copy()))

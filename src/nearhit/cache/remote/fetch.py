@@ -4,6 +4,7 @@ An arena on this machine is mapped, so its readers need nothing of its node's ca
 and never queue. Any other is read over a socket. The caller verifies the checksums.
 """
 
+import math
 import os
 import time
 from collections import defaultdict
@@ -12,7 +13,7 @@ from functools import partial
 from itertools import compress
 
 from nearhit.cache.local.arena import is_open_here, view_arena
-from nearhit.cache.local.entry import DEADLINE, STAMP, Entry, Holder
+from nearhit.cache.local.entry import DEADLINE, STAMP, Entry, Holder, Unreachable
 from nearhit.cache.local.payloads import GOOD, LATE, Outcome
 from nearhit.cache.remote.shard_ring import ShardRing
 from nearhit.cache.remote.transport import protocol
@@ -21,6 +22,7 @@ from nearhit.cache.remote.transport.peers import Call, Peer, exchange
 SOCKETS_ONLY_VARIABLE = "NEARHIT_SOCKETS_ONLY"
 _VERIFY_RATE = 8e9  # bytes a second; time is left for it before the deadline
 _ABSENCE = 1.0  # an arena that its node lacks may be back once a restarted process is told of it
+_MOST_ABSENT = 1024
 _DOUBT = 0.995  # an estimate that rules out a fetch fades, so that it is tested now and then
 
 
@@ -55,7 +57,8 @@ class Fetcher:
         self._job = job
         self._placement = placement
         self._sockets_only = bool(os.environ.get(SOCKETS_ONLY_VARIABLE))
-        self._absent: dict[Holder, float] = {}  # until when an arena is not asked for again
+        self.unreachable = Unreachable()  # of the holders that have been met
+        self._absent: dict[int, float] = {}  # until when an arena is not asked for again
         self._arenas: dict[Holder, memoryview | None] = {}
 
     def is_direct(self, entry: Entry) -> bool:
@@ -64,10 +67,14 @@ class Fetcher:
     def can_reach(self, entry: Entry, patient: bool = False) -> bool:
         if self.is_direct(entry):
             return True
-        if self._absent.get(entry.holder, 0.0) > time.monotonic():
+        if self._absent.get(entry.holder.arena, 0.0) > time.monotonic():
             return False
-        peer = self._placement.peers.get(entry.node)
-        return peer is not None and peer.ready(patient)
+        peer, known = self._placement.peers.get(entry.node), self.unreachable
+        if peer is not None and peer.ready(patient):
+            return True
+        if entry.node not in known.nodes and self._is_down(entry.node):
+            self.unreachable = Unreachable(known.arenas, known.nodes | {entry.node})
+        return False
 
     def is_within(self, entry: Entry, seconds: float) -> bool:
         """Whether fetching it is expected to take less time than that."""
@@ -77,11 +84,20 @@ class Fetcher:
 
     def forget_departed(self) -> None:
         """A mapped arena cannot be freed, so let go of those whose clients have left."""
-        now = time.monotonic()
-        self._absent = {holder: end for holder, end in self._absent.copy().items() if end > now}
+        self._review()
         for holder, arena in self._arenas.copy().items():
             if len(self._arenas) > 4096 if arena is None else not is_open_here(holder):
                 self._arenas.pop(holder, None)
+
+    def _is_down(self, node: str) -> bool:
+        peer = self._placement.peers.get(node)
+        return peer is None or time.monotonic() - (peer.silent_since or math.inf) > _ABSENCE
+
+    def _review(self) -> None:
+        now, latest = time.monotonic(), list(self._absent.items())[-_MOST_ABSENT:]
+        self._absent = absent = {arena: end for arena, end in latest if end > now}
+        nodes = filter(self._is_down, self.unreachable.nodes)
+        self.unreachable = Unreachable(frozenset(absent), frozenset(nodes))
 
     def close(self) -> None:
         self._arenas.clear()
@@ -118,7 +134,8 @@ class Fetcher:
         for peer, all_rows in distant.items():
             rows = all_rows[: protocol.MOST_KEYS]
             places = [(entries[i].holder.arena, entries[i].extents, entries[i].size) for i in rows]
-            request = protocol.Fetch(self._job, deadline - time.monotonic(), places)
+            holders = list({entries[i].holder for i in rows})
+            request = protocol.Fetch(self._job, deadline - time.monotonic(), places, holders)
             sinks = partial(sinks_for, [(buffers[i], stamps[i]) for i in rows])
             calls.append(Call(peer, request, sinks=sinks))
             rows_of.append(rows)
@@ -131,8 +148,12 @@ class Fetcher:
                     if present and arrived >= 0:
                         is_it = stamps[i] == entries[i].stamp
                         outcomes[i] = GOOD if is_it else Outcome(spoilt=[entries[i]])
-                    if not present:
-                        self._absent[entries[i].holder] = time.monotonic() + _ABSENCE
+                    if not present and entries[i].holder.arena not in call.reply.absent:
+                        outcomes[i] = Outcome(spoilt=[entries[i]])  # its arena has been trimmed
+                for arena, for_good in call.reply.absent.items():
+                    self._absent[arena] = math.inf if for_good else time.monotonic() + _ABSENCE
+                if call.reply.absent:
+                    self._review()
             if call.seconds and not patient:
                 finished = call.reply is not None and arrived >= 0
                 seconds = call.seconds / len(rows) * (2 - finished)

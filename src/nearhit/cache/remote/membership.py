@@ -23,7 +23,7 @@ class Membership:
         self.cluster, self._node = cluster, node
         self.members: list[Member] = []
         self._error: Exception | None = None
-        self._asked_at = -math.inf
+        self._asked_at = self._true_at = -math.inf  # the second is when `members` was up to date
         self._idle = threading.Event()
         self._idle.set()
         if not self.refresh(0.0, _FIRST_WAIT):
@@ -55,9 +55,18 @@ class Membership:
                 self._idle.set()
         return self._idle.wait(wait) and self._error is None
 
+    def confirm(self, max_age: float, deadline: float) -> bool:
+        """Whether `members` is at most so old, or can be made so by the deadline."""
+        since = time.monotonic() - max_age
+        while self._true_at < since:
+            if not self.refresh(0.0, deadline - time.monotonic()):
+                return False
+        return True
+
     def _read(self, max_age: float) -> None:
         try:
             self.members, self._error = self.cluster.members(max_age), None
+            self._true_at = self._asked_at - max_age
         except (NearhitError, OSError) as error:
             self._error = error
         finally:

@@ -11,6 +11,7 @@ from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
 
+from nearhit.cache.local.entry import Entry
 from nearhit.cache.local.index import Index
 from nearhit.cache.remote.background import in_background
 from nearhit.cache.remote.shard_ring import ShardRing
@@ -86,6 +87,11 @@ class _Mirror:
             if len(self.index) % 256 == 0:
                 time.sleep(0)
 
+    def remove(self, entry_id: int) -> None:
+        """Hold the lock."""
+        if (gone := self.index.pop(entry_id)) is not None:
+            self.size -= gone.overhead
+
     def _drain(self, peer: Peer, until: float) -> bool:
         try:
             while (changes := self.feeds[peer].advance()) is not None:
@@ -104,8 +110,7 @@ class _Mirror:
             if entry.is_intact() and self.index.add(entry):
                 self.size += entry.overhead
         for entry_id in changes.removed:
-            if (gone := self.index.pop(entry_id)) is not None:
-                self.size -= gone.overhead
+            self.remove(entry_id)
         if peer not in self._loading:
             self.allowance -= len(changes.added)
         elif changes.complete:
@@ -159,6 +164,12 @@ class Mirrors:
                     self._start(scope, buckets[row] if buckets else None)
         finally:
             self._lock.release()
+
+    def forget(self, entry: Entry) -> None:
+        """A shard that has restarted since the entry went can't tell the copy."""
+        if (mirror := self.scopes.get(entry.scope)) and mirror.lock.acquire(blocking=False):
+            mirror.remove(entry.id)
+            mirror.lock.release()
 
     def close(self) -> None:
         self._closed = True

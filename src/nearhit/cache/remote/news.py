@@ -10,7 +10,7 @@ import threading
 from collections import Counter, deque
 from collections.abc import Callable
 
-from nearhit.cache.local.entry import Entry
+from nearhit.cache.local.entry import Entry, Unreachable
 from nearhit.cache.local.index import Index
 from nearhit.cache.remote.search import Lookups
 from nearhit.cache.remote.shard_ring import Ring
@@ -41,10 +41,10 @@ class News:
     def is_wanted(self) -> bool:
         return bool(self._buckets)
 
-    def find(self, lookups: Lookups, limit: int) -> list[list[Entry]]:
+    def find(self, lookups: Lookups, limit: int, without: Unreachable) -> list[list[Entry]]:
         if not lookups.partitioned:
             self._buckets.extend([probes[0] for probes in lookups.probes])
-        return self._index.find(*lookups.query, limit)
+        return self._index.find(*lookups.query, limit, without)
 
     def requests(self, ring: Ring) -> dict[Peer, protocol.Since]:
         """What to ask the shards now. One that no lookup needs is soon asked no more."""

@@ -35,7 +35,7 @@ class Notes:
         if not ring.peers or not wait.bears(shard := ring.owners([bucket])[0]):
             return replaced
         note = Entry(next(self._ids), own, lookups.keys.tobytes(), text, 0, self._holder, bucket)
-        note.seal = note.description_sum()
+        note.seal, note.payload = note.description_sum(), b""  # so its holder need not be reached
         removed = [] if replaced is None else [(b"", replaced)]
         is_sent = shard.post(Call(shard, protocol.Publish(self._job, [note], removed)))
         return note.id if is_sent else replaced

@@ -57,6 +57,9 @@ class Publisher:
         self._added: deque[Entry] = deque()
         self._removed: deque[Entry] = deque()
         self._heard_at: dict[Peer, float] = {}  # by each shard that holds keys of this client's
+        # Keys that each had ever evicted: at its last answer, and when it last lacked none of ours.
+        self._evicted: dict[Peer, int] = {}
+        self._checked: dict[Peer, int] = {}
         self._renewed_at = self._last_put = time.monotonic()
         self._node = own_entries.arena.holder.node  # that the index has been told of
         self._wake = threading.Event()
@@ -140,7 +143,8 @@ class Publisher:
         if ring is not self._ring and ring.peers:
             self._send_again(self._ring, ring)
             self._ring = ring
-        all_answer = self._keep_keys_alive(ring)
+        is_thorough = bool(self._flushing) or time.monotonic() - self._renewed_at > RENEWAL
+        all_answer = self._keep_keys_alive(ring, is_thorough)
         failed: list[Entry] = []
         additions, removals = len(self._added), len(self._removed)
         take = self._added.popleft if self._flushing else self._added.pop
@@ -159,9 +163,10 @@ class Publisher:
             oldest = [self._added.popleft() for _ in range(len(self._added))]
             self._added.extendleft(entry for entry in reversed(oldest) if entry.stored)
         is_sent = all_answer and not (failed or additions or removals)
-        return is_sent and self._placement.is_shared(ring)
+        is_sent = is_sent and self._placement.is_shared(ring)
+        return is_sent and is_thorough and self._queue_evicted(ring)
 
-    def _keep_keys_alive(self, ring: Ring) -> bool:
+    def _keep_keys_alive(self, ring: Ring, renew: bool) -> bool:
         """Shards drop the keys of a silent job. After a long pause or cut, send all again.
 
         False if a shard that holds some was asked, as each is for a flush, and did not answer.
@@ -172,7 +177,7 @@ class Publisher:
         if ring.peers and (lapsed or node != self._node):
             self._node, self._heard_at = node, {}
             self._send_again(Ring([]), ring)
-        elif self._flushing or now - self._renewed_at > RENEWAL:
+        elif renew:
             self._renewed_at, heard = now, self._heard_at
             self._heard_at = {peer: heard[peer] for peer in ring.peers if peer in heard}
             shards = list(self._heard_at)
@@ -182,10 +187,34 @@ class Publisher:
                 silent |= self._exchange([Call(peer, empty) for peer in asked])
         return not silent
 
+    def _queue_evicted(self, ring: Ring) -> bool:
+        """Ask the shards that have run short of memory what they lack. True if that is nothing."""
+        evicted = self._evicted = {peer: self._evicted.get(peer, 0) for peer in ring.peers}
+        doubted = {peer for peer, count in evicted.items() if count != self._checked.get(peer, 0)}
+        held = [e for e in self._own_entries.policy.entries[:] if e.published] if doubted else []
+        lacking = set[Peer]()
+        for start in range(0, len(held), protocol.MOST_KEYS):
+            some, asked = held[start : start + protocol.MOST_KEYS], defaultdict(list)
+            for entry, owner in zip(some, ring.owners([e.bucket for e in some]), strict=True):
+                if owner in doubted:
+                    asked[owner].append((entry.table, entry.id))
+            calls = [Call(peer, protocol.Check(self._job, each)) for peer, each in asked.items()]
+            self._exchange(calls)
+            for call in calls:
+                if not isinstance(call.reply, protocol.Lacking):
+                    return False
+                if lost := set(call.reply.ids):
+                    lacking.add(call.peer)
+                    self._added.extend([entry for entry in some if entry.id in lost])
+        self._checked = {peer: count for peer, count in evicted.items() if peer not in lacking}
+        return not lacking
+
     def _exchange(self, calls: list[Call]) -> set[Peer]:
         """Returns the shards that did not answer."""
         exchange(calls, (now := time.monotonic()) + _PATIENCE, patient=True)
         for call in calls:
+            if isinstance(call.reply, protocol.Done):
+                self._evicted[call.peer] = call.reply.evicted
             if isinstance(call.reply, protocol.Newest):
                 self._news.take(call.peer, call.reply)
             # One that has lapsed stays so, until its keys have been sent again.

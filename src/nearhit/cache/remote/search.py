@@ -9,6 +9,7 @@ import numpy as np
 
 from nearhit.cache.local.entry import Entry
 from nearhit.cache.local.index import MAX_LIMIT, within
+from nearhit.cache.remote.fetch import Fetcher
 from nearhit.cache.remote.mirrors import Mirrors
 from nearhit.cache.remote.shard_ring import Ring, ShardRing
 from nearhit.cache.remote.transport import protocol
@@ -50,11 +51,11 @@ class Wait(NamedTuple):
 class Search:
     """Finds candidates for a client's lookups, in its mirrors or else by asking the shards."""
 
-    def __init__(self, job: str, placement: ShardRing, mirrors: Mirrors) -> None:
+    def __init__(self, job: str, placement: ShardRing, mirrors: Mirrors, fetcher: Fetcher) -> None:
         self.mirrored = 0
         self._job = job
         self._placement = placement
-        self._mirrors = mirrors
+        self._mirrors, self._fetcher = mirrors, fetcher
 
     def propose(
         self, lookups: Lookups, limit: int, deadline: float, wait: Wait | None = None
@@ -67,8 +68,8 @@ class Search:
         for scope in self._mirrors.scopes.keys() & lookups.scopes:
             rows = [row for row, each in enumerate(lookups.scopes) if each == scope]
             if (copy := self._mirrors.copy_of(scope, len(rows))) is not None:
-                some = lookups.select(rows)
-                for row, entries in zip(rows, copy.find(*some.query, limit), strict=True):
+                near = copy.find(*lookups.select(rows).query, limit, self._fetcher.unreachable)
+                for row, entries in zip(rows, near, strict=True):
                     found[row] = entries
                 self.mirrored += len(rows)
         if None in found and (ring := self._placement.ring).peers:
@@ -92,7 +93,7 @@ class Search:
             for bucket in probes:
                 parts[next(owners), table].setdefault(row, []).append(bucket)
         calls, rows_of, unanswered = [], [], set[int]()
-        patience = deadline - time.monotonic()
+        patience, without = deadline - time.monotonic(), self._fetcher.unreachable or None
         for (peer, table), wanted in parts.items():
             if wait and not wait.bears(peer):
                 unanswered.update(wanted)
@@ -101,7 +102,9 @@ class Search:
                 rows = list(wanted)[start : start + protocol.MOST_KEYS]
                 some = lookups.select(rows)
                 buckets = [wanted[row] for row in rows]
-                query = protocol.Query(self._job, patience, table, buckets, some.radii, limit)
+                query = protocol.Query(
+                    self._job, patience, table, buckets, some.radii, limit, without
+                )
                 calls.append(Call(peer, query, some.keys))
                 rows_of.append(rows)
         if calls:

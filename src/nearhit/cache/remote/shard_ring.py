@@ -68,12 +68,13 @@ class ShardRing:
     def __init__(self, members: Sequence[Member], secret: bytes, home: str, job: str) -> None:
         import_module("nearhit.wire.encryption")  # now, and not within the deadline of a lookup
         self.peers: dict[str, Peer] = {}
-        self.ranked: list[Peer] = []  # the same, in the job's order
+        self.ranked: list[Peer] = []  # those that have memory for keys, in the job's order
         self.home = home
         self._seed = xxhash.xxh3_64_intdigest(job.encode())
         self.pool = LinkPool()
         self._distant = RoundTrip()  # typical of nodes on other machines
         self.ring = Ring([])
+        self.name = 0  # of the processes that are the job's shards; the same for all clients
         self._secret = secret
         self._addresses = Addresses()
         self._lives: dict[str, object] = {}
@@ -108,8 +109,11 @@ class ShardRing:
             if peers.get(name) is not peer:
                 peer.close()
         self.ranked = sorted(
-            peers.values(),
+            {peers[m.name] for m in members if m.cache_memory and m.name in peers},
             key=lambda peer: xxhash.xxh3_64_intdigest(peer.name.encode(), self._seed),
+        )
+        self.name = xxhash.xxh3_64_intdigest(
+            repr([lives[p.name] for p in _shards(self.ranked)]).encode()
         )
         self.tend()
 

@@ -38,14 +38,17 @@ class Tenancy:
         placement: ShardRing,
         own_entries: OwnEntries,
         counters: Callable[[], dict[str, int]],
+        room: Callable[[int], int],
     ) -> None:
+        """`room` gives the bytes that inherited entries may take under a quota."""
         self.quota = self._wanted = own_entries.capacity
         self.assured = 0
         self.claimed = 0  # bytes that the client has said it will fill
         self._served = True  # by `_home`, as far as that has said
         self._shortages, self._pressed_until = 0, -math.inf
         self.inherited = Index()
-        self._job = job
+        self.inherited_bytes = 0
+        self._job, self._room = job, room
         self._placement = placement
         self._counters = counters
         self._own_entries = own_entries
@@ -56,6 +59,7 @@ class Tenancy:
         self._unlisted: deque[Entry] = deque()
         self._listed: deque[Entry] = deque()
         self._estates: dict[Holder, list[Entry]] = {}  # each in order of where its entries end
+        self._refused = 0  # bytes of the last entry that there was no room to inherit
         self._lock = threading.Lock()
         # The kernel holds this until the last mapping has gone. Only then may the node trim.
         fcntl.flock(self._holder.file, fcntl.LOCK_SH)
@@ -141,6 +145,9 @@ class Tenancy:
         report = protocol.Report(
             self._job, self._holder, self._wanted, used, published, leaving, counters, needed
         )
+        report.ring = self._placement.name
+        if leaving:
+            report.kept = self._own_entries.end_pinning()
         if isinstance(quota := _ask(home, report, deadline), protocol.Quota):
             if self._served and not quota.served:
                 log.warning(
@@ -156,7 +163,7 @@ class Tenancy:
             self._inherit(home, {} if leaving else dict(quota.estates), deadline)
 
     def _list(self, home: Peer, deadline: float, thorough: bool) -> None:
-        """An entry that has gone, but is still listed at a crash, fails its checksum."""
+        """An entry that has gone, but is still listed at a crash, is a miss."""
         adding, listed = len(self._unlisted), self._listed
         reviewing = len(listed) if thorough else min(len(listed), 2 * adding + _REVIEWED)
         while adding or reviewing:
@@ -176,19 +183,28 @@ class Tenancy:
             listed.extend(entry for entry in old + new if entry.id not in gone)
 
     def _inherit(self, home: Peer, kept: dict[Holder, int], deadline: float) -> None:
+        room = self._room(self.quota)
         for holder, entries in list(self._estates.items()):
-            while entries and end_of(entries[-1]) > kept.get(holder, 0):
+            top = kept.get(holder, 0)
+            while entries and (end_of(entries[-1]) > top or self.inherited_bytes > room):
+                self.inherited_bytes -= entries[-1].overhead
                 self.inherited.pop(entries.pop().id)
             if holder not in kept:
                 del self._estates[holder]
         for holder in kept:
             entries = self._estates.setdefault(holder, [])
             while not entries or end_of(entries[-1]) < kept[holder]:
+                if self.inherited_bytes + self._refused > room:
+                    return
                 after = end_of(entries[-1]) if entries else 0
                 page = _ask(home, protocol.Inherit(self._job, holder.arena, after), deadline)
                 if not isinstance(page, protocol.Changes) or not page.added:
                     break
                 for entry in page.added:
+                    if self.inherited_bytes + entry.overhead > room:
+                        self._refused = entry.overhead
+                        return
+                    self.inherited_bytes += entry.overhead
                     entry.holder, entry.prefetched = holder, True
                     entries.append(entry)
                     if entry.is_intact():

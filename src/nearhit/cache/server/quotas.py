@@ -9,12 +9,15 @@ from bisect import bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Sequence
 from contextlib import suppress
+from itertools import islice
 
 from nearhit.cache.local.arena import is_open_here, view_arena
 from nearhit.cache.local.entry import EXTENT, STAMP, Entry, Holder, spans, stamp_place
+from nearhit.cache.local.remains import pages_between
 from nearhit.cache.remote.transport.protocol import (
     LINGER,
     MOST_KEYS,
+    HandOver,
     Inherit,
     Listing,
     Quota,
@@ -24,8 +27,9 @@ from nearhit.cache.remote.transport.protocol import (
 )
 from nearhit.libc import HUGE_PAGE
 
-_MOST_LEFT = 128  # arenas of departed clients; each takes a mapping and a huge page at least
+_MOST_LEFT = 1 << 14  # arenas of departed clients; Linux allows a process 65,530 mappings
 _LEFT_SHARE = 4  # each also takes a descriptor, and they may have one in so many
+_MOST_OFFERED = 128  # the latest, to their job's new clients; the index finds the others' results
 _STEP = 64  # a client that holds nothing is taken to need one part in so many of the memory
 
 
@@ -59,6 +63,7 @@ class _Tenant:
         self.entries: dict[int, Entry] = {}
         self.listed = 0  # bytes that `entries` take
         self.estate: list[Entry] = []  # the same once the client has left, in order of their ends
+        self.unindexed: dict[int, Entry] = {}  # those of them that the index may lack
         self.size = 0  # of the memory that it holds then
         self.file: int | None = None
         with suppress(OSError):
@@ -67,6 +72,7 @@ class _Tenant:
     def forget(self, entry_id: int) -> None:
         if (entry := self.entries.pop(entry_id, None)) is not None:
             self.listed -= entry.overhead
+            self.unindexed.pop(entry_id, None)
 
     def leave(self) -> None:
         self.left_at = time.monotonic()
@@ -84,10 +90,12 @@ class _Tenant:
             self.forget(self.estate.pop().id)
         if not self.estate or self.file is None:
             return False
-        try:  # the lock is refused while the client's process may still use results in place
-            fcntl.flock(self.file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        try:
+            if not self.report.leaving:  # this is refused while anything may use results in place
+                fcntl.flock(self.file, fcntl.LOCK_EX | fcntl.LOCK_NB)
             with mmap.mmap(self.file, 0) as memory:
-                memory.madvise(mmap.MADV_REMOVE, size)
+                for start, end in pages_between([(0, size), *self.report.kept], len(memory)):
+                    memory.madvise(mmap.MADV_REMOVE, start, end - start)
         except (OSError, ValueError):
             return False
         self.size, self.memory = size, self.memory[:size]  # reading a freed page brings it back
@@ -137,7 +145,9 @@ class Tenants:
             if other.estate and other.file is not None and other.report.job == report.job
         ]
         assured = self._share(report, budget, budget)
-        return Quota(self._share(report, budget, budget // _STEP), estates, assured)
+        return Quota(
+            self._share(report, budget, budget // _STEP), estates[-_MOST_OFFERED:], assured
+        )
 
     def note(self, listing: Listing) -> None:
         if (tenant := self._arenas.get(listing.arena)) is not None and tenant.left_at is None:
@@ -170,6 +180,22 @@ class Tenants:
         views.append(tenant.memory[stamp_place(extents)])
         return views if sum(map(len, views)) == size + STAMP else None
 
+    def absent(self, holders: Sequence[Holder]) -> dict[int, bool]:
+        """The arenas that are not served. True for those whose clients can't offer them again."""
+        return {h.arena: not is_open_here(h) for h in holders if h.arena not in self._arenas}
+
+    def unindexed(self, request: HandOver) -> list[Entry]:
+        """Some entries of departed clients, whose keys may have gone with a shard."""
+        found: list[Entry] = []
+        for tenant in self._arenas.values():
+            if tenant.estate and tenant.report.job == request.job:
+                if tenant.report.ring != request.ring:
+                    tenant.report.ring, tenant.unindexed = request.ring, dict(tenant.entries)
+                for _, entry_id in request.moved if tenant.unindexed else ():
+                    tenant.unindexed.pop(entry_id, None)
+                found += islice(tenant.unindexed.values(), MOST_KEYS - len(found))
+        return found
+
     def bytes_by_job(self) -> dict[str, int]:
         used: Counter[str] = Counter()
         for tenant in self._arenas.values():
@@ -199,7 +225,8 @@ class Tenants:
         for left_at, arena in sorted(left, reverse=True):
             tenant = self._arenas[arena]
             recent = places and time.monotonic() - left_at < LINGER
-            wanted = recent and (tenant.report.published or tenant.estate)
+            may_hold_unlisted = tenant.report.published and not tenant.report.leaving
+            wanted = recent and (may_hold_unlisted or tenant.estate)
             if wanted and (tenant.size <= budget or tenant.shrink(budget)):
                 budget -= tenant.size
                 places -= 1

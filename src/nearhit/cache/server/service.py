@@ -85,6 +85,9 @@ class CacheService:
                 self.scheduler.submit((job, "background"), self._publish(request, reply))
             case protocol.HandOver(job):
                 self.scheduler.submit((job, "background"), self._hand_over(request, reply))
+            case protocol.Check(job, held):
+                table = self.shard.table
+                reply(protocol.Lacking([i for scope, i in held if not table(job, scope).get(i)]))
             case protocol.Ping():
                 reply(protocol.Done())
 
@@ -150,6 +153,7 @@ class CacheService:
                 keys[start * size : stop * size],
                 query.radii[start:stop],
                 query.limit,
+                query.without,
             )
         self.totals["lookups"] += len(found)
         self.totals["lookups_matched"] += len(found) - found.count([])
@@ -165,26 +169,31 @@ class CacheService:
             present = [payload is not None for payload in payloads]
             self.totals["fetches"] += sum(present)
             self.totals["fetched_bytes"] += sum(map(len, views))
-            reply(protocol.Payloads(present), *views)
+            reply(protocol.Payloads(present, self.tenants.absent(fetch.holders)), *views)
         yield from ()
 
     def _publish(self, request: protocol.Publish, reply: _Reply) -> Iterator[None]:
         self.publish(request)
         self.keep_sweeping()
         if request.since is None:
-            reply(protocol.Done(self.life))
+            reply(protocol.Done(self.life, self.shard.evicted))
         else:
             entries, cursor = self.shard.newest(request.job, request.since)
             try:
-                reply(protocol.Newest(self.life, entries, cursor))
+                reply(protocol.Newest(self.life, self.shard.evicted, entries, cursor))
             except ValueError:  # too large for a frame
-                reply(protocol.Newest(self.life, [], cursor))
+                reply(protocol.Newest(self.life, self.shard.evicted, [], cursor))
         yield from ()
 
     def _hand_over(self, request: protocol.HandOver, reply: _Reply) -> Iterator[None]:
+        for scope, entry_id in request.moved:
+            self.shard.drop_moved(request.job, request.arcs, scope, entry_id)
+        if orphans := self.tenants.unindexed(request):
+            reply(protocol.Changes(orphans, []))
+            return
         strays = protocol.Changes([], [])
         for _ in range(_STEPS_A_HAND_OVER):
-            more = self.shard.pop_strays(request.job, request.arcs)
+            more = self.shard.strays(request.job, request.arcs)
             strays.added += more or []
             strays.complete = more is None
             if strays.complete or len(strays.added) > protocol.MOST_KEYS // 2:

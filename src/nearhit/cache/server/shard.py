@@ -31,6 +31,7 @@ class _Job:
         self.active_at = time.monotonic()
         self.arcs: list[int] | None = None  # of the ring, as a client last gave them
         self.unchecked: Iterator[list[Entry]] = iter(())  # against those
+        self.had_strays = False  # in that pass
 
     def in_steps(self) -> Iterator[list[Entry]]:
         for table in list(self.tables.values()):
@@ -75,8 +76,8 @@ class Shard:
         distinct = {e.sums: e for e in entries if e.sums and e.holder.arena != since.arena}
         return list(distinct.values())[-since.most :], table.cursor
 
-    def pop_strays(self, job: str, arcs: list[int]) -> list[Entry] | None:
-        """Remove those of the next few keys that lie outside the arcs. None if all have been seen.
+    def strays(self, job: str, arcs: list[int]) -> list[Entry] | None:
+        """Those of the next few keys that lie outside the arcs. None if all have been seen.
 
         Clients that give the same arcs share one pass over the keys.
         """
@@ -85,11 +86,19 @@ class Shard:
         if state.arcs != arcs:
             state.arcs, state.unchecked = arcs, state.in_steps()
         if (entries := next(state.unchecked, None)) is None:
+            if state.had_strays:  # the next pass will show whether all have been moved
+                state.arcs, state.had_strays = None, False
             return None
         strays = [entry for entry in entries if _is_stray(entry, arcs)]
-        for entry in strays:
-            self.remove(job, entry.table, entry.id)
+        state.had_strays |= bool(strays)
         return strays
+
+    def drop_moved(self, job: str, arcs: list[int], scope: bytes, entry_id: int) -> None:
+        """Remove a stray without telling subscribers, since another shard has the key now."""
+        table = self.table(job, scope)
+        if (entry := table.get(entry_id)) is not None and _is_stray(entry, arcs):
+            table.pop(entry_id)
+            self._free(job, entry)
 
     def resize(self, limit: int) -> None:
         self.limit = limit
@@ -122,10 +131,13 @@ class Shard:
         self._forget(job, entry)
 
     def _forget(self, job: str, entry: Entry) -> None:
+        self._free(job, entry)
+        self._removed(job, entry)
+
+    def _free(self, job: str, entry: Entry) -> None:
         state, size = self._jobs[job], entry.overhead
         if not state.tables[entry.table]:
             del state.tables[entry.table]
             size += _TABLE * bool(entry.table)
         state.used -= size
         self.used -= size
-        self._removed(job, entry)

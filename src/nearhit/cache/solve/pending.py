@@ -2,7 +2,7 @@
 
 import threading
 import time
-from collections.abc import Hashable, Iterator
+from collections.abc import Hashable, Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any
 
@@ -10,6 +10,7 @@ import msgspec
 import numpy as np
 
 from nearhit.cache import values
+from nearhit.cache.identity import name_of
 from nearhit.cache.local.metadata import Form, Metadata
 from nearhit.cache.operator_entries import OperatorEntries
 from nearhit.cache.solve.admission import MAX_LOCATIONS
@@ -24,22 +25,19 @@ class Pending:
 
     def __init__(self, entries: OperatorEntries, driver: Driver) -> None:
         self._entries, self._driver = entries, driver
-        self._lock = threading.Lock()  # of the next three
+        self._lock = threading.Lock()  # of the next five
         self._misses: dict[Hashable, Miss | None] = {}
+        self._left_out: list[Hashable] = []  # locations for which the last batch had no time
+        self._unasked: set[Hashable] = set()  # the names of such, which a put works out
         self._in_batch = False  # whether several have been waiting at once
         self._batch = 0.0, 0  # the seconds and the puts since the last lookup
         self._thread = threading.local()  # `left`: when the caller last left the cache
 
-    def look_up(
-        self, entered: float, request: RawInput, copy: bool, skip: bool = False
-    ) -> tuple[Any, Hit | None]:
-        """Follow a hit with the last look at the clock. With `skip`, the call bypasses."""
+    def look_up(self, entered: float, request: RawInput, copy: bool) -> tuple[Any, Hit | None]:
+        """Follow a hit with the last look at the clock."""
         driver, outcome = self._driver, None
         if place := driver.admission.admit(request.site, request.location is None):
-            if skip:
-                driver.pass_by(place)
-            else:
-                outcome = driver.ask(entered, place, request, copy)
+            outcome = driver.ask(entered, place, request, copy)
         if isinstance(outcome, Hit):
             result = values.rebuilt(outcome.stored, outcome.form)
             driver.count(outcome)
@@ -55,6 +53,11 @@ class Pending:
         self._abandon(earlier)
         self._thread.left = time.perf_counter()
         return None, None
+
+    def leave_out(self, locations: Sequence[Hashable]) -> None:
+        """A batch had no time for these, so their puts must ask whether to use the cache."""
+        with self._lock:
+            self._left_out = list(locations)
 
     def put(self, request: RawInput, result: Result) -> bool:
         miss, seconds = self._claim(request)
@@ -96,6 +99,7 @@ class Pending:
     def next_iteration(self) -> None:
         with self._lock:
             misses, self._misses = self._misses, {}
+            self._left_out, self._unasked = [], set()
         for miss in misses.values():
             self._abandon(miss)
 
@@ -113,12 +117,16 @@ class Pending:
         admission, started = self._driver.admission, time.perf_counter()
         waiter, seconds = _waiter(request), 0.0
         with self._lock:
-            if waited := waiter in self._misses:
+            self._unasked.update(map(name_of, self._left_out))
+            self._left_out, name = [], name_of(request.location)
+            waited, unasked = waiter in self._misses, name in self._unasked
+            if waited or unasked:
                 total, puts = self._batch
                 self._batch = total + started - getattr(self._thread, "left", started), puts + 1
-                seconds = self._batch[0] / (puts + len(self._misses))
+                seconds = self._batch[0] / (puts + len(self._misses) + len(self._unasked))
             miss = self._misses.pop(waiter, None)
-        if waited and miss is None:
+            self._unasked.discard(name)
+        if miss is None and (waited or (unasked and not self._admit_late(request))):
             admission.bypassed_seconds += seconds
             return None, seconds
         if miss and (not miss.x.has_digest or miss.x.is_still(request, self._entries)):
@@ -134,6 +142,14 @@ class Pending:
         if place is None:
             return None, seconds
         return Miss(place, keyed, promising=True, spent=time.perf_counter() - started), seconds
+
+    def _admit_late(self, request: RawInput) -> bool:
+        """Whether to store the result of an input that was left out. The gates have not seen it."""
+        place = self._driver.admission.admit(request.site, request.location is None)
+        if place and self._entries.declared.gated:
+            self._driver.pass_by(place)
+            return False
+        return place is not None
 
 
 def _waiter(request: RawInput) -> Hashable:

@@ -4,7 +4,7 @@ from typing import Annotated
 
 import msgspec
 
-from nearhit.cache.local.entry import EXTENT, Entry, Holder
+from nearhit.cache.local.entry import EXTENT, Entry, Holder, Unreachable
 from nearhit.cache.local.index import MAX_LIMIT
 
 MOST_KEYS = 256
@@ -51,6 +51,7 @@ class Query(Message):
     probes: Annotated[list[list[int]], _Batch]
     radii: list[float]
     limit: Annotated[int, msgspec.Meta(ge=1, le=MAX_LIMIT)]
+    without: Unreachable | None = None
 
 
 class Since(msgspec.Struct, array_like=True):
@@ -71,12 +72,23 @@ class Publish(Message):
     since: Since | None = None
 
 
+class Check(Message):
+    """Asks a shard which of these entries it lacks. They are named as in `Publish.removed`."""
+
+    job: str
+    held: Annotated[list[tuple[bytes, int]], _Batch]
+
+
 class HandOver(Message):
-    """Takes from a shard some of the job's entries that lie outside its arcs of the ring."""
+    """Asks a shard for some of the job's entries that lie outside its arcs of the ring."""
 
     job: str
     arcs: list[int]
     """Ascending positions. Each arc begins just after one, and ends at the next."""
+    moved: Annotated[list[tuple[bytes, int]], _Batch] = []
+    """Those of its last answer that their new shards now hold, and that it may drop."""
+    ring: int = 0
+    """`ShardRing.name`. Departed clients' entries come too, if another ring indexed them."""
 
 
 class Subscribe(Message):
@@ -96,6 +108,8 @@ class Fetch(Message):
     patience: float
     places: Annotated[list[tuple[int, bytes, int]], _Batch]
     """Each is an arena, extents in it, and a size."""
+    holders: Annotated[list[Holder], _Batch] = []
+    """Those of the arenas, by which the node can tell whether a missing one may come back."""
 
 
 class Report(Message):
@@ -110,6 +124,10 @@ class Report(Message):
     counters: dict[str, int]
     needed: _Size = 0
     """What it expects to fill soon. Beyond that it gets only what no other client needs."""
+    kept: list[tuple[_Size, _Size]] = []
+    """When it is leaving, the start and end of each result that it still uses in place."""
+    ring: int = 0
+    """The `ShardRing.name` under which it publishes."""
 
 
 class Listing(Message):
@@ -140,6 +158,14 @@ class Done(Message):
 
     life: int = 0
     """In answer to `Publish`, a number of this cache process's own."""
+    evicted: int = 0
+    """And how many keys it has ever dropped for want of memory."""
+
+
+class Lacking(Message):
+    """Answers a `Check` with ids."""
+
+    ids: list[int]
 
 
 class Newest(Done):
@@ -172,6 +198,8 @@ class Payloads(Message):
     """Its payload is those of the places that are still there, each followed by its stamp."""
 
     present: list[bool]
+    absent: dict[int, bool] = {}
+    """The arenas that are not served, and whether each is gone for good."""
 
 
 class Quota(Message):
@@ -188,5 +216,6 @@ class Quota(Message):
     """As in `Done`."""
 
 
-Request = Ping | Query | Publish | HandOver | Fetch | Subscribe | Report | Listing | Inherit | Claim
-Reply = Done | Newest | Shed | Found | Changes | Payloads | Quota
+_ToShard = Query | Publish | Check | HandOver | Subscribe
+Request = Ping | _ToShard | Fetch | Report | Listing | Inherit | Claim
+Reply = Done | Newest | Lacking | Shed | Found | Changes | Payloads | Quota
