@@ -21,7 +21,19 @@ SAVED = {
     "decimal commas and spaces": lines("{}  {}").replace(".", ","),
     "title and comments": lines("{}\t{} # ok", "Stage log of scan 12\n\n"),
     "rows first": lines("{1} {0}", "# rows (px) columns (px)\n"),
-    "pandas": lines("{n},{0},{1}", ",a,b\n"),
+    "pandas": lines("{n},{0},{1}", ",0,1\n"),
+    "a line of units": lines("{1},{0}", "y,x\npx,px\n"),
+    "a comment below the headings": lines("{1} {0}", "# rows columns\n# in pixels\n"),
+    "headings divided otherwise": lines("{1}\t{0}", "# dy dx\n"),
+    "matlab": lines("{1} {0}", "% dy dx\n"),
+    "R": lines('"{n}" {1} {0}', '"dy" "dx"\n'),
+    "headings of two words": lines("{1} {0}", "y shift x shift\n"),
+    "joined words": lines("{1},{0}", "X-ray scan, 0.65 um\nyshift,xshift\n"),
+    "our own, with its volumes": shifts_text(np.array(SHIFTS)) + '# nearhit: for ["y_mm.h5"]\n',
+    "falling angles": "view,angle,x,y\n"
+    + "".join(f"{n},{90 - n},{x},{y}\n" for n, (x, y) in enumerate(SHIFTS)),
+    "interlaced angles": "angle,x,y\n"
+    + "".join(f"{n},{x},{y}\n" for n, (x, y) in zip([0, 2, 1, 3], SHIFTS, strict=True)),
     "sorted by another column": lines("{n},{0},{1}", "view,x,y\n", [1, 3, 0, 2]),
     "more columns": lines('p{n}.tif,7.5,"{0}","{1}"', "file,angle,shift_x,shiftY\n"),
 }
@@ -42,6 +54,16 @@ def test_a_saved_file_reads_like_a_clean_one(tmp_path, form):
         (lines("{} {}") + "nan 1\n", "line 5"),
         (lines("{} {} 0.1"), "3 columns"),
         (lines("{},{}", "x (um),y (um)\n"), "in pixels"),
+        (lines("{},{}", "# x_mm y_mm\n"), "in pixels"),
+        (lines("{},{}", "x,y\nmm,mm\n"), "in pixels"),
+        (lines("{},{}", "# all values are in microns\nx,y\n"), "in pixels"),
+        (lines("{} {}", "sy sx\n"), "which shift is which"),
+        (lines("{},{}", "z,x\n"), "which shift is which"),
+        (lines("{n},{0},{1}", ",a,b\n"), "which shift is which"),
+        (lines("{} {}", "# rows come first here\n"), "which shift is which"),
+        (lines("{} {}", "# y x\n# x y\n"), "other headings"),
+        (lines("{n} {0} {1}", order=[3, 2, 1, 0]), "3 columns"),
+        (lines("p{n}.tif,{0},{1}", "file,x,y\n", [0, 2, 1, 3]), "goes back"),
     ],
 )
 def test_a_bad_file_is_refused_with_its_fault(tmp_path, text, words):

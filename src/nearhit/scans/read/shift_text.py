@@ -9,17 +9,22 @@ import numpy as np
 
 from nearhit.errors import NearhitError
 from nearhit.outputs import SHIFTS_MARK
+from nearhit.scans.read.angle_column import counter_in
 from nearhit.scans.read.angle_text import COMMENT, read_text
 from nearhit.scans.read.angles import quote
+from nearhit.scans.read.shift_columns import (
+    FORM,
+    REMEDY,
+    may_count_lines,
+    names_views,
+    shift_headings,
+)
 
 _NUMBER = re.compile(
     r"([+-]?(?:[0-9]+(?:[.,][0-9]+|\.)?|\.[0-9]+)(?:e[+-]?[0-9]+)?|[+-]?nan|[+-]?inf)", re.I
 )
 _PIXELS = re.compile(r"(?<=[0-9]) *(?:px|pixels?)\b", re.I)
-_ACROSS = {"x", "dx", "u", "du", "col", "cols", "column", "columns", "horizontal", "across"}
-_DOWN = {"y", "dy", "v", "dv", "row", "rows", "vertical", "down"}
-_LENGTHS = {"m", "mm", "um", "µm", "μm", "nm", "micron", "microns"}
-_FORM = "each line needs a view's shift along the columns and then along the rows, in pixels"
+_UNNAMED = ["", "0", "1"]  # the headings that pandas gives to a plain array
 
 
 def shifts_text(shifts: np.ndarray) -> str:
@@ -34,33 +39,45 @@ def read_shifts(path: Path) -> np.ndarray:
     lines = [
         _PIXELS.sub("", unicodedata.normalize("NFKC", line).replace("−", "-")) for line in written
     ]
-    bare = [COMMENT.split(line, maxsplit=1)[0] for line in lines]
+    bare = ["" if line[:1] == "%" else COMMENT.split(line, maxsplit=1)[0] for line in lines]
     numeric = [line for line in bare if re.search("[0-9]", line)]
     if not numeric:
-        raise NearhitError(f"{path} holds no shifts; {_FORM}")
+        raise NearhitError(f"{path} holds no shifts; {FORM}")
     typical = numeric[len(numeric) // 2]
     separator = _separator(typical)
     usual = _cells(typical, separator)
     columns = [at for at, cell in enumerate(usual) if _NUMBER.fullmatch(cell)]
     if len(columns) < 2:
-        raise NearhitError(f"{path} has lines such as {quote(typical)}, but {_FORM}")
+        raise NearhitError(f"{path} has lines such as {quote(typical)}, but {FORM}")
 
     # A number in these shows a line of data. A title such as `Scan 12` has spaces too.
     telling = columns[:1] if separator == " " else columns
-    headings: list[str] = []
-    table: list[list[float]] = []
+    above: list[str] = []
+    rows: list[list[str]] = []
     for at, line in enumerate(bare):
         cells = _cells(line, separator)
         numbers = [n for n, cell in enumerate(cells) if _NUMBER.fullmatch(cell)]
-        values = [float(cells[n].replace(",", ".")) for n in numbers]
-        if numbers == columns and np.isfinite(values).all():
-            table.append(values)
-        elif re.search(r"\w", line) and (table or set(numbers) & set(telling)):
-            raise NearhitError(f"{path}, line {at + 1} reads {quote(written[at])}, but {_FORM}")
-        elif not table and len(names := _headings(lines[at], separator)) > columns[-1]:
-            is_heading = separator != " " or len(names) == len(usual)
-            headings = [names[n] for n in columns] if is_heading else headings
-    return _shift_columns(path, np.array(table), headings)
+        if lines[at].startswith("# nearhit:") or (not rows and cells == _UNNAMED):
+            continue
+        if numbers == columns and np.isfinite([_value(cells[n]) for n in numbers]).all():
+            rows.append(cells + [""] * (len(usual) - len(cells)))
+        elif re.search(r"\w", line) and (rows or set(numbers) & set(telling)):
+            raise NearhitError(f"{path}, line {at + 1} reads {quote(written[at])}, but {FORM}")
+        elif not rows:
+            above.append(lines[at])
+    width = max(at for at, cell in enumerate(usual) if cell) + 1
+    headings, pair = shift_headings(path, above, width, columns)
+    table = {at: np.array([_value(row[at]) for row in rows]) for at in columns}
+    pair = pair or _unnamed_pair(path, table)
+    shifts = np.stack([table.pop(at) for at in pair], axis=1)
+    for at in set(range(width)) - set(columns):
+        if (files := counter_in([row[at] for row in rows])) is not None:
+            table[at], headings[at] = files, ""
+    return shifts[_order(path, table, headings)]
+
+
+def _value(cell: str) -> float:
+    return float(cell.replace(",", "."))
 
 
 def _separator(line: str) -> str:
@@ -81,29 +98,24 @@ def _cells(line: str, separator: str) -> list[str]:
     return [cell.strip().strip("'[]") for cell in cells]
 
 
-def _headings(line: str, separator: str) -> list[str]:
-    """The cells of a line with words. A unit in brackets stays with the word before it."""
-    line = re.sub(r" +(?=[(\[])", "", line.lstrip("# "))
-    return _cells(line, separator) if re.search(r"[^\W\d]", line) else []
-
-
-def _shift_columns(path: Path, table: np.ndarray, headings: list[str]) -> np.ndarray:
-    """The two that hold shifts, in the order of a column that numbers the views, if any does."""
-    left = list(range(table.shape[1]))
-    if len(left) > 2:
-        counters = [at for at in left if (np.diff(np.sort(table[:, at])) == 1).all()]
-        table = table[np.argsort(table[:, counters[-1]])] if counters else table
-        left = [at for at in left if at not in counters]
-    spaced = [re.sub("(?<=[a-z])(?=[A-Z])", " ", heading).lower() for heading in headings]
-    words = {at: set(re.findall(r"[^\W\d_]+", spaced[at] if spaced else "")) for at in left}
-    across, down = ([at for at in left if words[at] & names] for names in (_ACROSS, _DOWN))
-    chosen = across + down if len(across) == len(down) == 1 and across != down else left
-    if len(chosen) != 2:
+def _unnamed_pair(path: Path, table: dict[int, np.ndarray]) -> list[int]:
+    """The only two columns, beside any that count the lines."""
+    pair = [at for at in table if len(table) == 2 or (np.diff(table[at]) != 1).any()]
+    if len(pair) != 2:
         raise NearhitError(
-            f"{path} has {table.shape[1]} columns of numbers; keep only the two shifts, "
-            "or give them the headings `columns` and `rows`"
+            f"{path} has {len(table)} columns of numbers; keep only two, or {REMEDY}"
         )
-    for at in chosen:
-        if words[at] & _LENGTHS:
-            raise NearhitError(f"{path} has the heading {quote(headings[at])}, but {_FORM}")
-    return table[:, chosen]
+    return pair
+
+
+def _order(path: Path, others: dict[int, np.ndarray], headings: list[str]) -> np.ndarray | slice:
+    """That of the lines, unless a column is headed as the views' numbers."""
+    views = [at for at in others if names_views(headings[at])]
+    order = np.argsort(others[views[0]]) if views else slice(None)
+    for at in views or [at for at in others if may_count_lines(headings[at])]:
+        if (np.diff(others[at][order]) <= 0).any():
+            raise NearhitError(
+                f"column {at + 1} of {path} repeats or goes back; put the lines in the frames' "
+                "order and drop it, or number the views in one column with the heading `view`"
+            )
+    return order

@@ -1,0 +1,89 @@
+"""What the text above a table of shifts says about its columns. Unknown headings are errors."""
+
+import re
+from pathlib import Path
+
+from nearhit.errors import NearhitError
+from nearhit.scans.read.angles import quote
+
+FORM = "each line needs a view's shift along the columns and then along the rows, in pixels"
+REMEDY = "give the two shifts, in pixels, the headings `columns` and `rows`"
+
+_ACROSS = {"x", "dx", "u", "du", "col", "cols", "column", "columns", "horizontal", "across"}
+_DOWN = {"y", "dy", "v", "dv", "row", "rows", "vertical", "down"}
+_VIEWS = re.compile(r"(view|frame|image|img|proj|projection)s?( (number|no|nr|num|index|idx|id))?")
+_LINES = re.compile(r"|index|idx|id|number|no|nr|n|i|unnamed")
+_PLAIN = re.compile(  # words that change nothing about a shift
+    r"(shift|offset|drift|move|translation|displacement|pixel)s?|px|pix|unbinned|delta|in|along|the"
+)
+_OTHER_UNITS = re.compile(
+    r"[cmnuμ]?m|microns?|(milli|micro|nano)?met(er|re)s?|binned|steps|counts|inch(es)?"
+)
+_ASIDE = re.compile(r"x-ray|(?<![\w.])[0-9][0-9.,]* ?[^\W\d]+", re.I)  # such as `0.65 um`
+_MARKS = ";", "\t", r"\|", ",", r"\s{2,}", r"\s+"
+
+
+def names_views(heading: str) -> bool:
+    return bool(_VIEWS.fullmatch(" ".join(_words(heading))))
+
+
+def may_count_lines(heading: str) -> bool:
+    return bool(_LINES.fullmatch(" ".join(_words(heading))))
+
+
+def shift_headings(
+    path: Path, above: list[str], width: int, numeric: list[int]
+) -> tuple[list[str], list[int]]:
+    """The headings of `width` cells, and which two hold the shifts: none if nothing names them."""
+    found = [
+        (line, cells, pair)
+        for line in above
+        for cells in _divisions(line, width)
+        if (pair := _pair(cells, numeric))
+    ]
+    own, headings, pair = found[-1] if found else (None, [""] * width, [])
+    for line, _, other in found:
+        if other != pair:
+            raise NearhitError(f"{path} has other headings beside {quote(line)}; {REMEDY}")
+    for line in above:
+        if line == own:
+            continue
+        divisions = _divisions(line, width)
+        said = " ".join(divisions[0][at] for at in pair) if divisions and pair else line
+        words = _words(_ASIDE.sub(" ", said))
+        if any(map(_OTHER_UNITS.fullmatch, words)):
+            raise NearhitError(f"{path} has the heading {quote(line)}, but {FORM}")
+        if words and not pair and (divisions or (_ACROSS | _DOWN).intersection(words)):
+            raise NearhitError(
+                f"cannot tell from {quote(line)} which shift is which in {path}; {REMEDY}"
+            )
+    return headings, pair
+
+
+def _words(text: str) -> list[str]:
+    text = re.sub("(?<=[a-z])(?=[A-Z])", " ", text).lower().replace("δ", " ")
+    words = re.findall(r"[^\W\d_]+", re.sub("(shift|offset)s?", " ", text))
+    return [word for word in words if word != "d" and not _PLAIN.fullmatch(word)]
+
+
+def _divisions(line: str, width: int) -> list[list[str]]:
+    """Each way to read a line as one heading for each cell. It need not be divided like them."""
+    line = re.sub(r" +(?=[(\[])", "", line.lstrip("#%!/ "))
+    line = re.sub(r"\A\w+: ", "", line)
+    ways = [re.split(mark, line) for mark in _MARKS]
+    ways += [[cell for cell in cells if _words(cell)] for cells in ways]
+    if width > 2:  # R gives the names of its rows no heading
+        ways += [["", *cells] for cells in ways]
+    return [
+        cells
+        for cells in ways
+        if len(cells) == width and not any(re.match(r"\s*[0-9]", cell) for cell in cells)
+    ]
+
+
+def _pair(headings: list[str], numeric: list[int]) -> list[int]:
+    words = {at: set(_words(headings[at])) for at in numeric}
+    across, down = (
+        [at for at in numeric if words[at] and words[at] <= names] for names in (_ACROSS, _DOWN)
+    )
+    return across + down if len(across) == len(down) == 1 else []
