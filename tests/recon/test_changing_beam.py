@@ -126,3 +126,15 @@ def test_stripes_are_removed_from_views_whose_beam_is_taken_out(tmp_path, steady
     scans = steady[0], lit(steady[0], 1 - 0.25 * (TIME * 1.6 % 1))
     wanted, volume = (solve(tmp_path, scan, remove_stripe_method="vo-all")[0] for scan in scans)
     assert harm(volume, wanted) < 0.06  # 0.09 if the stripes go first
+
+
+def test_gaps_are_filled_from_views_whose_beam_is_taken_out(tmp_path, steady):
+    def with_gaps(scan):
+        parts = {name: getattr(scan, name).copy() for name in ("data", "flats", "darks")}
+        for part in parts.values():
+            part[:, 14:17] = part[:, :, 44:47] = 0
+        return replace(scan, **parts)
+
+    scans = steady[0], lit(steady[0], 1 - 0.3 * TIME)
+    wanted, volume = (solve(tmp_path, with_gaps(scan))[0] for scan in scans)
+    assert harm(volume, wanted) < 0.05

@@ -63,10 +63,8 @@ class _Projections:
             gaps = Gaps(self._missing(spread_views(g)) | gaps.lines, corners)
         if gaps.wide or corners is not None:
             with backend.timer.timed("margin"):
-                self._gaps = (
-                    gaps,
-                    gaps.solve(g, self, self.angles, backend.team, backend.planes.pool),
-                )
+                pool, beam = backend.planes.pool, self._spec.known_beam
+                self._gaps = gaps, gaps.solve(g, self, self.angles, backend.team, pool, beam)
         if gaps.thick and self._spec.request.checks:
             gaps.check(g, self._sample(), self._spec.source.path)
 

@@ -13,6 +13,7 @@ import numpy as np
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.solver import margin
+from nearhit.lamino.solver.beam_fit import KnownBeam
 from nearhit.scans.corrections import numbered
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.prepare.repair import fill_across
@@ -69,11 +70,15 @@ class Gaps:
         angles: slice = slice(None),
         group: margin.Group | None = None,
         pool: Executor | None = None,
+        beam: KnownBeam | None = None,
     ) -> margin.Coarse:
         """Collective, like `margin.solve_coarse`."""
         effort = _WIDE_EFFORT if geometry.wide else _EFFORT._replace(reach=0)
         missing = self.placed_mask(Chain().rolled(geometry.axis, geometry.roll))  # on average
-        return margin.solve_coarse(geometry, projections, angles, group, pool, effort, missing)
+        beam = beam and beam._replace(asks=False)  # the fit to the filled views does
+        return margin.solve_coarse(
+            geometry, projections, angles, group, pool, effort, missing, beam
+        )
 
     def placed_mask(self, chain: Chain, view: int = 0) -> np.ndarray:
         """The share of each pixel of a placed frame that is filled."""
