@@ -19,6 +19,7 @@ from nearhit.parallel import parallel_map
 from nearhit.stages.chain import MOST_SHIFT, Chain
 from nearhit.stages.phase import Paganin, paganin_length
 from nearhit.stages.pixels import MinusLog, Transmission
+from nearhit.stages.shifts import DECIMALS
 
 
 class Frames:
@@ -76,7 +77,7 @@ def checked_shifts(shifts: ArrayLike | None, geometry: Geometry) -> np.ndarray:
         raise BadArgument(f"shifts must be {shape} numbers, [view, (columns, rows)]")
     if not (np.abs(table) <= MOST_SHIFT * np.array(geometry.detector[::-1])).all():
         raise BadArgument("shifts must be finite, in pixels, and at most a quarter of the frame")
-    return table.astype(np.float64)
+    return table.astype(np.float64).round(DECIMALS)
 
 
 def find_shifts(frames: ArrayLike, geometry: Geometry) -> np.ndarray:

@@ -17,6 +17,7 @@ from nearhit.scans.source import ScanSource
 from nearhit.scans.translations import Unsettled, declared_shifts
 from nearhit.stages.chain import MOST_SHIFT
 from nearhit.stages.phase import paganin_length
+from nearhit.stages.shifts import DECIMALS
 
 _STEADY = 0.02  # the share by which a declared energy or distance may vary
 
@@ -40,7 +41,7 @@ def corrected(
     notes = [f"took {value} from {origin}" for value, origin in declared]
     if (shifts := given_shifts(scan)) is None:
         try:
-            shifts, fields = declared_shifts(scan)
+            shifts, found = declared_shifts(scan)
         except Unsettled as doubt:
             if checks and not aligns:
                 raise NearhitError(
@@ -49,10 +50,12 @@ def corrected(
                 ) from None
             notes.append(f"ignored a translation: {doubt}")
         else:
-            notes += [f"undid the sample's moves in {field}" for field in fields]
+            notes += found
     if shifts is not None and shifts.any():
         _check_size(scan, shifts)
-        corrections = replace(corrections, shifts=tuple(map(tuple, shifts.round(4).tolist())))
+        corrections = replace(
+            corrections, shifts=tuple(map(tuple, shifts.round(DECIMALS).tolist()))
+        )
     changed = replace(corrections, phase_length=length, notes=(*corrections.notes, *notes))
     return (
         scan
@@ -113,7 +116,9 @@ def phase_filter(scan: Scan) -> tuple[float, list[tuple[str, str]]]:
 
     def declared(quantity: Quantity | None, option: str, unit: str, scale: float) -> float:
         why = f"{source.path} doesn't declare it"
-        if quantity:
+        if quantity and quantity.fault:
+            why = quantity.fault
+        elif quantity:
             values = quantity.values[np.isfinite(quantity.values)]
             if quantity.unit is None:
                 why = f"{quantity.origin} names no known units"

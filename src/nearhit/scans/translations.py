@@ -2,7 +2,8 @@
 
 NeXus names the stage's axes, but not which way the detector's rows and columns run, and writers
 differ on whether y or z is up. So each translation is held against the frames: where the stage's
-pace changes, the image's does too. It is used only if it moves the image by as much as it says.
+pace changes, the image's does too. It is used only if it moves the image by as much as it says,
+and left alone only if the frames refute all of it. Anything else is for the user to settle.
 """
 
 import numpy as np
@@ -10,10 +11,11 @@ import numpy as np
 from nearhit.scans.frames import in_threads
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.scan import Scan
-from nearhit.stages.shifts import measure_shift
 
 _HARMLESS = 0.2  # pixels from its usual place, within which a stage counts as still
 _CLOSE, _CLOSE_SHARE = 0.3, 0.03  # pixels, or of the move: how well the frames must bear it out
+_CLEAR = 0.1  # the largest standard error of an effect that still shows it
+_SURE = 3.5  # standard errors
 _MOST_TRIPLES, _MOST_PIXELS = 24, 1024  # of neighbouring views, and along each side of them
 
 
@@ -25,6 +27,8 @@ def moving(scan: Scan) -> dict[str, np.ndarray]:
     """Each translation that varies among the projections in use, in pixels, by its origin."""
     pixel_size, found = scan.source.pixel_size or scan.layout.pixel_size, {}
     for field in scan.layout.instrument.translations:
+        if field.fault:
+            raise Unsettled(field.fault)
         fits = len(field.values) == len(scan.layout.projections)
         values = field.values[scan.numbers] if fits else field.values
         if not len(known := values[np.isfinite(values)]) or not np.ptp(known):
@@ -45,46 +49,86 @@ def moving(scan: Scan) -> dict[str, np.ndarray]:
 
 
 def declared_shifts(scan: Scan) -> tuple[np.ndarray | None, list[str]]:
-    """`[view, 2]` in unbinned pixels, and the fields that they come from. May raise `Unsettled`."""
+    """`[view, 2]` in unbinned pixels, and a note on each field. May raise `Unsettled`."""
     if not (fields := moving(scan)):
         return None, []
     places = np.stack(list(fields.values()), axis=1)
     effects, errors = _effects(scan, places)
-    directions = np.rint(effects).clip(-1, 1)
-    for at, (name, values) in enumerate(fields.items()):
-        reach = np.abs(values).max()
-        off = (np.abs(effects[at] - directions[at]) + errors[at]).max()
-        if not off <= max(_CLOSE / reach, _CLOSE_SHARE) or np.abs(directions[at]).sum() > 1:
-            shown = "don't show which way"
-            if errors[at].max() < 0.1:
-                shown = f"move {np.hypot(*effects[at]):.2f} times as far (is --pixel-size right?)"
-            raise Unsettled(
-                f"{name} moves the sample by {reach:.3g} pixels, but the frames {shown}"
-            )
-    used = [name for name, direction in zip(fields, directions, strict=True) if direction.any()]
-    return places @ directions, used
+    directions = np.array(
+        [_direction(*field, effects[at], errors[at]) for at, field in enumerate(fields.items())]
+    )
+    notes = [
+        f"undid the sample's moves in {name}"
+        if direction.any()
+        else f"left {name} alone, since the frames don't move with it"
+        for name, direction in zip(fields, directions, strict=True)
+    ]
+    return places @ directions, notes
+
+
+def _direction(
+    name: str, values: np.ndarray, effects: np.ndarray, errors: np.ndarray
+) -> np.ndarray:
+    """The columns and rows that a field moves the image by: one of them ±1, or both 0."""
+    reach = np.abs(values).max()
+    close = max(_CLOSE / reach, _CLOSE_SHARE)
+    is_clear = errors < max(_CLEAR, min(close, 1) / 2)
+    for effect, error, clear in zip(effects, errors, is_clear, strict=True):
+        # A pillar may show no move along itself, but then the whole move is seen across it.
+        direction = np.rint(effect).clip(-1, 1) * clear
+        if np.abs(direction).sum() == 1 and np.all(
+            np.abs(effect - direction) <= close + np.where(direction, 1, _SURE) * error
+        ):
+            return np.asarray(direction)
+    beyond_noise = (np.abs(effects) - _SURE * errors) * reach
+    is_still = ((np.abs(effects) + errors <= max(close, _CLEAR)) & (beyond_noise <= _CLOSE)).all(1)
+    if is_still[0] and (is_still[1] or values.std() <= _CLOSE) and not _has_a_course(values):
+        return np.zeros(2)
+    shown = "don't show which way"
+    for effect, clear, moved in zip(effects, is_clear, beyond_noise, strict=True):
+        if clear.all() and moved.max() > _CLOSE:
+            shown = f"move {np.hypot(*effect):#.3g} times as far (is --pixel-size right?)"
+            break
+    raise Unsettled(f"{name} moves the sample by {reach:.3g} pixels, but the frames {shown}")
+
+
+def _has_a_course(values: np.ndarray) -> bool:
+    """Whether neighbours are alike. Changes of pace may then be only the readings' own errors."""
+    slow = values.var() - np.mean(np.diff(values) ** 2) / 2
+    return bool(slow > max(_SURE * values.var() / np.sqrt(len(values)), _HARMLESS**2 / 3))
 
 
 def _effects(scan: Scan, places: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
     """The columns and rows that the image moves for a pixel of each field, and standard errors.
 
-    Changes of pace are compared, because the turning sample also moves its image steadily.
+    Both are `[field, look, 2]`. The second look is at the views less their mean, since a pattern
+    that is fixed to the detector may outweigh a faint sample. Changes of pace are compared,
+    because the turning sample also moves its image steadily.
     """
-    order = np.argsort(scan.angles, kind="stable")
+    from nearhit.scans.image_moves import detail, move_between  # SciPy is slow to import
+
+    order, fields = np.argsort(scan.angles, kind="stable"), places.shape[1]
     jerks = np.diff(places[order], 2, axis=0)
-    largest = np.argsort(-np.abs(jerks), axis=0, kind="stable")[: _MOST_TRIPLES // places.shape[1]]
-    chosen, preparer = np.unique(largest), Preparer(scan.source, scan.references())
+    chosen = np.unique(np.argsort(-np.abs(jerks), axis=0, kind="stable")[: _MOST_TRIPLES // fields])
+    declared = jerks[chosen]
+    if len(chosen) <= 2 * fields or np.linalg.matrix_rank(declared, tol=_HARMLESS) < fields:
+        return np.zeros((fields, 2, 2)), np.full((fields, 2, 2), np.inf)
+    preparer = Preparer(scan.source, scan.references())
     middle = [slice(max(size - _MOST_PIXELS, 0) // 2, None) for size in (scan.height, scan.width)]
 
-    def measure(first: int) -> np.ndarray:
-        views = (preparer.view(scan, view) for view in order[first : first + 3].tolist())
-        a, b, c = (view[*middle][:_MOST_PIXELS, :_MOST_PIXELS] for view in views)
-        return (measure_shift(c, b) - measure_shift(b, a)) * scan.source.bin_factor
+    def view(index: int) -> np.ndarray:
+        return detail(preparer.view(scan, index)[*middle][:_MOST_PIXELS, :_MOST_PIXELS])
 
-    declared, fields = jerks[chosen], places.shape[1]
-    if len(chosen) <= 2 * fields or np.linalg.matrix_rank(declared, tol=_HARMLESS) < fields:
-        return np.zeros((fields, 2)), np.ones((fields, 2))
+    spread = order[:: max(len(order) // _MOST_TRIPLES, 1)].tolist()
+    fixed = sum(map(view, spread)) / len(spread)
+
+    def measure(first: int) -> np.ndarray:
+        views = np.array([view(index) for index in order[first : first + 3].tolist()])
+        looks = [move_between(b, c) - move_between(a, b) for a, b, c in (views, views - fixed)]
+        return np.ravel(looks) * scan.source.bin_factor
+
     measured = np.array(in_threads(measure, chosen.tolist()))
     effects = np.linalg.lstsq(declared, measured)[0]
     scatter = np.sum((measured - declared @ effects) ** 2, axis=0) / (len(chosen) - fields)
-    return effects, np.sqrt(np.outer(np.diag(np.linalg.inv(declared.T @ declared)), scatter))
+    errors = np.sqrt(np.outer(np.diag(np.linalg.inv(declared.T @ declared)), scatter))
+    return effects.reshape(fields, 2, 2), errors.reshape(fields, 2, 2)

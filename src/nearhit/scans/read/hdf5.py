@@ -72,10 +72,10 @@ def find(file: h5py.File, path: str) -> h5py.Dataset | None:
         link = node.get(part, getlink=True) if isinstance(node, h5py.Group) else None
         if link is None:
             return None
-        child = _child(node, part)
-        if child is None:
+        found = child(node, part)
+        if found is None:
             raise NearhitError(f"{file.filename}:{path} {_dangling(node, link)}")
-        node = child
+        node = found
     if not isinstance(node, h5py.Dataset):
         raise NearhitError(f"{file.filename}:{path} is a group, not a dataset")
     return node
@@ -92,24 +92,24 @@ def datasets(file: h5py.File, paths: list[str]) -> Iterator[tuple[str, h5py.Data
     """Those of the paths that lead to a dataset, each dataset once."""
     seen = []
     for path in paths:
-        dataset = _child(file, path)
+        dataset = child(file, path)
         if isinstance(dataset, h5py.Dataset) and dataset not in seen:
             seen.append(dataset)
             yield path, dataset
 
 
-def _child(group: h5py.Group, name: str) -> h5py.HLObject | None:
+def child(group: h5py.Group, name: str) -> h5py.HLObject | None:
     try:
-        child = group.get(name)
+        found = group.get(name)
     except RuntimeError:  # the links go round in a loop
         return None
-    if isinstance(child, h5py.Dataset) and child.is_virtual:
+    if isinstance(found, h5py.Dataset) and found.is_virtual:
         # Each source would get a cache of chunks, and keep it. Only a first handle can say no.
-        del child
+        del found
         access = h5py.h5p.create(h5py.h5p.DATASET_ACCESS)
         access.set_chunk_cache(1, 0, 1.0)
         return h5py.Dataset(h5py.h5d.open(group.id, name.encode(), access), readonly=True)
-    return child
+    return found
 
 
 def _dangling(group: h5py.Group, link: h5py.SoftLink | h5py.ExternalLink) -> str:
@@ -131,9 +131,9 @@ def _dangling(group: h5py.Group, link: h5py.SoftLink | h5py.ExternalLink) -> str
 
 def check_link(file: h5py.File, path: str, remedy: str) -> None:
     """Refuse an optional field that is declared, but by a link that leads nowhere."""
-    group, name = file.get(posixpath.dirname(path) or "/"), posixpath.basename(path)
+    group, name = child(file, posixpath.dirname(path) or "/"), posixpath.basename(path)
     link = group.get(name, getlink=True) if isinstance(group, h5py.Group) else None
-    if link is not None and _child(group, name) is None:
+    if link is not None and child(group, name) is None:
         raise NearhitError(
             f"{file.filename}:{path} {_dangling(group, link)}; restore that, or {remedy}"
         )
@@ -150,7 +150,7 @@ def paths(group: h5py.Group, depth: int = 0) -> list[str]:
             continue  # no field that we look for has such a name
         found.append(f"/{name}")
         if kind == h5py.h5l.TYPE_EXTERNAL and depth < _DEEPEST_FILE:
-            inner = _child(group, name)
+            inner = child(group, name)
             if isinstance(inner, h5py.Group):
                 found += [f"/{name}{path}" for path in paths(inner, depth + 1)]
     return found

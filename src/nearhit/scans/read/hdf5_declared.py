@@ -81,9 +81,13 @@ def with_count_time(
     return frames
 
 
-def with_monitor(frames: Frames, file: h5py.File, detectors: list[str]) -> Frames:
+def with_monitor(
+    frames: Frames, file: h5py.File, detectors: list[str], source: ScanSource
+) -> Frames:
     """The frames of an NXtomo stack, with the monitor's readings."""
     for entry in dict.fromkeys(entry_of(f"{detector}/data") for detector in detectors):
+        for path in () if source.beam or source.normalised else ("control", "control/data"):
+            hdf5.check_link(file, f"{entry}/{path}", "pass --beam to do without the monitor")
         if (readings := hdf5_values.optional_numbers(file, f"{entry}/control/data")) is not None:
             return replace(frames, monitor=_for_each_frame(readings, frames))
     return frames

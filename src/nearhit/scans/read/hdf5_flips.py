@@ -14,11 +14,11 @@ import numpy as np
 from nearhit.errors import NearhitError
 from nearhit.scans.read import hdf5, hdf5_values
 from nearhit.scans.read.hdf5_declared import entry_of
+from nearhit.scans.read.hdf5_transformations import in_groups, on_chain
 
 _FLAGS = {"up-down": "y_flipped", "left-right": "x_flipped"}
 _TRUTH = {"true": True, "yes": True, "1": True, "false": False, "no": False, "0": False}
 _FLIP_NAME = re.compile("r[xyz]|.*flip.*")  # as the nxtomo package names them, even at 0°
-_LONGEST_CHAIN = 64
 _REMEDY = "pass --flip none, left-right, up-down or both"
 
 
@@ -102,24 +102,7 @@ def _is_half_turn(dataset: h5py.Dataset) -> bool:
 
 def _transformations(file: h5py.File, detector: str) -> Iterator[tuple[str, h5py.Dataset]]:
     """Those in the detector's groups of transformations, and on its `depends_on` chain, once."""
-    if not isinstance(home := file.get(detector), h5py.Group):
-        return
-    paths = []
-    for name in home:
-        if isinstance(group := home.get(name), h5py.Group) and (
-            name == "transformations"
-            or hdf5.text(group.attrs.get("NX_class", "")) == "NXtransformations"
-        ):
-            paths += [f"{detector}/{name}/{inner}" for inner in group]
-    link = home.get("depends_on")
-    folder = detector
-    onward = hdf5.text(link[()]) if isinstance(link, h5py.Dataset) and link.size == 1 else "."
-    for _ in range(_LONGEST_CHAIN):
-        path = posixpath.normpath(posixpath.join(folder, onward))
-        if not isinstance(step := file.get(path), h5py.Dataset):
-            break
-        paths.append(path)
-        folder, onward = posixpath.dirname(path), hdf5.text(step.attrs.get("depends_on", "."))
+    paths = in_groups(file, detector) + on_chain(file, detector)
     for path in paths:
         if _FLIP_NAME.fullmatch(posixpath.basename(path)):
             hdf5.check_link(file, path, _REMEDY)

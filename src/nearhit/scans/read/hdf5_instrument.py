@@ -1,11 +1,15 @@
 """What an HDF5 file declares about the instrument: translations, energy and distance."""
 
+from collections.abc import Iterator
+
 import h5py
 import numpy as np
 
+from nearhit.errors import NearhitError
 from nearhit.scans.frames import Frames
 from nearhit.scans.read import hdf5, hdf5_values
 from nearhit.scans.read.hdf5_declared import entry_of
+from nearhit.scans.read.hdf5_transformations import in_groups, on_chain
 from nearhit.scans.read.layout import Instrument, Quantity
 
 MICROMETRES = {"m": 1e6, "cm": 1e4, "mm": 1e3, "um": 1.0, "µm": 1.0, "μm": 1.0, "nm": 1e-3}
@@ -29,23 +33,54 @@ def read_instrument(
     entries = [entry.rstrip("/") for entry in dict.fromkeys(map(entry_of, paths))]
 
     def first(places: list[str], units: dict[str, float]) -> Quantity | None:
-        for place in places:
-            if (values := hdf5_values.optional_numbers(file, place)) is None:
-                continue
-            if len(values) == projections.stack.shape[0]:
-                values = values[projections.indices]
-            if np.isfinite(values).any():
-                stated = hdf5.units(file[place]).lower().removesuffix("s")
-                return Quantity(values, units.get(stated), hdf5.describe(file[place]))
-        return None
+        found = [each for place in places if (each := _read(file, place, units, projections))]
+        return next(iter(found), None)
 
-    moves = [
-        first([f"{e}/sample/{axis}_translation" for e in entries], MICROMETRES) for axis in "xyz"
-    ]
+    moves: list[Quantity] = []
+    for component in dict.fromkeys([*(f"{entry}/sample" for entry in entries), *detectors]):
+        for move in _translations(file, component, projections):
+            if move.fault or not any(_is_copy(move, other) for other in moves):
+                moves.append(move)
     energies = [f"{entry}/{place}" for entry in (*entries, "/measurement") for place in _ENERGIES]
     distances = [f"{entry}/sample/propagation_distance" for entry in entries]
     distances += [f"{detector}/distance" for detector in detectors]
     distances += ["/measurement/instrument/detector/distance"]
-    return Instrument(
-        tuple(filter(None, moves)), first(energies, _KEV), first(distances, MICROMETRES)
-    )
+    return Instrument(tuple(moves), first(energies, _KEV), first(distances, MICROMETRES))
+
+
+def _read(
+    file: h5py.File, path: str, units: dict[str, float], projections: Frames
+) -> Quantity | None:
+    if isinstance(hdf5.child(file, path), h5py.Group):  # an NXlog or an NXpositioner
+        path += "/value"
+    try:
+        if (dataset := hdf5.find(file, path)) is None or not dataset.size:
+            return None
+        if dataset.size == 1 and dataset.dtype.kind not in "buif":
+            return None
+        values = hdf5_values.numbers(dataset)
+    except NearhitError as error:
+        return Quantity(np.empty(0), None, path, str(error))
+    if len(values) == projections.stack.shape[0]:
+        values = values[projections.indices]
+    unit = units.get(hdf5.units(dataset).lower().removesuffix("s"))
+    return Quantity(values, unit, hdf5.describe(dataset)) if np.isfinite(values).any() else None
+
+
+def _translations(file: h5py.File, component: str, projections: Frames) -> Iterator[Quantity]:
+    """Those of a sample or a detector: in its own fields, and among its transformations."""
+    named = [f"{component}/{axis}_translation" for axis in "xyz"]
+    named += [f"{component}/transformations", f"{component}/depends_on"]  # their links may break
+    chain = on_chain(file, component)
+    for path in dict.fromkeys([*named, *chain, *in_groups(file, component)]):
+        node, found = hdf5.child(file, path), _read(file, path, MICROMETRES, projections)
+        kind = "" if node is None else hdf5.text(node.attrs.get("transformation_type", "")).lower()
+        if found and (node is None or found.unit or "translation" in (kind or path)):
+            yield found
+        elif node is None and path in chain and component.endswith("/sample"):
+            fault = f"{file.filename}:{component} depends on {path}, which is missing"
+            yield Quantity(np.empty(0), None, path, fault)
+
+
+def _is_copy(one: Quantity, other: Quantity) -> bool:
+    return one.unit == other.unit and np.array_equal(one.values, other.values, equal_nan=True)

@@ -38,7 +38,7 @@ def read_layout(file: h5py.File, source: ScanSource) -> Layout:
     if in_exchange := counted is None:
         projections = hdf5_declared.with_exchange_exposure(projections, file, source, flats=False)
     if keys is not None:
-        projections = hdf5_declared.with_monitor(projections, file, detectors)
+        projections = hdf5_declared.with_monitor(projections, file, detectors, source)
 
     def references(role: Role, other_file: str | None, path: str | None) -> Frames | None:
         if other_file or source.normalised or (role, path) == ("dark", NO_DARKS):
@@ -159,7 +159,7 @@ def _with_beam(
 ) -> Frames:
     detectors = hdf5_declared.detectors(file, path, key_path)
     frames = hdf5_declared.with_count_time(frames, file, detectors, source)
-    return hdf5_declared.with_monitor(frames, file, detectors) if key_path else frames
+    return hdf5_declared.with_monitor(frames, file, detectors, source) if key_path else frames
 
 
 def _key_of(file: h5py.File, frames: h5py.Dataset) -> str | None:
@@ -319,11 +319,17 @@ def _find_angles(file: h5py.File, data_path: str, frames: int) -> h5py.Dataset |
 
 def _pixel_size(file: h5py.File, data_path: str, detectors: list[str]) -> float | None:
     """The pixel's size at the sample, if the first place that states one has known units."""
-    groups = f"{hdf5_declared.entry_of(data_path)}/sample", posixpath.dirname(data_path)
-    places = [f"{group}/{{axis}}_pixel_size" for group in groups]
+    own = posixpath.dirname(data_path)
+    entries = dict.fromkeys(hdf5_declared.entry_of(f"{group}/data") for group in (own, *detectors))
+    places = [f"{entry}/sample/{{axis}}_pixel_size" for entry in entries]
+    places += [f"{group}/{{axis}}_magnified_pixel_size" for group in (own, *detectors)]
+    # Writers differ on which of these two is the camera's, but optics only magnify.
+    pair = f"{own}/{{axis}}_pixel_size", f"{own}/real_{{axis}}_pixel_size"
+    places += sorted(pair, key=lambda at: _micrometres(file, at.replace("{axis}", "x")) or 0)
     places += ["/measurement/instrument/detection_system/objective/resolution"]
     places += ["/measurement/instrument/detector/actual_pixel_size_{axis}"]
-    for place in places + [f"{group}/{{axis}}_pixel_size" for group in detectors]:
+    places += [f"{group}/{{axis}}_pixel_size" for group in detectors]
+    for place in places:
         width, height = (_micrometres(file, place.replace("{axis}", axis)) for axis in "xy")
         if width and height and abs(height / width - 1) > _OBLONG:
             raise NearhitError(
@@ -338,13 +344,14 @@ def _pixel_size(file: h5py.File, data_path: str, detectors: list[str]) -> float 
 
 def _micrometres(file: h5py.File, path: str) -> float | None:
     """None if no size is stated, and 0 if its units are unknown."""
-    dataset = file.get(path)
-    if (
-        not isinstance(dataset, h5py.Dataset)
-        or dataset.size != 1
-        or dataset.dtype.kind not in "uif"
-    ):
+    hdf5.check_link(file, path, "pass --pixel-size")
+    sizes = hdf5_values.optional_numbers(file, path)
+    if sizes is None or not len(sizes := sizes[(sizes > 0) & np.isfinite(sizes)]):
         return None
-    size = float(np.ravel(dataset[()])[0])
-    scale = MICROMETRES.get(hdf5.units(dataset).lower().removesuffix("s"), 0.0)
-    return float(f"{size * scale:.7g}") if 0 < size < np.inf else None
+    if sizes.max() / sizes.min() - 1 > _OBLONG:
+        raise NearhitError(
+            f"{file.filename}:{path} runs from {sizes.min():g} to {sizes.max():g}, but the frames "
+            "must share one pixel size; resample them, or pass --pixel-size if that is wrong"
+        )
+    scale = MICROMETRES.get(hdf5.units(file[path]).lower().removesuffix("s"), 0.0)
+    return float(f"{np.median(sizes) * scale:.7g}")

@@ -36,7 +36,7 @@ def numbers(dataset: h5py.Dataset) -> np.ndarray:
 
 def optional_numbers(file: h5py.File, path: str) -> np.ndarray | None:
     """The list of numbers at a place that a file need not have."""
-    dataset = file.get(path)
+    dataset = hdf5.child(file, path)
     if not isinstance(dataset, h5py.Dataset) or dataset.dtype.kind not in "buif":
         return None
     return numbers(dataset) if dataset.size and is_list(dataset) else None

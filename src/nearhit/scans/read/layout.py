@@ -43,6 +43,8 @@ class Quantity:
     unit: float | None
     """In micrometres or keV. None if the file names no known unit."""
     origin: str
+    fault: str = ""
+    """Why it can't be read. That stops only a run that needs it."""
 
 
 @dataclass(frozen=True)

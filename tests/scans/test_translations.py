@@ -1,0 +1,122 @@
+"""A declared translation is undone, refuted by the frames, or stops the run by name."""
+
+import h5py
+import numpy as np
+import pytest
+from scipy import ndimage
+
+from nearhit import NearhitError
+from tests.lamino.pillars import pillar_views
+from tests.scans.test_instrument import PAGANIN, VIEWS, corrections_of, made, nxtomo
+
+ANGLES = np.radians(np.arange(VIEWS) * 3.75)
+MOVES = np.random.default_rng(5).uniform(-6, 6, (VIEWS, 2))
+
+
+def showing(path, attenuation):
+    counts = np.random.default_rng(1).poisson(40_000 * np.exp(-attenuation))
+    with h5py.File(path, "a") as file:
+        data = file["entry/instrument/detector/data"]
+        data[0], data[1:3], data[3:] = 0, 40_000, counts
+    return path
+
+
+def moved_scan(folder, **more):
+    x, y = 2 * made(1.5)[1].T
+    return nxtomo(folder, x_translation=x, y_translation=y, **more)
+
+
+@pytest.mark.parametrize("ways", [(1, 0), (0, 1), (1, 1)])
+def test_a_pillars_moves_are_undone(tmp_path, ways):
+    x, y = 2 * (MOVES * ways).T
+    views = pillar_views(ANGLES, MOVES * ways, 64, contrast=0.1)
+    scan = showing(nxtomo(tmp_path, x_translation=x, y_translation=y), views)
+    np.testing.assert_allclose(corrections_of(scan).shifts, MOVES * ways, atol=1e-3)
+
+
+def test_a_fixed_pattern_does_not_hide_a_faint_samples_moves(tmp_path):
+    pattern = ndimage.gaussian_filter(np.random.default_rng(3).normal(0, 0.1, (64, 96)), 1)
+    views = pillar_views(ANGLES, MOVES * (1, 0), 64, contrast=0.2, radius=0) + 0.2 + pattern
+    scan = showing(nxtomo(tmp_path, x_translation=2 * MOVES[:, 0]), views)
+    np.testing.assert_allclose(corrections_of(scan).shifts, MOVES * (1, 0), atol=1e-3)
+
+
+@pytest.mark.parametrize("field", ["y_translation", "z_translation"])
+@pytest.mark.parametrize("errors", ["rounding", 0.1, 0.6])
+def test_a_helix_with_inexact_readings_stops_the_run(tmp_path, field, errors):
+    rise = np.linspace(0, 20, VIEWS)
+    readings = rise.round() if errors == "rounding" else rise + errors * MOVES[:, 0] / 3.5
+    with pytest.raises(NearhitError, match=f"{field}.*--shifts-file"):
+        corrections_of(nxtomo(tmp_path, 0, **{field: readings}))
+
+
+def test_a_field_in_units_a_thousand_times_too_large_stops_the_run(tmp_path):
+    with pytest.raises(NearhitError, match=r"x_translation.*0\.00\d+ times as far"):
+        corrections_of(moved_scan(tmp_path, units="mm"))
+
+
+@pytest.mark.parametrize("part", ["sample", "instrument/detector"])
+@pytest.mark.parametrize("home", ["{}/transformations", "stage"])
+def test_a_translation_among_the_transformations_is_undone(tmp_path, part, home):
+    with h5py.File(scan := moved_scan(tmp_path), "a") as file:
+        file.create_group(group := f"/entry/{home.format(part)}")
+        file.move("entry/sample/x_translation", f"{group}/slide")
+        file.copy("entry/sample/y_translation", f"{group}/lift")
+        file[f"{group}/lift"].attrs["depends_on"] = "slide"
+        file[f"entry/{part}/depends_on"] = f"{group}/lift"
+    np.testing.assert_allclose(corrections_of(scan).shifts, made(1.5)[1], atol=1e-3)
+
+
+@pytest.mark.parametrize(
+    ("name", "size", "options"),
+    [
+        ("x_magnified_pixel_size", 2, {}),
+        ("real_x_pixel_size", 2, {}),
+        ("x_pixel_size", [2] * (3 + VIEWS), {}),
+        ("x_pixel_size", 2, {"data_path": "/entry/data/data"}),
+    ],
+)
+def test_the_pixel_size_at_the_sample_is_found(tmp_path, name, size, options):
+    scan = moved_scan(tmp_path, pixel_size=None if name == "x_pixel_size" else 80)
+    with h5py.File(scan, "a") as file:
+        detector = file["entry/instrument/detector"]
+        detector[name] = size
+        detector[name].attrs["units"] = "um"
+        for linked in "data", "image_key":
+            file[f"entry/data/{linked}"] = detector[linked]
+    np.testing.assert_allclose(corrections_of(scan, **options).shifts, made(1.5)[1], atol=1e-3)
+
+
+@pytest.mark.parametrize(
+    ("name", "remedy"),
+    [
+        ("sample/x_translation", {"checks": False}),
+        ("sample/transformations", {"checks": False}),
+        ("sample/transformations/slide", {"checks": False}),
+        ("sample/depends_on", {"checks": False}),
+        ("sample/x_pixel_size", {"pixel_size": 2.0}),
+        ("control/data", {"beam": "steady"}),
+    ],
+)
+def test_a_broken_link_stops_the_run_by_name(tmp_path, name, remedy):
+    with h5py.File(scan := nxtomo(tmp_path, 0), "a") as file:
+        file[f"entry/{name}"] = h5py.ExternalLink("motors.h5", "/x")
+    with pytest.raises(NearhitError, match=rf"{name} links to /x in motors\.h5"):
+        corrections_of(scan)
+    assert not corrections_of(scan, **remedy).shifts
+
+
+@pytest.mark.parametrize("name", ["beam/incident_energy", "instrument/detector/distance"])
+@pytest.mark.parametrize("loops", [False, True])
+def test_an_unreadable_field_stops_only_a_run_that_needs_it(tmp_path, name, loops):
+    with h5py.File(scan := nxtomo(tmp_path, 0), "a") as file:
+        del file[path := f"/entry/{name}"]
+        if loops:
+            file[path] = h5py.SoftLink(path)
+        else:
+            layout = h5py.VirtualLayout((VIEWS,), "f8")
+            layout[:] = h5py.VirtualSource("optics.h5", "value", (VIEWS,))
+            file.create_virtual_dataset(path, layout)
+    assert not corrections_of(scan).phase_length
+    with pytest.raises(NearhitError, match=f"Paganin's filter needs.*{name}"):
+        corrections_of(scan, **PAGANIN)
