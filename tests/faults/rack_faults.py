@@ -29,8 +29,8 @@ def lose_rack(rig, chance):
 
 
 def lose_row(rig, chance):
-    """A quarter of the nodes in a row, for good, where nobody has named any rack."""
-    first, count = chance.randrange(len(rig.names)), len(rig.names) // 4
+    """One under half of the nodes in a row, for good, where nobody has named any rack."""
+    first, count = chance.randrange(len(rig.names)), len(rig.names) // 2 - 1
     _goes_on_from_its_save(rig, chance, (rig.names * 2)[first : first + count])
 
 

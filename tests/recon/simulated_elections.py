@@ -190,7 +190,7 @@ class World:
         match instruction:
             case election.ReadRegistry():
                 names = [node.member.name for node in up]
-                return election.RegistryRead(self.record, self.beat, names, self.now)
+                return election.RegistryRead(self.record, self.beat, names, self.now, self.wanted)
             case election.ProbeTeam(_, workers):
                 me = self.nodes[name]
                 me.unreached = {other for other in me.unreached if not self._hears(name, other)}

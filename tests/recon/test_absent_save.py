@@ -32,6 +32,9 @@ WAIT, STOP, START_AGAIN = LastResort
         ("rrkk", "standing", WAIT),
         ("rrrkk", "no command", WAIT),
         ("rrrkk", "standing", START_AGAIN),
+        ("rrrkk", "collect", WAIT),
+        ("...ss", "collect", WAIT),
+        ("...ss", "private collect", STOP),
         ("wwww", "private", STOP),
         ("....", "standing", STOP),
     ],
@@ -50,12 +53,13 @@ def test_the_last_resort(monkeypatch, nodes, venue, wanted):
         "w": {"life": "new", "disk": ""},
     }
     now = [replace(node, **changes[state]) for node, state in zip(team, nodes, strict=True)]
-    tickets = [] if venue == "private" else [SimpleNamespace(job="job")]
+    queue = SimpleNamespace(holds=lambda _: "private" not in venue)
 
     def answers(_, address, or_refuses=False):
         return or_refuses if address[0] == "k" else address[0] != "s"
 
-    monkeypatch.setattr(absent_save, "Queue", lambda _: SimpleNamespace(tickets=lambda: tickets))
+    monkeypatch.setattr(absent_save, "Queue", lambda _: queue)
+    monkeypatch.setattr(absent_save, "_has_its_scan", lambda *_: "collect" not in venue)
     monkeypatch.setattr(absent_save, "_has_a_command", lambda *_: venue != "no command")
     monkeypatch.setattr(absent_save, "_answers", answers)
     assert absent_save.last_resort(SimpleNamespace(members=lambda: now), "job", team) is wanted

@@ -32,14 +32,14 @@ def wanted(scan, tmp_path_factory):
 def lose_the_command(scan, tmp_path, gate):
     """With its machine's files, once `has_come(progress)`."""
 
-    def lose(has_come, **options):
+    def lose(has_come, held_at=40, **options):
         def interrupt(progress):
             if has_come(progress):
                 raise KeyboardInterrupt(progress.id)
 
         (lost := tmp_path / "lost").mkdir()
         options |= OPTIONS | {"out": lost / "v.h5", "progress": interrupt}
-        with gate.shut(40):
+        with gate.shut(held_at):
             with pytest.raises(KeyboardInterrupt) as stopped:
                 nearhit.reconstruct(shutil.copy(scan, lost), **options)
             shutil.rmtree(lost)
@@ -77,6 +77,17 @@ def test_the_shifts_of_an_aligned_job_come_with_its_volume(lose_the_command, sca
     assert status == 0 and "a.shifts.txt" in said, said
     with open_scan(ScanSource(str(scan))) as opened:
         assert np.loadtxt(tmp_path / "a.shifts.txt").shape == (len(opened.angles), 2)
+
+
+def test_a_warm_starts_first_save_needs_no_initial_volume(lose_the_command, scan, tmp_path):
+    nearhit.reconstruct(scan, out=(first := tmp_path / "first.h5"), **OPTIONS | {"iterations": 3})
+    warm = nearhit.reconstruct(scan, out=tmp_path / "warm.h5", initial=first, **OPTIONS)
+    options = {"work_dir": (work := tmp_path / "work"), "nodes": 2, "initial": first}
+    job = lose_the_command(lambda progress: progress.saved_iteration is not None, 2, **options)
+    first.unlink()
+    status, said = collect(work, job, "--out", tmp_path / "v.h5")
+    assert status == 0, said
+    assert distance(read(tmp_path / "v.h5"), read(warm.volumes[0])) < 1e-5
 
 
 def test_a_work_folders_sweep_goes_on_from_its_save(lose_the_command, wanted, tmp_path):

@@ -117,6 +117,16 @@ def test_a_job_waits_for_drained_nodes_that_it_cannot_do_without(leaving, least)
         assert [recovery.planned for recovery in world.team.recoveries] == [True], seed
 
 
+def test_a_later_command_with_more_nodes_gets_them():
+    for seed in range(5):
+        world = World(seed, 4, wanted=2)
+        world.growth_pays = True
+        world.run(30)
+        assert len(world.names()) == 2, seed
+        world.wanted = 4
+        assert world.run(30, lambda world=world: len(world.names()) == 4), seed
+
+
 def test_the_leader_lets_only_its_own_draining_nodes_go_whatever_that_costs():
     team, changes = [Member(name=name, life=name.upper()) for name in "ab"], Changes()
     roster = {name: Member(name=name, life=name.upper(), draining=True) for name in "bc"}
@@ -134,5 +144,5 @@ def test_a_draining_node_gives_each_phase_of_a_job_its_time_and_no_more():
 
     patience = drain.Patience()
     assert stays(0, "loading") and stays(500, "loading")
-    assert stays(590, "solving") and stays(619 + drain.ELECTION, "solving")
-    assert not stays(621 + drain.ELECTION, "solving")
+    assert stays(590, "solving") and stays(589 + drain.LONGEST, "solving")
+    assert not stays(591 + drain.LONGEST, "solving")

@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -10,7 +11,7 @@ import nearhit
 from nearhit import NearhitError
 from nearhit.lamino.geometry import make_geometry
 from nearhit.recon.job.memory import MemoryNeeds
-from tests.recon.jobs import TILT, distance, read, simulate
+from tests.recon.jobs import TILT, command, distance, read, simulate
 
 SIZE, SLICES = 64, 16
 OUTPUT = 4 * SIZE**2 * SLICES
@@ -36,8 +37,10 @@ def leave_free(monkeypatch, folder, size, more_code=""):
 
 def test_nodes_share_a_saves_files_and_one_can_lose_them(one_copy, tmp_path, monkeypatch, gate):
     def interrupt(progress):
-        if progress.saved_iteration and "share the files" in progress.notice:
-            raise KeyboardInterrupt
+        if "share the files" in progress.notice:
+            assert progress.saved_iteration is None
+            if any(tmp_path.glob("v.h5.work/nodes/*/state/*/*.receipt")):
+                raise KeyboardInterrupt
 
     def solve(name, **more):
         job = OPTIONS | {"iterations": 20, "save_every": 10} | more
@@ -51,10 +54,33 @@ def test_nodes_share_a_saves_files_and_one_can_lose_them(one_copy, tmp_path, mon
     first, second = ({p.name: p for p in nodes.glob(f"node{n}/state/*/*.pack")} for n in "01")
     assert len(both := first.keys() & second) >= 5
     assert all(Path.samefile(first[name], second[name]) for name in both)
+    listed = subprocess.check_output(command("jobs", "list", nodes.parent), text=True)
+    assert listed.splitlines()[1].split()[3] == "-"
     shutil.rmtree(nodes / "node0/state")
     run = solve("v.h5")
-    assert run.resumed_from[0] >= 10
+    assert run.resumed_from[0] >= 10 and not run.saved
     assert distance(read(run.volumes[0]), read(roomy.volumes[0])) < 1e-5
+
+
+@pytest.mark.parametrize("is_tight", [(False, True), (True, False)], ids=["fills", "is freed"])
+def test_what_a_resumed_job_calls_saved_is_in_two_files(
+    one_copy, tmp_path, monkeypatch, gate, is_tight
+):
+    """Its own two copies may be what has filled the disk."""
+    job, nodes = OPTIONS | {"iterations": 40, "save_every": 10}, tmp_path / "v.h5.work/nodes"
+    for iteration, tight in zip((10, 20), is_tight, strict=True):
+
+        def interrupt(_, receipts=f"*/state/*/*-{iteration}.receipt"):
+            packs = {pack.name.split("-")[1] for pack in nodes.glob("*/state/*/*.pack")}
+            if len([*nodes.glob(receipts)]) == 2 and (is_tight[1] or len(packs) == 1):
+                raise KeyboardInterrupt
+
+        leave_free(monkeypatch, tmp_path, OUTPUT + one_copy if tight else 1 << 40, gate.code)
+        with gate.shut(iteration + 5), pytest.raises(KeyboardInterrupt):
+            nearhit.reconstruct(
+                tmp_path / "scan.h5", out=tmp_path / "v.h5", progress=interrupt, **job
+            )
+    assert {pack.stat().st_nlink for pack in nodes.glob("*/state/*/*.pack")} == {1}
 
 
 def test_a_refusal_says_what_would_fit(one_copy, tmp_path, monkeypatch):

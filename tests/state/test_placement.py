@@ -68,6 +68,12 @@ def test_a_slow_node_takes_no_copy_and_sends_only_one():
         assert partner.node != "a"
 
 
+def test_but_it_does_if_it_is_all_that_its_rack_has():
+    disks = [Disk(name, name, name, ("", 0), name[0]) for name in ("a0", "a1", "a2", "b0")]
+    placement = Placement(disks, avoided=["b0"])
+    assert [placement.choose(own, [own]) for own in disks[:3]] == [disks[3:]] * 3
+
+
 def test_one_stray_node_does_not_get_a_whole_racks_copies():
     load = Counter(second for _, second in holder_sets("a" * 63 + "b"))
     assert set(load.values()) == {MOST_PACKS}
@@ -142,11 +148,57 @@ def test_the_number_of_copies_is_stored_with_the_save(make_rig):
     assert {len(tile.holders) for tile in rig.save(rig.resume()[0], 2).tiles} == {3}
 
 
-def test_a_save_with_too_few_copies_does_not_count(make_rig, hooks):
+def test_saves_go_on_while_two_disks_have_room_and_say_what_they_lack(make_rig, hooks):
     rig = make_rig("abc")
     hooks.append(on_disk(rig, "n2", "pack.opened", no_space))
-    with pytest.raises(SaveDelayed, match="n2: No space left"):
-        rig.save(rig.new_epoch(copies=3), 1)
+    manifest = rig.save(savers := rig.new_epoch(copies=3), 1)
+    assert "fewer copies" in savers[0].shortage and "n2: No space left" in savers[0].shortage
+    hooks.append(on_disk(rig, "n1", "pack.opened", no_space))
+    with pytest.raises(SaveDelayed, match="n1: No space left"):
+        rig.save(savers, 2)
+    hooks.clear()
+    savers[0].restore(manifest)
+    assert {len(rig.holders(tile.pack)) for tile in manifest.tiles} == {3}
+    assert not savers[0].shortage
+
+
+@pytest.mark.parametrize("hosts", ["abc", "aaa"])
+def test_a_draining_node_stands_in_for_a_full_disk_and_is_then_needed(make_rig, hooks, hosts):
+    rig = make_rig(hosts)
+    hooks.append(on_disk(rig, "n2", "pack.opened", no_space))
+    rig.nodes["n0"] = replace(rig.nodes["n0"], draining=True)
+    manifest = rig.save(savers := rig.new_epoch(), 1)
+    assert {(*rig.holders(tile.pack),) for tile in manifest.tiles} == {("n0", "n1")}
+    assert jobs_that_need(rig, rig.nodes["n0"]) == [JOB]
+    hooks.clear()
+    savers[0].restore(manifest)
+    assert not jobs_that_need(rig, rig.nodes["n0"])
+
+
+@pytest.mark.parametrize("has_room", ["n2", "n3", "n4"])
+def test_one_disk_with_room_gets_its_racks_copies(make_rig, hooks, has_room):
+    rig = in_racks(make_rig("abcde"), "xxyyy")
+    full = {name: on_disk(rig, name, "pack.opened", no_space) for name in ("n2", "n3", "n4")}
+    hooks += full.values()
+    manifest = rig.save(savers := rig.new_epoch(), 1)
+    hooks.remove(full[has_room])
+    savers[0].restore(manifest)
+    rig.wipe("n0"), rig.wipe("n1")
+    assert rig.resume(repair=False)[1].iteration == 1
+
+
+@pytest.mark.parametrize(("before", "after"), [(4, 8), (5, 10), (6, 12)])
+def test_after_nodes_have_joined_no_row_of_under_half_holds_a_pack(make_rig, before, after):
+    rig = make_rig("abcdefghijkl"[:after])
+    for name in (names := [*rig.nodes])[before:]:
+        rig.stop(name)
+    data = rig.secure(savers := rig.new_epoch(), 0, "data")
+    rig.save(savers, 1, data)
+    for name in names[before:]:
+        rig.start(name)
+    rows = [{*(names * 2)[first:][: after // 2 - 1]} for first in range(after)]
+    for tile in rig.save(savers, 2, data).tiles:
+        assert not any(row.issuperset(rig.holders(tile.pack)) for row in rows)
 
 
 def test_a_full_rack_does_not_stop_saves_and_gets_its_copies_once_it_has_room(make_rig, hooks):

@@ -83,7 +83,7 @@ def test_a_save_that_missed_its_receipts_gets_them_before_it_is_relied_on(rig, h
 
 def test_a_disk_that_cannot_take_the_receipt_keeps_the_save_before(rig, monkeypatch):
     restore, rename = back_up(rig), Path.rename
-    rig.save(savers := rig.new_epoch(), 1)
+    old = rig.save(savers := rig.new_epoch(), 1)
 
     def fail_for_receipts(path, target):
         if target.suffix == ".receipt":
@@ -92,9 +92,26 @@ def test_a_disk_that_cannot_take_the_receipt_keeps_the_save_before(rig, monkeypa
 
     monkeypatch.setattr(Path, "rename", fail_for_receipts)
     rig.save(savers, 2)
+    assert {len(rig.holders(tile.pack)) for tile in old.tiles} == {2}
     restore()
     recall(rig).catch_up(rig.ledger.read())
-    assert rig.resume()[1].iteration == 1
+    assert rig.resume()[1].iteration == 2
+
+
+@pytest.mark.parametrize("registry", ["restored", "lost"])
+def test_a_commit_outlasts_the_loss_of_its_receipts_and_of_the_registry(rig, hooks, registry):
+    restore = back_up(rig)
+    rig.save(savers := rig.new_epoch(copies=3), 1)
+    commit_without_receipts(rig, hooks, savers, 2)
+    if registry == "restored":
+        restore()
+        recall(rig).catch_up(rig.ledger.read())
+    else:
+        rig.ledger.delete()
+        (disks := recall(rig)).adopt(disks.later_runs(None)[0].run, None)
+        rig.ledger.create(b"spec")
+    savers, manifest = rig.resume()
+    assert (manifest.iteration, savers[0].copies) == (2, 3)
 
 
 def test_a_disk_that_a_save_has_filled_takes_its_receipt_and_frees_the_save_before(

@@ -86,7 +86,7 @@ def _jobs(cluster: "Cluster") -> list[dict[str, Any]]:
 
     jobs, found = [], statuses(cluster)
     for name, record in list_jobs(cluster.registry).items():
-        saved = record.saved.iteration if record.saved else None
+        saved = record.saved_iteration
         job = json.loads(cluster.registry.peek(f"progress/{name}") or "{}")
         job |= {"id": name, "saved_iteration": saved, "epoch": record.epoch}
         job["iteration"] = max(job.get("iteration") or 0, saved or 0)

@@ -39,7 +39,7 @@ def list_(cluster: _Place) -> None:
         progress = JobRecords(handle.registry, job).progress.peek()
         status = found.get(job, record.status)
         reached = f"{progress.iteration if progress else 0}/{spec.problem.iterations}"
-        saved = record.saved.iteration if record.saved else "-"
+        saved = "-" if record.saved_iteration is None else record.saved_iteration
         outputs = ", ".join(volume.path for volume in spec.volumes)
         report = JobRecords(handle.registry, job).report(record).peek()
         if status == "done" and report and report.doubts:

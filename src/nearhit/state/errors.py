@@ -15,6 +15,10 @@ class SaveDelayed(NearhitError):
     """This save did not reach two disks. The last save stands, and a later one may succeed."""
 
 
+class FewerCopies(SaveDelayed):
+    """A save is on two disks, which is enough to commit it, but not on all that it should be."""
+
+
 class DiskFailed(NearhitError):
     """This node's own disk can't hold what the solve needs there. Other nodes' disks may."""
 

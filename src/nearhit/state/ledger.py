@@ -102,7 +102,11 @@ class Ledger:
         self._persist(attempt)
 
     def create(
-        self, spec: bytes, after: str | None = None, overwrites: Sequence[str] = ()
+        self,
+        spec: bytes,
+        after: str | None = None,
+        overwrites: Sequence[str] = (),
+        copies: int | None = None,
     ) -> JobRecord:
         """Store `spec` and mark the job running. An unfinished job keeps its epoch and its save.
 
@@ -116,6 +120,7 @@ class Ledger:
             if not record.needs_state:  # the next epoch fences the earlier run's workers
                 record = JobRecord(run, epoch=record.epoch + 1, ended=_with_its_run(record))
             replaced = sorted({*record.overwrites, *overwrites} - {record.run})
+            record = replace(record, copies=copies or record.copies)
             return replace(record, status="running", message="", overwrites=replaced)
 
         run = f"{self._job}.{os.urandom(6).hex()}"
@@ -146,17 +151,21 @@ class Ledger:
             else:
                 return record
             later = max(record.epoch, receipt.saved.epoch, epoch) + 1
+            # A restored record may be older than the command that asked for more.
+            record = replace(
+                record, copies=record.copies and max(record.copies, receipt.saved.copies)
+            )
             return replace(record.without_team(later), saved=receipt.saved, saves=receipt.saves)
 
         found = JobRecord(run, status="failed", message=why)
-        for name, value in receipt.findings.items():
-            self._registry.swap(finding_key(run, name), 0, value)
+        self._restore_findings(run, receipt)
         return self._change(catch_up, absent=None if seen else found)
 
-    def take_back(self, seen: JobRecord) -> JobRecord:
-        """Make the save that was set aside the last again, unless another epoch or save has come.
+    def take_back(self, seen: JobRecord, receipt: Receipt, epoch: int) -> JobRecord:
+        """Make a save that the run went on without the last again, unless that has changed since.
 
         It gets the new epoch's number, so that its receipts are newer than any made meanwhile.
+        `epoch` is the last that a disk has seen.
         """
 
         def go_back(record: JobRecord) -> JobRecord:
@@ -165,13 +174,19 @@ class Ledger:
                 seen.epoch,
                 seen.saved,
             )
-            if not (is_as_seen and record.needs_state and (aside := record.set_aside)):
+            if not (is_as_seen and record.needs_state):
                 return record
-            saved = replace(aside.saved, epoch=record.epoch + 1)
-            record = replace(record, set_aside=None, set_aside_epochs=0)
-            return replace(record.without_team(saved.epoch), saved=saved, saves=aside.saves)
+            saved = replace(receipt.saved, epoch=max(record.epoch, epoch) + 1)
+            if record.set_aside and record.set_aside.saved.iteration <= saved.iteration:
+                record = replace(record, set_aside=None, set_aside_epochs=0)
+            return replace(record.without_team(saved.epoch), saved=saved, saves=receipt.saves)
 
+        self._restore_findings(seen.run, receipt)
         return self._change(go_back)
+
+    def _restore_findings(self, run: str, receipt: Receipt) -> None:
+        for name, value in receipt.findings.items():
+            self._registry.swap(finding_key(run, name), 0, value)
 
     def skip_to_epoch(self, run: str, epoch: int) -> JobRecord:
         """One that a restored registry has forgotten, so that its number is not used again."""

@@ -66,6 +66,8 @@ class Saved(msgspec.Struct, frozen=True):
     """On how many disks it is to be kept, by whoever looks after it."""
     seconds: float = 3600.0
     """How long the job has worked to get here. An hour is assumed if its release didn't say."""
+    is_linked: bool | None = None
+    """Whether its copies are links to one file, which doesn't count as saved. None if unsaid."""
 
 
 class Receipt(msgspec.Struct, frozen=True):
@@ -109,10 +111,28 @@ class JobRecord(msgspec.Struct, frozen=True):
     """The saves of epochs up to this are set aside: no disk deletes them before the run ends."""
     former_team: bytes = b""
     """The last team, while the epoch has none. It lists the recoveries so far."""
+    copies: int | None = None
+    """The number that a command last asked for."""
 
     def without_team(self, epoch: int) -> "JobRecord":
         former = self.team or self.former_team
         return msgspec.structs.replace(self, epoch=epoch, team=b"", former_team=former)
+
+    def may_go_over_to(self, receipt: Receipt) -> bool:
+        """Whether that save is further than the last, or came after it and was not set aside."""
+        if not self.saved or receipt.saved.iteration > self.saved.iteration:
+            return True
+        return self.lags_behind(receipt)
+
+    def lags_behind(self, receipt: Receipt) -> bool:
+        """Whether that save was committed after this record was written."""
+        is_set_aside = self.set_aside and receipt.saved.epoch <= self.set_aside_epochs
+        return receipt.is_newer_than(self.saved) and not is_set_aside
+
+    @property
+    def saved_iteration(self) -> int | None:
+        """What the user is told."""
+        return self.saved.iteration if self.saved and counts_as_saved(self.saved) else None
 
     @property
     def needs_state(self) -> bool:
@@ -120,8 +140,15 @@ class JobRecord(msgspec.Struct, frozen=True):
 
 
 def copies_to_keep(asked: int | None, record: JobRecord | None) -> int:
-    """Unless another number is `asked` for, as many as the job's last save has."""
-    return asked or (record.saved.copies if record and record.saved else LEAST_COPIES)
+    """Unless another number is `asked` for, as many as before."""
+    if record:
+        asked = asked or record.copies or (record.saved.copies if record.saved else None)
+    return asked or LEAST_COPIES
+
+
+def counts_as_saved(saved: Saved | None) -> bool:
+    """Whether the user may be told so. A job goes on from its last commit in any case."""
+    return saved is not None and not saved.is_linked
 
 
 class PackContents(NamedTuple):

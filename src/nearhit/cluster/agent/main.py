@@ -59,6 +59,7 @@ class Agent:
         self._requests = 0
         self._inviting = deque[Address](maxlen=1)
         self._draining = self._stopping = self._has_relabelled = False
+        self._drain_error: Exception | None = None
         self._folder = self._take_folder()
         self._alarm, self._bell = socket.socketpair()
         self._bell.setblocking(False)
@@ -84,7 +85,7 @@ class Agent:
     def run(self, join: Callable[[Presence], None], stop_signals: Sequence[int]) -> None:
         """Serve until told to stop. `join` must publish the node's row and start its presence.
 
-        Of the `stop_signals`, SIGTERM drains the node first.
+        Of the `stop_signals`, SIGTERM drains the node first. It raises if that fails.
         """
         signal.set_wakeup_fd(self._bell.fileno(), warn_on_full_buffer=False)
         signal.signal(signal.SIGCHLD, lambda *_: None)
@@ -96,8 +97,8 @@ class Agent:
             if not self._options.cache_only:
                 pkgutil.resolve_name(self._options.programs.caretaker)(self._cluster, self._options)
             self._loop()
-            if self._presence.error:
-                raise self._presence.error
+            if error := self._presence.error or self._drain_error:
+                raise error
         finally:
             self._shut_down()
 
@@ -142,6 +143,8 @@ class Agent:
         try:
             self._presence.refresh_soon()
             pkgutil.resolve_name(self._options.programs.drain)(self._cluster, self._presence.member)
+        except Exception as error:
+            self._drain_error = error
         finally:
             self._stopping = True
             self._ring()

@@ -12,7 +12,10 @@ from nearhit.cluster.handle import Cluster
 from nearhit.cluster.options import NodeOptions
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.recon.job.parts import Parts
+from nearhit.recon.job.records import JobRecords
 from nearhit.recon.queue import queue_record
+from nearhit.state.ledger import job_of
+from nearhit.state.records import JobRecord
 from nearhit.state.saves.idle_guard import IdleGuard
 
 _COPIES_SECONDS = 0.5
@@ -25,11 +28,18 @@ _log = logging.getLogger(__name__)
 
 
 def start(cluster: Cluster, options: NodeOptions) -> None:
-    guard = IdleGuard(cluster, options.name, Path(options.data_dir))
+    def is_led(record: JobRecord) -> bool:
+        """A leader guards the last save once it has loaded it."""
+        progress = JobRecords(cluster.registry, job_of(record.run)).progress.peek()
+        if not (progress and record.status == "running" and progress.epoch == record.epoch):
+            return False
+        return progress.state not in ("starting", "reading", "waiting")
+
+    guard = IdleGuard(cluster, options.name, Path(options.data_dir), is_led)
     is_private = cluster.folder and not marked_standing(cluster.folder)
     delay = _GATHERING_SECONDS if is_private else 0.0
     _repeat("idle copies", lambda: guard.look(awake()), _COPIES_SECONDS, delay)
-    scrubber = IdleGuard(cluster, options.name, Path(options.data_dir), scrubs=True)
+    scrubber = IdleGuard(cluster, options.name, Path(options.data_dir), is_led, scrubs=True)
     _repeat("idle copies' bits", lambda: scrubber.look(awake()), _COPIES_SECONDS)
     _repeat("queue", _QueueKeeper(cluster, options.name).look, _QUEUE_SECONDS)
     _repeat("parts of volumes", _PartsKeeper(cluster, options.data_dir).look, _PARTS_SECONDS)

@@ -65,8 +65,9 @@ class Run:
         """Within the block the nodes can reach `relay`, once the job is submitted."""
         cluster, options = self._cluster, self._options
         with Server(reaching.facing(self.nodes()), cluster.secret, relay.answer) as server:
-            settings = Settings(options.save_every, options.nodes, options.copies, options.device)
-            orders = Orders(settings, (server.address,))
+            copies = options.copies or (self._resumed.copies if self._resumed else None)
+            settings = Settings(options.save_every, options.nodes, copies, options.device)
+            orders = Orders(settings, (server.address,), has_scan=relay.has_scan)
             yield Watch(cluster, self.job, self._ticket(), orders, relay, watcher)
 
     def conclude(self, report: RunReport, relay: Relay) -> None:
@@ -142,7 +143,9 @@ class Run:
         self._job_records.ended.post(None)
         self._job_records.progress.post(Progress(self.job, self.spec.problem.iterations))
         after = seen.run if seen and not self._resumed else ""
-        record = self._ledger.create(msgspec.json.encode(self.spec), after, self._overwritten())
+        record = self._ledger.create(
+            msgspec.json.encode(self.spec), after, self._overwritten(), self._options.copies
+        )
         self._run = record.run
         if record.status == "done":
             return

@@ -58,6 +58,7 @@ class Relay:
         self.report_epoch = 0
         self.failing: asked.Failing | None = None
         self.is_stalled = False
+        self.has_scan = served is not None
 
     def answer(self, link: Connection) -> None:
         if link.receive(str)[0] != self._job:

@@ -20,7 +20,7 @@ from nearhit.errors import NearhitError
 from nearhit.recon.job.records import JobRecords, Orders, Settings
 from nearhit.state.errors import Fenced, StateLost
 from nearhit.state.ledger import Ledger, list_jobs
-from nearhit.state.records import JobRecord
+from nearhit.state.records import JobRecord, counts_as_saved
 from nearhit.state.saves.hand_off import hand_off, hand_off_patiently
 
 ANSWER_SECONDS = 5.0
@@ -65,6 +65,11 @@ def stop_job(cluster: Cluster, job: str) -> Suspended | None:
         return Suspended(
             f"stopped, but the save of iteration {iteration} could not be copied to "
             f"{cluster.folder}, so the job can resume only on the machines that hold it: {error}"
+        )
+    if not counts_as_saved(record.saved):
+        return Suspended(
+            f"stopped with only one copy of iteration {iteration}, for lack of room; "
+            "run the command again to resume"
         )
     return Suspended(f"stopped with iteration {iteration} saved; run the command again to resume")
 

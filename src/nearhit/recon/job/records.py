@@ -59,6 +59,8 @@ class Orders(msgspec.Struct):
     relays: tuple[Address, ...] = ()
     """Where commands serve the scan and take the volume, the latest first. Some may have ended."""
     suspend: bool = False
+    has_scan: bool = True
+    """False for `jobs collect`, with which the job can't start again."""
 
 
 class PostedValue(Generic[Value]):

@@ -59,6 +59,10 @@ class Queue:
     def tickets(self) -> list[Ticket]:
         return _decode(self._record.read())
 
+    def holds(self, job: str) -> bool:
+        """A private cluster's queue holds none."""
+        return any(ticket.job == job for ticket in self.tickets())
+
     def waiting(self) -> list[str]:
         return [ticket.job for ticket in self.tickets() if ticket.reservation is None]
 
@@ -180,8 +184,10 @@ def _joined(tickets: list[Ticket], new: Ticket) -> list[Ticket]:
     if all(ticket.job != new.job for ticket in tickets):
         return [*tickets, new]
     return [
-        replace(ticket, outputs=new.outputs, nodes=new.nodes) if ticket.job == new.job else ticket
-        for ticket in tickets
+        replace(t, outputs=new.outputs, nodes=new.nodes, copies=new.copies)
+        if t.job == new.job
+        else t
+        for t in tickets
     ]
 
 

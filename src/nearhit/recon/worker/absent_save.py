@@ -21,12 +21,14 @@ def last_resort(cluster: Cluster, job: str, team: list[Member]) -> LastResort:
     """`team` is that of the job's last epoch."""
     nodes = [node for node in cluster.members() if not node.cache_only]
     up = [node for node in nodes if node.up]
-    is_standing = any(ticket.job == job for ticket in Queue(cluster).tickets())
+    is_standing = Queue(cluster).holds(job)
     has_survivors = not {node.life for node in up}.isdisjoint(node.life for node in team)
     if is_standing and not (has_survivors or _has_a_command(cluster, job)):
         return LastResort.WAIT  # its nodes return in their own time, and nobody is waiting
     if len(up) == len(nodes) and {node.disk for node in up} >= {node.disk for node in team}:
         return LastResort.STOP  # no disk is away, so the copies are damaged
+    if not _has_its_scan(cluster, job):
+        return LastResort.WAIT if is_standing else LastResort.STOP
     if has_survivors:
         names = {node.name for node in team}
         asked = [node for node in nodes if node.name in names]
@@ -40,6 +42,11 @@ def last_resort(cluster: Cluster, job: str, team: list[Member]) -> LastResort:
 
 def _most(nodes: Sequence[Member], test: Callable[[Member], bool]) -> bool:
     return 2 * sum(control.for_each(nodes, test)) > len(nodes)
+
+
+def _has_its_scan(cluster: Cluster, job: str) -> bool:
+    orders = JobRecords(cluster.registry, job).orders.peek()
+    return not orders or orders.has_scan
 
 
 def _has_a_command(cluster: Cluster, job: str) -> bool:

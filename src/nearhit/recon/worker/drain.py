@@ -8,6 +8,7 @@ import logging
 import time
 from collections.abc import Sequence
 from functools import cache
+from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
@@ -15,12 +16,15 @@ import msgspec
 from nearhit.clock import awake
 from nearhit.cluster.handle import Cluster, Member
 from nearhit.cluster.registry.base import RegistryUnavailable
+from nearhit.errors import NearhitError
 from nearhit.recon.job.records import JobRecords, Progress
 from nearhit.recon.worker.team import Team
+from nearhit.state.disks.store import runs_in
+from nearhit.state.ledger import job_of
 from nearhit.state.saves.leaving import jobs_that_need
 
 LONGEST = 600.0
-"""Seconds for work whose length nobody knows: reading, loading, writing, and moving copies."""
+"""Seconds for work whose length nobody knows: reading, loading, saving, writing and copying."""
 ELECTION = 15.0
 REGISTRY = 15.0
 TOGETHER = 2.0
@@ -48,42 +52,62 @@ class Patience:
 
 
 def for_job(job: str, progress: Progress | None) -> Wait:
-    """A job that solves has said how long a last save may take. Each phase has its own time."""
+    """Each phase has its own time, and a last save more if the job expects it to take more."""
     if progress and progress.state == "solving" and progress.seconds_to_stop:
         what = f"job {job} to save and end epoch {progress.epoch}"
-        return Wait(what, progress.seconds_to_stop + ELECTION)
+        return Wait(what, max(progress.seconds_to_stop + ELECTION, LONGEST))
     return Wait(f"job {job}, which is {progress.state if progress else 'starting'}", LONGEST)
 
 
 def until_unneeded(cluster: Cluster, node: Member) -> None:
+    """Raises if it gives up while a job's iterations or saves still depend on the node."""
     patience, told, began = Patience(), "", awake()
-    while waits := _waits(cluster, node, is_early=awake() < began + TOGETHER):
+    while waits := _waits(cluster, node, patience, is_early=awake() < began + TOGETHER):
         awaited = "; ".join(wait.what for wait in waits)
         if not patience.allows(waits, awake()):
-            return _log.warning("stopping, after waiting in vain for %s", awaited)
+            raise NearhitError(
+                f"the drain failed, after waiting in vain for {awaited}. Keep {node.data_dir}, "
+                "and start the node again"
+            )
         if awaited != told:
             _log.info("draining: waiting for %s. SIGINT stops the node at once", told := awaited)
         time.sleep(cluster.poll_interval / _LOOKS)
+    if all(other.draining for other in _others(cluster, node)) and (jobs := _jobs_held(node)):
+        _log.warning("no node stays to take the saves of %s, so keep %s", jobs, node.data_dir)
 
 
-def _waits(cluster: Cluster, node: Member, is_early: bool) -> list[Wait]:
-    copies = Wait("other nodes to take its copies of saves", LONGEST)
+def _waits(cluster: Cluster, node: Member, patience: Patience, is_early: bool) -> list[Wait]:
+    waits: list[Wait] = []
     try:
         view = cluster.roster.refresh()
-        if not any(n.up and not n.cache_only and n.name != node.name for n in view.in_order):
+        if not _others(cluster, node):
             return []  # nothing can be saved
         teams = {job: _team(cluster, job) for job in sorted(view.jobs)}
         # A team of one that drains too, or may be about to, needs this disk for its last save.
         lone = [{n.name} for n in view.in_order if n.up and (n.draining or is_early)]
-        if serving := [job for job, team in teams.items() if node.name in team or team in lone]:
-            posts = {job: JobRecords(cluster.registry, job).progress for job in serving}
-            return [for_job(job, post.peek()) for job, post in posts.items()]
-        leaderless = {job for job, team in teams.items() if not team}  # nobody moves their copies
-        return [copies] if set(jobs_that_need(cluster, node)) - leaderless else []
+        serving = [job for job, team in teams.items() if node.name in team or team in lone]
+        waits = [for_job(job, JobRecords(cluster.registry, job).progress.peek()) for job in serving]
+        if patience.allows(waits, awake()):
+            return waits
+        return waits + [
+            Wait(f"other nodes to take its copies of the saves of job {job}", LONGEST)
+            for job in jobs_that_need(cluster, node)
+        ]
     except RegistryUnavailable:
+        if jobs := _jobs_held(node):
+            return [Wait(f"the registry, to move the saves of {jobs}", REGISTRY)]
         return [Wait("the registry", REGISTRY)] if cluster.roster.view.jobs else []
     except OSError:
-        return [copies]
+        return [*waits, Wait("the disks to say which copies of saves they hold", LONGEST)]
+
+
+def _others(cluster: Cluster, node: Member) -> list[Member]:
+    nodes = cluster.roster.view.in_order
+    return [n for n in nodes if n.up and not n.cache_only and n.name != node.name]
+
+
+def _jobs_held(node: Member) -> str:
+    return ", ".join(f"job {job_of(run)}" for run in runs_in(Path(node.data_dir)))
 
 
 def _team(cluster: Cluster, job: str) -> set[str]:

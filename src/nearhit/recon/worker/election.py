@@ -72,6 +72,7 @@ class Election:
 
     `left` is the epoch that it has left. A team has at most `most` workers, and `fits` says whether
     some nodes have the memory for the job. `team_for` picks as many as can, up to a number.
+    `fits_once_back` says whether some would, with the nodes that are down and may return.
     """
 
     def __init__(
@@ -83,13 +84,16 @@ class Election:
         now: float,
         fits: Callable[[list[Member]], bool] = lambda _: True,
         team_for: Callable[[list[Member], int], list[Member]] = lambda nodes, most: nodes[:most],
+        fits_once_back: Callable[[], bool] = lambda: False,
     ) -> None:
         self._name, self._endpoint, self._most = name, endpoint, most
         self._left, self._fits, self._team_for = left, fits, team_for
+        self._fits_once_back = fits_once_back
         self._began = self._now = now
         self._last: Instruction | None = None
         self._candidates: list[str] = []
         self._date = 0.0
+        self._wanted: int | None = None
         self._probed = Probed([])
         self._endings: list[Ending] = []
         self._watch(JobRecord("", epoch=-1))
@@ -182,6 +186,8 @@ class Election:
 
     def _note_news(self, read: RegistryRead) -> None:
         """Spares are counted when nodes have come, and after each save, as a ban may have ended."""
+        if read.wanted != self._wanted:  # another command has given another --nodes
+            self._wanted, self._room, self._news_at = read.wanted, self._most, self._now
         if set(read.candidates) - set(self._candidates) or (
             self._news_at is None and read.record and read.record.saved != self._record.saved
         ):
@@ -255,12 +261,14 @@ class Election:
         if self._outcast and (size < 2 or waited < MINORITY_DELAY):
             return self._look_again()
         self._probed, old = Probed(free, probed.wanted), self._team
+        chosen = self._choose(free, old.left_out, old.failures)
         if not old.members:
-            chosen = self._choose(free, old.left_out, old.failures)
             if chosen and old.is_drained and self._record.saved and not self._can_solve(chosen):
                 return ReportLoss(self._record, _TOO_FEW, False, waited)
             if not chosen or (old.is_drained and not self._can_solve(chosen)):
                 return self._look_again()
+        if chosen and not (self._endings or self._can_solve(chosen)) and self._fits_once_back():
+            return ReportLoss(self._record, _TOO_FEW, False, waited)  # the cluster is starting
         if self._record.saved:
             return CheckSave(self._record, [worker.node for worker in free])
         return self._propose()

@@ -59,6 +59,8 @@ class RegistryRead:
     """The nodes that could serve, as last heard."""
     date: float = 0.0
     """The wall clock, for what must outlast this worker."""
+    wanted: int | None = None
+    """The size of team that the user has asked for, as last heard."""
 
 
 @dataclass(frozen=True)

@@ -18,6 +18,7 @@ from nearhit.recon.job.findings import as_solved
 from nearhit.recon.job.records import JobRecords, Progress
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.queue import capacity
+from nearhit.recon.queue.admission import Queue
 from nearhit.recon.worker import election_steps as steps
 from nearhit.recon.worker.absent_save import last_resort
 from nearhit.recon.worker.canvass import Canvasser, Seats
@@ -64,6 +65,9 @@ class Elector:
         self._team = Team([], [], [])
         """That of the record when it was last read."""
         self._free: list[Worker] = []
+        self._lives: set[str] = set()
+        """Of the nodes that were up when this one last looked for a further save."""
+        self._wanted: int | None = None
         self._retrying: Future[None] | None = None
         self._seat = self._job_records.endpoint(name)
         self._seat.post(listener.endpoint)
@@ -75,6 +79,7 @@ class Elector:
             self._name, self._listener.endpoint, self._most, self._joined, awake(),
             lambda team: capacity.fits(self._as_solved(), team),
             lambda nodes, most: capacity.team_for(self._as_solved(), nodes, most),
+            self._fits_once_back,
         )  # fmt: skip
         event: Event = None
         while not isinstance(instruction := machine.handle(event, awake()), Join | Leave):
@@ -100,9 +105,10 @@ class Elector:
                 if record and record.status == "running":
                     self._check_seat()
                 names = [node.name for node in self._candidates()]
-                return steps.RegistryRead(record, beat, names, time.time())
+                return steps.RegistryRead(record, beat, names, time.time(), self._wanted)
             case steps.ProbeTeam(epoch, workers):
                 self._retry_links(epoch)
+                self._offer_own_save()
                 return steps.Probed(self._canvass(epoch, list(workers), latest=False))
             case steps.ProbeAll(epoch, with_lost):
                 return self._probe_all(epoch, with_lost)
@@ -120,14 +126,12 @@ class Elector:
             case steps.ReportLoss(record, text, final=True):
                 self.refuse(record.epoch, text)
             case steps.ReportLoss(record, text, waited=waited):
-                assert record.saved
-                saved = record.saved.iteration
                 waiting = Progress(
                     self._job,
                     self._iterations,
                     "waiting",
-                    saved,
-                    saved,
+                    record.saved.iteration if record.saved else 0,
+                    record.saved_iteration,
                     notice=text,
                     seconds_waited=waited,
                 )
@@ -140,9 +144,9 @@ class Elector:
         lost = [node for node in self._team.members if with_lost and node.name not in names]
         nodes = [(node, seats.get(node.name)) for node in up + lost[:_MOST_LOST]]
         found = self._canvass(epoch, nodes, latest=True)
-        self._free, orders = found[: len(up)], self._job_records.orders.peek()
-        wanted = orders.settings.nodes if orders else None
-        return steps.Probed(self._free, wanted, self._beat(), found[len(up) :])
+        self._free = found[: len(up)]
+        self._read_wanted()
+        return steps.Probed(self._free, self._wanted, self._beat(), found[len(up) :])
 
     def _beat(self) -> tuple[int, int] | None:
         progress = self._job_records.progress.peek()
@@ -153,11 +157,33 @@ class Elector:
             self._seated_at = awake()
             if self._seat.peek() != self._listener.endpoint:
                 raise Unseated("the registry no longer names this worker")
+            self._read_wanted()
+
+    def _read_wanted(self) -> None:
+        orders = self._job_records.orders.peek()
+        self._wanted = orders.settings.nodes if orders else None
 
     def _catches_up(self, record: JobRecord) -> bool:
         """Whether the disks knew of a later save, as they do after a registry is restored."""
         nodes = [worker.node for worker in self._free if worker.state is State.FREE]
         return Recall(self._cluster, self._job, nodes).catch_up(record) != record
+
+    def _offer_own_save(self) -> None:
+        """A spare's disk may hold part of a save that is further than the team has got.
+
+        That can only have become whole when a node has come.
+        """
+        nodes = [n for n in self._cluster.roster.view.in_order if n.up and not n.cache_only]
+        if (lives := {node.life for node in nodes}) <= self._lives:
+            return
+        if record := self._ledger.read():
+            own = Recall(self._cluster, self._job, [n for n in nodes if n.name == self._name])
+            furthest = own.furthest(record.run)
+            if furthest > (record.saved.iteration if record.saved else 0):
+                progress = self._job_records.progress.peek()
+                if not progress or furthest > progress.iteration:
+                    Recall(self._cluster, self._job, nodes).catch_up(record)
+        self._lives = lives
 
     def _check_save(self, record: JobRecord, reachable: list[Member]) -> steps.SaveChecked:
         """A node without a worker may still serve its disk."""
@@ -222,6 +248,13 @@ class Elector:
             nodes = self._cluster.roster.view.in_order
             seats: Seats = [(node, None) for node in nodes if node.name in unreached]
             self._retrying = self._listener.start(retry(seats))
+
+    def _fits_once_back(self) -> bool:
+        if not Queue(self._cluster).holds(self._job):
+            return False  # a private cluster gets no nodes back
+        spec, nodes = self._as_solved(), [n for n in self._cluster.members() if not n.cache_only]
+        team = capacity.team_for(spec, nodes, min(self._most, self._wanted or self._most))
+        return bool(team) and capacity.fits(spec, team)
 
     def _as_solved(self) -> JobSpec:
         with suppress(RegistryUnavailable):  # the proposal will then fail as well

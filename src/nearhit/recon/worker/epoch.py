@@ -60,10 +60,11 @@ from nearhit.recon.worker.saved_rows import CONSTANT, SavedRows
 from nearhit.recon.worker.saving import Order, Saving
 from nearhit.recon.worker.standstill import Standstill
 from nearhit.recon.worker.team import Team
+from nearhit.state.disks.store import PackStore
 from nearhit.state.errors import DiskFailed, Fenced, StateLost, TransferFailed
 from nearhit.state.ledger import Ledger
-from nearhit.state.records import JobRecord, copies_to_keep
-from nearhit.state.saves.saver import Saver
+from nearhit.state.records import JobRecord, copies_to_keep, counts_as_saved
+from nearhit.state.saves.saver import Saver, is_linked
 from nearhit.team.mesh import Mesh, MeshBroken
 
 _BEAT = 0.2
@@ -177,6 +178,7 @@ class Epoch:
                 bool(self._spec.gathered),
                 self._changes,
             )
+            self._saving.starts_from_zero = not self._spec.initial
             stack.enter_context(touch_state(backend, self._engine))
             self._started = True
             refills = self._start()
@@ -196,7 +198,11 @@ class Epoch:
                 self._suspend()
 
     def _is_short_of_disk(self, budget: Budget) -> bool:
+        """Links never replace true copies. If the disk has filled since, the saves wait instead."""
         record, copies = self._record, copies_to_keep(self._orders.settings.copies, self._record)
+        store = PackStore(Path(self._node.data_dir), record.run)
+        if record.saved and not is_linked(record.saved, store):
+            return False
         is_saved = bool(record.saved and record.saved.iteration)
         return must_share_files(self._spec, self._team.members, budget, copies, is_saved)
 
@@ -342,7 +348,8 @@ class Epoch:
             self._progress.iterations = self._saving.iterations = last = engine.last_iteration
             agreed = engine.iterate(partial(self._vote, pace))
             iteration = engine.iteration
-            pace.judge(agreed[3:], tally.iteration_seconds[-1], last - iteration)
+            self._saving.follow(self._orders.settings.save_every, int(agreed[3]))
+            pace.judge(agreed[4:], tally.iteration_seconds[-1], last - iteration)
             self._progress.iteration, self._progress.hit_rate = iteration, engine.hit_rate
             if (order := Order(int(agreed[0]))) == Order.DATA:
                 self._save(0, order, at_start)
@@ -359,13 +366,14 @@ class Epoch:
         return True
 
     def _vote(self, pace: Pace) -> list[float]:
-        """What to save, whether to stop, whether to wait for saves, and who was slow."""
+        """What to save, whether to stop or to wait for saves, the copies, and who was slow."""
         told = self._leads and self._orders.suspend
         with self._backend.timer.timed("agree"):
             order = self._saving.decide(self._engine.iteration, told) if self._leads else Order.NONE
         # While an earlier save holds up the last one, the solve goes on.
         stop = told and not self._engine.is_done and (bool(order) or not self._saving.can_save)
-        return [order, stop, pace.wants_quiet, *pace.measure()]
+        copies = self._leads * (self._orders.settings.copies or 0)
+        return [order, stop, pace.wants_quiet, copies, *pace.measure()]
 
     def _is_shared(self) -> bool:
         """Whether another job may be running."""
@@ -421,7 +429,8 @@ class Epoch:
 
     def _post(self, state: str | None = None) -> None:
         progress = self._progress
-        saved = self._saving.saved if self._started else self._record.saves
+        before = self._record.saves if counts_as_saved(self._record.saved) else []
+        saved = self._saving.confirmed if self._started else before
         with self._posting:
             if progress.state not in ("finishing", "done"):  # a later save may miss the report
                 progress.saved_iteration = saved[-1] if saved else None

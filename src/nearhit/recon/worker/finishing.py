@@ -138,7 +138,7 @@ class Finishing:
             volumes=list(named),
             doubts={path: doubt for path, doubt in named.items() if doubt},
             iterations=spec.problem.iterations,
-            saved=saving.saved,
+            saved=saving.confirmed,
             resumed_from=[recovery.iteration for recovery in self.team.recoveries],
             recoveries=self.team.recoveries,
             save_seconds=saving.seconds,

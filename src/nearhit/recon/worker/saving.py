@@ -69,6 +69,8 @@ class Saving:
     ) -> None:
         self._saver, self._mesh = saver, mesh
         self.iterations, self._every = iterations, every
+        self.starts_from_zero = True
+        """If not, the data term alone is no save: it takes the initial volume to go on from it."""
         self.saved = list(saved)
         self._tried = max(saved, default=0)
         """The iteration of the last save that was begun."""
@@ -117,6 +119,17 @@ class Saving:
     def can_save(self) -> bool:
         return self._saver.can_save
 
+    @property
+    def confirmed(self) -> list[int]:
+        """The iterations that the user is told are saved."""
+        return self.saved if self._saver.has_saved else []
+
+    def follow(self, every: int | None, copies: int) -> None:
+        """The latest command's settings. Every rank needs the `copies`, which 0 leaves alone."""
+        self._every = every
+        if copies:
+            self._saver.keep_copies(copies)
+
     def load(
         self, record: JobRecord, rows_for: Callable[[Order], SavedRows], cores: int
     ) -> Manifest:
@@ -133,7 +146,7 @@ class Saving:
             self._constant = [tile for tile in manifest.tiles if tile.name.startswith(CONSTANT)]
         if self._mesh.rank == 0:
             self._keep(manifest)
-            if self._saver.is_held_by_departed_nodes(self._constant):
+            if self._saver.should_save_anew(self._constant):
                 self.forget_data_term()
             if self._saver.can_save:
                 self._in_background(lambda: self._saver.repair(manifest))
@@ -196,12 +209,13 @@ class Saving:
             gap, owed = awake() - self._began, len(self.saved) < LEAST
             due = self._schedule.is_due(iteration, self.iterations, gap, owed)
             if not due and not self.saved:
-                return Order.DATA
+                return Order.DATA if self.starts_from_zero else Order.EVERYTHING
             due |= not self._constant
             due |= self._is_time_to_retry()
         if not due:
             return Order.NONE
-        return Order.STATE if self._constant else Order.EVERYTHING
+        renews = self._saver.has_surplus and self._retry_after is None and not (last or urgent)
+        return Order.STATE if self._constant and not renews else Order.EVERYTHING
 
     def _due_regrouping(self, iteration: int) -> Regrouping | None:
         if not self._regrouping and awake() >= self._regroups_from:

@@ -26,7 +26,7 @@ def holdings(data_dir: Path, job: str) -> Holdings:
     receipts = {run: store.receipts() for run, store in stores.items()}
     return Holdings(
         receipts=receipts,
-        manifests={run: _manifests(store) for run, store in stores.items() if not receipts[run]},
+        manifests={run: _manifests(store) for run, store in stores.items()},
         hints={run: store.hints() for run, store in stores.items()},
         epoch=max((store.last_epoch() for store in stores.values()), default=0),
         parts=[str(folder / name) for name in names_in(folder) if re.fullmatch(_PART, name)],
@@ -38,7 +38,7 @@ def holdings(data_dir: Path, job: str) -> Holdings:
 def _manifests(store: PackStore) -> list[Saved]:
     """Each is the only tile of its pack: JSON, and then zeros to the end of the page."""
     found = []
-    for pack in store.packs():
+    for pack in store.packs_past_its_receipts():
         with suppress(OSError, NearhitError), open(store.folder / pack, "rb") as file:
             if os.pread(file.fileno(), len(_MANIFEST_START), PAGE) != _MANIFEST_START:
                 continue

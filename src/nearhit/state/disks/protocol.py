@@ -152,7 +152,7 @@ class Holdings(msgspec.Struct, frozen=True):
     part_runs: dict[str, int]
     """The runs that have written such parts, each with the last epoch in which it did."""
     manifests: dict[str, list[Saved]] = {}
-    """By run, the saves whose manifests it holds, if it has no receipt of that run."""
+    """By run, the saves whose manifests it holds, beyond those that its receipts name."""
     hints: dict[str, list[bytes]] = {}
     """By run, the receipts that came with the packs of another copy of the work folder."""
     other_jobs: list[str] = []

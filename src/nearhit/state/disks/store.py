@@ -121,6 +121,10 @@ class PackStore:
     def packs(self) -> list[str]:
         return [match[0] for match in self._matching(PACK_NAME)]
 
+    def packs_past_its_receipts(self) -> list[str]:
+        last = max((int(match[2]) for match in self._matching(_RECEIPT_NAME)), default=-1)
+        return [match[0] for match in self._matching(PACK_NAME) if int(match[2]) > last]
+
     def reader(self, pack: str) -> PackReader:
         nfs.refresh_way_to(self.folder / pack)
         return PackReader(self.folder / pack)
@@ -137,6 +141,14 @@ class PackStore:
         with open(self.folder / pack, "rb") as file:
             os.fsync(file.fileno())  # for its count of links
         sync_folder(self.folder)
+
+    def has_links(self, packs: Collection[str]) -> bool:
+        """Whether any of these packs is a file that another folder holds too."""
+        for pack in set(self.packs()).intersection(packs):
+            with suppress(FileNotFoundError):
+                if (self.folder / pack).stat().st_nlink > 1:
+                    return True
+        return False
 
     def _prepare(self, epoch: int) -> None:
         nfs.refresh_way_to(self.folder)
@@ -177,7 +189,7 @@ class PackStore:
         return found
 
     def keep_receipt(self, receipt: SealedReceipt) -> bool:
-        """Store it durably, in place of older ones. False if the store is unused, or can't."""
+        """Store it durably, in place of those it has passed. False if unused, or unable to."""
         path = self.folder / f"{receipt.epoch}-{receipt.iteration}.receipt"
         try:
             if not (path.exists() and path.read_bytes() == receipt.content):
@@ -186,7 +198,8 @@ class PackStore:
         except OSError:
             return False
         for match in self._matching(_RECEIPT_NAME):
-            if (int(match[1]), int(match[2])) < (receipt.epoch, receipt.iteration):
+            is_passed = int(match[1]) <= receipt.epoch and int(match[2]) <= receipt.iteration
+            if is_passed and match[0] != path.name:
                 (self.folder / match[0]).unlink(missing_ok=True)
         return True
 
@@ -203,7 +216,8 @@ class PackStore:
         No whole pack goes until this disk holds that save's `receipt`, so the newest receipt always
         names a save that exists. Any later save is built from this one and from newer packs, so the
         order and the lateness of these calls don't matter.
-        The packs of epochs up to `spared_epochs` stay too.
+        The packs of epochs up to `spared_epochs` stay too. So do those of a further save, which the
+        job may not know of if its registry was restored while this disk was away.
         """
 
         def superseded(match: re.Match[str]) -> bool:
@@ -213,6 +227,8 @@ class PackStore:
         partial = self._matching(_PARTIAL_NAME)
         self._delete([m[0] for m in partial if superseded(m) or int(m[3]) < epoch])
         if self.keep_receipt(receipt):
+            further = (m for m in self._matching(_RECEIPT_NAME) if int(m[2]) > receipt.iteration)
+            spared_epochs = max([spared_epochs, *(int(match[1]) for match in further)])
             packs = self._matching(PACK_NAME)
             self._delete([m[0] for m in packs if superseded(m) and int(m[1]) > spared_epochs])
 

@@ -18,11 +18,12 @@ from nearhit.state.disks.gather import Gatherer, Source
 from nearhit.state.disks.peers import FAN_OUT, STALL_SECONDS, Peers, cause, sync_seconds
 from nearhit.state.disks.protocol import Disk
 from nearhit.state.disks.store import PackStore, handoff_store, node_stores, shared_stores
-from nearhit.state.errors import SaveDelayed, StateLost
+from nearhit.state.errors import FewerCopies, SaveDelayed, StateLost
 from nearhit.state.packs import EXTENT_SIZE, Extent, aligned_buffer, blocks, checksum
 from nearhit.state.records import Manifest, PackContents, Saved, decode
 from nearhit.state.saves.placement import Placement
 from nearhit.state.steps import reached
+from nearhit.wire import WireError
 
 
 def lost(iteration: int, what: list[str]) -> StateLost:
@@ -52,6 +53,8 @@ class Copies:
         self._folder = folder
         self._local = local
         self._listing = cache(self._list)
+        self._refusing: set[str] = set()
+        """The nodes that would not take a copy, such as for lack of room."""
 
     def holders(self, pack: str) -> list[Disk]:
         return list(self._listing()[1].get(pack, ()))
@@ -109,8 +112,9 @@ class Copies:
     def ensure(self, packs: list[PackContents], *, verify: bool) -> None:
         """Give each pack the copies that the placement wants, as far as can be.
 
-        Raises `SaveDelayed` unless they are then enough, and `StateLost` if some pack has no copy
-        left at all. With `verify`, a copy counts only once its holder has read it through.
+        Raises `FewerCopies` unless they are then enough, `SaveDelayed` unless they count, and
+        `StateLost` if some pack has no copy left at all. With `verify`, a copy counts only once its
+        holder has read it through.
         """
         if not self._listing()[0]:
             self._peers.silent.clear()
@@ -127,8 +131,8 @@ class Copies:
         problems = parallel_map(
             lambda c: self._complete(c, good.get(c.pack, []), rotten(c.pack)), lacking, FAN_OUT
         )
-        for kind in (StateLost, SaveDelayed):
-            if error := next((p for p in problems if isinstance(p, kind)), None):
+        for kind in (StateLost, SaveDelayed, FewerCopies):
+            if error := next((p for p in problems if type(p) is kind), None):
                 self._peers.silent.clear()  # they are needed, so next time they are worth the wait
                 raise error
 
@@ -197,11 +201,13 @@ class Copies:
         problems: dict[str, str] = {}
 
         def copy_to(disk: Disk) -> bool:
+            """False if the disk has not answered."""
             try:
                 self._restore(contents, disk, good)
             except OSError as error:
                 problems[disk.node] = cause(error)
-                return False
+                self._refusing.add(disk.node)
+                return not isinstance(error, WireError)
             good.append(disk)
             reached("repair.copied", run=self._peers.run, pack=contents.pack, node=disk.node)
             return True
@@ -210,11 +216,17 @@ class Copies:
             copy_to(disk)
         makers = [disk for disk in good if disk.node in contents.tiles[0].holders[:1]]
         origin = [*makers, *good, placement.disks[hash(contents.pack) % len(placement.disks)]][0]
-        while more := placement.choose(origin, good, problems | silent):
+        while True:
+            passed_by = self._refusing.copy() if placement.enough(good) else ()
+            if not (more := placement.choose(origin, good, {*problems, *silent, *passed_by})):
+                break
             if not copy_to(more[0]) and placement.enough(good):
-                break  # another rack is worth one try each time, and not one for each of its disks
+                break  # a silent rack is worth one wait each time, not one for each of its disks
         if placement.enough(good):
             return None
+        if placement.counts(good):
+            why = placement.shortfall(problems | silent)
+            return FewerCopies(f"saves go on, but with fewer copies than they should have: {why}")
         kind, holders = (
             (SaveDelayed, "only one disk holds") if good else (StateLost, "no disk holds")
         )

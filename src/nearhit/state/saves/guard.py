@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING
 
 from nearhit.clock import awake
 from nearhit.cluster.registry.base import RegistryUnavailable
-from nearhit.state.errors import SaveDelayed, StateLost
+from nearhit.state.errors import FewerCopies, SaveDelayed, StateLost
 from nearhit.state.records import LEAST_COPIES, Manifest
 
 if TYPE_CHECKING:  # it would bring NumPy, and 13 MB, into every agent
@@ -39,7 +39,7 @@ class CopyGuard:
         self._saver = saver
         self._manifest: Manifest | None = None
         self._disks: set[tuple[str, str, bool]] | None = None
-        self._due = 0.0
+        self._copies, self._due = 0, 0.0
 
     @property
     def has_save(self) -> bool:
@@ -53,12 +53,14 @@ class CopyGuard:
         assert manifest
         try:
             disks = self._saver.disks_up()
-            if disks == self._disks and now < self._due:
+            if (disks, self._saver.copies) == (self._disks, self._copies) and now < self._due:
                 return
-            self._disks = disks
+            self._disks, self._copies = disks, self._saver.copies
             self._saver.restore(manifest)
         except RegistryUnavailable:
             return
+        except FewerCopies as error:
+            problem = str(error)
         except (OSError, SaveDelayed, StateLost) as error:
             count = "two" if self._saver.copies == LEAST_COPIES else self._saver.copies
             problem = f"the last save is not on {count} disks: {error}"

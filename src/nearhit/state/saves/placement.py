@@ -41,17 +41,18 @@ class _Spread(NamedTuple):
     disks_that_stay: int
     hosts_that_stay: int
     racks: int
-    quarters: int
-    """1 if a quarter of the hosts in a row have them all, and otherwise 2."""
+    rows: int
+    """1 if N/2 - 1 of the N hosts in a row have them all, and otherwise 2."""
 
 
 class Placement:
     """Places `copies` of each pack on the `disks` that are up, or one on each if they are fewer.
 
-    A pack has `enough` copies once they are on as many disks and hosts as can be, not counting
-    nodes that are about to leave. It is `apart` once they are in different racks too, or far
-    apart if none is known. That is always tried, but a full or silent rack doesn't stop the saves.
-    The disks of `avoided` nodes are used only where no other will do.
+    A pack `counts` once it is on two disks, of two hosts if there are several. It has `enough`
+    copies once they are on as many disks and hosts as can be, not counting nodes that are about to
+    leave. It is `apart` once they are in different racks too, or far apart if none is known.
+    That is always tried, but full or silent disks don't stop a save whose packs count.
+    The disks of `avoided` nodes are used only where no other will do as well.
     """
 
     def __init__(
@@ -66,9 +67,7 @@ class Placement:
         self._racks = {
             rack for rack, size in sizes.items() if size <= MOST_LOPSIDED * (total - size)
         }
-        welcome = self._spread([disk for disk in self.disks if disk.node not in self._avoided])
-        most = self._spread(self.disks)._replace(racks=welcome.racks, quarters=welcome.quarters)
-        self._wanted = _Spread(*(min(count, copies) for count in most))
+        self._wanted = _Spread(*(min(count, copies) for count in self._spread(self.disks)))
 
     @property
     def copies(self) -> int:
@@ -78,6 +77,13 @@ class Placement:
     @property
     def spans_hosts(self) -> bool:
         return self._wanted.hosts > 1
+
+    def with_copies(self, copies: int) -> "Placement":
+        return Placement(self.disks, copies, self._avoided)
+
+    def counts(self, holders: Collection[Disk]) -> bool:
+        held = self._spread(holders)
+        return held.disks >= LEAST_COPIES and held.hosts >= min(self._wanted.hosts, LEAST_COPIES)
 
     def enough(self, holders: Collection[Disk]) -> bool:
         return self._lacking(holders) == 0
@@ -143,21 +149,31 @@ class Placement:
         has_enough, size = self.enough(planned), len(self.disks)
         lacking = self._lacking(planned, apart=has_enough)
 
-        def helps(disk: Disk) -> bool:
-            if disk.node in unusable or (has_enough and failures.get(disk.node)):
-                return False
-            return self._lacking([*planned, disk], apart=has_enough) < lacking
+        def is_usable(disk: Disk) -> bool:
+            return disk.node not in unusable and not (has_enough and failures.get(disk.node))
 
-        def drawbacks(disk: Disk) -> tuple[int, bool, int]:
+        def helps(disk: Disk) -> bool:
+            return is_usable(disk) and self._lacking([*planned, disk], apart=has_enough) < lacking
+
+        def stands_in(disk: Disk) -> bool:
+            """If none brings `enough` nearer, a disk that drains or shares a host adds a copy."""
+            if has_enough or not is_usable(disk):
+                return False
+            now, then, wanted = self._spread(planned), self._spread([*planned, disk]), self._wanted
+            adds_a_disk = now.disks < min(then.disks, wanted.disks)
+            return adds_a_disk or now.hosts < min(then.hosts, wanted.hosts)
+
+        def drawbacks(disk: Disk) -> tuple[int, int, bool]:
             left = self._lacking([*planned, disk], apart=True)
-            return failures.get(disk.node, 0), disk.node in self._avoided, left
+            return failures.get(disk.node, 0), left, disk.node in self._avoided
 
         taken = [self._places[disk.id] for disk in planned if disk.id in self._places]
         place = max(places, key=lambda at: min((_distance(at, t, size) for t in taken), default=0))
-        ideal, none = self.disks[place], (0, False, self._lacking(planned, apart=True) - 1)
+        ideal, none = self.disks[place], (0, self._lacking(planned, apart=True) - 1, False)
         if helps(ideal) and drawbacks(ideal) == none:  # as nearly always, so no search is needed
             return ideal
-        if not (helpful := {disk: drawbacks(disk) for disk in filter(helps, self.disks)}):
+        found = [*filter(helps, self.disks)] or filter(stands_in, self.disks)
+        if not (helpful := {disk: drawbacks(disk) for disk in found}):
             return None
         least = min(helpful.values())
         best = [disk for disk in helpful if helpful[disk] == least]
@@ -179,14 +195,14 @@ class Placement:
             _independent(staying),
             len({disk.host for disk in staying}),
             len({self._rack(disk) for disk in staying}),
-            0 if self._racks else self._quarters(staying),
+            0 if self._racks else self._rows(staying),
         )
 
-    def _quarters(self, disks: list[Disk]) -> int:
+    def _rows(self, disks: list[Disk]) -> int:
         """Copies can be close if the cluster has grown, or an earlier release made them."""
         hosts = len(self._hosts)
         pairs = combinations({self._hosts.get(disk.host, 0) for disk in disks}, 2)
-        return bool(disks) + any(_distance(*pair, hosts) >= hosts // 4 for pair in pairs)
+        return bool(disks) + any(_distance(*pair, hosts) >= hosts // 2 - 1 for pair in pairs)
 
     def _rack(self, disk: Disk) -> tuple[str, str]:
         """A host that is in no rack counts as a rack of its own."""

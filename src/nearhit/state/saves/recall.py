@@ -2,6 +2,8 @@
 
 Each disk keeps a receipt of the last save that was committed. It is written before any older save
 is deleted, so the newest receipt names a save that still exists.
+
+A job that goes on while some disks are away can leave several saves. The furthest whole one wins.
 """
 
 from collections import Counter
@@ -20,7 +22,7 @@ from nearhit.state.disks.store import handoff_store
 from nearhit.state.ledger import ALIAS, Ledger, job_of, may_delete
 from nearhit.state.records import JobRecord, Receipt, Saved
 from nearhit.state.saves.placement import disk_of
-from nearhit.state.saves.receipts import newest, sealed
+from nearhit.state.saves.receipts import opened, sealed
 from nearhit.state.saves.upkeep import available
 
 
@@ -58,23 +60,31 @@ class Recall:
             if (held := self.by_node.get(node)) and path not in held.parts
         ]
 
+    def furthest(self, run: str) -> int:
+        """The highest iteration that a receipt names, or -1."""
+        return max((each.saved.iteration for each in self._receipts(run)), default=-1)
+
     def catch_up(self, record: JobRecord) -> JobRecord:
-        """The record, with its own run's newest save, and the last epoch that wrote its parts.
+        """The record, with its run's furthest whole save, and the last epoch that wrote its parts.
 
         If it is the disks that are behind, they get the receipt of the record's save.
         """
-        receipt = self._newest(record.run) or self._in_place_of_a_receipt(record)
-        if receipt and record.set_aside and receipt.saved.epoch <= record.set_aside_epochs:
-            receipt = None
-        if receipt and record.needs_state and receipt.is_newer_than(record.saved):
-            return self._ledger.adopt(record.run, receipt, self._last_epoch, record)
-        if self._has_come_back(record):
-            return self._ledger.take_back(record)
-        disks_lag = receipt.saved != record.saved if receipt else len(record.saves) == 1
-        if record.needs_state and record.saved and disks_lag:
+        if not record.needs_state:
+            return record
+        receipts = self._receipts(record.run) or self._in_place_of_receipts(record)
+        if best := self._best(record, receipts):
+            if record.lags_behind(best):
+                return self._adopt(record.run, best, record)
+            return self._ledger.take_back(record, best, self._last_epoch)
+        passed_over = [each.saved.epoch for each in receipts if record.may_go_over_to(each)]
+        if (epoch := max(passed_over, default=-1)) >= record.epoch:
+            # The disks keep that save by its epoch, and would fence the record's.
+            return self._ledger.skip_to_epoch(record.run, max(epoch, self._last_epoch) + 1)
+        known = [each.saved for each in receipts]
+        if record.saved and (record.saved not in known if known else len(record.saves) == 1):
             self._send_receipt(record, record.saved)
         wrote = max((held.part_runs.get(record.run, 0) for held in self._held), default=0)
-        if record.needs_state and wrote > record.epoch:
+        if wrote > record.epoch:
             return self._ledger.skip_to_epoch(record.run, wrote)
         return record
 
@@ -97,15 +107,40 @@ class Recall:
         """Make one of the `later_runs` the job's, in place of `record`'s."""
         receipt = self._newest(run)
         assert receipt
+        return self._adopt(run, receipt, record)
+
+    def _adopt(self, run: str, receipt: Receipt, record: JobRecord | None) -> JobRecord:
+        """The registry may have gone back past one more commit, whose receipts were never sent."""
+        last = JobRecord(run, saved=receipt.saved, saves=receipt.saves)
+        later = [each for each in self._uncommitted(last) if each.is_newer_than(last.saved)]
+        later = [each for each in later if each.saved.iteration > receipt.saved.iteration]
+        if (found := self._furthest_whole(last, later)) and self._ledger.read() == record:
+            saved = replace(found.saved, copies=receipt.saved.copies, seconds=receipt.saved.seconds)
+            saved = replace(saved, is_linked=receipt.saved.is_linked)
+            receipt = Receipt(saved, found.saves, receipt.findings)
         return self._ledger.adopt(run, receipt, self._last_epoch, record)
 
-    def _has_come_back(self, record: JobRecord) -> bool:
-        """Whether a save that was set aside is whole again, and further than the job has got."""
-        if not (record.needs_state and (aside := record.set_aside)):
-            return False
-        if record.saved and record.saved.iteration >= aside.saved.iteration:
-            return False
-        return self._is_whole(record, aside.saved)
+    def _best(self, record: JobRecord, receipts: list[Receipt]) -> Receipt | None:
+        """The save to go over to, if any. If none is whole, the job is to wait for the newest."""
+        aside = [record.set_aside] if record.set_aside else []
+        newer = [each for each in receipts if record.lags_behind(each)]
+        left = [r for r in receipts + aside if record.may_go_over_to(r) and r not in newer]
+        if not (rivals := newer + [each for each in left if self._agrees(record.run, each)]):
+            return None
+        own = [Receipt(record.saved, record.saves, {})] if record.saved else []
+        if whole := self._furthest_whole(record, rivals + own):
+            return None if whole in own else whole
+        reached = record.saved.iteration if record.saved else 0
+        return next((each for each in newer if each.saved.iteration >= reached), None)
+
+    def _agrees(self, run: str, receipt: Receipt) -> bool:
+        """A run that began again has examined the scan anew, and may solve another geometry."""
+        found = self._ledger.findings(run).items()
+        return all(name == ALIAS or receipt.findings.get(name, own) == own for name, own in found)
+
+    def _furthest_whole(self, record: JobRecord, receipts: list[Receipt]) -> Receipt | None:
+        ranked = sorted(receipts, key=lambda r: (r.saved.iteration, r.saved.epoch), reverse=True)
+        return next((each for each in ranked if self._is_whole(record, each.saved)), None)
 
     def _is_whole(self, record: JobRecord, saved: Saved) -> bool:
         candidate = replace(record, saved=saved)
@@ -122,29 +157,25 @@ class Recall:
             disks = [disk_of(member) for member in self._members if member.name in self.by_node]
             Peers(cluster.secret, run, None).broadcast(protocol.KeepReceipt(receipt), disks)
 
-    def _in_place_of_a_receipt(self, record: JobRecord) -> Receipt | None:
+    def _in_place_of_receipts(self, record: JobRecord) -> list[Receipt]:
         """If the record's save has gone, the furthest whole one.
 
         Releases up to 0.2.0 left no receipts, and a work folder from a backup gets only hints.
         """
-        if not record.needs_state:
-            return None
-
         last = record.saved
         found = [*self._hinted(record.run), *self._uncommitted(record)]
         later = [each for each in found if each.is_newer_than(last)]
         later = [each for each in later if not last or each.saved.iteration > last.iteration]
         if not later or (last and self._is_whole(record, last)):
-            return None
-        later.sort(key=lambda each: (each.saved.iteration, each.saved.epoch), reverse=True)
-        return next((each for each in later if self._is_whole(record, each.saved)), None)
+            return []
+        return [*filter(None, [self._furthest_whole(record, later)])]
 
     def _hinted(self, run: str) -> list[Receipt]:
         """Another copy's saves are true states of this run, if it found the same in the scan."""
         stored = {each for held in self._held for each in held.hints.get(run, ())}
         findings = self._ledger.findings(run) if stored else {}
         known = [(name, value) for name, value in findings.items() if name != ALIAS]
-        hints = filter(None, (newest(self._cluster, run, [each]) for each in stored))
+        hints = opened(self._cluster, run, stored)
         return [h for h in hints if all(h.findings.get(name) == value for name, value in known)]
 
     def _uncommitted(self, record: JobRecord) -> list[Receipt]:
@@ -165,8 +196,11 @@ class Recall:
 
     @property
     def _last_epoch(self) -> int:
-        return max(held.epoch for held in self._held)
+        return max((held.epoch for held in self._held), default=0)
 
     def _newest(self, run: str) -> Receipt | None:
+        return next(iter(self._receipts(run)), None)
+
+    def _receipts(self, run: str) -> list[Receipt]:
         stored = (each for held in self._held for each in held.receipts.get(run, ()))
-        return newest(self._cluster, run, stored)
+        return opened(self._cluster, run, stored)

@@ -17,12 +17,12 @@ def sealed(cluster: Cluster, run: str, receipt: Receipt) -> SealedReceipt:
     return SealedReceipt(receipt.saved.epoch, receipt.saved.iteration, content)
 
 
-def newest(cluster: Cluster, run: str, stored: Iterable[bytes]) -> Receipt | None:
-    """Of two for the same save, the one with more findings was written later."""
+def opened(cluster: Cluster, run: str, stored: Iterable[bytes]) -> list[Receipt]:
+    """The newest first. Of two for the same save, the one with more findings was written later."""
     found, key = [], f"receipt/{run}"
     for each in set(stored):
         with suppress(NearhitError):  # a damaged one counts as absent
             found.append(decode(unseal(cluster.secret, key, each), Receipt, "A receipt"))
-    return max(
-        found, key=lambda r: (r.saved.epoch, r.saved.iteration, len(r.findings)), default=None
+    return sorted(
+        found, key=lambda r: (r.saved.epoch, r.saved.iteration, len(r.findings)), reverse=True
     )

@@ -30,7 +30,7 @@ from nearhit.state.disks import protocol
 from nearhit.state.disks.peers import FAN_OUT, STALL_SECONDS, Peers, cause
 from nearhit.state.disks.protocol import Disk
 from nearhit.state.disks.store import PackStore, handoff_store, is_pack_of
-from nearhit.state.errors import Fenced, SaveDelayed, StateLost
+from nearhit.state.errors import Fenced, FewerCopies, SaveDelayed, StateLost
 from nearhit.state.ledger import Ledger
 from nearhit.state.offload.pager import Pager
 from nearhit.state.packs import BLOCK_SIZE
@@ -44,6 +44,7 @@ from nearhit.state.records import (
     Tile,
     by_pack,
     copies_to_keep,
+    counts_as_saved,
 )
 from nearhit.state.saves.copies import Copies, lost
 from nearhit.state.saves.departed import DepartedNodes
@@ -52,6 +53,7 @@ from nearhit.state.saves.own_disk import OwnDisk
 from nearhit.state.saves.placement import Placement, disk_of, disk_states, live_disks
 from nearhit.state.saves.receipts import sealed
 from nearhit.state.saves.staging import Buffer, Snapshots, Staged, as_array
+from nearhit.state.saves.upkeep import all_have_room
 from nearhit.state.steps import Step, reached
 
 LEAST_SPREAD_PACK = 32 << 20
@@ -116,6 +118,11 @@ class Saver:
         self._waits: list[str] = []
         self._committing = threading.Lock()  # keeps collection away from a running repair
         self._repair_failed = False
+        self.has_surplus = False
+        """Whether saving anew what the last commit carried over would free copies of it."""
+        self._counted_on: list[Disk] = []
+        self._lack = ""
+        """Why the last save was committed with fewer copies than it should have."""
         self._looking: threading.Thread | None = None
         self._refresh_placement()
 
@@ -135,13 +142,20 @@ class Saver:
     @property
     def shortage(self) -> str:
         """Why saves get fewer copies than were asked for, in words for the user."""
-        if self.shares_files:
-            return "the disk has no room for second copies, so the nodes share the files of a save"
+        if self.shares_files and not self.has_saved:
+            return (
+                "the disk has no room for second copies, so nothing counts as saved. The nodes "
+                "share the files of the state, and can resume from them unless one is damaged"
+            )
         if not LEAST_COPIES <= (made := self._placement.copies) < self.copies:
-            return ""
+            return self._lack
         return (
             f"only {made} nodes with a disk are up, so saves have {made} copies, not {self.copies}"
         )
+
+    @property
+    def has_saved(self) -> bool:
+        return counts_as_saved(self._saved)
 
     @property
     def waiting_for(self) -> str | None:
@@ -224,16 +238,21 @@ class Saver:
         manifest = Manifest(iteration, self._epoch, list(tiles), meta, findings=self.large_findings)
         carried = [tile for tile in tiles if not is_pack_of(tile.pack, self._epoch, iteration)]
         if carried and (damaged := self._copies(refresh=True).damaged(by_pack(carried))):
-            with self._committing, self._waiting("second copies"):
+            with self._committing, self._waiting("second copies"), suppress(FewerCopies):
                 self._copies().ensure(damaged, verify=True)
         with self._committing:
             self._reached("commit.started", iteration)
             stored, seconds = self._store_manifest(manifest), round(awake() - self._job_began, 1)
-            saved = Saved(iteration, self._epoch, stored, self.copies, seconds)
+            linked = self.shares_files and self._store.has_links({t.pack for t in tiles})
+            saved = Saved(iteration, self._epoch, stored, self.copies, seconds, linked)
             self._reached("commit.manifest_stored", iteration)
             packs = by_pack([*tiles, saved.manifest])
-            with self._waiting("second copies"):
-                (listed := self._copies(refresh=True)).ensure(packs, verify=False)
+            listed, lack = self._copies(refresh=True), ""
+            try:
+                with self._waiting("second copies"):
+                    listed.ensure(packs, verify=False)
+            except FewerCopies as error:
+                lack = str(error)
             self._reached("commit.copies_checked", iteration)
             self._peers.check_open()
             try:
@@ -244,11 +263,12 @@ class Saver:
                     self._saves = self._ledger.commit(self._run, saved).saves
             except RegistryUnavailable as error:
                 raise SaveDelayed(f"the registry doesn't answer: {error}") from None
-            self._saved = saved
+            self._saved, self._lack = saved, lack
             self._reached("commit.swapped", iteration)
             with self._waiting("the nodes' disks to delete older saves"):
                 self._collect(iteration, packs, self._findings, listed)
             self._reached("commit.collected", iteration)
+        self.has_surplus = self._finds_surplus(manifest, by_pack(carried), listed)
         return manifest
 
     def read_manifest(self, record: JobRecord) -> bytes:
@@ -293,7 +313,8 @@ class Saver:
                 self._copies(refresh=True).ensure(packs, verify=False)
             with suppress(RegistryUnavailable):
                 self._collect(0, packs, self._ledger.findings(self._run))
-            self._copies().ensure(packs, verify=True)
+            with suppress(FewerCopies):  # the guard says so, and keeps trying
+                self._copies().ensure(packs, verify=True)
             self._repair_failed = False
             self._reached("repair.finished", manifest.iteration)
 
@@ -302,7 +323,7 @@ class Saver:
         with self._committing, self._waiting("second copies of the last save"):
             packs = self._packs_of(manifest)
             self._copies(refresh=True).ensure(packs, verify=self._repair_failed)
-            self._repair_failed = False
+            self._repair_failed, self._lack = False, ""
 
     def scrub(self, manifest: Manifest) -> None:
         """Read every copy of the last save, and mend any damage. Commits wait only for that."""
@@ -316,8 +337,14 @@ class Saver:
     def disks_up(self) -> set[tuple[str, str, bool]]:
         return disk_states(self._cluster.members())
 
-    def is_held_by_departed_nodes(self, tiles: list[Tile]) -> bool:
-        """Saving such tiles anew frees their folders, since no copy of the last save is deleted."""
+    def should_save_anew(self, tiles: list[Tile]) -> bool:
+        """Whether tiles of the save that was loaded are better not carried over.
+
+        Links to one file never become two copies. And only a new save frees the folders of nodes
+        that have departed, since no copy of the last one is deleted.
+        """
+        if not self.shares_files and is_linked(self._saved, self._store):
+            return True
         return self._departed.hold_for_good({tile.pack for tile in tiles})
 
     def avoid(self, lives: Collection[str]) -> None:
@@ -325,6 +352,11 @@ class Saver:
         if not self._avoided.issuperset(lives):
             self._avoided.update(lives)
             self._refresh_placement()
+
+    def keep_copies(self, copies: int) -> None:
+        """From now on. It doesn't wait for the registry, so the solver may call it."""
+        if copies != self.copies:
+            self.copies, self._placement = copies, self._placement.with_copies(copies)
 
     def close(self) -> None:
         """Cancel whatever is in flight, which then raises `SaveDelayed`."""
@@ -343,7 +375,7 @@ class Saver:
             self._refresh_placement()
             self._write(staged, number, holders, problems)
         self._peers.check_open()
-        if not self._placement.enough(holders):
+        if not self._placement.counts(holders):
             raise SaveDelayed(self._placement.shortfall(problems))
         staged.holders = tuple(disk.node for disk in holders)
         staged.release()
@@ -376,7 +408,7 @@ class Saver:
             return own + self._placement.choose(self._me, planned, problems, self._failures, number)
 
         while not self._placement.enough(holders):
-            if not self._placement.enough(holders + (chosen := plan())):
+            if not ((chosen := plan()) and self._placement.counts(holders + chosen)):
                 break
             parallel_map(write, chosen, None if self.shares_files else FAN_OUT)
         holders.sort(key=lambda disk: disk.id != self._me.id)
@@ -421,6 +453,24 @@ class Saver:
             if self._cluster.folder:
                 collect(handoff_store(self._cluster.folder, self._run))
 
+    def _finds_surplus(
+        self, manifest: Manifest, carried: list[PackContents], listed: Copies
+    ) -> bool:
+        """Nodes that return bring back copies that were replaced, and only a new save frees them.
+
+        That is tried once for the same disks, and only if they have the room for it.
+        """
+        placement = self._placement
+        before, self._counted_on = self._counted_on, placement.disks
+        if before == placement.disks or any(disk.draining for disk in placement.disks):
+            return False
+        if all(len(listed.holders(each.pack)) <= placement.copies for each in carried):
+            return False
+        share = placement.copies * sum(tile.size for tile in manifest.tiles) // len(self.team)
+        with suppress(RegistryUnavailable):
+            return all_have_room(self._cluster, share)
+        return False
+
     def _packs_of(self, manifest: Manifest) -> list[PackContents]:
         saved = self._saved
         if saved is None:
@@ -452,6 +502,13 @@ class Saver:
 
     def _reached(self, step: Step, iteration: int, **details: object) -> None:
         reached(step, run=self._run, epoch=self._epoch, iteration=iteration, **details)
+
+
+def is_linked(saved: Saved | None, store: PackStore) -> bool:
+    """Whether its copies are links to one file. `store` shows that if its release didn't say."""
+    if saved and saved.is_linked is None:
+        return store.has_links(store.packs())
+    return bool(saved and saved.is_linked)
 
 
 def _last_save(record: JobRecord) -> Saved:

@@ -1,5 +1,6 @@
 """Asking the disks about a job's saves, and deleting them, from outside its team."""
 
+from collections import Counter
 from contextlib import suppress
 
 from nearhit import waits
@@ -40,6 +41,14 @@ def free_space(cluster: Cluster, members: list[Member]) -> list[tuple[Member, pr
 
     answers = zip(members, parallel_map(ask, members, FAN_OUT), strict=True)
     return [(member, space) for member, space in answers if space]
+
+
+def all_have_room(cluster: Cluster, size: int) -> bool:
+    """Whether every node that answers can take so many bytes, beside those on the same device."""
+    nodes = [node for node in cluster.members() if node.up and not node.cache_only]
+    spaces = [((node.host, space.device), space.free) for node, space in free_space(cluster, nodes)]
+    sharing = Counter(device for device, _ in spaces)
+    return all(free >= size * sharing[device] for device, free in spaces)
 
 
 def discard(cluster: Cluster, job: str, run: str | None = None) -> None:

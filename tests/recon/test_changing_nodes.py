@@ -1,0 +1,150 @@
+"""Real nodes that are drained, replaced and started one by one, each with a disk of its own."""
+
+import os
+import shutil
+import signal
+import subprocess
+from collections import Counter
+from contextlib import ExitStack
+
+import pytest
+
+from nearhit.cluster.handle import Cluster
+from nearhit.recon.job.records import JobRecords, Progress
+from nearhit.state.ledger import job_of, list_jobs
+from tests.cluster.rig import up_names
+from tests.recon.jobs import command, start_recon, wait_for
+
+SMALL = "--memory", "128M"
+ENDLESS = "--no-cache", "--iterations", 10000
+
+
+class Nodes:
+    def __init__(self, folder, stack):
+        self.folder, self.stack, self.running = folder, stack, {}
+        self.cluster = Cluster.open(folder / "cluster", create=True)
+
+    def start(self, names, *words):
+        for name in names:
+            own = "--name", name, "--data-dir", self.folder / "disks" / name, "--cores", 1
+            line = command("node", "--cluster", self.cluster.spec, *own, *words)
+            with open(self.folder / f"{name}.log", "w") as log:
+                self.running[name] = self.keep(subprocess.Popen(line, stderr=log))
+        for name in names:
+            wait_for(lambda name=name: "joined" in self.log(name), name)
+        wait_for(lambda: up_names(self.cluster) >= set(names), "the nodes")
+
+    def keep(self, process):
+        self.stack.enter_context(process)
+        self.stack.callback(process.kill)
+        return process
+
+    def recon(self, scan, *words):
+        out, spec = self.folder / "v.h5", self.cluster.spec
+        return self.keep(start_recon(scan, out, "--cluster", spec, *ENDLESS, *words))
+
+    def stop(self, names, how=signal.SIGTERM):
+        for name in names:
+            self.running[name].send_signal(how)
+        return [self.running.pop(name).wait(120) for name in names]
+
+    def log(self, name):
+        return (self.folder / f"{name}.log").read_text()
+
+    def record(self):
+        return next(iter(list_jobs(self.cluster.registry).values()), None)
+
+    def saved(self):
+        return record.saved.iteration if (record := self.record()) and record.saved else 0
+
+    def progress(self):
+        posted = JobRecords(self.cluster.registry, job_of(self.record().run)).progress
+        return posted.peek() or Progress("", 0)
+
+    def copies(self):
+        folders = (self.folder / "disks" / name for name in self.running)
+        return Counter(pack.name for each in folders for pack in each.glob("state/*/*.pack"))
+
+
+@pytest.fixture
+def nodes(tmp_path, gate):
+    with ExitStack() as stack:
+        yield Nodes(tmp_path, stack)
+
+
+def test_the_save_of_a_job_that_waits_for_memory_outlasts_its_holders(scan, nodes):
+    nodes.start("a"), nodes.start("b", *SMALL)
+    nodes.recon(scan, "--save-every", 50)
+    wait_for(nodes.saved, "a save")
+    nodes.start("cd", *SMALL)
+    assert nodes.stop("a") + nodes.stop("b") == [0, 0]
+    saved = nodes.record().saved
+    assert nodes.copies()[saved.manifest.pack] == 2
+    assert nodes.stop("c", signal.SIGINT) == [0]
+    nodes.start("e")
+    wait_for(lambda: nodes.saved() > saved.iteration or "disk" in nodes.progress().notice, "it")
+    assert nodes.saved() > saved.iteration
+
+
+def test_a_drain_that_cannot_move_its_copies_fails_and_names_the_job(
+    scan, nodes, tmp_path, monkeypatch, gate
+):
+    impatient = "from nearhit.recon.worker import drain\ndrain.LONGEST = 2"
+    (tmp_path / "sitecustomize.py").write_text(gate.code + impatient)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    nodes.start("ab")
+    nodes.recon(scan, "--save-every", 50)
+    wait_for(nodes.saved, "a save")
+    job = job_of(nodes.record().run)
+    JobRecords(nodes.cluster.registry, job).ledger.set_status(None, "failed")
+    nodes.start("c")
+    (tmp_path / "disks/c/state").touch()  # so it can take no pack
+    assert nodes.stop("a") == [1]
+    error = nodes.log("a").splitlines()[-1]
+    assert error.startswith("error: the drain failed") and f"saves of job {job}" in error
+    assert nodes.stop("c") + nodes.stop("b") == [0, 0]
+    assert f"no node stays to take the saves of job {job}" in nodes.log("b")
+
+
+def test_a_job_waits_if_the_first_nodes_to_start_lack_its_memory(scan, nodes):
+    nodes.start("a"), nodes.start("b", *SMALL)
+    nodes.recon(scan, "--save-every", 50)
+    wait_for(nodes.saved, "a save")
+    nodes.stop("b", signal.SIGINT), nodes.stop("a", signal.SIGINT)
+    saved = nodes.saved()
+    nodes.start("b", *SMALL)
+    wait_for(lambda: "memory" in nodes.progress().notice + nodes.record().message, "a verdict")
+    assert nodes.record().status == "running"
+    nodes.start("a")
+    wait_for(lambda: nodes.saved() > saved, "another save")
+
+
+def test_a_team_that_began_again_goes_over_to_the_save_that_late_nodes_bring(scan, nodes, gate):
+    registry, backup = nodes.cluster.folder / "registry", nodes.folder / "backup"
+    nodes.start("ab")
+    with gate.shut(2):
+        recon = nodes.recon(scan, "--save-every", 10, "--nodes", 2)
+        wait_for(lambda: nodes.record() and nodes.progress().iteration, "an iteration")
+        recon.kill()
+        shutil.copytree(registry / "records", backup, ignore=shutil.ignore_patterns(".draft-*"))
+        with gate.shut(105):
+            wait_for(lambda: len([*nodes.folder.glob("disks/*/state/*/*-100.receipt")]) == 2, "100")
+            nodes.stop("ab", signal.SIGINT)
+    shutil.rmtree(registry / "records")
+    backup.rename(registry / "records")
+    with gate.shut(15):
+        nodes.start("cd")
+        wait_for(lambda: nodes.saved() == 10, "the others to begin again")
+        nodes.start("ab")
+        wait_for(lambda: nodes.progress().iteration == 100, "the further save", 60)
+
+
+def test_nodes_that_return_leave_no_third_copies(scan, nodes):
+    nodes.start("abc")
+    nodes.recon(scan, "--save-every", 20)
+    wait_for(nodes.saved, "a save")
+    assert nodes.stop("b") == [0]
+    nodes.start("b")
+    returned = nodes.saved()
+    wait_for(lambda: nodes.saved() >= returned + 160, "some saves")
+    assert max(nodes.copies().values()) == 2
