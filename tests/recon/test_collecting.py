@@ -17,6 +17,7 @@ from nearhit.scans import open_scan
 from nearhit.scans.source import ScanSource
 from nearhit.scans.volumes.reading import open_volume
 from nearhit.state.ledger import list_jobs
+from nearhit.state.records import JobRecord
 from tests.recon.jobs import TILT, command, distance, read, wait_for
 
 OPTIONS = {"lamino_angle": TILT, "slices": 16, "iterations": 60, "no_cache": True}
@@ -88,6 +89,21 @@ def test_a_warm_starts_first_save_needs_no_initial_volume(lose_the_command, scan
     status, said = collect(work, job, "--out", tmp_path / "v.h5")
     assert status == 0, said
     assert distance(read(tmp_path / "v.h5"), read(warm.volumes[0])) < 1e-5
+
+
+@pytest.mark.parametrize("how", ["set aside", "forgotten"])
+def test_a_save_that_the_record_no_longer_has_is_collected(lose_the_command, wanted, tmp_path, how):
+    options = {"work_dir": (work := tmp_path / "work"), "nodes": 2, "save_every": 10}
+    job = lose_the_command(lambda progress: progress.saved_iteration, **options)
+    ledger = JobRecords(Cluster.open(work).registry, job).ledger
+    ledger.create(ledger.spec())
+    assert ledger.raise_epoch(ledger.read(), b"", starts_again=True)
+    if how == "forgotten":
+        ledger._change(lambda record: JobRecord(record.run))
+    ledger.set_status(None, "failed")
+    status, said = collect(work, job, "--out", tmp_path / "v.h5")
+    assert status == 0, said
+    assert distance(read(tmp_path / "v.h5"), wanted) < 1e-5
 
 
 def test_a_work_folders_sweep_goes_on_from_its_save(lose_the_command, wanted, tmp_path):

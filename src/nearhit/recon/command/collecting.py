@@ -33,6 +33,7 @@ from nearhit.recon.queue.capacity import (
 )
 from nearhit.scans.corrections import Corrections
 from nearhit.scans.volumes import staging
+from nearhit.state.disks.store import shared_stores
 from nearhit.state.ledger import list_jobs
 from nearhit.state.records import JobRecord
 from nearhit.state.saves.recall import Recall
@@ -107,25 +108,37 @@ def _collectable(cluster: Cluster, job: str) -> tuple[JobSpec, JobRecord]:
         raise NearhitError(f"job {job} still has a command that waits for it; end that first")
     progress = job_records.progress.peek()
     is_solving = record.status == "running" and progress and progress.state in _PAST_READING
-    if not (record.saved or (is_solving and solving_nodes(cluster))):
+    if not (_has_a_save(cluster, job, record) or (is_solving and solving_nodes(cluster))):
         raise NearhitError(
             f"job {job} has no save, so it needs its scan; run its recon command again"
         )
     return spec, record
 
 
+def _has_a_save(cluster: Cluster, job: str, record: JobRecord) -> bool:
+    """Also one that was set aside, or that only the disks know of."""
+    if record.saved or record.set_aside:
+        return True
+    in_folder = any(store.receipts() for store in shared_stores(cluster.folder, record.run))
+    return in_folder or Recall(cluster, job, solving_nodes(cluster)).furthest(record.run) >= 0
+
+
 def _finish(
     cluster: Cluster, job: str, options: Options, watcher: Watcher, stop: StopSignal
 ) -> RunReport:
     stored, record = _collectable(cluster, job)
+    disks = Recall(cluster, job, solving_nodes(cluster))
+    record = disks.catch_up(record)
+    if record.set_aside and not record.saved:
+        raise NearhitError(
+            f"part of job {job}'s save of iteration {record.set_aside.saved.iteration} is on nodes "
+            "that are down; start them and collect it again"
+        )
     moved = {
         volume.path: replace(volume, path=path, format=kind, overwrite=options.overwrite)
         for volume, (path, kind) in zip(stored.volumes, identity.outputs(options), strict=True)
     }
-    spec, disks = (
-        replace(stored, volumes=(*moved.values(),), format=FORMAT),
-        Recall(cluster, job, []),
-    )
+    spec = replace(stored, volumes=(*moved.values(),), format=FORMAT)
     run = Run(cluster, Found(job, spec, disks, record, Step.RESUME, []), options)
     run.check_outputs(spec.source.files)
     run.check_room(run.nodes())
