@@ -1,11 +1,12 @@
 """Each copy of a work folder has folders of its own on a machine's disk."""
 
+import os
 import shutil
 
 import pytest
 
 from nearhit.cluster.handle import Cluster
-from nearhit.cluster.launch import local_disks
+from nearhit.cluster.launch import local, local_disks
 
 
 @pytest.fixture
@@ -52,3 +53,14 @@ def test_a_copy_does_not_claim_the_saves_that_an_earlier_release_left(twins):
     assert local_disks.is_a_copys(copy, original)
     assert local_disks.folder_for(copy, 0) != original
     assert original not in local_disks.own_folders(copy)
+
+
+@pytest.mark.parametrize("runs", [0, 1])
+def test_a_copy_made_of_hard_links_never_shares_folders_with_its_original(twins, tmp_path, runs):
+    (first, folder), _ = twins
+    linked = Cluster.open(shutil.copytree(first.spec, tmp_path / "linked", copy_function=os.link))
+    assert local_disks.own_folders(first) == local_disks.own_folders(linked) == []
+    running, idle = (first, linked) if runs else (linked, first)
+    with local.take_over(running.spec):
+        assert local_disks.folder_for(running, 0) != folder
+    assert (local_disks.own_folders(running), local_disks.own_folders(idle)) == ([], [folder])

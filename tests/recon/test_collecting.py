@@ -11,12 +11,14 @@ import nearhit
 from nearhit.cluster import cluster_folder
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local
+from nearhit.recon.command import collecting
 from nearhit.recon.job.commands import WAITING
+from nearhit.recon.job.migration import read_spec
 from nearhit.recon.job.records import JobRecords
 from nearhit.scans import open_scan
 from nearhit.scans.source import ScanSource
 from nearhit.scans.volumes.reading import open_volume
-from nearhit.state.ledger import list_jobs
+from nearhit.state.ledger import Ledger, list_jobs
 from nearhit.state.records import JobRecord
 from tests.recon.jobs import TILT, command, distance, read, wait_for
 
@@ -144,3 +146,49 @@ def test_a_job_that_has_a_command_or_needs_its_scan_is_left_alone(lose_the_comma
     assert "no job 0123" in collect(work, "0123", "--out", out)[1]
     assert "--cluster" in collect("0123", "--out", out)[1]
     assert list_jobs(Cluster.open(work).registry)[job].needs_state
+
+
+def out_of(cluster, job):
+    return read_spec(Ledger(cluster.registry, job).spec()).volumes[0].path
+
+
+def begin(scan, out, has_come=lambda progress: progress.iteration, **options):
+    def interrupt(progress):
+        if has_come(progress):
+            raise KeyboardInterrupt(progress.id)
+
+    with pytest.raises(KeyboardInterrupt) as stopped:
+        nearhit.reconstruct(scan, out=out, progress=interrupt, **OPTIONS | options)
+    return stopped.value.args[0]
+
+
+def test_a_collect_that_is_refused_for_anothers_output_changes_nothing(scan, tmp_path, gate):
+    with gate.shut(40), local.private(tmp_path / "cluster", 1) as cluster:
+        cluster_folder.mark_standing(cluster.folder)
+        a, b = (str(tmp_path / name) for name in ("a.h5", "b.h5"))
+        job, _ = (begin(scan, out, cluster=cluster.spec) for out in (a, b))
+        status, said = collect(cluster.spec, job, "--out", b)
+        assert status == 1 and "is still making" in said
+        assert (list_jobs(cluster.registry)[job].status, out_of(cluster, job)) == ("running", a)
+
+
+def test_nor_does_one_that_is_interrupted(scan, tmp_path, gate):
+    def interrupt(_):
+        raise KeyboardInterrupt
+
+    with local.private(tmp_path / "cluster", 1) as cluster:
+        cluster_folder.mark_standing(cluster.folder)
+        with gate.shut(40):
+            job = begin(scan, own := tmp_path / "a.h5", cluster=cluster.spec)
+            with pytest.raises(KeyboardInterrupt):
+                collecting.collect(cluster.spec, job, str(tmp_path / "b.h5"), False, interrupt)
+        wait_for(lambda: list_jobs(cluster.registry)[job].status == "done", "the job's end")
+        assert own.exists() and not (tmp_path / "b.h5").exists()
+
+
+def test_collecting_in_a_copy_leaves_the_originals_draft(scan, tmp_path, gate):
+    with gate.shut(40):
+        job = begin(scan, tmp_path / "v.h5", lambda p: p.saved_iteration, nodes=2, save_every=10)
+    copy = shutil.copytree(tmp_path / "v.h5.work", tmp_path / "copy")
+    assert collect(copy, job, "--out", tmp_path / "w.h5")[0] == 0
+    assert list(tmp_path.glob(".v.h5.*.partial/*"))

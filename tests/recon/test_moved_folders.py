@@ -68,3 +68,22 @@ def test_so_do_the_saves_on_the_nodes_own_disks(solve, folders, tmp_path):
     assert set(tmp_path.glob("[ab]/state/*/*.pack")) == saves
     cancel_in(new)
     assert not list(tmp_path.glob("[ab]/state/*/*.pack"))
+
+
+def test_a_copy_of_a_running_clusters_folder_has_none_of_its_nodes(folders):
+    old, new = folders
+    with local.private(old, 2) as original:
+        copy = Cluster.open(shutil.copytree(old, new, ignore=shutil.ignore_patterns("nodes", ".*")))
+        assert [node.up for node in copy.members()] == [False] * 2
+        (link := old.with_name("link")).symlink_to(old)
+        assert all(node.up for each in (original, Cluster.open(link)) for node in each.members())
+
+
+def test_cancelling_in_a_copy_spares_disks_that_both_link_to(solve, folders, tmp_path):
+    old, new = folders
+    stop_after(solve, 10, work_dir=old)
+    for disk in list(old.glob("nodes/*")):
+        disk.symlink_to(disk.rename(tmp_path / disk.name))
+    saves = set(tmp_path.glob("node*/state/*/*.pack"))
+    cancel_in(shutil.copytree(old, new, symlinks=True))
+    assert saves and set(tmp_path.glob("node*/state/*/*.pack")) == saves

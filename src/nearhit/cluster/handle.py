@@ -2,6 +2,7 @@
 
 import hmac
 import os
+from contextlib import suppress
 from pathlib import Path
 from typing import Self
 
@@ -37,7 +38,7 @@ class Cluster:
         self.secret = secret
         handshake.stretched(secret)  # now, and not within the deadline of a lookup
         self.folder = folder
-        self.roster = Roster(registry, secret, self.identity)
+        self.roster = Roster(registry, secret, self.identity, self.is_anothers)
 
     @classmethod
     def open(
@@ -66,6 +67,17 @@ class Cluster:
         """Tells clusters apart, wherever the folder is mounted and however etcd is reached."""
         name = "" if self.folder else etcd_url.parse(self.spec).name
         return hmac.digest(self.secret, f"identity {name}".encode(), "sha256").hex()[:12]
+
+    def is_anothers(self, member: Member) -> bool:
+        """A copy of a cluster's folder lists the original's nodes, which serve only that."""
+        if not self.folder or member.cluster in ("", self.spec):
+            return False
+        with suppress(OSError):
+            if cluster_folder.holds_cluster(served := Path(member.cluster)):
+                if member.host == machine_identity():
+                    return not served.samefile(self.folder)
+                return served.stat().st_ino != self.folder.stat().st_ino  # or it is mounted twice
+        return False
 
     def members(self, max_age: float = 0.0) -> list[Member]:
         """Every node that has joined, up or not, in order of name."""

@@ -89,9 +89,9 @@ def drive(
             run.check_thickness_is_known(scan, asked.faulty_jobs())
             run.check_tv_weights()
             run.check_outputs(source.files)
-            notices = conflicts.check_conflicts(cluster, asked, spec, job, options.restart)
+            notices = run.check_room(nodes)  # first, since the next may cancel a job
+            notices += conflicts.check_conflicts(cluster, asked, spec, job, options.restart)
             notices += [*spec.notices, *exact_choice.notices(spec, options)]
-            notices += run.check_room(nodes)
             relay = Relay(job, spec, ServedScan(scan, stamp, start[1] if start else None))
             stalls.follow(watch := stack.enter_context(run.serving(relay, watcher)))
             run.submit(watch, aliases.alias_of(asked, spec))

@@ -60,10 +60,15 @@ def drop_front(views: list[memoryview], count: int) -> None:
 
 def encode_head(header: Any, payload_size: int) -> bytes:
     """Everything of a frame that comes before its payload."""
-    encoded = msgspec.msgpack.encode(header)
+    encoded = msgspec.msgpack.encode(header, enc_hook=_plain_number)
     if len(encoded) > MAX_HEADER:
         raise ValueError(f"a header of {len(encoded)} bytes is too large; send it as a payload")
     return PREFIX.pack(len(encoded), payload_size) + encoded
+
+
+def _plain_number(value: Any) -> Any:
+    """NumPy's scalars, as which indices and sizes often come."""
+    return value.item()
 
 
 def decode_prefix(prefix: Buffer, max_payload: int = MAX_PAYLOAD) -> tuple[int, int]:

@@ -19,7 +19,8 @@ from nearhit.cluster import cluster_folder, data_folder, resources
 from nearhit.cluster.agent import children
 from nearhit.cluster.data_folder import ClusterBusy
 from nearhit.cluster.disk import nfs
-from nearhit.cluster.handle import Cluster, Member
+from nearhit.cluster.handle import Cluster
+from nearhit.cluster.launch import local_disks
 from nearhit.cluster.launch.local_disks import take_over_saves
 from nearhit.cluster.membership import control, roster
 from nearhit.cluster.options import NodeOptions, Plan, Programs
@@ -203,7 +204,7 @@ def down(place: Place) -> int:
 
     cluster = Cluster.open(place)
     try:
-        members = [member for member in cluster.members() if not _serves_another(cluster, member)]
+        members = [member for member in cluster.members() if not cluster.is_anothers(member)]
     except ForeignRows as error:
         _clear_lone_stranger(cluster, error)
         return 0
@@ -222,14 +223,6 @@ def down(place: Place) -> int:
     if unheard and any(m.up and m.host != resources.machine_identity() for m in members):
         raise NearhitError(f"only the nodes on this machine were stopped, since {unheard}")
     return sum(member.up for member in members)
-
-
-def _serves_another(cluster: Cluster, member: Member) -> bool:
-    """A copy of a cluster's folder lists the original's nodes."""
-    if not (cluster.folder and member.cluster and member.host == resources.machine_identity()):
-        return False
-    theirs = Path(member.cluster)
-    return cluster_folder.holds_cluster(theirs) and not theirs.samefile(cluster.folder)
 
 
 def _clear_lone_stranger(cluster: Cluster, error: ForeignRows) -> None:
@@ -252,6 +245,7 @@ def take_over(folder: Place) -> Iterator[tuple[Cluster, BinaryIO]]:
     """Lock a folder for one command, and strike out the nodes and jobs that the last one left."""
     with _locked(folder) as lock:
         cluster, _ = open_folder(folder)
+        local_disks.part_from_linked_copies(cluster)
         view = cluster.roster.refresh()
         rows = roster.stopped(m for m in view.members.values() if m.life not in view.stopped)
         for job in view.jobs:

@@ -15,7 +15,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from nearhit.cluster.cluster_folder import MARKER
-from nearhit.cluster.disk.files import create_once, link_or_copy, make_folder
+from nearhit.cluster.disk.files import create_once, draft, link_or_copy, make_folder, sync_folder
 from nearhit.cluster.handle import Cluster, Member
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import check_recordable
@@ -29,6 +29,18 @@ def folder_for(cluster: Cluster, index: int) -> Path | None:
     """That of this machine's rank number `index`, unless the saves go to the cluster's folder."""
     home = _home(cluster)
     return home / f"{socket.gethostname()}-{index}" if home else None
+
+
+def part_from_linked_copies(cluster: Cluster) -> None:
+    """A folder is known by its marker's inode, which a copy made of hard links shares.
+
+    Nothing tells which of the two is the original, so the first that runs becomes the copy.
+    """
+    marker = Path(cluster.spec, MARKER)
+    if marker.stat().st_nlink > 1:
+        with draft(marker.parent, marker.read_bytes(), durable=True) as own:
+            own.replace(marker)
+        sync_folder(marker.parent)
 
 
 def take_over_saves(cluster: Cluster, data_dir: Path, indices: range) -> None:
@@ -120,7 +132,8 @@ def is_a_copys(cluster: Cluster, data_dir: Path) -> bool:
         return False
     try:
         owner = inode or (data_dir.parent / "owner").read_text()
-        return owner != str(Path(cluster.spec, MARKER).stat().st_ino)
+        marker = Path(cluster.spec, MARKER).stat()
+        return owner != str(marker.st_ino) or marker.st_nlink > 1
     except OSError:
         return True  # it can't be shown to be this one's
 

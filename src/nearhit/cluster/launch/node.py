@@ -12,17 +12,15 @@ from typing import NoReturn
 
 import msgspec
 
-from nearhit.cluster import resources
 from nearhit.cluster.agent import children
 from nearhit.cluster.agent.main import Agent, log_to_stderr
 from nearhit.cluster.agent.presence import Presence
 from nearhit.cluster.handle import Cluster
-from nearhit.cluster.membership import control, roster
-from nearhit.cluster.membership.member import Member
+from nearhit.cluster.launch.newcomer import check_newcomer
+from nearhit.cluster.membership import roster
 from nearhit.cluster.options import NodeOptions, Plan
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
-from nearhit.wire import handshake
 
 _JOIN_PATIENCE = 180.0  # etcd may be starting too, or busy with a thousand other joins
 _log = logging.getLogger(__name__)
@@ -57,7 +55,7 @@ def run(cluster: Cluster, options: NodeOptions) -> None:
         deadline = time.monotonic() + _JOIN_PATIENCE
         while True:
             try:
-                _check_newcomer(cluster, member := presence.introduce())
+                check_newcomer(cluster, member := presence.introduce())
                 cluster.registry.publish(roster.joined([member]))
                 break
             except RegistryUnavailable as error:
@@ -71,32 +69,6 @@ def run(cluster: Cluster, options: NodeOptions) -> None:
 
     log_to_stderr(options.name)
     Agent(cluster, options).run(join, (signal.SIGTERM, signal.SIGINT))
-
-
-def _check_newcomer(cluster: Cluster, me: Member) -> None:
-    for other in cluster.roster.refresh().members.values():
-        if not other.up:
-            continue
-        if other.protocol != me.protocol and handshake.speaks(other.control, other.protocol, 1.0):
-            raise NearhitError(
-                f"node {other.name} of {cluster.spec} runs another release of nearhit. Stop all "
-                "nodes, install the same release everywhere, and start them again; saved jobs go on"
-            )
-        if other.name == me.name:
-            if other.control != me.control and control.probe(other, cluster.secret):
-                raise NearhitError(f"a node named {me.name} is up on {other.host}; pass --name")
-        elif not resources.may_share_loopback(me.host, other.host):
-            for member in filter(_on_loopback, (me, other)):
-                raise NearhitError(
-                    f"{other.name} is on another machine ({other.host}), and {member.name} listens "
-                    "only on loopback; start every node with --listen 0.0.0.0 "
-                    f"(if {other.name} no longer runs, `nearhit cluster down` clears it)"
-                )
-
-
-def _on_loopback(member: Member) -> bool:
-    host = member.control[0]
-    return host in ("localhost", "::1") or host.startswith("127.")
 
 
 def _main() -> None:

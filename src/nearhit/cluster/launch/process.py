@@ -23,6 +23,7 @@ from nearhit.cluster.agent import children
 from nearhit.cluster.agent.main import Agent, log_to_stderr
 from nearhit.cluster.agent.presence import Presence
 from nearhit.cluster.handle import Cluster
+from nearhit.cluster.launch.newcomer import check_newcomer
 from nearhit.cluster.membership import roster
 from nearhit.cluster.membership.member import Member
 from nearhit.cluster.options import NodeOptions, Plan
@@ -58,6 +59,9 @@ class _Launcher:
             )
             self._agents[child.pid] = node.name
         self._gather()
+        if self._plan.parent is None:  # a private cluster has struck out all other nodes
+            for member in self._members:
+                check_newcomer(self._cluster, member)
         self._cluster.registry.publish(roster.joined(self._members))
         os.close(self._gate_keeper)
 

@@ -14,7 +14,7 @@ The rows of a large roster in etcd come from other nodes. Only etcd says which c
 import re
 import threading
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from functools import cache, cached_property
 
@@ -75,9 +75,16 @@ class Copy(msgspec.Struct, frozen=True):
 
 
 class Roster:
-    """Thread-safe. `view` is the last that was read."""
+    """Thread-safe. `view` is the last that was read. A node that `is_anothers` is never up."""
 
-    def __init__(self, registry: Registry, secret: bytes = b"", cluster: str = "") -> None:
+    def __init__(
+        self,
+        registry: Registry,
+        secret: bytes = b"",
+        cluster: str = "",
+        is_anothers: Callable[[Member], bool] = lambda _: False,
+    ) -> None:
+        self._is_anothers = is_anothers
         self.view = View()
         self.informants, self._cluster = Informants(secret), cluster
         self.restores = 0
@@ -161,7 +168,9 @@ class Roster:
             self._rows[row] = cursor, value
             kind, _, name = row.partition("/")
             if kind == "node":
-                self._nodes[name] = _decode_member(value)
+                if self._is_anothers(member := _decode_member(value)):
+                    member = msgspec.structs.replace(member, up=False)
+                self._nodes[name] = member
             else:
                 self._marks[kind][name] = value.decode()
         stopped_lives = frozenset(self._marks["stop"].values())

@@ -24,15 +24,16 @@ from nearhit.recon.command.finding import Found
 from nearhit.recon.command.run import Run
 from nearhit.recon.command.serving import Relay
 from nearhit.recon.job import identity, migration
+from nearhit.recon.job.home import is_a_copy
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.records import JobRecords, Orders, Settings
 from nearhit.recon.job.run_report import RunReport
 from nearhit.recon.job.spec import FORMAT, JobSpec
+from nearhit.recon.queue import endings
 from nearhit.recon.queue.capacity import (
     solving_nodes,
 )
 from nearhit.scans.corrections import Corrections
-from nearhit.scans.volumes import staging
 from nearhit.state.disks.store import shared_stores
 from nearhit.state.ledger import list_jobs
 from nearhit.state.records import JobRecord
@@ -143,12 +144,16 @@ def _finish(
     run.check_outputs(spec.source.files)
     run.check_room(run.nodes())
     with run.serving(relay := Relay(job, spec, moved=moved), watcher) as watch:
-        run.submit(watch)
-        report = watch.until_done(stop, lambda: False)
+        try:
+            run.submit(watch)
+            report = watch.until_done(stop, lambda: False)
+        except BaseException:
+            run.put_back(replace(stored, format=FORMAT))
+            raise
         assert report
         run.conclude(report, relay)
-    for volume in stored.volumes:
-        staging.abandon(volume, record.run)
+    if not is_a_copy(cluster, stored, record.run):
+        endings.abandon_drafts(cluster, stored.volumes, record.run)
     report.notices += [*spec.notices, *(spec.source.corrections or Corrections()).describe()]
     report.notices += run.saves_out_of_reach()
     found_shifts.deliver(report, spec, options)

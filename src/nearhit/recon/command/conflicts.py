@@ -84,7 +84,8 @@ def jobs_making(cluster: Cluster, options: Options) -> dict[str, str]:
     for job, record in list_jobs(cluster.registry).items():
         with suppress(UnknownJob):
             if record.needs_state:
-                found[job] = ours & _places(read_spec(Ledger(cluster.registry, job).spec()))
+                spec = read_spec(Ledger(cluster.registry, job).spec())
+                found[job] = ours & _places(spec) if spec.gathered else set()
     return {job: min(paths) for job, paths in found.items() if paths}
 
 

@@ -85,7 +85,7 @@ class EarlyReading:
             here, count = machine_identity(), len(self._scan.angles)
             if invited := [node for node in helpers if node.host != here and self._fits(node)]:
                 self._to_read, self._to_measure = _shares(team, count), _shares(helpers, count)
-                self._server = Server(reaching.facing(invited), self._cluster.secret, self._serve)
+                self._server = reaching.serve(invited, self._cluster.secret, self._serve)
                 arguments = invited, self._server.address, self._cluster.secret
                 threading.Thread(target=_invite, args=arguments, daemon=True).start()
 

@@ -1,12 +1,17 @@
 """Whether a command and a cluster's nodes can talk."""
 
+import ipaddress
 import socket
+from collections.abc import Callable
 
 from nearhit.cluster.handle import Cluster
+from nearhit.cluster.launch.newcomer import on_loopback
 from nearhit.cluster.membership.member import Member
 from nearhit.errors import NearhitError
 from nearhit.parallel import parallel_map
 from nearhit.wire import handshake
+from nearhit.wire.connection import Connection
+from nearhit.wire.server import Server
 
 _ANSWER_SECONDS = 1.0
 _AT_ONCE = 64
@@ -31,17 +36,40 @@ def check_releases(cluster: Cluster) -> None:
         )
 
 
+def serve(nodes: list[Member], secret: bytes, handler: Callable[[Connection], None]) -> Server:
+    """A server on this machine that the nodes can reach, as can those that join them."""
+    if not _is_loopback(host := facing(nodes)):
+        return Server(host, secret, handler)
+    # A machine's own name may lead to loopback only on that machine.
+    for node in (node for node in nodes if not on_loopback(node)):
+        server = Server("::" if ":" in host else "0.0.0.0", secret, handler)
+        server.address = node.agent[0], server.address[1]
+        return server
+    return Server(host, secret, handler)
+
+
 def facing(nodes: list[Member]) -> str:
-    """This machine's address on the route to the nodes. No packet is sent."""
+    """This machine's address on the route to the nodes, which is loopback only if all are here.
+
+    No packet is sent.
+    """
+    found = ""
     for node in reversed(nodes):
         try:
             family, *_, address = socket.getaddrinfo(*node.agent, type=socket.SOCK_DGRAM)[0]
             with socket.socket(family, socket.SOCK_DGRAM) as probe:
                 probe.connect(address)
-                return str(probe.getsockname()[0])
+                if not _is_loopback(found := probe.getsockname()[0]):
+                    break
         except OSError as error:
             failure = f"node {node.name} is at {node.agent[0]}: {error.strerror}"
-    raise NearhitError(
-        f"this machine can reach none of the cluster's nodes ({failure}); run the command on one "
-        "that can, or start the nodes with another --advertise"
-    )
+    if not found:
+        raise NearhitError(
+            f"this machine can reach none of the cluster's nodes ({failure}); run the command on "
+            "one that can, or start the nodes with another --advertise"
+        )
+    return found
+
+
+def _is_loopback(address: str) -> bool:
+    return ipaddress.ip_address(address).is_loopback

@@ -39,7 +39,6 @@ from nearhit.state.ledger import Ledger
 from nearhit.state.records import copies_to_keep
 from nearhit.state.saves.recall import Recall
 from nearhit.state.saves.upkeep import delete_in_folder, delete_saves
-from nearhit.wire.server import Server
 
 
 class Run:
@@ -64,7 +63,7 @@ class Run:
     def serving(self, relay: Relay, watcher: Watcher) -> Iterator[Watch]:
         """Within the block the nodes can reach `relay`, once the job is submitted."""
         cluster, options = self._cluster, self._options
-        with Server(reaching.facing(self.nodes()), cluster.secret, relay.answer) as server:
+        with reaching.serve(self.nodes(), cluster.secret, relay.answer) as server:
             copies = options.copies or (self._resumed.copies if self._resumed else None)
             settings = Settings(options.save_every, options.nodes, copies, options.device)
             orders = Orders(settings, (server.address,), has_scan=relay.has_scan)
@@ -136,7 +135,10 @@ class Run:
         return copies_to_keep(self._options.copies, self._resumed)
 
     def submit(self, watch: Watch, alias: Alias | None = None) -> None:
+        """Whatever can refuse the job comes before any change."""
         seen = self._seen
+        if self._options.cluster and self.spec.gathered:
+            conflicts.check_none_will_replace(self._cluster, self._options, but=self.job)
         if seen and self._options.restart:
             endings.cancel(self._cluster, self.job, seen.run)
         migration.hold(self._cluster.registry, self.job)
@@ -160,14 +162,27 @@ class Run:
                 staging.abandon(volume, seen.run)
         self._has_prepared = True
         watch.give_orders()  # at which the leader reads the specification again
-        for volume in self._superseded:
-            staging.abandon(volume, seen.run if seen else record.run)
         try:
             with suppress(RegistryUnavailable):  # the wait tries again
                 watch.start()
         except OutputTaken as taken:
-            endings.cancel_if_unsaved(self._cluster, self.job, record.run)
+            if not self._resumed:
+                endings.cancel_if_unsaved(self._cluster, self.job, record.run)
             raise conflicts.output_taken(self._cluster, taken.job, taken.path, None) from None
+        endings.abandon_drafts(self._cluster, self._superseded, seen.run if seen else record.run)
+
+    def put_back(self, stored: JobSpec) -> None:
+        """Give an unfinished job the outputs again that it had before, if they are still free."""
+        with suppress(RegistryUnavailable, UnknownJob, OutputTaken):
+            if (record := self._ledger.read()) and record.run == self._run and record.needs_state:
+                moved, self.spec = self.spec, stored
+                if ticket := self._ticket():
+                    Queue(self._cluster).advance(ticket)
+                self._ledger.store_spec(msgspec.json.encode(stored))
+                if not ticket or record.status != "running":  # or its nodes may be writing there
+                    kept = {volume.path for volume in stored.gathered}
+                    new = [volume for volume in moved.gathered if volume.path not in kept]
+                    endings.abandon_drafts(self._cluster, new, record.run)
 
     def _overwritten(self) -> list[str]:
         """The earlier runs that may have left parts, also on nodes that are down."""

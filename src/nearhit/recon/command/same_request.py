@@ -202,7 +202,8 @@ class Asked:
 
     def _has_replaced_its_start(self, stored: JobSpec, record: JobRecord) -> bool:
         """Whether `--initial` now holds the result of that run, which no command has had yet."""
-        if not (stored.initial and self._initial and self._initial.run == record.run):
+        has_start = "initial" in stored.identity.options
+        if not (has_start and self._initial and self._initial.run == record.run):
             return False
         written = {os.path.realpath(path) for path, _ in outputs(self._options)}
         if self._options.restart or os.path.realpath(self._initial.path) not in written:

@@ -1,6 +1,7 @@
 """Ending a job, and deleting what ended jobs leave in the registry."""
 
 import time
+from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 
@@ -15,7 +16,8 @@ from nearhit.recon.job.records import JobRecords
 from nearhit.recon.queue.admission import Queue
 from nearhit.recon.queue.capacity import solving_nodes
 from nearhit.scans.volumes import staging
-from nearhit.state.disks.store import PackStore
+from nearhit.scans.volumes.spec import VolumeSpec
+from nearhit.state.disks.store import PackStore, shared_stores
 from nearhit.state.errors import UnknownJob
 from nearhit.state.ledger import Ledger, list_jobs, may_delete
 from nearhit.state.saves.recall import Recall
@@ -43,7 +45,9 @@ def cancel(cluster: Cluster, job: str, run: str | None = None) -> None:
     run = run or record.run
     in_a_copy = is_a_copy(cluster, spec, run)
     if in_a_copy and not has_own_nodes(cluster):
-        delete_in_folder(cluster, run)
+        for store in shared_stores(cluster.folder, run):
+            if store.folder.resolve().is_relative_to(cluster.spec):  # a link leads to both's
+                store.discard()
         _forget(cluster, job)  # a record that said "cancelled" would condemn shared disks
         return
     try:
@@ -51,7 +55,13 @@ def cancel(cluster: Cluster, job: str, run: str | None = None) -> None:
     except RegistryUnavailable:
         delete_in_folder(cluster, run)  # the saves may be what fills the registry's disk
     release(cluster, job, run)
-    for volume in () if in_a_copy else spec.gathered:
+    if not in_a_copy:
+        abandon_drafts(cluster, spec.gathered, run)
+
+
+def abandon_drafts(cluster: Cluster, volumes: Iterable[VolumeSpec], run: str) -> None:
+    """But for those that another copy of the cluster's folder used last, and still needs."""
+    for volume in volumes:
         if not taken_over(cluster, staging.folder_of(volume, run), run):
             staging.abandon(volume, run)
 
