@@ -1,6 +1,6 @@
 ---
 topic: Bugs
-summary: A call that was repeated within an iteration could get another answer, in five ways
+summary: A call that was repeated within an iteration could get another answer, in six ways
 ---
 # A repeated call changed its answer
 
@@ -12,6 +12,7 @@ summary: A call that was repeated within an iteration could get another answer, 
 | An answer pointed into another client's memory, which that client reused | The reader keeps a copy of such a near hit, within its `memory` |
 | With `per_location=False`, one location freed the entry that another had been answered with | The store holds such entries for all locations (`cache/local/repeatable.py`) |
 | A call bypassed the cache, and its repeat began a trial and got a near hit | A trial begins only with a location's first call in an iteration |
+| An exact answer that was due for an audit had been replaced, so the gates took a near entry | It is computed again |
 | A late repeat was computed exactly | It still counts as a miss and calls the function, but `wrap` returns the first answer |
 
 Returning that answer without calling the function would be a hit after 5 ms, so it was not done. A late `lookup` can only return `None`, and its caller then computes.

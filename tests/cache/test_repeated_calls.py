@@ -65,6 +65,15 @@ def test_a_nearer_result_serves_only_from_the_next_iteration(cache, way):
     assert np.array_equal(call(1.06 * X), 2 * (1.1 * X))
 
 
+def test_an_exact_answer_stays_exact_however_often_it_was_repeated(cache):
+    call = caller(cache.operator("f", solver="unchecked"), "wrap")
+    for location in range(1, 70):
+        for _ in range(location):
+            call(X, location)
+        call(0.932 * X, location)  # too far from X for its own norm, but not for that of X
+        assert np.array_equal(call(X, location), 2 * X)
+
+
 def test_a_put_or_a_tighter_scale_overrules_an_earlier_answer(cache):
     operator = cache.operator("f", solver="unchecked")
     operator.put(X, 2 * X)

@@ -57,7 +57,10 @@ class Offers:
         if (answer := place.answers.get(_question(x.scope, x.encoded))) is None:
             return None
         if answer.offer and answer.offer.identical:
-            if answer.repeats >= _MOST_REPEATS or not _is_input_of(x, answer.offer.described[0]):
+            entry = answer.offer.entries[0]
+            is_there = entry.stored or not self._store.owns(entry)  # or a near one might be taken
+            is_due = answer.repeats >= _MOST_REPEATS and is_there
+            if is_due or not _is_input_of(x, answer.offer.described[0]):
                 return None
             answer.repeats += 1
         return answer
