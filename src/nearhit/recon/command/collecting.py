@@ -87,7 +87,7 @@ def collect(place: str, job: str, out: str, overwrite: bool, watcher: Watcher) -
     ):
         assert ready
         reaching.check_releases(cluster := ready())
-        report = _finish(cluster, job, options, watcher, stop)
+        report = _finish(cluster, job, options, orders, watcher, stop)
     report.seconds = time.monotonic() - began
     return report
 
@@ -125,7 +125,7 @@ def _has_a_save(cluster: Cluster, job: str, record: JobRecord) -> bool:
 
 
 def _finish(
-    cluster: Cluster, job: str, options: Options, watcher: Watcher, stop: StopSignal
+    cluster: Cluster, job: str, options: Options, orders: Orders, watcher: Watcher, stop: StopSignal
 ) -> RunReport:
     stored, record = _collectable(cluster, job)
     disks = Recall(cluster, job, solving_nodes(cluster))
@@ -148,7 +148,7 @@ def _finish(
             run.submit(watch)
             report = watch.until_done(stop, lambda: False)
         except BaseException:
-            run.put_back(replace(stored, format=FORMAT))
+            run.put_back(replace(stored, format=FORMAT), orders)
             raise
         assert report
         run.conclude(report, relay)

@@ -171,7 +171,7 @@ class Run:
             raise conflicts.output_taken(self._cluster, taken.job, taken.path, None) from None
         endings.abandon_drafts(self._cluster, self._superseded, seen.run if seen else record.run)
 
-    def put_back(self, stored: JobSpec) -> None:
+    def put_back(self, stored: JobSpec, orders: Orders) -> None:
         """Give an unfinished job the outputs again that it had before, if they are still free."""
         with suppress(RegistryUnavailable, UnknownJob, OutputTaken):
             if (record := self._ledger.read()) and record.run == self._run and record.needs_state:
@@ -179,6 +179,7 @@ class Run:
                 if ticket := self._ticket():
                     Queue(self._cluster).advance(ticket)
                 self._ledger.store_spec(msgspec.json.encode(stored))
+                self._job_records.orders.post(orders)
                 if not ticket or record.status != "running":  # or its nodes may be writing there
                     kept = {volume.path for volume in stored.gathered}
                     new = [volume for volume in moved.gathered if volume.path not in kept]
