@@ -66,12 +66,12 @@ def test_a_nearer_result_serves_only_from_the_next_iteration(cache, way):
 
 
 def test_an_exact_answer_stays_exact_however_often_it_was_repeated(cache):
-    call = caller(cache.operator("f", solver="unchecked"), "wrap")
-    for location in range(1, 70):
-        for _ in range(location):
-            call(X, location)
-        call(0.932 * X, location)  # too far from X for its own norm, but not for that of X
-        assert np.array_equal(call(X, location), 2 * X)
+    call = cache.operator("f", solver="unchecked").wrap(double)
+    for count in range(1, 110):
+        for _ in range(count):
+            call(X, location=count)
+        call(1.02 * X, location=count, scale=1.0)  # which is too small for a hit
+        assert np.array_equal(call(X, location=count), 2 * X)
 
 
 def test_a_put_or_a_tighter_scale_overrules_an_earlier_answer(cache):
