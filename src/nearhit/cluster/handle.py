@@ -65,8 +65,16 @@ class Cluster:
     @property
     def identity(self) -> str:
         """Tells clusters apart, wherever the folder is mounted and however etcd is reached."""
+        return self._named_by(self.secret)
+
+    @property
+    def public_identity(self) -> str:
+        """The same for others' eyes, since a short secret can't be guessed quickly from it."""
+        return self._named_by(handshake.stretched(self.secret))
+
+    def _named_by(self, key: bytes) -> str:
         name = "" if self.folder else etcd_url.parse(self.spec).name
-        return hmac.digest(self.secret, f"identity {name}".encode(), "sha256").hex()[:12]
+        return hmac.digest(key, f"identity {name}".encode(), "sha256").hex()[:12]
 
     def is_anothers(self, member: Member) -> bool:
         """A copy of a cluster's folder lists the original's nodes, which serve only that."""

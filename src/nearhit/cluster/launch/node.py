@@ -8,19 +8,23 @@ import socket
 import sys
 import time
 from pathlib import Path
-from typing import NoReturn
+from typing import TYPE_CHECKING, NoReturn, cast
 
 import msgspec
 
 from nearhit.cluster.agent import children
 from nearhit.cluster.agent.main import Agent, log_to_stderr
 from nearhit.cluster.agent.presence import Presence
+from nearhit.cluster.disk.files import make_folder
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch.newcomer import check_newcomer
 from nearhit.cluster.membership import roster
 from nearhit.cluster.options import NodeOptions, Plan
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
+
+if TYPE_CHECKING:
+    from nearhit.cluster.registry.etcd import EtcdRegistry
 
 _JOIN_PATIENCE = 180.0  # etcd may be starting too, or busy with a thousand other joins
 _log = logging.getLogger(__name__)
@@ -34,7 +38,11 @@ def default_data_dir(cluster: Cluster, name: str) -> Path:
     if cluster.folder:
         return cluster.folder / "nodes" / name
     home = Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local" / "state")
-    return home / "nearhit" / cluster.identity / name
+    own, former = (home / "nearhit" / each for each in (cluster.public_identity, cluster.identity))
+    if own != former and (former / name).is_dir() and not (own / name).exists():
+        make_folder(own)  # 0.4.0 named it so, and the roster shows its path
+        (former / name).symlink_to((former / name).rename(own / name))
+    return own / name
 
 
 def default_advertise(listen: str) -> str:
@@ -56,6 +64,7 @@ def run(cluster: Cluster, options: NodeOptions) -> None:
         while True:
             try:
                 check_newcomer(cluster, member := presence.introduce())
+                _hide_short_secret(cluster)
                 cluster.registry.publish(roster.joined([member]))
                 break
             except RegistryUnavailable as error:
@@ -69,6 +78,15 @@ def run(cluster: Cluster, options: NodeOptions) -> None:
 
     log_to_stderr(options.name)
     Agent(cluster, options).run(join, (signal.SIGTERM, signal.SIGINT))
+
+
+def _hide_short_secret(cluster: Cluster) -> None:
+    """From what 0.4.0 and earlier stored in etcd, its readers could guess such a secret quickly."""
+    former, own = cluster.identity.encode(), cluster.public_identity.encode()
+    done = f"resealed/{cluster.public_identity}"  # a node with a wrong secret has its own
+    if not cluster.folder and former != own and not cluster.registry.peek(done):
+        cast("EtcdRegistry", cluster.registry).reseal(lambda value: value.replace(former, own))
+        cluster.registry.post(done, b"yes")
 
 
 def _main() -> None:

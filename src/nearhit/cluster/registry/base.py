@@ -8,6 +8,7 @@ from typing import NamedTuple, Protocol, runtime_checkable
 from nearhit import waits
 from nearhit.clock import awake
 from nearhit.errors import NearhitError
+from nearhit.wire.handshake import stretched
 
 FORMAT = 1
 RACE_SECONDS = 60.0
@@ -126,18 +127,23 @@ class ForeignRows(NearhitError):
 def seal(secret: bytes, key: str, value: bytes) -> bytes:
     """Add the format, a nonce that tells this write from any other, and a keyed checksum."""
     body = _MAGIC + bytes([FORMAT]) + os.urandom(_NONCE_SIZE) + value
-    return body + _digest(secret, key, body)
+    return body + _digest(stretched(secret), key, body)
 
 
 def unseal(secret: bytes, key: str, sealed: bytes) -> bytes:
     body, digest = sealed[:-_DIGEST_SIZE], sealed[-_DIGEST_SIZE:]
     if body.startswith(_MAGIC) and len(body) > len(_MAGIC):
         check_format(body[len(_MAGIC)], FORMAT, f"the registry's record {key!r}")
-    if not hmac.compare_digest(digest, _digest(secret, key, body)):
+    keys = stretched(secret), secret  # the second is that of what 0.4.0 and earlier stored
+    if not any(hmac.compare_digest(digest, _digest(each, key, body)) for each in keys):
         raise Unsealed(
             f"the registry's record {key!r} is damaged or was written with another cluster secret"
         )
     return body[len(_MAGIC) + 1 + _NONCE_SIZE :]
+
+
+def is_stretched(secret: bytes, key: str, sealed: bytes) -> bool:
+    return sealed.endswith(_digest(stretched(secret), key, sealed[:-_DIGEST_SIZE]))
 
 
 def check_format(found: int, expected: int, what: str) -> None:

@@ -7,7 +7,7 @@ import re
 import ssl
 import time
 from base64 import b64decode, b64encode
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from contextlib import closing, suppress
 from http import HTTPStatus
 from typing import Any
@@ -24,6 +24,7 @@ from nearhit.cluster.registry.base import (
     Record,
     RegistryUnavailable,
     Unsealed,
+    is_stretched,
     seal,
     unseal,
 )
@@ -149,6 +150,22 @@ class EtcdRegistry:
     def first_rows(self, prefix: str, count: int) -> dict[str, bytes]:
         span = _span(self._roster + prefix) | {"limit": count}
         return self._own_rows(_found(self._transact(success=[{"request_range": span}])[0]))
+
+    def reseal(self, edit: Callable[[bytes], bytes]) -> None:
+        """Write again, through `edit`, each value that was sealed with the unstretched secret."""
+        for part in self._records, self._posts, self._roster:
+            for found in _found(self._transact(success=[{"request_range": _span(part)}])[0]):
+                key = _name(found, part)
+                if is_stretched(self._secret, key, b64decode(found.get("value", ""))):
+                    continue
+                as_read = {
+                    "key": found["key"],
+                    "target": "MOD",
+                    "mod_revision": found["mod_revision"],
+                }
+                with suppress(Unsealed):
+                    sealed = seal(self._secret, key, edit(self._value(key, found)))
+                    self._transact(compare=[as_read], success=[_put(part + key, sealed)])
 
     def _if_changed(self, cursor: int, span: Json) -> tuple[int, Json | None]:
         """The next cursor, and an answer for the `span` if the roster has moved on from this."""
