@@ -26,6 +26,6 @@ def solve_padded(
     problem = Problem(geometry, (tv_weight,), iterations, True, None)
     with engine_alone(problem, survey, threads_of(pool)) as (engine, backend):
         backend.data_term[...] = Operator(geometry, pool).backproject(padded)
-        volume = backend.volumes[0].values
+        volume = backend.volumes[0]
         engine.run(lambda iteration: each(iteration, volume))
         return volume

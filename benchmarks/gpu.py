@@ -32,9 +32,9 @@ def random_backend(n: int, views: int = 1500) -> Iterator:
     height = math.ceil(n * math.sin(math.radians(20)) + n / 4 * math.cos(math.radians(20)))
     g = make_geometry(np.arange(views) * 2 * np.pi / views, 20, height, n, None, n // 4, 0.5)
     team, cores = Alone(), machine_cores()
-    store = BandStore(Budget.unlimited(cores, narrow=False), Path())
+    store = BandStore(Budget.unlimited(cores), Path())
     with closing(backend_for("cuda", team, [""])(g, team, store, Hardware([cores]))) as backend:
-        backend.allocate(1, narrow=False)
+        backend.allocate(1)
         row = np.random.default_rng(0).random((g.nz, 2 * n), np.float32)
         for y in range(n):
             backend.data_term[y] = row[:, y : y + n]

@@ -28,14 +28,14 @@ from nearhit.lamino.geometry import Geometry, make_geometry
 from nearhit.team.alone import Alone
 
 
-def prepared(geometry: Geometry, narrow: bool) -> tuple[CpuBackend, Step]:
+def prepared(geometry: Geometry, cached: bool) -> tuple[CpuBackend, Step]:
     cores = len(os.sched_getaffinity(0))
-    store = BandStore(Budget.unlimited(cores, narrow), Path())
+    store = BandStore(Budget.unlimited(cores), Path())
     backend = CpuBackend(geometry, Alone(), store, Hardware([cores]))
-    backend.allocate(1, narrow)
+    backend.allocate(1)
     row = np.random.default_rng(0).standard_normal((geometry.nz, geometry.n), np.float32)
     backend.local.each_tile(lambda rows: np.copyto(rows, row), None, [backend.data_term])
-    backend.prepare(cached=narrow)
+    backend.prepare(cached=cached)
     print(f"kernels {1e3 * backend.timer.seconds['kernels']:.0f}")
     return backend, Step(0.1 / backend.lipschitz, 1e-3 / backend.lipschitz, True)
 
@@ -52,7 +52,7 @@ def report(name: str, backend: CpuBackend, iterate: Callable[[int], None], repea
 
 
 def time_exact(geometry: Geometry, repeats: int) -> None:
-    backend, step = prepared(geometry, narrow=False)
+    backend, step = prepared(geometry, cached=False)
     passes = backend.exact(0, step)
 
     def iterate(done: int) -> None:
@@ -65,7 +65,7 @@ def time_exact(geometry: Geometry, repeats: int) -> None:
 
 
 def time_cached(geometry: Geometry, missed: float, widths: list[int], repeats: int) -> None:
-    backend, step = prepared(geometry, narrow=True)
+    backend, step = prepared(geometry, cached=True)
     passes, random = backend.cached(0, step), np.random.default_rng(0)
 
     def iterate(done: int, bits: int) -> None:

@@ -2,22 +2,18 @@
 
     python -m benchmarks.reuse.drift [--scale 2] [--seed 11] [--hard]
 
-Each scan is solved exactly, and by `recon`'s own solver in three ways: with its misses stacked, as
-on one machine; streamed, as between machines; and with the latest answers that the gates allow. The
-hard scans also go through `nearhit recon` on one machine, between machines and offloaded. Each line
-says whether the state stayed narrow. Fails if any of the three drift limits is broken. Flags plain
-least squares under 60% hits on a tilted scan.
+Each scan is solved exactly, and by `recon`'s own solver in two ways: with its misses stacked, as on
+one machine, and streamed, as between machines. The hard scans also go through `nearhit recon` on
+one machine, between machines and offloaded. Fails if any of the three drift limits is broken.
 The head scans need NEARHIT_TEST_DATA.
 """
 
 import argparse
 import sys
 from collections.abc import Iterable
-from contextlib import nullcontext
 from dataclasses import replace
 
 from benchmarks.reuse.jobs import WAYS, through_recon
-from benchmarks.reuse.one_node import latest_answers
 from benchmarks.reuse.samples import HIDDEN_SAMPLES, Case, head_file
 from benchmarks.reuse.trials import Outcome, Trial, on_each_core
 
@@ -108,22 +104,15 @@ HARD_CASES = [
         for scan in ({"tilt": 0, "arc": 180}, {})
     ),
 ]
-ROUTES = ("stacked", "streamed", "latest answers")
-PLAIN_HITS = 0.6
+ROUTES = ("stacked", "streamed")
 
 
-def measure(case: Case) -> list[tuple[str, Outcome]]:
-    trial, found = Trial(case), []
-    for route in ROUTES:
-        with latest_answers() if route == "latest answers" else nullcontext():
-            outcome, tally, narrow = trial.in_recon(streamed=route != "stacked")
-        late = tally.late_answers / max(tally.lookups, 1)
-        found.append((f"{'narrow' if narrow else 'wide':7} {late:3.0%} late", outcome))
-    return found
+def measure(case: Case) -> list[Outcome]:
+    return Trial(case).on_both_routes()
 
 
-def measure_jobs(case: Case) -> list[tuple[str, Outcome]]:
-    return [(f"{run.late:11.0%} late", run.outcome) for run in through_recon(case)]
+def measure_jobs(case: Case) -> list[Outcome]:
+    return [run.outcome for run in through_recon(case)]
 
 
 def main() -> None:
@@ -147,16 +136,15 @@ def main() -> None:
 
     def show(cases: list[Case], ways: tuple[str, ...], results: Iterable) -> None:
         for case, each in zip(cases, results, strict=True):
-            for way, (note, outcome) in zip(ways, each, strict=True):
-                few = case.weighting == 0 and case.tilt != 0 and outcome.hits < PLAIN_HITS
-                verdict = "OFF COURSE" if not outcome.on_course else "FEW HITS" if few else ""
-                print(f"{case!s:70} {way:16} {note} {outcome}  {verdict}", flush=True)
+            for way, outcome in zip(ways, each, strict=True):
+                verdict = "" if outcome.on_course else "OFF COURSE"
+                print(f"{case!s:70} {way:16} {outcome}  {verdict}", flush=True)
                 found.setdefault(way, []).append(outcome)
 
     show(cases, ROUTES, on_each_core(measure, scaled))
     show(HARD_CASES, WAYS, on_each_core(measure_jobs, scaled[-len(HARD_CASES) :]))
     for way, outcomes in found.items():
-        _, drift, sample, contrast, _ = map(max, zip(*outcomes, strict=True))
+        _, drift, sample, contrast, *_ = map(max, zip(*outcomes, strict=True))
         print(
             f"{way}, {len(outcomes)} scans of width {size}: worst drift {drift:.2%}, "
             f"over the sample {sample:.2%}, contrast {contrast:.1%}"

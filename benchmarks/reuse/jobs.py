@@ -16,9 +16,8 @@ import h5py
 import numpy as np
 
 from benchmarks.reuse.samples import Case, simulator_of
-from benchmarks.reuse.trials import Outcome, drifts
-from nearhit.cache.policy.gates import DEFAULT_TOLERANCE
-from nearhit.engine.error_limits import starts_narrow
+from benchmarks.reuse.trials import Outcome, drifts, local_change
+from nearhit.engine.payoff import ALWAYS_CACHE_VARIABLE
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.simulation.scan import Simulator
 from nearhit.lamino.simulation.scan_file import write_scan
@@ -35,11 +34,15 @@ _TOOTH_AXIS = 295.6
 class Run(NamedTuple):
     outcome: Outcome
     sent: float  # the bytes between workers, over those of the exact solve between machines
-    late: float  # the share of lookups that were answered late
 
 
-def through_recon(case: Case, ways: Sequence[str] = WAYS, keep: Path | None = None) -> list[Run]:
-    """A run for each way. The scan and its exact volume stay in `keep`, for the next call."""
+def through_recon(
+    case: Case, ways: Sequence[str] = WAYS, keep: Path | None = None, region: slice | None = None
+) -> list[Run]:
+    """A run for each way. The scan and its exact volume stay in `keep`, for the next call.
+
+    A `region` is the same range of rows and of columns.
+    """
     simulator = simulator_of(case)
     true_contrasts, runs = simulator.phantom.contrasts(simulator.truth()), []
     options = [
@@ -51,6 +54,9 @@ def through_recon(case: Case, ways: Sequence[str] = WAYS, keep: Path | None = No
         f"--weighting={case.weighting}",
         *["--allow-negative"] * (not case.nonnegative),
     ]
+    if region:
+        options.append(f"--region={region.start}:{region.stop},{region.start}:{region.stop}")
+    margins = [(0, 0), *[(region.start, case.size - region.stop) if region else (0, 0)] * 2]
     with tempfile.TemporaryDirectory() as temporary:
         folder = (keep or Path(temporary)) / str(case).replace(" ", ",")
         folder.mkdir(parents=True, exist_ok=True)
@@ -60,8 +66,9 @@ def through_recon(case: Case, ways: Sequence[str] = WAYS, keep: Path | None = No
         for way in ways:
             limit = [f"--memory={_tight_memory(case, simulator)}"] if way == "offloaded" else []
             volume, report = _recon(scan, options + limit, way, Path(temporary))
-            measures = drifts(volume, exact, simulator.phantom, true_contrasts)
-            runs.append(_run(report, exact_report, measures))
+            wholes = np.pad(volume, margins), np.pad(exact, margins)
+            *_, contrast = drifts(*wholes, simulator.phantom, true_contrasts)
+            runs.append(_run(volume, exact, contrast, report, exact_report))
     return runs
 
 
@@ -72,16 +79,17 @@ def tooth_through_recon(scan: Path, ways: Sequence[str]) -> list[Run]:
         exact, exact_report = _recon(scan, options, "exact", Path(temporary))
         for way in ways:
             volume, report = _recon(scan, options, way, Path(temporary))
-            drift = measure_drift(volume, exact)
-            runs.append(_run(report, exact_report, (drift.whole, drift.sample, 0.0)))
+            runs.append(_run(volume, exact, 0.0, report, exact_report))
     return runs
 
 
-def _run(report: Any, exact: Any, measures: tuple[float, float, float]) -> Run:
-    hits = "".join(report["hits"])
-    outcome = Outcome(hits.count("1") / max(len(hits), 1), *measures, report["seconds"])
-    sent = report["bytes_sent"] / exact["bytes_sent"]
-    return Run(outcome, sent, report["late_answers"] / max(report["lookups"], 1))
+def _run(
+    volume: np.ndarray, exact: np.ndarray, contrast: float, report: Any, exact_report: Any
+) -> Run:
+    hits, drift = "".join(report["hits"]), measure_drift(volume, exact)
+    figures = drift.whole, drift.sample, contrast, report["seconds"], local_change(volume, exact)
+    sent = report["bytes_sent"] / exact_report["bytes_sent"]
+    return Run(Outcome(hits.count("1") / max(len(hits), 1), *figures), sent)
 
 
 def _tight_memory(case: Case, simulator: Simulator) -> int:
@@ -89,7 +97,7 @@ def _tight_memory(case: Case, simulator: Simulator) -> int:
     shape = simulator.angles, case.tilt, simulator.height, case.size
     grid = wide_grid(case.size, case.tilt) if case.width else None
     geometry = make_geometry(*shape, slices=simulator.slices, grid=grid)
-    needs = MemoryNeeds.of(geometry, _NODES, 1, narrow=starts_narrow(DEFAULT_TOLERANCE, [case.tv]))
+    needs = MemoryNeeds.of(geometry, _NODES, 1)
     limits = range(needs.least_memory + needs.state // 2, needs.least_memory - 1, -(1 << 16))
     return next(limit for limit in limits if needs.budget(limit, "").window)
 
@@ -101,8 +109,9 @@ def _recon(scan: Path, options: list[str], way: str, folder: Path) -> tuple[np.n
         line = [sys.executable, "-m", "nearhit", "recon", str(scan), *options, "--no-checks"]
         line += [f"--out={out}", f"--report={report}", "--overwrite"]
         line += [f"--nodes={_SOCKET_NODES if sockets else _NODES}"]
-        line += ["--no-cache" if way == "exact" else f"--tolerance={DEFAULT_TOLERANCE}"]
+        line += ["--no-cache"] * (way == "exact")
         variables = os.environ | {"NEARHIT_SOCKETS_ONLY": "1" if sockets else ""}
+        variables[ALWAYS_CACHE_VARIABLE] = "1"
         done = subprocess.run(line, env=variables, capture_output=True, text=True)
         if done.returncode:
             raise RuntimeError(f"{scan}, {way}: {done.stderr}")

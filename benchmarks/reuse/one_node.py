@@ -4,17 +4,13 @@ import tempfile
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
-from unittest import mock
 
 import numpy as np
 import xxhash
 
 from nearhit.backends.cpu.backend import CpuBackend
-from nearhit.backends.cpu.misses import NearMisses
 from nearhit.backends.host.hardware import Hardware
-from nearhit.engine import reuse
 from nearhit.engine.budget import Budget
-from nearhit.engine.error_limits import starts_narrow
 from nearhit.engine.iteration import Engine
 from nearhit.engine.problem import Problem
 from nearhit.engine.store import BandStore
@@ -40,12 +36,9 @@ def on_mesh(
         yield engine
 
 
-def budget_of(
-    problem: Problem, nodes: int, cores: int, memory: int | None = None, narrow: bool | None = None
-) -> Budget:
+def budget_of(problem: Problem, nodes: int, cores: int, memory: int | None = None) -> Budget:
     weights, cached = problem.tv_weights, problem.tolerance is not None
-    narrow = starts_narrow(problem.tolerance, weights) if narrow is None else narrow
-    needs = MemoryNeeds.of(problem.geometry, nodes, cores, len(weights), cached, narrow=narrow)
+    needs = MemoryNeeds.of(problem.geometry, nodes, cores, len(weights), cached)
     return needs.budget(memory or 4 * needs.useful_memory, "memory")
 
 
@@ -56,12 +49,11 @@ def one_node(
     data_term: np.ndarray,
     streamed: bool = False,
     memory: int | None = None,
-    narrow: bool | None = None,
     cores: int = 1,
 ) -> Iterator[Engine]:
     """With `streamed`, misses are decided early and sent from within the step."""
     hardware = Hardware([cores], is_limited=streamed or memory is not None)
-    mesh, budget = Mesh(0, ["one"]), budget_of(problem, 1, cores, memory, narrow)
+    mesh, budget = Mesh(0, ["one"]), budget_of(problem, 1, cores, memory)
     with ExitStack() as stack:
         stack.callback(mesh.end, "done")
         engine = stack.enter_context(on_mesh(mesh, hardware, problem, survey, data_term, budget))
@@ -70,35 +62,3 @@ def one_node(
         for solve in engine.solves if streamed and problem.tolerance is not None else ():
             solve.planner.owners = np.arange(problem.geometry.planes) % OWNERS
         yield engine
-
-
-@contextmanager
-def latest_answers() -> Iterator[None]:
-    """The worst case: every answer that may be late is, on all rows, as far as a node allows."""
-    answered, results = reuse.CachedSolve._compute_misses, NearMisses.results
-
-    def holding_back(self):
-        used = answered(self)
-        if (early := self.passes._coming) and early.trip:
-            early.trip.wait()
-            allowed = np.flatnonzero(self._verdict.may_be_late[early.planes])
-            early.withheld = allowed[: int(reuse.MOST_LATE * len(early.planes))]
-        for misses in self.passes._overdue:
-            misses.withheld = []
-        return used
-
-    def without_them(self, *arguments):
-        withheld = getattr(self, "withheld", [])
-        if not len(withheld):
-            return results(self, *arguments)
-        self.trip.arrived[withheld] = False
-        try:
-            return results(self, *arguments)
-        finally:
-            self.trip.arrived[withheld] = True
-
-    with (
-        mock.patch.object(reuse.CachedSolve, "_compute_misses", holding_back),
-        mock.patch.object(NearMisses, "results", without_them),
-    ):
-        yield

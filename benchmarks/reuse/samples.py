@@ -145,11 +145,46 @@ def _halves(case: Case, disc: phantoms.Phantom) -> phantoms.Phantom:
     rng, side, half = np.random.default_rng([case.seed, 6]), 0.65 * disc.radius, disc.thickness / 2
     centres, size = [[side / 2, 0, 0], [-side / 2, 0, 0]], [side / 2, side, half]
     blocks = projector.shapes(projector.Kind.BOX, centres, size, np.array([1, case.contrast]))
-    places = np.meshgrid(side * np.linspace(-0.85, -0.2, 4), side * np.linspace(-0.85, 0.85, 9))
+    seen = min(side, 0.4 * case.size)
+    places = np.meshgrid(seen * np.linspace(-0.85, -0.2, 4), seen * np.linspace(-0.85, 0.85, 9))
     faint = np.c_[np.reshape(places, (2, -1)).T, half * rng.uniform(-0.5, 0.5, 36), np.full(36, 2)]
     ball, density = projector.Kind.ELLIPSOID, 0.005 * case.contrast
     features = projector.shapes(ball, faint[:, :3], faint[:, 3:], density)
     return replace(disc, shapes=np.concatenate([blocks, features]), faint=faint)
+
+
+def _pocket(case: Case, disc: phantoms.Phantom) -> phantoms.Phantom:
+    """A dense frame around a part with `contrast` of its density, which holds features of 0.5%."""
+    rng, side, half = np.random.default_rng([case.seed, 7]), 0.65 * disc.radius, disc.thickness / 2
+    sizes, densities = [[side, side, half], [0.7 * side, 0.7 * side, half]], [1, case.contrast - 1]
+    frame = projector.shapes(projector.Kind.BOX, np.zeros((2, 3)), sizes, np.array(densities))
+    places = np.meshgrid(*[side * np.linspace(-0.55, 0.55, 6)] * 2)
+    faint = np.c_[np.reshape(places, (2, -1)).T, half * rng.uniform(-0.5, 0.5, 36), np.full(36, 2)]
+    ball, density = projector.Kind.ELLIPSOID, 0.005 * case.contrast
+    features = projector.shapes(ball, faint[:, :3], faint[:, 3:], density)
+    return replace(disc, shapes=np.concatenate([frame, features]), faint=faint)
+
+
+def _wires(case: Case, disc: phantoms.Phantom) -> phantoms.Phantom:
+    """A plain plate with features of `contrast`, between two layers of `bright` wires."""
+    rng, depth, plate = np.random.default_rng([case.seed, 8]), disc.thickness, disc.shapes[:1]
+    places = np.meshgrid(*[min(disc.radius, case.size / 2) * np.linspace(-0.55, 0.55, 7)] * 2)
+    faint = np.c_[np.reshape(places, (2, -1)).T, depth * rng.uniform(-0.1, 0.1, 49), np.full(49, 2)]
+    density, count = plate[0, projector.DENSITY], round(disc.radius)
+    features = projector.shapes(projector.Kind.ELLIPSOID, faint[:, :3], 2, case.contrast * density)
+    parts = [plate, features]
+    for side, turn in (-1, 0), (1, np.pi / 2):
+        depths = np.full(count, 0.35 * side * depth)
+        centres = np.c_[disc.radius * rng.uniform(-0.62, 0.62, (count, 2)), depths]
+        half = rng.uniform([4, 0.5, 0.5], [0.1 * disc.radius + 4, 1.5, 1], (count, 3))
+        parts.append(
+            projector.shapes(projector.Kind.BOX, centres, half, case.bright * density, turn)
+        )
+    return replace(disc, shapes=np.concatenate(parts), faint=faint)
+
+
+_OWN_FEATURES = {"beads": _beads, "halves": _halves, "pocket": _pocket, "wires": _wires}
+_OWN_FEATURES |= dict.fromkeys(HIDDEN_SAMPLES, _hidden)
 
 
 def _balls(
@@ -203,12 +238,9 @@ def simulator_of(case: Case) -> Simulator:
     if case.phantom == "head":
         return Simulator(simulation, _head(case.size))
     phantom = Simulator(simulation).phantom
-    if case.phantom == "beads":
-        return Simulator(simulation, _beads(case, phantom))
-    if case.phantom == "halves":
-        return Simulator(simulation, _halves(case, phantom))
-    if case.phantom in HIDDEN_SAMPLES:
-        return Simulator(simulation, _hidden(case, phantom))
+    kind = _FromVoxels if case.voxels else Simulator
+    if case.phantom in _OWN_FEATURES:
+        return kind(simulation, _OWN_FEATURES[case.phantom](case, phantom))
     shapes = phantom.shapes.copy()
     if case.phantom in PLAIN_SAMPLES:
         shapes[:, projector.DENSITY] /= shapes[0, projector.DENSITY]
@@ -217,7 +249,6 @@ def simulator_of(case: Case) -> Simulator:
         shapes = np.concatenate(PLAIN_SAMPLES[case.phantom](plate, rng))
     shapes[1:, projector.DENSITY] *= case.contrast
     shapes[0, projector.HALF][2] *= case.plate
-    kind = _FromVoxels if case.voxels else Simulator
     simulator = kind(simulation, replace(phantom, shapes=shapes))
     if case.phantom == "grains":  # densities are scaled for a sample that fills its disc
         simulator.phantom.shapes[:, projector.DENSITY] /= 5

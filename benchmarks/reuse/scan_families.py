@@ -77,11 +77,24 @@ FAMILIES: dict[str, dict[str, Any]] = {
     },
 }
 """The fields of each family's `Case`: a value, or a way to draw one."""
+_SETTINGS = {"tv": _one_of(1.0, 3.0), "iterations": _one_of(40, 60, 70, 80, 80, 80, 120, 200)}
+_LIGHT = _SETTINGS | {"contrast": _between(0.01, 0.2)}
+_PLAIN = _SETTINGS | {"contrast": _between(0.002, 0.01), "bright": _between(5, 30)}
+FAINT_FAMILIES: dict[str, dict[str, Any]] = {
+    "beads": _PLAIN | {"phantom": "beads"},
+    "wide-wires": _PLAIN | {"phantom": "wires", "width": _between(1.5, 3)},
+    "layers": _SETTINGS | {"phantom": "layers", "contrast": _between(0.0005, 0.003)},
+    "halves": _LIGHT | {"phantom": "halves"},
+    "pocket": _LIGHT | {"phantom": "pocket"},
+    "wide-half": _LIGHT | {"phantom": "halves", "width": 3},
+}
+"""Those whose features lie far under the noise, in a plain part or in a light one."""
 
 
 def draw(family: str, size: int, seed: int) -> Case:
     rng = np.random.default_rng([seed, *family.encode()])
-    fields = {"angles": 3 * size // 4, "slices": 2 * (3 * size // 32)} | _USUAL | FAMILIES[family]
+    fields = {"angles": 3 * size // 4, "slices": 2 * (3 * size // 32)} | _USUAL
+    fields |= (FAMILIES | FAINT_FAMILIES)[family]
     drawn = {name: value(rng) if callable(value) else value for name, value in fields.items()}
     return Case(size=size, seed=seed, voxels=seed % 2 == 1 and "width" not in drawn, **drawn)
 
@@ -96,21 +109,25 @@ def _row(family: str, scans: list[list[Run]]) -> str:
     outcomes = np.array([[run.outcome for run in runs] for runs in scans])
     hits = [f"{np.median(each):.0%} ({each.min():.0%})" for each in outcomes[..., 0].T]
     sent = [runs[-1].sent for runs in scans]
-    _, drift, sample, contrast, _ = outcomes.max(axis=(0, 1))
+    _, drift, sample, contrast, _, local = outcomes.max(axis=(0, 1))
     cells = [family, str(len(scans)), *hits, f"{np.median(sent):.1%} ({max(sent):.1%})"]
-    return "| " + " | ".join([*cells, f"{drift:.2%}", f"{sample:.2%}", f"{contrast:.1%}"]) + " |"
+    cells += [f"{drift:.3%}", f"{sample:.3%}", f"{contrast:.1%}", f"{1e6 * local:.0f}"]
+    return "| " + " | ".join(cells) + " |"
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("families", nargs="*", help=f"of {', '.join([*FAMILIES, TOOTH])}")
+    parser.add_argument(
+        "families", nargs="*", help=f"of {', '.join([*FAMILIES, *FAINT_FAMILIES, TOOTH])}"
+    )
     parser.add_argument("--size", type=int, default=512)
     parser.add_argument("--seed", type=int, default=0, help="of each family's first scan")
     parser.add_argument("--scans", type=int, default=2, help="in each family")
     parser.add_argument("--keep", type=Path)
+    parser.add_argument("--at-once", type=int, help="scans; by default one for each core")
     options = parser.parse_args()
     data = os.environ.get("NEARHIT_TEST_DATA")
-    known = [*FAMILIES, *[TOOTH] * bool(data)]
+    known = [*FAMILIES, *FAINT_FAMILIES, *[TOOTH] * bool(data)]
     families = options.families or known
     if unknown := set(families) - set(known):
         parser.error(f"no such family here: {', '.join(unknown)}")
@@ -118,7 +135,7 @@ def main() -> None:
     scans = [(f, draw(f, options.size, seed)) for f in families if f != TOOTH for seed in seeds]
     measure = partial(through_recon, ways=WAYS, keep=options.keep)
     found: dict[str, list[list[Run]]] = {}
-    results = on_each_core(measure, [case for _, case in scans])
+    results = on_each_core(measure, [case for _, case in scans], options.at_once)
     for (family, case), runs in zip(scans, results, strict=True):
         print(_line(f"{family}: {case}", runs), flush=True)
         found.setdefault(family, []).append(runs)
@@ -126,7 +143,9 @@ def main() -> None:
         found[TOOTH] = [tooth_through_recon(Path(data, "tooth.h5"), WAYS)]
     print(
         "| Family | Scans | Hits, stacked: median (least) | Streamed | Bytes: median (most) "
-        "| Worst drift | Over the sample | In faint contrast |\n" + "|---" * 8 + "|"
+        "| Worst drift | Over the sample | In faint contrast | Local, in millionths |\n"
+        + "|---" * 9
+        + "|"
     )
     print("\n".join(_row(family, each) for family, each in found.items()))
     runs = [run for each in found.values() for runs in each for run in runs]

@@ -37,7 +37,7 @@ class _Passes:
         pass
 
     def step(self, done: int, shortening: float) -> Sums:
-        ahead, self._operator.work = self._fista.state.floats[0], self._results
+        ahead, self._operator.work = self._fista.state.ahead, self._results
         self._stage(ahead, self._results, lambda planes: self._operator.convolve(ahead, planes))
         gradient = Gradient(lambda _: iter([self._results]), self._data_term)
         return self._fista.step(done, gradient, shortening)

@@ -79,7 +79,9 @@ def main() -> None:
         scans = [next(results) for _ in SCANS]
         for name in scans[0]:
             table = np.array([scan[name] for scan in scans])
-            outcome = Outcome(table[:, 0].mean(), *table[:, 1:4].max(0), table[:, 4].sum())
+            outcome = Outcome(
+                table[:, 0].mean(), *table[:, 1:4].max(0), table[:, 4].sum(), table[:, 5].max()
+            )
             on_course &= outcome.on_course or name not in PROMISED
             print(f"  {name:30} {outcome}", flush=True)
     sys.exit(not on_course)

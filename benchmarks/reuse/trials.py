@@ -8,6 +8,7 @@ from typing import Any, NamedTuple, TypeVar
 
 import msgspec
 import numpy as np
+from scipy.ndimage import uniform_filter
 from threadpoolctl import threadpool_limits
 
 import nearhit
@@ -18,6 +19,7 @@ from benchmarks.truth import Case as PreparedScan
 from nearhit.backends.alone import engine_alone
 from nearhit.cache.policy.gates import DEFAULT_TOLERANCE
 from nearhit.cache.split.group import Alone
+from nearhit.engine.error_limits import default_tolerance
 from nearhit.engine.problem import Problem
 from nearhit.engine.tally import Tally
 from nearhit.lamino.operators.whole import Operator
@@ -39,6 +41,7 @@ class Outcome(NamedTuple):
     sample_drift: float  # over the sample alone, with its mean removed
     contrast: float  # the largest relative change of a faint feature's contrast
     seconds: float
+    local: float  # see `local_change`
 
     @property
     def on_course(self) -> bool:
@@ -51,7 +54,7 @@ class Outcome(NamedTuple):
     def __str__(self) -> str:
         return (
             f"hits {self.hits:4.0%}  drift {self.drift:6.2%}  sample {self.sample_drift:6.2%}  "
-            f"contrast {self.contrast:5.1%}  {self.seconds:6.2f} s"
+            f"contrast {self.contrast:5.1%}  local {self.local:.1e}  {self.seconds:6.2f} s"
         )
 
 
@@ -86,7 +89,7 @@ class Trial:
             backend.prepare(cached=False)
             started = time.perf_counter()
             self.shortening = engine.run().shortening
-            return [volume.values for volume in backend.volumes], time.perf_counter() - started
+            return backend.volumes, time.perf_counter() - started
 
     def output(self, volume: np.ndarray) -> np.ndarray:
         crop = self.geometry.crop
@@ -145,26 +148,31 @@ class Trial:
 
     def in_recon(
         self, tolerance: float | None = DEFAULT_TOLERANCE, **options: Any
-    ) -> tuple[Outcome, Tally, bool]:
-        """Through `recon`'s solver, with the options of `one_node`. Says if it stayed narrow."""
-        started, crop = time.perf_counter(), self.geometry.crop
+    ) -> tuple[Outcome, Tally]:
+        """Through `recon`'s solver, with the options of `one_node`."""
+        started = time.perf_counter()
         with one_node(self.problem(tolerance), self.survey, self.data_term, **options) as engine:
             tally = engine.run()
-            volume = engine.backend.volumes[0].floats(crop)[..., crop].swapaxes(0, 1)
+            volume = self.output(engine.backend.volumes[0])
             seconds = time.perf_counter() - started
-            return self.judge(volume, tally.hit_rate, seconds), tally, engine.narrow
+            return self.judge(volume, tally.hit_rate, seconds), tally
 
     def on_both_routes(self) -> list[Outcome]:
         """Through `recon`'s solver, with misses stacked and streamed."""
-        return [self.in_recon(streamed=each)[0] for each in (False, True)]
+        tolerance = default_tolerance(self.case.iterations)
+        return [self.in_recon(tolerance, streamed=each)[0] for each in (False, True)]
 
     def judge(
         self, volume: np.ndarray, hits: float, seconds: float, exact: np.ndarray | None = None
     ) -> Outcome:
         exact = self.exact if exact is None else exact
-        return Outcome(
-            hits, *drifts(volume, exact, self.simulator.phantom, self.true_contrasts), seconds
-        )
+        measures = drifts(volume, exact, self.simulator.phantom, self.true_contrasts)
+        return Outcome(hits, *measures, seconds, local_change(volume, exact))
+
+
+def local_change(volume: np.ndarray, exact: np.ndarray) -> float:
+    """The largest change of any mean of 3³ voxels, over the exact volume's 99th percentile."""
+    return float(np.abs(uniform_filter(volume - exact, 3)).max() / np.quantile(exact, 0.99))
 
 
 def drifts(
@@ -178,8 +186,10 @@ def drifts(
     return drift.whole, drift.sample, float(change.max(initial=0))
 
 
-def on_each_core(work: Callable[[Any], Result], items: Iterable[Any]) -> Iterator[Result]:
-    """`map`, in one single-threaded process for each core."""
-    cores = len(sched_getaffinity(0))
+def on_each_core(
+    work: Callable[[Any], Result], items: Iterable[Any], at_once: int | None = None
+) -> Iterator[Result]:
+    """`map`, in one single-threaded process for each core, or in so many `at_once`."""
+    cores = at_once or len(sched_getaffinity(0))
     with ProcessPoolExecutor(cores, initializer=threadpool_limits, initargs=(1,)) as pool:
         yield from pool.map(work, items)

@@ -92,11 +92,12 @@ def test_it_starts_no_process_opens_no_socket_and_leaves_nothing(monkeypatch):
     assert set(threading.enumerate()) <= threads and os.sched_getaffinity(0) == cores
 
 
-def test_a_small_scan_is_solved_exactly_unless_a_tolerance_is_given(monkeypatch, tallies):
+def test_a_small_scan_is_solved_exactly_unless_another_tolerance_is_given(monkeypatch, tallies):
     monkeypatch.delenv(ALWAYS_CACHE_VARIABLE)
     nearhit.solve(*scan(), 5)
     nearhit.solve(*scan(), 5, tolerance=0.1)
-    assert [bool(tally.lookups) for tally in tallies] == [False, True]
+    nearhit.solve(*scan(), 5, tolerance=0.09)
+    assert [bool(tally.lookups) for tally in tallies] == [False, False, True]
 
 
 @pytest.mark.parametrize("name", ["fits", "wide", "refilled"])

@@ -11,7 +11,6 @@ from nearhit.cache.local.codes import (
     Table,
     code_bytes,
     kept_bytes,
-    narrow_values,
     pass_rows,
     slots_of,
     spread,
@@ -265,7 +264,7 @@ def test_a_holder_keeps_the_sum_of_its_codes(bits):
         x += random(PIECE, turn, 0.002)
         pass_rows(x.copy(), end.table.update().holder(end.kept, codes), write=True)
         total += opened(codes)
-    counts, units = narrow_values(end.kept)
+    pass_rows(held := np.zeros_like(x), end.table.update().adder(end.kept), write=True)
     count = abs(x).max() / 32767
-    assert abs((counts * units[..., None]).reshape(x.shape) - total).max() <= count
+    assert abs(held - total).max() <= count
     assert abs(total - x).max() <= 2 * count + 0.01 / 2**bits

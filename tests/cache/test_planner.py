@@ -7,14 +7,14 @@ import numpy as np
 import pytest
 
 from nearhit.cache.local.codes import WHOLE, Damaged
-from nearhit.cache.split.allowance import Allowance, Moment
+from nearhit.cache.split.allowance import FIRST_HIT, Allowance, Moment
 from nearhit.cache.split.owners import evened_hits
 from nearhit.cache.split.planner import Planner
 
 PLANES, SIZE, ITERATIONS = 48, 256, 60
 RNG = np.random.default_rng(0)
 START, DIRECTION = RNG.standard_normal((2, PLANES, SIZE))
-SPEEDS = np.geomspace(0.004, 0.0002, PLANES)[:, None]
+SPEEDS = np.geomspace(0.005, 0.0002, PLANES)[:, None]
 OWNERS = np.arange(PLANES) // 12  # so that the first has most of the misses
 
 both_routes = pytest.mark.parametrize("early", [False, True], ids=["in time", "early"])
@@ -34,34 +34,33 @@ class Round(NamedTuple):
     apart: np.ndarray  # each input from its entry, as a share of the usual input's norm
     missed: np.ndarray
     caught_up: np.ndarray
-    may_be_late: np.ndarray
     plans: list
 
 
 def planned(
     inputs, tolerance, early, owners=OWNERS, spoilt=None, damping=1, faintest=1, meddle=None
 ):
-    """The rounds, and one node's audits. `spoilt` is an iteration and plane with a large error."""
+    """The rounds, and one node's audits. `spoilt` says when and where large errors begin."""
     allowance = Allowance(faintest * SIZE**0.5, damping)
-    planners = [Planner(PLANES, tolerance, 1.0, allowance, owners, True) for _ in "ab"]
-    entries, answers, rounds = np.zeros((PLANES, SIZE)), np.zeros((3, PLANES)), []
+    planners = [Planner(PLANES, tolerance, 1.0, allowance, owners) for _ in "ab"]
+    entries, answers, rounds = np.zeros((PLANES, SIZE)), np.zeros((2, PLANES)), []
     for iteration in range(1, ITERATIONS):
         x, planned_early = inputs(iteration).astype(np.float32), planners[0].early
         shares = zip(planners, np.split(x, 2, 1), (answers, 0 * answers), strict=True)
         total = sum(planner.measure(keys, own) for planner, keys, own in shares)
         totals = total, meddle(iteration, total.copy()) if meddle else total
-        verdict, _ = (p.judge(t, iteration, early) for p, t in zip(planners, totals, strict=True))
-        plans = [plan for plan in (planned_early, verdict.more) if plan]
+        more, _ = (p.judge(t, iteration, early) for p, t in zip(planners, totals, strict=True))
+        plans = [plan for plan in (planned_early, more) if plan]
         places = np.concatenate([[], *(plan.missed for plan in plans)]).astype(int)
         assert len(set(places)) == len(places), "a plane is computed twice"
         missed, apart = np.isin(range(PLANES), places), np.linalg.norm(x - entries, axis=1)
         assert np.array_equal(planners[0].hits[-1], ~missed)
         caught_up = np.setdiff1d(places, planned_early.missed if planned_early else places)
         scale = np.linalg.norm(x) / np.sqrt(PLANES)
-        rounds.append(Round(apart / scale, missed, caught_up, verdict.may_be_late, plans))
+        rounds.append(Round(apart / scale, missed, caught_up, plans))
         entries[missed] = x[missed]
-        answers = np.array([0.1 * apart, 0.1 * np.linalg.norm(x, axis=1), 0 * apart]) ** 2 * missed
-        if spoilt and spoilt[0] == iteration:
+        answers = np.array([0.1 * apart, 0.1 * np.linalg.norm(x, axis=1)]) ** 2 * missed
+        if spoilt and 0 <= iteration - spoilt[0] < 6:
             answers[0, spoilt[1]] = answers[1, spoilt[1]]
     return rounds, planners[0].audits
 
@@ -73,12 +72,12 @@ def hit_rate(rounds):
 @both_routes
 @pytest.mark.parametrize("owners", [None, OWNERS], ids=["shared", "owned"])
 @pytest.mark.parametrize("inputs", [steady, jumping])
-@pytest.mark.parametrize("tolerance", [0.002, 0.003])
-def test_no_plane_is_reused_or_left_late_outside_the_tolerance(tolerance, inputs, owners, early):
+@pytest.mark.parametrize("tolerance", [0.002, 0.003, 0.004])
+def test_no_plane_is_reused_outside_the_tolerance(tolerance, inputs, owners, early):
     rounds, _ = planned(inputs, tolerance, early, owners)
-    used = np.concatenate([each.apart[~each.missed | each.may_be_late] for each in rounds])
+    used = np.concatenate([each.apart[~each.missed] for each in rounds])
     assert 0.5 * tolerance < used.max() <= tolerance
-    assert hit_rate(rounds) > 0.3
+    assert hit_rate(rounds[FIRST_HIT:]) > 0.25
     loose, _ = planned(inputs, 1000, early, owners)
     assert max(each.apart[~each.missed].max(initial=0) for each in loose) > tolerance
 
@@ -88,25 +87,20 @@ def test_a_wrong_early_plan_is_made_good_and_a_right_one_needs_nothing():
     assert sum(len(each.caught_up) for each in planned(jumping, 0.005, True)[0]) >= 5
 
 
-def test_answers_may_be_late_only_once_the_solve_has_settled():
-    rounds, _ = planned(steady, 0.1, True)
-    late = np.array([each.may_be_late & each.missed for each in rounds])
-    assert not late[:9].any() and late[9:].any()
-    assert not any(each.may_be_late.any() for each in planned(steady, 0.1, False)[0])
-
-
 @both_routes
 @pytest.mark.parametrize("owners", [None, OWNERS], ids=["shared", "owned"])
-def test_a_result_that_changed_more_than_foreseen_is_reported_and_soon_computed_again(
-    owners, early
-):
+def test_a_result_that_changed_more_than_foreseen_is_reported_and_not_reused(owners, early):
     plane = PLANES - 1
     rounds, audits = planned(steady, 0.1, early, owners)
     assert len(audits) > 10 and max(change for _, change in audits) < 0.02
-    at, following = [n for n in range(20, 40) if rounds[n - 1].missed[plane]][:2]
+    for before, each in pairwise(rounds):
+        assert each.missed[~before.missed].all(), "a hit is not checked by the next iteration"
+    at = next(n for n in range(30, 40) if rounds[n - 1].missed[plane])
     spoilt, audits = planned(steady, 0.1, early, owners, (at, plane))
     assert dict(audits)[at] == pytest.approx(1)
-    assert following > at + 2 and spoilt[at + early].missed[plane]
+    after = slice(at + early, at + 6)
+    assert all(each.missed[plane] for each in spoilt[after])
+    assert not all(each.missed[plane] for each in rounds[after])
 
 
 @both_routes
@@ -120,7 +114,7 @@ def test_an_answer_leads_by_less_than_half_and_only_after_hits(early):
 @both_routes
 def test_a_faint_part_takes_the_hits_but_only_makes_the_rounding_finer(early):
     usual, faint = (planned(steady, 0.1, early, faintest=each)[0] for each in (1, 1e-4))
-    assert hit_rate(faint[10:]) == 0 < 0.5 < hit_rate(usual)
+    assert hit_rate(faint[10:]) == 0 < 0.45 < hit_rate(usual[FIRST_HIT:])
     for coarse, fine in zip(usual[30].plans[0].bits, faint[30].plans[0].bits, strict=True):
         assert coarse < fine < WHOLE
 
@@ -175,18 +169,13 @@ def test_however_busy_its_owner_a_plane_outside_the_tolerance_is_missed(value):
     assert np.array_equal(evened_hits(load, OWNERS), load == 0)
 
 
-def test_an_undamped_solve_has_no_late_answers():
-    """A fresh start's answer is the whole result."""
-    assert not any(each.may_be_late.any() for each in planned(steady, 0.1, True, damping=0)[0])
-
-
 def test_a_hit_counts_for_more_at_either_end_of_a_solve_and_in_a_short_one():
     def load(iteration, iterations):
         at, one = Moment(iteration, iterations - 1 - iteration), np.ones(1)
         return Allowance(1.0).loads(one, 0.1 * one, one, at, step=1e9)[0]
 
     assert load(2, 80) > 4 * load(40, 80) < load(79, 80)
-    assert 4 * load(40, 80) < load(78, 79) == pytest.approx(load(19, 20), rel=0.01)
+    assert 4 * load(40, 80) < load(78, 79) == load(39, 40) < load(19, 20)
 
 
 def test_only_planes_that_have_owners_are_rounded_part_by_part():

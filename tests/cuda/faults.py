@@ -52,7 +52,7 @@ def is_broken(folder):
 
 def always_breaks(folder):
     """In every worker, once it has passed its check."""
-    around(Epoch, "_start")(lambda start, self: _break_card() or start(self))
+    around(Epoch, "_start")(lambda start, *arguments: _break_card() or start(*arguments))
 
 
 def stops_the_job(folder):
@@ -62,5 +62,5 @@ def stops_the_job(folder):
     def _(vote, self, pace):
         if self._engine.iteration == 7:
             self._saving.wait_together()
-            raise NearhitError(f"stopped by a test; narrow: {self._engine.narrow}")
+            raise NearhitError("stopped by a test")
         return vote(self, pace)

@@ -86,7 +86,7 @@ def test_a_job_resumes_on_the_other_device(scan, on_cpu, tmp_path, monkeypatch, 
     with monkeypatch.context() as patch, pytest.raises(NearhitError) as stopped:
         faults.use(patch, tmp_path, "stops_the_job")
         nearhit.reconstruct(scan, device=first, **options)
-    assert f"narrow: {first == 'cpu'}" in str(stopped.value)
+    assert "stopped by a test" in str(stopped.value)
     report = nearhit.reconstruct(scan, device=then, **options)
     assert (report.device, report.resumed_from) == (then, [5])
     assert distance(read(tmp_path / "v.h5"), read(on_cpu.volumes[0])) < 0.01

@@ -78,7 +78,7 @@ def test_gridding_in_integers_keeps_zeros_and_what_is_not_finite(card, value):
 def some_steps(kind, g):
     """Everything that the passes give the engine, and the state that they leave."""
     with opened(kind, g) as backend:
-        backend.allocate(1, narrow=False)
+        backend.allocate(1)
         backend.data_term[...] = random(g.n, g.nz, g.n) * backend.lipschitz
         backend.prepare(cached=True)
         step, found = Step(1 / backend.lipschitz, 0.05, nonnegative=bool(g.tilt)), {}
@@ -121,7 +121,7 @@ def test_a_wide_plane_is_convolved_as_on_the_cpu(card):
 def test_the_norm_is_the_cpus():
     def norm(kind):
         with opened(kind, g := next(iter(GEOMETRIES.values()))) as backend:
-            backend.allocate(1, narrow=False)
+            backend.allocate(1)
             backend.data_term[...] = random(g.n, g.nz, g.n)
             backend.prepare(cached=False)
             return backend.measure_norm()

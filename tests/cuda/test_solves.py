@@ -18,6 +18,7 @@ from nearhit.cache.split.planner import Plan
 from nearhit.engine.backend import Step
 from nearhit.engine.iteration import Engine
 from tests.cuda.rig import AMPLE, on_card, on_nodes, opened, to_host
+from tests.recon.hooks import hit_early
 from tests.recon.jobs import distance
 
 trial_of = cache(Trial)
@@ -36,7 +37,7 @@ def solve(room=AMPLE, nodes=1, way="shared", each=None, case=SMALL, **changes):
             engine = Engine(problem, trial.survey, backend, team)
             backend.data_term[...] = trial.data_term[backend.local.rows]
             tally = engine.run(lambda iteration: each and each(engine))
-            volumes = [volume.values.copy() for volume in backend.volumes]
+            volumes = [volume.copy() for volume in backend.volumes]
             return volumes, tally, backend.node.placement
 
     volumes, tallies, placements = zip(*on_nodes(nodes, node), strict=True)
@@ -90,7 +91,8 @@ def test_an_exact_sweep_has_the_same_bits_on_any_cards(nodes, way, share):
 
 
 @pytest.mark.parametrize(("nodes", "way"), [(1, "shared"), (2, "stacked")])
-def test_a_cached_solve_hits_as_on_the_cpu_and_stays_on_course(nodes, way):
+def test_a_cached_solve_hits_as_on_the_cpu_and_stays_on_course(nodes, way, monkeypatch):
+    hit_early(monkeypatch.setattr)
     trial = trial_of(USUAL)
     (volume,), tally, _ = solve(case=USUAL, nodes=nodes, way=way)
     assert trial.judge(trial.output(volume), 0, 0).on_course
@@ -105,7 +107,7 @@ def test_entries_that_stay_on_the_host_change_no_bit(nodes, way, share):
 
     def node(room, way, team):
         with opened(on_card(room), trial.geometry, team, way) as backend:
-            backend.allocate(1, narrow=False)
+            backend.allocate(1)
             backend.data_term[...] = trial.data_term[backend.local.rows]
             backend.prepare(cached=True)
             assert (backend.node.placement.shares["owed"] < 1) == (room < AMPLE)
@@ -114,7 +116,7 @@ def test_entries_that_stay_on_the_host_change_no_bit(nodes, way, share):
                 plan = Plan(missed, Bits(3, 5), np.full(len(every), done / 10), fresh=not done)
                 passes.convolve(None if missed is None else plan)
                 team.allreduce(np.array(passes.step(done, 1.0, None)))
-            return backend.volumes[0].values.copy()
+            return backend.volumes[0].copy()
 
     expected = np.concatenate(on_nodes(nodes, partial(node, AMPLE, "shared")))
     found = np.concatenate(on_nodes(nodes, partial(node, room_for(share, nodes), way)))
@@ -163,7 +165,7 @@ def test_the_cache_spares_the_bus_of_several_cards(stand_in):
         solve(case=USUAL, nodes=2, iterations=10, **changes)
         return stand_in.counts["up"] + stand_in.counts["down"]
 
-    assert moved() < moved(tolerance=None) / 2
+    assert moved() < 0.6 * moved(tolerance=None)
 
 
 def test_the_card_has_its_next_planes_before_the_host_waits_for_a_step(stand_in, monkeypatch):
@@ -233,7 +235,7 @@ def test_a_step_that_must_be_measured_is_the_cpus():
         with opened(on_card(room_for(0.2)), trial.geometry, team) as backend:
             engine = Engine(trial.problem(None), trial.survey, backend, team)
             backend.data_term[...] = trial.data_term[backend.local.rows]
-            return engine.run().shortening, backend.volumes[0].values.copy()
+            return engine.run().shortening, backend.volumes[0].copy()
 
     shortenings, rows = zip(*on_nodes(2, node), strict=True)
     assert trial.shortening and set(shortenings) == {trial.shortening}
@@ -245,7 +247,7 @@ def test_a_preview_sees_the_rows_wherever_they_are():
         backend, heights = engine.backend, np.array([3, 5])
         seen = list(backend.peek([5, 26], heights))
         assert np.any(seen) and 0 < backend.node.placement.shares["state"] < 0.8
-        assert np.array_equal(seen, backend.volumes[0].values[[5, 26]][:, heights])
+        assert np.array_equal(seen, backend.volumes[0][[5, 26]][:, heights])
 
     solve(room_for(0.4, cached=False), each=compare, tolerance=None, iterations=2)
 

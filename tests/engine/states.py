@@ -4,9 +4,7 @@ import numpy as np
 
 
 def contents(state):
-    """Its dual, volume and `ahead`, without the padding of narrow lines."""
-    every = slice(None)
-    return state.dual[..., : state.shape[2]], state.volume.floats(every), state.ahead(every)
+    return state.dual, state.volume, state.ahead
 
 
 def plain_prox(v, anchor, p, weight, floor):

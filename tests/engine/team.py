@@ -20,14 +20,13 @@ class Solved(NamedTuple):
     volumes: np.ndarray
     """`[weight, y, z, x]`"""
     tally: Tally
-    narrow: bool
 
 
-def on_team(trial, way, nodes=3, each=None, narrow=None, **changes):
+def on_team(trial, way, nodes=3, each=None, **changes):
     """Solve a trial's problem, with `changes`. Every node calls `each(engine, iteration)`
     before the first iteration, with 0, and after each."""
     problem = msgspec.structs.replace(trial.problem(), **changes)
-    budget = spent(budget_of(problem, nodes, CORES, narrow=narrow), way)
+    budget = spent(budget_of(problem, nodes, CORES), way)
     hardware = Hardware([CORES] * nodes, is_limited=way != "shared")
 
     def node(mesh):
@@ -41,11 +40,7 @@ def on_team(trial, way, nodes=3, each=None, narrow=None, **changes):
             except BaseException as error:
                 mesh.end(repr(error))
                 return error
-            return (
-                [volume.floats(slice(None)).copy() for volume in engine.backend.volumes],
-                tally,
-                engine.narrow,
-            )
+            return [volume.copy() for volume in engine.backend.volumes], tally
 
     results = on_each_rank(nodes, node)
     errors = [each for each in results if isinstance(each, BaseException)]
@@ -53,6 +48,6 @@ def on_team(trial, way, nodes=3, each=None, narrow=None, **changes):
         raise error
     if errors:
         raise MeshBroken("; ".join(map(str, errors)))
-    volumes, tallies, widths = zip(*results, strict=True)
-    assert len({*widths}) == 1 and all(tally == tallies[0] for tally in tallies)
-    return Solved(np.concatenate(volumes, 1), tallies[0], widths[0])
+    volumes, tallies = zip(*results, strict=True)
+    assert all(tally == tallies[0] for tally in tallies)
+    return Solved(np.concatenate(volumes, 1), tallies[0])

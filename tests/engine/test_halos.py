@@ -28,19 +28,17 @@ PLANES = np.random.default_rng(1).normal(0, 0.01, (GEOMETRY.planes, N, 2, N)).as
 SKETCH = Sketch(5)
 CUTS = (2, 4, 20)
 
-both_widths = pytest.mark.parametrize("narrow", [False, True], ids=["wide", "narrow"])
-
 
 class Node:
     """Some rows of a solve that draws near to `DATA`. It follows its own steps, to make keys."""
 
-    def __init__(self, mesh, rows, band, narrow, pool):
+    def __init__(self, mesh, rows, band, pool):
         self.z, self.pool = ZTransform(GEOMETRY), pool
         count = rows.stop - rows.start
         edges = {0, *range(0, count - 1, band), count}
         self.rows, self.cuts = rows, [slice(*ends) for ends in pairwise(sorted(edges))]
-        self.store = BandStore(Budget.unlimited(1, narrow), "unused")
-        self.state = State((count, NZ, N), narrow, in_memory)
+        self.store = BandStore(Budget.unlimited(1), "unused")
+        self.state = State((count, NZ, N), in_memory)
         self.fista, self.couriers = Fista(self, self.state, 1, 0.3, True), ThreadPoolExecutor(2)
         self.halos = Halos(mesh, self.couriers, self.fista)
 
@@ -51,13 +49,13 @@ class Node:
         return nullcontext()
 
     def step(self, number, bits):
-        table = Table(self.state.shape[0], N, 16 if self.state.narrow else WHOLE)
+        table = Table(self.state.shape[0], N, WHOLE)
         kept, update = np.zeros((self.state.shape[0], NZ, table.row_bytes), "u1"), table.update()
 
         def bands(order):
             return (PLANES[:, self.rows][:, self.cuts[band]] for band in order)
 
-        towards = (DATA[self.rows] - self.state.ahead(slice(None))) / 2
+        towards = (DATA[self.rows] - self.state.ahead) / 2
         gradient = Gradient(bands, towards, kept, lambda rows, at: update.adder(rows, (at, 0)))
         self.unfinished = list(range(len(self.cuts)))
         self.keys = np.zeros((NZ, SKETCH.size), np.float32)
@@ -74,13 +72,13 @@ class Node:
         assert band.number == self.unfinished.pop(0)
 
 
-def solved(bits, narrow, cuts=CUTS, band=1000, upset=lambda *_: None):
+def solved(bits, cuts=CUTS, band=1000, upset=lambda *_: None):
     """The state's arrays, its volume, the last sums, and the bytes sent. `bits` is by step."""
     spans = [slice(*ends) for ends in pairwise((0, *cuts, N))]
 
     def task(mesh):
         with ThreadPoolExecutor(3 - (mesh.rank + band) % 3) as pool:
-            node = Node(mesh, spans[mesh.rank], band, narrow, pool)
+            node = Node(mesh, spans[mesh.rank], band, pool)
             try:
                 for step, width in enumerate(bits):
                     upset(step, mesh.rank, node)
@@ -88,7 +86,7 @@ def solved(bits, narrow, cuts=CUTS, band=1000, upset=lambda *_: None):
             except (Damaged, MeshBroken) as error:
                 mesh.end(str(error))
                 return error
-        again = SKETCH.of_rows(node.state.ahead(slice(None)), node.rows.start)
+        again = SKETCH.of_rows(node.state.ahead, node.rows.start)
         np.testing.assert_allclose(node.keys, again, atol=1e-5 * abs(again).max())
         return node, sums, mesh.bytes_sent
 
@@ -101,7 +99,7 @@ def solved(bits, narrow, cuts=CUTS, band=1000, upset=lambda *_: None):
             contents(later.fista.before)[0], contents(earlier.state)[0][-1:]
         )
     arrays = list(map(np.concatenate, zip(*(contents(n.state) for n in nodes), strict=True)))
-    totals = [*np.sum(sums, 0)[:-1], max(each.peak for each in sums)]
+    totals = np.sum(sums, 0)
     return arrays, arrays[1], totals, sum(sent)
 
 
@@ -109,61 +107,53 @@ def worst_row(volume, exact):
     return np.sqrt(np.square(volume - exact).mean((1, 2)) / np.square(exact).mean((1, 2))).max()
 
 
-@both_widths
 @pytest.mark.parametrize("cuts", [(), (20,), (1, 2, 4, 7, 11, 39)])
 @pytest.mark.parametrize("band", [1, 2, 7, 1000])
-def test_the_state_and_its_keys_are_the_same_however_the_rows_are_split(
-    cuts, band, narrow, each_width
-):
-    expected, _, sums, _ = solved([WHOLE] * 4, narrow, ())
-    found, _, split_sums, _ = solved([WHOLE] * 4, narrow, cuts, band)
+def test_the_state_and_its_keys_are_the_same_however_the_rows_are_split(cuts, band, each_width):
+    expected, _, sums, _ = solved([WHOLE] * 4, ())
+    found, _, split_sums, _ = solved([WHOLE] * 4, cuts, band)
     assert all(part.any() for part in expected)
     for whole, joined in zip(expected, found, strict=True):
         np.testing.assert_array_equal(joined, whole)
     np.testing.assert_allclose(split_sums, sums, rtol=1e-9)
 
 
-@both_widths
 @pytest.mark.parametrize("bits", [8, 16])
-def test_each_width_saves_its_bytes_and_keeps_every_row_close(bits, narrow):
-    _, exact, _, whole = solved([WHOLE] * STEPS, narrow)
-    _, volume, _, sent = solved([bits] * STEPS, narrow)
-    # The dual's own rounding, to 16 bits or 10, makes any difference as large as its unit.
-    assert 0 < worst_row(volume, exact) <= (2**-8 if bits == 8 or narrow else 1e-4)
+def test_each_width_saves_its_bytes_and_keeps_every_row_close(bits):
+    _, exact, _, whole = solved([WHOLE] * STEPS)
+    _, volume, _, sent = solved([bits] * STEPS)
+    # The dual's own rounding, to 16 bits, makes any difference as large as its unit.
+    assert 0 < worst_row(volume, exact) <= (2**-8 if bits == 8 else 1e-4)
     assert sent <= whole * (1.001 * code_bytes(N, bits) / (4 * N) + 0.001)
 
 
-@both_widths
-def test_rounding_does_not_depend_on_bands_or_threads(narrow, each_width):
-    expected = solved([8] * STEPS, narrow)[0]
+def test_rounding_does_not_depend_on_bands_or_threads(each_width):
+    expected = solved([8] * STEPS)[0]
     for band in 1, 5:
-        for whole, found in zip(expected, solved([8] * STEPS, narrow, band=band)[0], strict=True):
+        for whole, found in zip(expected, solved([8] * STEPS, band=band)[0], strict=True):
             np.testing.assert_array_equal(found, whole)
 
 
-@both_widths
-def test_the_width_may_change_and_rounding_may_stop(narrow):
-    volume = solved([32, 16, 8, 32, 8, 32, 32, 16, 8, 8, 16, 8], narrow)[1]
-    assert 0 < worst_row(volume, solved([WHOLE] * STEPS, narrow)[1]) < 2**-8
+def test_the_width_may_change_and_rounding_may_stop():
+    volume = solved([32, 16, 8, 32, 8, 32, 32, 16, 8, 8, 16, 8])[1]
+    assert 0 < worst_row(volume, solved([WHOLE] * STEPS)[1]) < 2**-8
 
 
-@both_widths
-def test_new_halos_take_up_a_solve_in_its_middle(narrow):
+def test_new_halos_take_up_a_solve_in_its_middle():
     def again(step, rank, node):
         if step == 3:
             node.halos = Halos(node.halos._mesh, node.couriers, node.fista)
 
-    found, expected = (solved([WHOLE] * 6, narrow, upset=u)[1] for u in (again, lambda *_: None))
+    found, expected = (solved([WHOLE] * 6, upset=u)[1] for u in (again, lambda *_: None))
     np.testing.assert_array_equal(found, expected)
 
 
-@both_widths
 @pytest.mark.parametrize("side", [BEFORE, AFTER])
 @pytest.mark.parametrize("which", ["_own", "_other"])
-def test_a_damaged_row_is_never_used(side, which, narrow):
+def test_a_damaged_row_is_never_used(side, which):
     def damage(step, rank, node):
         if step == 3 and rank == 2:
             getattr(node.halos, which)[side].kept[0, 3, 0] ^= 1
 
     with pytest.raises(Damaged, match="boundary row"):
-        solved([8] * 4, narrow, upset=damage)
+        solved([8] * 4, upset=damage)

@@ -1,7 +1,6 @@
 """The iteration on each of its routes, with threads as the nodes."""
 
 import gc
-import random
 import time
 import weakref
 from collections import Counter
@@ -10,7 +9,6 @@ from functools import cache
 import numpy as np
 import pytest
 
-from benchmarks.reuse.one_node import latest_answers
 from benchmarks.reuse.trials import Case, Trial
 from nearhit.backends.cpu.misses import Misses, NearMisses
 from nearhit.cache.local.codes import Damaged, Table, pass_rows
@@ -18,31 +16,23 @@ from nearhit.cache.policy.rounding import Bits
 from nearhit.cache.split import planner
 from nearhit.engine import reuse
 from nearhit.lamino.operators.planes import Planes, from_pieces
-from nearhit.team import socket_exchange
 from nearhit.team.mesh import MeshBroken
 from nearhit.team.trip import Trip
 from tests.engine.team import WAYS, on_team
 from tests.recon.jobs import distance
-from tests.recon.late_answers import HeldTrip
 
 USUAL = Case("particles", 64, iterations=30)
-FAINT = Case("tissue", 48, width=3, contrast=0.01, plate=1.25, dose=1e7, iterations=20)
 trial_of = cache(Trial)
 
 every_way = pytest.mark.parametrize("way", WAYS)
 between_machines = pytest.mark.parametrize("way", ["streamed", "offloaded and streamed"])
 
 
-pytestmark = pytest.mark.usefixtures("one_blas_thread", "narrow_despite_peaks")
+pytestmark = pytest.mark.usefixtures("one_blas_thread", "early_hits")
 
 
 def exact(trial, weight=1.0):
     return trial.solve_all([weight])[0][0]
-
-
-def outcome_of(trial, volume):
-    crop = trial.geometry.crop
-    return trial.judge(volume[crop, :, crop].swapaxes(0, 1), 0, 0)
 
 
 def values_of(table, kept, origin=(0, 0)):
@@ -62,11 +52,10 @@ def test_an_exact_sweep_gives_the_bits_of_one_process(way):
 
 
 @every_way
-@pytest.mark.parametrize("weights", [(1.0, 3.0), (1.0, 0.0)], ids=["narrow", "wide"])
+@pytest.mark.parametrize("weights", [(1.0, 3.0), (1.0, 0.0)], ids=["damped", "undamped"])
 def test_a_cached_sweep_keeps_each_weight_on_its_course(way, weights):
     trial = trial_of(Case("particles", 64))
-    volumes, tally, narrow = on_team(trial, way, tv_weights=weights)
-    assert narrow == all(weights)
+    volumes, tally = on_team(trial, way, tv_weights=weights)
     assert "".join(tally.hits).count("1") > 0.13 * len("".join(tally.hits))
     assert tally.lookups + tally.bypassed == 2 * len("".join(tally.hits))
     for volume, weight in zip(volumes, weights, strict=True):
@@ -90,30 +79,10 @@ def test_odd_sizes(case, nodes, way):
     np.testing.assert_array_equal(
         on_team(trial, way, nodes, tolerance=None).volumes[0], exact(trial)
     )
-    volumes, tally, _ = on_team(trial, way, nodes)
+    volumes, tally = on_team(trial, way, nodes)
     assert distance(volumes[0], exact(trial)) < 0.01
     assert len(tally.hits) == case.iterations
     assert tally.near_misses == tally.lookups - tally.hits_local
-
-
-@every_way
-def test_a_faint_sample_is_wide_from_the_start(way):
-    trial, widths = trial_of(FAINT), set()
-    volumes = on_team(trial, way, each=lambda engine, _: widths.add(engine.narrow)).volumes
-    assert widths == {False} and outcome_of(trial, volumes[0]).on_course
-
-
-@every_way
-def test_a_narrow_state_that_its_scan_does_not_bear_widens_after_one_step(way):
-    trial, widths = trial_of(USUAL), {}
-
-    def each(engine, iteration):
-        widths[iteration], engine.bears_narrow = engine.narrow, iteration < 9
-
-    volumes, tally, _ = on_team(trial, way, each=each)
-    assert list(widths.values()) == [True] * 10 + [False] * 21
-    assert outcome_of(trial, volumes[0]).on_course
-    assert len(tally.hits) == 30 and tally.hits_local == "".join(tally.hits).count("1")
 
 
 @every_way
@@ -129,79 +98,53 @@ def test_a_step_that_is_too_long_is_shortened_as_in_the_exact_solve(way, monkeyp
 
 @pytest.mark.parametrize("way", ["shared", "streamed"])
 @pytest.mark.parametrize("wrongly", [False, True], ids=["", "planned wrongly"])
-def test_by_the_true_planes_no_hit_or_late_answer_is_outside_the_tolerance(
-    way, wrongly, monkeypatch
-):
-    """So fine a tolerance is the tightest gate, unless the solve is short."""
-    trial, tolerance = trial_of(Case("particles", 64)), 0.004
+def test_by_the_true_planes_no_hit_is_outside_the_tolerance(way, wrongly, monkeypatch):
+    """So fine a tolerance is the tightest gate."""
+    trial, tolerance = trial_of(USUAL), 0.004
     monkeypatch.setattr(planner, "_MARGIN", 10.0 if wrongly else planner._MARGIN)
-    g, late = trial.geometry, np.zeros((81, trial.geometry.planes), bool)
-    inputs = np.zeros((81, g.n, g.nz, g.n), np.float32)
+    g = trial.geometry
+    inputs = np.zeros((31, g.n, g.nz, g.n), np.float32)
 
     def note(engine, iteration):
-        inputs[iteration, engine.backend.local.rows] = engine.backend.states[0].ahead(slice(None))
-        for misses in engine.solves[0].passes._overdue if iteration else ():
-            late[iteration - 1, misses.late] = True
+        inputs[iteration, engine.backend.local.rows] = engine.backend.states[0].ahead
 
-    with latest_answers():
-        volumes, tally, _ = on_team(trial, way, each=note, tolerance=tolerance)
+    volumes, tally = on_team(trial, way, each=note, tolerance=tolerance)
     entries, worst = 0, 0
-    for volume, hits, were_late in zip(inputs[1:], tally.hits[1:], late[1:], strict=False):
+    for volume, hits in zip(inputs[1:], tally.hits[1:], strict=False):
         planes = np.einsum("pcz,yzx->pcyx", trial.operator.z.matrix, volume).reshape(g.planes, -1)
         hit, usual = np.array(list(hits)) == "1", np.linalg.norm(planes) / np.sqrt(g.planes)
         apart = np.linalg.norm(planes - entries, axis=1) / usual
-        worst = max(worst, apart[hit | were_late].max(initial=0))
+        worst = max(worst, apart[hit].max(initial=0))
         entries = np.where(hit[:, None], entries, planes)
     assert 0.5 * tolerance < worst <= tolerance
-    assert late.sum() == tally.late_answers
     assert tally.near_misses == tally.lookups - tally.hits_local  # every catch-up was computed
     assert distance(volumes[0], exact(trial)) < 0.005
 
 
 def slow_node(monkeypatch):
-    """Its answers come a step late, and it may still work on a plane when the next rows come."""
     operate = NearMisses._operate
 
     def slowly(misses, *arguments):
-        time.sleep(0.01 * (misses._local.team.rank == HeldTrip.slow))
+        time.sleep(0.01 * (misses._local.team.rank == 1))
         operate(misses, *arguments)
 
     monkeypatch.setattr(NearMisses, "_operate", slowly)
 
 
-def slow_link(monkeypatch):
-    """It reorders the answers, and some come between two bands of a step."""
-    results, chances = NearMisses.results, [random.Random(rank) for rank in range(3)]
-
-    def then_some_come(misses, *arguments):
-        found, chance = results(misses, *arguments), chances[misses._local.team.rank]
-        for layer in list(misses.trip.held) if misses.trip else ():
-            if chance.random() < 0.5:
-                misses.trip.deliver(layer)
-        return found
-
-    monkeypatch.setattr(NearMisses, "results", then_some_come)
-
-
 @between_machines
-@pytest.mark.parametrize("slow", [slow_node, slow_link])
-def test_late_answers_are_added_to_every_band_once(way, slow, monkeypatch):
-    """With fine rounding and no lead, the total must be the gradient at the held inputs."""
+def test_a_slow_nodes_answers_are_added_to_every_band_once(way, monkeypatch):
+    """Once the leads are taken back, a finely rounded total is the gradient at the held inputs."""
     trial, g = trial_of(USUAL), trial_of(USUAL).geometry
     total = np.zeros_like(trial.data_term)
     held = np.zeros((g.planes, g.n, 2 * g.n), np.float32)
     monkeypatch.setattr("nearhit.cache.policy.rounding.fewest_bits", lambda *_: Bits(16, 16))
     monkeypatch.setattr("nearhit.backends.cpu.misses.NearMisses._units", lambda *_: None)
-    monkeypatch.setattr("nearhit.cache.split.planner.leads", lambda age: 0 * age)
-    monkeypatch.setattr("nearhit.cache.split.planner.MOST_LOAD", np.inf)
-    monkeypatch.setattr(reuse, "MOST_LATE", 0.5)
-    monkeypatch.setattr(socket_exchange, "Trip", HeldTrip)
-    slow(monkeypatch)
+    slow_node(monkeypatch)
 
     def each(engine, iteration):
         local = engine.backend.local
-        if iteration == 29:  # no step follows the last, to take in its late answers
-            reuse.MOST_LATE = 0
+        if iteration == 26:
+            engine.solves[0].planner._tolerance = 0
         if iteration == 30:
             engine.backend.arrays()  # which brings the rows on disk up to date
             entries = engine.solves[0].passes.entries
@@ -210,8 +153,8 @@ def test_late_answers_are_added_to_every_band_once(way, slow, monkeypatch):
             for rows, band in zip(local.cuts, bands, strict=True):
                 held[:, local.rows][:, rows] = values_of(entries.held, band, (0, rows.start))
 
-    tally = on_team(trial, way, each=each, narrow=False).tally
-    assert tally.late_answers >= 5
+    tally = on_team(trial, way, each=each).tally
+    assert tally.hit_rate > 0.1 and "1" not in "".join(tally.hits[-2:])
     planes, gradient = np.array([from_pieces(plane) for plane in held]), np.empty_like(total)
     for kernel, plane in zip(trial.operator.kernels, planes, strict=True):
         trial.operator.planes.apply(kernel, plane)
@@ -258,9 +201,8 @@ def test_an_offloaded_solve_sends_as_little_and_waits_for_all_no_more_often():
         ("shared", slice(None), 0x7F),  # enough to show in the volume, were it built on
     ],
 )
-@pytest.mark.parametrize("narrow", [True, False], ids=["narrow", "wide"])
 @pytest.mark.parametrize("what", ["total", "input", "owner"])
-def test_a_damaged_entry_is_computed_again(where, bits, what, narrow, way, caplog):
+def test_a_damaged_entry_is_computed_again(where, bits, what, way, caplog):
     def damage(engine, iteration):
         if (iteration, engine.team.rank) != (15, 1):
             return
@@ -274,7 +216,7 @@ def test_a_damaged_entry_is_computed_again(where, bits, what, narrow, way, caplo
             owed[5, where] ^= bits
 
     trial = trial_of(USUAL)
-    volumes, tally, _ = on_team(trial, way, each=damage, narrow=narrow)
+    volumes, tally = on_team(trial, way, each=damage)
     assert distance(volumes[0], exact(trial)) < 0.005
     assert caplog.text.count("did not match its checksum") == 3  # once on each node
     assert len(tally.hits) == USUAL.iterations and "1" in "".join(tally.hits[-5:])

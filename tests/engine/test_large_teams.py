@@ -7,7 +7,7 @@ from benchmarks.reuse.trials import Case, Trial
 from nearhit.team.groups import GROUPS_VARIABLE
 from tests.engine.team import on_team
 
-pytestmark = pytest.mark.usefixtures("one_blas_thread", "narrow_despite_peaks")
+pytestmark = pytest.mark.usefixtures("one_blas_thread", "early_hits")
 
 
 @pytest.mark.parametrize(("way", "nodes"), [("stacked", 13), ("offloaded", 5)])
@@ -22,7 +22,7 @@ def test_an_exact_solve_through_relays_gives_the_bits_of_one_process(way, nodes,
 def test_a_cached_solve_through_relays_hits_and_keeps_its_course(way, monkeypatch):
     monkeypatch.setenv(GROUPS_VARIABLE, "2")
     trial = Trial(Case("particles", 64, iterations=30))
-    (found,), tally, _ = on_team(trial, way, 5)
+    (found,), tally = on_team(trial, way, 5)
     exact = trial.solve_all([1.0])[0][0]
     assert "1" in "".join(tally.hits)
     assert np.linalg.norm(found - exact) < 0.005 * np.linalg.norm(exact)

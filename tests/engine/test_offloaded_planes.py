@@ -9,10 +9,11 @@ import pytest
 from benchmarks.reuse.trials import Case, Trial
 from nearhit.backends.cpu.misses import Misses
 from nearhit.backends.cpu.stream_room import StreamRoom
-from nearhit.engine import reuse
 from nearhit.engine.budget import Exchanges
 from tests.engine import team
 from tests.recon.hooks import spent
+
+pytestmark = pytest.mark.usefixtures("early_hits")
 
 
 @cache
@@ -23,9 +24,8 @@ def trial():
 def solve(nodes, way="offloaded", **budget):
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(team, "spent", lambda *arguments: replace(spent(*arguments), **budget))
-        patch.setattr(reuse, "MOST_LATE", 0)  # or the bits would depend on timing
         patch.setattr("nearhit.backends.cpu.fista.MOST_KEPT", 100)
-        return team.on_team(trial(), way, nodes, narrow=True).volumes
+        return team.on_team(trial(), way, nodes).volumes
 
 
 all_on_disk = cache(solve)
@@ -56,19 +56,19 @@ def test_a_stream_with_little_room_is_held_back_or_stacked(monkeypatch):
     expected, kinds, send = all_on_disk(2), set(), Misses.send_the_rest
     monkeypatch.setattr(Misses, "send_the_rest", noting)
     monkeypatch.setattr("nearhit.backends.cpu.misses._LEAST_MESSAGE", 0)
-    np.testing.assert_array_equal(solve(2, "offloaded and streamed", streams=50_000), expected)
+    for room in 50_000, 80_000, 120_000:
+        np.testing.assert_array_equal(solve(2, "offloaded and streamed", streams=room), expected)
     assert kinds == {(True, False), (True, True), (False, True)}
 
 
 def test_no_stream_that_fits_holds_more_than_the_room():
-    rng, room, last, overdue, fitted = np.random.default_rng(0), StreamRoom(1000), 0, 0, 0
+    rng, room, last, fitted = np.random.default_rng(0), StreamRoom(1000), 0, 0
     for arriving, answers, in_work in rng.integers(1, [700, 500, 100], (500, 3)).tolist():
         room.note_step(last)
-        late = last * room.may_be_late(last)
         if (limits := room.limits(arriving, answers, in_work)).fits:
             fitted += 1
             results = min(in_work, answers) if limits.paced else answers
-            assert arriving + limits.backlog + last + overdue <= 1000
-            assert arriving + results + answers + late <= 1000
-        last, overdue = answers, late
+            assert arriving + limits.backlog + last <= 1000
+            assert arriving + results + answers <= 1000
+        last = answers
     assert fitted > 250

@@ -17,7 +17,7 @@ from nearhit.team.alone import Alone
 from tests.engine.states import plain_prox
 from tests.recon.jobs import distance
 
-pytestmark = pytest.mark.usefixtures("one_blas_thread")
+pytestmark = pytest.mark.usefixtures("one_blas_thread", "early_hits")
 SKETCH = Sketch(1)
 
 
@@ -27,7 +27,6 @@ def nothing(*_, **__):
 
 class PlainBackend:
     steps_on_host = True
-    offers_narrow = False
     allocate = prepare = release = nothing
 
     def __init__(self, trial):
@@ -75,11 +74,11 @@ class InPlace(Exact):
 
     def convolve(self, more):
         results = self.operator.work.reshape(len(self.operator.work), -1)
-        before, self.answers = results.copy(), np.zeros((3, len(results)))
+        before, self.answers = results.copy(), np.zeros((2, len(results)))
         if more:
             self.compute(more.missed)
             new, old = results[more.missed], before[more.missed]
-            self.answers[:2, more.missed] = np.square([new - old, new], dtype=float).sum(2)
+            self.answers[:, more.missed] = np.square([new - old, new], dtype=float).sum(2)
 
     def are_sound(self):
         return True

@@ -9,7 +9,6 @@ import pytest
 
 from benchmarks.reuse.trials import Case, Trial
 from nearhit.backends.cpu.fista import Fista
-from nearhit.engine import reuse
 from nearhit.recon.job.memory import MemoryNeeds
 from nearhit.state.offload.pager import Pager
 from nearhit.state.offload.rows import RowPipeline
@@ -17,6 +16,7 @@ from tests.engine import team
 from tests.recon.hooks import spent
 
 ITERATIONS = 17
+pytestmark = pytest.mark.usefixtures("early_hits")
 
 
 @cache
@@ -24,7 +24,7 @@ def trial():
     return Trial(Case("chip", 40, iterations=ITERATIONS))
 
 
-def solve(monkeypatch, nodes, narrow, way="offloaded", saves=(), **budget):
+def solve(monkeypatch, nodes, way="offloaded", saves=(), **budget):
     """The volume, and what each node would have saved after each iteration in `saves`."""
     saved = {}
 
@@ -34,31 +34,29 @@ def solve(monkeypatch, nodes, narrow, way="offloaded", saves=(), **budget):
             saved[engine.team.rank, iteration] = b"".join(array.tobytes() for array in arrays)
 
     def changed(*arguments):
-        found = spent(*arguments)
-        return replace(found, wide=found.wide and replace(found.wide, **budget), **budget)
+        return replace(spent(*arguments), **budget)
 
     monkeypatch.setattr(team, "spent", changed)
-    monkeypatch.setattr(reuse, "MOST_LATE", 0)  # or the bits would depend on timing
     monkeypatch.setattr("nearhit.backends.cpu.fista.MOST_KEPT", 100)
-    return team.on_team(trial(), way, nodes, each, narrow).volumes, saved
+    return team.on_team(trial(), way, nodes, each).volumes, saved
 
 
 @pytest.mark.parametrize(
-    ("nodes", "narrow", "way", "rows_kept"),
+    ("nodes", "way", "rows_kept"),
     [
-        (1, True, "offloaded", 0),
-        (3, True, "offloaded", 4),
-        (3, False, "offloaded", 0),
-        (2, True, "offloaded and streamed", 5),
+        (1, "offloaded", 0),
+        (3, "offloaded", 4),
+        (3, "offloaded", 0),
+        (2, "offloaded and streamed", 5),
     ],
 )
-def test_replays_change_no_bit_of_a_volume_or_a_save(nodes, narrow, way, rows_kept, monkeypatch):
+def test_replays_change_no_bit_of_a_volume_or_a_save(nodes, way, rows_kept, monkeypatch):
     behind, catch_up = [], Fista.catch_up
     monkeypatch.setattr(
         Fista, "catch_up", lambda f: (behind.append(len(f._postponed)), catch_up(f))
     )
     memory = {"arrays": 1 << 30, "rows_kept": rows_kept}
-    arguments = monkeypatch, nodes, narrow, way, (6, 7, 9)
+    arguments = monkeypatch, nodes, way, (6, 7, 9)
     expected, saves = solve(*arguments, postponed=0, **memory)
     assert set(behind) == {0}
     volumes, replayed_saves = solve(*arguments, postponed=2, **memory)
@@ -71,7 +69,7 @@ def test_they_save_most_writes_of_the_state(monkeypatch):
     def writes(postponed):
         trial()  # whose own exact solve must not count
         written.clear()
-        solve(monkeypatch, 1, True, postponed=postponed)
+        solve(monkeypatch, 1, postponed=postponed)
         return sum(written)
 
     def noting(pipeline, step, changed):

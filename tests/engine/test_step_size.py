@@ -64,7 +64,7 @@ def test_any_estimate_that_is_too_low_gives_the_same_volume(share, nonnegative, 
         monkeypatch.setattr(Planes, "lipschitz", estimate)
         with engine_for(operator, data_term, nonnegative) as engine:
             shortening = engine.run().shortening
-            return engine.backend.volumes[0].values, shortening
+            return engine.backend.volumes[0], shortening
 
     right, untouched = solve(norm / 1.2)
     volume, shortening = solve(share * norm)

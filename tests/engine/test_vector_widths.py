@@ -9,13 +9,12 @@ from nearhit.backends.cpu.backend import CpuBackend
 from nearhit.lamino.native import builds
 from tests.engine.team import on_team
 
-pytestmark = pytest.mark.usefixtures("one_blas_thread", "narrow_despite_peaks")
+pytestmark = pytest.mark.usefixtures("one_blas_thread", "early_hits")
 
 
 @pytest.mark.skipif(len(builds.widths()) < 2, reason="this processor runs only one width")
 @pytest.mark.parametrize("way", ["streamed", "stacked"])  # only one machine shares memory
-@pytest.mark.parametrize("narrow", [True, False], ids=["narrow", "wide"])
-def test_nodes_of_different_widths_agree_on_their_plans_and_halos(way, narrow, monkeypatch):
+def test_nodes_of_different_widths_agree_on_their_plans_and_halos(way, monkeypatch):
     """Nodes check both against each other, and a mismatch would end the solve."""
     trial, used = Trial(Case("particles", 64, iterations=40)), set()
     start, make = threading.Thread.start, CpuBackend.__init__
@@ -35,7 +34,7 @@ def test_nodes_of_different_widths_agree_on_their_plans_and_halos(way, narrow, m
     monkeypatch.setattr(builds, "operators", operators)
     monkeypatch.setattr(threading.Thread, "start", inheriting)
     monkeypatch.setattr(CpuBackend, "__init__", on_a_processor)
-    volumes, tally, _ = on_team(trial, way, narrow=narrow)
+    volumes, tally = on_team(trial, way)
     crop = trial.geometry.crop
     outcome = trial.judge(volumes[0][crop, :, crop].swapaxes(0, 1), tally.hit_rate, 0)
     assert used == set(builds.widths())

@@ -53,7 +53,7 @@ class Scenario:
     queued: bool = False
     """Each job claims a whole node's memory, so the others wait until the first has ended."""
     wide_planes: bool = False
-    """Rows are worked on in bands, convolutions may be rough, and one node answers slowly."""
+    """Rows are worked on in bands, and one node answers slowly."""
     one_core: bool = False
     """For all processes together."""
     scan: str = "chip"

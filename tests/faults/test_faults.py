@@ -68,6 +68,7 @@ SHORT = {
     "stalled disk": Scenario((("stalled_first_save", "member"),), save_every=None, clients=0),
     "both copies damaged": Scenario((("lose_both_copies", "damaged"),), clients=0),
     "rack lost": Scenario((("lose_rack",),), nodes=4, racks=2, clients=0),
+    "half the ring lost": Scenario((("lose_row",),), nodes=8, clients=0),
     "two of three holders lost": Scenario((("lose_any_two",),), nodes=4, copies=3, clients=0),
     "every holder lost": Scenario((("lose_every_holder", "for good"),), nodes=4, clients=0),
     "spare lost": Scenario((("lose_spare", "kill"),), nodes=4, spare=True, clients=0),
@@ -119,15 +120,15 @@ def test_no_promise_is_broken(play, name):
 @pytest.mark.parametrize(
     ("path", "setting"),
     [
-        ("narrow bands", {"cached": True}),
-        ("late answers", {"cached": True, "sockets": True}),
+        ("bands", {"cached": True}),
+        ("streams", {"cached": True, "sockets": True}),
     ],
 )
 def test_no_promise_is_broken_with_wide_planes(play, path, setting):
     faults = ("flip_arenas",), ("kill", "worker", "member")
     outcome = play(Scenario(faults, wide_planes=True, clients=0, **setting))
     assert not outcome.violations, summary(outcome.violations)
-    for taken in (path, "rough convolutions", "rounded halos"):
+    for taken in (path, "rounded halos"):
         assert outcome.figures[f"runs with {taken}"], taken
     assert outcome.figures["runs with recycled planes"] or not setting.get("sockets")
     assert outcome.figures["solver hits"] > 0

@@ -251,23 +251,12 @@ def _act_large(groups, offload, queued):
             sizes = {"stack": room, "streams": room, "postponed": 2}
             if offload == "streams":  # which must leave room for a stack, and have no replays
                 sizes = {"stack": 0, "streams": self.memory}
-            wide = self.wide and self.wide.budget(*arguments)
-            return module.Budget(threads, 0, self.plane, 3, kernels=0, data=0, wide=wide, **sizes)
+            return module.Budget(threads, 0, self.plane, 3, kernels=0, data=0, **sizes)
 
 
 def _act_wide(note):
     """Take the paths of wide planes, with one slow node, and note each one taken."""
     took = functools.cache(lambda path: note("path", name=path))
-
-    @on_import("nearhit.lamino.operators.planes")
-    def _(module):
-        module._LEAST_ROUGH = 16
-
-        @around(module.Planes, "convolve")
-        def _(convolve, self, kernel, plane, rough, *more):
-            if rough and self._is_large:
-                took("rough convolutions")
-            convolve(self, kernel, plane, rough, *more)
 
     @on_import("nearhit.team.recycling")
     def _(module):
@@ -314,13 +303,13 @@ def _act_wide(note):
     def _(module):
         @around(module.CachedSolve, "step")
         def _(step, self, *arguments, **options):
-            if self.passes.state.narrow and len(self.passes._local.cuts) > 1:
-                took("narrow bands")
+            if len(self.passes._local.cuts) > 1:
+                took("bands")
             coming = self.passes._coming
             if coming and coming.trip and self.passes._local.store.is_on_disk:
                 took("offloaded streams")
-            if self.counts.late_answers:
-                took("late answers")
+            if coming and coming.trip:
+                took("streams")
             return step(self, *arguments, **options)
 
 

@@ -16,7 +16,6 @@ from nearhit.lamino.operators.planes import Planes, from_pieces, piece_width, to
 from nearhit.lamino.operators.ztransform import ZTransform
 from nearhit.lamino.scratch import scratch
 from nearhit.parallel import parallel_map
-from tests.lamino.tv_reference import narrow_state
 
 pytestmark = pytest.mark.usefixtures("each_width")
 
@@ -172,30 +171,6 @@ def decoded(codes):
     return np.array([from_pieces(each) for each in pieces])
 
 
-@pytest.mark.parametrize("n", [260, 400])
-def test_a_rough_convolution_follows_the_exact_one(n):
-    operator = Planes(rounded_case(n)[0])
-    kernel = np.empty(operator.kernel_shape, np.float32)
-    operator.kernel(1, kernel)
-    exact = np.random.default_rng(n).standard_normal((n, 2, n), np.float32)
-    rough = exact.copy()
-    operator.apply(kernel, exact)
-    operator.apply(kernel, rough, rough=True)
-    assert_close(rough, exact, 1e-4)
-    assert not np.array_equal(rough, exact)
-
-
-@pytest.mark.parametrize("angles", [np.arange(7.0), np.arange(60) * np.pi / 30])
-def test_a_narrow_kernel_follows_the_whole_one(angles):
-    operator = Planes(make_geometry(angles, 20, 20, 70, slices=6))
-    operator.kernel(1, kernel := np.empty(operator.kernel_shape, np.float32))
-    operator.narrow(kernel, narrow := np.empty(operator.narrow_kernel_shape, np.int16))
-    exact = np.random.default_rng(0).standard_normal((70, 2, 70), np.float32)
-    operator.apply(narrow, found := exact.copy())
-    operator.apply(kernel, exact)
-    assert_close(found, exact, 1e-4)
-
-
 @pytest.mark.parametrize("scale", [1e-20, 1, 1e20])
 @pytest.mark.parametrize("bits", [16, WHOLE])
 @pytest.mark.parametrize("n", [2, 16, 22, 64, 66, 150])
@@ -212,7 +187,7 @@ def test_planes_that_pass_through_ports_follow_plain_ones(n, bits, scale):
     for p in every:
         operator.kernel(p, kernel)
         operator.apply(kernel, planes[p])
-        operator.convolve(kernel, (one_of(inputs, p).reader(), one_of(answers, p).writer()), False)
+        operator.convolve(kernel, (one_of(inputs, p).reader(), one_of(answers, p).writer()))
     assert_close(decoded(answers) / scale, planes / scale, close)
     results = np.zeros((2, *volume.shape), np.float32)
     for stack, result in zip((planes, answers.reader()), results, strict=True):
@@ -221,14 +196,14 @@ def test_planes_that_pass_through_ports_follow_plain_ones(n, bits, scale):
 
 
 @pytest.mark.parametrize("n", [260, 400])
-def test_a_rough_convolution_between_ports_follows_the_exact_one(n):
+def test_a_large_convolution_between_ports_follows_the_plain_one(n):
     geometry, volume, _ = rounded_case(n, slices=2)
     operator, codes = Planes(geometry), one_of(new_codes(geometry, WHOLE, np.array([0])), 0)
     operator.kernel(1, kernel := np.empty(operator.kernel_shape, np.float32))
     to_pieces(volume, codes.array[0].view(np.float32))
-    operator.convolve(kernel, (codes.reader(), codes.writer()), rough=True)
+    operator.convolve(kernel, (codes.reader(), codes.writer()))
     operator.apply(kernel, volume)
-    assert_close(decoded(codes)[0], volume, 1e-4)
+    assert_close(decoded(codes)[0], volume, 2e-6)
 
 
 @pytest.mark.parametrize("n", [392, 590])
@@ -241,7 +216,7 @@ def test_threads_that_share_a_plane_give_the_bits_of_one(n):
     def outcome(pool):
         reply = one_of(new_codes(geometry, 6, np.array([0])), 0)
         kept = np.zeros((n, owed.owed_bytes(codes.width)), "u1"), np.zeros(owed.notes_shape(n))
-        convolve = partial(operator.convolve, kernel, rough=True, pool=pool)
+        convolve = partial(operator.convolve, kernel, pool=pool)
         owed.answer(lambda *ports: convolve(ports), codes, reply, *kept, True)
         operator.apply(kernel, whole := volume.copy(), pool=pool)
         return [each.tobytes() for each in (whole, reply.array, *kept)]
@@ -271,15 +246,6 @@ def test_a_total_adds_up_the_answers_of_some_planes_and_of_two_trips(n, kept_bit
             assert_close(rows, -0.5 * expected, 1e-4 if kept_bits == 16 else 2e-6)
 
 
-@pytest.mark.parametrize("n", [22, 130])
-def test_a_narrow_state_is_transformed_as_its_values_are(n):
-    geometry, volume, planes = rounded_case(n)
-    z, every, state = ZTransform(geometry), np.arange(geometry.planes), narrow_state(volume.shape)
-    z.forward(state.ahead(slice(None)), every, expected := planes.copy())
-    z.forward(state.lines(slice(None)), every, planes)
-    assert_close(planes, expected, 2e-6)
-
-
 @pytest.mark.parametrize("value", [0, np.nan, np.inf, -np.inf])
 def test_rounding_keeps_zeros_and_hides_nothing_that_is_not_finite(value):
     geometry, volume, _ = rounded_case(32)
@@ -302,8 +268,8 @@ def test_ports_of_another_shape_are_refused():
         lambda: z.forward(volume, np.array([0]), one_of(codes, 0).writer()),
         lambda: z.adjoint(codes.reader(), volume[1:]),
         lambda: z.descend(codes.reader(), None, volume, 1.0, total),
-        lambda: operator.convolve(kernel, (short.reader(), one_of(codes, 0).writer()), False),
-        lambda: operator.convolve(kernel, (one_of(codes, 0).reader(), short.writer()), False),
+        lambda: operator.convolve(kernel, (short.reader(), one_of(codes, 0).writer())),
+        lambda: operator.convolve(kernel, (one_of(codes, 0).reader(), short.writer())),
         lambda: operator.project(0, short.reader()),
     ):
         with pytest.raises(ValueError, match="wrong shape"):

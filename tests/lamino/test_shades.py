@@ -63,12 +63,6 @@ def test_empty_frames_of_any_shape_have_no_shade(shape):
     assert measure_shades(np.zeros(shape, np.float32)) == Shades()
 
 
-@pytest.mark.parametrize("photons", [1e3, 1e6])
-def test_texture_that_fills_the_view_is_no_noise(photons):
-    frames = views(photons=photons) + 0.1 * np.sin(X / 2) * np.cos(Y / 3)
-    assert measure_shades(frames).noise == pytest.approx(photons**-0.5, rel=0.1)
-
-
 def test_a_light_part_beside_a_large_dense_body_is_no_drift():
     light = 0.01 * ((X > 60) & (BODY == 0))
     assert measure_shades(views(body=1, photons=1e7) + light).faintest < 0.02
@@ -85,29 +79,15 @@ def test_a_steady_shade_all_around_grains_may_be_a_light_plate():
     assert measure_shades(views(0, 20) + 0.003).faintest < 0.004
 
 
-@pytest.mark.parametrize("photons", [1e3, 1e6])
-def test_inclusions_count_as_features_but_neither_noise_nor_a_bodys_own_edges_do(photons):
-    assert measure_shades(views(1, 5, photons)).features > 0.03
-    widths = np.linspace(60, 110, 16)[:, None, None]
-    box = np.clip((widths - np.abs(X)) / 20, 0, 1) * (np.abs(Y) < 40)
-    for plain in views(1, 0, photons), views(0, 0, photons) + box:
-        assert measure_shades(plain).features < 2e-3
-
-
-def test_noise_that_a_scintillator_has_spread_is_no_feature():
-    frames = gaussian_filter(views(1, 0, 1e3), (0, 1, 1))
-    assert measure_shades(frames, spread=8).features == 0 < measure_shades(frames).features
-
-
-def test_only_a_solid_body_has_no_gaps():
-    assert measure_shades(views(1e-5, 20, 2e3)).has_gaps
-    assert not measure_shades(views(1, 20, 2e3)).has_gaps
+def test_only_gaps_may_hide_a_body():
+    assert measure_shades(views(1e-5, 20, 2e3)).hidden
+    assert not measure_shades(views(1, 20, 2e3)).hidden
 
 
 def test_the_smooth_noise_that_a_phase_filter_leaves_in_air_makes_no_gaps():
     weak = views(photons=1e4) + 0.012 * (np.hypot(X / 60, Y / 30) < 1)
     shades = measure_shades(gaussian_filter(weak, (0, 4, 4)))
-    assert not shades.has_gaps and shades.faintest > 0.05 * shades.densest
+    assert not shades.hidden and shades.faintest > 0.05 * shades.densest
 
 
 def test_a_body_that_the_noise_hides_between_markers_is_not_ruled_out():
@@ -129,14 +109,6 @@ def test_the_tail_that_a_strong_phase_filter_leaves_in_air_is_no_faint_part():
     assert shades.faintest > 0.05 * shades.densest
 
 
-@pytest.mark.parametrize("photons", [1e3, 1e6])
-def test_a_markers_density_follows_from_its_shade_and_its_width(photons):
-    """Noise moves the deepest pixel off the middle, which costs up to a third."""
-    body = np.median(BODY[BODY > 0])
-    assert 0.6 < 16 * body * measure_shades(views(1, 3, photons)).markers < 1.3
-    assert 16 * body * measure_shades(views(1, 0, photons)).markers < 0.1
-
-
 def test_a_wide_board_that_was_phase_filtered_with_repeated_edges_has_no_gaps(tmp_path):
     """With gaps, it is taken for markers in a light body and gets no hits."""
     board = {"size": 256, "slices": 40, "height": 112, "angles": 16, "sample_width": 2.7}
@@ -144,7 +116,7 @@ def test_a_wide_board_that_was_phase_filtered_with_repeated_edges_has_no_gaps(tm
     write_scan(Simulator(simulation), scan := tmp_path / "scan.h5")
     filter_by_hand(scan, simulation)
     with h5py.File(scan) as file:
-        assert not measure_shades(-np.log(file["by_hand"][:])).has_gaps
+        assert not measure_shades(-np.log(file["by_hand"][:])).hidden
 
 
 def beside_a_block(share, photons):
@@ -169,4 +141,4 @@ def test_neither_a_bodys_rim_nor_an_uneven_beam_is_a_light_part(photons, flaw):
 def test_a_scintillators_blur_between_crowded_grains_is_no_body(seed):
     grains = simulator_of(replace(draw("scintillator", 256, seed), angles=16, voxels=False))
     shades = measure_shades(grains.attenuation())
-    assert shades.has_gaps and shades.faintest > 0.1 * shades.densest
+    assert shades.faintest > 0.1 * shades.densest

@@ -11,17 +11,19 @@ from pathlib import Path
 from nearhit.backends.cpu.entries import Entries
 from nearhit.cache.local.codes import Damaged
 from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
+from nearhit.cache.split import allowance
+from nearhit.engine import error_limits
 from nearhit.engine.iteration import Engine
 from nearhit.recon.job.memory import MemoryNeeds
 from nearhit.recon.worker.saving import Saving
 from nearhit.state.offload.checked_file import CheckedFile
-from nearhit.team import socket_exchange
 from tests.faults.recorder import around
-from tests.recon.late_answers import HeldTrip
 
 
 def use(monkeypatch, folder, way, **settings):
     """The `settings` are those of `install`."""
+    if settings.get("early_hits"):
+        hit_early(monkeypatch.setattr)
     call = f"install({str(folder)!r}, {way!r}, **{settings!r})"
     (folder / "sitecustomize.py").write_text(f"from tests.recon.hooks import install\n{call}\n")
     paths = os.pathsep.join([str(folder), str(Path(__file__).parents[2])])
@@ -34,9 +36,15 @@ def steps(folder):
     return [json.loads(line) for line in (folder / "steps").read_text().splitlines()]
 
 
+def hit_early(set_attribute):
+    """Far looser limits than users get, so that a brief solve takes the paths of hits too."""
+    set_attribute(allowance, "FIRST_HIT", 5)
+    set_attribute(error_limits, "_DETAIL", 0.02)
+    set_attribute(error_limits, "_USUAL_ITERATIONS", 1)
+
+
 def spent(budget, way):
     """A job this small would never have to stack its planes between machines, or use its disk."""
-    wide = budget.wide and spent(budget.wide, way)
     if "streamed" not in way:
         budget = replace(budget, streams=0)
     if "offloaded" in way:
@@ -45,7 +53,7 @@ def spent(budget, way):
         budget = replace(budget, held_block=1 << 17, held_ring=1 << 18, stack_block=1 << 15)
     if "partly" in way:
         budget = replace(budget, arrays=1 << 30, rows_kept=7, joined_rows=6)
-    return replace(budget, wide=wide)
+    return budget
 
 
 def _is_file_of(name, link):
@@ -80,18 +88,18 @@ def _await_save(saving):
 
 
 def install(
-    folder, way, damage=(), again=False, unseen=False, slow=False, on_disk="", fail=(), widen=None
+    folder, way, damage=(), again=False, unseen=False, on_disk="", fail=(), early_hits=False
 ):
     """The leader's entries are damaged after each of the steps in `damage`, once the last save is
     committed, and only once unless `again`. The check before a step misses damage that is `unseen`,
-    as if that came just after it. If `slow`, its answers come as late as they may. With `on_disk`,
+    as if that came just after it. With `on_disk`,
     the damage is done to the scratch files of that pattern. The epoch ends before each step in
-    `fail`, likewise once unless `again`. The state widens after `widen` steps."""
+    `fail`, likewise once unless `again`. For `early_hits`, see `hit_early`."""
     saving = []
+    if early_hits:
+        hit_early(setattr)
     if unseen:
         Entries.are_sound = lambda self: True
-    if slow:
-        HeldTrip.slow, socket_exchange.Trip = 0, HeldTrip
     around(MemoryNeeds, "budget")(lambda budget, *arguments: spent(budget(*arguments), way))
 
     @around(Saving, "decide")
@@ -102,11 +110,9 @@ def install(
     @around(Engine, "_step")
     def _(step, self, done, *arguments, **options):
         backend, struck = self.backend, Path(folder, f"struck-{done}")
-        if widen and done + 1 >= widen:
-            self.bears_narrow = False
         if self.team.rank == 0:
             with open(Path(folder, "steps"), "a") as file:
-                facts = {"narrow": self.narrow, "convolves": backend.planes.operator.convolves}
+                facts = {"convolves": backend.planes.operator.convolves}
                 print(json.dumps({"done": done, **facts}), file=file)
             if done in fail and (again or not struck.exists()):
                 struck.touch()

@@ -24,7 +24,6 @@ every_way = pytest.mark.parametrize("way", ["shared", "streamed", "offloaded"])
 
 def solve(folder, name, **options):
     common = {"lamino_angle": TILT, "slices": 16, "iterations": 24, "nodes": 2, "no_checks": True}
-    common["tolerance"] = None if options.get("no_cache") else 0.1  # that of a full-length job
     return nearhit.reconstruct(folder / "scan.h5", out=folder / name, **common | options)
 
 
@@ -41,7 +40,7 @@ def assert_contrasts_are_kept(simulator, run, exact, within=0.02):
 
 
 @every_way
-def test_late_damage_sends_a_job_back_on_either_side_of_widening(way, tmp_path, monkeypatch):
+def test_late_damage_sends_a_job_back(way, tmp_path, monkeypatch):
     case = Case("chip", 48)
     write_scan(simulator := simulator_of(case), tmp_path / "scan.h5")
     job = {"slices": simulator.slices, "rotation_axis": simulator.axis, "save_every": 5}
@@ -50,11 +49,10 @@ def test_late_damage_sends_a_job_back_on_either_side_of_widening(way, tmp_path, 
     if way == "offloaded":  # the mirror mends such damage, so only other faults send the job back
         faults = {"damage": (6, 8, 12, 14, 16, 18), "fail": (7, 13, 17)}  # half are never redone
         reason = "a test ended the epoch"
-    hooks.use(monkeypatch, tmp_path, way, unseen=True, widen=10, **faults)
+    hooks.use(monkeypatch, tmp_path, way, unseen=True, early_hits=True, **faults)
     run = solve(tmp_path, "cached.h5", **job)
     assert run.resumed_from == [5, 10, 15]
     assert all(reason in each.reason for each in run.recoveries)
-    assert all(step["narrow"] == (step["done"] < 10) for step in hooks.steps(tmp_path))
     assert len(run.hits) == len(run.change) == 24
     assert run.hits_local == "".join(run.hits).count("1")
     assert_on_course(run, exact)
@@ -90,8 +88,8 @@ def test_such_a_job_is_as_strict_after_it_resumes(tmp_path, monkeypatch):
 def test_entries_that_are_damaged_in_every_iteration_are_misses(way, tmp_path, monkeypatch):
     simulate(tmp_path / "scan.h5", size=32, slices=8)
     exact = solve(tmp_path, "exact.h5", slices=8, no_cache=True)
-    hooks.use(monkeypatch, tmp_path, way, damage=tuple(range(1, 24)), again=True)
-    run = solve(tmp_path, "cached.h5", slices=8, tolerance=0.1)
+    hooks.use(monkeypatch, tmp_path, way, damage=tuple(range(1, 24)), again=True, early_hits=True)
+    run = solve(tmp_path, "cached.h5", slices=8)
     assert not run.recoveries and not run.hits_local
     assert_on_course(run, exact)
 
@@ -100,7 +98,7 @@ def test_entries_that_are_damaged_in_every_iteration_are_misses(way, tmp_path, m
 def test_entries_that_their_disk_has_damaged_are_misses(file, tmp_path, monkeypatch):
     simulate(tmp_path / "scan.h5", size=64, slices=16)
     exact = solve(tmp_path, "exact.h5", no_cache=True)
-    hooks.use(monkeypatch, tmp_path, "offloaded", damage=(12, 16), on_disk=file)
+    hooks.use(monkeypatch, tmp_path, "offloaded", damage=(12, 16), on_disk=file, early_hits=True)
     run = solve(tmp_path, "cached.h5")
     assert not run.recoveries
     assert_on_course(run, exact)
@@ -112,11 +110,11 @@ def test_a_total_that_its_disk_keeps_damaging_is_mended_bit_for_bit(
     way, late, tmp_path, monkeypatch
 ):
     simulate(tmp_path / "scan.h5", size=64, slices=16)
-    hooks.use(monkeypatch, tmp_path, way)
+    hooks.use(monkeypatch, tmp_path, way, early_hits=True)
     sound = solve(tmp_path, "cached.h5", nodes=1)  # the same job has the same keys
     volume = read(sound.volumes[0])
     damage = {"damage": (11, 12, 13), "on_disk": "gradient", "again": True, "unseen": late}
-    hooks.use(monkeypatch, tmp_path, way, **damage)
+    hooks.use(monkeypatch, tmp_path, way, early_hits=True, **damage)
     run = solve(tmp_path, "cached.h5", nodes=1, overwrite=True)
     assert (tmp_path / "struck-13").exists() and not run.recoveries
     assert run.hits_local == sound.hits_local > 0
@@ -126,7 +124,7 @@ def test_a_total_that_its_disk_keeps_damaging_is_mended_bit_for_bit(
 TOTAL_AND_MIRROR = "gradient*"
 
 
-@pytest.mark.parametrize("file", [TOTAL_AND_MIRROR, "narrow0"])
+@pytest.mark.parametrize("file", [TOTAL_AND_MIRROR, "volume0"])
 def test_a_total_or_state_that_its_disk_has_damaged_is_recovered(file, tmp_path, monkeypatch):
     simulate(tmp_path / "scan.h5", size=64, slices=16)
     exact = solve(tmp_path, "exact.h5", no_cache=True)
@@ -150,7 +148,7 @@ def test_a_lasting_bad_spot_under_the_total_is_never_computed_on(tmp_path, monke
 def test_a_job_that_needs_its_node_outlasts_repeated_damage(damage, tmp_path, monkeypatch):
     simulate(tmp_path / "scan.h5", size=64, slices=16)
     exact = solve(tmp_path, "exact.h5", no_cache=True)
-    hooks.use(monkeypatch, tmp_path, "offloaded", damage=damage, on_disk="narrow0")
+    hooks.use(monkeypatch, tmp_path, "offloaded", damage=damage, on_disk="volume0")
     run = solve(tmp_path, "cached.h5", save_every=5)
     assert ["gave back other bytes" in each.reason for each in run.recoveries] == [True] * 3
     assert_on_course(run, exact)
@@ -187,7 +185,7 @@ def sweep(request, tmp_path_factory):
 @every_way
 def test_a_sweep_of_a_wide_sample_stays_on_course(sweep, way, tmp_path, monkeypatch):
     kind, folder, job, exact = sweep
-    hooks.use(monkeypatch, tmp_path, way)
+    hooks.use(monkeypatch, tmp_path, way, early_hits=True)
     run = solve(folder, f"{way}.h5", **job)
     assert_on_course(run, exact)
     assert {step["convolves"] for step in hooks.steps(tmp_path)} == {kind != "offset"}
@@ -197,13 +195,13 @@ def test_a_sweep_of_a_wide_sample_stays_on_course(sweep, way, tmp_path, monkeypa
     assert run.near_misses == run.lookups - run.hits_local > 0
 
 
-def test_a_slow_node_shows_in_the_report_as_late_answers_and_idle_time(tmp_path, monkeypatch):
+def test_a_streamed_job_reports_its_idle_time_and_no_late_answers(tmp_path, monkeypatch):
     simulate(tmp_path / "scan.h5", size=64, slices=16)
     exact = solve(tmp_path, "exact.h5", no_cache=True, iterations=50)
-    hooks.use(monkeypatch, tmp_path, "streamed", slow=True)
+    hooks.use(monkeypatch, tmp_path, "streamed")
     run = solve(tmp_path, "cached.h5", iterations=50, nodes=3, report=tmp_path / "run.json")
     report = json.loads((tmp_path / "run.json").read_text())
-    assert exact.late_answers == 0 < report["late_answers"] < report["near_misses"]
+    assert exact.late_answers == 0 == report["late_answers"] < report["near_misses"]
     assert 0 <= report["idle"] < 1  # none, if other programs took what the job left
     assert_on_course(run, exact)
 

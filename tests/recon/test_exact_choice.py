@@ -36,13 +36,26 @@ def says_so(run):
 @pytest.mark.parametrize(
     ("size", "bright"), [(32, 0), (256, 0), (320, 10_000)], ids=["tiny", "small", "markers"]
 )
-def test_a_job_that_cannot_gain_is_solved_exactly_unless_it_has_a_tolerance(size, bright, tmp_path):
+def test_a_job_that_cannot_gain_is_solved_exactly_unless_it_has_another_tolerance(
+    size, bright, tmp_path
+):
     write(tmp_path, size, bright=bright)
     run, exact = solve(tmp_path), solve(tmp_path, "exact.h5", no_cache=True)
     assert says_so(run) and not (run.cache or run.lookups or says_so(exact))
     assert np.array_equal(read(run.volumes[0]), read(exact.volumes[0]))
-    asked = solve(tmp_path, "asked.h5", tolerance=0.1)
+    asked = solve(tmp_path, "asked.h5", tolerance=0.09)
     assert asked.cache and asked.lookups and not says_so(asked)
+
+
+@pytest.mark.parametrize(("size", "memory", "used"), [(32, None, None), (256, "1G", 0.013)])
+def test_typing_the_default_tolerance_gives_the_same_job_and_volume(size, memory, used, tmp_path):
+    write(tmp_path, size)
+    job = {"iterations": 40, "memory": memory, "overwrite": True}
+    left_out = solve(tmp_path, **job)
+    volume = read(left_out.volumes[0])
+    typed = solve(tmp_path, tolerance=0.1, restart=True, **job)
+    assert typed.parameters["tolerance"] == left_out.parameters["tolerance"] == used
+    assert typed.job == left_out.job and np.array_equal(read(typed.volumes[0]), volume)
 
 
 def test_an_untilted_job_must_be_far_larger_to_keep_the_cache(tmp_path):
@@ -69,10 +82,13 @@ def test_other_jobs_keep_the_cache(scan, memory, tmp_path):
     assert run.cache and run.lookups and not says_so(run)
 
 
-def test_a_short_job_is_solved_exactly_unless_it_has_a_tolerance(tmp_path):
+def test_a_short_job_is_solved_exactly_unless_it_has_another_tolerance(tmp_path):
     write(tmp_path, 320)
-    run, asked = solve(tmp_path, iterations=4), solve(tmp_path, "b.h5", iterations=4, tolerance=0.1)
-    assert any("too few iterations" in notice for notice in run.notices) and not run.cache
+    run, asked = (
+        solve(tmp_path, iterations=4),
+        solve(tmp_path, "b.h5", iterations=4, tolerance=0.09),
+    )
+    assert any("too short" in notice for notice in run.notices) and not run.cache
     assert asked.cache and asked.lookups and not says_so(asked)
 
 
@@ -97,7 +113,8 @@ def test_a_job_without_tv_gets_hits_or_pays_for_no_lookups(iterations, tmp_path)
 
 
 @pytest.mark.parametrize("began_cached", [True, False])
-def test_a_stored_job_goes_on_as_it_began(began_cached, tmp_path, gate):
+def test_a_stored_job_goes_on_as_it_began(began_cached, tmp_path, gate, monkeypatch):
+    monkeypatch.setenv(ALWAYS_CACHE_VARIABLE, "1" * began_cached)
     simulate(tmp_path / "scan.h5", size=64, slices=8)
     job = {"iterations": 1500, "save_every": 5}
 
@@ -106,23 +123,25 @@ def test_a_stored_job_goes_on_as_it_began(began_cached, tmp_path, gate):
             raise KeyboardInterrupt
 
     with gate.shut(200), pytest.raises(KeyboardInterrupt):
-        solve(tmp_path, progress=interrupt, tolerance=0.1 if began_cached else None, **job)
+        solve(tmp_path, progress=interrupt, **job)
+    monkeypatch.setenv(ALWAYS_CACHE_VARIABLE, "1" * (not began_cached))
     run = solve(tmp_path, **job | {"save_every": 1000})
     assert run.resumed_from[0] >= 5
     assert run.cache == began_cached != says_so(run)
 
 
 @pytest.mark.parametrize("began_cached", [True, False])
-def test_so_does_one_whose_registry_was_lost(began_cached, tmp_path, gate):
+def test_so_does_one_whose_registry_was_lost(began_cached, tmp_path, gate, monkeypatch):
+    monkeypatch.setenv(ALWAYS_CACHE_VARIABLE, "1" * began_cached)
     simulate(tmp_path / "scan.h5", size=64, slices=8)
 
     def interrupt(progress):
         if progress.saved_iteration:
             raise KeyboardInterrupt
 
-    first, second = (0.1, None) if began_cached else (None, 0.1)
     with gate.shut(200), pytest.raises(KeyboardInterrupt):
-        solve(tmp_path, progress=interrupt, tolerance=first, iterations=1500, save_every=5)
+        solve(tmp_path, progress=interrupt, iterations=1500, save_every=5)
     shutil.rmtree(tmp_path / "volume.h5.work/registry")
-    run = solve(tmp_path, tolerance=second, iterations=1500)
+    monkeypatch.setenv(ALWAYS_CACHE_VARIABLE, "1" * (not began_cached))
+    run = solve(tmp_path, iterations=1500)
     assert run.resumed_from and run.cache == began_cached

@@ -58,8 +58,8 @@ def test_each_format_may_be_replaced_by_its_own_result(scan, warm, tmp_path, nam
     assert np.array_equal(again, warm)
 
 
-@pytest.mark.parametrize(("way", "step"), [("shared", 0), ("offloaded", 1)])
-def test_a_recovery_before_the_first_saved_state_starts_from_it_again(
+@pytest.mark.parametrize(("way", "step"), [("shared", 0), ("offloaded", 0), ("offloaded", 1)])
+def test_a_recovery_starts_from_it_again_or_from_the_save_of_the_first_iteration(
     scan, first, warm, tmp_path, monkeypatch, way, step
 ):
     """The nodes don't see the file, so the command serves it."""
@@ -67,7 +67,7 @@ def test_a_recovery_before_the_first_saved_state_starts_from_it_again(
     with open(tmp_path / "sitecustomize.py", "a") as file:
         file.write(BLIND_NODES)
     volume, report = solve(scan, tmp_path / "v.h5", initial=first, **WARM)
-    assert report.resumed_from == [0] and np.array_equal(volume, warm)
+    assert report.resumed_from == [step] and np.array_equal(volume, warm)
 
 
 @pytest.mark.parametrize("way", ["shared", "offloaded streamed"])
@@ -75,7 +75,7 @@ def test_a_cached_sweep_stays_on_course(scan, first, warm, tmp_path, monkeypatch
     hooks.use(monkeypatch, tmp_path, way)
     job = {"iterations": 6, "tv_weight": [2, 1], "tolerance": 0.1}
     _, report = solve(scan, tmp_path / "v.h5", initial=first, **job)
-    assert report.cache and hooks.steps(tmp_path)[-1]["narrow"]
+    assert report.cache and report.near_misses
     assert distance(read(report.volumes[1]), warm) < 0.005
 
 

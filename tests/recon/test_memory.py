@@ -228,16 +228,15 @@ def test_no_budget_promises_more_than_its_limit(solves):
     needs = MemoryNeeds.of(geometry, 4, 16, solves)
     for limit in np.linspace(needs.least_memory, 1.2 * needs.memory, 200).astype(int):
         budget = needs.budget(limit, "")
-        for form, spent in (needs, budget), (needs.wide, budget.wide):
-            assert min(spent.threads) >= 1
-            assert min(spent.arrays or 0, spent.kernels, spent.data, spent.stack) >= 0
-            assert form.fixed + held_at_once(form, spent) <= limit
+        assert min(budget.threads) >= 1
+        assert min(budget.arrays or 0, budget.kernels, budget.data, budget.stack) >= 0
+        assert needs.fixed + held_at_once(needs, budget) <= limit
     assert needs.budget(needs.memory, "").threads[:4] == (16,) * 4
     assert needs.budget(needs.memory, "").snapshot >= needs.saved - needs.volume
     iterating = needs.budget(needs.iterating_memory, "")
     assert iterating.threads.planes == iterating.threads.rows == 16 and not iterating.window
     assert needs.budget(needs.useful_memory, "").threads == (16,) * 5
-    assert min(needs.budget(needs.least_memory, "").wide.threads) == 1
+    assert min(needs.budget(needs.least_memory, "").threads) == 1
 
 
 def test_state_of_four_times_the_limit_leaves_work_for_the_cores():

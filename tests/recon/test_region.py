@@ -34,7 +34,7 @@ def wide(tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def whole(wide):
-    return solve(wide, wide.with_name("whole.h5"), iterations=40)[0]
+    return solve(wide, wide.with_name("whole.h5"), iterations=80)[0]
 
 
 @pytest.fixture(scope="module")
@@ -45,8 +45,8 @@ def short(wide):
 def test_a_sweep_of_a_region_is_close_to_the_whole_volume_and_says_where_it_lies(
     wide, whole, tmp_path
 ):
-    options = {"region": REGION, "iterations": 40, "tv_weight": [1, 0.5, 2]}
-    volume, report = solve(wide, tmp_path / "v.zarr", tolerance=0.1, **options)
+    options = {"region": REGION, "iterations": 80, "tv_weight": [1, 0.5, 2]}
+    volume, report = solve(wide, tmp_path / "v.zarr", **options)
     assert distance(volume, whole[PART]) < 0.05 and not report.notices
     where = {"first_x": 91, "first_y": 70, "full_width": 256, "coarse_voxel": 2}
     with open_volume(report.volumes[2]) as last:

@@ -14,6 +14,7 @@ import pytest
 import nearhit
 from nearhit.cluster.launch import local
 from nearhit.scans.volumes.reading import open_volume
+from tests.recon import hooks
 from tests.recon.archives import run, unpacked
 from tests.recon.jobs import distance, read
 
@@ -44,6 +45,16 @@ def test_a_job_resumes_unasked_and_gives_its_own_releases_volume(case):
     for path in report.volumes:
         theirs = read(path.replace("-out", "-whole"))
         assert distance(read(path), theirs) < (0.01 if "tolerance" in CASES[case] else 1e-4)
+
+
+@pytest.mark.parametrize("way", ["streamed", "offloaded", "partly offloaded"])
+def test_narrow_states_are_widened_under_any_budget_and_then_saved_wide(way, tmp_path, monkeypatch):
+    hooks.use(monkeypatch, tmp_path, way, fail=(45,))
+    job = CASES["sweep"] | {"nodes": 3, "save_every": 10}
+    report = nearhit.reconstruct("raw/one.h5", out="sweep-out.h5", **job)
+    assert (report.resumed_from, report.discarded) == ([30, 40], 0)
+    for path in report.volumes:
+        assert distance(read(path), read(path.replace("-out", "-whole"))) < 0.002
 
 
 def test_a_standing_cluster_finishes_its_job():

@@ -112,7 +112,7 @@ def test_one_of_two_nodes_is_never_dropped():
     assert first_dropped(lambda n: (1, 5), nodes=2) is None
 
 
-def test_a_delay_that_late_answers_move_between_iterations_is_still_lasting():
+def test_a_delay_that_streamed_planes_move_between_iterations_is_still_lasting():
     iteration, found = first_dropped(lambda n: (5, 0.1 if n % 3 == 1 else 3), slow_cores=False)
     assert iteration <= 6
     assert found.rank == 5

@@ -211,16 +211,6 @@ def test_format_follows_the_name():
         writing.format_for("a.h5", "zarr")
 
 
-def test_integers_are_written_times_their_scales(spec):
-    rng = np.random.default_rng(1)
-    values, scales = rng.integers(-32767, 32767, ROWS.shape, "i2"), rng.random((22, 35), "f4")
-    (writer := writing.Writer(draft := begin(spec))).write(writing.Block(0, 0, values, scales))
-    writer.commit([0, 22])
-    writing.finish(draft)
-    voxels = (values * scales[..., None]).swapaxes(0, 1)
-    np.testing.assert_array_equal(read_independently(spec)[0], voxels, strict=True)
-
-
 @pytest.mark.parametrize("call", ["mkdir", "pwrite", "fdatasync", "rename"])
 @pytest.mark.parametrize("earlier", [False, True])
 def test_an_epoch_that_wakes_cannot_touch_the_volume(spec, tmp_path, monkeypatch, call, earlier):

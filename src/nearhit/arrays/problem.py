@@ -1,10 +1,11 @@
 """From the arguments of `nearhit.solve` to the engine's problem, by the rules of `recon`."""
 
 import numpy as np
+from msgspec.structs import replace
 
 from nearhit.arrays.instrument import Frames, axis_of
 from nearhit.checking import BadArgument, count, number
-from nearhit.engine.error_limits import check_tv_weights, default_tolerance
+from nearhit.engine.error_limits import check_tv_weights, is_default, tolerance_for
 from nearhit.engine.payoff import reuse_pays
 from nearhit.engine.problem import Problem
 from nearhit.errors import NearhitError
@@ -40,10 +41,10 @@ def make_problem(
         check_tv_weights(found, weights)
     except NearhitError as error:
         raise BadArgument(str(error).replace("--tv-weight", "tv_weight")) from None
-    if tolerance is None and reuse_pays(solved, found, iterations, over_sockets=False):
-        tolerance = default_tolerance(iterations)
-    tolerance = None if no_cache else tolerance
-    return Problem(solved, weights, int(iterations), not allow_negative, tolerance), found
+    exact = Problem(solved, weights, int(iterations), not allow_negative, None)
+    if no_cache or (is_default(tolerance) and not reuse_pays(exact, found, over_sockets=False)):
+        return exact, found
+    return replace(exact, tolerance=tolerance_for(tolerance, iterations)), found
 
 
 def _not_negative(name: str, value: float) -> float:

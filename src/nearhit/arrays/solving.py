@@ -24,7 +24,6 @@ from nearhit.backends.host.refill import Distrust
 from nearhit.blas import one_blas_thread
 from nearhit.checking import BadArgument, count, finite_stack
 from nearhit.cluster.resources import machine_cores, machine_memory, parse_size
-from nearhit.engine.error_limits import starts_narrow
 from nearhit.engine.problem import Problem
 from nearhit.engine.store import BandStore
 from nearhit.errors import NearhitError
@@ -123,9 +122,9 @@ def _result(backend: HostBackend) -> np.ndarray:
     volume = np.empty(_volume_shape(backend.geometry), np.float32)
 
     def copy(y: int) -> None:
-        volume[:, y - crop.start] = solved.floats(y)[:, crop]
+        volume[:, y - crop.start] = solved[y, :, crop]
 
-    for band in local.stream(local.cuts, lambda band: [each[band] for each in solved.arrays]):
+    for band in local.stream(local.cuts, lambda band: [solved[band]]):
         rows = range(max(band.start, crop.start), min(band.stop, crop.stop))
         parallel_map(copy, rows, local.pool)
     return volume
@@ -139,8 +138,7 @@ def _new_store(
     work_dir: str | os.PathLike[str] | None,
 ) -> BandStore:
     g, cached = problem.geometry, problem.tolerance is not None
-    narrow = starts_narrow(problem.tolerance, problem.tv_weights)
-    needs = MemoryNeeds.of(g, 1, cores, cached=cached, narrow=narrow, instrument=instrument)
+    needs = MemoryNeeds.of(g, 1, cores, cached=cached, instrument=instrument)
     if memory is None:
         unused = machine_memory() - psutil.Process().memory_info().rss
         result = 4 * g.nz * length(g.crop) ** 2
@@ -149,9 +147,9 @@ def _new_store(
         limit = parse_size(memory) if isinstance(memory, str) else count("memory", memory)
         whose = "`memory`"
     budget = needs.budget(max(limit, 0), whose)
-    if work_dir is None and (budget.wide or budget).window:
+    if work_dir is None and budget.window:
         raise NearhitError(
-            f"this solve needs {size_text((needs.wide or needs).memory)}, and {whose} is "
+            f"this solve needs {size_text(needs.memory)}, and {whose} is "
             f"{size_text(limit, is_room=True)}. Pass a folder on a local disk as work_dir, to keep "
             "the rest there, or bin the frames"
         )

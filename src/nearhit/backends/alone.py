@@ -8,7 +8,6 @@ from nearhit.backends.choice import backend_for
 from nearhit.backends.host.backend import HostBackend
 from nearhit.backends.host.hardware import Hardware
 from nearhit.engine.budget import Budget
-from nearhit.engine.error_limits import starts_narrow
 from nearhit.engine.iteration import Engine
 from nearhit.engine.problem import Problem
 from nearhit.engine.store import BandStore
@@ -26,8 +25,7 @@ def engine_alone(
 ) -> Iterator[tuple[Engine, HostBackend]]:
     """An engine and its backend, whose data term is still zero. By default all is in memory."""
     if store is None:  # this one never opens a file or starts a thread
-        narrow = starts_narrow(problem.tolerance, problem.tv_weights)
-        store = BandStore(Budget.unlimited(cores, narrow), Path())
+        store = BandStore(Budget.unlimited(cores), Path())
     new_backend = backend_for(device, team := Alone(), [""])
     with closing(new_backend(problem.geometry, team, store, Hardware([cores]))) as backend:
         yield Engine(backend.suited(problem), survey, backend, team), backend

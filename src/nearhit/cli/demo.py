@@ -15,7 +15,7 @@ _SIZES = {896: (16, 14), 768: (8, 10), 640: (4, 6), 512: (1, 3), 320: (1, 0)}
 _RUNS: dict[str, dict[str, Any]] = {
     "fbp": {"reconstruction_type": "fbp"},  # first, so that both solves find the files in memory
     "exact": {"no_cache": True},
-    "cached": {"tolerance": 0.1},  # the default, given so that even a small scan uses the cache
+    "cached": {"tolerance": 0.09},  # the default would solve so small a scan exactly
 }
 
 

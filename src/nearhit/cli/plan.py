@@ -112,7 +112,7 @@ def plan(
         zoom = plan_zoom(geometry, part) if part else None
         moves = bool(align or chain.moves or zoom)
         instrument = Instrument(chain, moves, align, ray_weights == "counts")
-        job = not no_cache, stripes, None, filled, factor, decoding, instrument
+        job = not no_cache, stripes, filled, factor, decoding, instrument
 
         def needs_of(solved: Geometry, solves: int) -> MemoryNeeds:
             return MemoryNeeds.of(solved, nodes, cores, solves, *job)

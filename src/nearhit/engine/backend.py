@@ -5,7 +5,6 @@ nothing: the engine tells it which planes to compute, when to step and when to s
 sees only small arrays in return. Every method is collective unless it says otherwise.
 """
 
-from collections.abc import Callable
 from typing import NamedTuple, Protocol
 
 import numpy as np
@@ -45,11 +44,6 @@ class Sums(NamedTuple):
     """On a sample of voxels: the inner product of this step and the last."""
     last: float
     """On the same sample: the squared norm of the last step."""
-    roots: float = 0.0
-    fourth_roots: float = 0.0
-    """On the same sample, if the state is narrow: those of the volume's magnitudes."""
-    peak: float = 0.0
-    """A narrow volume's largest magnitude. Over the nodes it is the largest, not the sum."""
 
 
 class Measures(NamedTuple):
@@ -93,8 +87,8 @@ class CachedPasses(Protocol):
     def replace(self, plan: Plan) -> None:
         """Drop what `convolve` has begun, and compute this fresh plan instead."""
 
-    def wait(self, is_enough: Callable[[np.ndarray], bool]) -> None:
-        """Wait until `is_enough`, given which of the early plan's answers have come."""
+    def wait(self) -> None:
+        """Wait for the early plan's answers."""
 
     def step(self, done: int, shortening: float, early: Plan | None) -> Sums:
         """As in `ExactPasses`. It may begin the next iteration's `early` plan on its way."""
@@ -111,17 +105,13 @@ class Backend(Protocol):
 
     timer: PhaseTimer
     steps_on_host: bool
-    """If not, it steps only wide states. A narrow one can just be loaded and widened."""
+    """Whether it steps the host's arrays, and not copies of them on a device."""
 
     @property
     def lipschitz(self) -> float:
         """An estimate of the normal operator's norm."""
 
-    @property
-    def offers_narrow(self) -> bool:
-        """Whether it is prepared to hold narrow states."""
-
-    def allocate(self, solves: int, narrow: bool) -> None:
+    def allocate(self, solves: int) -> None:
         """Make the data term and so many states, all zero. It is called once, first."""
 
     def prepare(self, cached: bool) -> None:
@@ -136,11 +126,8 @@ class Backend(Protocol):
     def release(self) -> None:
         """Free what the passes have shared, now that they are given up."""
 
-    def widen(self) -> None:
-        """Turn the narrow states into wide ones. There may be no passes."""
-
     def reset(self, start: Start | None) -> None:
         """Set every state to zero, or to this node's rows of `start`."""
 
     def measure_norm(self) -> float:
-        """The normal operator's true norm. This may overwrite the states, which must be wide."""
+        """The normal operator's true norm. This may overwrite the states."""

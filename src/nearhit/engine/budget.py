@@ -7,8 +7,6 @@ BATCH_BYTES = 4 << 20
 """How much of the scan one thread reads at a time, unless a frame is larger."""
 STREAMED_COPIES = 4.2
 """Of streamed planes: on their way, arriving, at their owner and answered, and the last answers."""
-LATE_SHARE = 1 / 8
-"""Of an offloaded solve's room for streams, the most for answers of which some may be late."""
 WINDOWS_AHEAD = 2
 MOST_KEPT = 0.3
 """Postponed steps' planes, which each pass reads again, as a share of the bytes not written."""
@@ -76,12 +74,10 @@ class Budget:
     """For a save's copy of the state. Without it the solver waits for a write to its own disk."""
     roomy: bool = False
     """Whether the state and the kernels may be in memory during the set-up."""
-    wide: "Budget | None" = None
-    """If this one is for a narrow state: the one to go over to, should that have to widen."""
     coarse: "Budget | None" = None
     """If this one is for a region: that of the coarse solve before it."""
 
     @classmethod
-    def unlimited(cls, cores: int, narrow: bool) -> "Budget":
+    def unlimited(cls, cores: int) -> "Budget":
         """Everything is in memory, and every phase uses every core."""
-        return cls(Threads(*[cores] * 5), wide=cls.unlimited(cores, False) if narrow else None)
+        return cls(Threads(*[cores] * 5))

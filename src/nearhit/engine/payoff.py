@@ -3,7 +3,7 @@
 import os
 
 from nearhit.engine import error_limits
-from nearhit.lamino.geometry import Geometry
+from nearhit.engine.problem import Problem
 from nearhit.lamino.solver.survey import Survey
 
 ALWAYS_CACHE_VARIABLE = "NEARHIT_ALWAYS_CACHE"
@@ -11,16 +11,20 @@ ALWAYS_CACHE_VARIABLE = "NEARHIT_ALWAYS_CACHE"
 _LEAST_WIDTH, _LEAST_WIDTH_OVER_SOCKETS, _USUAL_SLICES = 320, 256, 64
 """On a narrower grid with fewer voxels, planning an iteration takes longer than its hits save."""
 _LEAST_UNTILTED_VOXELS = 1 << 26  # such a scan has fewer hits, and its planes cost less
+_LEAST_SHARE = 0.5  # of the usual allowance
+_LEAST_TV_WEIGHT = 0.3  # under it, the steps stay too long for hits
 
 
-def reuse_pays(geometry: Geometry, survey: Survey, iterations: int, over_sockets: bool) -> bool:
+def reuse_pays(problem: Problem, survey: Survey, over_sockets: bool) -> bool:
     """Where planes cross sockets, even a few hits and near misses do."""
     if os.environ.get(ALWAYS_CACHE_VARIABLE):
         return True
+    geometry = problem.geometry
     width = _LEAST_WIDTH_OVER_SOCKETS if over_sockets else _LEAST_WIDTH
     voxels = geometry.n**2 * geometry.nz
     if geometry.n < width and voxels < width**2 * _USUAL_SLICES:
         return False
     is_large_enough = bool(geometry.tilt) or voxels >= _LEAST_UNTILTED_VOXELS
-    has_few_hits = error_limits.has_few_hits(geometry, survey, iterations)
+    share = error_limits.share_of_detail(geometry, survey, problem.iterations)
+    has_few_hits = share < _LEAST_SHARE or max(problem.tv_weights) < _LEAST_TV_WEIGHT
     return over_sockets or (is_large_enough and not has_few_hits)

@@ -10,7 +10,7 @@ import math
 import numpy as np
 
 from nearhit.cache.local.codes import WHOLE
-from nearhit.cache.split.planner import Plan, Planner, Verdict
+from nearhit.cache.split.planner import Plan, Planner
 from nearhit.engine import error_limits
 from nearhit.engine.backend import Backend, Step, Sums
 from nearhit.engine.problem import Problem
@@ -19,9 +19,6 @@ from nearhit.lamino.solver.survey import Survey
 from nearhit.team.base import Team
 
 log = logging.getLogger(__name__)
-
-MOST_LATE = 0.1
-"""The share of an iteration's answers without which a node may begin its step."""
 
 
 class CachedSolve:
@@ -35,7 +32,6 @@ class CachedSolve:
         team: Team,
         number: int,
         step: Step,
-        pace: float = 0.0,
     ) -> None:
         g, weight = problem.geometry, problem.tv_weights[number]
         assert problem.tolerance is not None
@@ -46,12 +42,10 @@ class CachedSolve:
             norm=backend.lipschitz * math.cos(g.tilt),
             allowance=error_limits.allowance(problem, survey, weight),
             owners=self.passes.owners,
-            bears_late_answers=error_limits.bears_late_answers(problem, survey, weight),
             bits_are_cheap=self.passes.owners is None and not self.passes.sends_early,
-            pace=pace,
         )
         self._team, self._timer, self._planes = team, backend.timer, g.planes
-        self._verdict = Verdict(None, np.zeros(0, bool))
+        self._more: Plan | None = None  # what the true keys add to the early plan
         self._early: Plan | None = None  # for the coming step; the last step was given it
         self._steps = self._steps_from_zero = self._near_misses = 0
 
@@ -74,11 +68,10 @@ class CachedSolve:
     def judge(self, total: np.ndarray, done: int, iterations: int) -> None:
         """Decide the next hits from the keys summed over all nodes, after `done` steps."""
         if done == iterations:
-            self.planner.finish(total)
             return
         with self._timer.timed("cache"):
             early = self.passes.sends_early and done + 1 < iterations
-            self._verdict = self.planner.judge(total, done, early, iterations - done - 1)
+            self._more = self.planner.judge(total, done, early, iterations - done - 1)
 
     def drain(self) -> None:
         """Wait for the planes that are under way, before the solve is given up."""
@@ -92,7 +85,6 @@ class CachedSolve:
             lookups=self._planes * looked_up,
             hits_local=int(sum(map(np.count_nonzero, self.planner.hits[:looked_up]))),
             near_misses=self._near_misses,
-            late_answers=self.planner.late_answers,
             bypassed=self._planes * self._steps_from_zero,
         )
 
@@ -109,16 +101,15 @@ class CachedSolve:
         return [(done + 1, change) for done, change in self.planner.audits]
 
     def _compute_misses(self) -> list[Plan]:
-        """Returns this step's plans, once enough of their answers are here."""
-        early, (more, may_be_late) = self._early, self._verdict
+        """Returns this step's plans, once their answers are here."""
+        early, more = self._early, self._more
         self.passes.convolve(more)
         if self._is_damaged():
             log.warning("an entry did not match its checksum, so every plane is computed again")
             self.passes.replace(fresh := self.planner.start_afresh())
             return [fresh]
         if early:
-            needed, least = ~may_be_late[early.missed], (1 - MOST_LATE) * len(early.missed)
-            self.passes.wait(lambda here: here[needed].all() and here.sum() >= least)
+            self.passes.wait()
         return [plan for plan in (more, early) if plan]
 
     def _is_damaged(self) -> bool:

@@ -1,8 +1,8 @@
 """Checking FISTA's step during the solve, and measuring the operator's norm if it is too long.
 
 A solve starts from an estimate of the norm. If that is under 3/4 of the true one, the most
-amplified pattern overshoots further in every iteration, so each step turns back on the last. The
-first sign of that ends the attempt. The norm is then measured on the exact operator, and the solve
+amplified pattern overshoots further in every iteration, so each step turns back on the last. A few
+such steps in a row end the attempt. The norm is then measured on the exact operator, and the solve
 starts again. The new step depends on the scan alone: not on the cache, nor on when the sign showed.
 
 Near the edge of stability, the cache's errors can hide the sign or set it off. So wherever the

@@ -24,8 +24,6 @@ class BandStore:
 
     def __init__(self, budget: Budget, folder: Path) -> None:
         self.budget, self.pager = budget, Pager(folder, budget.arrays)
-        self.on_widening: Callable[[Budget], None] = lambda budget: None
-        """Is given the wide budget before that is spent, to free what it has no room for."""
 
     @property
     def is_on_disk(self) -> bool:
@@ -75,13 +73,6 @@ class BandStore:
     ) -> Iterator[Item]:
         """Each item in turn, with its views of the arrays in memory and the next being read."""
         return self.pager.stream(items, views_of, WINDOWS_AHEAD)
-
-    def widen(self) -> None:
-        """Go over to the budget for a wide state."""
-        assert self.budget.wide
-        self.on_widening(self.budget.wide)
-        self.budget = self.budget.wide
-        self.pager.budget = self.budget.arrays
 
     def close(self) -> None:
         self.pager.close()

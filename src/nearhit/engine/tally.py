@@ -12,7 +12,7 @@ class Tally(msgspec.Struct):
     near_misses: int = 0
     """Misses that travelled as a difference from a stored entry. They are not hits."""
     late_answers: int = 0
-    """Misses whose answer came too late for some rows, which used the last result. Not hits."""
+    """Misses whose answer an earlier release applied an iteration late on some rows."""
     late: int = 0
     bypassed: int = 0
     change: list[float] = []
@@ -32,8 +32,6 @@ class Tally(msgspec.Struct):
 
     They come on top of those asked for, and are numbered too.
     """
-    paces: list[float] = []
-    """The size of each cached solve's last step, by which a resumed one rounds its first misses."""
     left_cache: bool = False
     """Whether an earlier release solved a part of it without the cache."""
 

@@ -63,7 +63,7 @@ class Trip:
         self._awaited_rows, self._unworked = source.shape[0], len(self.own)
         relayed = mesh.groups.should_relay(max(source.nbytes, plan.answered.nbytes) // mesh.size)
         self._route: Route = (RelayedRoute if relayed else DirectRoute)(mesh, lateness, plan)
-        self._changed, self._awaits_own_work = threading.Condition(), False
+        self._changed = threading.Condition()
         self._error: BaseException | None = None
 
     @property
@@ -87,18 +87,10 @@ class Trip:
         packing = plan.rows_packing if kind in (ROWS, ROWS_TO_RELAY) else plan.answers_packing
         self._keep(self._route.take(peer, kind, number, unpacked(packing, message)))
 
-    def wait(self, enough: Callable[[np.ndarray], Any] = np.all) -> None:
-        """Until `enough` have `arrived`."""
-        self._wait_until(lambda: enough(self.arrived))
-
-    def wait_for_own_work(self) -> None:
-        self._awaits_own_work = True  # so that other owners' answers don't wake this thread
-        self._wait_until(lambda: not self._unworked)
-        self._awaits_own_work = False
-
-    def _wait_until(self, condition: Callable[[], Any]) -> None:
+    def wait(self) -> None:
+        """For every answer, and so for this node's own work too."""
         with self._changed:
-            while not (self._error or condition()):
+            while not (self._error or self.arrived.all()):
                 self._mesh.check()
                 self._changed.wait(_LOOK)
         if self._error:
@@ -113,8 +105,7 @@ class Trip:
             with self._changed:
                 for layer, _ in arrivals.answers:
                     self.arrived[layer] = True
-                if not self._awaits_own_work:
-                    self._changed.notify_all()
+                self._changed.notify_all()
 
     def _keep_rows(self, blocks: Sequence[Block]) -> None:
         for rows, block in blocks:

@@ -24,10 +24,6 @@ class CpuBackend(HostBackend):
         self._couriers.shutdown(cancel_futures=True)
         super().close()
 
-    @property
-    def offers_narrow(self) -> bool:
-        return bool(self.store.budget.wide)
-
     def arrays(self) -> dict[str, np.ndarray]:
         for fista in self._solves:
             fista.catch_up()
@@ -46,7 +42,8 @@ class CpuBackend(HostBackend):
             misses = Misses(self.local, self.planes)
             return misses.stack(lambda rows: volume[rows], lambda rows: [volume[rows]])
 
-        return lanczos.measure_norm(self.local, self.data_term, normal, self.states[0].floats)
+        room = [self.states[0].ahead, self.states[0].volume]
+        return lanczos.measure_norm(self.local, self.data_term, normal, room)
 
     def _stepper(self, solve: int, step: Step) -> Stepper:
         fista = Fista(self.local, self.states[solve], *step)

@@ -27,20 +27,19 @@ class Entries:
     They are made in the order in which they deserve memory.
     """
 
-    def __init__(self, local: NodeRows, planes: NodePlanes, narrow: bool) -> None:
-        g, pager, bits = local.geometry, local.store.pager, 16 if narrow else WHOLE
+    def __init__(self, local: NodeRows, planes: NodePlanes) -> None:
+        g, pager = local.geometry, local.store.pager
         rows, owners = length(local.rows), planes.owners
-        self.narrow, self.width = narrow, piece_width(g.n)
+        self.width = piece_width(g.n)
         self.notes = planes.exchange.table("notes", owners, owed.notes_shape(g.n), np.float64)
-        self.gradient = Table(rows, g.n, bits)
+        self.gradient = Table(rows, g.n, WHOLE)
         self.gradient_rows = local.store.array(
             "gradient", (rows, g.nz, self.gradient.row_bytes), "u1"
         )
-        self.held = Table(g.planes, self.width, bits)
+        self.held = Table(g.planes, self.width, WHOLE)
         shape, block = (g.planes, rows, self.held.row_bytes), local.store.budget.held_block
         self.held_rows = pager.banded("held", shape, np.uint8, local.cuts, None, block)
-        self.owed_bits = bits // 2
-        each = g.n, owed.owed_bytes(self.width, self.owed_bits)
+        each = g.n, owed.owed_bytes(self.width)
         self.owed = planes.exchange.table("owed", owners, each, np.uint8)
         self.met_damage = False
         """Whether this node has, in any entry, since the last fresh start."""

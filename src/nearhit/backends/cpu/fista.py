@@ -41,7 +41,6 @@ BEFORE, AFTER = -1, 1
 """The two sides of a domain."""
 
 _SAMPLE_BATCH = 1 << 15  # values; larger temporaries would be fresh memory in every step
-_GOLDEN = 0.6180339887498949
 _FEW_THREADS, _THICK_BAND = 4, 1 << 21
 """Sharing a band among so few threads pays only if it has so many voxels."""
 
@@ -126,8 +125,7 @@ class Fista:
         domain, sides = self.domain, halos.sides if halos else []
         sums = np.zeros(len(Sums._fields))
         size, weight = shortening * self._size, shortening * self._threshold
-        dither = 0.998 * (iteration * _GOLDEN % 1 - 0.5)
-        recipe = Recipe(gradient, size, weight, momentum(iteration), self._nonnegative, dither)
+        recipe = Recipe(gradient, size, weight, momentum(iteration), self._nonnegative)
         this = _Postponed(recipe, self._bands_to_postpone(gradient, sides), {})
         if gradient.retire:
             gradient.retire(this.bands)
@@ -193,7 +191,7 @@ class Fista:
                 domain.check()
                 rows, parts = domain.cuts[number], iter(pipeline.take(step_of[number]))
                 parts = chain(parts, state.views(rows)[1:])  # in case they were left out
-                own = State((length(rows), *state.shape[1:]), state.narrow, lambda *_: next(parts))
+                own = State((length(rows), *state.shape[1:]), lambda *_: next(parts))
                 kept, data = (None if each is None else next(parts) for each in (total, data_term))
                 taken[number] = Band(number, rows, own, kept, data)
             return taken[number]
@@ -222,7 +220,7 @@ class Fista:
             return bands[0]
         rows, state = slice(bands[0].rows.start, bands[-1].rows.stop), self.state
         parts, total = iter(state.views(rows)), gradient.total
-        own = State((length(rows), *state.shape[1:]), state.narrow, lambda *_: next(parts))
+        own = State((length(rows), *state.shape[1:]), lambda *_: next(parts))
         total = None if total is None else total[rows]
         return Band(bands[0].number, rows, own, total, None, tuple(bands))
 
@@ -323,30 +321,19 @@ class Fista:
         for band, later in with_next(bands):
             if this.bands and sweep.front and band.number in (this.bands.start, this.bands.stop):
                 this.fronts[band.number] = Front(*map(np.copy, sweep.front))
-            start = None if beta else band.state.volume.floats(self._sample(band))
+            start = None if beta else band.state.volume[self._sample(band)]
             readers = partial(follower.reader, band.rows.start) if follower else None
             sums[:2] += sweep.step(band, later, readers)
             sums[2:4] += self._compare_steps(band, beta, start)
-            if band.state.narrow:
-                sums[4:6] += self._roots(band)
-                sums[6] = max(sums[6], band.state.narrow_peak())
             yield band
 
     def _sample(self, band: Band) -> tuple[np.ndarray, np.ndarray]:
         return np.arange(length(band.rows)), self._heights[band.rows]
 
-    def _roots(self, band: Band) -> np.ndarray:
-        """The sums of the square and fourth roots of the sample's magnitudes."""
-        state, (rows, heights), sums = band.state, self._sample(band), np.zeros(2)
-        for part in batches(len(rows), _SAMPLE_BATCH // state.shape[2]):
-            roots = np.sqrt(np.abs(state.volume.floats((rows[part], heights[part]))))
-            sums += roots.sum(dtype=float), np.sqrt(roots).sum(dtype=float)
-        return sums
-
     def _compare_steps(
         self, band: Band, beta: float, start: np.ndarray | None
     ) -> tuple[float, float]:
-        """The step is read from the momentum, which a narrow volume's rounding doesn't reach.
+        """The step is read from the momentum.
 
         The first step has none, and is measured from the sample of its `start`.
         """
@@ -355,8 +342,8 @@ class Fista:
             sample, kept = (rows[part], heights[part]), self._last_step[band.rows][part]
             last = kept.astype(np.float64)
             if start is None:
-                np.divide(state.momentum(sample), beta, out=kept)
+                np.divide(state.ahead[sample] - state.volume[sample], beta, out=kept)
             else:
-                np.subtract(state.volume.floats(sample), start[part], out=kept)
+                np.subtract(state.volume[sample], start[part], out=kept)
             sums += np.einsum("ij,ij", kept, last), np.einsum("ij,ij", last, last)
         return float(sums[0]), float(sums[1])

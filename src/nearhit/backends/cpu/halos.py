@@ -18,20 +18,20 @@ from nearhit.team.mesh import Mesh
 _WIDTHS, _EXTRA_BITS = (8, 10, 12, 16), 2
 
 
-def halo_bits(plane_bits: int, narrow: bool) -> int:
+def halo_bits(plane_bits: int) -> int:
     """A halo's errors all fall on two rows. With only the planes' bits they show as a seam.
 
-    A `narrow` state itself has only 16. See journal/on-many-machines.md.
+    See journal/on-many-machines.md.
     """
     enough = (bits for bits in _WIDTHS if bits >= plane_bits + _EXTRA_BITS)
-    return next(enough, _WIDTHS[-1] if narrow else WHOLE)
+    return next(enough, WHOLE)
 
 
 class _HeldRow:
     """One row `[1, z, x]` that two nodes hold alike."""
 
     def __init__(self, state: State) -> None:
-        self.table = Table(1, state.shape[2], 16 if state.narrow else WHOLE)
+        self.table = Table(1, state.shape[2], WHOLE)
         self.kept = np.empty((1, state.shape[1], self.table.row_bytes), np.uint8)
 
 
@@ -93,6 +93,6 @@ class Halos:
                 row = state.dual[-1:].copy()
             mesh.post(mesh.rank + AFTER, tag, row if row.any() else row[:0])
         if BEFORE in self.sides:
-            self._solve.before = before = State((1, *state.shape[1:]), state.narrow, in_memory)
+            self._solve.before = before = State((1, *state.shape[1:]), in_memory)
             if len(message := mesh.receive(mesh.rank + BEFORE, tag)):
                 before.dual[...] = message.view(before.dual.dtype).reshape(before.dual.shape)

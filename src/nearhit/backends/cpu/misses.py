@@ -11,7 +11,6 @@ The planes that are computed for an iteration take one of two routes:
 """
 
 import math
-import threading
 from collections import deque
 from collections.abc import Callable, Iterator
 from concurrent.futures import Executor, Future
@@ -170,8 +169,8 @@ class Misses:
         self.exchange()
         return self.answers
 
-    def results(self, band: int, block: np.ndarray, earlier: Any, step: int) -> Any:
-        """What the z transform takes, given this band of the `answers`. A replay gets the same."""
+    def results(self, block: np.ndarray, earlier: Any) -> Any:
+        """What the z transform takes, given this band of the `answers`."""
         return block
 
     def _size_of(self, layout: Layout) -> int:
@@ -207,33 +206,20 @@ class Misses:
 
 
 class NearMisses(Misses):
-    """Planes that travel as differences from their entries.
-
-    An answer is added to each band once. A late one reaches some bands only in the next step.
-    """
-
-    _locks = tuple(threading.Lock() for _ in range(1021))
-    """A late plane's next difference may reach its owner while that still works on this one."""
+    """Planes that travel as differences from their entries."""
 
     def __init__(self, local: NodeRows, node: NodePlanes, plan: Plan, entries: Entries) -> None:
         super().__init__(local, node, plan.missed, entries.owed)
         self.plan, self._entries = plan, entries
-        out, back = (min(bits, entries.held.bits) for bits in plan.bits)
+        out, back = plan.bits
         # An offloaded solve's answers must fit their inputs' place, should it have to stack them.
         self._use_bits(Bits(max(out, back) if local.store.is_on_disk else out, back))
         self._slots = slots_of(plan.missed, local.geometry.planes)
         self._update = entries.held.update(plan.missed, plan.fresh)
-        self._added = np.zeros((len(local.cuts), len(plan.missed)), bool)
-        self._added_by: dict[tuple[int, int], np.ndarray] = {}  # each step, to each band
         self.squares = np.zeros((2, local.geometry.planes))
         """Of each answer that this node has made, and of its result."""
         self.when_busy: list[Callable[[], None]] = []
         """Each plane that this node begins to work on calls one of these, while they last."""
-
-    @property
-    def late(self) -> np.ndarray:
-        """The planes whose answers some band still lacks."""
-        return self.planes[~self._added.all(0)]
 
     def stream(self) -> None:
         with self._packed():
@@ -249,13 +235,8 @@ class NearMisses(Misses):
             self._use_bits(Bits(bits, bits))
         super().begin_stack(room)
 
-    def results(self, band: int, block: np.ndarray, earlier: Any, step: int) -> Port:
-        new = ~self._added[band] & (self.trip.arrived if self.trip else True)
-        new = self._added_by.setdefault((step, band), new)
-        self._added[band] |= new
-        slots = np.full_like(self._slots, -1)
-        slots[self.planes[new]] = np.flatnonzero(new)
-        return Codes(block, self._entries.width, self._bits.answers, slots).reader(earlier)
+    def results(self, block: np.ndarray, earlier: Any) -> Port:
+        return Codes(block, self._entries.width, self._bits.answers, self._slots).reader(earlier)
 
     def _new_stack(self, room: int) -> Stack:
         local = self._local
@@ -310,7 +291,7 @@ class NearMisses(Misses):
             self.when_busy.pop()()
 
         def convolve(difference: Port, reply: Port) -> None:
-            operator.convolve(kernel, (difference, reply), entries.narrow, self._node.pool)
+            operator.convolve(kernel, (difference, reply), self._node.pool)
 
         def apply(pieces: np.ndarray) -> None:
             operator.apply(kernel, whole := from_pieces(pieces))
@@ -323,12 +304,9 @@ class NearMisses(Misses):
         unit = self._units(1, slice(plane, plane + 1))
         reply = Codes(target[None], entries.width, self._bits.answers, units=unit)
         lead = float(self.plan.leads[plane])
-        with self._locks[plane % len(self._locks)]:
-            kept = owing, entries.notes[plane]
-            try:
-                squares = owed.answer(
-                    operate, difference, reply, *kept, self.plan.fresh, lead, entries.owed_bits
-                )
-                self.squares[:, plane] = squares
-            except Damaged:  # the answer lacks only what an earlier one's rounding lost
-                entries.met_damage = True
+        kept = owing, entries.notes[plane]
+        try:
+            squares = owed.answer(operate, difference, reply, *kept, self.plan.fresh, lead)
+            self.squares[:, plane] = squares
+        except Damaged:  # the answer lacks only what an earlier one's rounding lost
+            entries.met_damage = True

@@ -1,6 +1,6 @@
 """One solve's passes over a node's rows: the engine's `ExactPasses` and `CachedPasses`."""
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from concurrent.futures import Executor
 from dataclasses import dataclass
 from functools import partial, reduce
@@ -70,14 +70,14 @@ def _make(misses: Misses, pool: Executor | None, band: Band) -> None:
     misses.make(band.rows, lambda _: band.state.lines(slice(None)), pool)
 
 
-def _results(local: NodeRows, used: Sequence[Misses], step: int, order: list[int]) -> Iterator[Any]:
+def _results(local: NodeRows, used: Sequence[Misses], order: list[int]) -> Iterator[Any]:
     """For each band in turn, the sum of the answers that this step adds to it."""
     g, cuts = local.geometry, local.cuts
     stacks = [misses.answers.bands(read=True, write=False, order=order) for misses in used]
     for band, *blocks in zip(order, *stacks, strict=True):
         results = None
         for misses, block in zip(used, blocks, strict=True):
-            results = misses.results(band, block, results, step)
+            results = misses.results(block, results)
         if results is None:
             empty = np.empty((0, length(cuts[band]), 2 * piece_width(g.n)), np.uint8)
             results = Codes(empty, piece_width(g.n), 8, np.full(g.planes, -1, "i4")).reader()
@@ -107,7 +107,7 @@ class Exact:
 
     def step(self, done: int, shortening: float) -> Sums:
         stepper, used, self._used = self._stepper, self._used, []
-        gradient = Gradient(partial(_results, stepper.local, used, done), stepper.data_term)
+        gradient = Gradient(partial(_results, stepper.local, used), stepper.data_term)
         if self._follows:
             self._made = Misses(stepper.local, stepper.planes)
             self._made.begin_stack(stepper.local.store.budget.stack)
@@ -132,7 +132,7 @@ class Cached:
         self._stack = stack
         self._stepper, self._local, self._planes = stepper, stepper.local, stepper.planes
         self.state, self._room, self._sketch = stepper.fista.state, room, Sketch(seed)
-        self.entries = Entries(self._local, self._planes, self.state.narrow)
+        self.entries = Entries(self._local, self._planes)
         self._stream_room = StreamRoom(room)
         self.key_size = 2 * self._sketch.size
         self.owners = self._planes.owners if self._planes.is_streaming else None
@@ -140,14 +140,11 @@ class Cached:
         self._keys: list[np.ndarray] = []  # of the rows of `ahead`, for each slab and z
         self._coming: NearMisses | None = None  # planned early for the coming step
         self._used: list[NearMisses] = []  # by the step between `convolve` and `measure`
-        self._overdue: list[NearMisses] = []
         self._has_total = False
 
     def convolve(self, more: Plan | None) -> None:
         early = self._coming
         self._stepper.await_turn()
-        for misses in self._overdue:
-            self._finish(misses)
         if early and not early.has_begun:
             self._stepper.compute(early, self._stack)
         elif early and not early.trip:
@@ -177,42 +174,33 @@ class Cached:
         self._used = [self._misses(plan)]
         self._stepper.compute(self._used[0], self._stack)
 
-    def wait(self, is_enough: Callable[[np.ndarray], bool]) -> None:
-        if self._coming and (trip := self._coming.trip):
-            if self._local.store.is_on_disk and not self._stream_room.may_be_late(
-                self._coming.size
-            ):
-                self._finish(self._coming)
-            with self._local.timed("planes"):
-                trip.wait(is_enough)
-                if self._local.store.is_on_disk:  # bands and planes take turns with the same memory
-                    trip.wait_for_own_work()
-                    self._planes.make_way_for_bands()
-                self._planes.pool.submit(int).result()  # answers can come until a thread is free
+    def wait(self) -> None:
+        if self._coming and self._coming.trip:
+            self._finish(self._coming)
+            self._planes.make_way_for_bands()
 
     def step(self, done: int, shortening: float, early: Plan | None) -> Sums:
         entries, stepper, used, local = self.entries, self._stepper, self._used, self._local
         fresh = not self._has_total or any(misses.plan.fresh for misses in used)
         update = entries.gradient.update(fresh=fresh)
-        lacking = used if fresh else [*self._overdue, *used]
-        self._overdue, self._has_total = [], True
+        self._has_total = True
 
         def bands(order: list[int]) -> Iterator[Any]:
-            yield from _results(local, lacking, done, order)
+            yield from _results(local, used, order)
             update.check("the total of the planes' results")
 
         def adder(total: np.ndarray, first_row: int) -> object:
             return update.adder(total, (first_row, 0))
 
         def retire(replayed: range) -> None:
-            for misses in lacking:
+            for misses in used:
                 misses.answers.retire(replayed)
 
-        data_term, size = stepper.data_term if fresh else None, sum(each.size for each in lacking)
+        data_term, size = stepper.data_term if fresh else None, sum(each.size for each in used)
         kept = size if early else None  # the last step plans nothing, and had better write
         gradient = Gradient(bands, data_term, entries.gradient_rows, adder, kept, retire)
         plane_bits = max((misses.plan.bits.inputs for misses in used), default=WHOLE)
-        bits = halo_bits(plane_bits, self.state.narrow)
+        bits = halo_bits(plane_bits)
         self._coming = self._misses(early) if early else None
         self._start_following()
         sums = stepper.step(done, shortening, gradient, bits, self)
@@ -221,21 +209,16 @@ class Cached:
         return sums
 
     def measure(self) -> Measures:
-        answers = np.zeros((3, self._local.geometry.planes))
+        answers = np.zeros((2, self._local.geometry.planes))
         for misses in self._used:
-            if misses.trip:
-                with self._local.timed("planes"):
-                    misses.trip.wait_for_own_work()
-            answers[:2] += misses.squares
-            answers[2, misses.late] = 1
-        self._overdue, self._used = [misses for misses in self._used if len(misses.late)], []
+            answers += misses.squares
+        self._used = []
         slices = reduce(np.add, self._keys) if self._keys else self._read_keys()
         keys = self._local.z.of_row(slices)
         return Measures(keys.reshape(len(keys), -1), answers)
 
     def drain(self) -> None:
-        for misses in (*self._overdue, self._coming):
-            self._finish(misses)
+        self._finish(self._coming)
         if isinstance(self._planes.exchange, SocketExchange):
             self._planes.exchange.recycler.release()
         self._stepper.fista.catch_up()
@@ -282,7 +265,7 @@ class Cached:
         def add(band: Band) -> None:
             def of_row(row: int) -> np.ndarray:
                 first = local.rows.start + band.rows.start + row
-                return self._sketch.of_rows(band.state.ahead(slice(row, row + 1)), first)
+                return self._sketch.of_rows(band.state.ahead[row : row + 1], first)
 
             for part in in_rounds(of_row, range(length(band.rows)), local.pool):
                 keys[...] += part

@@ -7,8 +7,6 @@ leave, and the new answers. What waits to leave can be held back, so only the re
 
 from typing import NamedTuple
 
-from nearhit.engine.budget import LATE_SHARE
-
 _LEAST_BACKLOG = 1 / 16
 """Of the room, for rows that wait to leave."""
 
@@ -27,24 +25,14 @@ class StreamRoom:
     """Of `room` bytes. Sizes must be alike on every node, and then so is every decision."""
 
     def __init__(self, room: int) -> None:
-        self._room, self._answers, self._overdue = room, 0, 0
-
-    def may_be_late(self, answers: int) -> bool:
-        """Whether a step may begin before all of so many bytes have arrived."""
-        return answers <= LATE_SHARE * self._room
+        self._room, self._answers = room, 0
 
     def note_step(self, answers: int) -> None:
         """A step begins, with so many bytes of new answers in memory."""
-        self._answers, self._overdue = answers, self._outlasting
+        self._answers = answers
 
     def limits(self, arriving: int, answers: int, in_work: int) -> Limits:
         """For that step's stream. A paced one has at most `in_work` bytes of results."""
-        during, after = self._answers + self._overdue, self._outlasting
-        backlog, results = self._room - arriving - during, self._room - arriving - answers - after
+        backlog, results = self._room - arriving - self._answers, self._room - arriving - answers
         fits = backlog >= _LEAST_BACKLOG * self._room and results >= min(in_work, answers)
         return Limits(fits, backlog, paced=results < answers)
-
-    @property
-    def _outlasting(self) -> int:
-        """This step's answers stay for the next one if any is late."""
-        return self._answers * self.may_be_late(self._answers)

@@ -8,7 +8,6 @@ import numpy as np
 
 from nearhit.backends.cpu.tv import Front, Prox, Readers
 from nearhit.backends.host.state import State
-from nearhit.cache.local.codes import narrow_values
 from nearhit.lamino.operators.ztransform import ZTransform
 from nearhit.lamino.scratch import scratch
 
@@ -49,7 +48,6 @@ class Recipe(NamedTuple):
     weight: float
     momentum: float
     nonnegative: bool
-    dither: float
 
 
 class Sweep:
@@ -92,11 +90,8 @@ class Sweep:
         next(self._planes, None)  # lets it finish
 
     def prox(self, band: Band) -> Prox:
-        _, size, weight, momentum, nonnegative, dither = self.recipe
-        slope = None
-        if band.state.narrow and band.total is not None:
-            slope = (*narrow_values(band.total), size)
-        return Prox(band.state, weight, momentum, nonnegative, slope, self._pool_for(band), dither)
+        _, _, weight, momentum, nonnegative = self.recipe
+        return Prox(band.state, weight, momentum, nonnegative, self._pool_for(band))
 
     def step(
         self, band: Band, later: Band | None, readers: Readers | None = None

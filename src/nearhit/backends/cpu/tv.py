@@ -49,13 +49,7 @@ class Front(NamedTuple):
 
 
 class Prox:
-    """One step of a state.
-
-    In a wide state, `ahead` must have had the gradient step already. A narrow one takes it here:
-    `gradient` is its 16-bit integers `[y, z, piece, 128]`, their units `[y, z, piece]`, and the
-    step's size. `dither`, within ±1/2, is added to its dual before that is rounded. If it varies
-    from step to step, changes that are too small for ten bits still add up.
-    """
+    """One step of a state, whose `ahead` must have had the gradient step already."""
 
     def __init__(
         self,
@@ -63,12 +57,9 @@ class Prox:
         weight: float,
         momentum: float,
         nonnegative: bool,
-        gradient: tuple[np.ndarray, np.ndarray, float] | None = None,
         pool: Executor | None = None,
-        dither: float = 0.0,
     ) -> None:
-        self._state, self._gradient, self._pool = state, gradient, pool
-        self._settings = weight, momentum, nonnegative, gradient[2] if gradient else 0.0, dither
+        self._state, self._pool, self._settings = state, pool, (weight, momentum, nonnegative)
         self._native = builds.operators()
 
     def trial(self, row: int, before: State | None, out: np.ndarray) -> np.ndarray:
@@ -117,7 +108,7 @@ class Prox:
         count, threads = max(map(length, slabs)), self._threads(length(rows)) // len(slabs)
         depths = self._depths(count, threads)
         bounds = np.array([0, *(stop for _, stop in depths)], np.int32)
-        rim, work = self._native.tv_sizes(count, depths[0][1] + 1, n, self._state.narrow)
+        rim, work = self._native.tv_sizes(count, depths[0][1] + 1, n)
         rims = scratch("tv_rims", (len(slabs), len(depths), rim), np.uint8)
         fronts = [first, *self._fronts_before([slab.start for slab in slabs[1:]])]
         afters = [*(front and front.trial for front in fronts[1:]), known.get(rows.stop)]
@@ -165,8 +156,7 @@ class Prox:
         return max(min(threads_of(self._pool), voxels // _LEAST_VOXELS), 1)
 
     def _rows(self, state: State, rows: slice) -> tuple:
-        slope = self._gradient and (self._gradient[0][rows], self._gradient[1][rows])
-        return state.lines(rows), slope, self._settings
+        return state.lines(rows), self._settings
 
     def _depths(self, rows: int, threads: int) -> list[tuple[int, int]]:
         """Tiles are cut in z for the cache, and thinner only to occupy the threads."""

@@ -28,7 +28,6 @@ from nearhit.backends.cuda.spot_check import check_kernels, check_spectra
 from nearhit.backends.cuda.state import MARGINS, PARTS, VOLUME, StateKernels
 from nearhit.backends.host.backend import HostBackend
 from nearhit.backends.host.hardware import Hardware
-from nearhit.backends.host.state import Volume
 from nearhit.engine.backend import Start, Step
 from nearhit.engine.problem import Problem
 from nearhit.engine.store import BandStore
@@ -70,11 +69,7 @@ class CudaBackend(HostBackend):
         self.node, self._states, self._data_term, self._exact_route = None, {}, None, None
 
     @property
-    def offers_narrow(self) -> bool:
-        return False
-
-    @property
-    def volumes(self) -> list[Volume]:
+    def volumes(self) -> list[np.ndarray]:
         self._fetch([VOLUME])
         return super().volumes
 

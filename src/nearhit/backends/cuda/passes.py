@@ -131,7 +131,7 @@ class CardCached:
         self._plans: list[CardPlan] = []  # of the coming step
         self._has_results = False
         self._keys: np.ndarray | None = None
-        self._answers = np.zeros((3, self._local.geometry.planes))
+        self._answers = np.zeros((2, self._local.geometry.planes))
 
     def convolve(self, more: Plan | None) -> None:
         with self._local.timed("gpu"):
@@ -146,8 +146,8 @@ class CardCached:
     def replace(self, plan: Plan) -> None:
         raise AssertionError("no card reports damage before a step")
 
-    def wait(self, is_enough: Callable[[np.ndarray], bool]) -> None:
-        """The card works in order, so no answer is ever late."""
+    def wait(self) -> None:
+        """The card works in order, so the step follows its answers."""
 
     def step(self, done: int, shortening: float, early: Plan | None) -> Sums:
         card, entries, plans, self._plans = self._node.card, self._entries, self._plans, []
@@ -159,7 +159,7 @@ class CardCached:
             new_keys = card.download_soon(keys)
             if coming:
                 self._compute(coming)
-            self._keys, self._answers[:2] = new_keys(), entries.squares.values().T
+            self._keys, self._answers[:] = new_keys(), entries.squares.values().T
         entries.check(plans)
         return Sums(*self._fista.sums.values().tolist())
 

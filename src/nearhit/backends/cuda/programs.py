@@ -20,7 +20,7 @@ _MOST_FFT_THREADS = 512
 
 def row_bytes(g: Geometry) -> int:
     """Of one row of the state on the card."""
-    size = state.row_bytes(g.nz, g.n, narrow=False)
+    size = state.VOXEL_BYTES * g.nz * g.n
     return size + -size % 128
 
 

@@ -72,9 +72,9 @@ def _check(card: Card) -> None:
 
 def _small_solve(new_backend: Callable[..., HostBackend]) -> list[np.ndarray]:
     """The volume and its keys after two exact steps, and three with hits, rounding and leads."""
-    store, planes = BandStore(Budget.unlimited(1, narrow=False), Path()), _GEOMETRY.planes
+    store, planes = BandStore(Budget.unlimited(1), Path()), _GEOMETRY.planes
     with closing(new_backend(_GEOMETRY, Alone(), store, Hardware([1]))) as backend:
-        backend.allocate(1, narrow=False)
+        backend.allocate(1)
         data_term = DataTerm(backend)
         data_term.transform(_Views())
         data_term.backproject()
@@ -89,4 +89,4 @@ def _small_solve(new_backend: Callable[..., HostBackend]) -> list[np.ndarray]:
             cached.convolve(Plan(missed, Bits(16, 16), leads, fresh=done == 2))
             cached.step(done, 1.0, None)
             keys = cached.measure().keys
-        return [backend.volumes[0].values.copy(), keys]
+        return [backend.volumes[0].copy(), keys]

@@ -61,17 +61,17 @@ def _check_depth(node: CardNode) -> None:
 def _check_tv_and_keys(node: CardNode) -> None:
     """On the first row of a random volume."""
     card, g, kernels = node.card, node.local.geometry, node.kernels
-    state, rng = State((2, g.nz, g.n), False, in_memory), np.random.default_rng(0)
+    state, rng = State((2, g.nz, g.n), in_memory), np.random.default_rng(0)
     old, new = card.zeros((1 + sum(MARGINS), row_bytes(g))), card.empty((1, row_bytes(g)))
     size = 4 * g.nz * g.n
-    for part, rows in enumerate(state.floats):
+    for part, rows in enumerate((state.ahead, state.volume)):
         for y, row in enumerate(rng.standard_normal(dtype=np.float32, out=rows), MARGINS[0]):
             card.upload(old[y, part * size : (part + 1) * size], row)
     sample = card.zeros((1,), np.int32), card.zeros((1, g.n), np.float32)
     kernels.tv(old, new, 0, *_TV, sample, CardSums(card, (4,)).array)
     kernels.add_keys(new, 0, keys := card.zeros((g.nz, kernels.sketch.size), np.float32))
     Prox(state, *_TV).step(slice(0, 1), None, {})
-    ahead = state.floats[0][:1]
+    ahead = state.ahead[:1]
     _compare(card, "a step of TV", new[0, :size], ahead)
     _compare(card, "a key", keys, kernels.sketch.of_rows(ahead, 0))
 

@@ -16,7 +16,7 @@ AHEAD, VOLUME, DUAL = PARTS = range(3)
 KEY_ROWS = 8
 
 _TX, _TZ, _MARCH, _SLICES = 34, 15, 32, 16
-_DUAL_UNIT = 32767
+_DUAL_UNIT, _LEAST_WEIGHT = 32767, 1e-33  # as in `tv.h`
 
 
 def ahead_of(state: Paged, band: int) -> Array:
@@ -52,7 +52,7 @@ class StateKernels:
         sums: Array,
     ) -> None:
         """TV and momentum. `old` has its margins. `sample` is the rows' heights and last steps."""
-        gain = _DUAL_UNIT / 12 / weight if weight else 0
+        gain = _DUAL_UNIT / 12 / weight if weight > _LEAST_WEIGHT else 0
         settings = weight / _DUAL_UNIT, gain, momentum, 0 if nonnegative else -math.inf
         grid = *self._tiles, math.ceil(len(new) / _MARCH)
         self._tv(grid, old, new, first_row, len(new), *map(float, settings), *sample, sums)

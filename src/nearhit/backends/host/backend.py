@@ -11,7 +11,7 @@ from nearhit.backends.host.binding import own_cores
 from nearhit.backends.host.hardware import Hardware
 from nearhit.backends.host.node_planes import NodePlanes
 from nearhit.backends.host.node_rows import NodeRows
-from nearhit.backends.host.state import State, Volume
+from nearhit.backends.host.state import State
 from nearhit.cache.local.codes import Codes
 from nearhit.engine.backend import Backend, Start
 from nearhit.engine.partition import Partition
@@ -58,16 +58,19 @@ class HostBackend(Backend):
         self.geometry, self.team, self.store, self._seed = geometry, team, store, seed
         self.cores, self.timer = hardware.cores[team.rank], PhaseTimer()
         self._is_limited, budget = hardware.is_limited, store.budget
-        together = hardware.one_host and not (budget.wide or budget).window
+        together = hardware.one_host and not budget.window
         self._allowed, voxels = os.sched_getaffinity(0), geometry.n**2 * geometry.nz
         self._own = own_cores(hardware.cores, team.rank, self._allowed, voxels) if together else []
-        pool = PhasedPool(1, "solver", self._own)
+        pool = for_rows = PhasedPool(1, "solver", self._own)
+        if (
+            len(set(budget.threads)) > 1
+        ):  # or else rows and planes share theirs, and planes go first
+            for_rows = PhasedPool(min(self.cores, budget.threads.rows), "rows", self._own)
         partition = Partition.of(geometry, team.size)
-        self.local = NodeRows(geometry, partition, team, store, pool, self.timer)
+        self.local = NodeRows(geometry, partition, team, store, for_rows, self.timer)
         may_share = together and not (hardware.is_limited or hardware.sockets_only)
         self.planes = NodePlanes(self.local, pool, hardware, may_share, not self.steps_on_host)
         self._shape = length(self.local.rows), geometry.nz, geometry.n
-        self._follow_budget()
         self.use_threads(budget.threads.setup)
         bind_thread(self._own or self._allowed)
 
@@ -82,9 +85,9 @@ class HostBackend(Backend):
         return self.planes.operator.lipschitz
 
     @property
-    def volumes(self) -> list[Volume]:
+    def volumes(self) -> list[np.ndarray]:
         """The results. A filtered backprojection has no solve, and is held as the data term."""
-        return [state.volume for state in self.states] or [Volume(self.data_term)]
+        return [state.volume for state in self.states] or [self.data_term]
 
     @property
     def notice(self) -> str:
@@ -106,8 +109,8 @@ class HostBackend(Backend):
         """Some lines of the first volume's rows, for any thread. A step may be changing them."""
         for row in rows:
             volume = self.states[0].volume
-            with self.store.pager.using([volume.values[row]]):
-                lines = volume.floats((row, heights))
+            with self.store.pager.using([volume[row]]):
+                lines = volume[row, heights]
             yield lines
 
     def gridder(self, operator: Planes) -> Gridder:
@@ -131,12 +134,9 @@ class HostBackend(Backend):
         self._is_prepared = False
         self.planes.use_threads(threads)
 
-    def allocate(self, solves: int, narrow: bool) -> None:
-        self.planes.narrow_kernels = narrow
-        if not narrow:
-            self._take_wide_budget()
-        self.data_term = self._new_data_term()
-        self.states = [self._new_state(number, narrow) for number in range(solves)]
+    def allocate(self, solves: int) -> None:
+        self.data_term = self.store.array("data", self._shape, np.float32)
+        self.states = [State(self._shape, self.store.array, str(each)) for each in range(solves)]
 
     def prepare(self, cached: bool) -> None:
         """The set-up's planes and scratch make way for the entries."""
@@ -151,16 +151,6 @@ class HostBackend(Backend):
 
     def release(self) -> None:
         self.planes.stacks.release()
-
-    def widen(self) -> None:
-        room, self.planes.narrow_kernels, self._is_prepared = self.store.budget.data, False, False
-        self.planes.drop_kernels()
-        self._take_wide_budget()
-        if self.store.budget.data < min(room, self.data_term.nbytes):
-            held, self.data_term = self.data_term, self._new_data_term()
-            self.local.each_tile(np.copyto, None, [self.data_term, held])
-            del held
-        self.states = [self._widened(state, number) for number, state in enumerate(self.states)]
 
     def reset(self, start: Start | None) -> None:
         def clear(*parts: np.ndarray) -> None:
@@ -181,7 +171,7 @@ class HostBackend(Backend):
             local.check()
             values = start(shifted(block[0], local.rows.start), block[1])
             for state in self.states:
-                state.begin_at(block, values)
+                state.ahead[block] = state.volume[block] = values
 
         arrays = list(self.arrays().values())
         for cut in local.stream(local.cuts, lambda cut: [array[cut] for array in arrays]):
@@ -191,36 +181,3 @@ class HostBackend(Backend):
                 for slices in batches(nz, lines // length(rows))
             ]
             parallel_map(copy, blocks, local.pool)
-
-    def _new_data_term(self) -> np.ndarray:
-        return self.store.array("data", self._shape, np.float32)
-
-    def _new_state(self, number: int, narrow: bool) -> State:
-        return State(self._shape, narrow, self.store.array, str(number))
-
-    def _widened(self, narrow: State, number: int) -> State:
-        """The first rows of both are in memory. So they come last, and take each other's place."""
-        local, pager = self.local, self.store.pager
-        pager.uncharge(*narrow.arrays.values())
-        wide = self._new_state(number, False)
-        for rows in local.stream(local.cuts[::-1], lambda cut: narrow.views(cut) + wide.views(cut)):
-            parallel_map(partial(wide.widen, narrow), range(rows.start, rows.stop), local.pool)
-            pager.discard(*narrow.views(rows))
-        return wide
-
-    def _take_wide_budget(self) -> None:
-        """If the store has one to go over to. Nothing may be using the bands."""
-        if self.store.budget.wide:
-            self.store.widen()
-            if self.local.pool is not self.planes.pool:
-                self.local.pool.shutdown()
-            self._is_prepared = False
-            self._follow_budget()
-
-    def _follow_budget(self) -> None:
-        """Where rows and planes may have as many threads, they share them, and planes go first."""
-        threads, pool = self.store.budget.threads, self.planes.pool
-        if len(set(threads)) > 1:
-            pool = PhasedPool(min(self.cores, threads.rows), "rows", self._own)
-        self.local.follow_budget(pool)
-        self.planes.follow_budget()

@@ -5,7 +5,6 @@ from functools import partial
 import numpy as np
 
 from nearhit.backends.host.backend import HostBackend
-from nearhit.backends.host.state import Volume
 from nearhit.cache.local.codes import WHOLE, Codes, code_bytes, slots_of
 from nearhit.lamino.operators.planes import Planes, piece_width
 from nearhit.lamino.solver.misfit import Probe
@@ -19,7 +18,7 @@ _FLOOR_ROWS = 16
 
 
 def project_columns(
-    backend: HostBackend, probe: Probe, lines: ViewLines, volume: Volume
+    backend: HostBackend, probe: Probe, lines: ViewLines, volume: np.ndarray
 ) -> tuple[np.ndarray, np.ndarray]:
     """Collective. The `[plane, view, column]` of the volume's spectra that the probe looks at,
     as its `with_slopes` gives them, and the values of the `lines`."""
@@ -30,9 +29,9 @@ def project_columns(
     project_all = backend.projector(backend.planes.operator)
     samples: dict[int, np.ndarray] = {}
 
-    def transform(chosen: np.ndarray, bits: int, codes: np.ndarray, *rows: np.ndarray) -> None:
+    def transform(chosen: np.ndarray, bits: int, codes: np.ndarray, rows: np.ndarray) -> None:
         port = Codes(codes, width, bits, slots_of(chosen, g.planes)).writer()
-        backend.local.z.forward(Volume(*rows).floats(slice(None)), chosen, port)
+        backend.local.z.forward(rows, chosen, port)
 
     def project(bits: int, plane: int, codes: np.ndarray, _: np.ndarray) -> None:
         coded = Codes(codes[None], width, bits)
@@ -46,7 +45,7 @@ def project_columns(
         if not len(chosen):
             continue
         stack = backend.planes.stacks.of_rows(len(chosen), (code_bytes(width, bits),), np.uint8)
-        backend.local.each_tile(partial(transform, chosen, bits), stack, volume.arrays, write=True)
+        backend.local.each_tile(partial(transform, chosen, bits), stack, [volume], write=True)
         target = backend.planes.stacks.nothing(stack) if isinstance(stack, InMemory) else stack
         backend.planes.stacks.each_plane(stack, partial(project, bits), target, chosen)
     values = np.zeros(lines.shape, np.complex64)
@@ -56,7 +55,7 @@ def project_columns(
     return columns.view(np.complex64), values.view(np.complex64)
 
 
-def share_of_zeros(backend: HostBackend, volume: Volume) -> np.ndarray:
+def share_of_zeros(backend: HostBackend, volume: np.ndarray) -> np.ndarray:
     """Collective. Each slice's share of zeros, in a few rows of the middle half of the field."""
     g = backend.geometry
     middle = slice(g.n // 2 - g.width // 4, g.n // 2 + g.width // 4 + 1)
@@ -65,6 +64,6 @@ def share_of_zeros(backend: HostBackend, volume: Volume) -> np.ndarray:
         rows[(rows >= backend.local.rows.start) & (rows < backend.local.rows.stop)]
         - backend.local.rows.start
     ):
-        with backend.store.pager.using([values := volume.values[row : row + 1]]):
+        with backend.store.pager.using([values := volume[row : row + 1]]):
             total += (values[0, :, middle] == 0).mean(axis=1)
     return backend.team.allreduce(total) / len(rows)

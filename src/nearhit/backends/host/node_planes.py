@@ -6,7 +6,6 @@ from nearhit.backends.host.hardware import Hardware
 from nearhit.backends.host.node_rows import NodeRows
 from nearhit.backends.host.plane_stacks import PlaneStacks
 from nearhit.lamino.operators.planes import Planes
-from nearhit.lamino.scratch import scratch
 from nearhit.parallel import PhasedPool
 from nearhit.team.choice import open_exchange
 from nearhit.team.socket_exchange import SocketExchange
@@ -31,8 +30,8 @@ class NodePlanes:
         self.owners = local.partition.owner_of(np.arange(local.geometry.planes))
         self.kernels: dict[int, np.ndarray] = {}
         self._has_kernels = False
-        self.narrow_kernels = False
-        """Whether the next kernels are to have 16 bits, as a narrow state's do."""
+        if isinstance(self.exchange, SocketExchange):
+            self.exchange.spare = local.store.budget.streams
 
     def use_threads(self, threads: int) -> None:
         """Give the same number on every node."""
@@ -50,28 +49,15 @@ class NodePlanes:
         if follows_another and not self.is_streaming:
             self._local.team.barrier()
 
-    def follow_budget(self) -> None:
-        """Whenever the store has a new one."""
-        self.stacks.release()
-        if isinstance(self.exchange, SocketExchange):
-            self.exchange.spare = self._local.store.budget.streams
-
     def new_kernels(self) -> None:
         """Collective. The caller must call `make_kernel` for each plane."""
-        operator, narrow = self.operator, self.narrow_kernels
-        shape = operator.narrow_kernel_shape if narrow else operator.kernel_shape
-        self.kernels = self.exchange.table("kernels", self.owners, shape, "i2" if narrow else "f4")
+        self.kernels = self.exchange.table("kernels", self.owners, self.operator.kernel_shape, "f4")
         self._has_kernels = True
 
     def make_kernel(self, plane: int) -> None:
         self._local.team.check()
-        operator, kernel = self.operator, self.kernels[plane]
-        with self._local.store.pager.using([kernel]):
-            if self.narrow_kernels:
-                operator.kernel(plane, whole := scratch("kernel", operator.kernel_shape))
-                operator.narrow(whole, kernel)
-            else:
-                operator.kernel(plane, kernel)
+        with self._local.store.pager.using([kernel := self.kernels[plane]]):
+            self.operator.kernel(plane, kernel)
 
     def make_kernels(self) -> None:
         """Collective. Unless they have been made."""
@@ -79,6 +65,3 @@ class NodePlanes:
             with self._local.timed("kernels"):
                 self.new_kernels()
                 self.exchange.each(self.owners, self.make_kernel)
-
-    def drop_kernels(self) -> None:
-        self.kernels, self._has_kernels = {}, False

@@ -34,11 +34,7 @@ class NodeRows:
         self.geometry, self.z, self.partition = geometry, ZTransform(geometry), partition
         self.rows, self.angles = partition.rows[team.rank], partition.angles[team.rank]
         self.team, self.store, self._timer = team, store, timer
-        self.follow_budget(pool)
-
-    def follow_budget(self, pool: PhasedPool) -> None:
-        """Cut the rows into the bands of the store's present budget, and use these threads."""
-        self.pool, self.cuts = pool, self.store.bands(length(self.rows))
+        self.pool, self.cuts = pool, store.bands(length(self.rows))
 
     def stream(
         self, items: Sequence[Item], views_of: Callable[[Item], list[np.ndarray]]

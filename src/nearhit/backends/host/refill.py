@@ -15,7 +15,6 @@ import numpy as np
 
 from nearhit.backends.host.backend import HostBackend
 from nearhit.backends.host.plane_stacks import AtOwners
-from nearhit.backends.host.state import Volume
 from nearhit.engine.iteration import Refill
 from nearhit.lamino.operators import spectra
 from nearhit.parallel import parallel_map
@@ -56,12 +55,12 @@ def planes_of_volume(backend: HostBackend) -> Stack:
     """Those of the first solve."""
     local, every = backend.local, np.arange(backend.geometry.planes)
 
-    def transform(out: np.ndarray, *rows: np.ndarray) -> None:
-        local.z.forward(Volume(*rows).floats(slice(None)), every, out)
+    def transform(out: np.ndarray, rows: np.ndarray) -> None:
+        local.z.forward(rows, every, out)
 
     backend.use_threads(backend.store.budget.threads.misfit)
     planes = backend.planes.stacks.planes()
-    local.each_tile(transform, planes, backend.volumes[0].arrays, write=True)
+    local.each_tile(transform, planes, backend.volumes[:1], write=True)
     return planes
 
 

@@ -22,7 +22,6 @@ PIECE = 128
 _OPEN, _SEND, _ANSWER, _ADD, _HOLD = range(5)
 _NO_CODES = 0, None, None, None
 _NO_TABLE = 0, None, None, 0, None, (0, 0), False
-_NARROW = np.dtype([("counts", np.int16, PIECE), ("unit", np.float32), ("checksum", np.uint32)])
 _FIRST = np.zeros(1, np.int32)
 
 Port = object
@@ -59,12 +58,6 @@ def spread(squeezed: np.ndarray, out: np.ndarray, bits: int) -> None:
     """The reverse of `squeeze`, into one array."""
     if not _codes.spread(squeezed, out, bits):
         raise Damaged("some codes did not fill their rows")
-
-
-def narrow_values(kept: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
-    """Views of a 16-bit table: integers `[places, rows, pieces, 128]`, and each piece's unit."""
-    pieces = kept.view(_NARROW)
-    return pieces["counts"], pieces["unit"]
 
 
 class Codes(NamedTuple):

@@ -5,7 +5,7 @@ errors shrink as it settles. A share of the faintest detail that matters keeps t
 that, however long a dense part makes the steps. The norm of the input plays no part.
 
 Errors are norms over one location, in the units of its input: the operator's norm counts as 1.
-`journal/one-rule.md` and `journal/errors-in-plain-parts.md` say how the constants were measured.
+`journal/one-rule.md` and `journal/one-low-limit.md` say how the constants were measured.
 """
 
 import math
@@ -14,17 +14,17 @@ from typing import NamedTuple
 
 import numpy as np
 
-_HIT_STEP, _HIT_DETAIL = 0.55, 0.076
+_HIT_STEP, _HIT_DETAIL = 0.55, 0.005
 _ROUNDING_STEP, _ROUNDING_DETAIL = 0.11, 0.01
 _BLIND = 0.5  # a factor on those
 _SETTLING = 10  # iterations; an error's weight doubles over the first so many
 _USUAL_LENGTH = 80  # iterations; a shorter solve counts as the end of one so long
-_START = 6  # iterations, in which the floor at zero bends the path too sharply for a lead
+FIRST_HIT = 24
+"""The first iteration that may hit. Until then the path bends too sharply for a lead."""
 _AT_THE_END, _DYING = 5.0, 4.5  # ringing's extra weight, and the iterations in which it dies down
 _LEAST_GAIN = 0.05  # a difference may turn towards stiffer modes before its gain is measured again
 _WHITE_GAIN = 0.1  # that which an input's rounding meets
 _OWN_SHARE = 0.12  # of an input's difference: the most that its rounding may lose
-_LONGEST_LIFE = 5  # iterations for which one result is used
 _WEAKEST_DAMPING, _RINGING = 0.01, 0.65
 
 
@@ -39,13 +39,6 @@ class Moment(NamedTuple):
     def lateness(self) -> float:
         """A weight on its errors, which partly fade if many iterations follow."""
         return max(self.iteration, _USUAL_LENGTH - 1 - self.left) + _SETTLING
-
-    @property
-    def progress(self) -> float:
-        """A further weight on a hit's error. It is 1 halfway, and throughout a short solve."""
-        if self.iteration + self.left < _USUAL_LENGTH - 1:
-            return 1.0
-        return (self.iteration + _SETTLING) / (_USUAL_LENGTH / 2 + _SETTLING)
 
     @property
     def ending(self) -> float:
@@ -67,28 +60,25 @@ class Allowance:
     """Whether much of an input is unseen, and so keeps what rounding adds."""
     softness: np.ndarray | float = 1.0
     """For each location, a factor on the errors that it may have."""
-    for_hits: float = 1.0
-    """The share of the detail that hits go by."""
+    may_hit: np.ndarray | bool = True
+    """For each location."""
 
     def loads(
         self, distance: np.ndarray, gain: np.ndarray, age: np.ndarray, at: Moment, step: float
     ) -> np.ndarray:
         """The share of the allowed error that each hit would use, `age` iterations after its miss.
 
-        A held result lags by `distance × gain`, and the solver adds that up over the result's life.
-        The lead cancels a steady lag. What lasts comes from the bend that the lag itself gives the
-        path, and so grows with the gain once more, and steeply with age. Early errors partly fade,
-        but the very first stay.
+        A held result lags by `distance × gain`, and the lead cancels a steady lag. What lasts comes
+        from the bend that the lag itself gives the path, and so grows with the gain once more.
+        A result is reused only once, since a second hit leaves several times the error.
         """
         gain = np.maximum(gain, _LEAST_GAIN)
         damping = min(self.damping, _RINGING if self.rings else 1.0)
+        steady, lasting = _HIT_STEP * (1 + damping) / 2 * step, _HIT_DETAIL * self.detail
         with np.errstate(all="ignore"):
-            error = distance * gain**2 * age
-            unsteady = error / (_HIT_STEP * (1 + damping) / 2 * step)
-            lasting = error * age**2 * at.lateness * at.progress / (_HIT_DETAIL * self.detail)
-            loads = np.maximum(unsteady, lasting / (self.for_hits * self.softness))
-            loads *= at.ending + (_START / max(at.iteration, 1)) ** 4
-        return np.where((age < _LONGEST_LIFE) & ~np.isnan(loads), loads, np.inf)
+            loads = distance * gain**2 * at.ending / np.minimum(steady, lasting * self.softness)
+        may_hit = (age == 1) & self.may_hit & (at.iteration >= FIRST_HIT)
+        return np.where(may_hit & ~np.isnan(loads), loads, np.inf)
 
     def errors(self, distance: np.ndarray, at: Moment, step: float) -> np.ndarray:
         """What rounding may lose of inputs at these distances from their entries, and of answers.
@@ -107,6 +97,6 @@ def leads(age: np.ndarray) -> np.ndarray:
     """The share to add in advance to an answer whose change took `age` iterations.
 
     After a hit it is half an iteration's change, which cancels the lag of a result that is used
-    twice. A longer life lags by more, but a longer lead would make stiff modes ring.
+    twice.
     """
     return (age > 1) / (2 * age)

@@ -16,13 +16,15 @@ import numpy as np
 
 from nearhit.cache.local.codes import PIECE, Codes, Port, Table, kept_bytes, pass_rows
 
+_BITS = 16  # of what is owed
+
 Operate = Callable[[Port, Port], None]
 """Applies the operator to the values that one port gives, and hands the result to the other."""
 
 
-def owed_bytes(width: int, bits: int = 16) -> int:
+def owed_bytes(width: int) -> int:
     """For each row of a location."""
-    return kept_bytes(width, bits)
+    return kept_bytes(width, _BITS)
 
 
 def notes_shape(rows: int) -> tuple[int]:
@@ -38,16 +40,15 @@ def answer(
     notes: np.ndarray,
     fresh: bool,
     lead: float = 0.0,
-    bits: int = 16,
 ) -> tuple[float, float]:
     """Answer one location. Returns the squared norms of the answer and, roughly, of its result.
 
-    `owed[rows, owed_bytes]`, of so many `bits`, and `notes` start as zeros.
+    `owed[rows, owed_bytes]` and `notes` start as zeros.
     `fresh` says that the nodes start again from zero.
     `lead` is the share of the answer to add in advance. Raises `Damaged`.
     """
     notes[1 : None if fresh else 2] = 0
-    update = Table(1, reply.width, bits, notes.view(np.uint32)[:1]).update(fresh=fresh)
+    update = Table(1, reply.width, _BITS, notes.view(np.uint32)[:1]).update(fresh=fresh)
     figures = np.zeros((-(-reply.width // PIECE), len(notes) - 1))
     operate(difference.reader(), update.answerer(owed[None], reply, figures, lead))
     notes[1:] += figures.sum(0)

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-_LEAST_LOAD, MOST_LOAD = 0.7, 1.3
+_LEAST_LOAD, _MOST_LOAD = 0.7, 1.3
 """How early and how late a location may be refreshed. It is otherwise due at a load of 1."""
 
 
@@ -17,4 +17,4 @@ def evened_hits(load: np.ndarray, owners: np.ndarray) -> np.ndarray:
     order = np.lexsort((-load, owners))
     turn = np.empty_like(order)
     turn[order] = np.arange(len(order)) - np.searchsorted(owners[order], owners[order])
-    return load <= np.where(turn < mean, _LEAST_LOAD, MOST_LOAD)
+    return load <= np.where(turn < mean, _LEAST_LOAD, _MOST_LOAD)

@@ -5,8 +5,7 @@ works out the same plan from the same bits, and nothing has to be voted on.
 
 A plan that is made early judges extrapolated keys, so that its misses can travel while the inputs
 are still being made. The true keys come with the next sum, before any result is used. A hit that
-they put outside the tolerance then becomes a miss after all, and they say which answers may be
-late.
+they put outside the tolerance then becomes a miss after all.
 """
 
 import math
@@ -20,14 +19,12 @@ from nearhit.cache.local.codes import WHOLE, Damaged
 from nearhit.cache.policy import rounding
 from nearhit.cache.policy.rounding import Bits
 from nearhit.cache.split.allowance import Allowance, Moment, leads
-from nearhit.cache.split.owners import MOST_LOAD, evened_hits
+from nearhit.cache.split.owners import evened_hits
 
 _MARGIN = 0.9  # of the tolerance, for an extrapolated key
 _CHEAP, _DEAR = 0.5, 1.4
 """Shares of the allowed rounding that set the bits. They are dear only if all of them reach a disk.
 The next width up loses about half an octave less than is asked for."""
-_FINEST = 0.125  # the same in memory, for a scan that bears almost no hits
-_FIRST_LATE = 10  # the iteration from which answers may be late
 _UNDAMPED, _LONGEST_UNDAMPED = 0.3, 16
 """With less damping, entries start afresh after so many iterations. A sum of differences keeps
 single precision's errors, and momentum amplifies an error that lasts."""
@@ -47,15 +44,6 @@ class Plan(NamedTuple):
     that need fewer than the `bits` for that may travel with fewer."""
 
 
-class Verdict(NamedTuple):
-    """What the true keys of an iteration's inputs say."""
-
-    more: Plan | None
-    """What must be computed besides the plan that was made early, if there was one."""
-    may_be_late: np.ndarray
-    """For each location, whether its last result will do until its answer comes."""
-
-
 class _Inputs(NamedTuple):
     """What the keys, true or extrapolated, say of one iteration's inputs."""
 
@@ -69,8 +57,7 @@ class _Inputs(NamedTuple):
 class Planner:
     """One solve's decisions. Every node calls `measure`, sums, and calls `judge` with the total.
 
-    `norm` is the operator's. With `owners`, misses are evened out among those. If the solve
-    has just lost its entries, the `pace` that it had lets the first misses be rounded too.
+    `norm` is the operator's. With `owners`, misses are evened out among those.
     """
 
     def __init__(
@@ -80,13 +67,8 @@ class Planner:
         norm: float,
         allowance: Allowance,
         owners: np.ndarray | None = None,
-        bears_late_answers: bool = False,
         bits_are_cheap: bool = False,
-        pace: float = 0.0,
     ) -> None:
-        self.pace = pace
-        """The root mean square of the locations' last steps."""
-        self.late_answers = 0
         self.hits: list[np.ndarray] = []
         self.audits: list[tuple[int, float]] = []
         """Iterations, and the most that a reused result had changed when they computed it again."""
@@ -95,7 +77,6 @@ class Planner:
         self.owners = owners
         self._count, self._tolerance, self._norm = locations, tolerance, norm
         self._allowance, self._is_undamped = allowance, allowance.damping < _UNDAMPED
-        self._bears_late = bears_late_answers and not self._is_undamped  # no fresh start does
         self._bits_are_cheap = bits_are_cheap
         self._stored: np.ndarray | None = None  # this node's share of the keys of the entries
         self._keys: np.ndarray | None = None
@@ -113,7 +94,7 @@ class Planner:
         """This node's share of the sum, given its share of the `keys` of the coming inputs.
 
         For each location, `answers` has the squared norms of the last iteration's answer and of its
-        result, on its owner alone, and whether that answer was late here.
+        result, on its owner alone.
         """
         last, self._keys = keys if self._keys is None else self._keys, keys
         with np.errstate(all="ignore"):
@@ -126,33 +107,29 @@ class Planner:
 
     def judge(
         self, total: np.ndarray, iteration: int, plans_early: bool, left: float = math.inf
-    ) -> Verdict:
+    ) -> Plan | None:
         """Judge the inputs of `iteration`, counted from 0, after which so many are `left`.
 
-        If `plans_early`, plan the next too.
+        If `plans_early`, plan the next too. Returns what must be computed now, besides any plan
+        that was made early.
         """
         digests, nodes = total[-2:]
         if digests != self._digest * nodes:
             raise Damaged("the nodes' plans did not match")
-        own, apart, step, along, changes, sizes, late = total[:-2].reshape(-1, self._count)
+        own, apart, step, along, changes, sizes = total[:-2].reshape(-1, self._count)
         self._learn(iteration - 1, changes, sizes)
-        self.late_answers += int(np.count_nonzero(late))
         scale = math.sqrt(own.mean()) if 1e-24 < own.max() < 1e34 else math.nan
         radius = accepted_distance(self._tolerance * scale, scale)
         least = ROUNDING**2 * own  # keys can't show that a distance is under their own rounding
-        if self.hits or step.any():
-            self.pace = math.sqrt(step.mean())
-        distance, pace = np.sqrt(np.maximum(apart, least)), self.pace
+        distance, pace = np.sqrt(np.maximum(apart, least)), math.sqrt(step.mean())
         with np.errstate(all="ignore"):
             straightness = float(np.clip(along.sum() / step.sum(), 0, 1))
         now = _Inputs(Moment(iteration, left), distance, radius, pace, straightness)
 
-        may_be_late, missed = np.zeros((2, self._count), bool)
+        missed = np.zeros(self._count, bool)
         if planned := self.early:
             missed[planned.missed] = True
             more = self._plan(~missed & ~(now.distance <= radius), now)
-            if self._bears_late and iteration >= _FIRST_LATE:
-                may_be_late = self._loads(now) <= MOST_LOAD
         else:
             more = self._decide(now)
         missed[more.missed] = True
@@ -166,8 +143,8 @@ class Planner:
             at = Moment(iteration + 1, left - 1)
             self.early = self._decide(_Inputs(at, coming, _MARGIN * radius, pace, straightness))
         plans = [(p.missed.tolist(), p.bits, p.fresh) for p in (more, self.early) if p]
-        self._digest = xxhash.xxh32_intdigest(repr(plans).encode() + may_be_late.tobytes())
-        return Verdict(more if len(more.missed) else None, may_be_late)
+        self._digest = xxhash.xxh32_intdigest(repr(plans).encode())
+        return more if len(more.missed) else None
 
     def start_afresh(self) -> Plan:
         """In place of the plans for the inputs that were judged last, if an entry is damaged."""
@@ -175,10 +152,6 @@ class Planner:
         self._count_in(np.ones(self._count, bool), fresh=True)
         self._sent = np.zeros(self._count)
         return self._plan_afresh()
-
-    def finish(self, total: np.ndarray) -> None:
-        """In place of `judge`, after the last iteration."""
-        self.late_answers += int(np.count_nonzero(total[-2 - self._count : -2]))
 
     def _learn(self, iteration: int, changes: np.ndarray, sizes: np.ndarray) -> None:
         """Take in the squared norms of that iteration's answers, and of their results."""
@@ -219,8 +192,6 @@ class Planner:
     def _bits(self, distance: np.ndarray, gain: np.ndarray, errors: np.ndarray) -> Bits:
         """The fewest with which these misses keep to their errors on the whole, and any spare."""
         share = _CHEAP if self._bits_are_cheap or self.owners is not None else _DEAR
-        if self._bits_are_cheap and self._allowance.for_hits < _FINEST:
-            share = _FINEST
         with np.errstate(all="ignore"):
             excess = np.where(distance == 0, 0, np.array([distance, distance * gain]) / errors)
             inputs, answers = np.sqrt(np.mean(excess**2, axis=1))

@@ -174,7 +174,7 @@ INLINE PyObject *with_grid(PyObject *args, const Mode mode) {
                           &taps, &lines, &offset, &order, &values, &weights))
         return NULL;
     Arrays a = {0};
-    Plane p = take_plane(&a, tables, plane, work, 0);
+    Plane p = take_plane(&a, tables, plane, work);
     Grid g = {.size = 2 * p.m, .pitch = 2 * (2 * p.m + MARGIN)};
     g.cells = TAKE(&a, band, WRITE, "Zf", 2, BAND + 2 * OVERLAP, g.size + MARGIN)->buf;
     require(&a, (uintptr_t)g.cells % sizeof(vec) == 0 && g.size < 1 << 20, "band");

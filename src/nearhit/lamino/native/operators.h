@@ -1,6 +1,5 @@
 /* The module that `_lanes*.c` each build for one vector width. Each header uses those above. */
 #include "fft.h"
-#include "rounded.h"
 #include "planes.h"
 #include "gridding.h"
 #include "lines.h"

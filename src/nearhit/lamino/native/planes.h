@@ -8,6 +8,7 @@
  * A plane may be a pair of ports. A piece is then the real and the imaginary parts of 64 columns.
  */
 enum { STRIP_GROUP = 64 / LANES, PANEL_GAP = 3, ROWS_AHEAD = 8 };
+enum { TILE_VECTORS = 2 * LANES };
 enum { BLOCK_GROUP = 8 }; /* in one task */
 enum { LARGE = 384 }; /* the least width of planes that are streamed past the caches */
 
@@ -23,13 +24,10 @@ typedef struct {
     cvec *panel, *samples; /* the latter of a group of strips */
     int32_t *positions;    /* in the panel, of each lane of each block */
     Upcoming *upcoming;
-    int rounded; /* the work array */
 } Plane;
 
-INLINE idx tile_vectors(const int rounded) { return rounded ? LANES + 1 : 2 * LANES; }
-
 INLINE vec *tile_at(const Plane *p, idx strip, idx block) {
-    return p->work + strip * p->pitch + block * tile_vectors(p->rounded);
+    return p->work + strip * p->pitch + block * TILE_VECTORS;
 }
 
 INLINE cvec *strip_samples(const Plane *p, size_t strip) {
@@ -56,44 +54,37 @@ static void transform_panel(const Plane *p, Task task, cvec *samples) {
 }
 
 /* From the panel to the first `blocks` tiles of a strip. */
-INLINE void store_strip(const Plane p, idx strip, idx blocks, const int rounded, const int streaming) {
+INLINE void store_strip(const Plane p, idx strip, idx blocks, const int streaming) {
     vec *tile = tile_at(&p, strip, 0);
-    for (const int32_t *at = p.positions; blocks--; at += LANES, tile += tile_vectors(rounded)) {
-        cvec values[LANES];
+    for (const int32_t *at = p.positions; blocks--; at += LANES, tile += TILE_VECTORS) {
         UNROLLED for (int part = 0; part < 2; part++) {
             vec rows[LANES];
             UNROLLED for (int i = 0; i < LANES; i++) rows[i] = part ? p.panel[at[i]].im : p.panel[at[i]].re;
             transpose(rows);
-            UNROLLED for (int i = 0; i < LANES; i++)
-                if (rounded) *(part ? &values[i].im : &values[i].re) = rows[i];
-                else put(tile + part * LANES + i, rows[i], streaming);
+            UNROLLED for (int i = 0; i < LANES; i++) put(tile + part * LANES + i, rows[i], streaming);
         }
-        if (rounded) pack_tile(values, tile, streaming);
     }
 }
 
-INLINE void load_strip(const Plane p, idx strip, const int rounded) {
+INLINE void load_strip(const Plane p, idx strip) {
     const vec *tile = tile_at(&p, strip, 0);
-    for (const int32_t *at = p.positions; at < p.positions + 2 * p.m; at += LANES, tile += tile_vectors(rounded))
-        UNROLLED for (int part = 0; part < 2 - rounded; part++) {
+    for (const int32_t *at = p.positions; at < p.positions + 2 * p.m; at += LANES, tile += TILE_VECTORS)
+        UNROLLED for (int part = 0; part < 2; part++) {
             vec rows[LANES];
-            UNROLLED for (int i = 0; i < LANES; i++) rows[i] = tile[rounded + part * LANES + i];
+            UNROLLED for (int i = 0; i < LANES; i++) rows[i] = tile[part * LANES + i];
             transpose(rows);
-            UNROLLED for (int i = 0; i < LANES; i++)
-                if (rounded) p.panel[at[i]] = scaled(unpacked(rows[i]), ((const float *)tile)[i]);
-                else *(part ? &p.panel[at[i]].im : &p.panel[at[i]].re) = rows[i];
+            UNROLLED for (int i = 0; i < LANES; i++) *(part ? &p.panel[at[i]].im : &p.panel[at[i]].re) = rows[i];
         }
 }
 
 NOT_INLINED void strip_forward(const Plane *p, idx strip, idx blocks) {
     transform_panel(p, (Task){FORWARD}, strip_samples(p, strip));
-    if (p->rounded) store_strip(*p, strip, blocks, 1, 1);
-    else if (p->n >= LARGE) store_strip(*p, strip, blocks, 0, 1);
-    else store_strip(*p, strip, blocks, 0, 0);
+    if (p->n >= LARGE) store_strip(*p, strip, blocks, 1);
+    else store_strip(*p, strip, blocks, 0);
 }
 
 NOT_INLINED void strip_inverse(const Plane *p, idx strip) {
-    p->rounded ? load_strip(*p, strip, 1) : load_strip(*p, strip, 0);
+    load_strip(*p, strip);
     if (strip + 1 < p->strips) expect(p->upcoming, (float *)tile_at(p, strip + 1, 0), p->pitch * LANES);
     transform_panel(p, (Task){INVERSE}, strip_samples(p, strip));
 }
@@ -169,30 +160,24 @@ static void inverse_along_y(const Plane *p) {
     for (idx first = 0; first < p->strips; first += STRIP_GROUP) group_inverse(p, first);
 }
 
-INLINE void load_tile(const vec *tile, cvec *to, int rounded) {
-    const vec unit = tile[0];
-    if (rounded) UNROLLED for (int i = 0; i < LANES; i++) {
-        cvec counts = unpacked(tile[1 + i]);
-        to[i] = (cvec){counts.re * unit, counts.im * unit};
-    }
-    else UNROLLED for (int i = 0; i < LANES; i++) to[i] = (cvec){tile[i], tile[LANES + i]};
+INLINE void load_tile(const vec *tile, cvec *to) {
+    UNROLLED for (int i = 0; i < LANES; i++) to[i] = (cvec){tile[i], tile[LANES + i]};
 }
 
-INLINE void store_tile(const cvec *from, vec *tile, int rounded, int streaming) {
-    if (rounded) pack_tile(from, tile, 0);
-    else UNROLLED for (int i = 0; i < LANES; i++) put(tile + i, from[i].re, streaming), put(tile + LANES + i, from[i].im, streaming);
+INLINE void store_tile(const cvec *from, vec *tile, int streaming) {
+    UNROLLED for (int i = 0; i < LANES; i++) put(tile + i, from[i].re, streaming), put(tile + LANES + i, from[i].im, streaming);
 }
 
 /* From a block's tiles to the samples in the panel. */
 NOT_INLINED void load_block(const Plane *plane, idx block) {
     const Plane p = *plane;
-    for (idx s = 0; s < p.strips; s++) load_tile(tile_at(&p, s, block), p.panel + p.start + s * LANES, p.rounded);
+    for (idx s = 0; s < p.strips; s++) load_tile(tile_at(&p, s, block), p.panel + p.start + s * LANES);
 }
 
 NOT_INLINED void store_block(const Plane *plane, idx block, int streaming) {
     const Plane p = *plane;
     memset(p.panel + p.start + p.n, 0, (p.strips * LANES - p.n) * sizeof(cvec));
-    for (idx s = 0; s < p.strips; s++) store_tile(p.panel + p.start + s * LANES, tile_at(&p, s, block), p.rounded, streaming);
+    for (idx s = 0; s < p.strips; s++) store_tile(p.panel + p.start + s * LANES, tile_at(&p, s, block), streaming);
 }
 
 /* The first pass between a block's tiles and the panel, a tile of each part at a time, so that the
@@ -207,9 +192,9 @@ NOT_INLINED void pass_block(const Plane *plane, idx block, int inverse) {
         cvec *part = samples;
         for (idx x = first; x < p.m; x += span, part += LANES) {
             vec *tile = tile_at(&p, (size_t)x / LANES, block);
-            if (!inverse && x < p.n) load_tile(tile, part, p.rounded);
+            if (!inverse && x < p.n) load_tile(tile, part);
             for (idx i = MAX(p.n - x, 0); i < LANES; i++) part[i] = (cvec){{0}, {0}};
-            if (inverse && x < p.n) store_tile(part, tile, p.rounded, 0);
+            if (inverse && x < p.n) store_tile(part, tile, 0);
         }
         if (!inverse) padded_pass(&p.fft, pass, first, 0);
     }
@@ -218,46 +203,34 @@ NOT_INLINED void pass_block(const Plane *plane, idx block, int inverse) {
 static void expect_block(const Plane *p, idx block) {
     Upcoming u = *p->upcoming;
     for (idx s = 0; s < p->strips && block < p->blocks; s++)
-        expect(&u, (float *)tile_at(p, s, block), tile_vectors(p->rounded) * LANES);
+        expect(&u, (float *)tile_at(p, s, block), TILE_VECTORS * LANES);
     p->upcoming->count = u.count;
 }
 
 /* Reads (radices, twiddles, order, scales or None, n, start), the plane and the work array. */
-static Plane take_plane(Arrays *a, PyObject *tables, PyObject *plane, PyObject *work, int rough) {
+static Plane take_plane(Arrays *a, PyObject *tables, PyObject *plane, PyObject *work) {
     PyObject *radices, *twiddles, *order, *scales;
-    Plane p = {.rounded = rough};
+    Plane p = {0};
     a->failed = !PyArg_ParseTuple(tables, "OOOOnn", &radices, &twiddles, &order, &scales, &p.n, &p.start);
     if (a->failed) return p;
     p.fft = take_fft(a, radices, twiddles);
     p.m = p.fft.length, p.strips = (p.n + LANES - 1) / LANES, p.blocks = 2 * p.m / LANES;
     /* An odd number of cache lines, so that a block's tiles fall in different sets. */
-    p.pitch = (p.blocks * tile_vectors(rough) * LANES / 16 | 1) * 16 / LANES;
+    p.pitch = (p.blocks * TILE_VECTORS * LANES / 16 | 1) * 16 / LANES;
     p.order = take_indices(a, order, 2 * p.m, 2 * p.m)->buf;
     if (scales != Py_None) p.scales = TAKE(a, scales, READ, "f", 1, (p.n + 63) / 64 * 64)->buf;
     require(a, p.n > 0 && p.start >= 0 && p.start + p.n <= p.m, "tables");
     for (int i = 0; i < 2 && PyTuple_Check(plane) && PyTuple_Size(plane) == 2; i++)
         p.ports[i] = take_port(a, PyTuple_GetItem(plane, i), 1, p.n, (2 * p.n + PIECE - 1) / PIECE);
     if (!p.ports[0] || !p.ports[1]) p.plane = TAKE(a, plane, WRITE, "f", 1, p.n, 2, p.n);
-    /* After the samples: a kernel's widened block, the positions and the upcoming chunks. */
-    const idx near = 2 * p.m + STRIP_GROUP * (p.m + PANEL_GAP) + p.m;
+    /* After the samples: the positions and the upcoming chunks. */
+    const idx near = 2 * p.m + STRIP_GROUP * (p.m + PANEL_GAP);
     p.work = take_work(a, work, (p.strips * p.pitch + 2 * near) * LANES + 8 * p.m + 128);
     if (a->failed) return p;
     p.panel = (cvec *)(p.work + p.strips * p.pitch), p.samples = p.panel + 2 * p.m;
     p.positions = (int32_t *)(p.panel + near), p.upcoming = (Upcoming *)(p.positions + 2 * p.m);
     *p.upcoming = (Upcoming){(const float **)(p.upcoming + 1)};
     return p;
-}
-
-/* A narrow kernel holds the gains' signed square roots. A block's last column begins with their unit. */
-static const float *widen_gains(const Plane *p, const int16_t *roots, idx columns) {
-    vec *gains = (vec *)p->positions - 2 * p->m;
-    float unit;
-    memcpy(&unit, roots + columns * LANES, sizeof unit);
-    for (idx j = 0; j < columns; j++) {
-        vec root = widened(((const shorts *)roots)[j]);
-        gains[j] = root * (vec)((ivec)root & INT32_MAX) * unit;
-    }
-    return (float *)gains;
 }
 
 static void filter_block(const Plane *p, idx block, const float *gains, const int32_t *columns) {
@@ -279,12 +252,11 @@ typedef struct {
     Py_buffer *gains;
     const int32_t *columns, *negated; /* of each position's gain, and of its negative's */
     idx stored, width;
-    int narrow;
 } Kernel;
 
-static Kernel take_kernel(Arrays *a, const Plane *p, PyObject *kernel, PyObject *columns[2], int access, int narrow) {
-    Kernel k = {TAKE(a, kernel, access, narrow ? "h" : "f", 2, ANY, ANY, LANES), .narrow = narrow};
-    k.stored = k.gains->shape[0], k.width = k.gains->shape[1] - narrow;
+static Kernel take_kernel(Arrays *a, const Plane *p, PyObject *kernel, PyObject *columns[2], int access) {
+    Kernel k = {TAKE(a, kernel, access, "f", 2, ANY, ANY, LANES)};
+    k.stored = k.gains->shape[0], k.width = k.gains->shape[1];
     k.columns = take_indices(a, columns[0], 2 * p->m, k.width)->buf;
     k.negated = take_indices(a, columns[1], 2 * p->m, k.width)->buf;
     require(a, k.width <= 2 * p->m && (k.stored == p->blocks || k.stored == p->blocks / 2 + 1), "kernel");
@@ -293,14 +265,14 @@ static Kernel take_kernel(Arrays *a, const Plane *p, PyObject *kernel, PyObject 
 
 /* Both blocks that have the gains of this one. */
 static void filter_pair(const Plane *p, const Kernel *k, idx b) {
-    const float *gains = k->narrow ? widen_gains(p, at(k->gains, b, 0), k->width) : at(k->gains, b, 0);
+    const float *gains = at(k->gains, b, 0);
     if (b && p->blocks - b >= k->stored) {
         expect_block(p, b);
         filter_block(p, p->blocks - b, gains, k->negated);
     }
     if (b + 1 < k->stored) {
         expect_block(p, p->blocks - b - 1 >= k->stored ? p->blocks - b - 1 : b + 1);
-        expect(p->upcoming, at(k->gains, b + 1, 0), k->width * LANES >> k->narrow);
+        expect(p->upcoming, at(k->gains, b + 1, 0), k->width * LANES);
     }
     filter_block(p, b, gains, k->columns);
 }
@@ -324,13 +296,12 @@ static void take_tasks(const Plane *p, const Kernel *k, int64_t counters[COUNTER
 /* The threads that share a plane give the same `tiles`, which is the `work` of one, and the same `counters`. */
 static PyObject *py_convolve(PyObject *self, PyObject *args) {
     PyObject *tables, *plane, *work, *kernel, *columns[2], *tiles, *counters;
-    int rough, narrow;
-    if (!PyArg_ParseTuple(args, "O!OOO(OO)pp(OO)", &PyTuple_Type, &tables, &plane, &work, &kernel, columns,
-                          columns + 1, &rough, &narrow, &tiles, &counters))
+    if (!PyArg_ParseTuple(args, "O!OOO(OO)(OO)", &PyTuple_Type, &tables, &plane, &work, &kernel, columns,
+                          columns + 1, &tiles, &counters))
         return NULL;
     Arrays a = {0};
-    Plane p = take_plane(&a, tables, plane, work, rough);
-    const Kernel k = take_kernel(&a, &p, kernel, columns, READ, narrow);
+    Plane p = take_plane(&a, tables, plane, work);
+    const Kernel k = take_kernel(&a, &p, kernel, columns, READ);
     p.work = take_work(&a, tiles, p.strips * p.pitch * LANES);
     int64_t *counts = TAKE(&a, counters, WRITE, "q", 1, COUNTERS)->buf;
     if (a.failed) return finish(&a);
@@ -347,8 +318,8 @@ static PyObject *py_add_to_kernel(PyObject *self, PyObject *args) {
     if (!PyArg_ParseTuple(args, "O!OOOOO", &PyTuple_Type, &tables, &plane, &work, &kernel, columns, columns + 1))
         return NULL;
     Arrays a = {0};
-    Plane p = take_plane(&a, tables, plane, work, 0);
-    const Kernel k = take_kernel(&a, &p, kernel, columns, WRITE, 0);
+    Plane p = take_plane(&a, tables, plane, work);
+    const Kernel k = take_kernel(&a, &p, kernel, columns, WRITE);
     if (a.failed) return finish(&a);
 
     PyThreadState *thread = PyEval_SaveThread();

@@ -3,8 +3,7 @@
  *
  * Two real columns travel as one complex column, whose frequencies -p and p give plane p of both.
  *
- * The planes may be a port, whose pieces are the real and the imaginary parts of 64 columns. The rows
- * that are transformed may be narrow (see `lines.h`).
+ * The planes may be a port, whose pieces are the real and the imaginary parts of 64 columns.
  */
 enum { PAIR = 2 * LANES, GROUP = 128, PAIR_GROUP = GROUP / PAIR };
 enum { FAR = 32 << 20 }; /* bytes: planes that span this much are streamed past the caches */
@@ -124,33 +123,23 @@ NOT_INLINED void transform_panels(const Dft *z, idx width, Mode mode, Upcoming u
     request_the_rest(&upcoming);
 }
 
-INLINE void load_slices(const Dft z, idx y, idx first, const idx width, const int narrow) {
-    Line line = line_at(&z.rows, y, 0);
-    const LineStep step = line_step(&z.rows);
-    for (idx k = 0; k < z.nz; k++, line = next_line(line, step)) {
-        float units[2] = {narrow ? line.units[0] : 0, narrow ? line.units[1] : 0};
-        Line kept = {line.ahead, line.x, NULL, units};
-        FOR_ITS_FORM(kept, EACH_PANEL (z, width)
-            panel[k] = narrow ? (cvec){narrow_ahead(kept, first + x), narrow_ahead(kept, first + x + LANES)}
-                              : load_pair((float *)line.ahead + first, x, width))
+INLINE void load_slices(const Dft z, idx y, idx first, const idx width) {
+    const char *line = at(z.rows.ahead, y, 0);
+    for (idx k = 0, step = z.rows.ahead->strides[1]; k < z.nz; k++, line += step) {
+        EACH_PANEL (z, width) panel[k] = load_pair((const float *)line + first, x, width);
         if (z.gains) EACH_PANEL (z, width) panel[k] = times(panel[k], z.before + 2 * k);
     }
 }
 
 INLINE void expect_slices(Upcoming *u, const Dft *z, idx y, idx first) {
-    Line line = line_at(&z->rows, y, 0);
-    const LineStep step = line_step(&z->rows);
-    for (idx k = 0; k < z->nz; k++, line = next_line(line, step))
-        if (z->rows.narrow) {
-            expect(u, (float *)((int16_t *)line.x + first), GROUP / 2);
-            expect(u, (float *)((int8_t *)line.ahead + first), GROUP / 4);
-            if (!first) expect(u, line.units - 16, 1);
-        } else expect(u, (float *)line.ahead + first, GROUP);
+    const char *line = at(z->rows.ahead, y, 0);
+    for (idx k = 0, step = z->rows.ahead->strides[1]; k < z->nz; k++, line += step)
+        expect(u, (const float *)line + first, GROUP);
 }
 
 INLINE void forward_group(const Dft *dft, idx y, idx first, Group next, const idx width) {
     const Dft z = *dft; /* which the stores below cannot alias */
-    z.rows.narrow ? load_slices(z, y, first, width, 1) : load_slices(z, y, first, width, 0);
+    load_slices(z, y, first, width);
     Upcoming upcoming = {z.chunks};
     for (idx i = 0; i < MIN(z.used_count, z.count) && !z.streaming; i++)
         expect_group(&upcoming, &z, z.used[i], y, first);
@@ -221,7 +210,7 @@ INLINE void adjoint_group(const Dft *dft, idx y, idx first, Group next, const id
     const Dft z = *dft;
     load_planes(z, y, first, width);
     Upcoming upcoming = {z.chunks};
-    if (!z.rows.narrow) expect_slices(&upcoming, &z, y, first);
+    expect_slices(&upcoming, &z, y, first);
     for (idx k = 0; k < z.nz && d.data_term; k++) expect(&upcoming, (float *)at(d.data_term, y, k) + first, GROUP);
     Span spans[2];
     for (int i = d.sum ? d.sum->touches(d.sum, (Where){y, 0, first / PIECE}, 1, spans) : 0; i--;)
@@ -238,7 +227,6 @@ INLINE void adjoint_group(const Dft *dft, idx y, idx first, Group next, const id
         if (data) EACH_PANEL (z, width) panel[k] = sub(panel[k], load_pair(data, x, width));
         EACH_PANEL (z, width) store_pair(piece, x, GROUP, panel[k]);
         if (d.sum) d.sum->pass(d.sum, (Where){y, k, first / PIECE}, piece);
-        if (z.rows.narrow) continue;
         EACH_PANEL (z, width) {
             cvec value = load_pair(piece, x, GROUP);
             if (d.step) value = sub(load_pair((float *)line, x, width), scaled(value, d.step));

@@ -14,7 +14,6 @@ typedef float vec __attribute__((vector_size(4 * LANES)));
 typedef int32_t ivec __attribute__((vector_size(4 * LANES), may_alias));
 typedef float unaligned __attribute__((vector_size(4 * LANES), may_alias, aligned(4)));
 typedef int16_t shorts __attribute__((vector_size(2 * LANES), may_alias, aligned(2)));
-typedef int8_t bytes __attribute__((vector_size(LANES), may_alias, aligned(1)));
 
 INLINE vec load(const float *from) { return *(const unaligned *)from; }
 INLINE void store(float *to, vec value) { *(unaligned *)to = value; }
@@ -88,34 +87,18 @@ INLINE void transpose(vec rows[LANES]) {
 #include <immintrin.h>
 #if LANES == 16
 INLINE vec widened(shorts s) { return _mm512_cvtepi32_ps(_mm512_cvtepi16_epi32((__m256i)s)); }
-INLINE vec widened_unsigned(shorts s) { return _mm512_cvtepi32_ps(_mm512_cvtepu16_epi32((__m256i)s)); }
-INLINE vec square_root(vec v) { return _mm512_sqrt_ps(v); }
 INLINE ivec nearest(vec v) { return (ivec)_mm512_cvtps_epi32(v); }
 INLINE shorts as_shorts(ivec whole) { return (shorts)_mm512_cvtsepi32_epi16((__m512i)whole); }
-INLINE vec widened_bytes(bytes b) { return _mm512_cvtepi32_ps(_mm512_cvtepi8_epi32((__m128i)b)); }
-INLINE bytes as_bytes(ivec whole) { return (bytes)_mm512_cvtsepi32_epi8((__m512i)whole); }
-INLINE vec as_floats(ivec whole) { return _mm512_cvtepi32_ps((__m512i)whole); }
 INLINE vec at_least(vec v, float floor) { return _mm512_max_ps(_mm512_set1_ps(floor), v); }
-INLINE vec at_most(vec v, float top) { return _mm512_min_ps(_mm512_set1_ps(top), v); }
 INLINE vec rough_inverse_root(vec v) { return _mm512_rsqrt14_ps(v); }
 #else
 INLINE vec widened(shorts s) { return _mm256_cvtepi32_ps(_mm256_cvtepi16_epi32((__m128i)s)); }
-INLINE vec widened_unsigned(shorts s) { return _mm256_cvtepi32_ps(_mm256_cvtepu16_epi32((__m128i)s)); }
-INLINE vec square_root(vec v) { return _mm256_sqrt_ps(v); }
 INLINE ivec nearest(vec v) { return (ivec)_mm256_cvtps_epi32(v); }
 INLINE shorts as_shorts(ivec whole) {
     return (shorts)_mm_packs_epi32(_mm256_castsi256_si128((__m256i)whole),
                                    _mm256_extracti128_si256((__m256i)whole, 1));
 }
-INLINE vec widened_bytes(bytes b) {
-    return _mm256_cvtepi32_ps(_mm256_cvtepi8_epi32(_mm_cvtsi64_si128((int64_t)b)));
-}
-INLINE bytes as_bytes(ivec whole) {
-    return (bytes)_mm_cvtsi128_si64(_mm_packs_epi16((__m128i)as_shorts(whole), _mm_setzero_si128()));
-}
-INLINE vec as_floats(ivec whole) { return _mm256_cvtepi32_ps((__m256i)whole); }
 INLINE vec at_least(vec v, float floor) { return _mm256_max_ps(_mm256_set1_ps(floor), v); }
-INLINE vec at_most(vec v, float top) { return _mm256_min_ps(_mm256_set1_ps(top), v); }
 INLINE vec rough_inverse_root(vec v) { return _mm256_rsqrt_ps(v); }
 #endif
 INLINE vec over_root(float top, vec v) {
@@ -124,13 +107,8 @@ INLINE vec over_root(float top, vec v) {
 }
 #else
 INLINE vec widened(shorts s) { return (vec){s[0], s[1], s[2], s[3]}; }
-INLINE vec widened_unsigned(shorts s) { return (vec){s[0] & 65535, s[1] & 65535, s[2] & 65535, s[3] & 65535}; }
-INLINE vec square_root(vec v) { return (vec){sqrtf(v[0]), sqrtf(v[1]), sqrtf(v[2]), sqrtf(v[3])}; }
 INLINE ivec nearest(vec v) { return (ivec)(v + NEAREST) - (ivec)((vec){0} + NEAREST); }
 INLINE shorts as_shorts(ivec whole) { return (shorts){whole[0], whole[1], whole[2], whole[3]}; }
-INLINE vec widened_bytes(bytes b) { return (vec){b[0], b[1], b[2], b[3]}; }
-INLINE bytes as_bytes(ivec whole) { return (bytes){whole[0], whole[1], whole[2], whole[3]}; }
-INLINE vec as_floats(ivec whole) { return (vec){whole[0], whole[1], whole[2], whole[3]}; }
 INLINE vec at_least(vec v, float floor) {
     ivec below = v < floor;
     return (vec)(((ivec)v & ~below) | ((ivec)(floor - (vec){0}) & below));
@@ -139,8 +117,6 @@ INLINE vec over_root(float top, vec v) {
     for (int lane = 0; lane < LANES; lane++) v[lane] = top / sqrtf(v[lane]);
     return v;
 }
-INLINE vec at_most(vec v, float top) { return -at_least(-v, -top); }
-INLINE vec rough_inverse_root(vec v) { return over_root(1, v); }
 #endif
 
 INLINE shorts rounded(vec v) { return as_shorts(nearest(v)); }

@@ -50,7 +50,6 @@ from nearhit.parallel import with_help
 _SYMMETRY_PIXELS = 2e-3  # how far a point n pixels from the axis may be from its mirror image
 _JOIN = 0.5  # the same, for views that are joined
 _RUN = 64  # the columns in a port's piece
-_LEAST_ROUGH = 256  # a narrower plane stays in the processor's caches, so rounding gains nothing
 _WIDTH_PER_THREAD = 192  # of a plane that several share
 _OFFSET_NORM = 2  # the most that a column of an offset scan counts
 
@@ -96,11 +95,9 @@ class Planes:
         blocks = fft.length // lanes + 1 if self.paired else size // lanes
         self.kernel_shape = (blocks, int(columns.max()) + 1, lanes)
         joined = not geometry.tilt and _same_angles(self.angles, self.angles + np.pi, _JOIN / n)
-        self._is_large = n >= _LEAST_ROUGH
         self.convolves = joined or not geometry.offset_scan
         if not self.convolves:
             self.kernel_shape = (1, 1, lanes)
-        self.narrow_kernel_shape = (self.kernel_shape[0], self.kernel_shape[1] + 1, lanes)
 
     @cached_property
     def lipschitz(self) -> float:
@@ -128,20 +125,6 @@ class Planes:
         if self.gains[p] != 1:
             out *= self.gains[p] ** 2
 
-    def narrow(self, kernel: np.ndarray, out: np.ndarray) -> None:
-        """Round a kernel to `out`, int16 of `narrow_kernel_shape`, which `apply` takes too.
-
-        It holds the gains' signed square roots, so that small gains keep more of their digits.
-        """
-        if not self.convolves:
-            out[:] = kernel.flat[0]
-            return
-        for gains, block in zip(kernel, out, strict=True):
-            roots = np.sqrt(np.abs(gains))
-            step = roots.max() / np.float32(32767)
-            block[:-1] = np.copysign(np.rint(roots / (step or 1)), gains)
-            block[-1].view(np.float32)[:] = step * step
-
     def aliased(self, p: int, angles: np.ndarray) -> np.ndarray:
         """Flat indices into plane `p`'s spectrum of the samples whose `kX` or `kY` is beyond pi.
 
@@ -164,35 +147,26 @@ class Planes:
         rows = frequency % blocks * columns * lanes + frequency // blocks
         return rows[:, None] + lanes * np.array(self._columns)[:, positions][negated.astype(int)]
 
-    def apply(
-        self,
-        kernel: np.ndarray,
-        plane: np.ndarray,
-        rough: bool = False,
-        pool: Executor | None = None,
-    ) -> None:
-        """Replace `plane` by `backproject(project(plane))`, if `rough` perhaps only to 16 bits.
+    def apply(self, kernel: np.ndarray, plane: np.ndarray, pool: Executor | None = None) -> None:
+        """Replace `plane` by `backproject(project(plane))`.
 
         Threads of the `pool` help as they fall idle. The result has the same bits.
         """
         if self.convolves:
-            self.convolve(kernel, plane[::-1], rough, pool)
+            self.convolve(kernel, plane[::-1], pool)
         else:
             p = int(kernel.flat[0])
             self.backproject(p, self.project(p, plane), plane)
 
-    def convolve(
-        self, kernel: np.ndarray, plane: object, rough: bool, pool: Executor | None = None
-    ) -> None:
+    def convolve(self, kernel: np.ndarray, plane: object, pool: Executor | None = None) -> None:
         """`apply` on a plane upside down, or from one port to another. Only if it `convolves`."""
-        n, forms = self.geometry.n, (rough and self._is_large, kernel.dtype == np.int16)
         shared = self._work(), np.zeros(2, np.longlong)
 
         def take_tasks() -> None:
             tables, work = self._convolution, self._work()
-            self._native.convolve(tables, plane, work, kernel, self._columns, *forms, shared)
+            self._native.convolve(tables, plane, work, kernel, self._columns, shared)
 
-        with_help(take_tasks, pool, n // _WIDTH_PER_THREAD)
+        with_help(take_tasks, pool, self.geometry.n // _WIDTH_PER_THREAD)
 
     def backproject(self, p: int, spectrum: np.ndarray, out: np.ndarray) -> None:
         """Weight plane `p`'s `[angle, column]` spectrum and apply the adjoint of `project`."""

@@ -80,7 +80,7 @@ class RealDft:
         """The gradient step: `rows -= step * (adjoint(planes) - data_term)`.
 
         With a port `total`, the bracket is only a change, which the port turns into the gradient.
-        Narrow rows are left for TV to step. `only` is the range of rows to work on.
+        `only` is the range of rows to work on.
         """
         call = self._native.dft_adjoint
         self._each_group(call, self._adjoint, rows, planes, pool, only, data_term, total, step)

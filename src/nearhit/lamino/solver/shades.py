@@ -12,7 +12,6 @@ import msgspec
 import numpy as np
 
 from nearhit.lamino.solver.blocks import in_blocks, largest_around
-from nearhit.lamino.solver.features import marker_density, measure_features
 from nearhit.lamino.solver.light_parts import lightest_share
 
 _SIGMAS, _SIGMAS_OF_SUM = 4.5, 3.5
@@ -23,8 +22,6 @@ _LIGHTEST = 0.1  # a quantile of the shadow
 _LEAST_BODY = 0.05  # the share of the detector that a body's shadow covers
 _LARGEST_OF_NINE = 1.5  # normal values, in standard deviations
 _WHOLE_SAMPLE = 0.25  # the same, for one that is taken to stand in air
-_NOISE_ROWS, _PATCH = 16, 4  # a patch is so many pixels of one row, in all views
-_QUIET, _QUIET_BEND = 0.05, 3.7  # a quantile of the patches, and its mean bend under a noise of 1
 _BLUR = 3  # pixels, over which a scintillator spreads the edge of a grain
 _TAILS = 2  # lengths of a tail, within which a shade counts as its edge's
 _LIGHTEST_BODY = 3e-5  # of the densest: a thin one, whose markers are 10,000 times as dense
@@ -39,25 +36,14 @@ class Shades(msgspec.Struct, frozen=True):
     faintest: float = 0.0
     """That of the lightest part, or of all the structure in a plate that fills the view."""
     densest: float = 0.0
-    noise: float = 0.0
-    """One pixel's, if it is independent of its neighbours'. No texture passes for it."""
-    faintest_around: float = 0.0
-    """`faintest`, or a lighter shade around the shadow. That is usually a flaw of the beam, but
-    may be a body whose markers' shadows have merged."""
-    features: float = 0.0
-    """The strongest small ones that stand out from the noise inside a solid body."""
-    has_gaps: bool = False
-    """Whether it is no solid body. The gaps may then hold one that is too light to show."""
     hidden: float = 0.0
-    """The deepest that such a body can be."""
-    markers: float = 0.0
-    """The share of the shadow's median shade that one voxel of its small, dense parts casts."""
+    """The deepest that a body between grains can be, if it is too light to show."""
     lightest_part: float = 1.0
     """The shade of the lightest large part, as a share of the bulk's."""
 
 
-def measure_shades(projections: np.ndarray, spread: float = 1.0, tail: float = 0.0) -> Shades:
-    """For attenuations `[view, row, column]`, and the flats' `noise_spread`.
+def measure_shades(projections: np.ndarray, tail: float = 0.0) -> Shades:
+    """For attenuations `[view, row, column]`.
 
     A phase filter gives every edge a `tail`, which falls by a factor of e over so many pixels.
     """
@@ -68,7 +54,7 @@ def measure_shades(projections: np.ndarray, spread: float = 1.0, tail: float = 0
     # Only noise takes air below zero. Where there is no air, none is mistaken for matter.
     noise = -1.4826 * float(np.median(negative)) if len(negative) else 0.0
     noise = max(noise, _LIGHTEST_BODY * densest / _SIGMAS)
-    in_shadow = depths > (air := max(_DRIFT * densest, _reach_of_noise(blocks, noise)))
+    in_shadow = depths > max(_DRIFT * densest, _reach_of_noise(blocks, noise))
     outline = _outline(in_shadow)
     # One marker's shadow is solid too, but small.
     is_solid = outline.mean() > _LEAST_BODY and in_shadow[outline].mean() >= _SOLID
@@ -77,14 +63,8 @@ def measure_shades(projections: np.ndarray, spread: float = 1.0, tail: float = 0
     else:
         lightest = _lightest_among_grains(blocks, pixels, outline, noise, densest)
     faintest = min(lightest, densest, _SPAN * _structure(blocks))
-    around = _lightest_among_grains(blocks, pixels, ~outline, noise, densest)
-    features = min(measure_features(projections, air, spread), densest) if is_solid else 0.0
-    finest, has_gaps = _finest_noise(projections), densest > 0 and not is_solid
-    hidden = _most_hidden(blocks, pixels, noise, densest) if has_gaps else 0.0
-    typical = float(np.median(depths[in_shadow])) if in_shadow.any() else math.inf
-    around, markers = min(faintest, around), marker_density(projections) / typical
-    part = lightest_share(blocks, _DRIFT * densest)
-    return Shades(faintest, densest, finest, around, features, has_gaps, hidden, markers, part)
+    hidden = 0.0 if is_solid else _most_hidden(blocks, pixels, noise, densest)
+    return Shades(faintest, densest, hidden, lightest_share(blocks, _DRIFT * densest))
 
 
 def _reach_of_noise(blocks: np.ndarray, noise: float) -> float:
@@ -187,16 +167,3 @@ def _structure(blocks: np.ndarray) -> float:
     """The standard deviation without the noise: the part that neighbouring blocks share."""
     centred = blocks - blocks.mean(axis=(1, 2), keepdims=True)
     return math.sqrt(abs(np.sum(centred[..., 1:] * centred[..., :-1])) / centred.size)
-
-
-def _finest_noise(projections: np.ndarray) -> float:
-    """From second differences along both rows and columns, in the detector's quieter patches."""
-    views, height, width = projections.shape
-    if width < _PATCH + 2:
-        return 0.0
-    rows = np.arange(0, height - 2, max(height // _NOISE_ROWS, 1))
-    lines = projections[:, rows] - 2 * projections[:, rows + 1] + projections[:, rows + 2]
-    lines = lines if len(rows) else math.sqrt(6) * projections
-    bends = np.abs(np.diff(lines, 2))[..., (width - 2) % _PATCH :]
-    patches = bends.reshape(views, -1, _PATCH).mean(axis=(0, 2))
-    return float(np.quantile(patches, _QUIET)) / _QUIET_BEND

@@ -111,13 +111,13 @@ def evenly_in_time(views: int) -> list[int]:
 def survey(projections: np.ndarray, tilt: float, spread: float = 1.0, tail: float = 0.0) -> Survey:
     """Look at about SURVEY_FRAMES projections spread over the scan. `tilt` is in degrees.
 
-    `spread` and `tail` are as in `measure_shades`.
+    `spread` is the flats' `noise_spread`, and `tail` is as in `measure_shades`.
     """
     peak, noise = _peak_and_noise(projections)
     cuts = _views_cut(projections, bool(tilt), peak, noise)
     grid = wide_grid(projections.shape[2], tilt) if cuts else None
     small_peak = 0.0 if peak else float(np.abs(projections).max())
-    is_barely_cut, shades = sum(cuts.values()) == 1, measure_shades(projections, spread, tail)
+    is_barely_cut, shades = sum(cuts.values()) == 1, measure_shades(projections, tail)
     return Survey(grid, noise, peak, tuple(cuts), is_barely_cut, small_peak, spread, shades)
 
 

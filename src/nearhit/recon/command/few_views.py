@@ -70,5 +70,5 @@ def with_shades(spec: JobSpec, scan: Scan) -> JobSpec:
         return spec
     scan = scan.with_corrections(spec.source.corrections or Corrections())
     views = few_views(scan, Preparer(scan.source, scan.references()))
-    shades = measure_shades(views, spec.survey.spread)
+    shades = measure_shades(views)
     return replace(spec, survey=replace(spec.survey, shades=shades))

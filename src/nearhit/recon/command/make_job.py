@@ -5,7 +5,7 @@ from importlib.metadata import version
 import msgspec
 
 from nearhit.alignment.plan import Plan
-from nearhit.engine.error_limits import default_tolerance
+from nearhit.engine.error_limits import tolerance_for
 from nearhit.engine.problem import Problem
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import default_slices, make_geometry
@@ -41,8 +41,7 @@ def make_job(
     window = written if rows != (0, -1) and options.lamino_angle and solves_all else None
     nz, z_offset = (depth, 0) if window else written
     weighting = survey.DEFAULT_WEIGHTING if options.weighting is None else options.weighting
-    usual = default_tolerance(options.iterations)
-    tolerance = usual if options.tolerance is None else options.tolerance
+    tolerance = tolerance_for(options.tolerance, options.iterations)
     roll, direct = options.rotation_axis_roll, options.reconstruction_type == "fbp"
     found, noise, gaps, fringes = look_at_views(
         scan, options.lamino_angle, iterates=not direct, checks=not options.no_checks

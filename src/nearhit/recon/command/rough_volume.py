@@ -44,4 +44,4 @@ def rough_volume(
         term.transform(_Views(frames))
         engine.sharpen(term.backproject())
         engine.run()
-        return backend.volumes[0].floats(g.crop)[..., g.crop].swapaxes(0, 1).copy()
+        return backend.volumes[0][g.crop, :, g.crop].swapaxes(0, 1).copy()

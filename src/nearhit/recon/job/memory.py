@@ -57,11 +57,11 @@ _REFITTING, _MOST_REFITTING = 20, 40 << 20
 """What a small solve takes beside that copy: so many more of them, up to so many bytes."""
 
 # A thread's scratch, in planes.
-_CONVOLVING, _ROUGHLY, _GRIDDING = 2.2, 1.3, 2.2
+_CONVOLVING, _GRIDDING = 2.2, 2.2
 
-_WIDE_SLACK = 8 << 20
-"""A large cached solve that is wide from its start was measured just over the other figures."""
-_USUAL_MISSES, _USUAL_BITS = 0.5, 5
+_CACHED_SLACK = 8 << 20
+"""A large cached solve was measured just over the other figures."""
+_USUAL_MISSES, _USUAL_BITS, _FIRST_BITS = 0.75, 12, 16
 _SLACK = 1.025
 """For what the allocator keeps, and for small arrays that grow with the large ones."""
 _PADDING = 1.1
@@ -150,8 +150,6 @@ class MemoryNeeds:
     """What the leader needs for that, which it gives back before the solve."""
     gap_solve: int
     """Likewise what every node needs to fill a detector's gaps."""
-    wide: "MemoryNeeds | None"
-    """If these are for a narrow state."""
 
     @classmethod
     def of(
@@ -162,27 +160,24 @@ class MemoryNeeds:
         solves: int = 1,
         cached: bool = True,
         stripes: bool = False,
-        narrow: bool | None = None,
         gaps: float = 0.0,
         bin_factor: int = 1,
         decoding: int = 0,
         instrument: Instrument = Instrument(),  # noqa: B008
     ) -> "MemoryNeeds":
-        """No `solves` is a filtered backprojection. By default a cached state is `narrow`.
+        """No `solves` is a filtered backprojection.
 
         `gaps` is the share of the detector that has to be filled, and `decoding` the scan's
         `decoding_bytes`.
         """
         g, cached = geometry, cached and solves > 0
-        narrow = cached and narrow is not False
         nodes = min(nodes, most_nodes(g))
         rows = math.ceil(g.n / nodes)
         lanes = LEAST_LANES * (1 + (nodes > MOST_UNGROUPED))  # a node relays as much as it owns
         angles, owned = math.ceil(len(g.angles) / nodes), math.ceil(g.planes / nodes)
-        operator, width, bits = Planes(g), piece_width(g.n), 16 if narrow else WHOLE
+        operator, width = Planes(g), piece_width(g.n)
         plane, kernel = 8 * g.n**2, 4 * math.prod(operator.kernel_shape)
-        kernel = 2 * math.prod(operator.narrow_kernel_shape) if narrow else kernel
-        owed = cached * g.n * owed_bytes(width, bits // 2)
+        owed = cached * g.n * owed_bytes(width)
         spectrum = 8 * len(g.angles) * g.padded_width
         frame = 4 * max(g.height, g.padded_height) * max(g.width, g.padded_width)
         largest = max(plane, spectrum, frame)
@@ -192,16 +187,16 @@ class MemoryNeeds:
         batch = max(frame, BATCH_BYTES)
         staging = _FRAMES_BESIDE_STAGES * batch + instrument.chain.memory(g.height, g.width)
         reading = max(_FRAMES_PER_THREAD * batch + binning.thread, staging)
-        convolving = int((_ROUGHLY if narrow else _CONVOLVING) * plane)
+        convolving = int(_CONVOLVING * plane)
         first, usual = (
-            code_bytes(width, each) if cached else 8 * g.n for each in (bits // 2, _USUAL_BITS)
+            code_bytes(width, each) if cached else 8 * g.n for each in (_FIRST_BITS, _USUAL_BITS)
         )
         libraries = (
             stripes * _STRIPE_LIBRARIES
             + bool(g.wide or gaps or instrument.moves) * _MARGIN_LIBRARIES
         )
         libraries += binning.references
-        libraries += (cached and not narrow) * min(_WIDE_SLACK, rows * g.nz * g.n // 2)
+        libraries += cached * min(_CACHED_SLACK, rows * g.nz * g.n // 2)
         spectra = g.planes * angles * 8 * g.padded_width
         refilled = 1.0 if instrument.weighs_rays or (gaps and instrument.moves) else gaps
         in_gaps = bool(refilled) * spectra + int(_WITH_SHARES * refilled * angles * frame)
@@ -212,9 +207,9 @@ class MemoryNeeds:
             solves=solves,
             volume=4 * rows * g.nz * g.n,
             planes=8 * g.planes * rows * g.n,
-            solver=solves * rows * state.row_bytes(g.nz, g.n, narrow),
-            totals=cached * solves * rows * g.nz * kept_bytes(g.n, bits),
-            held=cached * solves * g.planes * rows * kept_bytes(width, bits),
+            solver=solves * rows * g.nz * g.n * state.VOXEL_BYTES,
+            totals=cached * solves * rows * g.nz * kept_bytes(g.n, WHOLE),
+            held=cached * solves * g.planes * rows * kept_bytes(width, WHOLE),
             owed=solves * owned * owed,
             kernels=bool(solves) * owned * kernel,
             first_misses=bool(solves) * g.planes * rows * first,
@@ -239,21 +234,6 @@ class MemoryNeeds:
             + binning.thread
             + decoding,
             gap_solve=bool(gaps) * _GAP_SOLVE,
-            wide=cls.of(
-                g,
-                nodes,
-                cores,
-                solves,
-                cached,
-                stripes,
-                False,
-                gaps,
-                bin_factor,
-                decoding,
-                instrument,
-            )
-            if narrow
-            else None,
         )
 
     def with_encryption(self) -> "MemoryNeeds":
@@ -262,7 +242,6 @@ class MemoryNeeds:
             self,
             fixed=self.fixed + ENCRYPTION,
             examining=self.examining + ENCRYPTION,
-            wide=self.wide and self.wide.with_encryption(),
         )
 
     @property
@@ -286,21 +265,19 @@ class MemoryNeeds:
         """With this much, every core also sets up, and saves of the state are staged."""
         setup = self.fixed + max(self._setup_arrays, self.gap_solve)
         setup += self.cores * self.setup_thread
-        return max(setup, self.iterating_memory + self.saves * self.solver - self._shared)
+        return max(setup, self.iterating_memory + self.saves * self.solver)
 
     @property
     def useful_memory(self) -> int:
-        """With this much, everything is in memory at once, even if the state has to widen."""
-        streams = int(STREAMED_COPIES * self.first_misses) + self._shared
-        most = self.memory + self.saves * self.volume + streams + self.cores * self.setup_thread
-        return max(most, self.wide.useful_memory if self.wide else 0)
+        """With this much, everything is in memory at once."""
+        streams = int(STREAMED_COPIES * self.first_misses)
+        return self.memory + self.saves * self.volume + streams + self.cores * self.setup_thread
 
     @property
     def least_memory(self) -> int:
         solving = min(self._in_memory(1), self.fixed + Offloading(self).least)
-        widened = self.wide.least_memory if self.wide else 0
         before = max(_BEFORE_THE_SOLVE + self.examining, self.fixed + self.gap_solve)
-        return max(solving, widened, before)
+        return max(solving, before)
 
     @property
     def saves_disk(self) -> int:
@@ -338,10 +315,8 @@ class MemoryNeeds:
         cores = max(n for n in range(self.cores + 1) if not n or self._in_memory(n) <= limit)
         # The disk is so slow that half of the cores are worth more than all of them with it.
         if 2 * cores < self.cores and limit - self.fixed >= Offloading(self).least:
-            budget = Offloading(self).budget(limit - self.fixed)
-        else:
-            budget = self._resident(limit, cores)
-        return replace(budget, wide=self.wide.budget(limit, whose)) if self.wide else budget
+            return Offloading(self).budget(limit - self.fixed)
+        return self._resident(limit, cores)
 
     @property
     def changing(self) -> int:
@@ -356,11 +331,6 @@ class MemoryNeeds:
         """Codes may be as wide as the entries, and a refill's planes are whole."""
         return max((1 + self.cached) * self.first_misses, self.planes * bool(self.fill))
 
-    @property
-    def _shared(self) -> int:
-        """A narrow solve reads its data term before it first saves, so they can share memory."""
-        return self.volume * (self.saves and self.wide is not None)
-
     def _iterating(self, cores: int) -> int:
         """With the data term. Even if that is on disk, a step that reads it holds it."""
         arrays = int(_SLACK * (self.changing + self.kernels + self.fill + self.volume))
@@ -373,26 +343,25 @@ class MemoryNeeds:
         return max(self._iterating(cores), one)
 
     def _resident(self, limit: int, cores: int) -> Budget:
-        """What is spare goes to staging saves, then to the data term, and then to streaming."""
+        """What is spare goes to staging saves, and then to streaming."""
 
         def threads(free: int) -> int:
             return max(min(free // self.setup_thread, cores), 1)
 
         spare = limit - self._iterating(cores)
-        snapshot = self.saves * self.solver * (self.solver <= spare + self._shared)
-        data = self.volume * (snapshot <= spare)
-        spare += self.volume - data - snapshot
+        snapshot = self.saves * self.solver * (self.solver <= spare)
+        spare -= snapshot
         if snapshot and self.volume <= spare - STREAMED_COPIES * self.usual_misses:
             snapshot, spare = self.saved, spare - self.volume
         setting_up = limit - self.fixed - self._setup_arrays
         ending = limit - self.fixed - self.solver - self.kernels - self.planes - self.fill
         frames = max(min(setting_up // self.frame_thread, cores), 1)
         counts = Threads(
-            frames, threads(setting_up), cores, cores, threads(ending - data - snapshot)
+            frames, threads(setting_up), cores, cores, threads(ending - self.volume - snapshot)
         )
         return Budget(
             counts,
-            data=data,
+            data=self.volume,
             exchanges=Exchanges(planes=self._stack + spare),  # of a stack that is too large for it
             stack=self._stack + spare,
             streams=self.first_misses * self.cached + spare,

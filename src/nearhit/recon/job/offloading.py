@@ -5,7 +5,6 @@ from typing import TYPE_CHECKING, NamedTuple
 
 from nearhit.engine.budget import (
     FRESH_SLOTS,
-    LATE_SHARE,
     STREAMED_COPIES,
     WINDOWS_AHEAD,
     Budget,
@@ -18,6 +17,7 @@ if TYPE_CHECKING:
 
 _WINDOWS = WINDOWS_AHEAD + 5
 """In the set-up: those being read, and others in use or being written."""
+_STREAMS_SLACK = 1 / 8  # of their room, for iterations with more misses than usual
 BAND_BUFFERS = 3
 """Blocks of an array of planes: one being read, one in use and one being written."""
 _BANDS_OF_A_STEP, _ROWS_OF_A_REPLAY = 2, 8
@@ -166,7 +166,7 @@ class Offloading:
         They rule out replays, so a solve gets none if much of its state would be on disk.
         """
         needs = self.needs
-        least = int((needs.usual_misses + lanes) / (1 - LATE_SHARE))
+        least = int((needs.usual_misses + lanes) / (1 - _STREAMS_SLACK))
         most = int(min(_STREAM_SHARE * room, free - max(planes, self._least_pass.memory)))
         if not (needs.cached and needs.saves and needs.solves == 1 and least <= most):
             return 0
@@ -192,7 +192,7 @@ class Offloading:
         convolving, lanes = planes * each, planes * needs.exchanging.planes
         if streams := self._streams(room, rows, free, convolving, lanes):
             free, convolving = free - streams + needs.usual_misses, convolving - lanes
-            lanes = int((1 - LATE_SHARE) * streams) - needs.usual_misses
+            lanes = int((1 - _STREAMS_SLACK) * streams) - needs.usual_misses
         passing = self._best_pass(room, rows, free, convolving, streams and lanes)
         phase = max(passing.memory, convolving)
         left = free - phase - passing.lasting

@@ -66,7 +66,6 @@ def needs_with_zoom(
             setup_thread=max(own.setup_thread + reading.frame_thread, filtering.setup_thread),
             plane=max(own.plane, filtering.plane),
             examining=reading.examining,
-            wide=own.wide and from_whole_frames(own.wide, saves),
         )
 
     fine, coarse = needs_of(zoom.fine, solves), needs_of(zoom.coarse, 1)

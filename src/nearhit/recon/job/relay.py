@@ -64,9 +64,8 @@ class RelayedWriter:
         self.served_by: set[Address] = set()
 
     def write(self, block: writing.Block) -> None:
-        arrays = [part for part in (block.values, block.scales) if part is not None]
         request = asked.Write(self._draft, block.y0, block.z0)
-        self.served_by.add(self._commands.ask(request, pack(arrays)).command)
+        self.served_by.add(self._commands.ask(request, pack([block.values])).command)
 
     def commit(self, cuts: Sequence[int]) -> None:
         self.served_by.add(self._commands.ask(asked.Commit(self._draft, list(cuts))).command)

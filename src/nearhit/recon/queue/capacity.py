@@ -15,7 +15,6 @@ from nearhit.checks.geometry.roll import can_fill_corners, corners_to_fill
 from nearhit.cluster.handle import Cluster, Member
 from nearhit.cluster.resources import machine_identity, machine_memory
 from nearhit.engine.budget import Budget
-from nearhit.engine.error_limits import starts_narrow
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import Geometry
 from nearhit.recon.job.memory import Instrument, MemoryNeeds, size_text
@@ -89,7 +88,7 @@ def needs_of(spec: JobSpec, team: list[Member], any_roll: bool = False) -> Memor
 def with_disks(needs: MemoryNeeds, disks: int) -> MemoryNeeds:
     """A team of one saves too, if another node lends its disk. One GPU usually solves so."""
     saves = needs.saves or (disks > 1 and needs.solver > 0)
-    return replace(needs, saves=saves, wide=needs.wide and with_disks(needs.wide, disks))
+    return replace(needs, saves=saves)
 
 
 def _on(nodes: list[Member], needs: MemoryNeeds) -> MemoryNeeds:
@@ -159,7 +158,6 @@ def _needs(spec: JobSpec, nodes: int, cores: int, any_roll: bool = False) -> Mem
             solves,
             problem.tolerance is not None,
             spec.source.remove_stripe_method != "none",
-            starts_narrow(problem.tolerance, problem.tv_weights),
             spec.gaps + corner_share(problem.geometry, any_roll),
             spec.source.bin_factor,
             spec.decoding,

@@ -25,7 +25,7 @@ def cast_shadows(backend: HostBackend, spec: JobSpec, files: Files, shadows: Sha
         term = CoarseTerm(backend, views, views.to_refill(), shadows)
         term.transform(term.views, stripe_filter(spec), spec.known_beam)
         refills = term.backproject()
-    engine.sharpen(refills)
+    engine.sharpen(refills, engine.problem.tv_weights[0])
     del refills  # they hold a volume
     engine.run()
     term.cast()

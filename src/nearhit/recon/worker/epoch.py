@@ -18,7 +18,6 @@ from nearhit.backends.choice import backend_for, warm_up
 from nearhit.backends.errors import DeviceFailed, DeviceUnfit
 from nearhit.backends.host.backend import HostBackend
 from nearhit.backends.host.hardware import Hardware
-from nearhit.backends.host.state import NARROW
 from nearhit.backends.host.zooming import Shadows
 from nearhit.cache.local.codes import Damaged
 from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
@@ -42,7 +41,7 @@ from nearhit.recon.job.relay import Files
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.queue.admission import Queue, agree_on_budget
 from nearhit.recon.queue.capacity import must_share_files, share_of, team_for
-from nearhit.recon.start import inherited
+from nearhit.recon.start import inherited, narrow_saves
 from nearhit.recon.start.coarse_solve import cast_shadows
 from nearhit.recon.start.data_term import compute_data_term
 from nearhit.recon.start.fresh_memory import touch_snapshot, touch_state
@@ -163,9 +162,7 @@ class Epoch:
             saver.shares_files = is_short_of_disk
             # Again, to unblock every thread before the callbacks above wait for them.
             stack.push(self._end_on_failure)
-            store.on_widening = partial(self._make_room, saver)
-            narrow = self._saved_narrow(saver)
-            self._engine = Engine(backend.suited(problem), self._spec.survey, backend, mesh, narrow)
+            self._engine = Engine(backend.suited(problem), self._spec.survey, backend, mesh)
             self._previews.show(backend)
             stack.callback(self._previews.hide)
             self._saving = Saving(
@@ -181,7 +178,7 @@ class Epoch:
             self._saving.starts_from_zero = not self._spec.initial
             stack.enter_context(touch_state(backend, self._engine))
             self._started = True
-            refills = self._start()
+            refills = self._start(self._is_saved_narrow(saver))
             if self._leads and self._spec.request.checks:
                 saver.large_findings = {_SAMPLES: self._findings.samples.get() or b""}
             if problem.direct:
@@ -214,7 +211,7 @@ class Epoch:
         if not (spec.zoom and budget.coarse):
             return None
         angles = Partition.of(spec.zoom.fine, mesh.size).angles[mesh.rank]
-        on_disk = any((each.wide or each).window for each in (budget, budget.coarse))
+        on_disk = any(each.window for each in (budget, budget.coarse))
         shadows = Shadows(Exterior(spec.problem.geometry, spec.zoom), angles, store, on_disk)
         with ExitStack() as stack:
             own = stack.enter_context(closing(BandStore(budget.coarse, scratch)))
@@ -238,11 +235,6 @@ class Epoch:
         device = self._mesh.share(self._orders.settings.device, str)  # a command may be changing it
         new_backend = backend_for(device, self._mesh, self._hosts)
         return new_backend(geometry, self._mesh, store, hardware, seed)
-
-    def _make_room(self, saver: Saver, wide: Budget) -> None:
-        if self._started:
-            self._saving.wait()  # a running save holds its copy of the state
-        saver.resize_snapshots(wide.snapshot)
 
     def _shed_small_nodes(self) -> None:
         """The examination may have found that the job needs more than this team was chosen for."""
@@ -278,30 +270,35 @@ class Epoch:
         has_saved = self._started and self._saving.saved != self._record.saves
         return self._team.failures_since_save > 1 and not has_saved
 
-    def _rows(self, order: Order, data: np.ndarray | None = None) -> SavedRows:
-        arrays = self._backend.arrays() if Order.STATE in order else {}
+    def _rows(
+        self,
+        order: Order,
+        data: np.ndarray | None = None,
+        states: dict[str, np.ndarray] | None = None,
+    ) -> SavedRows:
+        arrays = dict(states or self._backend.arrays()) if Order.STATE in order else {}
         if Order.DATA in order:
             arrays[CONSTANT] = self._backend.data_term if data is None else data
         local = self._backend.local
         return SavedRows(arrays, local.rows, local.geometry.n, local.store.pager)
 
-    def _saved_narrow(self, saver: Saver) -> bool | None:
-        """Collective. Whether the last save is narrow; None without one."""
+    def _is_saved_narrow(self, saver: Saver) -> bool:
+        """Collective. Whether the last save has an earlier release's narrow states."""
         if not (self._record.saved and self._record.saved.iteration):
-            return None
+            return False
         narrow = None
         if self._leads:
             manifest = saver.open_saved(self._record, saver.read_manifest(self._record))
-            narrow = any(tile.name.startswith(NARROW) for tile in manifest.tiles)
+            narrow = any(tile.name.startswith(narrow_saves.NARROW) for tile in manifest.tiles)
         return bool(self._mesh.share(narrow, bool))
 
-    def _start(self) -> list[Refill]:
+    def _start(self, is_narrow: bool) -> list[Refill]:
         if not (saved := self._record.saved):
             return self._read()
         if saved.iteration <= self._spec.inherited:
-            self._load_inherited()
+            self._load_inherited(is_narrow)
         else:
-            self._load(self._rows)
+            self._load(is_narrow)
         return []
 
     def _read(self) -> list[Refill]:
@@ -313,12 +310,16 @@ class Epoch:
         self._engine.tally.repaired_pixels = int(self._mesh.allreduce(np.array([repaired]))[0])
         return refills
 
-    def _load(self, rows_for: Callable[[Order], SavedRows]) -> None:
+    def _load(self, is_narrow: bool, data: np.ndarray | None = None) -> None:
         backend, self._progress.state = self._backend, "loading"
+        narrow = narrow_saves.room_for(backend) if is_narrow else None
+        rows_for = partial(self._rows, data=data, states=narrow)
         load = partial(self._saving.load, self._record, rows_for, backend.cores)
         steps: list[Callable[[], Any]] = [backend.make_kernels, load]
         with backend.timer.timed("load"):
             _, manifest = parallel_map(call, steps, 2 if backend.store.budget.roomy else None)
+            if narrow:
+                narrow_saves.widen(backend, narrow)
         backend.note_load()
         # They stay in memory, so that the end needs no registry.
         if self._leads and not self._findings.samples.get() and manifest.findings.get(_SAMPLES):
@@ -326,13 +327,12 @@ class Epoch:
         self._engine.resume(manifest.iteration, msgspec.msgpack.decode(manifest.meta, type=Tally))
         self._progress.iteration = manifest.iteration
 
-    def _load_inherited(self) -> None:
+    def _load_inherited(self, is_narrow: bool) -> None:
         """An earlier release's iterations stand only if this one reads the scan as it did."""
-        engine, backend, narrow = self._engine, self._backend, self._engine.narrow
-        engine.sharpen(self._read())
-        fits, saved = engine.narrow == narrow, inherited.room_for(backend, backend.data_term)
-        self._load(lambda order: self._rows(order if fits else Order.DATA, saved))
-        if not (fits and inherited.take_if_close(backend, saved, backend.data_term)):
+        engine, backend = self._engine, self._backend
+        engine.sharpen(self._read(), engine.problem.tv_weights[0])  # the weight that it used
+        self._load(is_narrow, saved := inherited.room_for(backend, backend.data_term))
+        if not inherited.take_if_close(backend, saved, backend.data_term):
             self._saving.forget_data_term()
             engine.restart()
 

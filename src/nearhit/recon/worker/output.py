@@ -12,7 +12,6 @@ import msgspec
 import numpy as np
 
 from nearhit.backends.host.backend import HostBackend
-from nearhit.backends.host.state import Volume
 from nearhit.cluster.membership.member import Member
 from nearhit.errors import NearhitError
 from nearhit.parallel import parallel_map
@@ -36,9 +35,6 @@ _BAND_BYTES = 1 << 30
 _BLOCK_BYTES = 4 << 20
 """Of float32 voxels: a band's slices that one thread converts and writes at once."""
 _BLOCK_COPIES = 4
-
-_Stored = tuple[np.ndarray, np.ndarray | None]
-"""The `values` and `scales` of a `Block`."""
 
 
 def write_and_measure(
@@ -90,7 +86,7 @@ def write_and_measure(
 class _Rows:
     """This node's rows of one solved volume, cropped to what is written."""
 
-    def __init__(self, backend: HostBackend, spec: JobSpec, solved: Volume) -> None:
+    def __init__(self, backend: HostBackend, spec: JobSpec, solved: np.ndarray) -> None:
         self._backend, self._solved, self._slices = backend, solved, spec.written_slices
         held, (crop, self._columns) = backend.local.rows, spec.crop
         first = max(held.start, crop.start)
@@ -109,17 +105,15 @@ class _Rows:
         budget = backend.store.budget
         band_bytes = min(max(budget.window or 0, budget.exchanges.misfit // 4), _BAND_BYTES)
         block_bytes = min(band_bytes // (_BLOCK_COPIES * threads), _BLOCK_BYTES)
-        row_bytes = self._solved.values.strides[0]
+        row_bytes = self._solved.strides[0]
         most = max(min(band_bytes // row_bytes, block_bytes // (4 * width * together)), 1)
         # Bands end on multiples of a power of two, so that they hold whole rows of a Zarr pyramid.
         cuts = _cuts(range(first, first + length(self.place)), 2 ** (most.bit_length() - 1))
 
-        def write_block(y0: int, stored: _Stored, ends: tuple[int, int]) -> None:
+        def write_block(y0: int, stored: np.ndarray, ends: tuple[int, int]) -> None:
             backend.team.check()
             chosen = shifted(slice(*ends), -slab.start)
-            values, scales = (None if part is None else part[:, chosen] for part in stored)
-            assert values is not None
-            sink.write(writing.Block(y0, ends[0], values, scales))
+            sink.write(writing.Block(y0, ends[0], stored[:, chosen]))
 
         for start, stop in pairwise(cuts):
             depth = together * max(block_bytes // (4 * width * (stop - start) * together), 1)
@@ -129,21 +123,15 @@ class _Rows:
         sink.commit(cuts)
 
     @contextmanager
-    def _stored(self, band: slice) -> Iterator[_Stored]:
+    def _stored(self, band: slice) -> Iterator[np.ndarray]:
         """Some of the kept rows as the solver holds them."""
         backend, z = self._backend, self._slices
-        values, scales = self._solved.stored(
-            shifted(band, self._kept.start - backend.local.rows.start)
-        )
-        with backend.store.pager.using([values] if scales is None else [values, scales]):
-            if not z:
-                yield np.zeros(values[:, :1, self._columns].shape, np.float32), None
-                return
-            z_kept = slice(z.start, z.stop)
-            yield (
-                values[:, z_kept, self._columns],
-                None if scales is None else scales[:, z_kept],
-            )
+        values = self._solved[shifted(band, self._kept.start - backend.local.rows.start)]
+        with backend.store.pager.using([values]):
+            if z:
+                yield values[:, z.start : z.stop, self._columns]
+            else:
+                yield np.zeros(values[:, :1, self._columns].shape, np.float32)
 
 
 def _cuts(span: range, step: int) -> list[int]:

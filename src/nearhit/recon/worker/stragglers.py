@@ -14,7 +14,7 @@ _LEAST_NODES = 3
 _COLD = 3
 """An epoch's first iterations fill the cache and touch memory, which says little about the rest."""
 _LEAST_RECENT, _RECENT, _REMEMBERED = 3, 5, 40
-"""Iterations. Late answers move a delay from one to the next, so only medians are steady."""
+"""Iterations. Streamed planes move a delay from one to the next, so only medians are steady."""
 _LEAST_SHARE = 0.15
 """Of an iteration: a shorter delay is not held against a node."""
 _REGROUPING, _REGROUPING_SECONDS = 30, 2.0

@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from nearhit import line_counts, waits
+from nearhit import waits
 from nearhit.cluster.disk import nfs
 from nearhit.cluster.disk.direct import is_direct, open_direct, write_at
 from nearhit.errors import NearhitError
@@ -34,15 +34,11 @@ _DIRECT_FROM = 256 << 20
 
 
 class Block(NamedTuple):
-    """`values[y, z, x]` from the volume's row `y0` and slice `z0` on.
-
-    They are the voxels, or their `line_counts` with the units `scales[y, z]`.
-    """
+    """`values[y, z, x]` from the volume's row `y0` and slice `z0` on."""
 
     y0: int
     z0: int
     values: np.ndarray
-    scales: np.ndarray | None = None
 
 
 def slices_together(spec: VolumeSpec) -> int:
@@ -74,16 +70,13 @@ class Writer:
         """Threads that write one file through the page cache would only spin on its lock."""
 
     def write(self, block: Block) -> None:
-        y0, z0, values, scales = block
+        y0, z0, values = block
         (_, height, width), (rows, count, _) = self._spec.shape, values.shape
         inside = 0 <= y0 <= height - rows and self._slab.start <= z0 <= self._slab.stop - count
         if not inside or values.shape[2] != width:
             raise ValueError(f"{values.shape} at y = {y0}, z = {z0} don't fit {self._spec.shape}")
         voxels = _aligned((count, rows, width)).swapaxes(0, 1)
-        if scales is None:
-            voxels[...] = values
-        else:
-            line_counts.to_floats(values, scales, out=voxels)
+        voxels[...] = values
         part = pyramid.Rows(y0, z0, voxels)
         with explained(self._spec):
             for level in range(len(self._levels)):

@@ -1,7 +1,6 @@
 """Arrays that live on local disk once a memory budget is spent."""
 
 import math
-import mmap
 import os
 import threading
 import weakref
@@ -13,12 +12,10 @@ from pathlib import Path
 from typing import NamedTuple, Self, TypeVar
 
 import numpy as np
-from numpy.lib.array_utils import byte_bounds
 from numpy.typing import DTypeLike
 
 from nearhit.cluster.disk.direct import open_direct
 from nearhit.cluster.disk.space import reserve
-from nearhit.libc import advise
 from nearhit.state.errors import DiskFailed, TransferFailed
 from nearhit.state.offload.banded import Banded
 from nearhit.state.offload.checked_file import CheckedFile, MirroredFile
@@ -205,16 +202,6 @@ class Pager:
         """How many of a whole array's rows stay there. They are its first."""
         mapping = self._mapping_of(array)
         return -mapping.bounds(array)[0] // mapping.pitch if mapping else len(array)
-
-    def uncharge(self, array: np.ndarray) -> None:
-        """Give its share of the budget to later arrays. The caller will `discard` it in time."""
-        self._charges[id(array.base)] = 0
-
-    def discard(self, view: np.ndarray) -> None:
-        """Free the memory under a view that will not be used again."""
-        low, high = byte_bounds(view)
-        low, high = low + -low % mmap.PAGESIZE, high - high % mmap.PAGESIZE
-        advise(low, max(high - low, 0), mmap.MADV_DONTNEED)
 
     def close(self) -> None:
         self._reads.shutdown()

@@ -166,9 +166,6 @@ class Saver:
         """The memory in which tiles will be staged, for the caller to touch before any save."""
         return as_array(self._snapshots.reserve())
 
-    def resize_snapshots(self, snapshot_memory: int) -> None:
-        self._snapshots.resize(snapshot_memory)
-
     def stage_all(
         self, iteration: int, tiles: Mapping[str, Buffer], pool: Executor | None
     ) -> list[Staged]:

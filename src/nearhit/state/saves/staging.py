@@ -99,11 +99,6 @@ class Snapshots:
         self._memory = aligned_buffer(self.limit + _PACKS * _USUAL_PADDING)
         return self._memory
 
-    def resize(self, limit: int) -> None:
-        """Memory that is on loan is freed when it comes back."""
-        with self._lock:
-            self.limit, self._memory, self._end = limit, memoryview(b""), 0
-
     def borrow(self, size: int, padding: int) -> memoryview | None:
         """The `padding` within `size` is not held against the limit."""
         with self._lock:

@@ -1,0 +1,73 @@
+"""How far reuse moves features that lie far under the noise, on grids that are cached by default.
+
+    python -m benchmarks.reuse.faint_features [--scans 36] [--seed 100] [--grid 320] [--command]
+
+It draws so many scans of each of `scan_families.FAINT_FAMILIES`, with TV weights 1 and 3 and 40 to
+200 iterations. Each is solved in this process: exactly, and with misses stacked and streamed.
+With `--command`, `nearhit recon` solves it on one machine, over sockets and under `--memory`, and
+every other pair of scans as a `--region`. Fails if a scan is off course.
+"""
+
+import argparse
+import sys
+from dataclasses import replace
+
+import numpy as np
+
+from benchmarks.reuse.jobs import through_recon
+from benchmarks.reuse.scan_families import FAINT_FAMILIES, draw
+from benchmarks.reuse.trials import Case, Outcome, Trial, on_each_core
+from nearhit.scans.volumes.drift import CONTRAST_LIMIT
+
+_THICKNESSES = (0.075, 0.1, 0.15)  # of the grid's width
+
+
+def case_of(family: str, grid: int, seed: int) -> Case:
+    """A wide sample's grid is a quarter wider than its detector."""
+    size = 4 * grid // 5 if "width" in FAINT_FAMILIES[family] else grid
+    return replace(draw(family, size, seed), slices=2 * round(_THICKNESSES[seed % 3] * grid / 2))
+
+
+def in_process(case: Case) -> list[Outcome]:
+    return Trial(case).on_both_routes()
+
+
+def by_command(case: Case) -> list[Outcome]:
+    region = slice(3 * case.size // 10, case.size // 2) if case.seed // 2 % 2 else None
+    return [run.outcome for run in through_recon(case, region=region)]
+
+
+def _row(family: str, scans: list[list[Outcome]]) -> str:
+    hits, _, sample, contrast, _, local = np.max(scans, axis=1).T
+    cells = [family, len(scans), f"{np.median(hits):.0%}", f"{sample.max():.2%}"]
+    cells += [f"{contrast.max():.1%}", np.count_nonzero(contrast > CONTRAST_LIMIT / 2)]
+    cells += [f"{1e6 * np.median(local):.0f} ({1e6 * local.max():.0f})"]
+    return "| " + " | ".join(map(str, cells)) + " |"
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--scans", type=int, default=36, help="in each family")
+    parser.add_argument("--seed", type=int, default=100, help="of each family's first scan")
+    parser.add_argument("--grid", type=int, default=320)
+    parser.add_argument("--command", action="store_true")
+    parser.add_argument("--at-once", type=int, help="scans; by default one for each core")
+    options = parser.parse_args()
+    seeds = range(options.seed, options.seed + options.scans)
+    scans = [(f, case_of(f, options.grid, seed)) for seed in seeds for f in FAINT_FAMILIES]
+    measure = by_command if options.command else in_process
+    results = on_each_core(measure, [case for _, case in scans], options.at_once)
+    found: dict[str, list[list[Outcome]]] = {}
+    for (family, case), outcomes in zip(scans, results, strict=True):
+        print(f"{family}: {case}", *outcomes, sep="\n    ", flush=True)
+        found.setdefault(family, []).append(outcomes)
+    print(
+        "| Family | Scans | Median hits | Worst over the sample | In faint contrast | Over 5% "
+        "| Local change in millionths: median (most) |\n" + "|---" * 7 + "|"
+    )
+    print("\n".join(_row(family, each) for family, each in found.items()))
+    sys.exit(not all(o.on_course for each in found.values() for scan in each for o in scan))
+
+
+if __name__ == "__main__":
+    main()

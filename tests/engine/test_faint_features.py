@@ -1,0 +1,47 @@
+"""Features far under the noise, in plain and light parts that no view tells from the rest.
+
+`benchmarks/reuse/faint_features.py` has hundreds of such scans.
+"""
+
+import numpy as np
+import pytest
+
+from benchmarks.reuse.trials import Case, Trial
+from nearhit.scans.volumes.drift import SAMPLE_DRIFT_LIMIT, measure_drift
+from tests.engine.team import on_team
+
+pytestmark = pytest.mark.usefixtures("one_blas_thread")
+THIN = {"slices": 24, "angles": 144, "seed": 2}
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        Case("halves", 192, contrast=0.05, width=3, **THIN),
+        Case("halves", 192, contrast=0.05, width=3, tv=3, **THIN),
+        Case("pocket", 192, contrast=0.1, **THIN),
+        Case("pocket", 192, contrast=0.1, tv=3, voxels=True, **THIN),
+        Case("wires", 192, contrast=0.003, bright=15, width=2, **THIN),
+        Case("beads", 192, contrast=0.003, bright=10, dose=3e3, iterations=70, **THIN),
+    ],
+    ids=str,
+)
+def test_they_keep_their_contrast_with_room_to_spare_and_the_scan_has_hits(case):
+    for outcome in Trial(case).on_both_routes():
+        assert outcome.contrast < 0.05 and outcome.hits > 0.1, outcome
+
+
+@pytest.mark.parametrize("iterations", [20, 40])
+def test_no_tolerance_spoils_them_in_a_short_solve(iterations):
+    trial = Trial(Case("beads", contrast=0.003, bright=10, dose=3e3, iterations=iterations, **THIN))
+    for tolerance in 0.099, 1000:
+        outcome, _ = trial.in_recon(tolerance, streamed=True)
+        assert outcome.contrast < 0.02, outcome
+
+
+def test_a_plain_crop_of_a_sample_with_dense_grains_keeps_the_limit_by_itself():
+    trial = Trial(Case("beads", 192, 7, contrast=0.02, bright=2, dose=1e3, tv=3, **THIN))
+    volume = trial.output(on_team(trial, "streamed").volumes[0])
+    crops = [np.s_[4:-4, y : y + 24, x : x + 24] for y in (60, 84, 108) for x in (60, 84, 108)]
+    drifts = [measure_drift(volume[crop], trial.exact[crop]).sample for crop in crops]
+    assert max(drifts) < SAMPLE_DRIFT_LIMIT / 8
