@@ -125,3 +125,12 @@ def test_the_command_gives_one_volume_alone_and_on_a_cluster(scan, tmp_path):
 def test_a_sweep_is_refused(scan, tmp_path):
     with pytest.raises(nearhit.NearhitError, match="has no TV"):
         fbp(scan, tmp_path / "v.h5", tv_weight=[1, 2])
+
+
+def test_three_quarters_of_a_slightly_tilted_turn_give_the_whole_turns_volume(tmp_path):
+    _, options = simulated(tmp_path, {"tilt": 0.2})
+    part, whole = (
+        fbp(tmp_path / "scan.h5", tmp_path / f"{end}.h5", end_proj=end, **options)[2:-2]
+        for end in (150, 200)
+    )
+    assert distance(middle(part), middle(whole)) < 0.02

@@ -16,7 +16,7 @@ import psutil
 from nearhit.checks.instrument import corrected
 from nearhit.errors import NearhitError, check_recordable
 from nearhit.lamino.geometry import make_geometry
-from nearhit.lamino.operators.fbp import angle_weights
+from nearhit.lamino.operators.fbp import view_weights
 from nearhit.parallel import parallel_map
 from nearhit.recon.job.modes import check_modes
 from nearhit.recon.job.options import given_column
@@ -109,7 +109,8 @@ def run_trials(
             values = list(misfits)
             axis = ranking.axis if options.rotation_axis is None else axis
         candidates = _candidates(scan, options, values, axis)
-        projections = _Projections(scan.band(rows), pool, memory, any(c.tilt for c in candidates))
+        tilt = float(np.median([abs(each.tilt) for each in candidates]))
+        projections = _Projections(scan.band(rows), pool, memory, tilt)
         radius = _SCORED_FIELD * max(min(axis, scan.width - axis), scan.width / 4)
 
         def keep(slices: TrialSlices, numbered: tuple[int, float]) -> Trial:
@@ -181,9 +182,9 @@ def _passes(candidates: list[Candidate], width: int, memory: int) -> Iterator[sl
 class _Projections:
     """Prepared frames, streamed from the scan, or held if their stripes must be removed."""
 
-    def __init__(self, scan: Scan, pool: Executor, memory: int, is_tilted: bool) -> None:
+    def __init__(self, scan: Scan, pool: Executor, memory: int, tilt: float) -> None:
         self._scan, self._pool = scan, pool
-        self._turn = 2 * np.pi if is_tilted else np.pi
+        self._tilt = tilt
         self._preparer = Preparer(scan.source, scan.references())
         self._held: np.ndarray | None = None
         if (method := scan.source.remove_stripe_method) == "none":
@@ -208,7 +209,7 @@ class _Projections:
     def add_to(self, slices: TrialSlices) -> Iterator[float]:
         """Backproject every frame, yielding the fraction done after each batch."""
         angles = self._scan.angles
-        weights = angle_weights(angles, self._turn)
+        weights = view_weights(angles, self._tilt)
         threads = len(os.sched_getaffinity(0))
         room = max(_BATCH_BYTES, slices.nbytes // 4)  # each batch passes over all the slices
         fitting = max(threads, room // (4 * math.prod(slices.filtered_shape)))

@@ -20,6 +20,7 @@ from nearhit.lamino.operators.spectra import blur_gains, column_shares
 _WIENER = 0.02  # the detector's blur is undone until it leaves about the root of this
 _HOLE = 4  # times the usual step
 _STEPS = 4  # like steps near one another, which make a sampling
+_DIRECTIONS = 64  # of frequencies in the detector's plane
 _ROUNDING = 1e-6  # radians
 _WIDEST_STEP = math.radians(21)  # views that are farther apart than this would only streak
 
@@ -38,12 +39,29 @@ def angle_weights(angles: np.ndarray, turn: float = 2 * np.pi) -> np.ndarray:
     return weights * (np.pi / weights.sum())
 
 
-def has_opposite(angles: np.ndarray) -> np.ndarray:
-    """For each view, whether the scan covers the angle half a turn on."""
+def view_weights(angles: np.ndarray, tilt: float, offset_scan: bool = False) -> np.ndarray:
+    """Each view's share of π. One whose opposite is missing stands for that too.
+
+    A full turn measures each frequency twice. Under a tilt, the second time is not quite half a
+    turn later, so such a view stands only for the share that the rest of the scan misses.
+    """
+    if not (tilt or offset_scan):
+        return angle_weights(angles, np.pi)
+    weights, is_alone = angle_weights(angles), ~has_opposite(angles)
+    if not is_alone.any():
+        return weights
+    slopes = np.tan((np.arange(_DIRECTIONS) + 0.5) * np.pi / _DIRECTIONS)
+    again = [has_opposite(angles, 2 * math.atan(math.sin(tilt) * slope)) for slope in slopes]
+    weights[is_alone] *= 2 - np.mean(again, where=is_alone)
+    return weights * (np.pi / weights.sum())
+
+
+def has_opposite(angles: np.ndarray, further: float = 0.0) -> np.ndarray:
+    """For each view, whether the scan covers the angle half a turn on, and that much `further`."""
     ordered = np.sort(angles % (2 * np.pi))
     gaps = np.diff(ordered, append=ordered[0] + 2 * np.pi)
     steps = _without_holes(ordered, gaps, 2 * np.pi)
-    opposite = (angles + np.pi) % (2 * np.pi)
+    opposite = (angles + np.pi + further) % (2 * np.pi)
     before = np.searchsorted(ordered, opposite, "right") - 1
     beyond = (opposite - ordered[before]) % (2 * np.pi)
     return np.minimum(beyond, gaps[before] - beyond) <= steps[before] / 2 + _ROUNDING
@@ -77,13 +95,10 @@ class Fbp:
         plain = replace(g, weighting=0.0, offset_scan=False)
         self.operator = Planes(plain, (down, across))
         angles = np.array(g.angles)
-        weights = angle_weights(angles, 2 * np.pi if g.tilt or g.offset_scan else np.pi)
         self._is_paired = np.full(len(angles), g.offset_scan)
         if g.offset_scan and g.wide:  # a view without its opposite counts whole, with its margin
             self._is_paired = has_opposite(angles)
-            weights *= 1 if g.tilt else 2 - self._is_paired
-            weights *= np.pi / weights.sum()
-        self._weights = weights * math.cos(g.tilt)
+        self._weights = view_weights(angles, g.tilt, g.offset_scan) * math.cos(g.tilt)
         self._ramp = Ramp(g.padded_width, range(g.padded_width))
         self._shares = column_shares(g).astype(np.float32) if g.offset_scan else np.float32(1)
 
