@@ -10,6 +10,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from nearhit.stages.pixels import least_light
 from nearhit.stages.transforms import (
     cosine_frequencies,
     from_cosines,
@@ -48,6 +49,8 @@ class Paganin:
         cosines = np.empty((frames.shape[1], len(across)), np.float32)
         for frame in frames:
             darkest = frame.min()  # the filter's slight ringing must not reach zero
+            if darkest <= 0:  # so little light, spread over the filter's area
+                darkest = least_light(frame) / (1 + 4 * math.pi * self.length**2)
             for rows in strips(frame):
                 cosines[rows] = to_cosines(frame[rows])
             for columns in strips(cosines.T):

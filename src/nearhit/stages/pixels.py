@@ -16,6 +16,19 @@ class Binning:
         return 4 * rows * columns * (self.factor + 1)
 
 
+class AboveZero:
+    """Gives a logarithm to the pixels that have no light even once they are binned."""
+
+    def apply(self, frames: np.ndarray, first: int = 0) -> np.ndarray:
+        for frame in frames:
+            if frame.min() <= 0:
+                np.maximum(frame, least_light(frame), out=frame)
+        return frames
+
+    def memory(self, rows: int, columns: int) -> int:
+        return 9 * rows * columns
+
+
 class MinusLog:
     def apply(self, frames: np.ndarray, first: int = 0) -> np.ndarray:
         return np.negative(np.log(frames, out=frames), out=frames)
@@ -32,6 +45,13 @@ class Transmission:
 
     def memory(self, rows: int, columns: int) -> int:
         return 0
+
+
+def least_light(frame: np.ndarray) -> float:
+    """What this frame can't tell from none: its noise about zero, or else half a count."""
+    if len(below := frame[frame < 0]):
+        return -float(np.median(below))
+    return float(frame.min(where=frame > 0, initial=1)) / 2
 
 
 def binned(frames: np.ndarray, factor: int) -> np.ndarray:

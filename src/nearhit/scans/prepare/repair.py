@@ -10,6 +10,7 @@ _DIM = 0.005  # transmission below which a pixel may have dropped out
 _LIT = 0.05  # and above which its neighbours show that it has
 _SHADOW = 3  # dim neighbours that show a shadow; a line that dropped out has two
 _FEW_PHOTONS = 2  # the most light that a pixel which counted none is taken to have had
+_NEVER_EMPTY = 16  # photons on average, with which no sound pixel counts none
 _LARGEST = 1e30  # leaves room for the sums of binning
 _ROW_STEPS = np.array([-1, -1, -1, 0, 0, 1, 1, 1])
 _COLUMN_STEPS = np.array([-1, 0, 1, -1, 1, -1, 0, 1])
@@ -29,6 +30,7 @@ class Repairer:
     their insides, which is more exact than the median of the neighbours on one side. With
     `fringes`, the sample may focus the beam on a sound pixel, or turn it all away.
     A patch without light is a shadow, and stays dark up to its rim.
+    If pixels are `averaged` before their logarithm, noise is left as it is, even below the dark.
     """
 
     def __init__(
@@ -38,7 +40,9 @@ class Repairer:
         transmission: bool,
         gaps: bool,
         fringes: bool = False,
+        averaged: bool = False,
     ) -> None:
+        self._noise, self._keeps_noise = noise, averaged and transmission
         self._gaps, self._fringes = gaps, fringes
         self._dead = np.empty(0, np.intp) if dead is None else np.flatnonzero(dead)
         self._transmission = transmission
@@ -85,6 +89,8 @@ class Repairer:
         """Set bad pixels to NaN. Returns their indices, and which were at or below the dark."""
         flat = frames.reshape(-1)
         suspects = np.flatnonzero(~((flat > self._dim) & (flat <= self._bright)))
+        if self._keeps_noise:
+            suspects = suspects[~_may_be_noise(frames, suspects, self._noise)]
         values = flat[suspects]
         bad = ~((values > self._lowest) & (values < _LARGEST))
         flat[suspects[bad]] = np.nan
@@ -105,6 +111,31 @@ class Repairer:
         flat[suspects[bad]] = np.nan
         opaque = (values <= 0) & np.isfinite(values) & self._transmission
         return suspects[bad], opaque[bad]
+
+
+def _may_be_noise(frames: np.ndarray, indices: np.ndarray, least: float) -> np.ndarray:
+    """Which of these dim or bright pixels may be so by chance. `least` is the flats' noise."""
+    values, numbers = frames.reshape(-1)[indices], indices // frames[0].size
+    noise = np.maximum([_noise_of(frame) for frame in frames], least)[numbers]
+    around = _neighbours(frames, indices)
+    around.sort(axis=1)
+    lowest, low, high = around[:, 0], around[:, _SHADOW - 1], np.fmax.reduce(around, axis=1)
+    with np.errstate(all="ignore"):
+        dropped = low - values > _HOT_DEVIATIONS * noise
+        # Behind a dense sample the noise is far less, as the neighbours show.
+        dropped |= (low > _NEVER_EMPTY * noise**2) & (low - values > 2 * (high - low))
+        dropped |= -values > _HOT_DEVIATIONS * np.fmin(noise, high - lowest)
+    has_light = np.take((frames > 0).any(axis=(1, 2)), numbers)
+    return np.asarray(has_light & ~dropped & (values <= 1 + _HOT_DEVIATIONS * noise))
+
+
+def _noise_of(frame: np.ndarray) -> float:
+    """A frame may have had less light than the flats, or come without any."""
+    with np.errstate(all="ignore"):
+        bends = np.abs(np.diff(frame[:: max(1, len(frame) // 64)], 2))
+    bends = bends[np.isfinite(bends)]
+    # Three quarters of the second differences of normal values lie within 2.82 deviations.
+    return float(np.quantile(bends, 0.75)) / 2.82 if len(bends) else 0.0
 
 
 def _brightest_focus(frames: np.ndarray) -> np.ndarray:
