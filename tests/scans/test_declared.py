@@ -197,3 +197,33 @@ def test_enormous_tiffs_are_refused(tmp_path, made, index, message):
             file.pages[0].tags[tag].overwrite(10**6, dtype="I")
     with pytest.raises(NearhitError, match=message):
         read(tmp_path, angle_step=30.0, normalised="transmission")
+
+
+@pytest.mark.parametrize("role", ["flat", "dark"])
+@pytest.mark.parametrize("dataset", [None, "entry/instrument/detector/data"])
+@pytest.mark.parametrize("flipped", [False, True])
+def test_the_flips_of_a_file_of_references_count(tmp_path, made, role, dataset, flipped):
+    scan = write_flipped(tmp_path / "s.nx", made, False, flipped, "flags")
+    for name, theirs in ("alike.nx", flipped), ("unlike.nx", not flipped):
+        write_flipped(tmp_path / name, made, False, theirs, "flags")
+    option, place = f"{role}_file_name", {f"{role}_path": dataset}
+    assert_reads_as(made, scan, **{option: tmp_path / "alike.nx"}, **place)
+    with pytest.raises(NearhitError, match=r"different orientations.*--flip"):
+        read(scan, **{option: tmp_path / "unlike.nx"}, **place)
+
+
+@pytest.mark.parametrize("width", [10, 18])
+@pytest.mark.parametrize("storage", [{}, {"compression": "gzip"}])
+def test_the_axes_of_a_single_flat_and_dark_are_honoured(tmp_path, width, storage):
+    made, stored = make(width=width), make(width=width)
+    stored.frames = made.frames.swapaxes(1, 2)
+    stored.flats, stored.darks = made.flats.mean(axis=0).T, made.darks.mean(axis=0).T
+    with h5py.File(path := write_exchange(tmp_path / "s.h5", stored, **storage), "a") as file:
+        file["exchange/data"].attrs["axes"] = "theta:x:y"
+    with pytest.raises(NearhitError, match=r"data_white (has no `axes`|are 18×10)"):
+        read(path)
+    with h5py.File(path, "a") as file:
+        file["exchange/data_white"].attrs["axes"] = file["exchange/data_dark"].attrs["axes"] = "x:y"
+    assert_reads_as(made, path)
+    part = read(path, start_row=3, end_row=8)[0]
+    np.testing.assert_allclose(part, made.attenuation[:, 3:8], atol=1e-5)

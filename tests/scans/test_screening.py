@@ -209,9 +209,11 @@ def test_a_rise_of_the_monitor_that_air_lacks_is_asked_about(tmp_path, beam, gai
     path = write_monitored(tmp_path / "s.nx", beam, gain * beam)
     with pytest.raises(NearhitError, match="monitor") as error:
         corrections_of(path)
-    ratios = re.findall(r"--bright-ratio ([0-9.]+)", str(error.value))
-    for ratio, wanted in zip(ratios, (beam, gain * beam), strict=True):
-        found = corrections_of(path, bright_ratio=float(ratio)).beam or 1.0
+    with pytest.raises(NearhitError, match="monitor"):
+        corrections_of(path, bright_ratio=1.0)
+    answers = re.findall(r"--beam ([a-z]+)", str(error.value))
+    for answer, wanted in zip(answers, (beam, gain * beam), strict=True):
+        found = corrections_of(path, beam=answer).beam or 1.0
         np.testing.assert_allclose(found + 0 * TIME, wanted + 0 * TIME, atol=0.005)
 
 

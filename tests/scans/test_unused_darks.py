@@ -73,3 +73,28 @@ def test_a_frame_of_zeros_does_not_stand_for_the_darks_beside_it(tmp_path, scan,
         screened(scan)
     assert_reads_as(made, scan, dark_file_name=darks)
     assert_takes_zero(scan, dark_path="none")
+
+
+@pytest.mark.parametrize("folder", ["refs", "flats", "flats_and_darks"])
+def test_flats_and_darks_in_one_folder(tmp_path, made, folder):
+    write_tiffs(tmp_path / "scan/proj", made.frames, "proj_{:04}.tif")
+    write_tiffs(tmp_path / "scan" / folder, made.flats, "flat_{:04}.tif")
+    write_tiffs(tmp_path / "scan" / folder, made.darks, "dark_{:04}.tif")
+    assert_reads_as(made, tmp_path / "scan", angle_step=30.0)
+
+
+def test_darks_of_an_unknown_name_among_the_flats(tmp_path, made):
+    write_tiffs(tmp_path / "scan/proj", made.frames, "proj_{:04}.tif")
+    write_tiffs(tmp_path / "scan/refs", made.flats, "flatimg_{:04}.tif")
+    write_tiffs(tmp_path / "scan/refs", made.darks, "darkimg_{:04}.tif")
+    with pytest.raises(NearhitError, match=r"darkimg_0000\.tif is named or marked like them"):
+        screened(tmp_path / "scan", angle_step=30.0)
+
+
+def test_a_folder_of_darks_beside_the_folders_that_were_named(tmp_path, made):
+    scan = write_tiffs(tmp_path / "proj", made.frames, "proj_{:04}.tif")
+    flats = write_tiffs(tmp_path / "flats", made.flats, "flat_{:04}.tif")
+    write_tiffs(tmp_path / "darks", made.darks, "dark_{:04}.tif")
+    with pytest.raises(NearhitError, match="darks is named or marked like them"):
+        screened(scan, flat_file_name=flats, angle_step=30.0)
+    assert_takes_zero(scan, flat_file_name=flats, angle_step=30.0, dark_path="none")

@@ -90,7 +90,7 @@ class Frames:
     """Chosen frames and rows of a stack.
 
     Where the files state them, `exposures` (seconds) and `monitor` (the beam's strength) have a
-    value for every frame of the stack.
+    value for every frame of the stack. So have flats' `dates`: the projections taken before each.
     """
 
     stack: Stack
@@ -98,6 +98,9 @@ class Frames:
     rows: range
     exposures: np.ndarray | None = None
     monitor: np.ndarray | None = None
+    monitor_is_rate: bool = False
+    """Whether its units say that it doesn't count over the exposure."""
+    dates: np.ndarray | None = None
 
     @classmethod
     def of(cls, stack: Stack, indices: np.ndarray | None = None) -> "Frames":

@@ -9,9 +9,10 @@ import numpy as np
 from nearhit import waits
 from nearhit.errors import NearhitError
 from nearhit.scans import signed_counts, unwritten_angles
-from nearhit.scans.frames import Frames, LevelStack
-from nearhit.scans.read import angle_rows, hdf5, hdf5_layout
+from nearhit.scans.frames import Frames, LevelStack, Stack
+from nearhit.scans.read import angle_rows, flat_dates, hdf5, hdf5_layout
 from nearhit.scans.read.angle_text import read_angles
+from nearhit.scans.read.hdf5_stack import Hdf5Stack
 from nearhit.scans.read.layout import NO_DARKS, Layout
 from nearhit.scans.scan import Scan
 from nearhit.scans.source import ScanSource
@@ -26,13 +27,14 @@ def open_files(source: ScanSource) -> Scan:
     with ExitStack() as files:
         layout = _layout(source, files)
         if source.flat_file_name:
-            layout = replace(layout, flats=_references(source, "flat", files))
+            layout = replace(layout, flats=_references(source, "flat", layout, files))
         if source.dark_file_name:
             if source.dark_path == NO_DARKS:
                 raise NearhitError(f"pass either --dark-file-name or --dark-path {NO_DARKS}")
-            layout = replace(layout, darks=_references(source, "dark", files))
+            layout = replace(layout, darks=_references(source, "dark", layout, files))
         _check_flipped_alike(layout)
-        layout = _as_the_user_says(_with_levels_spread(layout), source)
+        _check_axes(layout)
+        layout = _as_the_user_says(_with_flats_dated(_with_levels_spread(layout)), source)
         scan = Scan(source, signed_counts.unwrapped(layout, source))
         unwritten_angles.check(scan)
         scan.open_files.push(files.pop_all())
@@ -68,7 +70,9 @@ def _layout(source: ScanSource, files: ExitStack) -> Layout:
     return replace(layout, angles=angles) if angles else layout
 
 
-def _references(source: ScanSource, role: hdf5_layout.Role, files: ExitStack) -> Frames:
+def _references(
+    source: ScanSource, role: hdf5_layout.Role, layout: Layout, files: ExitStack
+) -> Frames:
     path = Path(getattr(source, f"{role}_file_name"))
     if _is_tiff(path):
         from nearhit.scans.read import tiff
@@ -76,7 +80,10 @@ def _references(source: ScanSource, role: hdf5_layout.Role, files: ExitStack) ->
         return tiff.read_references(path, role, source)
     file = files.enter_context(hdf5.open_file(path))
     with hdf5.explaining(path):
-        return hdf5_layout.read_references(file, role, getattr(source, f"{role}_path"), source)
+        frames = hdf5_layout.read_references(file, role, source, layout.flips)
+    if frames.stack.flips != layout.flips:
+        raise _flipped_unlike(frames.stack, layout.projections.stack)
+    return frames
 
 
 def _check_flipped_alike(layout: Layout) -> None:
@@ -85,9 +92,26 @@ def _check_flipped_alike(layout: Layout) -> None:
     for stack in (frames.stack for frames in (layout.flats, layout.darks) if frames):
         untagged = not any(stack.flips) and not (any(own.flips) and type(stack) is type(own))
         if not untagged and stack.flips != layout.flips:
+            raise _flipped_unlike(stack, own)
+
+
+def _flipped_unlike(stack: Stack, own: Stack) -> NearhitError:
+    return NearhitError(
+        f"{stack.name} and {own.name} declare different orientations; save them alike or, "
+        "if they are stored alike, pass --flip none, left-right, up-down or both"
+    )
+
+
+def _check_axes(layout: Layout) -> None:
+    """Square flats and darks without `axes` may be stored like the frames, or in the usual way."""
+    own = layout.projections.stack
+    if not (isinstance(own, Hdf5Stack) and own.is_transposed and own.shape[1] == own.shape[2]):
+        return
+    for stack in (frames.stack for frames in (layout.flats, layout.darks) if frames):
+        if isinstance(stack, Hdf5Stack) and stack.is_transposed is None:
             raise NearhitError(
-                f"{stack.name} and {own.name} declare different orientations; save them alike or, "
-                "if they are stored alike, pass --flip none, left-right, up-down or both"
+                f"the `axes` of {own.name} put its columns before its rows, but {stack.name} has "
+                "no `axes`; give it that attribute, such as theta:x:y or theta:y:x"
             )
 
 
@@ -105,6 +129,21 @@ def _with_levels_spread(layout: Layout) -> Layout:
     return replace(layout, flats=flats, darks=darks, notes=tuple(notes))
 
 
+def _with_flats_dated(layout: Layout) -> Layout:
+    """By their places in the projections' stack, or in their series of files."""
+    own, flats = layout.projections, layout.flats
+    if flats is None or flats.dates is not None:
+        return layout
+    dates = None
+    if flats.stack is own.stack:
+        dates = np.searchsorted(own.indices, np.arange(own.stack.shape[0]))
+    elif all(len(each.stack.paths) == each.stack.shape[0] > 1 for each in (own, flats)):
+        darks = layout.darks.stack.paths if layout.darks else ()
+        if layout.format == "TIFF":
+            dates = flat_dates.by_counter(own.stack.paths, flats.stack.paths, darks)
+    return replace(layout, flats=replace(flats, dates=dates))
+
+
 def _as_the_user_says(layout: Layout, source: ScanSource) -> Layout:
     """`--flip` and `--bright-ratio` replace what the files declare."""
     if flip := source.flip:
@@ -120,6 +159,6 @@ def _as_the_user_says(layout: Layout, source: ScanSource) -> Layout:
         layout = replace(
             layout,
             projections=replace(projections, exposures=times),
-            flats=replace(layout.flats, exposures=flat_times, monitor=None),
+            flats=replace(layout.flats, exposures=flat_times),
         )
     return layout

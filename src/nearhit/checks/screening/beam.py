@@ -8,7 +8,6 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from nearhit.scans.frames import Frames
 from nearhit.scans.prepare.pixel_values import is_full_scale
 
 LEAST_CHANGE = 0.005
@@ -16,7 +15,6 @@ LEAST_CHANGE = 0.005
 REPEATS = np.radians(200)
 """From this arc on, half a turn's repeats tell any sample from a beam."""
 
-_NO_READING = 0.1  # of the usual one: a monitor that reads less has failed, or had no beam
 _UNLIT = 0.3  # of the brightest flat
 _ODD_FLAT = 0.08  # in mean attenuation, against the flats taken with it
 _LIT_DARK = 0.005  # of the beam
@@ -24,6 +22,7 @@ _ONE_SIDED, _LEAST_PATCHES = 5, 16
 _HARMONICS = 5
 _NEARLY_A_TURN, _LEAST_VIEWS = np.radians(330), 16
 _APART = 3  # times their own range: the gap between two levels of flats
+_NEW_GROUP = 6  # times the usual step from one flat to the next
 _EVEN = 0.05  # of a change of beam: how much it may vary over the frame
 
 Misfit = Callable[[np.ndarray], np.ndarray]
@@ -79,51 +78,6 @@ def overexposed_flats(flats: np.ndarray) -> np.ndarray:
     return marked & (marked.mean() < 0.5)
 
 
-def declared_beam(
-    projections: Frames, flats: Frames, monitor: bool
-) -> tuple[np.ndarray, np.ndarray]:
-    """What the exposure times, and the monitor if asked, say of each projection and each flat."""
-    times = _both(projections, flats, projections.exposures, flats.exposures)
-    readings = _both(projections, flats, _readings(projections), _readings(flats))
-    beam = times
-    if monitor and projections.monitor is not None:
-        integrates = np.log(readings / times).std() < np.log(readings).std()
-        beam = readings if integrates else readings * times
-    beam = beam / beam[len(projections) :].mean()
-    return beam[: len(projections)], beam[len(projections) :]
-
-
-def _readings(frames: Frames) -> np.ndarray | None:
-    """The monitor's for the whole stack, with NaN for any that is too low for its exposure."""
-    if frames.monitor is None or (own := _valid(frames.monitor, frames)) is None:
-        return None
-    times = _valid(frames.exposures, frames)
-    share = 1 if times is None else np.minimum(times / np.median(times), 1)
-    readings = frames.monitor.copy()
-    readings[frames.indices[own <= _NO_READING * np.median(own) * share]] = np.nan
-    return readings
-
-
-def _both(
-    projections: Frames, flats: Frames, own: np.ndarray | None, theirs: np.ndarray | None
-) -> np.ndarray:
-    """Values for the projections and then the flats. Missing ones are taken from neighbours."""
-    first, second = _valid(own, projections), _valid(theirs, flats)
-    if first is None:
-        return np.ones(len(projections) + len(flats))
-    return np.concatenate([first, np.full(len(flats), first.mean()) if second is None else second])
-
-
-def _valid(values: np.ndarray | None, frames: Frames) -> np.ndarray | None:
-    if values is None:
-        return None
-    values = values[frames.indices]
-    good = np.isfinite(values) & (values > 0)
-    if not good.any():
-        return None
-    return np.interp(frames.indices, frames.indices[good], values[good])
-
-
 @dataclass(frozen=True)
 class FlatVerdict:
     """Why each unsound flat is left out, and each projection's beam over the kept flats' mean."""
@@ -144,7 +98,7 @@ def judge_flats(
     """`flats` are levels above the dark, divided by the declared beam.
 
     `times` counts the projections taken before each projection, and `taken_at` those before each
-    flat. Without it, flats may be in two groups, from 0 and from `end`, if the projections agree.
+    flat. Without it, groups of flats may lie evenly from 0 to `end`, if the projections agree.
     `least` is a level that the projections reach even where their beam is weakest.
     """
     level = flats.mean(axis=1)
@@ -162,12 +116,14 @@ def judge_flats(
     if len(lit) < 2:
         return together
     if taken_at is not None:
-        guesses, allowed = [taken_at[lit]], 2.0
+        guesses, allowed, spread = [taken_at[lit]], 2.0, None
     else:
         later = np.arange(len(lit)) > np.abs(np.diff(level[lit])).argmax()
-        guesses, allowed = [end * later, end * ~later], 0.7
-    rejected = []
-    for guess in guesses:
+        guesses, allowed, spread = [end * later, end * ~later], 0.7, _spread(level[lit], end)
+    rejected, best = [], None
+    for guess in guesses if spread is None else [*guesses, spread]:
+        if best and guess is not spread:
+            continue
         groups = {float(at): lit[guess == at] for at in np.unique(guess)}
         odd: dict[int, str] = {}
         for time, group in groups.items():
@@ -177,12 +133,24 @@ def judge_flats(
         if drift is not None:
             ratios = misfit(drift) / np.maximum(misfit(steady), 1e-9)
             if ratios.min() < allowed:
-                return FlatVerdict(unlit | odd, drift)
-            rejected.append((groups, odd))
+                best, allowed = FlatVerdict(unlit | odd, drift), ratios.min()
+            elif guess is not spread:
+                rejected.append((groups, odd))
+    if best:
+        return best
     for groups, odd in rejected:
         if others := _of_another_beam(flats, groups, matches_air):
             return FlatVerdict(unlit | odd | others, steady)
     return together
+
+
+def _spread(level: np.ndarray, end: int) -> np.ndarray | None:
+    """Even times for undated flats whose levels make three groups or more, or go one way."""
+    steps = np.diff(np.log(level))
+    begins = np.abs(steps) > max(LEAST_CHANGE / 2, _NEW_GROUP * np.median(np.abs(steps)))
+    if not begins.any() and abs(np.sign(steps).sum()) == len(steps):
+        begins[:] = True
+    return np.cumsum(np.r_[0, begins]) * end / begins.sum() if begins.sum() > 1 else None
 
 
 def _of_another_beam(

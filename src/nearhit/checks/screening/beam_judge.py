@@ -2,6 +2,7 @@
 
 from contextlib import suppress
 from copy import copy
+from dataclasses import replace
 from functools import cache
 from typing import Self
 
@@ -11,13 +12,14 @@ from nearhit.checks.screening import (
     beam,
     chosen_range,
     covered,
-    monitor,
+    declared_beam,
     odd_darks,
     rims,
     undeclared_beam,
 )
 from nearhit.checks.screening.blank_darks import never_filled
-from nearhit.checks.screening.seen_frames import DARKEST, MOST_ATTENUATION, SeenFrames
+from nearhit.checks.screening.monitor_judge import BRIGHTER, NEAR_FLATS, MonitorJudge
+from nearhit.checks.screening.seen_frames import DARKEST, MOST_ATTENUATION
 from nearhit.errors import NearhitError
 from nearhit.scans.corrections import Corrections, LeftOut, numbered
 from nearhit.scans.frames import Frames
@@ -33,12 +35,9 @@ _SAY_WHICH = (
     "likeliest beam"
 )
 _BESIDE = 0.02  # of the scan: a projection this near to the flats had their beam
-_NEAR_FLATS = 6  # projections
-BRIGHTER = 0.02  # the negative attenuation that noise may give a patch
-_OFF_THE_LINE = 0.012  # how far the beam may stray from the line between two groups of flats
 
 
-class BeamJudge(SeenFrames):
+class BeamJudge(MonitorJudge):
     """Weighs the exposures, the monitor, the flats and the air beside the sample."""
 
     def _judge_beam(self) -> None:
@@ -46,7 +45,7 @@ class BeamJudge(SeenFrames):
             self._judge_references(self._scan.flats)
         else:
             self._doubt_lost()
-            self._follow_projections([0, len(self._seen) - 1])
+            self._follow_projections([0, len(self._seen) - 1], np.inf)
         if self._level == "recorded" and self._scan.source.beam != "steady":
             self._follow_rims()
 
@@ -151,10 +150,9 @@ class BeamJudge(SeenFrames):
         levels = np.nan_to_num(levels)
         self._open = np.where(lit, brightest, np.nan)
 
-        exposed, on_flats = beam.declared_beam(scan.projections, flats, monitor=False)
-        everything = scan.layout.projections
-        mixed = flats.stack is everything.stack
-        taken_at = np.searchsorted(everything.indices, flats.indices) * mixed
+        exposed, on_flats = declared_beam.by_exposure(scan.projections, flats)
+        dated = flats.dates is not None
+        taken_at = np.zeros(len(flats), int) if flats.dates is None else flats.dates[flats.indices]
         if self._checks and any(
             beam.contradict_their_exposures(
                 levels[taken_at == at][:, lit], on_flats[taken_at == at]
@@ -187,15 +185,15 @@ class BeamJudge(SeenFrames):
         def matches_air(open_beam: np.ndarray, time: float) -> bool:
             seen = np.flatnonzero(self._seen)[self._sound()]
             near = seen[np.argsort(np.abs(scan.numbers[seen] - time), kind="stable")]
-            near = near[: max(_NEAR_FLATS, len(near) // 20)]
+            near = near[: max(NEAR_FLATS, len(near) // 20)]
             counts = (self._levels[near] - self._dark)[:, lit] / declared[near, None]
             return chosen_range.has_air(-np.log(counts / open_beam))
 
         verdict = beam.judge_flats(
             levels[:, lit] / on_flats[:, None],
-            taken_at if mixed else None,
+            taken_at if dated else None,
             scan.numbers,
-            len(everything),
+            len(scan.layout.projections),
             misfit,
             np.quantile(passed[self._sound()], 0.05) * brightest[lit].mean(),
             matches_air,
@@ -219,80 +217,44 @@ class BeamJudge(SeenFrames):
         if (verdict.drift != 1).any() and abs(weighted - 1) > beam.LEAST_CHANGE:
             self._beam = self._beam * weighted
         flats_at = [0, len(self._seen) - 1]
-        if mixed:
-            taken = np.searchsorted(scan.projections.indices[:-1], flats.indices[kept])
+        if dated:
+            taken = np.searchsorted(scan.numbers[:-1], taken_at[kept])
             flats_at = [int(taken[self._distance(taken).argmin()])]
         if declared is not exposed:  # the monitor is followed
             self._measured_at = scan.numbers
-        elif mixed or (verdict.drift != 1).any():
-            self._measured_at = scan.numbers[np.unique(taken if mixed else flats_at)]
-        elif self._only_begins_brighter_than_the_flats():
+        elif dated or (verdict.drift != 1).any():
+            self._measured_at = scan.numbers[np.unique(taken if dated else flats_at)]
+        elif self._only_begins_brighter_than_the_flats(self._beam):
             self._measured_at = scan.numbers[-1:]
-        if (verdict.drift == 1).all():
-            self._follow_projections(flats_at)
-        elif shown and misfit(verdict.drift)[0] > _OFF_THE_LINE:
-            nearest = flats_at[self._distance(np.array(flats_at)).argmin()]
-            end = min(max(nearest, span.start), span.stop - 1)
-            self._allow(_BY_AIR, verdict.drift[end] * np.exp(shown.added[end] - shown.added))
-            whole = not self._distance(np.array([0, len(self._seen) - 1])).any()
-            self._level = "closed" if whole and shown.closes(verdict.drift, span) else "guessed"
+        beams = np.log(means / on_flats[kept] / (means / on_flats[kept]).mean())
+        if (verdict.drift != 1).any():
+            if shown:  # so far against the brightest flats
+                scale = np.nanmean(self._open / brightest) * self._beam[0] / declared[0]
+                shown = replace(shown, added=shown.added + np.log(scale))
+            self._follow_flats(verdict.drift, flats_at, shown, None if dated else beams)
         else:
-            self._allow("interpolated between flats from different times", verdict.drift)
+            own_change = np.inf if len(flats) == 1 else 0 if dated else np.ptp(beams)
+            self._follow_projections(flats_at, own_change)
 
-    def _only_begins_brighter_than_the_flats(self) -> bool:
-        """Then undated flats were taken at the end."""
-        light = np.quantile(self._attenuation(self._beam)[self._sound()], 0.15, axis=1)
-        return bool(np.median(light[:_NEAR_FLATS]) < -BRIGHTER < np.median(light[-_NEAR_FLATS:]))
-
-    def _follow_monitor(
-        self, flats: Frames, levels: np.ndarray, on_flats: np.ndarray
-    ) -> tuple[np.ndarray, np.ndarray]:
-        """The beam on the projections and the flats, which so far allows only for exposures."""
-        scan, exposed = self._scan, self._beam
-        monitored, flats_monitored = beam.declared_beam(scan.projections, flats, monitor=True)
-        if np.ptp(np.r_[monitored / exposed, 1]) <= beam.LEAST_CHANGE:
-            return exposed, on_flats
-        seen = np.flatnonzero(self._seen)[self._sound()]
-        taken_at, levels = scan.projections.indices[seen], levels / on_flats[:, None]
-        near = monitor.flats_beside(levels, flats.indices, taken_at[0])
-        passed = (self._levels[seen] - self._dark) / exposed[seen, None]
-        attenuation = -np.log(passed / np.median(levels[near], axis=0))
-        attenuation = attenuation[:, np.isfinite(attenuation).all(axis=0) & np.isfinite(self._open)]
-        readings = np.log(monitored / exposed)
-        mean = self._attenuation(exposed)[self._sound()].mean(axis=1)
-        slow = monitor.without_jitter(readings, mean, seen, scan.angles)
-        verdict, step = monitor.judge(
-            attenuation,
-            np.log((monitored / exposed)[seen] / np.median((flats_monitored / on_flats)[near])),
-            np.abs(taken_at - flats.indices[near[0]]),
-        )
-        if (
-            verdict == "false course"
-            or (slow is not None and monitor.is_only_noise(readings, slow, len(flats)))
-            or self._fits_far_worse(monitored, exposed)
-        ):
-            self._notes.append("ignored the beam monitor, which the projections contradict")
-            return exposed, on_flats
-        if slow is not None:
-            monitored = exposed * np.exp(slow)
-            self._notes.append("smoothed the beam monitor, whose flicker the projections lack")
-        unsettled = scan.source.bright_ratio is None
-        if verdict == "doubtful step" and unsettled and self._checks:
-            raise NearhitError(
-                f"the beam monitor of {scan.source.path} reads {step - 1:.1%} more for the "
-                "projections than for the flats, but their clearest part is no brighter than the "
-                f"flats. Pass --bright-ratio {step / monitored.mean():.4g} if that part is air, or "
-                f"--bright-ratio {1 / monitored.mean():.4g} if the sample covers the detector"
-            )
-        if verdict == "false step" and unsettled:
-            monitored = monitored / step
-            self._notes.append(
-                f"ignored the beam monitor's fall of {1 - step:.1%} from the flats to the "
-                "projections, which would make them brighter than the beam"
-            )
-        if np.ptp(np.r_[monitored / exposed, 1]) > beam.LEAST_CHANGE:
-            self._note_beam("followed the beam monitor", monitored / exposed)
-        return monitored, flats_monitored
+    def _follow_flats(
+        self,
+        drift: np.ndarray,
+        flats_at: list[int],
+        shown: undeclared_beam.Shown | None,
+        undated: np.ndarray | None,
+    ) -> None:
+        """Or the air, where it strays from their `drift`. `undated` has their beams' logarithms."""
+        span = self._span()
+        is_held = bool(shown and undated is not None and shown.passes_through(undated, span))
+        if not (shown and shown.strays_from(drift, span, is_held)):
+            self._allow("interpolated between flats from different times", drift)
+            return
+        nearest = flats_at[self._distance(np.array(flats_at)).argmin()]
+        end = min(max(nearest, span.start), span.stop - 1)
+        level = 1 if is_held else drift[end] * np.exp(shown.added[end])
+        self._allow(_BY_AIR, level * np.exp(-shown.added))
+        whole = not self._distance(np.array([0, len(self._seen) - 1])).any()
+        self._level = "closed" if whole and shown.closes(drift, span) else "guessed"
 
     def _shown_beam(self, strengths: np.ndarray) -> undeclared_beam.Shown | None:
         attenuation, scan = self._attenuation(strengths), self._scan
@@ -303,17 +265,19 @@ class BeamJudge(SeenFrames):
             attenuation, self._sound(), self._seen, scan.numbers, scan.angles, places
         )
 
-    def _follow_projections(self, flats_at: list[int]) -> None:
+    def _follow_projections(self, flats_at: list[int], own_change: float) -> None:
         """Allow for a change of beam that only the projections show.
 
         `flats_at` has the projections beside which flats may have been taken, the likelier first.
+        Undated ones differ by `own_change` in attenuation. That is infinite for a lone flat, which
+        may be a mean.
         """
         if (shown := self._shown_beam(self._beam)) is None:
             return
         source, span = self._scan.source, self._span()
         nearest = np.clip(flats_at, span.start, span.stop - 1).tolist()
         if self._distance(np.array(flats_at)).max() <= _BESIDE * len(self._seen):
-            shown = shown.held_to(nearest, self._scan.numbers)
+            shown = shown.held_to(nearest, self._scan.numbers, own_change)
         added = shown.added
         if not (shown.proven or source.beam):
             if self._checks:
@@ -340,12 +304,6 @@ class BeamJudge(SeenFrames):
     def _allow(self, action: str, strengths: np.ndarray) -> None:
         self._beam = self._beam * strengths
         self._note_beam(action, strengths)
-
-    def _note_beam(self, action: str, strengths: np.ndarray) -> None:
-        own = strengths[self._chosen]
-        low, high = (f"{value:.1%}" for value in (own.min(), own.max()))
-        span = low if low == high else f"{low} to {high}"
-        self._notes.append(f"{action}: the projections' beam is {span} of the mean flat's")
 
     def _judge_darks(
         self, darks: Frames, flats: Frames, flat_levels: np.ndarray
@@ -381,20 +339,3 @@ class BeamJudge(SeenFrames):
                 self._notes.append(f"took {light / (1 + light):.1%} of the beam out of the darks")
                 means = [means[0] - light * (flat_levels[usual].mean(axis=0) - means[0])] * 2
         return means[0], means[1]
-
-    def _fits_far_worse(self, monitored: np.ndarray, exposed: np.ndarray) -> bool:
-        """A lean hides most of a monitor's drift, so it counts only if the rest then improves."""
-        after, before = self._misfit(monitored), self._misfit(exposed)
-        if (after >= 2 * before).all():
-            return True
-        if_level = self._misfit(monitored, level=True) >= 2 * self._misfit(exposed, level=True)
-        return bool(if_level.all() and 2 * after[0] > before[0])
-
-    def _misfit(self, strengths: np.ndarray, level: bool = False) -> np.ndarray:
-        """The unevenness of the mean attenuation and of the least, in frames that aren't lost."""
-        attenuation, sound = self._attenuation(strengths), self._sound()
-        both = np.stack([attenuation.mean(axis=1), attenuation.min(axis=1)], axis=1)
-        both, angles = both[sound], self._scan.angles[self._seen][sound]
-        if level:
-            return beam.unexplained(both, angles).std(axis=0)
-        return beam.unevenness(both, angles)

@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from nearhit.checks.screening import beam, dead_blocks, mirror
+from nearhit.checks.screening import dead_blocks, declared_beam, mirror
 from nearhit.errors import NearhitError
 from nearhit.scans.corrections import Block
 from nearhit.scans.frames import Frames
@@ -42,7 +42,7 @@ def look_at_pixels(scan: Scan, checks: bool, small: bool, died: np.ndarray | boo
     if source.normalised != "attenuation":
         gaps = pixel_values.find_gaps(frames, flats)
     if gaps and scan.flats and flats is not None:
-        exposed = beam.declared_beam(scan.projections, scan.flats, monitor=False)[0].max()
+        exposed = declared_beam.by_exposure(scan.projections, scan.flats)[0].max()
         gaps = {
             value: pixels
             for value, pixels in gaps.items()

@@ -22,7 +22,8 @@ from nearhit.checks.screening import (
     seams,
     unused_darks,
 )
-from nearhit.checks.screening.beam_judge import BRIGHTER, BeamJudge
+from nearhit.checks.screening.beam_judge import BeamJudge
+from nearhit.checks.screening.monitor_judge import BRIGHTER
 from nearhit.checks.screening.pixels import check_saturation, died_in_mid_scan, opaque_pixels
 from nearhit.checks.screening.seen_frames import widened
 from nearhit.checks.screening.sweep import Readers, read_here

@@ -9,11 +9,12 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from nearhit.checks.screening.air import from_air
-from nearhit.checks.screening.beam import beside_smooth_beam
+from nearhit.checks.screening.beam import LEAST_CHANGE, beside_smooth_beam
 from nearhit.checks.screening.levels import Places
 from nearhit.checks.screening.lost_frames import MANY, SHALLOW
 
 _LEAST_DECAY = 0.01  # in attenuation
+_OFF_THE_LINE = 0.012  # how far even noisy air may stray from the line between groups of flats
 _EMPTY = 0.8  # of the usual spread of a view's patches
 
 
@@ -33,19 +34,44 @@ class Shown:
         left = (self.added + np.log(drift))[span]
         return bool(abs(left[-1] - left[0]) < _LEAST_DECAY)
 
-    def held_to(self, flats_at: list[int], times: np.ndarray) -> "Shown":
+    def strays_from(self, drift: np.ndarray, span: slice, with_its_level: bool) -> bool:
+        """Whether it differs from that `drift` by more than its noise."""
+        left = (self.added + np.log(drift))[span]
+        apart = np.hypot(left.std(), left.mean() * with_its_level)
+        return bool(apart > np.clip(2 * np.diff(left).std(), LEAST_CHANGE / 4, _OFF_THE_LINE))
+
+    def passes_through(self, flats: np.ndarray, span: slice) -> bool:
+        """Whether it takes each of these logarithms of a beam, and begins or ends as they do.
+
+        Then it is that of air, and no light plate's, whenever the flats were taken.
+        """
+        own = -self.added[span]
+        slack = LEAST_CHANGE + 2 * np.median(np.abs(np.diff(own)))
+        apart = min(abs(np.median(own[:3]) - flats[0]), abs(np.median(own[-3:]) - flats[-1]))
+        return bool(max(apart, flats.max() - own.max(), own.min() - flats.min()) < slack)
+
+    def held_to(self, flats_at: list[int], times: np.ndarray, own_change: float) -> "Shown":
         """What is left of it if air must match the flats at one of the times they may be from.
 
         A light plate matches them too, when the beam is that much stronger than theirs.
+        Flats whose `own_change` is about as large as this one may be from all over the scan.
         """
         there = np.array([np.median(self.added[max(at - 1, 0) : at + 2]) for at in flats_at])
         slack = _LEAST_DECAY + 2 * np.median(np.abs(np.diff(self.added)))
         if not self.absolute or np.abs(there).min() < slack or there.max() < 0:
             return self
+        if own_change > np.ptp(self.added) / 2 and self._matches_a_mean(slack):
+            return self
         # A beam that jumps may also have jumped as far between the flats and the scan.
         smooth = beside_smooth_beam(self.added, times).std() < slack / 2
         jump = np.abs(self.added[2:] - self.added[:-2]).max(initial=0)
         return replace(self, absolute=not smooth and np.abs(there).min() < jump + slack)
+
+    def _matches_a_mean(self, slack: float) -> bool:
+        """That of flats from both ends of the scan, and from any number of times between."""
+        beam = np.exp(-self.added)
+        means = np.log([(np.median(beam[:3]) + np.median(beam[-3:])) / 2, beam.mean()])
+        return bool(means.min() < slack and means.max() > -slack)
 
 
 def shown(

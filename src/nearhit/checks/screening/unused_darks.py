@@ -4,6 +4,7 @@ Without them the volume is wrong, and a name alone doesn't prove that they are t
 """
 
 import os
+from collections.abc import Sequence
 from pathlib import Path
 
 import h5py
@@ -29,16 +30,24 @@ def check(layout: Layout, source: ScanSource) -> None:
     used = [Path(name) for stack in stacks for name in stack.paths]
     for path in named:
         if path.is_dir():
-            found = tiff.unused_darks(path, used)
+            found = tiff.unused_darks(path, used) or _beside(path, used)
         else:
             holds_the_zeros = layout.darks and path == named[0]
             if path.suffix.lower() not in tiff.SUFFIXES and not holds_the_zeros:
                 _check_datasets(path, layout.projections.stack.shape[1:], source)
             found = _beside(path, used)
-        if found:
+        if found := found or _among(layout.flats.stack.paths):
             raise _error(
                 source, found, "--dark-file-name with their TIFF or HDF5 file or TIFF folder"
             )
+
+
+def _among(flats: Sequence[str]) -> Path | None:
+    """A file of the flats that a word like `dark` sets apart from the others."""
+    words = {path: tiff.name_words(path) for path in map(Path, flats)}
+    marked = [path for path, own in words.items() if any(map(tiff.names_darks, own))]
+    is_tiff = marked and marked[0].suffix.lower() in tiff.SUFFIXES
+    return marked[0] if is_tiff and len(marked) < len(words) else None
 
 
 def _check_datasets(path: Path, shape: tuple[int, int], source: ScanSource) -> None:

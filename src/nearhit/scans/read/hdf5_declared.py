@@ -6,6 +6,7 @@ dxchange read.
 """
 
 import posixpath
+import re
 from dataclasses import replace
 
 import h5py
@@ -29,6 +30,7 @@ _FLAT_TIMES = (
     f"{_DETECTOR}/brightfield_exposure_time",
 )
 _SWITCHES = (f"{_DETECTOR}/different_flat_exposure", f"{_FLAT_FIELDS}/different_flat_exposure")
+_RATE = re.compile(r"[munpµμ]?A|(milli|micro|nano|pico)?amperes?|[kM]?Hz|cps|.*/ ?s(ec|econd)?")
 _SAME = ("same", "0", "no", "false")
 _REMEDY = (
     "pass --bright-ratio with the flats' exposure over the projections', or 1 if they are equal"
@@ -89,7 +91,9 @@ def with_monitor(
         for path in () if source.beam or source.normalised else ("control", "control/data"):
             hdf5.check_link(file, f"{entry}/{path}", "pass --beam to do without the monitor")
         if (readings := hdf5_values.optional_numbers(file, f"{entry}/control/data")) is not None:
-            return replace(frames, monitor=_for_each_frame(readings, frames))
+            each = _for_each_frame(readings, frames)
+            is_rate = _RATE.fullmatch(hdf5.units(file[f"{entry}/control/data"]))
+            return replace(frames, monitor=each, monitor_is_rate=bool(is_rate))
     return frames
 
 

@@ -22,7 +22,9 @@ _FLIP_NAME = re.compile("r[xyz]|.*flip.*")  # as the nxtomo package names them, 
 _REMEDY = "pass --flip none, left-right, up-down or both"
 
 
-def flips(file: h5py.File, detectors: list[str]) -> tuple[bool, bool]:
+def flips(
+    file: h5py.File, detectors: list[str], unsaid: tuple[bool, bool] = (False, False)
+) -> tuple[bool, bool]:
     """Whether frames are stored upside down, and whether left to right."""
     found: dict[str, tuple[bool, str]] = {}
     for detector in detectors:
@@ -33,7 +35,7 @@ def flips(file: h5py.File, detectors: list[str]) -> tuple[bool, bool]:
                     f"{file.filename}:{other} and {detector} disagree on whether the frames have "
                     f"a {way} flip; {_REMEDY}"
                 )
-    return found.get("up-down", (False,))[0], found.get("left-right", (False,))[0]
+    return found.get("up-down", unsaid)[0], found.get("left-right", unsaid[1:])[0]
 
 
 def _declared(file: h5py.File, detector: str) -> dict[str, bool]:

@@ -9,7 +9,7 @@ import numpy as np
 
 from nearhit.errors import NearhitError
 from nearhit.scans.frames import Frames, LevelStack
-from nearhit.scans.read import hdf5, hdf5_declared, hdf5_flips, hdf5_values
+from nearhit.scans.read import flat_dates, hdf5, hdf5_declared, hdf5_flips, hdf5_values
 from nearhit.scans.read.angles import names_a_count, units_named
 from nearhit.scans.read.hdf5_frame_numbers import frame_numbers
 from nearhit.scans.read.hdf5_instrument import MICROMETRES, read_instrument
@@ -56,10 +56,14 @@ def read_layout(file: h5py.File, source: ScanSource) -> Layout:
     notes = ["read the frames in the order that their `axes` declares"] * stack.reordered
     if angles and angles.negated:
         notes.append("negated the angles, since their `vector` points down")
+    flats = references("flat", source.flat_file_name, source.flat_path)
+    if flats and keys is None and flats.stack.name.endswith(f"/{_EXCHANGE_NAMES['flat']}"):
+        dates = flat_dates.by_angle(file, data_path, len(projections), flats.stack.shape[0])
+        flats = replace(flats, dates=dates)
     return Layout(
         format="Data Exchange" if keys is None else "NXtomo",
         projections=projections,
-        flats=references("flat", source.flat_file_name, source.flat_path),
+        flats=flats,
         darks=references("dark", source.dark_file_name, source.dark_path),
         angles=angles,
         pixel_size=None if source.pixel_size else _pixel_size(file, data_path, detectors),
@@ -80,11 +84,17 @@ def _rooted(path: str | None) -> str | None:
     return path and "/" + path.strip("/")
 
 
-def read_references(file: h5py.File, role: Role, path: str | None, source: ScanSource) -> Frames:
-    """The flats or darks of a file that was named as holding them."""
+def read_references(
+    file: h5py.File, role: Role, source: ScanSource, flips: tuple[bool, bool]
+) -> Frames:
+    """Those of a file that was named as holding them. Unless it says, it has the scan's `flips`."""
+    path = _rooted(getattr(source, f"{role}_path"))
+    data_path, key_path = path or f"/exchange/{_EXCHANGE_NAMES[role]}", None
     if path:
-        return _named_references(file, role, path, source)
-    frames = _exchange_references(file, role, _EXCHANGE_DATA, source)
+        frames: Frames | None = _named_references(file, role, path, source)
+        key_path = _key_of(file, file[path])
+    else:
+        frames = _exchange_references(file, role, _EXCHANGE_DATA, source)
     if frames is None and _keyed_stacks(file):
         data_path, key_path = _locate(file, None, None)
         stack = Hdf5Stack(hdf5.require(file, data_path, f"--{role}-path"))
@@ -96,6 +106,9 @@ def read_references(file: h5py.File, role: Role, path: str | None, source: ScanS
             f"found no {role}s in {file.filename}; name their dataset with --{role}-path"
             + _suggest(file, dimensions=3)
         )
+    if isinstance(frames.stack, Hdf5Stack) and not source.flip:
+        flips = hdf5_flips.flips(file, hdf5_declared.detectors(file, data_path, key_path), flips)
+    frames.stack.flips = flips
     return frames
 
 

@@ -21,12 +21,14 @@ _USUAL_ORDER = (0, 1, 2)
 _DECODING = 3  # copies of a chunk: as stored, decoded, and a filter's scratch
 
 
-def _declared_order(dataset: h5py.Dataset) -> tuple[int, ...]:
+def _declared_order(dataset: h5py.Dataset) -> tuple[int, ...] | None:
     """The dataset's axes of frames, rows and columns, by an attribute such as `y:theta:x`."""
     labels = ":".join(map(hdf5.text, np.ravel(dataset.attrs.get("axes", ()))))
     names = [name.strip() for name in re.split("[:,]", labels.lower())]
-    if dataset.ndim != 3 or len(names) != 3 or (names.count("y"), names.count("x")) != (1, 1):
-        return _USUAL_ORDER
+    if dataset.ndim == 2:  # which may have kept the labels of the stack that it is the mean of
+        names = ["frame", *(name for name in names if name in ("y", "x"))]
+    if len(names) != 3 or (names.count("y"), names.count("x")) != (1, 1):
+        return None
     rows, columns = names.index("y"), names.index("x")
     return 3 - rows - columns, rows, columns
 
@@ -42,7 +44,10 @@ class Hdf5Stack(Stack):
                 f"{self.name} is not a stack of real frames: "
                 f"its shape is {dataset.shape} and its type {dataset.dtype}"
             )
-        self._order = _declared_order(dataset)
+        order = _declared_order(dataset)
+        self.is_transposed = None if order is None else order[1] > order[2]
+        """Whether its columns are stored before its rows. None if it has no `axes`."""
+        self._order = order or _USUAL_ORDER
         self.reordered = self._order != _USUAL_ORDER
         self.shape = self._in_order(dataset.shape)
         check_shape(self.name, *self.shape)
@@ -152,7 +157,9 @@ class Hdf5Stack(Stack):
 
     def _read_through_library(self, out: np.ndarray, first: int, rows: slice) -> None:
         try:
-            if self._dataset.ndim == 2:
+            if self._dataset.ndim == 2 and self.reordered:
+                out[0] = self._storage.read((slice(None), rows)).T
+            elif self._dataset.ndim == 2:
                 self._storage.read((rows,), out[0])
             elif self.reordered:
                 box = (slice(first, first + len(out)), rows, slice(None))

@@ -114,10 +114,12 @@ def _folders_in(path: Path) -> list[Path]:
 def _add_sub_folders(path: Path, roles: dict[str, list[Path]]) -> None:
     """Fill the roles that no file in `path` has from the folders in it."""
     folders = _folders_in(path)
+    for_both = {f for f in folders if all(name_words(f) & _WORDS[r] for r in ("dark", "flat"))}
     for role in ("dark", "flat"):
         named = [folder for folder in folders if name_words(folder) & _WORDS[role]]
         folders = [folder for folder in folders if folder not in named]
         roles[role] = roles[role] or [file for folder in named for file in files_in(folder)]
+    _part_references(roles, for_both)
     own = roles["projection"]
     # Files that all have one word, such as `flat`, are references if projections lie below.
     shared = frozenset.intersection(*map(name_words, own)) if own else frozenset()
@@ -143,6 +145,16 @@ def _add_sub_folders(path: Path, roles: dict[str, list[Path]]) -> None:
             roles[loose] = roles[loose] or own
         for role in ("dark", "flat"):
             roles[role] = roles[role] or inside[role]
+
+
+def _part_references(roles: dict[str, list[Path]], for_both: set[Path]) -> None:
+    """A folder such as `refs` or `flats_and_darks` may hold both kinds, each with its own name."""
+    if not roles["dark"]:
+        roles["dark"] = _by_role(roles["flat"])["dark"]
+        roles["flat"] = [file for file in roles["flat"] if file not in roles["dark"]]
+    elif not roles["flat"]:
+        roles["flat"] = _by_role([f for f in roles["dark"] if f.parent in for_both])["flat"]
+        roles["dark"] = [file for file in roles["dark"] if file not in roles["flat"]]
 
 
 def names_darks(word: str) -> bool:

@@ -247,6 +247,10 @@ def _spelt(files: list[Path]) -> list[np.ndarray]:
     return [field for pattern in (_SIGNED, _DECIMAL, _WHOLE) for field in _fields(files, pattern)]
 
 
+def whole_numbers(files: list[Path]) -> list[np.ndarray]:
+    return _fields(files, _WHOLE)
+
+
 def _fields(files: list[Path], pattern: str) -> list[np.ndarray]:
     """For each number in the names, its value in every file."""
     found = [re.findall(pattern, file.stem) for file in files]

@@ -1,0 +1,15 @@
+---
+topic: Bugs
+summary: TIFF darks among or beside the flats were neither used nor named
+---
+# Darks in the flats' folder were dropped
+
+**Found by** an independent test of reading scans, which a model ran.
+
+**How it showed.** With `refs/flat_*` and `refs/dark_*`, the darks were left out as flats without beam, and the sample had 85% of its density. A folder `darks` beside the folders that were named was missed too.
+
+**Cause.** Every file had the role of its folder. The search for unused darks looked beside files, but only inside folders.
+
+**Fix.** If a kind is still missing, files of such a folder count by their own names. The search also looks beside folders, and among the flats.
+
+**Tests.** `tests/scans/test_unused_darks.py`.

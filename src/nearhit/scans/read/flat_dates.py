@@ -1,0 +1,66 @@
+"""When flats that are stored apart were taken: how many projections came before each."""
+
+import posixpath
+from collections.abc import Sequence
+from pathlib import Path
+
+import h5py
+import numpy as np
+
+from nearhit.scans.read import hdf5, hdf5_values
+from nearhit.scans.read.angles import units_named
+from nearhit.scans.read.tiff_order import whole_numbers
+
+_ROUNDING = 0.6  # of the step between two angles
+
+
+def by_counter(
+    projections: Sequence[str], flats: Sequence[str], darks: Sequence[str]
+) -> np.ndarray | None:
+    """From the names of files of one frame each, if one counter runs through them all."""
+    own, theirs, others = (
+        whole_numbers(list(map(Path, paths))) for paths in (projections, flats, darks)
+    )
+    for counter in (field for field in own if (np.diff(field) > 0).all()):
+        for numbers in theirs:
+            if len(both := np.union1d(counter, numbers)) < len(counter) + len(numbers):
+                continue
+            # Each flat's number must lead on to a projection's, through flats and darks alone.
+            between = [field for field in others if not np.isin(field, both).any()]
+            used = np.unique(np.concatenate([both, *between]))
+            runs = used - np.arange(len(used))
+            if np.isin(runs[np.isin(used, numbers)], runs[np.isin(used, counter)]).all() or (
+                _fills_the_holes(counter, numbers)
+            ):
+                return np.searchsorted(counter, numbers)
+    return None
+
+
+def _fills_the_holes(counter: np.ndarray, numbers: np.ndarray) -> bool:
+    inside = np.count_nonzero((counter[0] < numbers) & (numbers < counter[-1]))
+    return bool(inside and inside + len(counter) == np.ptp(counter) + 1)
+
+
+def by_angle(file: h5py.File, data_path: str, projections: int, flats: int) -> np.ndarray | None:
+    """From Data Exchange's `theta_white`, if the stage turned one way and the flats differ in it.
+
+    Flats that all have one angle may be from any time, since the stage is parked for them.
+    """
+    paths = [f"{posixpath.dirname(data_path)}/{name}" for name in ("theta", "theta_white")]
+    theirs = hdf5_values.optional_numbers(file, paths[1])
+    own = None if theirs is None else hdf5_values.optional_numbers(file, paths[0])
+    if own is None or theirs is None or (len(own), len(theirs)) != (projections, flats):
+        return None
+    units = [units_named(hdf5.units(file[path])) for path in paths]
+    if None not in units and units[0] != units[1]:
+        theirs = np.degrees(theirs) if units[1] == "radians" else np.radians(theirs)
+    if own[-1] < own[0]:
+        own, theirs = -own, -theirs
+    if not (len(own) > 1 and (np.diff(own) > 0).all() and np.isfinite(theirs).all()):
+        return None
+    slack = _ROUNDING * np.median(np.diff(own))
+    taken = np.searchsorted(own, theirs - slack)
+    taken[theirs > own[-1] - slack] = projections
+    if taken[0] == 0:
+        taken[(taken == 0) & (np.maximum.accumulate(taken) > 0)] = projections  # the stage returned
+    return taken if np.ptp(taken) and (np.diff(taken) >= 0).all() else None
