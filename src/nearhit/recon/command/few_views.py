@@ -9,6 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from nearhit.checks.fringes import check_fringes, excess_light
+from nearhit.lamino.solver.crossings import with_crossings
 from nearhit.lamino.solver.shades import measure_shades
 from nearhit.lamino.solver.survey import Survey, survey, views_to_survey
 from nearhit.recon.job.spec import JobSpec
@@ -41,6 +42,7 @@ def look_at_views(scan: Scan, tilt: float, iterates: bool, checks: bool) -> Seen
         spread = beside.submit(noise_spread, scan.flats, source.bin_factor)
         views = few_views(scan, preparer)
         found = survey(views, tilt, spread.result(), preparer.chain.phase_length)
+        found = with_crossings(found, views, scan.angles, tilt, partial(preparer.view, scan))
     noise = frame_noise(alike.result(), views, found.noise) if alike else None
     return Seen(found, noise, gaps.result(), check_fringes(light.result()) if light else "")
 
