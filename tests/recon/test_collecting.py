@@ -192,3 +192,29 @@ def test_collecting_in_a_copy_leaves_the_originals_draft(scan, tmp_path, gate):
     copy = shutil.copytree(tmp_path / "v.h5.work", tmp_path / "copy")
     assert collect(copy, job, "--out", tmp_path / "w.h5")[0] == 0
     assert list(tmp_path.glob(".v.h5.*.partial/*"))
+
+
+def test_the_first_command_does_not_take_a_job_from_its_collect(scan, tmp_path, gate):
+    def rerun(_):
+        with pytest.raises(nearhit.NearhitError, match="collect` is waiting"):
+            begin(scan, tmp_path / "a.h5", cluster=cluster.spec)
+        raise KeyboardInterrupt
+
+    with gate.shut(40), local.private(tmp_path / "cluster", 1) as cluster:
+        cluster_folder.mark_standing(cluster.folder)
+        job = begin(scan, tmp_path / "a.h5", cluster=cluster.spec)
+        with pytest.raises(KeyboardInterrupt):
+            collecting.collect(cluster.spec, job, str(tmp_path / "b.h5"), False, rerun)
+
+
+def test_a_work_folder_is_collected_within_its_memory_limit(scan, tmp_path, gate):
+    limits, work = set(), tmp_path / "v.h5.work"
+
+    def look(_):
+        limits.update(node.memory for node in Cluster.open(work).members() if node.up)
+
+    with gate.shut(40):
+        given = {"nodes": 2, "save_every": 10, "memory": 600 << 20}
+        job = begin(scan, tmp_path / "v.h5", lambda progress: progress.saved_iteration, **given)
+    collecting.collect(str(work), job, str(tmp_path / "w.h5"), False, look)
+    assert limits == {600 << 20}

@@ -15,6 +15,10 @@ from nearhit.recon.command import reaching
 from tests.recon.jobs import TILT, read, simulate
 from tests.recon.killed_commands import BLIND, at_start
 
+ANOTHER_SCAN = """
+from nearhit.recon.job import scan_stamp
+scan_stamp.file_status = lambda path: (0, 0, 0)
+"""
 ROUTES = {"far": "192.0.2.1", "here": "127.0.0.1", "127.0.0.1": "127.0.0.1"}
 """The address from which each host is reached. Debian gives a machine's own name to loopback."""
 
@@ -65,7 +69,7 @@ def limited(tmp_path_factory):
     folder = tmp_path_factory.mktemp("limited")
     simulate(folder / "wide.h5", sample_width=2)
     with pytest.MonkeyPatch.context() as patch:
-        at_start(folder, patch, BLIND)
+        at_start(folder, patch, BLIND + ANOTHER_SCAN)
         local.up(folder / "c", 2, memory=600 << 20)
     yield folder
     local.down(folder / "c")

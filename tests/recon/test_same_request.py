@@ -314,3 +314,9 @@ def test_a_rewritten_part_of_a_numbered_series_makes_another_job(command, tmp_pa
     first.opened.close()
     os.replace(tmp_path / "new.h5", tmp_path / "part0.h5")
     assert command(path=str(tmp_path / "scan.h5")).find() != job
+
+
+def test_a_job_never_takes_its_own_result_for_its_start(command):
+    first, later = command(initial="ones.h5"), command(initial="zeros.h5")
+    stored = first.asked.placed(first.spec, first.job)
+    assert later.asked.placed(stored, first.job).initial == first.initial

@@ -19,7 +19,7 @@ from nearhit.recon.job.options import Options
 from nearhit.recon.job.records import JobRecords
 from nearhit.state.disks.store import PackStore, runs_in
 from nearhit.state.ledger import job_of, list_jobs, may_delete
-from nearhit.state.records import LEAST_COPIES
+from nearhit.state.records import LEAST_COPIES, copies_to_keep
 
 
 def work_folder(options: Options) -> Path:
@@ -75,9 +75,10 @@ def cluster_for(
         with joining(deputise=_stop_jobs, conclude=_check_finished):
             yield None
         return
-    nodes = solving = options.nodes or default_nodes(options.copies)
+    copies = options.copies or _copies_of_unfinished(folder)
+    nodes = solving = options.nodes or default_nodes(copies)
     if options.device == "cuda":  # the others only hold saves, and stand by
-        nodes = max(solving, options.copies or LEAST_COPIES)
+        nodes = max(solving, copies or LEAST_COPIES)
     started = succeeded = False
     is_new = not holds_cluster(folder)
     try:
@@ -100,6 +101,14 @@ def cluster_for(
         if started:
             with suppress(NearhitError):  # the next command may have removed the folder by now
                 _tidy(folder, succeeded, is_new)
+
+
+def _copies_of_unfinished(folder: Path) -> int | None:
+    with suppress(OSError, NearhitError):  # the launch will say what is wrong with the folder
+        if holds_cluster(folder):
+            records = list_jobs(Cluster.open(folder, as_it_is=True).registry).values()
+            return max((copies_to_keep(None, r) for r in records if r.needs_state), default=None)
+    return None
 
 
 def _tidy(folder: Path, succeeded: bool, is_new: bool) -> None:

@@ -34,6 +34,7 @@ from nearhit.recon.queue.capacity import (
     solving_nodes,
 )
 from nearhit.scans.corrections import Corrections
+from nearhit.scans.volumes.staging import in_place_of_the_present
 from nearhit.state.disks.store import shared_stores
 from nearhit.state.ledger import list_jobs
 from nearhit.state.records import JobRecord
@@ -80,6 +81,7 @@ def collect(place: str, job: str, out: str, overwrite: bool, watcher: Watcher) -
         copies=orders.settings.copies,
         align=spec.request.aligns,
     )
+    options = _within_earlier_limits(options, cluster) if is_private else options
     found_shifts.check_place(options)
     with (
         stop.caught() if is_private else nullcontext(),
@@ -90,6 +92,14 @@ def collect(place: str, job: str, out: str, overwrite: bool, watcher: Watcher) -
         report = _finish(cluster, job, options, orders, watcher, stop)
     report.seconds = time.monotonic() - began
     return report
+
+
+def _within_earlier_limits(options: Options, cluster: Cluster) -> Options:
+    """Nodes that had one machine and a `--memory` get it again. That of ranks says nothing here."""
+    nodes = cluster.members()
+    if len({node.host for node in nodes}) != 1 or not (memory := nodes[0].memory):
+        return options
+    return replace(options, memory=memory, nodes=sum(node.memory == memory for node in nodes))
 
 
 def _collectable(cluster: Cluster, job: str) -> tuple[JobSpec, JobRecord]:
@@ -136,7 +146,9 @@ def _finish(
             "that are down; start them and collect it again"
         )
     moved = {
-        volume.path: replace(volume, path=path, format=kind, overwrite=options.overwrite)
+        volume.path: in_place_of_the_present(
+            replace(volume, path=path, format=kind, overwrite=options.overwrite)
+        )
         for volume, (path, kind) in zip(stored.volumes, identity.outputs(options), strict=True)
     }
     spec = replace(stored, volumes=(*moved.values(),), format=FORMAT)

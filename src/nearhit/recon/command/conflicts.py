@@ -33,6 +33,9 @@ def check_conflicts(
 
     One that is still running is an error: it would later replace this job's volume.
     """
+    orders = JobRecords(cluster.registry, own).orders.peek()
+    if orders and not orders.has_scan and has_a_command(cluster, own):
+        raise NearhitError(f"`nearhit jobs collect` is waiting for job {own}; end that first")
     notices = []
     for job, record in list_jobs(cluster.registry).items():
         if job != own and record.needs_state:

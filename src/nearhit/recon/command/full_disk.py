@@ -46,6 +46,8 @@ def _cancel_own_jobs(cluster: Cluster, source: ScanSource, options: Options) -> 
     from nearhit.recon.command.make_job import make_job
     from nearhit.recon.command.report_place import check_report
     from nearhit.recon.command.same_request import Asked
+    from nearhit.recon.job.identity import identity_of
+    from nearhit.recon.job.initial import given_initial
     from nearhit.recon.job.migration import FAULTS
     from nearhit.recon.job.synthetic import open_any
     from nearhit.recon.queue import capacity, endings
@@ -53,11 +55,12 @@ def _cancel_own_jobs(cluster: Cluster, source: ScanSource, options: Options) -> 
     from nearhit.state.ledger import list_jobs
 
     check_report(source, options)
-    with open_any(source) as opened:
+    with open_any(source) as opened, given_initial(opened, options) as start:
+        initial = start[0] if start else None
         scan = corrected(
             opened, not options.no_checks, aligns=options.align, tilt=options.lamino_angle
         )
-        _, spec = make_job(scan.source, scan, options)
+        _, spec = make_job(scan.source, scan, options, identity_of(scan, options, initial))
         spec.check_thickness_is_known()
         if options.slices:
             capacity.check_thickness(spec.problem.geometry)
@@ -66,7 +69,7 @@ def _cancel_own_jobs(cluster: Cluster, source: ScanSource, options: Options) -> 
         check_tv_weights(spec.survey, spec.problem.tv_weights)
         for volume in spec.gathered:
             check_replaceable(volume)
-        asked = Asked(cluster, opened, options, spec.identity)
+        asked = Asked(cluster, opened, options, spec.identity, initial)
         for job, record in list_jobs(cluster.registry).items():
             if record.needs_state and asked.difference(job, record) in (None, *FAULTS):
                 endings.cancel(cluster, job, record.run)

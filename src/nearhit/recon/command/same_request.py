@@ -28,6 +28,7 @@ from nearhit.recon.job.scan_stamp import ScanStamp, change_times
 from nearhit.recon.job.spec import FORMAT, Identity, Initial, JobSpec
 from nearhit.scans.scan import Scan
 from nearhit.scans.volumes.reading import Volume
+from nearhit.scans.volumes.staging import in_place_of_the_present
 from nearhit.state.errors import UnknownJob
 from nearhit.state.ledger import Ledger, job_of
 from nearhit.state.records import JobRecord
@@ -121,13 +122,15 @@ class Asked:
         for volume, (path, kind) in zip(spec.volumes, outputs(self._options), strict=True):
             labels = {name: v for name, v in volume.parameters.items() if name != "pixel_size"}
             volume = replace(volume, pixel_size=self.scan.pixel_size, parameters=labels | size)
-            volumes.append(
-                replace(volume, path=path, format=kind, overwrite=self._options.overwrite)
-            )
+            volume = replace(volume, path=path, format=kind, overwrite=self._options.overwrite)
+            volumes.append(volume if spec.out_on_nodes else in_place_of_the_present(volume))
         spec = replace(spec, source=source, scan_stamp=self._stamp, identity=self._identity)
         spec = replace(spec, change_times=self._change_times)
         spec = replace(spec, home=self._home, decoding=self.scan.decoding_bytes)
-        return named(replace(spec, volumes=tuple(volumes), initial=self._initial), job)
+        initial = self._initial
+        if spec.initial and initial and initial.content != spec.initial.content:
+            initial = spec.initial  # the run has replaced it, and must not start from its result
+        return named(replace(spec, volumes=tuple(volumes), initial=initial), job)
 
     def is_for_rewritten_files(self, job: str, record: JobRecord) -> bool:
         """Whether this very command made the job, from files that changed before it read them."""

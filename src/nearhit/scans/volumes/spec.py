@@ -24,6 +24,8 @@ class VolumeSpec(msgspec.Struct, frozen=True):
     overwrite: bool = False
     slab: tuple[int, int] | None = None
     """The range of slices that is written, if not all. The others are zero."""
+    replaces: str | None = None
+    """The run whose volume `overwrite` was given for; empty if there was none. None allows any."""
 
 
 def named_format(path: str) -> SaveFormat | None:

@@ -120,7 +120,7 @@ def _check_not_doubted_before(spec: VolumeSpec) -> None:
     """Or a scheduler that retries failed commands would make the same volume again and again."""
     job = spec.parameters.get("job")
     for place in doubtful_places(spec) if job and not spec.overwrite else ():
-        if (_run_of(place.path) or "").startswith(f"{job}."):
+        if _labels(place.path)[0].startswith(f"{job}."):
             raise NearhitError(
                 f"{place.path} already holds this job's volume, which a check doubted; change the "
                 "options as that run advised, or pass --overwrite to solve it again"
@@ -165,15 +165,22 @@ def is_published(spec: VolumeSpec, run: str) -> bool:
 def published_path(spec: VolumeSpec, run: str) -> str | None:
     """The name that this run has given the volume, if any. It may have failed just after."""
     nfs.refresh_way_to(target_of(spec))
-    places = chain([spec], doubtful_places(spec))
-    return next((place.path for place in places if _run_of(place.path) == run), None)
+    places, own = chain([spec], doubtful_places(spec)), (run, spec.pixel_size)
+    return next((place.path for place in places if _labels(place.path) == own), None)
 
 
-def _run_of(path: str) -> str | None:
+@waits.on(waits.VOLUME)
+def in_place_of_the_present(spec: VolumeSpec) -> VolumeSpec:
+    """`--overwrite` is for the volume that is there now, and not for one that comes later."""
+    return msgspec.structs.replace(spec, replaces=_labels(spec.path)[0]) if spec.overwrite else spec
+
+
+def _labels(path: str) -> tuple[str, float | None]:
+    """A volume's run and pixel size."""
     if os.path.isfile(path) or os.path.isdir(path):
         with suppress(NearhitError), open_volume(path) as found:
-            return found.run
-    return None
+            return found.run or "", found.pixel_size
+    return "", None
 
 
 @waits.on(waits.VOLUME)
@@ -221,6 +228,8 @@ def publish(draft: Draft, is_doubtful: bool = False) -> str:
     _check_current(draft)
     try:
         check_replaceable(spec)
+        if not is_doubtful:
+            _check_none_came_meanwhile(draft)
     except NearhitError as error:
         raise NearhitError(f"{error} (the new volume is kept at {draft.volume})") from None
     if draft.volume.is_dir() and os.path.lexists(target):
@@ -231,6 +240,16 @@ def publish(draft: Draft, is_doubtful: bool = False) -> str:
     sync_folder(target.parent)
     shutil.rmtree(draft.folder / _CLAIMED, ignore_errors=True)  # the old volume, by now
     return spec.path
+
+
+def _check_none_came_meanwhile(draft: Draft) -> None:
+    spec, job = draft.spec, draft.run.partition(".")[0]
+    there = "" if spec.replaces is None else _labels(spec.path)[0]
+    if there not in ("", spec.replaces) and there.partition(".")[0] != job:
+        raise NearhitError(
+            f"another job has written {spec.path} since this one was submitted; run the command "
+            "again to replace that too"
+        )
 
 
 def _doubtful_place(spec: VolumeSpec) -> VolumeSpec:
