@@ -3,6 +3,7 @@
 import copy
 import os
 import signal
+import time
 from contextlib import closing
 
 import msgspec
@@ -186,3 +187,24 @@ def test_a_closed_clients_results_outlast_the_restart_of_another_node(pair, coun
     eventually(lambda: cluster.members()[1].pids.cache not in (old, None))
     reader = join(1)
     eventually(lambda: hits(reader, range(20), count) == 20)
+
+
+def test_flush_is_false_with_no_node_up(pair, monkeypatch):
+    cluster, join = pair
+    fill(writer := join(0), [0], 10)
+    with monkeypatch.context() as patch:
+        patch.setattr(cluster, "members", lambda *_: [])
+        eventually(lambda: not writer._remote.placement.ring.peers)
+        assert not writer.flush(1)
+
+
+def test_closing_publishes_a_backlog_however_long_that_takes(pair, monkeypatch):
+    _, join = pair
+    writer = join(0)
+    publisher, send = writer._remote.publisher, writer._remote.publisher._send
+    monkeypatch.setattr(publisher, "_may_send", lambda: publisher._flushing > 0)
+    monkeypatch.setattr(publisher, "_send", lambda *batch: time.sleep(0.1) or send(*batch))
+    for i in range(1200):
+        assert writer.put(scope(i), floats(i), floats(i + 1, 10))
+    writer.close()
+    assert hits(join(1), range(0, 1200, 10), 10) == 120

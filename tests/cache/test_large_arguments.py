@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 import nearhit
+from nearhit.cache import identity
 from nearhit.cache.wrap import calls
 
 START, HEADING = np.random.default_rng(0).standard_normal((2, 4096))
@@ -55,3 +56,28 @@ def test_the_cache_steps_aside_from_the_cost_of_comparing_it(monkeypatch):
                 wrapped(np.roll(START, i), table, location=p)
             cache.next_iteration()
     assert clock[0] < 1.05 * 80 * 4
+
+
+LONG = {
+    "floats": lambda: [1.0] * 3000,
+    "NumPy's": lambda: list(np.ones(3000)),
+    "huge integers": lambda: [1, 1, *[1 << 63] * 50],
+    "dict": lambda: dict.fromkeys(range(3000), 1.0),
+}
+
+
+@pytest.mark.parametrize("kind", LONG)
+def test_a_long_container_is_compared_whole_but_not_by_a_call_that_bypasses(kind, monkeypatch):
+    table, steps, described = LONG[kind](), [], identity.described
+    with nearhit.connect(None, job="j", geometry={}, tolerance=0.1, cost_rule=False) as cache:
+        wrapped = (operator := cache.operator("f")).wrap(scaled)
+        for value in 1, 1, 2, 2:
+            table[1] = type(table[1])(value)
+            assert np.array_equal(wrapped(START, table, location=0), value * START)
+        cache.next_iteration()
+        operator._driver.admission._starts = 0  # as when no further trial can be afforded
+        monkeypatch.setattr(identity, "described", lambda *a: steps.append(a) or described(*a))
+        monkeypatch.setattr(identity, "fingerprint", lambda array: steps.extend(array) or b"")
+        wrapped(START, table, location=1)
+        assert (cache.stats()["hits_local"], cache.stats()["bypassed"]) == (2, 1)
+        assert 0 < len(steps) < 30

@@ -62,3 +62,18 @@ def test_the_autocast_functions_of_version_2_3_are_enough(monkeypatch):
     monkeypatch.setattr(torch, "is_autocast_enabled", lambda: is_enabled())
     with nearhit.connect(None, job="j", geometry={}, tolerance=0.1) as cache:
         assert torch.equal(cache.operator("f").wrap(torch.neg)(torch.ones(3)), -torch.ones(3))
+
+
+@pytest.mark.parametrize("iterations", [None, 9])
+@pytest.mark.parametrize("x", [torch.ones(8), (torch.ones(8), torch.ones(3))], ids=["one", "two"])
+def test_lookup_and_put_keep_the_settings_apart_too(iterations, x, monkeypatch):
+    monkeypatch.setattr("nearhit.cache.operator_entries.DEADLINE", 10.0)
+    options = {"tolerance": 0.1, "iterations": iterations, "cost_rule": False}
+    with nearhit.connect(None, job="j", geometry={}, **options) as cache:
+        operator = cache.operator("f")
+        for number, mode in enumerate(MODES):
+            with mode():
+                assert operator.lookup(x, 0) is None and operator.put(x, number, 0)
+        for number, mode in enumerate(MODES):
+            with mode():
+                assert operator.lookup_many([x] * 4, [0] * 4) == [number] * 4

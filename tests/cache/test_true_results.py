@@ -268,7 +268,7 @@ def test_a_hit_fills_a_tensor_of_inference_mode():
         assert cache.stats()["hits_local"] > 0
 
 
-def test_a_records_cached_property_is_no_part_of_it():
+def test_a_records_cached_property_need_not_be_plain_data():
     @dataclasses.dataclass
     class Scan:
         tilt: float
@@ -276,5 +276,27 @@ def test_a_records_cached_property_is_no_part_of_it():
 
     with connect() as cache:
         wrapped, scan = cache.operator("f").wrap(lambda x, scan: scan.plan(x)), Scan(20)
-        assert [wrapped(X, each)[0] for each in (scan, scan, Scan(45))] == [20, 20, 45]
+        assert [wrapped(X, each)[0] for each in (*[scan] * 3, Scan(45))] == [20, 20, 20, 45]
         assert cache.stats()["hits_local"] == 1
+
+
+@dataclasses.dataclass
+class Gains:
+    gain = cached_property(lambda self: 1.0)
+
+
+def gains(assigned):
+    record = Gains()
+    record.gain = assigned
+    return record
+
+
+def test_a_value_that_is_assigned_over_a_cached_property_counts():
+    def amplified(x, record):
+        return x * (record.gain() if callable(record.gain) else record.gain)
+
+    with connect() as cache:
+        wrapped = cache.operator("f").wrap(amplified)
+        assert [wrapped(X, each)[0] for each in (Gains(), gains(2.0))] == [1, 2]
+        assert [wrapped(X, gains(lambda i=i: i))[0] for i in range(9)] == list(range(9))
+    assert digest(Gains()) == digest(gains(1.0)) != digest(gains(2.0))

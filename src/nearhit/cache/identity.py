@@ -3,17 +3,25 @@
 Python's `==` is too loose for that: a function may tell 2 from 2.0, 1 from True, and 0.0 from -0.0.
 """
 
-from collections.abc import Callable, Hashable
+import os
+import weakref
+from collections.abc import Callable, Collection, Hashable
+from contextlib import suppress
 from typing import Any
 
 import numpy as np
 
 from nearhit.cache import values
 from nearhit.cache.keys.key import fingerprint
-from nearhit.cache.keys.scope import digest, record_state
+from nearhit.cache.keys.scope import cached_properties, digest, record_state
+from nearhit.cache.local.metadata import Form
 from nearhit.errors import NearhitError
 
 Read = Callable[[np.ndarray], bytes]
+Choose = Callable[[Collection[Any]], Collection[Any]]
+_TOKENS: dict[int, bytes] = {}  # by the id of a live object
+_NUMBERS = frozenset({int, float, complex, bool, *(np.dtype(code).type for code in "?ilfdFD")})
+
 OWN_NAMES = frozenset({type(None), int, str})
 """The types of location that `name_of` leaves as they are."""
 
@@ -49,23 +57,55 @@ def _is_numpy_name(location: Hashable) -> bool:
     return isinstance(location, np.generic) and location.dtype.kind in "iuU"
 
 
-def described(value: Any, what: str, read: Read) -> Any:
-    """`value` as plain data that also tells its types apart. `read` gives an array's digest."""
+def modes_identity() -> tuple[bytes, ...]:
+    """The identity of a call on one array, without further arguments: PyTorch's settings."""
+    return (digest(Form(), {}, modes),) if (modes := values.torch_modes()) else ()
+
+
+def described(value: Any, what: str, read: Read, choose: Choose = lambda every: every) -> Any:
+    """`value` as plain data that also tells its types apart.
+
+    `read` gives an array's digest, and `choose` the members of a container that count.
+    """
     if isinstance(value, np.ndarray | np.generic) or values.is_tensor(value):
         array = values.as_array(value, what)
         layout = array.dtype.str, array.shape, (order := values.axis_order(array))
         as_it_lies = array.transpose(order) if order else array
         return type(value).__name__, layout, read(as_it_lies)
-    if type(value) in (list, tuple):
-        return type(value).__name__, [described(each, what, read) for each in value]
-    if type(value) is dict:
-        return "dict", [
-            (described(k, what, read), described(v, what, read)) for k, v in value.items()
-        ]
+    if type(value) in (list, tuple, dict):
+        members = choose(value.items() if type(value) is dict else value)
+        whole = _of_numbers(members) or [described(each, what, read, choose) for each in members]
+        return type(value).__name__, len(value), whole
     if (state := record_state(value)) is not None:
-        return type(value).__qualname__, described(state, what, read)
+        held = getattr(value, "__dict__", {})
+        known = held.keys() & cached_properties(value) if held.keys() - state.keys() else ()
+        cached = {name: _content_or_token(held[name], what, read, choose) for name in known}
+        fields = {name: described(each, what, read, choose) for name, each in state.items()}
+        return type(value).__qualname__, fields, cached
     if isinstance(value, np.dtype) or (
         isinstance(value, type) and issubclass(value, (np.generic, float, complex, int))
     ):
         return "dtype", str(np.dtype(value).descr)
     return type(value).__name__, value
+
+
+def _of_numbers(members: Collection[Any]) -> tuple[str, str, bytes] | None:
+    """The description of numbers of one type, without a step of Python's for each."""
+    kinds = set(map(type, members))
+    if len(kinds) != 1 or (kind := kinds.pop()) not in _NUMBERS:
+        return None
+    with suppress(OverflowError):
+        return "all", str(kind), fingerprint(np.fromiter(members, kind, len(members)))
+    return None
+
+
+def _content_or_token(value: Any, what: str, read: Read, choose: Choose) -> bytes:
+    """What is no plain data, such as a sparse matrix or a plan, equals only itself."""
+    with suppress(NearhitError):
+        return digest(described(value, what, read, choose))
+    if (token := _TOKENS.get(id(value))) is None:
+        token = os.urandom(16)
+        with suppress(TypeError):  # nothing would tell when its id is reused, so it never hits
+            weakref.finalize(value, _TOKENS.pop, id(value), None)
+            _TOKENS[id(value)] = token
+    return token

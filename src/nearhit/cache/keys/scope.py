@@ -60,6 +60,8 @@ def _plain(value: Any) -> Any:
     if isinstance(value, enum.Enum):
         return kind.__qualname__, value.name, _plain(value.value)
     if (state := record_state(value)) is not None:
+        # Worked out now, so that it doesn't matter which processes have used them.
+        state |= {name: getattr(value, name) for name in cached_properties(value)}
         return kind.__qualname__, _plain(state)
     if module in ("builtins", "datetime", "decimal", "uuid"):
         return value  # the encoder takes it whole, or refuses it
@@ -82,8 +84,8 @@ def _plain_array(value: np.ndarray | np.generic) -> Any:
 def record_state(value: Any) -> dict[str, Any] | None:
     """All that a dataclass, `Struct` or named tuple holds. None for anything else.
 
-    Beside its fields, that is what was assigned to it later, and the constants of its class. A
-    `cached_property` follows from those.
+    Beside its fields, that is what was assigned to it later, and the constants of its class, but
+    not its `cached_properties`.
     """
     if dataclasses.is_dataclass(value) and not isinstance(value, _MORE_THAN_ATTRIBUTES):
         names = [field.name for field in dataclasses.fields(value)]
@@ -99,6 +101,12 @@ def record_state(value: Any) -> dict[str, Any] | None:
         if not isinstance(getattr(type(value), name, None), cached_property):
             names.append(name)
     return {name: getattr(value, name) for name in sorted(names) if hasattr(value, name)}
+
+
+def cached_properties(record: Any) -> list[str]:
+    """Their values need not follow from the rest of the record, since they may be assigned."""
+    kind = type(record)
+    return [name for name in dir(kind) if isinstance(getattr(kind, name, None), cached_property)]
 
 
 def _holds_data(name: str, attribute: Any) -> bool:

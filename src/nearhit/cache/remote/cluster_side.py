@@ -4,6 +4,7 @@ A lookup first uses what is here: inherited entries, mirrors, news and deferred 
 It waits for another node only if the measured round trip is short enough for that to pay.
 """
 
+import math
 import random
 import threading
 import time
@@ -248,7 +249,7 @@ class Remote:
         if not self._closed.is_set():
             self._closed.set()
             self._stirred.set()
-            self.publisher.flush(_TICK)
+            self._send_backlog()
             published = self.publisher.published
             patience = _TICK if published else DEADLINE
             self.tenancy.report(time.monotonic() + patience, published, leaving=True)
@@ -257,6 +258,17 @@ class Remote:
             self.boards.close()
             self.placement.close()
             self.tenancy.close()
+
+    def _send_backlog(self) -> None:
+        """Tell the index and the node of all entries, for as long as that advances."""
+        publisher, tenancy, left = self.publisher, self.tenancy, math.inf
+        patience = _TICK
+        while not publisher.flush(patience) and 0 < publisher.backlog < left:
+            left, patience = publisher.backlog, _IDLE_TICK  # which outlasts a silent shard
+        left = math.inf
+        while protocol.MOST_KEYS < tenancy.backlog < left:
+            left = tenancy.backlog
+            tenancy.report(time.monotonic() + _TICK, publisher.published)
 
     def _arrived(self, lookups: Lookups, limit: int, in_solve: bool) -> list[list[Entry]]:
         """The candidates that have come ahead of these lookups."""

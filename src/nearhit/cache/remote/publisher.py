@@ -67,6 +67,10 @@ class Publisher:
         self._rounds = self._clean_round = 0
         self._closed = False
 
+    @property
+    def backlog(self) -> int:
+        return len(self._added)
+
     def add(self, entries: Sequence[Entry]) -> None:
         self._added.extend(entries)
         self._last_put = time.monotonic()

@@ -87,7 +87,7 @@ class ShardRing:
 
     def is_shared(self, ring: Ring) -> bool:
         """Whether other clients look for keys where this ring puts them."""
-        return not self.has_restarts and ring.peers == _shards(self.ranked)
+        return bool(ring.peers) and not self.has_restarts and ring.peers == _shards(self.ranked)
 
     def follow(self, members: Sequence[Member]) -> None:
         here = next((member.host for member in members if member.name == self.home), None)

@@ -73,6 +73,11 @@ class Tenancy:
         return known and not self._unlisted and reported
 
     @property
+    def backlog(self) -> int:
+        """Entries that its node has yet to be told of."""
+        return len(self._unlisted) * self.may_be_served
+
+    @property
     def is_served(self) -> bool:
         """Whether other nodes can fetch from this client's arena."""
         home = self._placement.peers.get(self._holder.node)

@@ -10,7 +10,7 @@ import numpy as np
 import xxhash
 
 from nearhit.cache import values
-from nearhit.cache.identity import name_of
+from nearhit.cache.identity import modes_identity, name_of
 from nearhit.cache.local.entry import PIECE, Entry
 from nearhit.cache.local.metadata import Metadata, read_metadata
 from nearhit.cache.operator_entries import Hits, OperatorEntries, deadline_for
@@ -222,8 +222,8 @@ class Direct:
         if (stack := values.stacked(xs)) is not None and (
             alike := context.sketch.encode_alike(stack, context.tolerance, scale)
         ):
-            first, names = stack[0], list(map(name_of, locations))
-            known = {name: scope(first, name, False) for name in set(names)}
+            first, names, modes = stack[0], list(map(name_of, locations)), modes_identity()
+            known = {name: scope(first, name, False, *modes) for name in set(names)}
             return list(map(_Asked, [known[name] for name in names], *alike))
         asked: list[_Asked | None] = []
         for each, location in zip(xs, locations, strict=True):

@@ -6,7 +6,7 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from nearhit.cache.identity import name_of
+from nearhit.cache.identity import modes_identity, name_of
 from nearhit.cache.keys.key import Encoded, Sketch, as_floats, fingerprint, is_in_range
 from nearhit.cache.keys.scope import digest
 from nearhit.cache.operator_entries import OperatorEntries
@@ -29,9 +29,9 @@ class RawInput:
     def of(cls, x: object, location: Hashable, scale: float | None) -> "RawInput":
         """For `lookup` and `put`."""
         if type(x) is not tuple:
-            return cls([as_array(x, "the input")], location, scale)
+            return cls([as_array(x, "the input")], location, scale, modes_identity())
         arrays, form = take_apart(x, "the input")
-        return cls(arrays, location, scale, (digest(form),))
+        return cls(arrays, location, scale, (digest(form), *modes_identity()))
 
     @property
     def site(self) -> tuple[Hashable, ...]:
@@ -100,10 +100,10 @@ class Input:
         if (request.scale, request.identity) != (own.scale, own.identity):
             return False
         # The identity of a tuple has its layout.
-        alike = request.identity or self.scope == entries.scope(
-            request.arrays[0], name_of(request.location), self.encoded.exact
+        alike = len(request.arrays) > 1 or self.scope == entries.scope(
+            request.arrays[0], name_of(request.location), self.encoded.exact, *request.identity
         )
-        return bool(alike) and self.digest_of(request.arrays) == self._digest
+        return alike and self.digest_of(request.arrays) == self._digest
 
     def digest_of(self, arrays: list[np.ndarray]) -> bytes:
         return self.sketch.digest(*map(in_memory_order, arrays))

@@ -1,16 +1,16 @@
 """One call of a wrapped function: which argument is what."""
 
 import inspect
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from functools import partial
-from itertools import chain, count
+from itertools import chain, count, islice
 from typing import Any
 
 import msgspec
 import numpy as np
 
 from nearhit.cache import values
-from nearhit.cache.identity import Read, described, has_numpy_part
+from nearhit.cache.identity import Choose, Read, described, has_numpy_part
 from nearhit.cache.keys.key import fingerprint
 from nearhit.cache.keys.scope import digest
 from nearhit.cache.local.metadata import Form
@@ -20,6 +20,7 @@ from nearhit.errors import NearhitError
 
 _Parameter = inspect.Parameter
 _LARGE = 512 << 10  # bytes that take as long to hash as the sample takes to gather
+_MANY = 16  # members of a list, tuple or dict
 _SAMPLE = np.sort(np.arange(1024) * (5**0.5 - 1) / 2 % 1)  # places that follow no grid
 
 
@@ -120,9 +121,9 @@ class Arguments:
         request = RawInput(arrays, location, own.get("scale"))
         if given or form.parts or modes:
             identity = partial(_identity, function.name, given, form, modes)
-            request.identity = identity(sampler := _Sampler())
+            request.identity = identity(sampler := _Sampler(), sampler.choose)
             if sampler.has_skipped:
-                request.whole_identity = partial(identity, fingerprint)
+                request.whole_identity = partial(identity, fingerprint, list)
         return request
 
     def compute(self) -> list[Any]:
@@ -188,13 +189,18 @@ class Arguments:
 
 
 def _identity(
-    operator: str, others: dict[Any, Any], form: Form, modes: tuple[object, ...], read: Read
+    operator: str,
+    others: dict[Any, Any],
+    form: Form,
+    modes: tuple[object, ...],
+    read: Read,
+    choose: Choose,
 ) -> tuple[bytes]:
     parts = {}
     for name, value in others.items():
         what = f"the argument {name!r} of {operator}"
         try:
-            parts[str(name)] = digest(described(value, what, read))
+            parts[str(name)] = digest(described(value, what, read, choose))
         except NearhitError as error:
             raise NearhitError(
                 f"{what} is a {type(value).__name__} that the cache can't compare between "
@@ -204,9 +210,15 @@ def _identity(
 
 
 class _Sampler:
-    """Reads only enough of a large array to name the call's location."""
+    """Reads only enough of a large array or container to name the call's location."""
 
     has_skipped = False
+
+    def choose(self, members: Collection[Any]) -> Collection[Any]:
+        if len(members) <= _MANY:
+            return members
+        self.has_skipped = True
+        return list(islice(members, 0, None, 4 * len(members) // _MANY))
 
     def __call__(self, array: np.ndarray) -> bytes:
         if array.nbytes <= _LARGE:
