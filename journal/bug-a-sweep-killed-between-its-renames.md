@@ -10,6 +10,8 @@ summary: A resumed sweep neither starts from its own result nor keeps an old pix
 
 **Cause.** A resuming command stored whatever `--initial` now held. A volume counted as written if its run was the job's.
 
-**Fix.** The job keeps the start that it began with, and stops if it needs that and it has gone. A volume counts as written only with the wanted pixel size.
+**Fix.** A warm start has a save before it names any volume, whatever `--save-every` says. The job keeps the start that it began with, and stops if it needs that and it has gone. A volume counts as written only with the wanted pixel size.
 
-**Tests.** `test_a_job_never_takes_its_own_result_for_its_start`, and `test_later_commands.py`.
+**A first try** kept the stored start, but the command still served the new file under the old one's name.
+
+**Tests.** `test_a_warm_start_saves_before_it_writes_any_volume`, `test_a_job_never_takes_its_own_result_for_its_start`, and `test_later_commands.py`.

@@ -201,3 +201,8 @@ def test_a_volume_that_has_lost_slices_is_refused(scan, tmp_path):
     (start / "recon_00015.tiff").unlink()
     with pytest.raises(nearhit.NearhitError, match="has 15 slices, but was written with 16"):
         solve(scan, tmp_path / "warm.h5", initial=start, nodes=1, **WARM)
+
+
+def test_a_warm_start_saves_before_it_writes_any_volume(scan, first, tmp_path):
+    _, report = solve(scan, tmp_path / "v.h5", initial=first, nodes=2, save_every=20, **WARM)
+    assert report.saved == [WARM["iterations"]]

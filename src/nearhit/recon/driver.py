@@ -92,7 +92,8 @@ def drive(
             notices = run.check_room(nodes)  # first, since the next may cancel a job
             notices += conflicts.check_conflicts(cluster, asked, spec, job, options.restart)
             notices += [*spec.notices, *exact_choice.notices(spec, options)]
-            relay = Relay(job, spec, ServedScan(scan, stamp, start[1] if start else None))
+            given = start[1] if start and initial == spec.initial else None
+            relay = Relay(job, spec, ServedScan(scan, stamp, given))
             stalls.follow(watch := stack.enter_context(run.serving(relay, watcher)))
             run.submit(watch, aliases.alias_of(asked, spec))
             trim_heaps()  # the screening's arrays, which the nodes here have more use for

@@ -192,7 +192,8 @@ class Saving:
         if self._guard.lost and self._is_idle() and awake() - self._began > _RETRY_GAP:
             self._constant = []  # the nodes still have everything in memory
             return Order.EVERYTHING
-        if urgent or (self._every and iteration % self._every == 0):
+        needs_its_start = last and not (self.saved or self.starts_from_zero)  # it may replace that
+        if urgent or needs_its_start or (self._every and iteration % self._every == 0):
             due = self.wait()
         elif not last and self._expects_a_failure(iteration):
             due = True
