@@ -24,6 +24,7 @@ from nearhit.stages.shifts import measure_shift, moved
 
 _SMOOTHING, _BROAD = 0.6, 3.0  # pixels: detail between these sizes is matched
 _EDGE = 2.5  # pixels over which the detector's edge fades
+_UPRIGHT = math.radians(5)  # under this tilt, a pillar may pass through the frame's top and bottom
 _SEAM = 8  # pixels between a frame and its periodic repeat
 _STEPS = 3  # of conjugate gradients in a round, and of a view's shift against a finished volume
 _MOMENTUM = 0.4, 0.8
@@ -72,8 +73,21 @@ class Views:
         return np.concatenate(list(placed))
 
     def misfits(self, shifts: np.ndarray, shadows: np.ndarray) -> np.ndarray:
-        """The placed views less the shadows, and zero where a view measured nothing."""
-        return self._each(lambda views, seen, shadows: (views - shadows) * seen, shifts, shadows)
+        """The placed views less the shadows, where a view measured something.
+
+        Those of an upright sample go on into the rows that weren't measured. The volume would
+        otherwise fade there, and its false slopes would outweigh a pillar's faint grains.
+        """
+        is_upright = abs(self._geometry.tilt) < _UPRIGHT
+
+        def misfits(views: np.ndarray, seen: np.ndarray, shadows: np.ndarray) -> np.ndarray:
+            left, rows = (views - shadows) * seen, seen.max(axis=2, keepdims=True)
+            if is_upright:
+                near, weight = (ndimage.gaussian_filter1d(each, _EDGE, 1) for each in (left, rows))
+                left += near * ((1 - rows) / np.maximum(weight, 1e-6))
+            return np.asarray(left)
+
+        return self._each(misfits, shifts, shadows)
 
     def corrections(self, shifts: np.ndarray, shadows: np.ndarray) -> np.ndarray:
         """What to add to each view's shift."""
@@ -83,7 +97,7 @@ class Views:
         """Whether the shifts that they ask for differ no more than those of one view's halves."""
         whole, halves = (self._each(f, shifts, shadows) for f in (_gauss_newton, _between_halves))
         moves, chance = np.std([whole, halves], axis=1)
-        return bool(np.all(moves <= _BEYOND_CHANCE * chance))
+        return bool(np.all(moves <= np.maximum(_BEYOND_CHANCE * chance, RESOLUTION)))
 
     def _each(
         self, task: Callable[..., np.ndarray], shifts: np.ndarray, shadows: np.ndarray

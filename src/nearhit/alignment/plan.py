@@ -69,10 +69,12 @@ class Plan:
             # What the frame's corners see from outside the grid would pull a lattice's views askew.
             seen = math.hypot(field, rows / math.sin(scan.tilt))
             grid = max(grid or 0, 8 * fast_length(round(min(seen, _WIDEST * columns) / 8)))
+        # Level rays let a job solve a part of the sample, but the views show all of it.
+        nz, z_offset = (scan.nz, scan.z_offset) if scan.tilt else (scan.height, 0)
         return make_geometry(
             self.angles[self.views], tilt, rows, columns, axis,
-            slices=math.ceil(scan.nz / factor) + _SPARE_SLICES, weighting=1.0, grid=grid,
-            z_offset=round(scan.z_offset / factor), roll_degrees=math.degrees(scan.roll),
+            slices=math.ceil(nz / factor) + _SPARE_SLICES, weighting=1.0, grid=grid,
+            z_offset=round(z_offset / factor), roll_degrees=math.degrees(scan.roll),
             far_side=True,
         )  # fmt: skip
 

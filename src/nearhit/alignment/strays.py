@@ -35,9 +35,14 @@ def cross_checked(
     prior = 1 + _UNUSUAL * np.log1p(np.sum((places - usual) ** 2, axis=-1) / spread**2)
 
     def check(number: int, view: np.ndarray, shadow: np.ndarray) -> float:
-        misfits = prior * _misfits(view, shadow, down.astype(int), across.astype(int))
-        here = misfits[np.abs(places - shifts[number]).max(axis=-1) <= 1].min(initial=1.0)
-        is_stray = max(misfits.min(), _EXACT) < _BETTER * here
+        pair = [each - each.mean() for each in (view, shadow)]
+        unique = [without_repeats(each[None])[0, 0] for each in pair]
+        misfits = prior * _misfits(unique, down.astype(int), across.astype(int))
+        near = np.abs(places - shifts[number]).max(axis=-1) <= 1
+        is_stray = max(misfits.min(), _EXACT) < _BETTER * misfits[near].min(initial=1.0)
+        if is_stray:  # the filter also cuts a pillar's outline, which may show that the view fits
+            plain = _misfits(pair, down.astype(int), across.astype(int))
+            is_stray = plain[near].min(initial=1.0) > min(_EXACT, plain.flat[misfits.argmin()] / 2)
         checked[number] = places.reshape(-1, 2)[misfits.argmin()] if is_stray else shifts[number]
         return float(misfits.min())
 
@@ -58,14 +63,12 @@ def cross_checked(
     return checked
 
 
-def _misfits(
-    view: np.ndarray, shadow: np.ndarray, down: np.ndarray, across: np.ndarray
-) -> np.ndarray:
-    """1 less their correlation where they overlap, if the view has moved by so many half pixels."""
-    a, b = (without_repeats(each[None] - each.mean())[0, 0] for each in (view, shadow))
+def _misfits(pair: list[np.ndarray], down: np.ndarray, across: np.ndarray) -> np.ndarray:
+    """1 less a view's correlation with its shadow, if it has moved by so many half pixels."""
+    a, b = pair
     rows, columns = (
         fft.next_fast_len(size + int(moves[-1]) // 2 + 1, real=True)
-        for size, moves in zip(view.shape, (down, across), strict=True)
+        for size, moves in zip(a.shape, (down, across), strict=True)
     )
     spectra = fft.rfft2(np.stack([a, a * a, np.ones_like(a), b, b * b]), (rows, columns))
     sums = fft.ifft(fft.fftshift(spectra[:3] * spectra[[3, 2, 4]].conj(), 1), 2 * rows, 1)
