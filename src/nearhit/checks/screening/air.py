@@ -13,6 +13,7 @@ from nearhit.checks.screening.levels import Places
 
 _LEAST_VIEWS, _LEAST_PATCHES = 12, 3
 _LEAST_CHANGE = 0.01  # in attenuation
+_HARMLESS, _ROUNDING = 0.01, 1e-4  # of the sample's mean attenuation, and in attenuation
 _AIR = 0.01  # the most attenuation that air shows next to the flats
 _BRIGHT_AIR = 0.03  # negative attenuation that only a stronger beam than the flats' explains
 _SURE = 8  # standard errors
@@ -54,6 +55,10 @@ def from_air(
     if bright and _is_no_fringe(order[alike], attenuation.mean(axis=0), places):
         return Air(air)
     error = np.sqrt(_noise(clearest[:, alike] - air[:, None]).mean() / (alike.sum() - 1))
+    if np.ptp(air) < _SLIGHT and (
+        slight := _slight_change(attenuation, order[alike], times, angles, places)
+    ):
+        return slight
     if not _leaves_the_flats(air, times, error):
         return None
     if _is_a_window(air, angles, error, may_be_fringe=not places.exceed_a_fringe(order[alike])):
@@ -96,6 +101,43 @@ def from_air(
     return (
         Air(line) if across and straight and _LEAST_CHANGE < line[-1] - line[0] < _SLIGHT else None
     )
+
+
+def _slight_change(
+    attenuation: np.ndarray,
+    patches: np.ndarray,
+    times: np.ndarray,
+    angles: np.ndarray,
+    places: Places,
+) -> Air | None:
+    """One that is small, but not beside a sample that absorbs little.
+
+    It counts only if air at both sides of the frame shows it alike. A bar's ends do that too, so
+    it must also go one way, or be shared by the whole frame.
+    """
+    columns = places.columns[patches]
+    if not 0 < np.ptp(columns) == np.ptp(places.columns):
+        return None
+    left, right = (
+        attenuation[:, patches[columns == at]].mean(axis=1) for at in (min(columns), max(columns))
+    )
+    # Patches further in may hold some of so faint a sample.
+    air, error = (left + right) / 2, float(np.sqrt(_noise(left - right))) / 2
+    change = air.var() - error**2
+    course = np.polynomial.Polynomial.fit(times, air, 3)(times)
+    is_smooth = (air - course).std() < error * (1 + _SURE / np.sqrt(2 * len(air)))
+    if is_smooth and course.std() < _SURE * error / np.sqrt(len(air)):
+        return None
+    least = max(_HARMLESS * (attenuation.mean() - air.mean()), _ROUNDING)
+    if change < least**2 or np.abs(air).min() > _AIR:
+        return None
+    apart = (left - right).var() - _noise(left - right) * (1 + 3 / np.sqrt(len(air)))
+    if apart > _ROUGHLY**2 * change or _is_a_window(air, angles, error, may_be_fringe=False):
+        return None
+    is_steady = is_smooth and beside_smooth_beam(course, times).var() < _IN_STEP**2 * change
+    if not (is_steady or _slow(attenuation.mean(axis=1) - air) < _ROUGHLY**2 * change):
+        return None
+    return Air(course if is_smooth else air)
 
 
 def _crossed(air: np.ndarray, times: np.ndarray, angles: np.ndarray) -> np.ndarray | None:

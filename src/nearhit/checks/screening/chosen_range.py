@@ -15,11 +15,12 @@ _UNLIKE = 0.1  # and how much it may differ between the light and the dark parts
 _OWN_PACE = 1 / 3  # of the whole scan's
 
 
-def has_air(attenuation: np.ndarray) -> bool:
+def has_air(attenuation: np.ndarray, most: float = np.inf) -> bool:
     """Whether the clearest patches match the flats, both early and late."""
     halves = np.array_split(attenuation, min(2, len(attenuation)))
     clearest = np.sort([np.median(half, axis=0) for half in halves])[:, :_LEAST_PATCHES]
-    return bool(np.abs(clearest.mean(axis=1)).max() < _AIR)
+    levels = clearest.mean(axis=1)
+    return bool(np.abs(levels).max() < _AIR and levels.max() < most)
 
 
 def is_one_drift(

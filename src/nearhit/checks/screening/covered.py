@@ -12,6 +12,7 @@ from nearhit.scans.source import LEAST_FITTED_TILT, ScanSource
 _BESIDE, _NEAR = 0.02, 6  # of the scan, and views: those that lie beside the flats
 _MOST = 12  # views of known beam
 _PARTS = 8
+_LIGHT, _CLEAR = 0.25, 0.001  # of the mean attenuation, and in attenuation: air shows less
 _SAME = 0.005  # in attenuation
 
 
@@ -23,7 +24,10 @@ def may_fit(source: ScanSource, tilt: float | None) -> bool:
 
 
 def always_has_air(attenuation: np.ndarray) -> bool:
-    return all(map(has_air, np.array_split(attenuation, min(_PARTS, len(attenuation)))))
+    """The lightest parts of a light plate are no air, however little they absorb."""
+    most = max(_LIGHT * float(attenuation.mean()), _CLEAR)
+    parts = np.array_split(attenuation, min(_PARTS, len(attenuation)))
+    return all(has_air(part, most) for part in parts)
 
 
 def views_beside(times: np.ndarray, means: np.ndarray, flats_at: np.ndarray) -> tuple[int, ...]:

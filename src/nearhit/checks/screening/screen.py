@@ -177,7 +177,7 @@ class _Screening(BeamJudge):
             LeftOut("projection", int(scan.numbers[at]), reasons[at]) for at in sorted(reasons)
         ]
         kept = np.delete(self._beam, list(reasons))
-        changes = np.abs(kept - 1).max() > beam.LEAST_CHANGE / 2
+        changes = np.abs(kept - 1).max() > beam.LEAST_CHANGE / 2 or self._level == "guessed"
         # Rounded, so that the job's id doesn't hang on the last digits of a sum.
         strengths = tuple(kept.round(5).tolist()) if changes else ()
         left_out, notes = tuple(self._left_out), tuple(self._notes)
