@@ -10,16 +10,13 @@ from nearhit.checks.screening.screen import screen
 from nearhit.checks.screening.sweep import Readers, read_here
 from nearhit.errors import NearhitError
 from nearhit.scans.corrections import Corrections
-from nearhit.scans.read.layout import Quantity
+from nearhit.scans.phase_filter import phase_filter
 from nearhit.scans.read.shift_text import read_shifts
 from nearhit.scans.scan import Scan
 from nearhit.scans.source import ScanSource
 from nearhit.scans.translations import Unsettled, declared_shifts
 from nearhit.stages.chain import MOST_SHIFT
-from nearhit.stages.phase import paganin_length
 from nearhit.stages.shifts import DECIMALS
-
-_STEADY = 0.02  # the share by which a declared energy or distance may vary
 
 
 def corrected(
@@ -34,7 +31,7 @@ def corrected(
 
     Declared translations that can't be used are left alone without `checks`, or if a job `aligns`.
     """
-    length, declared = phase_filter(scan)
+    length, declared = phase_filter(scan.source, scan.layout)
     given_shifts(scan)  # a mistake in the file need not wait for the screening
     scan = screen(scan, checks, fingerprint, tilt, readers)
     corrections = scan.source.corrections or Corrections()
@@ -106,45 +103,3 @@ def _check_size(scan: Scan, shifts: np.ndarray) -> None:
                 "shifts of up to a quarter of the frame can be undone: check their units, or "
                 "choose more rows or fewer projections"
             )
-
-
-def phase_filter(scan: Scan) -> tuple[float, list[tuple[str, str]]]:
-    """Paganin's length in unbinned pixels or 0, and what the file declared, with its origin."""
-    source, instrument, taken = scan.source, scan.layout.instrument, []
-    if source.retrieve_phase_method == "none":
-        return 0.0, []
-
-    def declared(quantity: Quantity | None, option: str, unit: str, scale: float) -> float:
-        why = f"{source.path} doesn't declare it"
-        if quantity and quantity.fault:
-            why = quantity.fault
-        elif quantity:
-            values = quantity.values[np.isfinite(quantity.values)]
-            if quantity.unit is None:
-                why = f"{quantity.origin} names no known units"
-            elif not values.min() > (1 - _STEADY) * values.max() > 0:
-                why = f"{quantity.origin} runs from {values.min():g} to {values.max():g}"
-            else:
-                value = float(np.median(values)) * quantity.unit / scale
-                taken.append((f"{option} {value:g}", quantity.origin))
-                return value
-        raise NearhitError(f"Paganin's filter needs {option} in {unit}, since {why}")
-
-    energy = source.energy or declared(instrument.energy, "--energy", "keV", 1)
-    distance = source.propagation_distance or declared(
-        instrument.distance, "--propagation-distance", "mm", 1000
-    )
-    if not (pixel_size := source.pixel_size or scan.layout.pixel_size):
-        raise NearhitError(
-            f"Paganin's filter needs --pixel-size in µm, since {source.path} doesn't declare it"
-        )
-    if not source.pixel_size:
-        taken.append((f"--pixel-size {pixel_size:g}", source.path))
-    assert source.retrieve_phase_delta_beta
-    length = paganin_length(energy, distance, pixel_size, source.retrieve_phase_delta_beta)
-    if length > scan.raw_width:
-        raise NearhitError(
-            f"Paganin's filter would blur over {length:.3g} pixels, more than the frame; check "
-            "that --energy is in keV, --propagation-distance in mm and --pixel-size in µm"
-        )
-    return float(f"{length:.6g}"), taken

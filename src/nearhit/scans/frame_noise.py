@@ -6,6 +6,7 @@ pass for noise.
 
 import math
 from contextlib import suppress
+from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
@@ -67,7 +68,7 @@ def _two_flats(scan: Scan, preparer: Preparer) -> list[np.ndarray] | None:
     if scan.flats and len(scan.flats) >= _FEWEST_FLATS:
         flipped = tuple(axis for axis, flip in enumerate(scan.layout.flips, 1) if flip)
         with suppress(NearhitError):  # a flat that screening has let pass may still be blank
-            raw = np.flip(scan.flats.read(0, 2), flipped)
+            raw = np.flip(replace(scan.flats, rows=scan.rows_read).read(0, 2), flipped)
             return [preparer.prepare(flat[None], 0)[0] for flat in raw]
     return None
 

@@ -3,7 +3,7 @@
 import math
 import os
 from collections.abc import Callable
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from dataclasses import replace
 from typing import Self
 
@@ -15,12 +15,14 @@ from nearhit import waits
 from nearhit.errors import NearhitError
 from nearhit.scans.corrections import Corrections, Kind
 from nearhit.scans.frames import Frames
+from nearhit.scans.phase_filter import phase_filter
 from nearhit.scans.prepare import stripes
 from nearhit.scans.prepare.pixel_values import why_no_flats
-from nearhit.scans.prepare.references import References, measure_references
+from nearhit.scans.prepare.references import References, measure_references, with_more_rows
 from nearhit.scans.read.angles import projection_angles
 from nearhit.scans.read.layout import Layout
 from nearhit.scans.source import ScanSource, absolute, selected_range
+from nearhit.stages.phase import Paganin
 
 LARGE_SCAN = 1 << 30
 """Bytes of projections from which on one process should not read them all before a job starts."""
@@ -61,6 +63,8 @@ class Scan:
         )
         self.numbers = np.setdiff1d(np.array(chosen), self._corrections.dropped("projection"))
         self.projections = replace(layout.projections.only(self.numbers), rows=self._rows)
+        self.rows_read = self._rows_in_reach()
+        self._read = replace(self.projections, rows=self.rows_read)
         self.flats = self._cropped(layout.flats, "flat")
         self.darks = self._cropped(layout.darks, "dark")
         if self.flats is None and source.normalised is None:
@@ -75,6 +79,15 @@ class Scan:
         raw_pixel_size = source.pixel_size or layout.pixel_size
         self.pixel_size = raw_pixel_size * factor if raw_pixel_size else None
         stripes.check_usable(source.remove_stripe_method, len(self.angles), self.width)
+
+    def _rows_in_reach(self) -> range:
+        """The chosen rows, and the whole bins beside them that a phase filter draws on."""
+        rows, factor, bins = self._rows, self.source.bin_factor, 0
+        with suppress(NearhitError):  # whoever asks for the filter is told
+            bins = Paganin(phase_filter(self.source, self.layout)[0] / factor).reach
+        spare = rows.start, self.projections.stack.shape[1] - rows.stop
+        before, after = (factor * min(bins, count // factor) for count in spare)
+        return range(rows.start - before, rows.stop + after)
 
     def _cropped(self, frames: Frames | None, kind: Kind) -> Frames | None:
         if frames is None or self.source.normalised:
@@ -150,13 +163,18 @@ class Scan:
         return scan
 
     def read_raw(self, start: int, stop: int) -> np.ndarray:
-        """The chosen projections `start` to `stop`, in the chosen rows and unflipped."""
-        return self.projections.read(start, stop)[:, *self._view]
+        """The chosen projections `start` to `stop`, unflipped, in the rows of `references`."""
+        return self._read.read(start, stop)[:, *self._view]
 
     def references(self) -> References:
+        """Those of the chosen rows, and of any others that a phase filter draws on."""
         if self._references is None:
             frames = self.projections, self.flats, self.darks
-            self._references = measure_references(*frames, self._view, self._corrections.dead)
+            dead = self._corrections.dead
+            found = measure_references(*frames, self._view, dead)
+            if self.rows_read != self._rows:
+                found = with_more_rows(found, self.rows_read, *frames, self._view, dead)
+            self._references = found
         return self._references
 
     def fingerprint(self, visit: Callable[[int, np.ndarray], None] | None = None) -> str:

@@ -13,13 +13,14 @@ import numpy as np
 from msgspec.structs import asdict
 
 from nearhit.cache.policy.gates import DEFAULT_TOLERANCE
-from nearhit.checks.instrument import given_shifts, phase_filter
+from nearhit.checks.instrument import given_shifts
 from nearhit.lamino.solver.survey import DEFAULT_WEIGHTING
 from nearhit.recon.job.options import Options, parse_region
 from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.job.spec import Identity, Initial, digest
 from nearhit.scans.content import content_at
 from nearhit.scans.corrections import Corrections
+from nearhit.scans.phase_filter import phase_filter
 from nearhit.scans.scan import Scan
 from nearhit.scans.source import ScanSource
 from nearhit.scans.translations import Unsettled, moving
@@ -87,7 +88,7 @@ def identity_of(scan: Scan, options: Options, initial: Initial | None = None) ->
 
 def _by_effect(raw: Scan) -> dict[str, Any]:
     """Shifts count by their values, and phase retrieval by its filter, however that was given."""
-    length, _ = phase_filter(raw)
+    length, _ = phase_filter(raw.source, raw.layout)
     shifts = _digest_arrays(given_shifts(raw))
     return {"shifts_file": shifts or None, "retrieve_phase_method": length or "none"}
 

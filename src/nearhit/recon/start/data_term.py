@@ -34,7 +34,7 @@ class _Projections:
         self._backend, self._frames, self._preparer = backend, frames, preparer
         self.angles = backend.local.angles
         self._spec, self._geometry = spec, (g := spec.problem.geometry)
-        self.raw_pixels = g.height * g.width * spec.source.bin_factor**2
+        self.raw_pixels = preparer.raw_pixels or g.height * g.width * spec.source.bin_factor**2
         self._chain = spec.chain
         self.repaired: dict[int, int] = {}
         self.content: list[np.ndarray] = []

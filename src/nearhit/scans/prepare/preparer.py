@@ -43,14 +43,12 @@ def chain_for(source: ScanSource, shifts: ShiftTable = ()) -> Chain:
 
 
 def rows_mixed(source: ScanSource) -> int:
-    """From how many prepared rows away the chain may bring something into a row."""
+    """From how many prepared rows away a shift may bring something into a row."""
     corrections = source.corrections or Corrections()
     moves = [
         abs(down) + _INTERPOLATED * source.bin_factor for _, down in corrections.shifts if down
     ]
-    return math.ceil(
-        (Paganin(corrections.phase_length).reach + max(moves, default=0)) / source.bin_factor
-    )
+    return math.ceil(max(moves, default=0) / source.bin_factor)
 
 
 class Preparer:
@@ -63,6 +61,11 @@ class Preparer:
         self._take_log = source.normalised != "attenuation"
         self._corrections = source.corrections or Corrections()
         self._beam = np.array(self._corrections.beam, np.float32)
+        self._lit, (start, stop) = slice(*references.lit), references.chosen
+        ends = (row and (row - self._lit.start) // self._factor for row in (start, stop))
+        self._chosen = slice(*ends)  # among the lit rows, once they are binned
+        self.raw_pixels = math.prod(references.shape)
+        """Of a frame as it is read, or 0 if there are no references."""
         self._dark = self._gain = dead = None
         if source.normalised is None:
             response = references.frame(references.response)
@@ -93,10 +96,11 @@ class Preparer:
         """
         if len(self._beam) and first is None:
             raise ValueError("this scan's beam changes, so `first` is needed")
-        count, rows, columns = raw.shape
-        out = np.empty((count, rows // self._factor, columns // self._factor), np.float32)
+        count, rows, columns = (raw := raw[:, self._lit]).shape
+        height = len(range(rows // self._factor)[self._chosen])
+        out = np.empty((count, height, columns // self._factor), np.float32)
         step = max(1, _PIXELS_AT_ONCE // (rows * columns))
-        scratch = np.empty((step, rows, columns), np.float32) if self._factor > 1 else None
+        scratch = np.empty((step, rows, columns), np.float32) if height < rows else None
         repaired = 0
         for start in range(0, count, step):
             batch, target = raw[start : start + step], out[start : start + step]
@@ -107,7 +111,7 @@ class Preparer:
             except BlankFrame as blank:
                 raise self._blank(None if first is None else first + start + blank.index) from None
             if (frames := self.chain.attenuation(frames, (first or 0) + start)) is not target:
-                target[...] = frames
+                target[...] = frames[:, self._chosen]
         return out, repaired
 
     def view(self, frames: RawFrames, index: int, chain: Chain | None = None) -> np.ndarray:
@@ -117,12 +121,12 @@ class Preparer:
 
     def missing(self, raw: np.ndarray) -> np.ndarray:
         """The prepared pixels that are mostly dead, or marked as gaps in this raw frame."""
-        marked = ~np.isfinite(raw)
+        marked = ~np.isfinite(raw := raw[self._lit])
         for value in self._corrections.gap_values:
             marked |= equal_to(raw, value)
         if self._dead is not None:
             marked |= self._dead
-        return binned(marked[None].astype(np.float32), self._factor)[0] > 0.5
+        return binned(marked[None].astype(np.float32), self._factor)[0, self._chosen] > 0.5
 
     def _correct(self, raw: np.ndarray, out: np.ndarray, first: int) -> None:
         with np.errstate(all="ignore"):

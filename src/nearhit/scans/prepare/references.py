@@ -1,5 +1,7 @@
 """The mean flat and dark, in a form that can be sent to nodes that don't see the files."""
 
+from dataclasses import replace
+
 import msgspec
 import numpy as np
 
@@ -9,6 +11,7 @@ from nearhit.scans.frames import Frames, in_threads, thread_count
 
 _ZINGER, _LEAST_ZINGER = 8, 20  # times the usual gap between the two largest values, and counts
 _MOST_ZINGERS = 0.02  # of the pixels
+_LIT = 0.1  # of the chosen rows' light: a dimmer row is outside the beam
 
 
 class References(msgspec.Struct, frozen=True):
@@ -22,9 +25,13 @@ class References(msgspec.Struct, frozen=True):
     response: bytes = b""
     shape: tuple[int, int] = (0, 0)
     noise: float = 0.0
+    chosen: tuple[int, int | None] = (0, None)
+    """The start and the stop of the rows that are solved. Only a phase filter needs others."""
+    lit: tuple[int, int | None] = (0, None)
+    """Those of the rows that it may draw on."""
 
     def frame(self, stored: bytes) -> np.ndarray:
-        return np.frombuffer(stored, "<f4").reshape(self.shape)
+        return np.frombuffer(stored, "<f4").reshape(self.shape)[slice(*self.lit)]
 
 
 def darks_for(frames: Frames, darks: Frames) -> np.ndarray:
@@ -50,14 +57,7 @@ def measure_references(
             return References()
         response = _without(dead, np.ones(projections.frame_shape, "<f4"), projections.rows)
         return References(b"", response[view].tobytes(), projections.frame_shape)
-    dark = under_flats = np.zeros(flats.frame_shape, "<f4")
-    if darks is not None:
-        own, others = darks_for(projections, darks), darks_for(flats, darks)
-        dark = _mean(darks.only(own), zingers)[0]
-        under_flats = dark if (own == others).all() else _mean(darks.only(others), zingers)[0]
-    flat, first_flats = _mean(flats, zingers)
-    with np.errstate(invalid="ignore"):
-        response = flat - under_flats
+    dark, response, first_flats = _dark_and_response(projections, flats, darks, zingers)
     if np.count_nonzero(response > 0) * 4 < response.size * 3:
         raise NearhitError(
             f"the flats in {flats.stack.name} are no brighter than the darks over much of the "
@@ -67,6 +67,47 @@ def measure_references(
     noise = _noise(first_flats, response)
     response = _without(dead, response, projections.rows)
     return References(dark[view].tobytes(), response[view].tobytes(), dark.shape, noise)
+
+
+def with_more_rows(
+    own: References,
+    rows: range,
+    projections: Frames,
+    flats: Frames | None,
+    darks: Frames | None,
+    view: tuple[slice, slice],
+    dead: tuple[Block, ...],
+) -> References:
+    """From the chosen rows' `own` references to those of more `rows`, which may lack a beam."""
+    chosen = np.isin(rows, projections.rows)
+    projections, dark = replace(projections, rows=rows), b""
+    if flats is None:
+        frame = projections.read(0, 1)[0]
+        response, lit = np.ones(frame.shape, "<f4"), np.isfinite(frame).mean(axis=1) > 0.5
+    else:
+        wider = replace(flats, rows=rows), darks and replace(darks, rows=rows)
+        mean, response, _ = _dark_and_response(projections, *wider, zingers=False)
+        light = np.median(np.nan_to_num(response), axis=1)
+        dark, lit = mean[view].tobytes(), light > _LIT * np.median(light[chosen])
+    stored = _without(dead, response, rows)[view].tobytes() if flats or dead else b""
+    spans = (np.flatnonzero(marks[view[0]]).tolist() for marks in (chosen, chosen | lit))
+    inner, outer = ((span[0], span[-1] + 1) for span in spans)
+    return References(dark, stored, projections.frame_shape, own.noise, inner, outer)
+
+
+def _dark_and_response(
+    projections: Frames, flats: Frames, darks: Frames | None, zingers: bool
+) -> tuple[np.ndarray, np.ndarray, list[np.ndarray]]:
+    """Also the first two flats."""
+    dark = under_flats = np.zeros(flats.frame_shape, "<f4")
+    if darks is not None:
+        own, others = darks_for(projections, darks), darks_for(flats, darks)
+        dark = _mean(darks.only(own), zingers)[0]
+        under_flats = dark if (own == others).all() else _mean(darks.only(others), zingers)[0]
+    flat, first_flats = _mean(flats, zingers)
+    with np.errstate(invalid="ignore"):
+        response = flat - under_flats
+    return dark, response, first_flats
 
 
 def _without(dead: tuple[Block, ...], response: np.ndarray, rows: range) -> np.ndarray:

@@ -1,0 +1,18 @@
+---
+topic: Bugs
+summary: A band is read with the rows that its phase filter reaches
+---
+
+# Paganin's filter saw only the chosen rows
+
+**Found by.** An independent test of scans and instruments, which a model ran.
+
+**How it showed.** Eight rows, chosen with `--start-row` and `--end-row`, gave slices 38% off with status 0. The whole frame gave 2%.
+
+**Cause.** Frames were cropped before the filter, which then mirrored the band.
+
+**Fix.** `Scan.read_raw` and the references include the rows within the filter's reach, as far as the beam lights them, and the preparer crops afterwards. The band is now 2% off. It costs reading up to eight filter lengths more on each side. Screening still sees only the chosen rows.
+
+A band's vertical shifts still repeat its edge. They are undone after stripes and gaps are treated, so every reader would have to carry the extra rows that far. That has not been tried.
+
+**Test.** `tests/recon/test_options_together.py`.
