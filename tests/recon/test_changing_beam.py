@@ -121,11 +121,26 @@ def test_a_board_whose_lean_may_be_a_beam_is_asked_about_and_keeps_its_density(t
     assert volume.mean() == pytest.approx(wanted.mean(), rel=0.02)
 
 
-def test_stripes_are_removed_from_views_whose_beam_is_taken_out(tmp_path, steady):
+@pytest.fixture(scope="module")
+def without_stripes(tmp_path_factory, steady):
+    """The volumes under a changing beam, under a steady one, and under a steady one with a fit."""
     pytest.importorskip("algotom")
-    scans = steady[0], lit(steady[0], 1 - 0.25 * (TIME * 1.6 % 1))
-    wanted, volume = (solve(tmp_path, scan, remove_stripe_method="vo-all")[0] for scan in scans)
-    assert harm(volume, wanted) < 0.06  # 0.09 if the stripes go first
+    folder, scan = tmp_path_factory.mktemp("stripes"), steady[0]
+    cases = (lit(scan, 1 - 0.25 * (TIME * 1.6 % 1)), None), (scan, None), (scan, "changing")
+    return [
+        solve(folder, each, remove_stripe_method="vo-all", beam=beam)[0] for each, beam in cases
+    ]
+
+
+def test_stripes_are_removed_from_views_whose_beam_is_taken_out(without_stripes):
+    volume, wanted, fitted = without_stripes
+    assert harm(volume, fitted) < 0.02
+    assert harm(volume, wanted) < 0.05  # 0.09 if the stripes go first
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="sorting enlarges the fit's error")
+def test_the_fit_harms_no_more_with_stripe_removal_than_without(without_stripes):
+    assert harm(*without_stripes[:2]) < 0.03
 
 
 def test_gaps_are_filled_from_views_whose_beam_is_taken_out(tmp_path, steady):

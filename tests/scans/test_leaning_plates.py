@@ -27,14 +27,36 @@ def test_a_leaning_plate_is_no_beam(tmp_path, tilt, lean, arc, azimuth):
     )
 
 
-@pytest.mark.parametrize("arc, azimuth", [(360, 0), (360, 90), (360, 180), (360, 270), (180, 0)])
-def test_a_decay_and_a_lean_are_taken_out_together(tmp_path, arc, azimuth):
+def sheet_under_a_decay(folder, arc, azimuth, **options):
+    """The corrected attenuation of a leaning sheet, and its true one."""
     lean = 1 / (1 + 0.1 * np.cos(np.radians(arc * TIME - azimuth)))
     made, truth = wide_scan(arc, np.exp(-0.1 * TIME), base=lean)
-    sheet = errors(write_exchange(tmp_path / "s.h5", made), truth) + lean
-    # On the half turn the two make one cosine, so up to half of the decay stays in the density.
-    wanted = lean[0] if arc == 360 else sheet.mean().clip(1, 1.05)
-    np.testing.assert_allclose(sheet, wanted, atol=0.005)
+    return errors(write_exchange(folder / "s.h5", made), truth, **options) + lean, lean
+
+
+@pytest.mark.parametrize(
+    "arc, azimuth, beam",
+    [
+        *((360, azimuth, None) for azimuth in (0, 90, 180, 270)),
+        (180, 0, "changing"),
+        pytest.param(
+            *(180, 0, None),
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the two look like one steeper lean"
+            ),
+        ),
+    ],
+)
+def test_a_decay_and_a_lean_are_taken_out_together(tmp_path, arc, azimuth, beam):
+    sheet, lean = sheet_under_a_decay(tmp_path, arc, azimuth, beam=beam)
+    np.testing.assert_allclose(sheet, lean[0], atol=0.005)
+
+
+def test_on_half_a_turn_they_give_the_plate_whose_lean_alone_would_look_so(tmp_path):
+    sheet, lean = sheet_under_a_decay(tmp_path, 180, 0)
+    waves = np.c_[np.ones(len(TIME)), np.cos(np.pi * TIME), np.sin(np.pi * TIME)]
+    level = 1 / np.linalg.lstsq(waves, 1 / (lean + 0.1 * TIME))[0][0]
+    np.testing.assert_allclose(sheet, level, atol=0.005)
 
 
 def assert_keeps_its_density(folder, arc, azimuth):
