@@ -31,22 +31,31 @@ def finite_stack(
     name: str, value: ArrayLike, shape: tuple[int, ...], axes: str, pool: Executor | None = None
 ) -> np.ndarray:
     """`value` as contiguous float32. It is copied only if it is not that already."""
-    array = real_array(name, value)
+    return np.require(finite_array(name, value, shape, axes, pool), np.float32, ["C", "A"])
+
+
+def finite_array(
+    name: str, value: ArrayLike, shape: tuple[int, ...], axes: str, pool: Executor | None = None
+) -> Any:
+    """`value` as it is stored, to be converted a part at a time. An h5py dataset stays on disk."""
+    is_on_disk = hasattr(value, "read_direct")
+    array: Any = value if is_on_disk else real_array(name, value)
     if array.shape != shape:
         raise BadArgument(f"{name} must have the shape {shape}, as {axes}, not {array.shape}")
-    with np.errstate(over="ignore"):
-        array = np.require(array, np.float32, ["C", "A"])
+    real_array(name, array[:0])
+    is_plain = not is_on_disk and array.dtype == np.float32 and array.flags.c_contiguous
 
     def check(part: slice) -> None:
         with np.errstate(all="ignore"):  # one call, as threads queue for the interpreter after each
-            if np.isfinite(np.einsum("i->", array[part].ravel())):
+            if is_plain and np.isfinite(np.einsum("i->", array[part].ravel())):
                 return
-        for index in range(part.start, part.stop):
-            if not (finite := np.isfinite(array[index])).all():
-                place = [index, *np.argwhere(~finite)[0].tolist()]
-                raise BadArgument(
-                    f"{name} must be finite in float32, but {name}{place} is {array[*place]}"
-                )
+            for index in range(part.start, part.stop):
+                if not (finite := np.isfinite(plane := array[index].astype(np.float32))).all():
+                    place = np.argwhere(~finite)[0].tolist()
+                    raise BadArgument(
+                        f"{name} must be finite in float32, "
+                        f"but {name}{[index, *place]} is {plane[*place]}"
+                    )
 
     parallel_map(check, split(len(array), threads_of(pool)), pool)
     return array

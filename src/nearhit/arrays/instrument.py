@@ -9,7 +9,7 @@ from numpy.typing import ArrayLike
 from nearhit.alignment.plan import Plan
 from nearhit.arrays.geometry import Geometry
 from nearhit.blas import one_blas_thread
-from nearhit.checking import BadArgument, finite_stack, number
+from nearhit.checking import BadArgument, finite_array, number
 from nearhit.checks.geometry.sampling import binned_by
 from nearhit.cluster.resources import machine_cores
 from nearhit.errors import NearhitError
@@ -19,19 +19,19 @@ from nearhit.parallel import parallel_map
 from nearhit.stages.chain import MOST_SHIFT, Chain
 from nearhit.stages.phase import Paganin, paganin_length
 from nearhit.stages.pixels import MinusLog, Transmission
-from nearhit.stages.shifts import DECIMALS
+from nearhit.stages.shifts import DECIMALS, FOUND_DECIMALS
 
 
 class Frames:
     """An array's `Views`, which pass through a chain as they are read. The array is left alone."""
 
     def __init__(self, frames: ArrayLike, geometry: Geometry, chain: Chain | None = None) -> None:
-        self._frames = finite_stack("frames", frames, geometry.frames_shape, "[angle, row, col]")
+        self._frames = finite_array("frames", frames, geometry.frames_shape, "[angle, row, col]")
         self.geometry, self.chain = geometry, chain or Chain()
         self.raw_pixels = math.prod(geometry.detector)
 
     def read(self, batch: slice) -> np.ndarray:
-        frames = self._frames[batch]
+        frames = np.require(self._frames[batch], np.float32, ["C", "A"])
         return self.chain.attenuation(frames.copy(), batch.start) if self.chain.filters else frames
 
     def upright(self, frames: np.ndarray, span: slice) -> np.ndarray:
@@ -108,4 +108,4 @@ def shifts_left(frames: Frames) -> np.ndarray:
         shifts, doubt = search.find_shifts(plan, scan, copies, pool)
     if doubt:
         raise NearhitError(f"the views can't be aligned: {doubt}. Check the geometry")
-    return shifts
+    return shifts.round(FOUND_DECIMALS)

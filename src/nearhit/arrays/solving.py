@@ -22,7 +22,7 @@ from nearhit.backends.host.backend import HostBackend
 from nearhit.backends.host.data_term import DataTerm
 from nearhit.backends.host.refill import Distrust
 from nearhit.blas import one_blas_thread
-from nearhit.checking import BadArgument, count, finite_stack
+from nearhit.checking import BadArgument, count, finite_array
 from nearhit.cluster.resources import machine_cores, machine_memory, parse_size
 from nearhit.engine.problem import Problem
 from nearhit.engine.store import BandStore
@@ -34,6 +34,7 @@ from nearhit.parallel import parallel_map
 from nearhit.recon.job.memory import Instrument, MemoryNeeds, size_text
 from nearhit.spans import length
 from nearhit.stages.rays import distrust
+from nearhit.stages.shifts import FOUND_DECIMALS
 
 
 def solve(
@@ -83,7 +84,7 @@ def solve(
     )  # fmt: skip
     views = Frames(frames, geometry, chain.shifted(shifts := checked_shifts(shifts, geometry)))
     if align:
-        views.chain = chain.shifted(shifts + shifts_left(views))
+        views.chain = chain.shifted((shifts + shifts_left(views)).round(FOUND_DECIMALS))
     problem, survey = make_problem(
         views, iterations, tv_weight, weighting, allow_negative, no_cache, tolerance, detector_blur
     )
@@ -109,20 +110,25 @@ def solve(
 
 
 def _volume_shape(g: model.Geometry) -> tuple[int, int, int]:
-    return g.nz, length(g.crop), length(g.crop)
+    return g.nz - 2 * g.rim, length(g.crop), length(g.crop)
 
 
 def _on_grid(g: model.Geometry, initial: ArrayLike) -> OnGrid:
-    volume = finite_stack("initial", initial, _volume_shape(g), "[z, y, x]")
-    return OnGrid(g, Place.centred(g.nz, length(g.crop)), volume.__getitem__)
+    volume = finite_array("initial", initial, _volume_shape(g), "[z, y, x]")
+    return OnGrid(
+        g,
+        Place.centred(g.nz - 2 * g.rim, length(g.crop)),
+        lambda box: np.asarray(volume[box], np.float32),
+    )
 
 
 def _result(backend: HostBackend) -> np.ndarray:
     local, crop, solved = backend.local, backend.geometry.crop, backend.volumes[0]
     volume = np.empty(_volume_shape(backend.geometry), np.float32)
+    slices = slice(rim := backend.geometry.rim, rim + len(volume))
 
     def copy(y: int) -> None:
-        volume[:, y - crop.start] = solved[y, :, crop]
+        volume[:, y - crop.start] = solved[y, slices, crop]
 
     for band in local.stream(local.cuts, lambda band: [solved[band]]):
         rows = range(max(band.start, crop.start), min(band.stop, crop.stop))

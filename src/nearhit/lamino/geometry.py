@@ -71,6 +71,8 @@ class Geometry(msgspec.Struct, frozen=True):
     """Whether the output of part of a turn reaches as far from the axis as the far edge does."""
     is_part: bool = False
     """Whether the slab is cut out of the whole depth, which the coarse fills then model."""
+    rim: int = 0
+    """The slices at each end of the slab that only keep the blur from joining the two ends."""
 
     @property
     def planes(self) -> int:

@@ -10,8 +10,8 @@ from numpy import fft
 
 from nearhit.stages.transforms import fast_length, strip_size, strips
 
-DECIMALS = 4
-"""To which shifts are rounded, so that a job and a solve on arrays use the same ones."""
+DECIMALS, FOUND_DECIMALS = 4, 3
+"""Of given and of found shifts, so that a job and a solve on arrays use the same ones."""
 
 _SEAM = 16  # pixels over which a frame's two edges are blended, to make it periodic
 _BAND = 0.02, 0.2  # cycles a pixel; below is the sample's outline, and above is mostly noise

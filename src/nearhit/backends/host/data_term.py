@@ -127,7 +127,8 @@ class DataTerm:
     def _pad(self, frames: np.ndarray, span: slice) -> np.ndarray:
         """Upright frames as the shadow of what lies in the grid, on the padded detector."""
         g, coarse = self._backend.geometry, self._margin
-        return margin.fill(g, coarse, frames, span) if coarse else spectra.pad(g, frames)
+        padded = margin.fill(g, coarse, frames, span) if coarse else spectra.pad(g, frames)
+        return spectra.fill_rim(g, padded)
 
     def _centre(self, views: np.ndarray, span: slice) -> None:
         """Move these spectra, if `_pad` has left them a part of a pixel off the padded detector."""

@@ -106,6 +106,19 @@ def pad(geometry: Geometry, projections: np.ndarray, out: np.ndarray | None = No
     return out
 
 
+def fill_rim(geometry: Geometry, padded: np.ndarray) -> np.ndarray:
+    """Continue padded projections over the slab's `rim`, and fade them out there, in place."""
+    if not (rim := geometry.rim):
+        return padded
+    rows, seen = np.arange(geometry.padded_height), overlap(geometry)[1][0]
+    padded[:, : seen.start] = padded[:, seen.start, None]
+    padded[:, seen.stop :] = padded[:, seen.stop - 1, None]
+    beyond = np.maximum(max(seen.start, rim) - rows, rows + 1 - min(seen.stop, len(rows) - rim))
+    fade = np.cos(np.pi / 2 * np.clip(2 * beyond / (rim + 1) - 1, 0, 1), dtype=np.float32) ** 2
+    padded *= fade[:, None]
+    return padded
+
+
 def unpad(geometry: Geometry, padded: np.ndarray, out: np.ndarray | None = None) -> np.ndarray:
     """The real detector's part of padded projections: the adjoint of `pad`. `out` holds zeros."""
     real, placed = overlap(geometry)

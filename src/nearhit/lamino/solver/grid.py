@@ -1,9 +1,14 @@
 """The geometry on which a scan is solved, once its axis is known."""
 
+import math
+
+from msgspec.structs import replace
 from numpy.typing import ArrayLike
 
 from nearhit.lamino.geometry import Geometry, make_geometry
 from nearhit.lamino.solver.survey import Survey, choose_grid
+
+_RIM, _LEAST_RIM = 6, 3  # standard deviations of the blur, and slices
 
 
 def solved_geometry(
@@ -22,7 +27,11 @@ def solved_geometry(
     (height, width), (nz, z_offset) = detector, slab
     grid, offset_scan = choose_grid(survey, angles, tilt, width, axis, direct)
     far_side = survey.may_fill_far_side(angles, width, axis)
-    return make_geometry(
-        angles, tilt, height, width, axis, nz, weighting, grid, z_offset,
+    # The model's rows repeat. Only a tilt leaves room between one slab's shadow and the next.
+    room = width * abs(math.tan(math.radians(tilt))) / 2
+    rim = math.ceil(_RIM * blur) + _LEAST_RIM if room < 4 * blur else 0
+    geometry = make_geometry(
+        angles, tilt, height, width, axis, nz + 2 * rim, weighting, grid, z_offset,
         roll, offset_scan, direct, far_side, blur,
     )  # fmt: skip
+    return replace(geometry, rim=rim)

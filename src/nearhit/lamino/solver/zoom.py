@@ -149,7 +149,7 @@ def _box(g: Geometry, n: int) -> Geometry:
 def _coarse(g: Geometry, nz: int) -> Geometry:
     factor = g.nz / nz
     width = 2 * math.ceil(g.width / factor / 2)
-    return make_geometry(
+    coarse = make_geometry(
         g.angles,
         math.degrees(g.tilt),
         max(round(g.height / factor), 1),
@@ -162,3 +162,4 @@ def _coarse(g: Geometry, nz: int) -> Geometry:
         far_side=g.far_side,
         blur=g.blur / factor,
     )
+    return replace(coarse, rim=round(g.rim / factor))

@@ -19,6 +19,7 @@ from nearhit.recon.job.spec import JobSpec, Request, Settled
 from nearhit.recon.queue.admission import Queue
 from nearhit.recon.queue.capacity import check_nodes
 from nearhit.scans.corrections import ShiftTable
+from nearhit.stages.shifts import FOUND_DECIMALS
 from nearhit.state.records import copies_to_keep
 
 
@@ -45,7 +46,7 @@ def align(
             "--rotation-axis, or pass --shifts-file in place of --align"
         )
     shifts = found.shifts * spec.source.bin_factor + (spec.shifts or 0.0)
-    return tuple(map(tuple, shifts.round(3).tolist()))
+    return tuple(map(tuple, shifts.round(FOUND_DECIMALS).tolist()))
 
 
 def settle(spec: JobSpec, sampling: Sampling, ask: Ask) -> Settled:
@@ -107,7 +108,8 @@ def check_room(
     """An axis that is found near the edge widens the grid that the command checked."""
     if region := asked.request.region:
         region.check(solved.problem.geometry)
-    if solved.problem.geometry.n > asked.problem.geometry.n or (asked.zoom and not solved.zoom):
+    g = solved.problem.geometry
+    if g.n > asked.problem.geometry.n or g.rim or (asked.zoom and not solved.zoom):
         # It has checked its own disk, which the nodes may not see.
         solved = replace(solved, volumes=solved.solved_volumes if solved.out_on_nodes else ())
         orders, others = (

@@ -1,0 +1,139 @@
+"""The options for instruments give the right volume on a band of rows, and at the frame's ends."""
+
+import h5py
+import numpy as np
+import pytest
+from scipy.ndimage import gaussian_filter
+
+import nearhit
+from nearhit.checks.instrument import corrected
+from nearhit.scans import open_scan
+from nearhit.scans.prepare.preparer import Preparer
+from nearhit.scans.source import ScanSource
+from tests.lamino.pillars import DENSITY, pillar_views
+from tests.recon.jobs import distance, read
+
+DEGREES = np.arange(120) * 3.0
+STILL = np.zeros((len(DEGREES), 2))
+PAGANIN = {
+    "retrieve_phase_method": "paganin", "retrieve_phase_delta_beta": 100.0,
+    "energy": 25.0, "propagation_distance": 50.0, "pixel_size": 1.6,
+}  # fmt: skip
+
+
+def views(rows, contrast, shifts=STILL, **shape):
+    return pillar_views(np.radians(DEGREES), shifts, rows, contrast, **shape)
+
+
+def write(folder, attenuation, light=1.0):
+    rng, beam = np.random.default_rng(0), np.broadcast_to(50_000 * light, attenuation.shape)
+    with h5py.File(path := folder / "scan.h5", "w") as file:
+        parts = {"": beam * np.exp(-attenuation), "_white": beam[:8], "_dark": 0 * beam[:4]}
+        for name, counts in parts.items():
+            file[f"exchange/data{name}"] = rng.poisson(counts + 20).astype("u2")
+        file["exchange/theta"] = DEGREES
+    return path
+
+
+def solve(path, **options):
+    given = {"lamino_angle": 0, "rotation_axis": 48, "nodes": 1, "overwrite": True} | options
+    return read(nearhit.reconstruct(path, out=path.with_name("v.h5"), **given).volumes[0])
+
+
+def prepared(path, view=7, **options):
+    with open_scan(ScanSource(str(path), **options)) as opened:
+        scan = corrected(opened)
+        return Preparer(scan.source, scan.references()).view(scan, view)
+
+
+@pytest.mark.parametrize(
+    ("rows", "options", "among"),
+    [
+        ((30, 31), {}, slice(30, 31)),
+        ((0, 8), {}, slice(0, 8)),
+        ((10, 20), {"binning": 1}, slice(5, 10)),
+        ((10, 20), {"flip": "up-down"}, slice(44, 54)),
+    ],
+)
+def test_a_bands_phase_is_retrieved_as_in_the_whole_frame(tmp_path, rows, options, among):
+    path = write(tmp_path, views(64, 0.3, radius=0))
+    band = prepared(path, start_row=rows[0], end_row=rows[1], **options, **PAGANIN)
+    assert distance(band, prepared(path, **options, **PAGANIN)[among]) < 0.002
+
+
+def test_the_filter_does_not_draw_on_rows_outside_the_beam(tmp_path):
+    path = write(tmp_path, views(64, 0.3, radius=0), (np.arange(64) >= 24)[:, None])
+    band, lit = (
+        prepared(path, start_row=at, end_row=to, **PAGANIN) for at, to in [(28, 32), (24, 64)]
+    )
+    assert distance(band, lit[4:8]) < 0.002
+
+
+def test_a_band_gives_the_whole_frames_slices_on_two_nodes(tmp_path):
+    path, options = (
+        write(tmp_path, views(48, 0.3, radius=0)),
+        PAGANIN | {"reconstruction_type": "fbp"},
+    )
+    band = solve(path, start_row=20, end_row=28, nodes=2, **options)
+    assert distance(band, solve(path, **options)[20:28]) < 0.05
+
+
+@pytest.mark.parametrize(
+    ("sigma", "options"),
+    [
+        (2, {}),
+        (1, {"reconstruction_type": "fbp"}),
+        (1, {"lamino_start_row": 4, "lamino_end_row": 28}),
+        (1, {"region": "36:60,36:60", "ray_weights": "counts"}),
+        (1, None),
+    ],
+)
+def test_the_detectors_blur_does_not_join_the_frames_ends(tmp_path, sigma, options):
+    seen = gaussian_filter(views(32, 0) * (np.arange(32) >= 14)[:, None], (0, sigma, sigma))
+    if options is None:
+        geometry = nearhit.Geometry(DEGREES, 0, (32, 96), 32, 48)
+        rough = nearhit.solve(seen, geometry, 20, detector_blur=sigma)
+        volume = nearhit.solve(seen, geometry, 20, detector_blur=sigma, initial=rough)
+    else:
+        volume = solve(write(tmp_path, seen), detector_blur=sigma, **options)
+    assert len(volume) == (24 if "lamino_end_row" in (options or {}) else 32)
+    middle = slice(volume.shape[1] // 2 - 10, volume.shape[1] // 2 + 10)
+    levels = volume[[0, 1, 2, -3, -2, -1], middle, middle].mean(axis=(1, 2)) / DENSITY
+    np.testing.assert_allclose(levels, [0, 0, 0, 1, 1, 1], atol=0.04)
+
+
+@pytest.mark.parametrize("beam", [None, "changing"])
+@pytest.mark.parametrize(
+    "lost",
+    [0.009 * DEGREES / 360, -0.002 * DEGREES / 360, 0.006 * (DEGREES / 100 % 1), 0 * DEGREES],
+    ids=["decay", "rise", "top-ups", "steady"],
+)
+def test_a_slight_change_of_the_beam_is_taken_out_of_a_faint_sample(tmp_path, lost, beam):
+    faint = views(48, 0.05, radius=0)
+    path = write(tmp_path, faint + lost[:, None, None])
+    for view in 30, 119:
+        assert abs(np.mean(prepared(path, view, beam=beam) - faint[view])) < 4e-4
+
+
+def test_a_light_plate_is_not_taken_for_air(tmp_path):
+    plate = 0.004 + views(48, 0.02, radius=0)
+    with open_scan(ScanSource(str(write(tmp_path, plate)))) as scan:
+        corrections = corrected(scan, tilt=20).source.corrections
+    assert corrections and corrections.level_views
+
+
+def test_a_pillar_is_aligned_though_only_some_slices_are_solved(tmp_path):
+    shifts = np.random.default_rng(0).normal(size=STILL.shape)
+    path = write(tmp_path, views(32, 1, shifts))
+    solve(path, align=True, lamino_start_row=8, lamino_end_row=24, reconstruction_type="fbp")
+    assert np.std(np.loadtxt(tmp_path / "v.shifts.txt") - shifts, axis=0)[1] < 0.1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the band's edge is repeated")
+def test_a_bands_vertical_shifts_bring_in_the_rows_beside_it(tmp_path):
+    shifts = np.random.default_rng(0).integers(-3, 4, STILL.shape) * [0, 1]
+    np.savetxt(table := tmp_path / "shifts.txt", shifts)
+    path, options = write(tmp_path, views(48, 1, shifts, radius=0)), {"shifts_file": str(table)}
+    view = int(shifts[:, 1].argmax())
+    band = prepared(path, view, start_row=16, end_row=32, **options)
+    assert distance(band, prepared(path, view, **options)[16:32]) < 0.01
