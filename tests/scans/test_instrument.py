@@ -1,7 +1,5 @@
 """Shifts and phase retrieval, from the options and from what the files declare."""
 
-from functools import cache
-
 import h5py
 import numpy as np
 import pytest
@@ -11,41 +9,10 @@ from nearhit.checks.instrument import as_listed, corrected
 from nearhit.lamino.simulation.scan import Simulation, Simulator
 from nearhit.lamino.simulation.scan_file import write_scan
 from nearhit.scans import open_scan
-from nearhit.scans.corrections import Corrections
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.source import ScanSource
 from nearhit.stages.phase import paganin_length
-
-VIEWS = 96
-PAGANIN = {"retrieve_phase_method": "paganin", "retrieve_phase_delta_beta": 300.0}
-
-
-@cache
-def made(jitter):
-    simulator = Simulator(Simulation(size=96, height=64, sample_width=0.8, jitter=jitter))
-    frames = [simulator.dark(0), simulator.flat(0), simulator.flat(1)]
-    return np.array(frames + [simulator.frame(view) for view in range(VIEWS)]), simulator.shifts
-
-
-def nxtomo(folder, jitter=1.5, pixel_size=2.0, units="um", **sample):
-    fields = {f"sample/{name}": (np.r_[9, 500, 500, at], units) for name, at in sample.items()}
-    fields["sample/rotation_angle"] = np.r_[0, 0, 0, np.arange(VIEWS) * 3.75], "degree"
-    fields["beam/incident_energy"] = 25_000, "eV"
-    fields["instrument/detector/distance"] = 0.05, "m"
-    if pixel_size:
-        fields["instrument/detector/x_pixel_size"] = pixel_size, "um"
-    with h5py.File(path := folder / "scan.nx", "w") as file:
-        file["entry/instrument/detector/data"] = made(jitter)[0]
-        file["entry/instrument/detector/image_key"] = [2, 1, 1] + [0] * VIEWS
-        for name, (values, unit) in fields.items():
-            file[f"entry/{name}"] = values
-            file[f"entry/{name}"].attrs["units"] = unit
-    return path
-
-
-def corrections_of(path, checks=True, **options):
-    with open_scan(ScanSource(str(path), **options)) as scan:
-        return corrected(scan, checks).source.corrections or Corrections()
+from tests.scans.staged import PAGANIN, VIEWS, corrections_of, made, nxtomo
 
 
 @pytest.mark.parametrize(("across", "down", "signs"), [("x", "y", (1, -1)), ("y", "z", (-1, 1))])

@@ -77,7 +77,7 @@ def test_so_does_a_lean_on_an_arc(tmp_path, arc, azimuth):
     assert_keeps_its_density(tmp_path, arc, azimuth)
 
 
-@pytest.mark.parametrize("arc, start", [(360, 0), (70, 0), (70, 90)])
+@pytest.mark.parametrize("arc, start", [(360, 0), (360, -20), (70, 0), (70, 90)])
 def test_a_lean_that_darkens_like_a_beam_is_asked_about(tmp_path, arc, start):
     lean = 1 / (1 + 0.05 * np.cos(np.radians(arc * TIME + start)))
     made, truth = wide_scan(arc, base=lean)

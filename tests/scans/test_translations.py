@@ -7,7 +7,7 @@ from scipy import ndimage
 
 from nearhit import NearhitError
 from tests.lamino.pillars import pillar_views
-from tests.scans.test_instrument import PAGANIN, VIEWS, corrections_of, made, nxtomo
+from tests.scans.staged import PAGANIN, VIEWS, corrections_of, made, nxtomo
 
 ANGLES = np.radians(np.arange(VIEWS) * 3.75)
 MOVES = np.random.default_rng(5).uniform(-6, 6, (VIEWS, 2))
@@ -95,6 +95,7 @@ def test_the_pixel_size_at_the_sample_is_found(tmp_path, name, size, options):
         ("sample/transformations/slide", {"checks": False}),
         ("sample/depends_on", {"checks": False}),
         ("sample/x_pixel_size", {"pixel_size": 2.0}),
+        ("instrument/detector/sequence_number", {"skip_angles": 0}),
         ("control/data", {"beam": "steady"}),
     ],
 )
@@ -120,3 +121,29 @@ def test_an_unreadable_field_stops_only_a_run_that_needs_it(tmp_path, name, loop
     assert not corrections_of(scan).phase_length
     with pytest.raises(NearhitError, match=f"Paganin's filter needs.*{name}"):
         corrections_of(scan, **PAGANIN)
+
+
+@pytest.mark.parametrize("way", [0, 1])
+def test_one_declared_step_is_no_seam_in_the_frames_order(tmp_path, way):
+    moves = np.outer(np.arange(VIEWS) > 50, 6 * np.eye(2)[way])
+    views = pillar_views(ANGLES, moves, 64, contrast=0.05)
+    scan = showing(nxtomo(tmp_path, x_translation=2 * moves[:, way]), views)
+    np.testing.assert_allclose(corrections_of(scan).shifts, moves, atol=1e-3)
+
+
+NUMBERS = np.arange(3 + VIEWS)
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"aux/data": np.zeros(3 + VIEWS), "aux/NDArrayUniqueId": NUMBERS + (NUMBERS > 40)},
+        {"detector/sequence_number": np.r_[0:3, 3 + np.argsort(np.arange(VIEWS) * 0.381966 % 1)]},
+    ],
+    ids=["another detector's", "sorted by angle"],
+)
+def test_frame_numbers_that_show_no_loss_stop_nothing(tmp_path, fields):
+    with h5py.File(scan := nxtomo(tmp_path, 0), "a") as file:
+        for name, values in fields.items():
+            file[f"entry/instrument/{name}"] = values
+    assert not corrections_of(scan).left_out

@@ -1,17 +1,14 @@
 """What the options and the files say about the instrument: its shifts, and phase retrieval."""
 
-from pathlib import Path
-
 import numpy as np
 from msgspec.structs import replace
 
-from nearhit import waits
 from nearhit.checks.screening.screen import screen
 from nearhit.checks.screening.sweep import Readers, read_here
 from nearhit.errors import NearhitError
 from nearhit.scans.corrections import Corrections
+from nearhit.scans.listed_shifts import flip_signs, given_shifts
 from nearhit.scans.phase_filter import phase_filter
-from nearhit.scans.read.shift_text import read_shifts
 from nearhit.scans.scan import Scan
 from nearhit.scans.source import ScanSource
 from nearhit.scans.translations import Unsettled, declared_shifts
@@ -61,35 +58,14 @@ def corrected(
     )
 
 
-@waits.on(waits.SCAN)
-def given_shifts(scan: Scan) -> np.ndarray | None:
-    """Those of `--shifts-file` for the projections in use, once the frames' flips are undone."""
-    if not (path := scan.source.shifts_file):
-        return None
-    table, every, chosen = read_shifts(Path(path)), len(scan.layout.projections), scan.chosen
-    if len(table) not in (every, len(chosen)):
-        also = f", of which {len(chosen)} are chosen" * (len(chosen) < every)
-        raise NearhitError(
-            f"{path} has {len(table)} shifts, but {scan.source.path} has {every} projections"
-            f"{also}; --shifts-file needs a line for each, and none for flats or darks"
-        )
-    return np.asarray(
-        table[scan.numbers - chosen.start * (len(table) < every)] * _signs(scan.layout.flips)
-    )
-
-
 def as_listed(source: ScanSource, flips: tuple[bool, bool], shifts: np.ndarray) -> np.ndarray:
     """The reverse of `given_shifts`. A projection that was left out gets no shift."""
     left_out = (
         np.unique((source.corrections or Corrections()).dropped("projection")) - source.start_proj
     )
     table = np.zeros((len(shifts) + len(left_out), 2))
-    table[~np.isin(np.arange(len(table)), left_out)] = shifts * _signs(flips)
+    table[~np.isin(np.arange(len(table)), left_out)] = shifts * flip_signs(flips)
     return table
-
-
-def _signs(flips: tuple[bool, bool]) -> np.ndarray:
-    return np.where(flips[::-1], -1, 1)
 
 
 def _check_size(scan: Scan, shifts: np.ndarray) -> None:

@@ -76,7 +76,8 @@ def plan(
     stripes = stripes or bool(source and source.remove_stripe_method != "none")
 
     from nearhit.cluster.resources import default_nodes, machine_cores, parse_size, share_cores
-    from nearhit.lamino.geometry import Geometry, is_off_centre_arc, make_geometry
+    from nearhit.lamino.geometry import Geometry, default_slices, is_off_centre_arc, make_geometry
+    from nearhit.lamino.solver.grid import blur_rim
     from nearhit.lamino.solver.survey import Survey, choose_grid, wide_grid
     from nearhit.lamino.solver.zoom import MOST_NODES, Region, plan_zoom
     from nearhit.recon.job.memory import Instrument, MemoryNeeds, size_text
@@ -96,13 +97,16 @@ def plan(
     chain, factor = chain_for(source or ScanSource("")), source.bin_factor if source else 1
     part = None if region is None else Region(*parse_region(region))
     nodes = min(nodes, MOST_NODES) if part else nodes
+    rim = blur_rim(detector_blur / factor, lamino_angle, width)
 
     def plan_for(axis: float, any_roll: bool = False) -> tuple[Geometry, MemoryNeeds]:
         grid, offset = choose_grid(
             Survey(None, 0, 0) if fits else cut, angles, lamino_angle, width, axis
         )
+        nz = default_slices(height, lamino_angle) if thickness is None else thickness
+        nz += 2 * rim
         geometry = make_geometry(
-            angles, lamino_angle, height, width, axis, thickness, grid=grid, roll_degrees=roll,
+            angles, lamino_angle, height, width, axis, nz, grid=grid, roll_degrees=roll,
             offset_scan=offset, far_side=fits and is_off_centre_arc(angles, width, axis),
             blur=detector_blur / factor,
         )  # fmt: skip
@@ -152,7 +156,7 @@ def plan(
         room = full_room(operator, needs.rows, owned, tv_weights, not no_cache)
         rows.append(("gpu_memory", room, "GPU memory for full speed"))
         rows.append(("least_gpu_memory", least_room(operator, tv_weights), "least GPU memory"))
-    output = tv_weights * 4 * area * geometry.nz
+    output = tv_weights * 4 * area * (geometry.nz - 2 * rim)
     if as_json:
         facts: dict[str, object] = {"grid": [geometry.nz, geometry.n, geometry.n], "output": output}
         facts |= {"cores": budget.threads.rows, "cache": needs.cached}

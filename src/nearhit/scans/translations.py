@@ -9,6 +9,7 @@ and left alone only if the frames refute all of it. Anything else is for the use
 import numpy as np
 
 from nearhit.scans.frames import in_threads
+from nearhit.scans.listed_shifts import given_shifts
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.scan import Scan
 
@@ -33,7 +34,7 @@ def moving(scan: Scan) -> dict[str, np.ndarray]:
         values = field.values[scan.numbers] if fits else field.values
         if not len(known := values[np.isfinite(values)]) or not np.ptp(known):
             continue
-        varies = f"{field.origin} moves the sample from {known.min():g} to {known.max():g}"
+        varies = f"{field.origin} moves the sample by {np.ptp(known):.3g} from {known.min():g}"
         if field.unit is None:
             raise Unsettled(f"{varies}, in no known units")
         if not pixel_size:
@@ -46,6 +47,19 @@ def moving(scan: Scan) -> dict[str, np.ndarray]:
         home = 0 if values.min() <= 0 <= values.max() else np.median(values)
         found[field.origin] = (values - home) * field.unit / pixel_size
     return found
+
+
+def moves_between(scan: Scan, one: int, other: int) -> bool:
+    """Whether the user or the file has the stage jump between two of the views in use."""
+    try:
+        listed = given_shifts(scan)
+        fields = list(moving(scan).values() if listed is None else listed.T)
+    except Unsettled:
+        return False
+    return any(
+        abs(values[one] - values[other]) > max(2 * _HARMLESS, _SURE * np.diff(values).std())
+        for values in fields
+    )
 
 
 def declared_shifts(scan: Scan) -> tuple[np.ndarray | None, list[str]]:

@@ -18,10 +18,20 @@ def check(scan: Scan) -> None:
     is_complete = listed is not None and len(listed.values) in counts
     if layout.frame_numbers is None or (is_complete and source.skip_angles is not None):
         return
+    turned = np.abs((np.diff(scan.angles) + np.pi) % (2 * np.pi) - np.pi)
+    if fault := layout.frame_numbers.fault:
+        if len(turned) and np.ptp(turned) < np.median(turned) / 4:
+            raise NearhitError(
+                f"{fault}, so nothing shows whether the camera dropped frames. Restore that, or "
+                "pass --angles-file FILE with one angle for each stored projection and "
+                "--skip-angles 0"
+            )
+        return
+    if is_complete and (np.diff(np.sort(layout.frame_numbers.values)) == 1).all():
+        return  # all are there, though they may be stored in the order of their angles
     lost = _lost_after(layout.frame_numbers, scan.projections.indices)
     if is_complete and 2 * np.count_nonzero(lost) > len(lost):
         return  # a camera that ran freely, and was read at each angle
-    turned = np.abs((np.diff(scan.angles) + np.pi) % (2 * np.pi) - np.pi)
     usual = np.median(turned[lost == 0] if (lost == 0).any() else turned)
     if not len(ignored := np.flatnonzero((lost > 0) & (np.abs(turned - usual) < usual / 4))):
         return

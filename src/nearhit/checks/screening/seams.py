@@ -9,6 +9,7 @@ import numpy as np
 
 from nearhit.errors import NearhitError
 from nearhit.scans.scan import Scan
+from nearhit.scans.translations import moves_between
 
 Views = tuple[int, ...]
 
@@ -37,7 +38,7 @@ def check_order(
             if not (edges := counted & (opaque(places[found[0]]) | opaque(places[found[1]]))).any():
                 break
             counted &= ~edges
-        return found
+        return None if found and moves_between(scan, *places[list(found[:2])]) else found
 
     if scan.source.angle_step is not None and (second := beside_opaque(_second_scan)):
         raise NearhitError(

@@ -11,6 +11,12 @@ from nearhit.lamino.solver.survey import Survey, choose_grid
 _RIM, _LEAST_RIM = 6, 3  # standard deviations of the blur, and slices
 
 
+def blur_rim(blur: float, tilt: float, width: int) -> int:
+    """A geometry's `rim`. The model's rows repeat, and only a tilt leaves room between them."""
+    room = width * abs(math.tan(math.radians(tilt))) / 2
+    return math.ceil(_RIM * blur) + _LEAST_RIM if room < 4 * blur else 0
+
+
 def solved_geometry(
     survey: Survey,
     angles: ArrayLike,
@@ -27,9 +33,7 @@ def solved_geometry(
     (height, width), (nz, z_offset) = detector, slab
     grid, offset_scan = choose_grid(survey, angles, tilt, width, axis, direct)
     far_side = survey.may_fill_far_side(angles, width, axis)
-    # The model's rows repeat. Only a tilt leaves room between one slab's shadow and the next.
-    room = width * abs(math.tan(math.radians(tilt))) / 2
-    rim = math.ceil(_RIM * blur) + _LEAST_RIM if room < 4 * blur else 0
+    rim = blur_rim(blur, tilt, width)
     geometry = make_geometry(
         angles, tilt, height, width, axis, nz + 2 * rim, weighting, grid, z_offset,
         roll, offset_scan, direct, far_side, blur,

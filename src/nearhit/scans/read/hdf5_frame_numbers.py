@@ -5,6 +5,7 @@ import posixpath
 import h5py
 import numpy as np
 
+from nearhit.errors import NearhitError
 from nearhit.scans.read import hdf5, hdf5_values
 from nearhit.scans.read.layout import FrameNumbers
 
@@ -19,15 +20,29 @@ def frame_numbers(
 
     `references` lists the flats and darks among those frames.
     """
-    data = file[data_path]
+    data, unreadable = file[data_path], None
     for home, path in dict.fromkeys([(file, data_path), (data.file, data.name)]):
         roots = "/defaults/", f"/{path.split('/')[1]}/"
         for place in hdf5.paths(home):
-            if posixpath.basename(place) in _NUMBERS and place.startswith(roots):
+            if posixpath.basename(place) not in _NUMBERS or not place.startswith(roots):
+                continue
+            if _is_anothers(home, place, data):
+                continue
+            try:
+                hdf5.find(home, place)
                 numbers = _sent_to(path, home, place)
-                if numbers is not None and len(numbers.values) == count:
-                    return FrameNumbers(numbers.values, sorted([*numbers.pauses, *references]))
-    return None
+            except NearhitError as error:
+                numbers, unreadable = None, FrameNumbers(np.empty(0), fault=str(error))
+            if numbers is not None and len(numbers.values) == count:
+                return FrameNumbers(numbers.values, sorted([*numbers.pauses, *references]))
+    return unreadable
+
+
+def _is_anothers(file: h5py.File, place: str, data: h5py.Dataset) -> bool:
+    """Whether it lies within another of the instrument's detectors."""
+    entry, _, within = place.partition("/instrument/")
+    frames = hdf5.child(file, f"{entry}/instrument/{within.split('/')[0]}/data") if within else None
+    return isinstance(frames, h5py.Dataset) and frames != data and not data.is_virtual
 
 
 def _sent_to(data_path: str, file: h5py.File, place: str) -> FrameNumbers | None:

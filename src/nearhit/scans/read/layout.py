@@ -65,6 +65,8 @@ class FrameNumbers:
     values: np.ndarray
     pauses: Sequence[int] = ()
     """The frames after which the scan paused for flats or darks, in order."""
+    fault: str = ""
+    """Why they can't be read. That stops only a scan whose angles they would have to confirm."""
 
 
 @dataclass(frozen=True)
