@@ -15,6 +15,7 @@ from nearhit.state import steps
 from nearhit.state.disks.service import StateService
 from nearhit.state.disks.store import PackStore
 from nearhit.state.ledger import Ledger
+from nearhit.state.saves.recall import Recall
 from nearhit.state.saves.saver import Saver
 from nearhit.wire.server import Server
 
@@ -128,6 +129,21 @@ class Rig(Cluster):
         if repair:
             savers[0].repair(manifest)
         return savers, manifest
+
+
+def back_up(rig):
+    """Returns a function that restores the registry."""
+    records = rig.folder / "registry/records"
+    backup = shutil.copytree(records, rig.folder / "backup")
+    return lambda: (shutil.rmtree(records), backup.rename(records))
+
+
+def recall(rig):
+    return Recall(rig, JOB, [node for node in rig.members() if node.up])
+
+
+def caught_up(rig):
+    return recall(rig).catch_up(rig.ledger.read())
 
 
 def on_disk(rig, node, step, action):

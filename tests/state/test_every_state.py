@@ -9,8 +9,7 @@ from msgspec.structs import replace
 from nearhit.state.disks.store import PackStore
 from nearhit.state.saves.idle_guard import IdleGuard
 from nearhit.state.saves.leaving import jobs_that_need
-from tests.state.rig import JOB
-from tests.state.test_restored_records import back_up, recall
+from tests.state.rig import JOB, back_up, recall
 
 INACTIVE = ["queued", "interrupted", "failed", "registry lost", "registry restored"]
 ACTIVE = ["waiting", "restored and waiting", "set aside", "manifest away", "set aside and away"]

@@ -3,8 +3,7 @@
 import pytest
 
 from nearhit.state.ledger import finding_key
-from tests.state.test_restored_records import back_up
-from tests.state.test_set_aside import caught_up
+from tests.state.rig import back_up, caught_up
 
 HOLDERS, SPARES = ("n0", "n1"), ("n2", "n3")
 

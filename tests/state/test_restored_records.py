@@ -2,7 +2,6 @@
 
 import errno
 import os
-import shutil
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -13,20 +12,8 @@ from nearhit.state.disks.service import StateService
 from nearhit.state.errors import Fenced
 from nearhit.state.ledger import finding_key
 from nearhit.state.saves.idle_guard import IdleGuard
-from nearhit.state.saves.recall import Recall
 from nearhit.state.saves.upkeep import delete_saves, discard
-from tests.state.rig import JOB, flip
-
-
-def back_up(rig):
-    """Returns a function that restores the registry."""
-    records = rig.folder / "registry/records"
-    backup = shutil.copytree(records, rig.folder / "backup")
-    return lambda: (shutil.rmtree(records), backup.rename(records))
-
-
-def recall(rig):
-    return Recall(rig, JOB, rig.members())
+from tests.state.rig import JOB, back_up, flip, recall
 
 
 def test_the_newest_save_and_its_geometry_come_back(rig):

@@ -5,14 +5,9 @@ import pytest
 
 from nearhit.recon.job.run_report import Recovery
 from nearhit.recon.worker.team import Team
-from nearhit.state.saves.recall import Recall
-from tests.state.rig import JOB
+from tests.state.rig import caught_up
 
 AWAY = "n0", "n2"
-
-
-def caught_up(rig):
-    return Recall(rig, JOB, [n for n in rig.members() if n.up]).catch_up(rig.ledger.read())
 
 
 @pytest.fixture
