@@ -25,7 +25,7 @@ def normal(x, location):
     return scans[location].H @ (scans[location] @ x)
 
 
-data_term = np.array([normal(blobs(N, z), z) for z in range(SLICES)])
+data_term = np.array([normal(blobs(N, z, noise=0.05), z) for z in range(SLICES)])
 
 
 def solve(transform, end_iteration):

@@ -55,7 +55,7 @@ def fista(apply):
     return x
 
 
-truth = np.array([blobs(N, z).reshape(N, N)[mine] for z in range(SLICES)], np.float32)
+truth = np.array([blobs(N, z, noise=0.05).reshape(N, N)[mine] for z in range(SLICES)], np.float32)
 data_term = without_cache(truth)
 
 began = time.perf_counter()

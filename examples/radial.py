@@ -5,11 +5,13 @@ import numpy as np
 from scipy.sparse.linalg import LinearOperator
 
 
-def blobs(n: int, seed: int = 0) -> np.ndarray:
+def blobs(n: int, seed: int = 0, noise: float = 0.0) -> np.ndarray:
     """A flattened image of overlapping discs."""
     y, x = np.indices((n, n)) / n
-    discs = np.random.default_rng(seed).uniform((0.25, 0.25, 0.02), (0.75, 0.75, 0.2), (12, 3))
-    return sum(1.0 * (np.hypot(y - cy, x - cx) < radius) for cy, cx, radius in discs).ravel()
+    random = np.random.default_rng(seed)
+    discs = random.uniform((0.25, 0.25, 0.02), (0.75, 0.75, 0.2), (12, 3))
+    image = sum(np.hypot(y - cy, x - cx) < radius for cy, cx, radius in discs)
+    return (image + random.normal(0, noise, (n, n))).ravel()
 
 
 def spokes(n: int, turn: float = 0.0) -> LinearOperator:

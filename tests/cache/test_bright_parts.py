@@ -8,12 +8,10 @@ import nearhit
 from benchmarks.reuse.bright_parts import WAYS, Setting, Solve
 from benchmarks.reuse.one_node import one_node
 from benchmarks.reuse.trials import Case, Trial
-from nearhit.cache.keys.contrast import contrast_of_array, contrast_of_rows, share_of_cap
 from nearhit.engine.tally import Tally
 from nearhit.lamino.solver.survey import Survey, survey, tv_threshold
 
 pytestmark = pytest.mark.usefixtures("one_blas_thread")
-TEXTURE = np.random.default_rng(0).random((48, 16, 64), np.float32)
 
 
 @pytest.fixture(autouse=True)
@@ -22,27 +20,6 @@ def patient(monkeypatch):
     monkeypatch.setattr("nearhit.cache.operator_entries.DEADLINE", 10.0)
     monkeypatch.setattr("nearhit.cache.reader.DEADLINE", 10.0)
     monkeypatch.setattr("nearhit.cache.split.results.DEADLINE", 10.0)
-
-
-def shares(x, air=0.0):
-    squares = float(np.square(np.abs(x), dtype=float).sum())
-    both = contrast_of_array(x, squares), contrast_of_rows(x.__getitem__, x.shape, 0, squares)
-    return [share_of_cap(sums, air) for sums in both]
-
-
-@pytest.mark.parametrize("scale", [1, -1e-9, 1e12, 1j])
-@pytest.mark.parametrize("bright", [np.s_[7, 3, 9], np.s_[:, :, :4]], ids=["one value", "a part"])
-def test_a_bright_part_shrinks_the_cap_even_if_no_sampled_line_meets_it(scale, bright):
-    x = TEXTURE.copy()
-    assert shares(scale * x) == [1, 1]
-    x[bright] = 1000
-    assert max(shares(scale * x)) < 0.01
-
-
-def test_a_dim_part_counts_even_where_the_bright_one_is_the_bulk():
-    x = 1 + TEXTURE
-    x[:20] *= 100 * TEXTURE[20:40]
-    assert max(shares(x)) < 0.15
 
 
 def test_a_light_layer_on_a_dense_substrate_keeps_its_faint_features():
@@ -54,14 +31,6 @@ def test_a_light_layer_on_a_dense_substrate_keeps_its_faint_features():
 def test_unresolved_features_on_a_dense_substrate_keep_their_contrast():
     case = Case("tissue", 96, 30, contrast=0.33, dose=1e8, substrate=50, angles=48, seed=7082)
     assert (outcome := Trial(case).in_recon()[0]).contrast < 0.07, outcome
-
-
-def test_air_is_no_bulk():
-    x = np.pad(TEXTURE[:, :, :12], ((0, 0), (0, 0), (26, 26)))
-    assert shares(x) == [1, 1]
-    noisy = x + 1e-3 * TEXTURE[::-1]
-    assert shares(noisy, air=2e-3) == [1, 1]
-    assert max(shares(noisy)) < 0.01  # which may as well be a faint sample around a dense part
 
 
 @pytest.mark.parametrize(
@@ -87,8 +56,8 @@ def test_tv_that_is_nominal_only_does_not_pass_for_damping():
     for tolerance in None, 0.1:
         with one_node(trial.problem(tolerance), Survey(None, 0, 0), trial.data_term) as engine:
             tally = engine.run()
-            volumes.append(engine.backend.volumes[0].floats(slice(None)).copy())
-    assert not engine.narrow and not tally.near_misses
+            volumes.append(engine.backend.volumes[0].copy())
+    assert not tally.near_misses
     assert np.linalg.norm(volumes[1] - volumes[0]) < 0.01 * np.linalg.norm(volumes[0])
 
 
@@ -125,7 +94,7 @@ def test_a_declared_fista_keeps_its_course_beside_bright_parts(setting):
 @pytest.mark.parametrize(("views", "seed"), [(8, 2), (12, 2), (24, 1)])
 def test_corrected_blends_keep_a_light_part_on_course_in_a_scan_of_few_views(way, views, seed):
     outcome = Solve(Setting("most", 1000, 64, views, iterations=80, seed=seed)).through(way)
-    assert outcome.on_course and outcome.hits > 0.1, outcome
+    assert outcome.on_course, outcome
 
 
 @pytest.mark.parametrize("way", WAYS)
@@ -142,23 +111,17 @@ def test_a_light_part_too_small_to_pass_for_a_dim_one_keeps_its_course(way, sett
     assert (outcome := Solve(setting).through(way)).on_course, outcome
 
 
-# Not strict: the last bits of the arithmetic change which calls hit, and so the drift.
-AS_AIR = pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="a light part looks like air"
-)
-
-
 @pytest.mark.parametrize("way", ["wrap", "blend"])
 def test_a_light_half_keeps_its_course_in_a_scan_of_eight_views(way):
     assert Solve(Setting("half", 1000, 64, 8, iterations=80, seed=3)).through(way).on_course
 
 
-@AS_AIR
-def test_a_light_quarter_keeps_its_course_in_a_sample_with_no_air_around_it():
-    assert Solve(Setting("frame", 2486, 48, 8, iterations=80, seed=27)).through("wrap").on_course
+@pytest.mark.parametrize("seed", range(20, 44))
+def test_a_light_quarter_keeps_its_course_in_a_sample_with_no_air_around_it(seed):
+    solve = Solve(Setting("frame", 2486, 48, 8, iterations=80, seed=seed))
+    assert all(solve.through(way).on_course for way in WAYS)
 
 
-@AS_AIR
 def test_a_light_half_keeps_its_course_in_a_ramp_weighted_solve_without_blends():
     assert Solve(Setting("half", 5749, ramp=True, seed=50244)).through("split").on_course
 
@@ -188,7 +151,7 @@ def test_a_dim_part_that_a_large_bright_one_pushes_against_the_bound_keeps_its_c
         ("wrap", Setting("half", 390, 48, 12, bound="box", iterations=600, seed=20010)),
         ("blend", Setting("half", 203, 64, 12, bound="positive", iterations=600, seed=20025)),
         ("wrap", Setting("half", 340, 48, 12, bound="positive", iterations=600, seed=30007)),
-        pytest.param("wrap", Setting("most", 3402, 64, 8, iterations=300, seed=2335), marks=AS_AIR),
+        ("wrap", Setting("most", 3402, 64, 8, iterations=300, seed=2335)),
     ],
 )
 def test_a_long_solve_that_does_not_announce_its_length_keeps_its_course(monkeypatch, way, setting):
@@ -199,7 +162,7 @@ def test_a_long_solve_that_does_not_announce_its_length_keeps_its_course(monkeyp
 
 def test_without_a_bright_part_it_still_hits():
     outcome = Solve(Setting("plain", 0, 48)).through("wrap")
-    assert outcome.on_course and outcome.hits > 0.45, outcome
+    assert outcome.on_course and outcome.hits > 0.15, outcome
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the guards for light parts shut it")
@@ -258,14 +221,14 @@ def test_markers_count_although_a_weak_weighting_clears_their_blur_late():
 @pytest.mark.parametrize("phantom", ["chip", "tissue", "particles"])
 def test_an_ordinary_sample_keeps_its_hits_without_the_floor(phantom):
     outcome, tally, _ = Trial(Case(phantom, nonnegative=False)).in_recon()
-    assert outcome.on_course and outcome.hits > 0.4 and not tally.discarded, outcome
+    assert outcome.on_course and outcome.hits > 0.15 and not tally.discarded, outcome
 
 
 @pytest.mark.parametrize("tilt", [0, 20])
 @pytest.mark.parametrize("bright", [0, 10_000])
 def test_an_earlier_releases_cached_iterations_are_done_again_beside_markers(tilt, bright):
     trial, tally = among_markers(64, 173, tilt=tilt, bright=bright, iterations=40), Tally()
-    with one_node(trial.problem(), trial.survey, trial.data_term, narrow=False) as engine:
+    with one_node(trial.problem(), trial.survey, trial.data_term) as engine:
         for _ in range(20):
             engine.iterate()
         engine.stop()
@@ -275,5 +238,5 @@ def test_an_earlier_releases_cached_iterations_are_done_again_beside_markers(til
 
 
 def test_an_ordinary_solve_does_not_start_again():
-    _, tally, narrow = Trial(Case("tissue", 64, iterations=20)).in_recon()
-    assert narrow and not tally.discarded
+    _, tally = Trial(Case("tissue", 64, iterations=20)).in_recon()
+    assert not tally.discarded

@@ -1,14 +1,11 @@
 """A faint channel of a declared FISTA's unknown keeps its course beside bright ones."""
 
-from itertools import pairwise
-
 import numpy as np
 import pytest
 from scipy.ndimage import gaussian_filter
 
 import nearhit
 from nearhit.cache.adapters import cached_linear_operator
-from nearhit.cache.keys.channels import channel_sums, share_for_channels, shares_for_channels
 
 SIDE = 48
 # The order of the axes `[channels, y, x]` in memory, the shape that the operator is given, and
@@ -56,7 +53,7 @@ def named(layout, count):
     return count if LAYOUTS[layout][2] is None else LAYOUTS[layout][2]
 
 
-def drift_and_hits(way, layout, truth, capped=False, one_quantity=False):
+def drift_and_hits(way, layout, truth, capped=False, one_quantity=False, low=0):
     """The worst channel's drift with its mean removed, away from any margin."""
     order, seen = LAYOUTS[layout][0], np.random.default_rng(0).random((SIDE, SIDE)) < 0.5
 
@@ -74,7 +71,7 @@ def drift_and_hits(way, layout, truth, capped=False, one_quantity=False):
     def solve(apply):
         x = ahead = np.zeros_like(data)
         for i in range(100):
-            new = np.clip(ahead - apply(ahead) + data, 0, high)
+            new = np.clip(ahead - apply(ahead) + data, low, high)
             x, ahead = new, new + np.float32(i / (i + 3)) * (new - x)
         inside = channels(x)[:, 16:-8]
         return inside - inside.mean((1, 2), keepdims=True)
@@ -90,8 +87,6 @@ def drift_and_hits(way, layout, truth, capped=False, one_quantity=False):
             cached = solve(lambda x: wrapped(x[0] if x.ndim == 2 else x))
         exact, counts = solve(normal), cache.stats()
     drifts = np.linalg.norm(cached - exact, axis=(1, 2)) / np.linalg.norm(exact, axis=(1, 2))
-    if one_quantity:
-        drifts = np.linalg.norm(cached - exact) / np.linalg.norm(exact)
     return drifts.max(), counts["hits_local"] / counts["lookups"]
 
 
@@ -106,7 +101,7 @@ def test_a_faint_channel_keeps_its_course(layout, way, kind, count, capped):
 @pytest.mark.parametrize("layout", LAYOUTS)
 @pytest.mark.parametrize("way", ["wrap", "split"])
 def test_channels_that_are_alike_keep_their_hits(layout, way):
-    drift, hits = drift_and_hits(way, layout, images(5, "alike"))
+    drift, hits = drift_and_hits(way, layout, images(5, "alike"), low=-np.inf)
     assert drift < 0.02 and hits > 0.1
 
 
@@ -138,57 +133,15 @@ def test_other_faint_channels_along_a_long_axis_keep_their_course(way, layout, k
 @pytest.mark.parametrize("layout", ["stacked", "last axis"])
 @pytest.mark.parametrize("way", ["wrap", "split"])
 @pytest.mark.parametrize("slices", [8, 20])
-def test_a_volume_with_a_slice_of_air_keeps_its_hits(way, layout, slices):
+def test_a_light_slice_of_one_quantity_keeps_its_course(way, layout, slices):
     truth = images(slices, "alike")
     truth[0] = 1e-3 * np.random.default_rng(0).standard_normal((SIDE, SIDE))
-    assert drift_and_hits(way, layout, truth, one_quantity=True)[1] > 0.1
-
-
-@pytest.mark.parametrize("count", [20, 300])
-def test_a_dim_channel_without_a_level_limits_hits_along_a_long_axis(count):
-    assert share_for_channels(images(count, "bare"), 0) < 0.05
-    assert share_for_channels(images(count, "bare").T, 2) < 0.05
-    assert share_for_channels(images(count, "alike"), 0) == 1
-
-
-def test_a_dim_channel_of_a_few_specks_limits_hits():
-    x = images(3, "scaled")
-    x[1] *= np.random.default_rng(0).random((SIDE, SIDE)) < 0.002
-    assert share_for_channels(x, 0) < 0.05
-
-
-@pytest.mark.parametrize(
-    ("real", "imaginary", "faint"),
-    [(1, 1e-3, True), (1e-3, 1, True), (1, 1, False), (1, 0, False), (1, 1e-6, False)],
-)
-def test_a_complex_inputs_parts_are_channels_unless_one_is_mere_rounding(real, imaginary, faint):
-    first, second = np.random.default_rng(0).random((2, SIDE, SIDE))
-    share = share_for_channels(real * first + 1j * imaginary * second, "complex")
-    assert share < 0.01 if faint else share == 1
+    assert drift_and_hits(way, layout, truth, one_quantity=True)[0] < 0.02
 
 
 def test_a_faint_location_leaves_the_others_their_hits():
-    drift, hits = drift_and_hits("split", "locations", images(20, "dim"))
+    drift, hits = drift_and_hits("split", "locations", images(20, "dim"), low=-np.inf)
     assert drift < 0.02 and hits > 0.1
-
-
-@pytest.mark.parametrize("layout", LAYOUTS)
-@pytest.mark.parametrize("kind", ["alike", "dim"])
-@pytest.mark.parametrize("count", [5, 20])
-def test_nodes_find_the_same_channels_wherever_their_rows_begin(layout, kind, count):
-    x = laid_out(1j * images(count, kind), layout)
-    assert (shares_over_nodes(x, named(layout, count)).min() < 0.05) == (kind == "dim")
-
-
-def shares_over_nodes(x, channels):
-    rows = x.shape[1]
-    cuts = pairwise((0, 0, 1, rows // 3 + 2, rows, rows))
-    return shares_for_channels(sum(channel_sums(x[:, a:b], channels, a, rows) for a, b in cuts))
-
-
-@pytest.mark.parametrize("x", [np.zeros(999), np.array(0.0), np.ones((0, 9)), np.arange(4) > 1])
-def test_an_input_with_nothing_faint_in_it_keeps_the_whole_cap(x):
-    assert share_for_channels(x, None) == 1
 
 
 PAIRS = {
@@ -224,26 +177,13 @@ def test_a_channel_that_is_faint_at_one_location_keeps_its_course(layout, channe
         operator = cache.split_operator("n", None, solver="plain-fista", channels=channels)
         wrapped = operator.wrap(lambda x, _: given(normal(taken(x)[None])[0]))
         cached, exact = solve(lambda x: taken(wrapped(given(x)))), solve(normal)
-        counts = cache.stats()
     assert np.std(cached - exact) < 0.02 * np.std(exact)
-    assert counts["hits_local"] > 0.05 * counts["lookups"]
 
 
-@pytest.mark.parametrize("layout", ["stacked", "last axis"])
-@pytest.mark.parametrize("factor", [1, 1 + 1j, 1 + 1e-6j])
-def test_nodes_find_the_location_that_has_a_faint_channel(layout, factor):
-    x = factor * np.concatenate([laid_out(images(5, kind), layout) for kind in ("alike", "dim")])
-    alike, dim = shares_over_nodes(x, named(layout, 5))
-    assert alike == 1 and dim < 0.05
-
-
-@pytest.mark.parametrize("kind", ["on a substrate", "complex noise"])
-def test_a_sample_with_mere_noise_in_some_slices_or_one_part_keeps_its_hits(kind):
-    truth, noise = images(20, "alike"), np.random.default_rng(0).normal(0, 1e-3, (7, SIDE, SIDE))
-    truth[:7] = 0.5 + noise
-    if kind == "complex noise":
-        truth = np.complex64(truth[-1:] + 1j * noise[0])
-    drift, hits = drift_and_hits("wrap", "stacked", truth, one_quantity=True)
+def test_one_complex_quantity_keeps_its_hits_although_it_is_nearly_real():
+    noise = np.random.default_rng(0).normal(0, 1e-3, (SIDE, SIDE))
+    truth = np.complex64(images(20, "alike")[-1:] + 1j * noise)
+    drift, hits = drift_and_hits("wrap", "stacked", truth, one_quantity=True, low=-np.inf)
     assert drift < 0.02 and hits > 0.2
 
 

@@ -291,14 +291,9 @@ def test_fista_that_guards_its_objective_ends_on_course_or_in_an_error(way, reme
             assert drift(x, solve(normal)) < 0.01
 
 
-COASTS = pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="it slows down as smoothly as a FISTA that settles"
-)
-
-
 @pytest.mark.parametrize("way", ["wrap", "split"])
 @pytest.mark.parametrize("seed", [0, 1, 5])
-@pytest.mark.parametrize("rejects", [True, pytest.param(False, marks=COASTS)])
+@pytest.mark.parametrize("rejects", [True, False])
 def test_fista_that_halves_its_step_ends_on_course_or_in_an_error(way, seed, rejects):
     """It goes back to its last good input, or else keeps its momentum."""
 
@@ -450,6 +445,7 @@ UNTOLD = pytest.mark.xfail(strict=True, raises=nearhit.NearhitError, reason="a r
 @pytest.mark.parametrize("way", WAYS)
 @pytest.mark.parametrize(("marked", "calls"), [(True, 1), (True, 2), (False, 1)])
 @pytest.mark.parametrize("iterations", [80, pytest.param(None, marks=UNTOLD)])
+@pytest.mark.usefixtures("no_faint_part")
 def test_plain_fista_may_evaluate_its_answer_after_the_last_iteration(
     iterations, marked, calls, way
 ):
@@ -462,6 +458,7 @@ def test_plain_fista_may_evaluate_its_answer_after_the_last_iteration(
 
 @pytest.mark.parametrize("way", WAYS)
 @pytest.mark.parametrize("marks", ["none", "all", "all but the last"])
+@pytest.mark.usefixtures("no_faint_part")
 def test_a_last_input_without_momentum_gets_the_error_unless_the_length_is_known(way, marks):
     cache = connect()
     apply = through(cache, way, "plain-fista")

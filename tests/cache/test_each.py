@@ -8,6 +8,7 @@ import pytest
 
 from nearhit.cache.policy.each import MANY, ONE
 from nearhit.cache.policy.gates import CAUTIOUS, Gates, compare_results, fit_blends, inner_products
+from nearhit.cache.policy.result_errors import Faintest
 from nearhit.cache.policy.reuse import ReusePolicy
 from nearhit.cache.policy.solver_path import SolverPath
 
@@ -31,7 +32,9 @@ def decisions(gates, linear, locations):
     for done in range(400):
         key = np.float32(base + 0.97**done * first + 0.95**done * second)
         fit = fit_blends(inner_products(shaped(key), shaped(stored)), 0.5, linear)
-        decision = policy.decide(path, done, path.follow(shaped(key)), fit.norm, fit)
+        decision = policy.decide(
+            path, done, path.follow(shaped(key)), Faintest(fit.norm, fit.norm), fit
+        )
         made.append((bool(np.any(decision.reuse)), bool(np.any(decision.audited))))
         if not made[-1][0]:
             squares = compare_results(shaped(key / 2), shaped(stored / 2), fit.weights, fit.nearest)

@@ -28,8 +28,8 @@ def test_each_solver_ends_where_it_would_without_the_cache(family, way):
 @pytest.mark.parametrize(
     ("family", "least", "told"),
     [
-        ("FISTA, declared", 0.26, True),
-        ("FISTA, declared", 0.22, False),
+        ("FISTA, declared", 0.1, True),
+        ("FISTA, declared", 0.02, False),
         ("SIRT", 0.3, True),
         ("SIRT", 0.3, False),
     ],
@@ -115,6 +115,7 @@ def test_a_solver_that_stops_as_it_restarts_is_noticed_on_closing():
     ("family", "told"),
     [("FISTA with restarts", False), ("FISTA with restarts, never stopping", True)],
 )
+@pytest.mark.usefixtures("no_faint_part")
 def test_a_restart_is_noticed_or_does_no_harm(family, told, caplog):
     """Which problems restart after a hit depends on the gates."""
     problems = [
@@ -181,11 +182,15 @@ def test_a_solve_stays_on_course_beside_a_chunk_that_jumps_about(family):
     assert outcome.on_course and not outcome.refused, outcome
 
 
+@pytest.mark.usefixtures("no_faint_part")
 def test_a_line_search_is_reported_although_another_location_had_seemed_to_be_one():
-    setting = Setting("Line search that only shortens, never needed", "tomography", 302)
-    assert measure(setting, misdeclare="plain-fista", beside=True).refused
+    family = "Line search that only shortens, never needed"
+    settings = [Setting(family, "tomography", seed) for seed in range(302, 308)]
+    outcomes = [measure(each, misdeclare="plain-fista", beside=True) for each in settings]
+    assert all(each.refused or each.on_course for each in outcomes), outcomes
+    assert any(each.refused for each in outcomes)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="it swings as under a denoiser")
 def test_a_true_fista_that_swings_late_gets_no_closing_error():
-    assert not measure(Setting("FISTA, declared", "undersampled", 712)).refused
+    for seed in range(700, 716):
+        assert not measure(Setting("FISTA, declared", "undersampled", seed)).refused

@@ -22,6 +22,7 @@ from tests.cache.split_nodes import (
     fista,
 )
 
+pytestmark = pytest.mark.usefixtures("no_faint_part")
 TRUTH = RNG.random((NY, PLANES, NX), np.float32)
 
 

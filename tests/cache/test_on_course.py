@@ -29,14 +29,22 @@ def trial(request):
 
 @pytest.mark.parametrize("blend", [False, True])
 @pytest.mark.parametrize("tolerance", [0.1, 1000])
+@pytest.mark.usefixtures("no_faint_part")
 def test_half_the_planes_hit_within_the_drift_limits_at_any_tolerance(trial, tolerance, blend):
-    outcome, stats = trial.cached(tolerance=tolerance, blend=blend)
+    outcome, stats = trial.cached(tolerance=tolerance, blend=blend, gates=Gates())
     assert outcome.on_course, outcome
     assert outcome.hits > 0.5
     assert stats["streams"][0]["audit_count"] >= 5
 
 
-def test_without_the_closed_loop_the_same_gates_leave_the_course(trial):
+@pytest.mark.parametrize("blend", [False, True])
+def test_the_default_gates_keep_the_course_at_any_tolerance(trial, blend):
+    assert trial.cached(tolerance=1000, blend=blend)[0].on_course
+
+
+@pytest.mark.usefixtures("no_faint_part")
+def test_without_the_closed_loop_the_same_gates_leave_the_course(trial, monkeypatch):
+    monkeypatch.setattr("nearhit.cache.policy.reuse._GAIN_MEMORY", 0)
     outcome, _ = trial.cached(tolerance=1000, gates=Gates(wobble=0, bend=np.inf, stride=np.inf))
     assert outcome.drift > 0.01
 

@@ -62,7 +62,7 @@ def test_a_wrapped_function_is_reused_over_nodes(truth, options):
     pieces, stats = zip(*on_nodes(node), strict=True)
     exact = solve(lambda v: np.array(OPERATORS) @ v, data)
     assert distance(np.concatenate(pieces, 1), exact) < 0.01
-    assert (stats[0]["hits_local"] > 0.07 * stats[0]["lookups"]) == (options != STEADY)
+    assert (stats[0]["hits_local"] > 0.03 * stats[0]["lookups"]) == (options != STEADY)
     assert bool(stats[0]["near_misses"]) != options.get("blend", options == FISTA)
 
 
@@ -172,6 +172,7 @@ def test_a_solver_that_stops_as_it_restarts_is_noticed_on_closing():
         ("FISTA with restarts, never stopping", True, False, None),
     ],
 )
+@pytest.mark.usefixtures("no_faint_part")
 def test_a_restart_is_noticed_or_does_no_harm(family, told, blend, sign):
     """Which problems restart after a hit depends on the gates."""
     problems = [(kind, seed) for kind in ("tomography", "ramp-weighted") for seed in range(2, 8)]

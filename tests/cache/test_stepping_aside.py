@@ -327,6 +327,7 @@ def test_seconds_saved_is_what_the_caller_gained(monkeypatch, way):
     assert claimed == pytest.approx(60 * 10 + 20 - clock[0], rel=0.25) and claimed > 400
 
 
+@pytest.mark.usefixtures("no_faint_part")
 def test_clients_in_lockstep_renew_their_results_in_the_same_iterations(monkeypatch):
     """Each result serves for one more step, and the clients' first hits come a step apart."""
     clock, computed = [0.0], np.zeros((2, 40))
@@ -369,6 +370,7 @@ def test_a_split_operator_waits_for_hits_only_while_its_inputs_head_somewhere(mo
 
 @pytest.mark.parametrize("solver", ["fixed-step", "plain-fista"])
 @pytest.mark.parametrize("useful", [False, True])
+@pytest.mark.usefixtures("no_faint_part")
 def test_a_split_operator_gains_or_steps_aside(monkeypatch, solver, useful):
     """On a clock that only the computing and the making of keys move."""
     clock, of_rows = [0.0], Sketch.of_rows

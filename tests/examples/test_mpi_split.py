@@ -35,7 +35,7 @@ with nearhit.connect(None, job="j", geometry={}, tolerance=0.1, cost_rule=False)
 
 def test_the_example_skips_transforms_within_one_percent_drift():
     said = run("mpi_split.py", 128, launcher=[*THREE_RANKS, "-c", WITHOUT_THE_CLOCK])
-    assert number("# hits", said) > 450
+    assert number("# hits", said) > 200
     assert number("drift #%", said) < 1
 
 

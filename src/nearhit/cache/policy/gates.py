@@ -40,7 +40,7 @@ class Fit(NamedTuple):
 
 @dataclass(frozen=True)
 class Gates:
-    """The constants of the rule. The defaults are for a solver known to be plain FISTA.
+    """The constants of the rule. The defaults suit a FISTA whose regulariser removes errors.
 
     `journal/closed-loop.md` says how they were measured.
     """

@@ -10,12 +10,12 @@ itself but an *allowance*, which four measurements cut down:
   stay shut until the path has been steady for a few calls.
 - **Stride.** Drift is about as large as the last allowances, so they are capped at a share of the
   input's size. The cap is higher while there are iterations left in which errors fade, and lower
-  for a faint input on a bright background or beside a bright part, or while the steps are much
-  longer than the cap. Where momentum keeps errors, the cap falls throughout the solve, and is one
-  on `result_errors`.
+  while the steps are much longer than the cap.
 - **Trust.** The riskiest hits are now and then computed anyway. An error well beyond what the
   gates predicted cuts the allowance, and so does a solver that swerves after a hit. It recovers
   only through clean audits.
+
+Every hit must also keep the cap on `result_errors`, which follows the input's faintest part.
 
 A solver that is declared to be plain FISTA gets wider gates. It loses them for good if it turns
 out to restart, to search along lines, or to call the operator more than once in an iteration.
@@ -28,19 +28,12 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from nearhit.cache.keys.bulk import bulk_share, dim_share
-from nearhit.cache.keys.contrast import levels_in, share_for_contrast, share_for_lasting_errors
 from nearhit.cache.keys.key import ROUNDING
+from nearhit.cache.policy import result_errors
 from nearhit.cache.policy.declaration import DeclarationCheck, nears_a_restart
-from nearhit.cache.policy.each import ONE, Each, Many
+from nearhit.cache.policy.each import ONE, Each
 from nearhit.cache.policy.gates import CAUTIOUS, Fit, Gates
-from nearhit.cache.policy.result_errors import (
-    ResultErrors,
-    Structure,
-    is_mostly_at_a_bound,
-    is_shrinking,
-    share_beside_zeros,
-)
+from nearhit.cache.policy.result_errors import Faintest
 from nearhit.cache.policy.solver_path import SolverPath
 
 AUDIT_SHARE = 0.01
@@ -60,7 +53,6 @@ _BEFORE_A_RESTART = 0.1  # of the allowance: about what a solver of unknown kind
 _BESIDE, _SLOW = 0.3, 1e-3
 _FULL_CAP_AT = 20  # the iteration, where errors don't fade
 _USUAL_SOLVE = 150  # iterations; in a longer solve those errors grow for longer
-_ZEROS_RAMP = 0.1  # unblended hits all but end under the lower cap, so it comes by degrees
 _SHORT_SOLVE = 60  # a shorter one ends with long steps, before it has made up for its last errors
 _UNTOLD = 3  # times as long as it has run, that a solve of unknown length is taken to last at most
 _DOUBTFUL = 0.1  # of full trust
@@ -107,7 +99,6 @@ class ReusePolicy:
         self.doubt: str | None = None  # the last reason to think that the declaration is wrong
         self._iterations = iterations or range(0)
         self._norm, self._measures_norm = norm, not norm
-        self._result_errors = None if gates.forgets else ResultErrors()
         self.trust = 1.0
         self._audit_credit = 0.0
         self._audits: deque[tuple[int, object, float]] = deque(maxlen=_AUDITS_KEPT)
@@ -120,58 +111,42 @@ class ReusePolicy:
         path: SolverPath,
         done: int,
         travel: Each,
-        size: Each,
+        faintest: Faintest,
         fit: Fit,
         identical: bool = False,
         again: bool = False,
         searching: bool = False,
         pace: float = 0.0,
-        share: Each = 1.0,
-        structure: Structure | None = None,
-        channel: Each = 1.0,
     ) -> Decision:
         """Judge the blends of a call that follows `done` iterations.
 
-        `travel` is from `course.follow`, summed over nodes. `size` is the norm of each input,
-        times its `share_of_cap`.
+        `travel` is from `course.follow`, summed over nodes.
         `identical` says that the entry's input is known to have the same bytes, and `again`
         that these locations have already been called in this iteration. A solver that is
         `searching` along lines gets no approximate result. `pace` is the step of the unknown's
-        other parts, where the caller decides for one at a time. Where locations have a common cap,
-        each gets its `share` of that.
-        A caller that blends gives the inputs' `structure`, and the share of a cap that each one's
-        faintest `channel` can bear. For a user's FISTA, the cap on `result_errors` then replaces
-        the one on the input's distance. Both apply to a fragile structure.
+        other parts, where the caller decides for one at a time.
         """
         iteration = self._iterations.start + done
         path.count_smooth_steps(travel)
         restarted = self._check_declaration(path, done, travel, fit, again, searching)
-        # A structure that allows no hit must not hide a false declaration.
-        is_hidden = again and done >= _OPENING and structure is not None and not structure.share
-        if self._gates_of(path).lag and (path.has_reused or is_hidden):
+        if self._gates_of(path).lag and (path.has_reused or (again and done >= _OPENING)):
             self._doubt_if(path, again, restarted and done >= _OPENING)
         each, gates = path.each, self._gates_of(path)
-        free, single, blend, cap, rounding = self._allowances(
-            path, iteration, travel, size, pace, share
+        contrast = result_errors.contrast(path, fit, faintest)
+        single, blend, cap, rounding = self._allowances(
+            path, iteration, travel, fit.norm, pace, contrast
         )
-        structure = None if gates.forgets else structure
-        if structure and not structure.is_fragile(self._iterations.stop):
-            single = blend = free
         unit = self._norm if gates.lag else path.slope
         gain = each.ratio(path.gain, unit)
         # Where nothing has been measured, no error exceeds the norm, but any may exceed the slope.
         gain = each.where(each.isfinite(gain), gain, 1.0 if gates.lag else 1e6)
         allowance = self.trust * each.where(fit.several, blend, single)
         load = gates.load(each, fit, gain, allowance, cap)
-        if errors := self._result_errors:
-            errors.follow(path, iteration, fit)
-            if is_shrinking(path) or path.unsettled:
-                load = each.full(path.locations, np.inf)
-            elif structure:
-                bearable, fading = self._over_time(each, each.fmin(structure.share, channel), done)
-                counted = each.maximum(gain, structure.least_gain)
-                capped = errors.load(gates, path, fit, counted, bearable, fading, self._norm)
-                load = each.maximum(load, capped / self.trust)
+        on_faintest = self._load_on_faintest(path, done, fit, gain, faintest)
+        load = each.maximum(load, on_faintest)
+        rounding = each.where(
+            each.isfinite(fit.residual) > each.isfinite(on_faintest), 0.0, rounding
+        )
         passed = ((load <= 1) & (not searching)) | identical
         audited = self._choose_audits(path, passed, load)
         reuse = passed ^ audited
@@ -201,9 +176,8 @@ class ReusePolicy:
         telling = each.isfinite(residual + errors) & (residual > ROUNDING * norm)
         gains = each.ratio(errors, residual)
         # A miss has a smoother residual than a close blend, and so often shows too low a gain.
-        memory = 0.0 if self._gates_of(path).lag else _GAIN_MEMORY
         gain, slope = each.at(path.gain, missed), each.at(path.slope, missed)
-        gain = each.where(telling, each.fmax(gains, memory * gain), gain)
+        gain = each.where(telling, each.fmax(gains, _GAIN_MEMORY * gain), gain)
         slope = each.where(telling, each.ratio(changes, each.at(fit.distance, missed)), slope)
         path.gain = each.put(path.gain, missed, gain)
         path.slope = each.put(path.slope, missed, slope)
@@ -233,21 +207,6 @@ class ReusePolicy:
         # Momentum carries an error on for about as long as it has run.
         return share * _FULL_CAP_AT / iteration
 
-    def share_of_cap(self, sums: np.ndarray, blends: bool = True) -> float:
-        """For an input with these sums of `contrast`, from a caller that `blends` or doesn't.
-
-        Where nothing damps streaks and noise, they pass for structure and raise the share. And only
-        momentum has been seen to spoil a dim part beside a large bright one.
-        """
-        contrast, levels = share_for_contrast(sums), levels_in(sums)
-        if not self.gates.forgets:
-            dim = dim_share(levels) ** 1.5
-            # A blend that gets this cap only for its zeros doesn't pay for them a second time.
-            if not (blends and not self._iterations and is_mostly_at_a_bound(levels)):
-                dim *= share_beside_zeros(levels, _ZEROS_RAMP)
-            contrast = min(contrast**2, share_for_lasting_errors(sums), dim)
-        return min(contrast, bulk_share(levels))
-
     def is_restless(self, path: SolverPath, done: int) -> bool:
         """Whether a declared FISTA may be about to show that it never settles."""
         return bool(self._check and self._check.is_restless(path, self._iterations.start + done))
@@ -275,15 +234,24 @@ class ReusePolicy:
             "least_straightness": self._least_straight,
         }
 
-    def _over_time(
-        self, each: Many, structure: Each, done: int
-    ) -> tuple[Each, tuple[float, float]]:
-        """The share of the cap on `result_errors`, and its fading now and at the solve's end."""
-        iteration, stop = self._iterations.start + done + 1, self._iterations.stop
-        # A long solve resolves fainter parts than show at first, and at first all is blurred.
-        share = structure * each.maximum(structure, _USUAL_SOLVE / max(stop, _USUAL_SOLVE))
-        now = self.fading(done) * min(iteration / _FULL_CAP_AT, 1.0) ** 2
-        return share, (now, self.fading(max(done, len(self._iterations) - 1)))
+    def _load_on_faintest(
+        self, path: SolverPath, done: int, fit: Fit, gain: Each, faintest: Faintest
+    ) -> Each:
+        """How much of the cap on `result_errors` each blend would use."""
+        each, iteration = path.each, self._iterations.start + done
+        sharpness = min((iteration + 1) / _FULL_CAP_AT, 1.0)  # at first, blur fills a light part
+        if self.gates.forgets:
+            return result_errors.fading_load(path, fit, faintest) / (self.trust * sharpness**2)
+        result_errors.follow(path, iteration, fit)
+        if result_errors.is_shrinking(path) or path.unsettled:
+            return each.full(path.locations, np.inf)
+        now = self.trust * self.fading(done) * sharpness**2
+        at_end = self.fading(max(done, (len(self._iterations) or _USUAL_SOLVE) - 1))
+        is_shut = result_errors.rounding_load(path, fit, faintest) > at_end
+        is_shut |= result_errors.is_fragile(fit, faintest, self._iterations.stop)
+        return each.where(
+            is_shut, np.inf, result_errors.lasting_load(path, fit, faintest, gain) / now
+        )
 
     def _gates_of(self, path: SolverPath) -> Gates:
         unproven = self._check and not self._check.plausible
@@ -317,9 +285,15 @@ class ReusePolicy:
         return path.each.sqrt(path.each.pooled(squares) if shared else squares)
 
     def _allowances(
-        self, path: SolverPath, iteration: int, travel: Each, size: Each, pace: float, own: Each
+        self,
+        path: SolverPath,
+        iteration: int,
+        travel: Each,
+        size: Each,
+        pace: float,
+        contrast: float,
     ) -> list[Each]:
-        """Uncapped, for one entry and for a blend; the cap for one, and a near miss's rounding."""
+        """For one entry and for a blend; the cap for one, and a near miss's rounding."""
         each, gates = path.each, self._gates_of(path)
         where, fmin, ratio = each.where, each.fmin, each.ratio
         step, progress, turn = (self._pooled(path, row) for row in travel[:3])
@@ -337,15 +311,17 @@ class ReusePolicy:
         if restarting:
             share *= _BEFORE_A_RESTART if each is ONE else 0.0
         fading = self.fading(iteration - self._iterations.start)
-        size = self._pooled(path, size * size) * fading * (own if gates.lag else 1.0)
+        size = self._pooled(path, size * size) * fading
         caps = gates.stride * size, gates.blend_stride * size
         # A solve with such long steps will end unsettled, before its errors have faded.
         counted = (
             max(step, min(_BESIDE * pace, _SLOW * size / fading)) if pace and gates.lag else step
         )
-        capped = counted, *(fmin(counted, cap * fmin(1.0, ratio(cap, step))) for cap in caps)
+        capped = [fmin(counted, cap * fmin(1.0, ratio(cap, step))) for cap in caps]
+        if not gates.forgets:  # the cap is then on `result_errors`
+            capped = [counted, counted]
         # Rounding is noise, not lag, and the next message makes up for it: no path is too bent.
-        rounding = _ROUNDING[gates.lag] * (caps[0] if gates.lag else size / fading)
+        rounding = _ROUNDING[gates.lag] * contrast * (caps[0] if gates.lag else size / fading)
         rounding = where(moving, fmin(rounding, _ROUNDING[gates.lag] * step), rounding)
         allowances = [where(steady, allowance * share, 0.0) for allowance in capped]
         return [*allowances, caps[0], rounding]

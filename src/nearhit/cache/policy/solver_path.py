@@ -54,7 +54,7 @@ _NUMBERS = (
     "slope",
     "result_size",
     "run",
-    "first_step",
+    "stretch",
     "first_norm",
     "unsettled",
     "turning",
@@ -94,7 +94,7 @@ class SolverPath:
         self.reused = each.full(locations, False)  # whether the last results were approximate
         self.run = each.full(locations, 0.0)  # how many in a row were
         self.norm = self.first_norm = 0.0  # of the last inputs, and of the first, fading
-        self.first_step = 0.0  # if it was seen to set out from zero
+        self.stretch = each.full(locations, 1.0)  # its longest step, over the inverse norm
         self.unsettled = 0.0  # calls in which it turned too much, less those since that did not
         # A fading mean of its turns times the iteration, as a share of the input, and the lowest.
         self.turning, self.least_turning = _FIRST_TURNING, math.inf

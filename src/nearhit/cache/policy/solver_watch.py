@@ -6,13 +6,12 @@ from nearhit.cache.native._vectors import moments
 from nearhit.cache.policy.declaration import PATIENCE, REACTION, DeclarationCheck
 from nearhit.cache.policy.gates import CAUTIOUS, Gates
 from nearhit.cache.policy.momentum import MomentumWatch
-from nearhit.cache.policy.result_errors import Structure, is_shrinking
+from nearhit.cache.policy.result_errors import is_shrinking
 from nearhit.cache.policy.reuse import Decision
 from nearhit.cache.policy.solver_path import LineSearchWatch
 
 _MOST_DIFFERENCES = 12
-_FAINT, _BLURRED = 0.15, 10
-"""FISTA bears no differences under this `share_of_cap`, which may not show until this iteration."""
+_BLURRED = 10  # iterations in which a light part may not show yet
 
 
 class SolverWatch:
@@ -22,10 +21,6 @@ class SolverWatch:
         self.check = DeclarationCheck(len(iterations or ())) if gates.lag else None
         self.line_search = LineSearchWatch()
         self.swings = MomentumWatch()
-        self.structure = Structure()
-        self.began_at_zero = False
-        self.contrast = 1.0
-        """The latest input's `share_of_cap`."""
         self._differences = np.zeros(locations)  # since each location last travelled whole
         self._keys: np.ndarray | None = None  # of the last call
         self._iterations = 0
@@ -50,10 +45,10 @@ class SolverWatch:
         the last may take another course after any rounding.
         """
         self._differences += missing
-        due = self._differences > _MOST_DIFFERENCES * self.contrast
+        due = self._differences > _MOST_DIFFERENCES
         due |= self.swings.seen
         if self.check:
-            due |= decision.iteration < _BLURRED or self.contrast < _FAINT
+            due |= decision.iteration < _BLURRED
             due |= is_shrinking(decision.path)
         if not decision.pooled:
             due |= (decision.path.bend > CAUTIOUS.bend) | (not decision.path.is_smooth)

@@ -10,9 +10,9 @@ from collections import deque
 
 import msgspec
 
+from nearhit.cache.keys.parts import Shares
 from nearhit.cache.local.entry import Entry
 from nearhit.cache.operator_entries import OperatorEntries
-from nearhit.cache.policy.result_errors import Structure
 from nearhit.cache.policy.reuse import Lessons, ReusePolicy
 from nearhit.cache.policy.solver_path import PathState
 from nearhit.cache.solve.inputs import Input
@@ -35,9 +35,7 @@ class _Note(msgspec.Struct, array_like=True):
     searching: bool
     symmetric: bool
     seconds: tuple[float, ...]
-    structure: Structure
-    contrast: float | None
-    channel: float | None
+    faintest: Shares
     bears_lag: bool
     streak: int
 
@@ -111,9 +109,7 @@ class Handover:
                 place.search.seen,
                 bool(place.symmetric),
                 place.seconds,
-                place.structure,
-                place.contrast,
-                place.channel and float(place.channel),
+                place.faintest,
                 place.bears_lag,
                 streak,
             )
@@ -146,7 +142,5 @@ class Handover:
         place.search.seen |= note.searching
         place.symmetric &= note.symmetric
         place.seconds, place.drifting = place.seconds or note.seconds, None
-        place.structure, place.bears_lag = note.structure, note.bears_lag
-        # The count of calls says when these are measured again.
-        place.contrast, place.channel, place.streak = note.contrast, note.channel, note.streak
+        place.faintest, place.bears_lag, place.streak = note.faintest, note.bears_lag, note.streak
         self._policy.take(note.lessons)

@@ -6,8 +6,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from nearhit.cache.keys import channels
-from nearhit.cache.keys.contrast import contrast_of_array, levels_in
+from nearhit.cache.keys.channels import check_fit
 from nearhit.cache.native._vectors import moments
 from nearhit.cache.operator_entries import Declaration
 from nearhit.cache.policy.declaration import (
@@ -20,7 +19,7 @@ from nearhit.cache.policy.declaration import (
 )
 from nearhit.cache.policy.each import Each
 from nearhit.cache.policy.gates import CAUTIOUS
-from nearhit.cache.policy.result_errors import has_met_a_bound
+from nearhit.cache.policy.result_errors import FADING_CAP, Faintest
 from nearhit.cache.policy.reuse import Decision, ReusePolicy
 from nearhit.cache.policy.slow_drift import steps_of_lag
 from nearhit.cache.policy.solver_path import SolverPath
@@ -31,7 +30,6 @@ from nearhit.cache.solve.offers import NO_OFFER
 
 _LONG_GAP = 4  # bypassed calls, whose mean step would make the next look like a sharp bend
 _ALONE = 3  # rounds; after a swing, the gates stay shut for longer than this
-_CONTRAST_LASTS = 4  # calls
 # Hits start once a step is about as short as the gates' cap, or sooner on a straight path.
 _CAPS, _STRAIGHT = 2.0, 0.05
 _CAPS_OF_RESULTS = 5.0  # the same, where the cap is on the error in the result
@@ -95,16 +93,18 @@ class Judge:
                 self._warn(self._declared.why_exact)
             miss.promising = None if path.change is None else offer.identical or not step
             miss.decision = policy.decide(
-                path, admission.iteration, travel, 0.0, offer.fit, offer.identical, searching=True
+                path,
+                admission.iteration,
+                travel,
+                Faintest(),
+                offer.fit,
+                offer.identical,
+                searching=True,
             )
             return miss
-        if place.channel is None and self._declared.channels is not None:
-            self._share_for_channels(x)  # raises now, not in mid-solve, if they don't fit
-            place.channel = 0.0
-        if admission.round == 0:
-            place.began_at_zero = exact
-        elif admission.round == 1 and place.began_at_zero:
-            path.first_step = norm
+        if path.change is None:  # raise now, and not in mid-solve
+            for each in x.request.arrays:
+                check_fit(each.shape or (1,), each.dtype, self._declared.channels)
         place.search.follow(position)
         fading = policy.fading(admission.iteration)
         straight = path.seen_steps >= 2 and turn < _STRAIGHT * step
@@ -121,34 +121,11 @@ class Judge:
             self._warn(RUNS_UP)
         only_watched = place.only_watched == admission.round
         may_drift = straight and plain and not (waits or only_watched)
-        size = 0.0  # its norm, less where most of that is background
-        if may_drift or (offer.entries and not (offer.identical or exact)):
-            if place.contrast is None or place.streak % _CONTRAST_LASTS == 0:
-                sums = contrast_of_array(x.keyed, norm * norm)
-                place.contrast = policy.share_of_cap(sums)
-                if not policy.gates.forgets:
-                    place.structure.measure(sums)
-                    # A chunk that moves would have to fetch its earlier results at every miss.
-                    is_at_a_bound = place.is_at_a_bound or has_met_a_bound(levels_in(sums))
-                    place.is_at_a_bound = is_at_a_bound and not admission.moving
-            if not place.channel or place.streak % channels.lifetime(admission.round) == 0:
-                place.channel = self._share_for_channels(x)
-            size = norm * min(place.contrast, place.channel)
+        faintest = Faintest(*[norm * share for share in place.faintest])
         seen = offer.identical, again, waits, admission.pace
-        decision = policy.decide(
-            path,
-            admission.iteration,
-            travel,
-            size,
-            offer.fit,
-            *seen,
-            structure=place.structure,
-            channel=place.channel or 0.0,
-        )
+        decision = policy.decide(path, admission.iteration, travel, faintest, offer.fit, *seen)
         if decision.reuse and not offer.identical:
-            is_corrected = place.symmetric and place.is_at_a_bound
-            is_safe = is_corrected or place.structure.bears_uncorrected(decision.gain)
-            if only_watched or decision.load > admission.bearable_load or not is_safe:
+            if only_watched or decision.load > admission.bearable_load:
                 decision, path.reused = decision._replace(reuse=False), False
             elif decision.pooled:
                 place.watched_until = admission.round + REACTION
@@ -157,17 +134,12 @@ class Judge:
         if was_drifting and offer.entries and not decision.reuse:  # it can audit those hits
             decision = decision._replace(audited=True, allowed_error=math.nan)
         if may_drift:
-            farthest = policy.trust * min(radius, CAUTIOUS.stride * size * fading)
+            farthest = policy.trust * min(
+                radius, CAUTIOUS.stride * norm * fading, FADING_CAP * min(faintest) * min(fading, 1)
+            )
             miss.lag = steps_of_lag(step, turn, admission.pace, farthest)
         miss.decision, place.bears_lag = decision, decision.pooled
         return miss
-
-    def _share_for_channels(self, x: Input) -> float:
-        """The arrays of a tuple count as channels too."""
-        named = self._declared.channels
-        if named is None and (len(x.request.arrays) == 1 or self._policy.gates.forgets):
-            return 1.0
-        return min(channels.share_for_channels(each, named) for each in x.request.arrays)
 
     def _has_momentum(self, place: Location, key: np.ndarray) -> bool:
         """Whether the location's inputs swing as those of its declared solver can't."""

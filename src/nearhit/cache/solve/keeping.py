@@ -8,6 +8,7 @@ import numpy as np
 
 from nearhit.cache import values
 from nearhit.cache.keys.key import as_floats, distance
+from nearhit.cache.keys.parts import faintest_shares
 from nearhit.cache.local.entry import Entry
 from nearhit.cache.local.metadata import Form, Metadata
 from nearhit.cache.operator_entries import OperatorEntries, deadline_for
@@ -44,16 +45,23 @@ class Keeper:
                 return None
         elif decision:
             self._learn(x.request.location, offer, decision, key, x.encoded.exact)
-        if place.unjudged == place.answered >= 0 and self.needs_input(place):
+            self.measure(place, x)
+        if place.unjudged == place.answered >= 0 and self._declared.gated and place.symmetric:
             # It skipped the gates, and is not worth two more passes. No blend will take it.
             products: energy.Products = ((x.digest(), math.nan),)
         else:
             products = self._products(place, x, y, form, (key, size), offer)
         return y, Metadata(y.dtype.str, y.shape, key.tobytes(), x.digest(), form, products)
 
+    def measure(self, place: Location, x: Input) -> None:
+        """Find the input's faintest part, for the calls that follow. No lookup waits for this."""
+        if self._declared.gated and not x.encoded.exact and place.measured != x.digest():
+            place.faintest = faintest_shares(x.request.arrays, self._declared.channels)
+            place.measured = x.digest()
+
     def needs_input(self, place: Location) -> bool:
         """Whether `examine` reads the input, beside the result."""
-        return self._declared.gated and place.corrects_energy
+        return self._declared.gated
 
     def make_room(self, place: Location, offer: Offer, alone: bool = False) -> None:
         """Free what the location's next result replaces, so that it goes to the same memory."""
@@ -68,7 +76,7 @@ class Keeper:
         with self._lock:
             if self._declared.per_location and all(e.id != entry.id for e in place.entries):
                 while len(place.entries) >= self._most(place):
-                    self._offers.retire(place, place.entries.popleft())
+                    self._context.store.supersede(place.entries.popleft())
                 place.entries.append(entry)
 
     def _most(self, place: Location) -> int:
@@ -78,7 +86,7 @@ class Keeper:
         """Free all but the location's latest results. Hold the lock."""
         place.drifting = None
         while len(place.entries) > kept:
-            self._offers.retire(place, place.entries.popleft())
+            self._context.store.supersede(place.entries.popleft())
 
     def abandon(self, place: Location) -> None:
         """Free all that the location holds. Hold the lock."""
@@ -96,7 +104,7 @@ class Keeper:
     ) -> energy.Products:
         """What `energy` needs of a new result `y`, whose key and norm are `gauged`."""
         store, (key, size) = self._context.store, gauged
-        if x.encoded.exact or not self.needs_input(place) or x.has_changed():
+        if x.encoded.exact or not (self._declared.gated and place.symmetric) or x.has_changed():
             return ()
         with self._lock:
             known = list(place.entries)

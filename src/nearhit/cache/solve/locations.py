@@ -8,13 +8,13 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from nearhit.cache.keys.parts import Shares
 from nearhit.cache.local.entry import Entry
 from nearhit.cache.local.metadata import Metadata
 from nearhit.cache.policy.budget import ProbeSchedule
 from nearhit.cache.policy.gates import Fit
 from nearhit.cache.policy.momentum import MomentumWatch
 from nearhit.cache.policy.repayment import Repayment
-from nearhit.cache.policy.result_errors import Structure
 from nearhit.cache.policy.solver_path import LineSearchWatch, SolverPath
 from nearhit.cache.solve.drifting import Drifting
 from nearhit.cache.solve.inputs import Input
@@ -91,18 +91,10 @@ class Location:
     alone_for: int = 0  # rounds in a row whose first calls were of one sequence
     leading: InputSequence | None = None  # that sequence
     squared_step: float = 0.0  # the last that was seen
-    contrast: float | None = None  # a recent input's `share_of_cap`
-    channel: float | None = None  # and its `share_for_channels`
-    structure: Structure = field(default_factory=Structure)
-    began_at_zero: bool = False
+    faintest: Shares = 0.0, 0.0, 1.0  # the `faintest_shares` of its last miss
+    measured: bytes = b""  # the digest of that input
     symmetric: bool = True  # as far as its results have shown
     bears_lag: bool = False  # whether its last call had the gates for FISTA
-    is_at_a_bound: bool = False  # whether a bound has been seen to hold values at zero
-
-    @property
-    def corrects_energy(self) -> bool:
-        """Blends must suit a line search until a FISTA is believed, and then a bound at zero."""
-        return self.symmetric and (not self.bears_lag or self.is_at_a_bound)
 
     def sequence_of(self, x: Input) -> InputSequence:
         """The sequence that an input continues, or a new one."""

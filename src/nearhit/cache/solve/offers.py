@@ -95,10 +95,6 @@ class Offers:
         answer = place.answers[question] = Answer(offer)
         return answer
 
-    def retire(self, place: Location, entry: Entry) -> None:
-        """Free an entry, as soon as no repeated call can need it. Hold the lock."""
-        self._store.supersede(entry)
-
     def forget(self, place: Location) -> None:
         """Drop a round's answers. Hold the lock."""
         if (charged := len(place.answers) - _FREE_ANSWERS) > 0:
@@ -179,7 +175,7 @@ class Offers:
 
     def as_returned(self, place: Location, offer: Offer) -> Offer:
         """The offer, saying whether a hit on it would now be corrected."""
-        if offer.identical or not (self._blends and offer.entries and place.corrects_energy):
+        if offer.identical or not (self._blends and offer.entries and place.symmetric):
             return offer
         used = [(e.input_digest, e.products) for e in compress(offer.described, offer.fit.used)]
         if place.bears_lag:  # which can do without, as when its earlier inputs had few zeros

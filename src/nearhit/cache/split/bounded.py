@@ -31,10 +31,8 @@ class BoundedBlends:
         of_results = inner_products(results.result_keys[:, 0], results.result_keys[:, 1:])
         return [aimed, of_results, self._products, self._across]
 
-    def correct(
-        self, decision: Decision, radius: float, sums: list[np.ndarray]
-    ) -> tuple[np.ndarray, Fit]:
-        """Where a symmetric operator's blend is to be reused, and the fit with its weights."""
+    def correct(self, decision: Decision, radius: float, sums: list[np.ndarray]) -> Fit:
+        """The fit, with better weights where a symmetric operator's blend is to be reused."""
         fit, reuse = decision.fit, decision.reuse
         of_inputs, of_results, products, across = sums
         aimed = fit_blends(of_inputs, radius, linear=True)
@@ -49,7 +47,7 @@ class BoundedBlends:
         blend_energy = np.einsum("pi,pij,pj->p", weights, products, weights)
         scale = 2 - blend_energy / np.where(usable, along, 1.0)
         weights = np.where(usable[:, None], scale[:, None] * weights, fit.weights)
-        return usable, fit._replace(weights=weights)
+        return fit._replace(weights=weights)
 
     def count_hits(self, keys: np.ndarray, decision: Decision, now: int) -> None:
         fit, reuse = decision.fit, decision.reuse

@@ -16,9 +16,9 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from nearhit.cache.context import Context
-from nearhit.cache.keys.channels import channel_sums, lifetime, shares_for_channels
-from nearhit.cache.keys.contrast import SUMS, contrast_of_array, contrast_of_rows, levels_in
+from nearhit.cache.keys.channels import check_fit
 from nearhit.cache.keys.key import RESOLUTION, accepted_distance, fingerprint
+from nearhit.cache.keys.parts import LEVELS, faintest_levels, levels_of_whole, summable
 from nearhit.cache.local.codes import PIECE
 from nearhit.cache.operator_entries import Declaration
 from nearhit.cache.policy import rounding
@@ -30,10 +30,9 @@ from nearhit.cache.policy.declaration import (
     RUNS_UP,
     rules_out_swings,
 )
-from nearhit.cache.policy.each import Each
 from nearhit.cache.policy.gates import Fit, fit_blends, inner_products
 from nearhit.cache.policy.momentum import OPENING
-from nearhit.cache.policy.result_errors import has_met_a_bound
+from nearhit.cache.policy.result_errors import Faintest, contrast
 from nearhit.cache.policy.reuse import Decision, ReusePolicy
 from nearhit.cache.policy.solver_path import SolverPath
 from nearhit.cache.policy.solver_watch import SolverWatch
@@ -93,7 +92,7 @@ class SplitOperator:
             SolverWatch(gates, context.iterations, layout.locations) if watch else None
             for _ in range(layout.streams)
         ]
-        results = [shared or InPlace(context, layout) for _ in watches]
+        results = [shared.for_one_stream() if shared else InPlace(context, layout) for _ in watches]
         self._streams = [
             Stream(
                 group,
@@ -112,11 +111,6 @@ class SplitOperator:
         self._bounded: BoundedBlends | None = None
         self._unsummed: _Measurements | None = None
         self._key_seconds = 0.0
-        self._contrast = np.zeros(SUMS)  # of the rows whose keys were made last
-        # Unless errors last, they are too small to spoil a faint location.
-        self._measures_channels = declared.channels is not None or not gates.forgets
-        self._channels = np.zeros(0)  # the latest `channel_sums`
-        self._keyed = 0  # calls of `keys_of`
         # The seconds that a whole location takes to travel, or 0 if they aren't worth saving.
         self._travelling: float | None = None
 
@@ -142,10 +136,12 @@ class SplitOperator:
         first = self._layout.first_row
         with np.errstate(all="ignore"):
             keys = self._context.sketch.of_rows(rows, first, pool)
-            squares = np.square(keys, dtype=float).sum()
+            before = np.square(keys, dtype=float).mean()
             keys = matrix(keys) if callable(matrix) else matrix.reshape(-1, len(keys)) @ keys
-            self._contrast = contrast_of_rows(rows.__getitem__, rows.shape, first, squares)
+            gain = np.sqrt(np.square(keys, dtype=float).mean() / before) if before else 1.0
         keys = keys.reshape(self._layout.locations, -1)
+        if self._gated:  # the matrix may carry an error at any location to the faintest part
+            keys = _with_levels(keys, faintest_levels(rows[None], None), gain)
         if self._solver is None:  # each input is made of all the rows
             common = fingerprint(rows, keys if callable(matrix) else matrix)
             keys = _with_digests(keys, [common] * len(keys))
@@ -159,13 +155,12 @@ class SplitOperator:
         started, layout = time.perf_counter(), self._layout
         lines = inputs.reshape(-1).view(np.float32).reshape(len(inputs), layout.rows, layout.width)
         keys = self._context.sketch.of_rows(lines.swapaxes(0, 1), layout.first_row)
-        self._contrast = contrast_of_array(inputs, np.square(keys, dtype=float).sum())
-        is_due = self._keyed % lifetime(self._keyed) == 0 or layout.streams > 1
-        if self._measures_channels and is_due:
-            named = self._declared.channels
-            self._channels = channel_sums(inputs, named, layout.first_row, layout.shape[0])
-        self._keyed += 1
         keys = np.pad(keys, ((0, 0), (0, (layout.images - 1) * keys.shape[1])))
+        if self._gated:
+            channels, shape = self._declared.channels, (layout.shape[0], *inputs.shape[2:])
+            is_flat = inputs.ndim == 2 and channels not in (0, -2)
+            check_fit(shape if is_flat else (len(inputs), *shape), inputs.dtype, channels)
+            keys = _with_levels(keys, faintest_levels(inputs, channels))
         if self._solver is None:
             keys = _with_digests(keys, list(map(fingerprint, inputs)))
         self._key_seconds = time.perf_counter() - started
@@ -192,21 +187,26 @@ class SplitOperator:
         """
         started = time.perf_counter()
         solve, count = self._streams[stream], len(out)
+        for other in self._streams:
+            if other is not solve:
+                other.repeats.vacate(out)
         if keys is not None and solve.repeats.answer(keys, out, lambda: compute(np.arange(count))):
             self.counts.bypassed += count
             return
         is_exact = solve.repeats.is_full or self._only_watches()
         if solve.watch:
             solve.watch.count_call()
-        digests = None
+        given, digests, levels = keys, None, np.zeros((LEVELS, 0))
         if keys is not None and self._solver is None:
             keys, digests = keys[:, :-_DIGEST], keys[:, -_DIGEST:]
+        elif keys is not None and self._gated:
+            keys, levels = keys[:, :-LEVELS], keys[:, -LEVELS:].T.astype(float)
         if is_exact or not (stages and self._gated):
             # This call renews results, but not the inputs that differences start from.
             solve.near = None
         elif keys is not None and not solve.near:
             self._start_near_misses(solve, out, stages)
-        decision = None if keys is None else self._decide(solve, keys, digests, inputs)
+        decision = None if keys is None else self._decide(solve, keys, digests, levels, inputs)
         if keys is None or decision is None:
             self._bypass(solve, count)
             compute(np.arange(count))
@@ -230,8 +230,8 @@ class SplitOperator:
         approximate = bool(hit.any() or solve.near)
         if digests is not None:
             solve.digests = digests.copy()
-        elif self._iteration:  # or nothing says where an iteration ends
-            solve.repeats.remember(keys, approximate)
+        elif self._iteration and given is not None:  # or nothing says where an iteration ends
+            solve.repeats.remember(given, out, approximate)
         if solve.watch and decision.pooled and approximate:
             solve.watch.count_approximate()
         solve.hits.append(hit)
@@ -308,7 +308,12 @@ class SplitOperator:
         self._payoff.bypass()
 
     def _decide(
-        self, solve: Stream, keys: np.ndarray, digests: np.ndarray | None, inputs: np.ndarray | None
+        self,
+        solve: Stream,
+        keys: np.ndarray,
+        digests: np.ndarray | None,
+        levels: np.ndarray,
+        inputs: np.ndarray | None,
     ) -> Decision | None:
         """Sum what the nodes know, and ask the policy. None if the keys are out of range."""
         last, self._unsummed = self._unsummed, None
@@ -321,16 +326,15 @@ class SplitOperator:
             self._bounded = None
         elif self._bounded:
             products = self._bounded.measure(inputs, keys, now)
-        gram, travel, contrast, retreat, moments, swing, changed, channels, *measured = sums(
+        gram, travel, levels, retreat, moments, swing, changed, *measured = sums(
             self._group,
             inner_products(keys, solve.results.keys),
             solve.path.follow(2 * keys[:, ::4]),  # a sample of each key is enough
-            self._contrast,
+            summable(levels, self._layout.rows / self._layout.shape[0]),
             np.array(watch.line_search.measure(sample) if watch else []),
             watch.moments(keys) if watch else np.zeros(0),
             swings.measure(sample, now) if swings else np.zeros(0),
             np.zeros(0) if digests is None else 1.0 * (digests != solve.digests).any(1),
-            self._channels,
             *((last.squares, last.seconds) if last else ()),
             *products,
         )
@@ -341,10 +345,6 @@ class SplitOperator:
         if swings:
             swings.judge(swing)
         squares = gram[:, 0, 0]
-        if watch and not solve.hits:
-            watch.began_at_zero = not squares.any()
-        elif watch and len(solve.hits) == 1 and watch.began_at_zero:
-            solve.path.first_step = math.sqrt(squares.mean())
         if not 1e-12 < math.sqrt(squares.max()) < 1e17 or not np.isfinite(gram).all():
             return None
         scale = math.sqrt(squares.mean())
@@ -352,52 +352,30 @@ class SplitOperator:
         fit = fit_blends(gram, radius, linear=solve.results.blends)
         if not self._gated:
             return self._without_gates(solve, fit, changed)
-        solve.contrast = solve.policy.share_of_cap(contrast, solve.results.blends)
-        faintness: Each = 1.0
-        of_locations: Each = 1.0
-        if channels.size:
-            of_locations = shares_for_channels(channels)
-            solve.contrast = min(solve.contrast, float(of_locations.max()))
-            # Neighbouring values are rounded alike, whatever their channels.
-            least = float(of_locations.min()) if channels[0, 0].size > 1 else 1.0
-            solve.finer = least / solve.contrast if least < solve.contrast else 1.0
-            faintness = of_locations / np.maximum(of_locations, solve.contrast or 1.0)
-        size = fit.norm * solve.contrast
+        sizes = levels_of_whole(levels) * math.sqrt(math.prod(self._layout.shape))
+        faintest = Faintest(np.minimum(sizes[0], fit.norm), *sizes[1:])
+        solve.contrast = contrast(solve.path, fit, faintest)
         done = max(len(solve.hits), self._iteration)
-        decide = partial(solve.policy.decide, solve.path, done, travel, size, fit, share=faintness)
+        decide = partial(solve.policy.decide, solve.path, done, travel, faintest, fit)
         if not watch:
             return decide()
         if solve.path.turns_back(travel):
             self._payoff.warm_up = 0
-        watch.contrast = solve.contrast
         watch.line_search.judge(retreat)
         solve.path.count_spread(moments)
         is_wary = self._solver == FIXED_STEP and watch.swings.is_wary
         waits = watch.line_search.seen or watch.swings.seen or is_wary
-        structure = watch.structure if solve.results.blends else None
-        if fit.used.any():  # until then it is mostly blur
-            watch.structure.measure(contrast)
-        decision = decide(
-            again=watch.again, searching=waits, structure=structure, channel=of_locations
-        )
+        decision = decide(again=watch.again, searching=waits)
         if watch.check and not decision.pooled:
             # It may not be FISTA, and unlike `wrap`'s, these blends can fail a line search.
             solve.path.reused = decision.reuse & ~np.asarray(fit.several)
             decision = decision._replace(reuse=solve.path.reused.copy())
-        corrected = np.zeros(len(keys), bool)
         if self._bounded:
-            corrected, fit = self._bounded.correct(decision, radius, measured[-len(products) :])
-        if watch.check:
-            is_safe = corrected | watch.structure.bears_uncorrected(decision.gain)
-            solve.path.reused = decision.reuse & is_safe
-            decision = decision._replace(reuse=solve.path.reused.copy())
-            solve.finer = min(solve.finer, watch.structure.share_of_rounding)
-        if self._bounded:
+            fit = self._bounded.correct(decision, radius, measured[-len(products) :])
             self._bounded.count_hits(keys, decision, now)
             decision = decision._replace(fit=fit)
         elif watch.check and isinstance(solve.results, Stored) and len(self._streams) == 1:
-            is_bounded = has_met_a_bound(levels_in(contrast))
-            self._bounded = BoundedBlends(solve.results) if is_bounded else None
+            self._bounded = BoundedBlends(solve.results)
         if solve.path.has_reused and solve.policy.is_restless(solve.path, done):
             watch.keep_watching()
         if watch.swings.seen:
@@ -447,3 +425,10 @@ def _with_digests(keys: np.ndarray, digests: list[bytes]) -> np.ndarray:
     """Equal keys don't prove equal inputs, so each is followed by the bytes of a digest."""
     numbers = np.frombuffer(b"".join(digests), np.uint8).reshape(-1, _DIGEST)
     return np.concatenate([keys, numbers], axis=1)
+
+
+def _with_levels(keys: np.ndarray, levels: np.ndarray, gain: float = 1.0) -> np.ndarray:
+    """Each key is followed by its `faintest_levels`, which so reach the stream that they are of."""
+    with np.errstate(all="ignore"):
+        each = np.broadcast_to(gain * levels.T, (len(keys), LEVELS))
+        return np.concatenate([keys, each], axis=1, dtype=keys.dtype)

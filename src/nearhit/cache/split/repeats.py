@@ -26,6 +26,8 @@ class Repeats:
         self._seen: set[bytes] = set()
         self._last: bytes | None = None
         self._is_last_approximate = False
+        self._answer: np.ndarray | None = None  # where the last lies, if it is approximate
+        self._is_moved = False
         # In the same order on every node, whose own rows may be the same in several calls.
         self._copies: list[tuple[bytes, np.ndarray | None]] = []
         self._charged = 0
@@ -37,6 +39,8 @@ class Repeats:
         """Collective. If the call is a repeat, see that `out` has its answer, and return True."""
         if not self._seen:
             return False
+        if self._is_moved:
+            out[...] = self._answer
         name, last = _name(keys), self._last
         saves = last is not None and self._is_last_approximate
         wanted = saves or name == last
@@ -47,6 +51,7 @@ class Repeats:
         votes = np.array([name not in self._seen, not (is_there and name == last), is_full])
         others = np.array([each != name or copy is None for each, copy in self._copies], bool)
         (is_new, is_gone, self.is_full), others = any_node(self._group, votes, others)
+        self._answer, self._is_moved = None if is_gone or not saves else out, False
         if not is_gone:
             return True
         if last and saves:
@@ -61,15 +66,22 @@ class Repeats:
             out[...] = self._copies[others.argmin()][1]
         return True
 
-    def remember(self, keys: np.ndarray, approximate: bool) -> None:
+    def vacate(self, out: np.ndarray) -> None:
+        """Another stream is about to fill this array."""
+        if self._answer is not None and np.may_share_memory(self._answer, out):
+            self._answer, self._is_moved = self._answer.copy(), True
+
+    def remember(self, keys: np.ndarray, out: np.ndarray, approximate: bool) -> None:
         """`out` now holds the answer for these keys."""
         self._last, self._is_last_approximate = _name(keys), approximate
+        self._answer = out if approximate else None
         self.has_approximated |= approximate
         self._seen.add(self._last)
 
     def next_iteration(self) -> None:
         self._seen.clear()
         self._copies.clear()
+        self._answer, self._is_moved = None, False
         self._charge(-self._charged)
         self._last, self.has_approximated, self.is_full = None, False, False
 

@@ -4,6 +4,7 @@
 `Stored` stores copies, and blends them: more hits, for about three times the memory traffic.
 """
 
+import copy
 import math
 from collections.abc import Callable
 from concurrent.futures import Executor
@@ -149,6 +150,12 @@ class Stored(SplitResults):
         self._scopes = [digest(layout.scope, p) for p in range(layout.locations)]
         self._entries: list[list[Entry | None]] = [[None] * slots for _ in self._scopes]
         context.store.reserve(layout.locations * slots * layout.piece_bytes)
+
+    def for_one_stream(self) -> "Stored":
+        """The same entries, with checksums that only this stream's answers renew."""
+        view = copy.copy(self)
+        view.sums = SealedRows(self._layout.locations, self._layout.rows)
+        return view
 
     @staticmethod
     def fits(context: Context, layout: SplitLayout) -> bool:

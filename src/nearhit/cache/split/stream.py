@@ -47,8 +47,7 @@ class Stream:
     repeats: Repeats
     digests: np.ndarray  # of this node's rows of the stored inputs, where only identical ones hit
     hits: list[np.ndarray] = field(default_factory=list)
-    contrast: float = 0.0  # the `share_of_cap` of its last inputs
-    finer: float = 1.0  # the share of the allowed rounding that their dimmest channel can bear
+    contrast: float = 0.0  # the share of the usual rounding that its last inputs bear
     near: NearMisses | None = None
     bits: list[int] = field(default_factory=list)  # of the inputs of each call's near misses
 
@@ -88,11 +87,7 @@ class Stream:
         # Without an entry, the difference is from zero.
         distance = np.where(np.isfinite(fit.distance), fit.distance, fit.norm) * ~reuse
         allowed, ordinary = decision.allowed_rounding, rounding.is_ordinary(1.0, self.contrast)
-        width, finer = (
-            rounding.bits_for(distance, share * allowed, decision.pooled, stages.damped, ordinary)
-            for share in (1.0, self.finer)
-        )
-        width = max(width, min(finer, rounding.WIDTHS[-2]))  # that channel may be mere air
+        width = rounding.bits_for(distance, allowed, decision.pooled, stages.damped, ordinary)
         shrunk = rounding.has_shrunk(fit.norm, near.largest, decision.pooled)
         shrunk |= near.too_extreme | (fit.norm < _SMALLEST)
         missing, shrunk, widths = any_node(

@@ -100,6 +100,10 @@ class Wrapper:
     def _compute(self, call: Arguments, miss: Miss | None) -> Any:
         if miss and self._driver.keeper.needs_input(miss.place) and call.overwrites_input():
             miss.x.request.copy_arrays()
+        if miss and miss.decision and miss.x.has_digest:  # now, as the function may change it
+            began = time.perf_counter()
+            self._driver.keeper.measure(miss.place, miss.x)
+            miss.spent += time.perf_counter() - began
         began = time.perf_counter()
         returned = call.compute()
         seconds = time.perf_counter() - began

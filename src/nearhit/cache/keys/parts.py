@@ -1,0 +1,125 @@
+"""The level of structure in the faintest part of an input, which sets the cap on errors.
+
+A hit's error spreads over the whole result. One that suits the input's norm can swamp a light part,
+a faint channel, or weak structure on a bright background. So every value is read, and the *shown*
+level is the least of any part:
+
+- A *run* is eight neighbours along any axis. Its level is their standard deviation, and the six
+  faintest runs count together.
+- A *slab* is a slice across any axis, or a few small ones. Its level follows from the range of its
+  values, so it shows a sparse part too.
+
+Equal neighbours mean that a bound or a prior holds them. It may be holding down a light part, which
+nothing shows until later. So such an input also has a *hidden* level, a small share of its whole
+structure. Its errors arise where held values meet free ones, so the fewer runs do that, the less
+error the whole may have.
+
+The *swinging* level is that of the runs with both signs, where a soft threshold may be at work.
+"""
+
+import math
+from functools import lru_cache
+
+import numpy as np
+
+from nearhit.cache.keys.channels import Channels, taken_apart
+from nearhit.cache.keys.key import as_floats
+from nearhit.cache.native._runs import scan
+
+_RUN, _KEPT = 8, 6  # as in _runs.c
+_SLAB, _FEWEST_SLABS = 1024, 8  # values in a slab, unless that leaves an axis too few
+_OF_RANGE = 0.1  # the level of a slab
+# If held and free values met in every run: of the standard deviation, and of the shown level.
+_HIDDEN, _OF_SHOWN = 0.018, 4.0
+_SAMPLES = 512
+_SHARPNESS = 8  # a sum of such powers is close to its largest term
+_CHANCE = 3 * _RUN, 1e-4  # values, and their share, in runs whose ties may be due to rounding
+
+LEVELS = 3
+Shares = tuple[float, float, float]
+
+
+def faintest_levels(x: np.ndarray, channels: Channels) -> np.ndarray:
+    """The shown, hidden and swinging level of each input `x[locations, ...]`. Infinite for none."""
+    levels = np.full((LEVELS, len(x)), math.inf)
+    for apart in taken_apart(x, channels) if x.size else ():
+        each = _levels(as_floats(apart).reshape(-1, *apart.shape[2:]))
+        levels = np.minimum(levels, each.reshape(LEVELS, len(x), -1).min(2))
+    return levels
+
+
+def faintest_shares(arrays: list[np.ndarray], channels: Channels) -> Shares:
+    """The least levels of whole arrays, each as a share of its array's root mean square."""
+    shares = np.array([1.0, math.inf, math.inf])
+    for x in map(np.atleast_1d, arrays):
+        named = channels % x.ndim + 1 if isinstance(channels, int) and x.ndim > 1 else channels
+        if norm := float(np.linalg.norm(as_floats(x))):
+            levels = faintest_levels(x[None], named)[:, 0]
+            shares = np.minimum(shares, levels * math.sqrt(x.size) / norm)
+    return float(shares[0]), float(shares[1]), float(shares[2])
+
+
+def summable(levels: np.ndarray, share: float) -> np.ndarray:
+    """The `faintest_levels` of one node's `share` of the inputs, in a form that adds up."""
+    with np.errstate(all="ignore"):
+        terms: np.ndarray = levels**-_SHARPNESS
+    terms[1] = share * np.where(np.isinf(levels[1]), 0, levels[1] ** 2)
+    return terms
+
+
+def levels_of_whole(total: np.ndarray) -> np.ndarray:
+    """From the sum of `summable` over the nodes."""
+    with np.errstate(all="ignore"):
+        levels: np.ndarray = total ** (-1 / _SHARPNESS)
+    levels[1] = np.where(total[1], np.sqrt(total[1]), np.inf)
+    return levels
+
+
+def _levels(arrays: np.ndarray) -> np.ndarray:
+    count, size = len(arrays), arrays[0].size
+    (levels, swinging), tied = np.full((2, count), math.inf), np.zeros(count)
+    for shape in _axes(arrays):
+        thickness = max(min(shape[1] // _FEWEST_SLABS, -(-_SLAB * shape[1] // size)), 1)
+        runs = np.tile([math.inf] * 2 * _KEPT + [0], (count, 1))
+        slabs = np.tile([math.inf, -math.inf, 0], (count, -(-shape[1] // thickness), 1))
+        scan(arrays, shape, thickness, runs, slabs)
+        low, high, nonzero = slabs.transpose(2, 0, 1)
+        # A few specks of haze in empty space are no part.
+        ranges = np.where(nonzero >= _RUN, high - low, (high.max(1) - low.min(1))[:, None])
+        of_slabs = _OF_RANGE * ranges.min(1, where=ranges > 0, initial=math.inf)
+        levels = np.minimum.reduce([levels, of_slabs, np.sqrt(runs[:, :_KEPT].mean(1))])
+        tied = np.maximum(tied, runs[:, -1])
+        swinging = np.minimum(swinging, np.sqrt(runs[:, _KEPT:-1].mean(1)))
+    is_held = tied > max(_CHANCE[0], _CHANCE[1] * size)
+    spread = np.where(is_held, arrays.reshape(count, -1).std(1), 1.0) if is_held.any() else 1.0
+    hidden = np.where(is_held, tied / size, np.inf) * np.minimum(
+        _HIDDEN * spread, _OF_SHOWN * levels
+    )
+    return np.array([levels, hidden, swinging])
+
+
+def _axes(arrays: np.ndarray) -> set[tuple[int, int, int]]:
+    """The shape of one of the arrays as `(outer, length, inner)`, for each of its axes."""
+    size, lengths = arrays[0].size, [n for n in arrays.shape[1:] if n > 1] or [1]
+    axes = {(math.prod(lengths[:i]), n, math.prod(lengths[i + 1 :])) for i, n in enumerate(lengths)}
+    if len(lengths) > 1:
+        return axes
+    # A flat vector hides its axes, whose strides divide its size. Likely ones are that of a square
+    # image, that at which values are most alike, and the longest, which is a multiple of others.
+    strides, places = _strides(size)
+    if not len(strides):
+        return axes
+    flat = arrays.reshape(len(arrays), size)
+    gaps = np.abs(flat[:, places + strides[:, None]] - flat[:, None, places])
+    unlike = np.log(gaps + np.finfo(flat.dtype).tiny).mean((0, 2))
+    likely = strides[np.r_[np.abs(np.log(strides**2 / size)).argmin(), unlike.argmin(), -1]]
+    return axes | {(1, size // stride, stride) for stride in likely.tolist()}
+
+
+@lru_cache(64)
+def _strides(size: int) -> tuple[np.ndarray, np.ndarray]:
+    """The divisors that leave room for a run, and places from which any of them can be tried."""
+    low = np.arange(2, math.isqrt(size) + 1)
+    divisors = np.union1d(low := low[size % low == 0], size // low)
+    places = np.random.default_rng(0).integers(size - size // _RUN, size=_SAMPLES)
+    return divisors[divisors <= size // _RUN], places

@@ -1,0 +1,86 @@
+"""Truly declared solvers keep a light part on course. See `benchmarks/reuse/light_parts.py`."""
+
+import numpy as np
+import pytest
+from scipy import fft
+from scipy.ndimage import gaussian_filter
+
+import nearhit
+from benchmarks.reuse.light_parts import LAYOUTS, Setting, Solve
+
+pytestmark = pytest.mark.usefixtures("one_blas_thread")
+FILLED = {"radius": 1.0, "prior": "none"}
+CASES = {
+    "a light location through keys": Setting("image", way="keys", **FILLED),
+    "without a watch": Setting("image", way="unwatched", **FILLED),
+    "a faint channel without momentum": Setting(
+        "image", 1e5, solver="primal-dual", layout="interleaved", dtype="d"
+    ),
+    "a very faint imaginary part": Setting("image", 1e5, layout="complex", radius=0.52, dtype="d"),
+    "a strip without a bound": Setting("quarter", operator="blur", way="unblended", **FILLED),
+    "cross-talk": Setting("image", 50, layout="interleaved", radius=0.52, cross_talk=0.3),
+    "a pocket": Setting("pocket", operator="halo", radius=1.0),
+    "a thin strip": Setting("strip", operator="blur", layout="flat", radius=1.0),
+    "a plain part": Setting("plain", operator="halo", radius=1.0),
+    "a sparse slice": Setting("sparse", layout="last", radius=1.0),
+}
+
+
+@pytest.fixture(autouse=True)
+def patient(monkeypatch):
+    for module in ("operator_entries", "reader", "split.results"):
+        monkeypatch.setattr(f"nearhit.cache.{module}.DEADLINE", 10.0)
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_a_light_part_keeps_its_course(case):
+    for seed in range(4):
+        assert (outcome := Solve(CASES[case]._replace(seed=seed)).outcome()).on_course, outcome
+
+
+@pytest.mark.parametrize("first", range(0, 120, 20))
+def test_drawn_solves_keep_their_course(first):
+    for setting in map(Setting.drawn, range(first, first + 20)):
+        assert (outcome := Solve(setting).outcome()).on_course, (setting, outcome)
+
+
+@pytest.mark.parametrize(
+    ("way", "layout"),
+    [("wrap", each) for each in LAYOUTS]
+    + [(way, "first") for way in ("locations", "split", "keys", "unwatched")],
+)
+@pytest.mark.parametrize(
+    ("solver", "radius", "least"), [("FISTA", 1, 0.2), ("FISTA", 0.45, 0.04), ("ISTA", 0.45, 0.14)]
+)
+def test_an_ordinary_sample_still_hits(way, layout, solver, radius, least):
+    outcome = Solve(Setting(solver=solver, way=way, layout=layout, radius=radius)).outcome()
+    assert outcome.on_course and outcome.hits > least, outcome
+
+
+@pytest.mark.parametrize("way", ["wrap", "split"])
+def test_a_step_that_amplifies_the_rounding_of_results_keeps_its_course(way):
+    n, iterations = 96, 200
+    gains = np.exp(-((3 * np.pi * np.hypot(fft.fftfreq(n)[:, None], fft.rfftfreq(n))) ** 2))
+
+    def filtered(by):
+        return lambda x, *_: fft.irfft2(fft.rfft2(x) * by.astype("f"))
+
+    def solve(apply):
+        x = ahead = np.zeros_like(data)
+        for k in range(iterations):
+            last, x = x, ahead - step(apply(ahead) - data)
+            ahead = x + k / (k + 3) * (x - last)
+        return x
+
+    normal, step = filtered(gains), filtered(0.95 / (gains + 0.001))
+    noise = np.random.default_rng(0).normal(size=(1, n, n))
+    data = normal(np.float32(1 + (gaussian_filter(noise, 2) > 0)))
+    options = {"tolerance": 0.1, "iterations": iterations, "cost_rule": False}
+    declared = {"solver": "plain-fista", "channels": None}
+    with nearhit.connect(None, job="j", geometry={}, **options) as cache:
+        if way == "wrap":
+            found = solve(cache.operator("n", linear=True, **declared).wrap(normal))
+        else:
+            found = solve(cache.split_operator("n", None, **declared).wrap(normal))
+    exact = solve(normal)
+    assert np.std(found - exact) < 0.01 * np.std(exact)

@@ -1,0 +1,88 @@
+"""The level of an input's faintest part, wherever that lies."""
+
+from itertools import pairwise, permutations
+
+import numpy as np
+import pytest
+
+from nearhit.cache.keys.parts import faintest_levels, faintest_shares, levels_of_whole, summable
+
+TEXTURE = np.random.default_rng(0).random((6, 48, 64))
+SPECKS = np.random.default_rng(1).random(TEXTURE.shape[1:])
+PARTS = {
+    "a slice": np.s_[2],
+    "a strip": np.s_[:, :, 29:32],
+    "a corner": np.s_[:3, :24, 40:],
+    "all but a slice": np.s_[1:],
+}
+
+
+def shown(x, channels=None):
+    return faintest_shares([x], channels)[0]
+
+
+@pytest.mark.parametrize("part", PARTS)
+@pytest.mark.parametrize("order", list(permutations(range(3))), ids=str)
+@pytest.mark.parametrize("background", [0, 1])
+@pytest.mark.parametrize("layout", [np.asarray, np.ravel])
+def test_a_light_or_plain_part_shows_in_any_layout(part, order, background, layout):
+    x = TEXTURE.copy()
+    assert shown(layout(x.transpose(order))) > 0.1
+    x[PARTS[part]] = background + x[PARTS[part]] / 1000
+    assert shown(layout(x.transpose(order))) < 1e-3
+
+
+@pytest.mark.parametrize("scale", [1, -1e-9, 1e12, 1j, np.float32(1)])
+def test_a_pocket_shows_at_any_scale(scale):
+    x = TEXTURE.astype("f")
+    x[3, 13:24, 24:35] /= 1000
+    assert shown(scale * x) < 1e-3
+
+
+def test_one_bright_value_leaves_the_rest_faint():
+    x = TEXTURE.copy()
+    x[1, 2, 3] = 1e5
+    assert shown(x) < 1e-3
+
+
+@pytest.mark.parametrize(("share", "channels"), [(0.01, None), (0.001, 0)])
+def test_a_sparse_light_slice_shows(share, channels):
+    x = TEXTURE.copy()
+    x[1] *= (share > SPECKS) / 1000
+    assert shown(x, channels) < 1e-3
+
+
+@pytest.mark.parametrize("ratio", [1e3, 1e6, 1e12])
+@pytest.mark.parametrize("channels", ["complex", 0])
+def test_a_declared_imaginary_part_counts_however_faint(ratio, channels):
+    x = TEXTURE + 1j * TEXTURE[::-1] / ratio
+    assert max(shown(x, channels), shown(1j * x, channels)) < 1 / ratio
+    assert shown(x) > 0.1
+
+
+def test_a_bound_may_hide_a_part_but_rounding_to_single_precision_does_not():
+    _, hidden, _ = faintest_shares([np.maximum(TEXTURE, 0.3)], None)
+    assert hidden < 0.005
+    assert faintest_shares([(100 + TEXTURE).astype("f")], None)[1] == np.inf
+
+
+def test_only_values_of_both_signs_swing():
+    for offset, swings in (0, False), (0.5, True):
+        x = TEXTURE.copy()
+        x[2] = (x[2] - offset) / 1000
+        assert (faintest_shares([x], None)[2] < 0.01) == swings
+
+
+@pytest.mark.parametrize("x", [np.zeros(99), np.ones(2), np.array(1.0), np.ones((0, 99))])
+def test_an_input_without_structure_has_no_faint_part(x):
+    assert faintest_shares([x], None) == (1, np.inf, np.inf)
+
+
+@pytest.mark.parametrize("channels", [None, 0, 1, -1])
+def test_nodes_find_about_the_same_levels_wherever_their_rows_begin(channels):
+    x = np.maximum(TEXTURE, 0.2)
+    x[2, 30:] /= 1000
+    pieces = [x[:, a:b] for a, b in pairwise((0, 0, 1, 18, 48, 48))]
+    total = sum(summable(faintest_levels(each, channels), each.shape[1] / 48) for each in pieces)
+    ratios = levels_of_whole(total)[0] / faintest_levels(x, channels)[0]
+    assert 0.2 < ratios.min() <= ratios.max() < 1.5
