@@ -5,7 +5,16 @@ import pytest
 
 from nearhit.errors import NearhitError
 from tests.scans.making import Made
-from tests.scans.screened import COUNT, DEGREES, GAIN, TRUTH, corrections_of, write_keyed
+from tests.scans.screened import (
+    COUNT,
+    DARK,
+    DEGREES,
+    GAIN,
+    TRUTH,
+    corrections_of,
+    scan_with,
+    write_keyed,
+)
 
 
 def timed(path, times, current, read_noise):
@@ -28,3 +37,15 @@ def test_a_current_stops_the_run_but_as_much_read_noise_does_not(tmp_path, times
     assert not corrections_of(
         timed(tmp_path / "sound.nx", times, 0, np.sqrt(300 * times[0]))
     ).left_out
+
+
+@pytest.mark.parametrize("short", [COUNT // 2, COUNT // 2 + 1])
+def test_two_exposures_with_their_own_darks_stop_even_if_each_has_half_the_views(tmp_path, short):
+    own = np.where(np.arange(COUNT) < short, 0.5, 2.0)
+    made, on_darks = scan_with(own), np.repeat([0.5, 2.0], 3)
+    for frames, times in (made.frames, own), (made.flats, np.ones(6)), (made.darks, on_darks):
+        frames += (1600 * times[:, None, None]).astype("u2")
+    made.flats = (made.flats - DARK) // 2 + DARK
+    times = np.r_[on_darks, np.full(6, 0.5), own]
+    with pytest.raises(NearhitError, match="grow with the exposure"):
+        corrections_of(write_keyed(tmp_path / "s.nx", made, instrument__detector__count_time=times))

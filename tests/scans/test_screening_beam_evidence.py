@@ -12,7 +12,7 @@ from nearhit.scans.corrections import Corrections
 from tests.scans.arcs import TIME, errors, offset, wide_scan
 from tests.scans.beams import COURSES, IN_AIR, plate
 from tests.scans.making import write_exchange
-from tests.scans.screened import COUNT, corrections_of, scan_with, write_keyed
+from tests.scans.screened import COUNT, TRUTH, WIDTH, corrections_of, scan_with, write_keyed
 
 
 def write_lit(path, scan, beam):
@@ -158,3 +158,19 @@ def test_a_slight_fall_is_followed_in_a_little_noisy_air(tmp_path):
 def test_a_beam_that_ends_where_it_began_is_followed_without_air(tmp_path, course):
     made, truth = wide_scan(180, COURSES[course])
     assert offset(write_exchange(tmp_path / "s.h5", made), truth) < 0.01
+
+
+@pytest.mark.parametrize("beam", [1.005, 1.01, 1.02, 1.03, 1.028 - 0.012 * TIME])
+def test_a_beam_that_is_slightly_brighter_than_the_flats_is_followed(tmp_path, beam):
+    made = scan_with((beam + 0 * TIME)[:, None, None] * np.exp(TRUTH * (np.arange(WIDTH) < 24)))
+    found = corrections_of(write_exchange(tmp_path / "s.h5", made)).beam
+    np.testing.assert_allclose(found or 1, beam, atol=0.001)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a steady beam is corrected")
+@pytest.mark.parametrize(
+    "kind, seed", [(bar_scans, 20388), (bar_scans, 21156), (plain_scans, 20899)]
+)
+def test_a_noisy_bar_on_an_arc_or_a_cups_broad_fringe_is_no_beam(tmp_path, kind, seed):
+    kind.make(seed).write(tmp_path / "s.h5")
+    assert corrections_of(tmp_path / "s.h5") == Corrections()

@@ -13,6 +13,7 @@ from nearhit.checking import BadArgument, finite_array, number
 from nearhit.checks.geometry.sampling import binned_by
 from nearhit.cluster.resources import machine_cores
 from nearhit.errors import NearhitError
+from nearhit.lamino.solver.crossings import with_crossings
 from nearhit.lamino.solver.grid import solved_geometry
 from nearhit.lamino.solver.survey import Survey, survey, views_to_survey
 from nearhit.parallel import parallel_map
@@ -41,9 +42,10 @@ class Frames:
         return self.chain.place(self.read(slice(index, index + 1)), index)[0]
 
     def survey(self) -> Survey:
-        views = views_to_survey(np.radians(self.geometry.angles))
+        views = views_to_survey(angles := np.radians(self.geometry.angles))
         frames, tilt = np.array([self[view] for view in views]), self.geometry.lamino_angle
-        return survey(frames, tilt, tail=self.chain.phase_length)
+        found = survey(frames, tilt, tail=self.chain.phase_length)
+        return with_crossings(found, frames, angles, tilt, self.__getitem__)
 
 
 def check_geometry(geometry: object) -> None:

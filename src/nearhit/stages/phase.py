@@ -44,13 +44,18 @@ class Paganin:
         """How many pixels away a pixel still matters."""
         return math.ceil(_REACH * self.length)
 
+    @property
+    def area(self) -> float:
+        """About how many pixels it averages."""
+        return 1 + 4 * math.pi * self.length**2
+
     def apply(self, frames: np.ndarray, first: int = 0) -> np.ndarray:
         down, across = ((self.length * cosine_frequencies(n)) ** 2 for n in frames.shape[1:])
         cosines = np.empty((frames.shape[1], len(across)), np.float32)
         for frame in frames:
             darkest = frame.min()  # the filter's slight ringing must not reach zero
             if darkest <= 0:  # so little light, spread over the filter's area
-                darkest = least_light(frame) / (1 + 4 * math.pi * self.length**2)
+                darkest = least_light(frame) / self.area
             for rows in strips(frame):
                 cosines[rows] = to_cosines(frame[rows])
             for columns in strips(cosines.T):

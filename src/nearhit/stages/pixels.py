@@ -16,6 +16,25 @@ class Binning:
         return 4 * rows * columns * (self.factor + 1)
 
 
+@dataclass(frozen=True)
+class HalfCount:
+    """Shares half of a counter's least count among the `area` of empty pixels that are averaged.
+
+    Afterwards the frame may no longer show how small that count is.
+    """
+
+    area: float
+
+    def apply(self, frames: np.ndarray, first: int = 0) -> np.ndarray:
+        for frame in frames:
+            if frame.min() == 0:
+                np.maximum(frame, least_light(frame) / self.area, out=frame)
+        return frames
+
+    def memory(self, rows: int, columns: int) -> int:
+        return 0  # a mask, which is less than the next stage needs
+
+
 class AboveZero:
     """Gives a logarithm to the pixels that have no light even once they are binned."""
 

@@ -60,7 +60,7 @@ def from_air(
     ):
         return slight
     if not _leaves_the_flats(air, times, error):
-        return None
+        return _slightly_bright(attenuation, order[alike], times, places)
     if _is_a_window(air, angles, error, may_be_fringe=not places.exceed_a_fringe(order[alike])):
         return None
     rest = clearest[:, alike if alike.all() else ~alike].mean(axis=1)
@@ -101,6 +101,30 @@ def from_air(
     return (
         Air(line) if across and straight and _LEAST_CHANGE < line[-1] - line[0] < _SLIGHT else None
     )
+
+
+def _slightly_bright(
+    attenuation: np.ndarray, patches: np.ndarray, times: np.ndarray, places: Places
+) -> Air | None:
+    """A beam that is always a little stronger than the flats'.
+
+    Unlike fringes and the flats' noise, it brightens a whole region by the same amount.
+    """
+    levels = attenuation.mean(axis=0)
+    level = float(np.median(levels[patches]))
+    if -level < max(_HARMLESS * (levels.mean() - level), _AIR / 4):
+        return None
+    even = patches[np.abs(levels[patches] - level) < -_IN_STEP * level]
+    columns = np.unique(places.columns[even])
+    if (
+        len(even) < 0.7 * len(patches)
+        or len(columns) < 2
+        or not _is_no_fringe(even, levels, places, -level / 3)
+    ):
+        return None
+    air = attenuation[:, even].mean(axis=1)
+    course = np.polynomial.Polynomial.fit(times, air, 3)(times)
+    return Air(course) if _slow(air - course) < (_IN_STEP * level) ** 2 else None
 
 
 def _slight_change(
@@ -187,10 +211,12 @@ def _may_have_swung_in(
     return bool(evens_out and is_gradual and np.mean(rest - air) < _SHARED * np.ptp(air))
 
 
-def _is_no_fringe(patches: np.ndarray, levels: np.ndarray, places: Places) -> bool:
-    """Fringes are uneven and thin, and border on air that matches the flats."""
+def _is_no_fringe(
+    patches: np.ndarray, levels: np.ndarray, places: Places, air: float = _AIR
+) -> bool:
+    """Fringes are uneven and thin, and border on air that matches the flats within `air`."""
     own = levels[patches]
-    if np.ptp(own) > -own.mean() / 2 or np.count_nonzero(np.abs(levels) < _AIR) > 2 * len(own):
+    if np.ptp(own) > -own.mean() / 2 or np.count_nonzero(np.abs(levels) < air) > 2 * len(own):
         return False
     return places.exceed_a_fringe(patches)
 

@@ -6,6 +6,7 @@ from nearhit.checks.screening.beam import LEAST_CHANGE
 from nearhit.errors import NearhitError
 from nearhit.scans.frames import Frames
 from nearhit.scans.prepare.pixel_values import few_of
+from nearhit.scans.prepare.references import usual_exposure
 
 SAME_EXPOSURE = 0.02
 _ROUGHLY = 0.25
@@ -100,8 +101,8 @@ def check_dark_current(
     if np.ptp(times) <= 2 * SAME_EXPOSURE * times.max():
         return
     errors = np.polyval(np.polyfit(times, levels, 1), own) - used
-    matched = np.isclose(own, np.median(own), SAME_EXPOSURE, 0)
-    errors[matched & np.isclose(times, np.median(own), SAME_EXPOSURE, 0).any()] = 0
+    matched = np.isclose(own, usual_exposure(own), SAME_EXPOSURE, 0)
+    errors[matched & np.isclose(times, usual_exposure(own), SAME_EXPOSURE, 0).any()] = 0
     if (error := np.mean(np.abs(errors) / (beam * own / np.median(on_flats)))) > LEAST_CHANGE:
         raise NearhitError(
             f"the darks in {darks.stack.name} grow with the exposure, so no one of them suits "

@@ -139,9 +139,12 @@ def scan_digests(raw: Scan) -> dict[str, str]:
     """
     layout = raw.layout
     stacks = layout.projections, layout.flats, layout.darks
+    monitors = [frames.monitor if frames else None for frames in stacks]
+    if raw.source.bright_ratio:
+        monitors[1] = None  # as in the digests of stored jobs
     found = {
         "exposures": _digest_arrays(*(frames.exposures if frames else None for frames in stacks)),
-        "monitor": _digest_arrays(*(frames.monitor if frames else None for frames in stacks)),
+        "monitor": _digest_arrays(*monitors),
         "translations": _translations(raw),
         "invalid": _digest_arrays(np.array(layout.invalid) if len(layout.invalid) else None),
     }

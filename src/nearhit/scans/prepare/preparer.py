@@ -16,10 +16,11 @@ from nearhit.scans.prepare.repair import BlankFrame, Repairer
 from nearhit.scans.source import ScanSource
 from nearhit.stages.chain import Chain, Stage
 from nearhit.stages.phase import Paganin
-from nearhit.stages.pixels import Binning, MinusLog, binned
+from nearhit.stages.pixels import AboveZero, Binning, HalfCount, MinusLog, binned
 
 _PIXELS_AT_ONCE = 1 << 17
 _INTERPOLATED = 8  # rows on each side that a shift by part of a pixel draws on
+_HARMLESS = 1e-4  # in attenuation
 _DEAD_RESPONSE = 0.01  # of the median pixel's
 
 
@@ -38,8 +39,16 @@ def chain_for(source: ScanSource, shifts: ShiftTable = ()) -> Chain:
     if corrections.phase_length:
         filters.append(Paganin(corrections.phase_length / source.bin_factor))
     if source.normalised != "attenuation":
+        if source.binning:
+            area = Paganin(corrections.phase_length / source.bin_factor).area * source.bin_factor**2
+            filters = [HalfCount(area), *filters, AboveZero()]
         filters.append(MinusLog())
     return Chain(tuple(filters)).shifted(np.divide(shifts or corrections.shifts, source.bin_factor))
+
+
+def is_averaged(source: ScanSource) -> bool:
+    """Whether the chain mixes pixels before it takes their logarithm."""
+    return bool(source.binning or (source.corrections and source.corrections.phase_length))
 
 
 def rows_mixed(source: ScanSource) -> int:
@@ -52,9 +61,14 @@ def rows_mixed(source: ScanSource) -> int:
 
 
 class Preparer:
-    """Turns a scan's raw frames into attenuation. It needs no file, and threads may share one."""
+    """Turns a scan's raw frames into attenuation. It needs no file, and threads may share one.
 
-    def __init__(self, source: ScanSource, references: References) -> None:
+    Unless it `keeps_noise`, it fills every pixel without light, as releases up to 0.4.0 did.
+    """
+
+    def __init__(
+        self, source: ScanSource, references: References, keeps_noise: bool = True
+    ) -> None:
         self._source = source
         self.chain = chain_for(source)
         self._factor = source.bin_factor
@@ -78,6 +92,8 @@ class Preparer:
             dark = references.frame(references.dark)
             if light := self._corrections.dark_light:
                 dark, response = dark - light * response, (1 + light) * response
+            if keeps_noise and is_averaged(source) and (bias := references.variance) > _HARMLESS:
+                response = response * (1 + bias)  # the mean of a noisy flat's inverse is too large
             self._dark = np.where(dead, np.float32(0), dark)
             self._gain = 1 / np.where(dead, np.float32(1), response)
         elif references.response:
@@ -85,7 +101,8 @@ class Preparer:
         self._dead = dead
         gaps = bool(self._corrections.gap_values or self._corrections.dead)
         fringes = self._corrections.phase_length > 0
-        self._repairer = Repairer(dead, references.noise, self._take_log, gaps, fringes)
+        averaged = keeps_noise and is_averaged(source)
+        self._repairer = Repairer(dead, references.noise, self._take_log, gaps, fringes, averaged)
 
     def prepare(self, raw: np.ndarray, first: int | None = None) -> tuple[np.ndarray, int]:
         """Attenuation as float32 `[angle, row, col]`, and how many raw pixels were repaired.

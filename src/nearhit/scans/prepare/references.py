@@ -29,15 +29,23 @@ class References(msgspec.Struct, frozen=True):
     """The start and the stop of the rows that are solved. Only a phase filter needs others."""
     lit: tuple[int, int | None] = (0, None)
     """Those of the rows that it may draw on."""
+    variance: float = 0.0
+    """That of the noise in the mean flat, relative to its signal. 0 for a single flat."""
 
     def frame(self, stored: bytes) -> np.ndarray:
         return np.frombuffer(stored, "<f4").reshape(self.shape)[slice(*self.lit)]
 
 
+def usual_exposure(times: np.ndarray) -> float:
+    """The middle one of those recorded. Unlike the median of two halves, some frame has it."""
+    recorded = np.sort(times[np.isfinite(times)])
+    return float(recorded[len(recorded) // 2]) if len(recorded) else np.nan
+
+
 def darks_for(frames: Frames, darks: Frames) -> np.ndarray:
     """Which darks were exposed as long as most of these frames. All, if none or if unknown."""
     if frames.exposures is not None and darks.exposures is not None:
-        usual = np.median(frames.exposures[frames.indices])
+        usual = usual_exposure(frames.exposures[frames.indices])
         if (alike := np.isclose(darks.exposures[darks.indices], usual, rtol=0.02, atol=0)).any():
             return alike
     return np.ones(len(darks), bool)
@@ -65,8 +73,11 @@ def measure_references(
             "and --end-row"
         )
     noise = _noise(first_flats, response)
+    variance = _variance(first_flats, response) / len(flats)
     response = _without(dead, response, projections.rows)
-    return References(dark[view].tobytes(), response[view].tobytes(), dark.shape, noise)
+    return References(
+        dark[view].tobytes(), response[view].tobytes(), dark.shape, noise, variance=variance
+    )
 
 
 def with_more_rows(
@@ -92,7 +103,7 @@ def with_more_rows(
     stored = _without(dead, response, rows)[view].tobytes() if flats or dead else b""
     spans = (np.flatnonzero(marks[view[0]]).tolist() for marks in (chosen, chosen | lit))
     inner, outer = ((span[0], span[-1] + 1) for span in spans)
-    return References(dark, stored, projections.frame_shape, own.noise, inner, outer)
+    return References(dark, stored, projections.frame_shape, own.noise, inner, outer, own.variance)
 
 
 def _dark_and_response(
@@ -174,3 +185,16 @@ def _noise(flats: list[np.ndarray], response: np.ndarray) -> float:
     ratio = ratio[np.isfinite(ratio) & (response[sample] > 0)]
     # Nine tenths of the differences between two normal values lie within 2.33 deviations.
     return float(np.quantile(ratio, 0.9)) / 2.33 if len(ratio) else 0.0
+
+
+def _variance(flats: list[np.ndarray], response: np.ndarray) -> float:
+    """That of one flat, from pixel to pixel, so that a change of beam between two adds nothing."""
+    sample = np.s_[:: max(1, len(response) // 64)]
+    with np.errstate(all="ignore"):
+        steps = np.abs(
+            np.diff((flats[0][sample].astype("f4") - flats[-1][sample]) / response[sample])
+        )
+    lit = response[sample] > _LIT * np.nanmedian(response[sample])
+    steps = steps[np.isfinite(steps) & lit[:, 1:] & lit[:, :-1]]
+    # Each holds the noise of four values, and nine tenths lie within 3.29 deviations of one.
+    return (float(np.quantile(steps, 0.9)) / 3.29) ** 2 if len(steps) else 0.0

@@ -1,0 +1,57 @@
+"""An earlier release's job may be wrong though its corrections are today's."""
+
+from unittest.mock import Mock
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from nearhit.errors import NearhitError
+from nearhit.recon.command.earlier_work import reviewed
+from nearhit.recon.command.new_job import Laps, NewJob
+from nearhit.recon.job.options import Options
+from nearhit.recon.job.scan_stamp import ScanStamp
+from nearhit.scans import open_scan
+from nearhit.scans.source import ScanSource
+from tests.recon.jobs import TILT, simulate
+from tests.scans.making import Made, write_exchange
+from tests.scans.screened import DEGREES, TRUTH
+
+
+def resume(path, binning=0, fitted=False, **options):
+    options = Options(**{"lamino_angle": TILT, "out": f"{path}.v.h5", "slices": "all"} | options)
+    with open_scan(ScanSource(str(path), binning=binning)) as scan:
+        new = NewJob(scan, ScanStamp(scan), options, Laps(0))
+        new.begin()
+        stored = replace(new.outcome(), release="0.4.0", read_by="")
+        if fitted:
+            stored = replace(stored, survey=replace(stored.survey, grid=None, cut_at=()))
+        return reviewed(stored, new, Mock(), checks=True).read_by
+
+
+def test_binning_filled_the_empty_pixels_of_a_low_dose(tmp_path):
+    def write(photons):
+        lights = np.exp(-TRUTH), 1 + 0 * TRUTH, 0 * TRUTH[:4]
+        parts = map(np.random.default_rng(0).poisson, (photons * light for light in lights))
+        made = Made(*(part.astype("u2") for part in parts), DEGREES, TRUTH)
+        return write_exchange(tmp_path / f"{photons}.h5", made)
+
+    assert resume(write(5000), binning=1)
+    with pytest.raises(NearhitError, match=r"corrected frames differ.*--restart"):
+        resume(write(4), binning=1)
+
+
+def test_a_tilted_backprojection_weighed_all_views_alike(tmp_path):
+    for arc in 170, 360, 270:
+        simulate(tmp_path / f"{arc}.h5", size=48, slices=8, angles=60, arc=arc)
+    for arc in 170, 360:
+        assert resume(tmp_path / f"{arc}.h5", reconstruction_type="fbp")
+    with pytest.raises(NearhitError, match=r"some directions twice.*--restart"):
+        resume(tmp_path / "270.h5", reconstruction_type="fbp")
+
+
+def test_the_survey_missed_a_part_that_leaves_the_view(tmp_path):
+    simulate(path := tmp_path / "s.h5", size=48, slices=8, angles=60, sample_width=1.6)
+    assert resume(path)
+    with pytest.raises(NearhitError, match=r"leaves the view.*--restart"):
+        resume(path, fitted=True)
