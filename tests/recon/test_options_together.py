@@ -129,11 +129,33 @@ def test_a_pillar_is_aligned_though_only_some_slices_are_solved(tmp_path):
     assert np.std(np.loadtxt(tmp_path / "v.shifts.txt") - shifts, axis=0)[1] < 0.1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the band's edge is repeated")
-def test_a_bands_vertical_shifts_bring_in_the_rows_beside_it(tmp_path):
-    shifts = np.random.default_rng(0).integers(-3, 4, STILL.shape) * [0, 1]
-    np.savetxt(table := tmp_path / "shifts.txt", shifts)
-    path, options = write(tmp_path, views(48, 1, shifts, radius=0)), {"shifts_file": str(table)}
-    view = int(shifts[:, 1].argmax())
-    band = prepared(path, view, start_row=16, end_row=32, **options)
-    assert distance(band, prepared(path, view, **options)[16:32]) < 0.01
+def bobbing(folder):
+    shifts = np.random.default_rng(0).integers(-2, 3, STILL.shape) * [0, 2]
+    np.savetxt(table := folder / "shifts.txt", shifts)
+    path = write(folder, views(48, 1, shifts, radius=0))
+    return path, int(shifts[:, 1].argmax()), {"shifts_file": str(table)}
+
+
+REPEATS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its edge is repeated")
+
+
+@pytest.mark.parametrize(
+    ("rows", "options", "among"),
+    [
+        ((16, 32), {}, slice(16, 32)),
+        ((20, 21), PAGANIN, slice(20, 21)),
+        ((42, 48), {}, slice(42, 48)),
+        ((10, 20), {"binning": 1, "flip": "up-down"}, slice(14, 19)),
+        pytest.param((16, 32), {"remove_stripe_method": "ti"}, slice(16, 32), marks=REPEATS),
+    ],
+)
+def test_a_bands_vertical_shifts_bring_in_the_rows_beside_it(tmp_path, rows, options, among):
+    path, view, table = bobbing(tmp_path)
+    band = prepared(path, view, start_row=rows[0], end_row=rows[1], **options, **table)
+    assert distance(band, prepared(path, view, **options, **table)[among]) < 0.01
+
+
+def test_a_band_that_bobs_gives_the_whole_frames_slices(tmp_path):
+    path, _, options = bobbing(tmp_path)
+    band = solve(path, start_row=20, end_row=28, nodes=2, reconstruction_type="fbp", **options)
+    assert distance(band, solve(path, reconstruction_type="fbp", **options)[20:28]) < 0.01

@@ -90,7 +90,7 @@ def find_shifts(frames: ArrayLike, geometry: Geometry) -> np.ndarray:
     geometry has it. Raises `NearhitError` if the views can't be aligned.
     """
     check_geometry(geometry)
-    return shifts_left(Frames(frames, geometry))
+    return shifts_left(Frames(frames, geometry)).round(FOUND_DECIMALS)
 
 
 def shifts_left(frames: Frames) -> np.ndarray:
@@ -110,4 +110,4 @@ def shifts_left(frames: Frames) -> np.ndarray:
         shifts, doubt = search.find_shifts(plan, scan, copies, pool)
     if doubt:
         raise NearhitError(f"the views can't be aligned: {doubt}. Check the geometry")
-    return shifts.round(FOUND_DECIMALS)
+    return shifts

@@ -9,11 +9,14 @@ from nearhit.errors import NearhitError
 from nearhit.scans.corrections import Corrections
 from nearhit.scans.listed_shifts import flip_signs, given_shifts
 from nearhit.scans.phase_filter import phase_filter
+from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.scan import Scan
 from nearhit.scans.source import ScanSource
 from nearhit.scans.translations import Unsettled, declared_shifts
 from nearhit.stages.chain import MOST_SHIFT
 from nearhit.stages.shifts import DECIMALS
+
+_FEW = 0.01  # of the pixels: so few dead ones are only interpolated, wherever they fall
 
 
 def corrected(
@@ -46,10 +49,12 @@ def corrected(
         else:
             notes += found
     if shifts is not None and shifts.any():
-        _check_size(scan, shifts)
-        corrections = replace(
-            corrections, shifts=tuple(map(tuple, shifts.round(DECIMALS).tolist()))
+        followed = _rows_to_follow(scan, shifts)
+        _check_size(
+            scan, shifts, scan.projections.stack.shape[1] if followed else scan.unbinned_height
         )
+        table = tuple(map(tuple, shifts.round(DECIMALS).tolist()))
+        corrections = replace(corrections, shifts=table, followed=followed)
     changed = replace(corrections, phase_length=length, notes=(*corrections.notes, *notes))
     return (
         scan
@@ -68,9 +73,19 @@ def as_listed(source: ScanSource, flips: tuple[bool, bool], shifts: np.ndarray) 
     return table
 
 
-def _check_size(scan: Scan, shifts: np.ndarray) -> None:
+def _rows_to_follow(scan: Scan, shifts: np.ndarray) -> tuple[int, ...]:
+    """A band follows its image, unless stripes or gaps must stay in their own rows."""
+    rows = np.rint(shifts[:, 1] / scan.source.bin_factor).clip(-1e6, 1e6).astype(int)
+    is_band = scan.unbinned_height < scan.projections.stack.shape[1]
+    if not (is_band and rows.any()) or scan.source.remove_stripe_method != "none":
+        return ()
+    missing = Preparer(scan.source, scan.references()).missing(scan.read_raw(0, 1)[0])
+    return () if (missing & ~missing.all(axis=0)).mean() > _FEW else tuple(rows.tolist())
+
+
+def _check_size(scan: Scan, shifts: np.ndarray, rows: int) -> None:
     for moves, size, what in zip(
-        np.abs(shifts.T), (scan.raw_width, scan.unbinned_height), ("columns", "rows"), strict=True
+        np.abs(shifts.T), (scan.raw_width, rows), ("columns", "rows"), strict=True
     ):
         if moves.max() > max(MOST_SHIFT * size, 0.5):
             raise NearhitError(

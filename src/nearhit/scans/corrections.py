@@ -44,6 +44,8 @@ class Corrections(msgspec.Struct, frozen=True):
     """That of Paganin's filter in unbinned pixels, or 0 without phase retrieval."""
     level_views: tuple[int, ...] = ()
     """If the nodes are to fit a wide sample's beam: some used projections whose beam is known."""
+    followed: tuple[int, ...] = ()
+    """If a band of rows follows the image: by how many binned rows of each of the `shifts`."""
 
     def dropped(self, kind: Kind) -> list[int]:
         return [frame.index for frame in self.left_out if frame.kind == kind]

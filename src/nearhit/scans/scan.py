@@ -81,10 +81,11 @@ class Scan:
         stripes.check_usable(source.remove_stripe_method, len(self.angles), self.width)
 
     def _rows_in_reach(self) -> range:
-        """The chosen rows, and the whole bins beside them that a phase filter draws on."""
+        """The chosen rows, and the whole bins beside them that a filter or a shift draws on."""
         rows, factor, bins = self._rows, self.source.bin_factor, 0
         with suppress(NearhitError):  # whoever asks for the filter is told
             bins = Paganin(phase_filter(self.source, self.layout)[0] / factor).reach
+        bins += max(map(abs, self._corrections.followed), default=0)
         spare = rows.start, self.projections.stack.shape[1] - rows.stop
         before, after = (factor * min(bins, count // factor) for count in spare)
         return range(rows.start - before, rows.stop + after)
@@ -155,7 +156,8 @@ class Scan:
         """The same scan with these corrections. It is open for as long as this one."""
         scan = Scan(msgspec.structs.replace(self.source, corrections=corrections), self.layout)
         scan._content = self._content
-        if (corrections.left_out, corrections.dead) == (
+        if (scan.rows_read, corrections.left_out, corrections.dead) == (
+            self.rows_read,
             self._corrections.left_out,
             self._corrections.dead,
         ):
@@ -167,7 +169,7 @@ class Scan:
         return self._read.read(start, stop)[:, *self._view]
 
     def references(self) -> References:
-        """Those of the chosen rows, and of any others that a phase filter draws on."""
+        """Those of the chosen rows, and of any others that are read."""
         if self._references is None:
             frames = self.projections, self.flats, self.darks
             dead = self._corrections.dead

@@ -13,13 +13,13 @@ import numpy as np
 from msgspec.structs import asdict
 
 from nearhit.cache.policy.gates import DEFAULT_TOLERANCE
-from nearhit.checks.instrument import given_shifts
 from nearhit.lamino.solver.survey import DEFAULT_WEIGHTING
 from nearhit.recon.job.options import Options, parse_region
 from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.job.spec import Identity, Initial, digest
 from nearhit.scans.content import content_at
 from nearhit.scans.corrections import Corrections
+from nearhit.scans.listed_shifts import given_shifts
 from nearhit.scans.phase_filter import phase_filter
 from nearhit.scans.scan import Scan
 from nearhit.scans.source import ScanSource

@@ -43,7 +43,10 @@ def chain_for(source: ScanSource, shifts: ShiftTable = ()) -> Chain:
             area = Paganin(corrections.phase_length / source.bin_factor).area * source.bin_factor**2
             filters = [HalfCount(area), *filters, AboveZero()]
         filters.append(MinusLog())
-    return Chain(tuple(filters)).shifted(np.divide(shifts or corrections.shifts, source.bin_factor))
+    left = np.divide(shifts or corrections.shifts, source.bin_factor)
+    if corrections.followed:
+        left[:, 1] -= corrections.followed
+    return Chain(tuple(filters)).shifted(left)
 
 
 def is_averaged(source: ScanSource) -> bool:
@@ -128,8 +131,14 @@ class Preparer:
             except BlankFrame as blank:
                 raise self._blank(None if first is None else first + start + blank.index) from None
             if (frames := self.chain.attenuation(frames, (first or 0) + start)) is not target:
-                target[...] = frames[:, self._chosen]
+                self._cut(frames, (first or 0) + start, target)
         return out, repaired
+
+    def _cut(self, frames: np.ndarray, first: int, out: np.ndarray) -> None:
+        """The chosen rows of each frame, or those to which their image has moved."""
+        rows, followed = np.arange(frames.shape[1])[self._chosen], self._corrections.followed
+        for view, (frame, target) in enumerate(zip(frames, out, strict=True), first):
+            frame.take(rows + (followed[view] if followed else 0), 0, target, "clip")
 
     def view(self, frames: RawFrames, index: int, chain: Chain | None = None) -> np.ndarray:
         """One projection, read and passed through the whole chain, or placed by another."""

@@ -26,9 +26,9 @@ class References(msgspec.Struct, frozen=True):
     shape: tuple[int, int] = (0, 0)
     noise: float = 0.0
     chosen: tuple[int, int | None] = (0, None)
-    """The start and the stop of the rows that are solved. Only a phase filter needs others."""
+    """The start and the stop of the rows that are solved. Filters and shifts may need others."""
     lit: tuple[int, int | None] = (0, None)
-    """Those of the rows that it may draw on."""
+    """Those of the rows that they may draw on."""
     variance: float = 0.0
     """That of the noise in the mean flat, relative to its signal. 0 for a single flat."""
 
