@@ -147,3 +147,8 @@ def test_frame_numbers_that_show_no_loss_stop_nothing(tmp_path, fields):
         for name, values in fields.items():
             file[f"entry/instrument/{name}"] = values
     assert not corrections_of(scan).left_out
+
+
+def test_the_cameras_pixel_size_alone_hides_no_move(tmp_path):
+    with pytest.raises(NearhitError, match=r"x_translation.*--pixel-size"):
+        corrections_of(moved_scan(tmp_path, pixel_size=80))

@@ -17,6 +17,7 @@ _HARMLESS = 0.2  # pixels from its usual place, within which a stage counts as s
 _CLOSE, _CLOSE_SHARE = 0.3, 0.03  # pixels, or of the move: how well the frames must bear it out
 _CLEAR = 0.1  # the largest standard error of an effect that still shows it
 _SURE = 3.5  # standard errors
+_MOST_MAGNIFIED = 100  # by the optics before a camera
 _MOST_TRIPLES, _MOST_PIXELS = 24, 1024  # of neighbouring views, and along each side of them
 
 
@@ -65,6 +66,7 @@ def moves_between(scan: Scan, one: int, other: int) -> bool:
 def declared_shifts(scan: Scan) -> tuple[np.ndarray | None, list[str]]:
     """`[view, 2]` in unbinned pixels, and a note on each field. May raise `Unsettled`."""
     if not (fields := moving(scan)):
+        _check_slight(scan)
         return None, []
     places = np.stack(list(fields.values()), axis=1)
     effects, errors = _effects(scan, places)
@@ -78,6 +80,23 @@ def declared_shifts(scan: Scan) -> tuple[np.ndarray | None, list[str]]:
         for name, direction in zip(fields, directions, strict=True)
     ]
     return places @ directions, notes
+
+
+def _check_slight(scan: Scan) -> None:
+    """A move may seem harmless only because the file has the camera's pixel size."""
+    pixel_size = scan.source.pixel_size or scan.layout.pixel_size
+    for field in scan.layout.instrument.translations:
+        if not (field.unit and pixel_size and len(field.values) == len(scan.layout.projections)):
+            continue
+        values = field.values[scan.numbers] * field.unit / pixel_size
+        if not (span := np.ptp(values)) * _MOST_MAGNIFIED > 2 * _HARMLESS:
+            continue
+        [effects], [errors] = _effects(scan, values[:, None] / span)
+        if (moved := np.abs(effects)[np.abs(effects) - 2 * _SURE * errors > 2 * _HARMLESS]).any():
+            raise Unsettled(
+                f"{field.origin} moves the sample by {span:.2g} pixels, but the frames move "
+                f"{moved[0] / span:#.3g} times as far (is --pixel-size right?)"
+            )
 
 
 def _direction(
