@@ -32,6 +32,7 @@ WAIT, STOP, START_AGAIN = LastResort
         ("rrkk", "standing", WAIT),
         ("rrrkk", "no command", WAIT),
         ("rrrkk", "standing", START_AGAIN),
+        ("rrkddd", "standing", START_AGAIN),
         ("rrrkk", "collect", WAIT),
         ("...ss", "collect", WAIT),
         ("...ss", "private collect", STOP),
@@ -40,7 +41,7 @@ WAIT, STOP, START_AGAIN = LastResort
     ],
 )
 def test_the_last_resort(monkeypatch, nodes, venue, wanted):
-    """A node is as it was (.), silent, killed, restarted, or restarted with a wiped disk."""
+    """A node is as it was (.), silent, killed, drained, restarted, or so with a wiped disk."""
     team = [
         Member(name=str(n), life=str(n), disk=str(n), control=(s, 0)) for n, s in enumerate(nodes)
     ]
@@ -49,6 +50,7 @@ def test_the_last_resort(monkeypatch, nodes, venue, wanted):
         ".": {},
         "s": down,
         "k": down,
+        "d": down | {"has_retired": True},
         "r": {"life": "new"},
         "w": {"life": "new", "disk": ""},
     }

@@ -7,13 +7,21 @@ import subprocess
 from collections import Counter
 from contextlib import ExitStack
 
+import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from nearhit.cluster.handle import Cluster
+from nearhit.cluster.membership.member import Member
+from nearhit.lamino.geometry import make_geometry
+from nearhit.recon.job.migration import read_spec
 from nearhit.recon.job.records import JobRecords, Progress
+from nearhit.recon.queue.capacity import needs_of, team_for
+from nearhit.recon.queue.team_choice import best_team
+from nearhit.recon.worker.team import Team
 from nearhit.state.ledger import job_of, list_jobs
 from tests.cluster.rig import up_names
-from tests.recon.jobs import command, start_recon, wait_for
+from tests.recon.jobs import TILT, command, start_recon, wait_for
 
 SMALL = "--memory", "128M"
 ENDLESS = "--no-cache", "--iterations", 10000
@@ -39,8 +47,8 @@ class Nodes:
         self.stack.callback(process.kill)
         return process
 
-    def recon(self, scan, *words):
-        out, spec = self.folder / "v.h5", self.cluster.spec
+    def recon(self, scan, *words, out="v.h5"):
+        out, spec = self.folder / out, self.cluster.spec
         return self.keep(start_recon(scan, out, "--cluster", spec, *ENDLESS, *words))
 
     def stop(self, names, how=signal.SIGTERM):
@@ -104,6 +112,7 @@ def test_a_drain_that_cannot_move_its_copies_fails_and_names_the_job(
     assert error.startswith("error: the drain failed") and f"saves of job {job}" in error
     assert nodes.stop("c") + nodes.stop("b") == [0, 0]
     assert f"no node stays to take the saves of job {job}" in nodes.log("b")
+    assert [node.name for node in nodes.cluster.members(0) if node.has_retired] == ["c"]
 
 
 def test_a_job_waits_if_the_first_nodes_to_start_lack_its_memory(scan, nodes):
@@ -137,6 +146,35 @@ def test_a_team_that_began_again_goes_over_to_the_save_that_late_nodes_bring(sca
         wait_for(lambda: nodes.saved() == 10, "the others to begin again")
         nodes.start("ab")
         wait_for(lambda: nodes.progress().iteration == 100, "the further save", 60)
+
+
+def test_two_jobs_of_two_nodes_share_four(scan, nodes, gate):
+    def teams():
+        records = list_jobs(nodes.cluster.registry).values()
+        return sorted(node.name for record in records for node in Team.of(record).members)
+
+    nodes.start("abcd")
+    with gate.shut(2):
+        for count in 2, 4:
+            nodes.recon(scan, "--nodes", 2, out=f"{count}.h5")
+            wait_for(lambda count=count: len(teams()) == count, "a team")
+        assert teams() == [*"abcd"]
+
+
+def test_a_node_that_would_make_all_offload_is_left_out(scan, nodes, gate):
+    nodes.start("a")
+    with gate.shut(2):
+        nodes.recon(scan)
+        job = job_of(wait_for(nodes.record, "the job").run)
+    spec = read_spec(JobRecords(nodes.cluster.registry, job).ledger.spec())
+    geometry = make_geometry(np.array(spec.problem.geometry.angles), TILT, 512, 512, slices=128)
+    spec = replace(spec, problem=replace(spec.problem, geometry=geometry))
+    large = [Member(name=name, host=name, memory=64 << 30) for name in "ab"]
+    least = needs_of(spec, [*large, large[0]]).least_memory
+    small = [Member(name=name, host=name, memory=least) for name in "cde"]
+    assert team_for(spec, large + small[:1], 9) == large + small[:1]
+    assert best_team(spec, large + small[:1], 9) == large
+    assert best_team(spec, large + small, 9) == large + small
 
 
 def test_nodes_that_return_leave_no_third_copies(scan, nodes):

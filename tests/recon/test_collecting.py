@@ -82,12 +82,25 @@ def test_the_shifts_of_an_aligned_job_come_with_its_volume(lose_the_command, sca
         assert np.loadtxt(tmp_path / "a.shifts.txt").shape == (len(opened.angles), 2)
 
 
-def test_a_warm_starts_first_save_needs_no_initial_volume(lose_the_command, scan, tmp_path):
+STEP_TOO_LONG = """
+from nearhit.engine.iteration import Engine
+Engine._check_step_size = lambda self, *_, **__: self.iteration == 10 and self.restart()
+"""
+UNSAVED = pytest.mark.xfail(raises=AssertionError, strict=True, reason="no save holds that volume")
+
+
+@pytest.mark.parametrize("begins_again", [False, pytest.param(True, marks=UNSAVED)])
+def test_a_warm_starts_first_save_needs_no_initial_volume(
+    lose_the_command, scan, tmp_path, monkeypatch, begins_again
+):
     nearhit.reconstruct(scan, out=(first := tmp_path / "first.h5"), **OPTIONS | {"iterations": 3})
     warm = nearhit.reconstruct(scan, out=tmp_path / "warm.h5", initial=first, **OPTIONS)
     options = {"work_dir": (work := tmp_path / "work"), "nodes": 2, "initial": first}
     job = lose_the_command(lambda progress: progress.saved_iteration is not None, 2, **options)
     first.unlink()
+    if begins_again:
+        (tmp_path / "sitecustomize.py").write_text(STEP_TOO_LONG)
+        monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
     status, said = collect(work, job, "--out", tmp_path / "v.h5")
     assert status == 0, said
     assert distance(read(tmp_path / "v.h5"), read(warm.volumes[0])) < 1e-5

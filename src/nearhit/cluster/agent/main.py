@@ -58,7 +58,7 @@ class Agent:
         self._machine_memory = machine_memory()
         self._requests = 0
         self._inviting = deque[Address](maxlen=1)
-        self._draining = self._stopping = self._has_relabelled = False
+        self._draining = self._stopping = self._has_relabelled = self._has_retired = False
         self._drain_error: Exception | None = None
         self._folder = self._take_folder()
         self._alarm, self._bell = socket.socketpair()
@@ -129,7 +129,9 @@ class Agent:
             child.signal(signal.SIGKILL)
         if leaving and self._stopping:
             with suppress(RegistryUnavailable):  # the watchers will find out
-                self._cluster.registry.publish(roster.stopped([self._presence.member]))
+                me = [self._presence.member]
+                row = roster.joined(me) if self._has_retired else {}
+                self._cluster.registry.publish(row | roster.stopped(me))
         for child in processes:
             child.wait(_REAPING)
 
@@ -142,7 +144,8 @@ class Agent:
     def _drain(self) -> None:
         try:
             self._presence.refresh_soon()
-            pkgutil.resolve_name(self._options.programs.drain)(self._cluster, self._presence.member)
+            drain = pkgutil.resolve_name(self._options.programs.drain)
+            self._has_retired = drain(self._cluster, self._presence.member)
         except Exception as error:
             self._drain_error = error
         finally:
@@ -271,6 +274,7 @@ class Agent:
             host=self._host,
             rack=options.rack or slurm_rack(),
             draining=self._draining,
+            has_retired=self._has_retired,
             cache_only=options.cache_only,
             agent=self._advertised(self._state_server.address),
             control=self._advertised(self._control_server.address),

@@ -21,6 +21,7 @@ from nearhit.recon.job.migration import read_spec
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.queue import capacity, queue_record
 from nearhit.recon.queue.capacity import Holding, OutputDisk, Reservation
+from nearhit.recon.queue.team_choice import best_team, least_busy_first
 from nearhit.state.ledger import Ledger
 from nearhit.state.records import LEAST_COPIES
 from nearhit.team.mesh import Mesh
@@ -138,7 +139,7 @@ class Queue:
         spec = read_spec(ledger.spec())
         if record := ledger.read():
             spec = as_solved(self._cluster.registry, spec, record)
-        team = capacity.team_for(spec, nodes, ticket.nodes)
+        team = best_team(spec, least_busy_first(nodes, others), ticket.nodes)
         needs = capacity.with_disks(capacity.needs_of(spec, team), len(nodes))
         left, node = capacity.memory_left(team, nodes, [other.reservation for other in others])
         if others and left < needs.memory:

@@ -19,6 +19,7 @@ from nearhit.recon.job.records import JobRecords, Progress
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.queue import capacity
 from nearhit.recon.queue.admission import Queue
+from nearhit.recon.queue.team_choice import best_team, least_busy_first
 from nearhit.recon.worker import election_steps as steps
 from nearhit.recon.worker.absent_save import last_resort
 from nearhit.recon.worker.canvass import Canvasser, Seats
@@ -78,7 +79,7 @@ class Elector:
         machine = Election(
             self._name, self._listener.endpoint, self._most, self._joined, awake(),
             lambda team: capacity.fits(self._as_solved(), team),
-            lambda nodes, most: capacity.team_for(self._as_solved(), nodes, most),
+            lambda nodes, most: best_team(self._as_solved(), nodes, most),
             self._fits_once_back,
         )  # fmt: skip
         event: Event = None
@@ -140,12 +141,14 @@ class Elector:
 
     def _probe_all(self, epoch: int, with_lost: bool) -> steps.Probed:
         seats, up = self._team.seats(), self._candidates()
+        self._read_wanted()
+        if len(up) > min(self._most, self._wanted or self._most):
+            up = least_busy_first(up, Queue(self._cluster).holdings(but=self._job))
         names = {node.name for node in up}
         lost = [node for node in self._team.members if with_lost and node.name not in names]
         nodes = [(node, seats.get(node.name)) for node in up + lost[:_MOST_LOST]]
         found = self._canvass(epoch, nodes, latest=True)
         self._free = found[: len(up)]
-        self._read_wanted()
         return steps.Probed(self._free, self._wanted, self._beat(), found[len(up) :])
 
     def _beat(self) -> tuple[int, int] | None:
