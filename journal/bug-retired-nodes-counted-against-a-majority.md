@@ -10,5 +10,6 @@ summary: A node that drained while others stayed is not waited for
 - **Cause:** The job starts again only if most nodes are back, and the roster forgets none.
 - **Fix:** A node whose drain has moved its copies says so in its last row, and is not counted.
 - **Rejected:** Leaving out every drained node. After all had drained together, the first one back would be a majority.
+- **A first version raced:** the row that said `draining` could be published after the last one. The agent now waits for that thread.
 - **Cost:** An optional field in the roster's rows.
 - **Tests:** `test_the_last_resort`, and `test_a_drain_that_cannot_move_its_copies_fails_and_names_the_job`.

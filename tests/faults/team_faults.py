@@ -97,6 +97,25 @@ def drain(rig, chance, who):
         goes_on(rig)
 
 
+def drain_beside(rig, chance, how):
+    """One of the two other disks is full or stalled. The node stays until that has its copies."""
+    with_a_save(rig)
+    rig.wait_until_idle()
+    (name, bad), epoch = chance.sample(rig.names, 2), rig.epoch()
+    with no_rollback(rig, "a drain beside a bad disk", drains=True):
+        trap = rig.trap("pack.writing", how, node=bad, times=None)
+        (agent := rig.processes[name]).terminate()
+        rig.wait(lambda: _leaders_know_of(rig, [name]), "the leader to hear of it", rule="drained")
+        rig.release(1)
+        rig.wait(lambda: rig.epoch() > epoch, "a last save", rule="drained")
+        if agent.poll() is not None:
+            raise Broken("drained", f"{name} has left its copies on one disk")
+        rig.clear(trap)
+        rig.wait(lambda: agent.poll() == 0, "its exit", rule="drained")
+        goes_on(rig, without=[name])
+    rig.start_nodes(name)
+
+
 def rolling_restart(rig, chance):
     """Each node comes back with an empty disk."""
     with no_rollback(rig, "a rolling restart", drains=True):

@@ -90,6 +90,8 @@ SHORT = {
     "quick losses": Scenario((("quick_losses",),), save_every=70, clients=0),
     "a node reboots": Scenario((("reboot",),), save_every=None, cached=True, clients=0),
     "rolling restart": Scenario((("rolling_restart",), ("drain_all",)), save_every=70, clients=0),
+    "drain beside a full disk": Scenario((("drain_beside", "ENOSPC"),), clients=0),
+    "drain beside a stalled disk": Scenario((("drain_beside", "stall"),), clients=0),
     "a team of one drains with its spare": Scenario(
         (("drain_all",),), nodes=2, spare=True, save_every=70, clients=0
     ),

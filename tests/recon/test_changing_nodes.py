@@ -112,7 +112,7 @@ def test_a_drain_that_cannot_move_its_copies_fails_and_names_the_job(
     assert error.startswith("error: the drain failed") and f"saves of job {job}" in error
     assert nodes.stop("c") + nodes.stop("b") == [0, 0]
     assert f"no node stays to take the saves of job {job}" in nodes.log("b")
-    assert [node.name for node in nodes.cluster.members(0) if node.has_retired] == ["c"]
+    assert [node.name for node in nodes.cluster.members() if node.has_retired] == ["c"]
 
 
 def test_a_job_waits_if_the_first_nodes_to_start_lack_its_memory(scan, nodes):

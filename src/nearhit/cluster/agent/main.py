@@ -123,7 +123,7 @@ class Agent:
 
     def _shut_down(self) -> None:
         leaving = not self._presence.ended
-        self._presence.ended = True
+        self._presence.end(_TICK if self._has_retired else 0)
         processes = [*self._workers.processes(), *filter(None, [self._cache.child])]
         for child in processes:
             child.signal(signal.SIGKILL)
