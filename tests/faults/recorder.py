@@ -282,17 +282,17 @@ def _(module):
         stepper, fresh = self._stepper, any(each.plan.fresh for each in self._used)
         if RIG in os.environ and (fresh or not hasattr(stepper, "computed")):
             stepper.computed = -stepper.data_term.astype(float)
-        stepper.local.adding = arguments[0], getattr(stepper, "computed", None)
+        stepper.local.adding = self._used, getattr(stepper, "computed", None)
         try:
             return step(self, *arguments)
         finally:
             del stepper.local.adding
 
     @around(module, "_results")
-    def _(results, local, used, done, order):
+    def _(results, local, used, order):
         stepping, computed = getattr(local, "adding", (None, None))
-        for band, answers in zip(order, results(local, used, done, order), strict=True):
-            if done == stepping and computed is not None:  # or it is a replay
+        for band, answers in zip(order, results(local, used, order), strict=True):
+            if used is stepping and computed is not None:  # or it is a replay
                 change = np.empty(computed[local.cuts[band]].shape, np.float32)
                 local.z.adjoint(answers, change)
                 computed[local.cuts[band]] += change
