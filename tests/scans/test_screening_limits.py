@@ -110,6 +110,14 @@ def test_a_wide_foil_that_is_opaque_edge_on_is_no_gap(tmp_path):
     assert corrections_of(write_exchange(tmp_path / "s.h5", scan_with(beam))) == Corrections()
 
 
+@pytest.mark.parametrize("covered", [(0.26, 1, 1, 0.13), (0, 1, 1, 0.1), (0.2, 1, 0)])
+def test_nor_is_one_that_covers_a_part_of_the_next_row(tmp_path, covered):
+    """Unlike the foil above, it has other frames than dead rows."""
+    beam = np.exp(TRUTH - TRUTH[:, 11:12])
+    beam[:, 9 : 9 + len(covered)] *= 1 - np.array(covered)[:, None]
+    assert corrections_of(write_exchange(tmp_path / "s.h5", scan_with(beam))) == Corrections()
+
+
 @SAME_FRAMES
 def test_dead_columns_beside_a_sample_that_noise_hides_are_a_gap(tmp_path):
     made, rng = scan_with(), np.random.default_rng(0)

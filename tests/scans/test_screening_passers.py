@@ -36,11 +36,25 @@ def test_a_rig_that_stays_in_its_place_still_blocks(tmp_path, covered):
     assert corrections.dropped("projection") == list(range(30, 37))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is gone after one view")
-def test_a_pin_that_leaves_the_view_as_the_scan_begins_costs_no_frame(tmp_path):
-    degrees = np.arange(90) * 2.0
-    lines = rod(degrees, 30, 0, 0.5) + rod(degrees, 4, 300, 12, 98.5)
+@pytest.mark.parametrize(
+    "step, reach, turn",
+    [(2, 300, 98.5), (4, 218, -82.4), (4, 154, -76.6), (2, 195, -101.6), (4, 256, 83)],
+)
+def test_a_pin_at_the_frames_side_as_the_scan_begins_or_ends_costs_no_frame(
+    tmp_path, step, reach, turn
+):
+    degrees = np.arange(90.0) * step
+    lines = rod(degrees, 30, 0, 0.5) + rod(degrees, 4, reach, 12, turn)
     assert corrections_for(tmp_path / "s.h5", lines, degrees) == Corrections()
+
+
+@pytest.mark.parametrize("step", [2, 4])
+@pytest.mark.parametrize("views, depth", [([0], 8), ([0, 1], 2), ([87, 88, 89], 8)])
+def test_a_shadow_there_that_no_opposite_view_shows_is_left_out(tmp_path, step, views, depth):
+    degrees = np.arange(90.0) * step
+    lines = rod(degrees, 30, 0, 0.5)
+    lines[views, :, :10] += depth
+    assert corrections_for(tmp_path / "s.h5", lines, degrees).dropped("projection") == views
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the sample changes as quickly")

@@ -79,6 +79,8 @@ def in_counts(
             return True  # made without noise
         if not stuck and len(excess) > 1 and _rim_is_lit(excess, _DRIFT * abs(usual[box].mean())):
             return True
+        if columns == slice(0, flat.shape[1]) and _dims_the_next_row(rows, passed):
+            return True
         if columns.start == 0 or columns.stop == flat.shape[1]:
             return False
         stands = (rows.start == 0 or rows.stop == len(flat)) and box not in whole_lines
@@ -270,6 +272,18 @@ def _rim_is_lit(excess: np.ndarray, least: float) -> bool:
     columns = excess.mean(axis=0) - np.median(excess.mean(axis=0))
     noise = np.diff(excess, axis=0).std() / np.sqrt(2 * len(excess))
     return bool(columns[[0, -1]].max() > least + _SURE * max(noise, np.median(np.abs(columns))))
+
+
+def _dims_the_next_row(rows: slice, passed: np.ndarray) -> bool:
+    """Whether a row beside these stands out as darker than those beyond it.
+
+    A level foil's faces lie within pixels, and cover a part of them. A dead row ends at a border.
+    """
+    for beyond in (passed[: rows.start][::-1], passed[rows.stop :]):
+        steps = np.nanmedian(np.diff(np.log(beyond[:_LONG]), axis=0), axis=1)
+        if len(steps) > 2 and steps[0] > _DRIFT + _SURE * np.abs(steps[1:]).max():
+            return True
+    return False
 
 
 def _shows_a_sample(passed: np.ndarray) -> bool:

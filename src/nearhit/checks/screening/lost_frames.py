@@ -10,6 +10,7 @@ import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 
 from nearhit.checks.screening.levels import thirds
+from nearhit.checks.screening.mirror import facing
 
 SHALLOW, MANY = 0.35, 0.1
 """An attenuation, and a share of the scan: frames that are so dim for so long had a weaker beam."""
@@ -70,23 +71,37 @@ def not_by_a_pin(
 ) -> np.ndarray:
     """The `bad` frames, but for runs in which a narrow part, far from the axis, crossed the view.
 
-    It comes in at a side as abruptly as a rig, but then moves on. `columns` has each patch's.
+    It comes in at a side as abruptly as a rig, but then moves on. An end of the scan may cut that
+    short, and then the opposite view must show it on the other side. `columns` has each patch's.
     """
     order, bad = np.argsort(angles, kind="stable"), bad.copy()
     place = (columns - columns.min()) / max(np.ptp(columns), 1)
     for start, stop in _runs(bad[order]):
         run, beside = order[start:stop], order[start - 1 if start else stop % len(order)]
         added = patches[run] - patches[beside]
-        dark = added * (added > added.max(axis=1, keepdims=True) / 2)
-        if len(run) < _LEAST_RUN or not dark.any(axis=1).all():
+        if (middle := _narrow_shadows(added, place)) is None:
             continue
-        middle = dark @ place / dark.sum(axis=1)
-        narrow = (np.abs(place - middle[:, None]) * (dark > 0)).max() < _NARROW
         steps = np.diff(middle) * np.sign(middle[-1] - middle[0])
-        moves = steps.sum() > _NARROW and -_NARROW / 4 < steps.min() <= steps.max() < 2 * _NARROW
-        if narrow and moves and np.median(added, axis=1).max() < _LEAST_JUMP:
+        if not ((steps > -_NARROW / 4) & (steps < 2 * _NARROW)).all():
+            continue
+        if len(run) >= _LEAST_RUN and steps.sum() > _NARROW:
             bad[run] = False
+        elif start == 0 or stop == len(order):
+            end = -1 if start else 0
+            for other in patches[facing(angles, run[end])] - np.median(patches, axis=0):
+                there = _narrow_shadows(other[None], place)
+                if there is not None and other.max() > added[end].max() / 2:
+                    bad[run] &= abs(there[0] + middle[end] - 1) > _NARROW
     return bad
+
+
+def _narrow_shadows(added: np.ndarray, place: np.ndarray) -> np.ndarray | None:
+    """The `place` of what was `added[frame, patch]`, if that is narrow in every frame."""
+    dark = added * (added > added.max(axis=1, keepdims=True) / 2)
+    if not dark.any(axis=1).all() or np.median(added, axis=1).max() >= _LEAST_JUMP:
+        return None
+    middle: np.ndarray = dark @ place / dark.sum(axis=1)
+    return middle if (np.abs(place - middle[:, None]) * (dark > 0)).max() < _NARROW else None
 
 
 def not_by_the_beam(bad: np.ndarray, patches: np.ndarray, angles: np.ndarray) -> np.ndarray:

@@ -8,12 +8,19 @@ import numpy as np
 _ROWS, _COLUMNS = 12, 256  # of the frames that are compared
 _BETTER = 2  # a ratio of mean squares
 _SURE = 4  # standard errors
+_FACING = 2.5  # steps between views
 _SLACK = 1.5  # pixels
 
 
 def opposite_views(angles: np.ndarray) -> tuple[int, int]:
     """The first view, and the one that most nearly faces it."""
     return 0, int(np.cos(angles - angles[0]).argmin())
+
+
+def facing(angles: np.ndarray, view: int) -> np.ndarray:
+    """The few views that are about half a turn from this one."""
+    off = np.abs((angles - angles[view]) % (2 * np.pi) - np.pi)
+    return np.flatnonzero(off < _FACING * min(np.ptp(angles), 2 * np.pi) / len(angles))
 
 
 def is_axis(column: float, pair: np.ndarray) -> bool | None:

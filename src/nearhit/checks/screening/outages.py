@@ -12,7 +12,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from nearhit.checks.screening import jumps, repeats
+from nearhit.checks.screening import jumps, mirror, repeats
 from nearhit.checks.screening.courses import OFFSETS, Course
 from nearhit.checks.screening.dead_blocks import Box
 from nearhit.checks.screening.line_sums import LineSums
@@ -118,7 +118,27 @@ class Search:
         turn = self._turns[min(sound, faulty)]
         views = self._view(sound), self._view(faulty)
         jump, reach = jumps.jump_of(box, *views), 4 + int(_FARTHEST * self._shape[1] * turn)
-        return jump is not None and jumps.stands_alone(jump, *views, reach)
+        if jump is None or not jumps.stands_alone(jump, *views, reach):
+            return False
+        return jump.step > 0 or not self._passes_a_side(box, faulty, reach)
+
+    def _passes_a_side(self, box: Box, view: int, reach: int) -> bool:
+        """Whether a dark box is a pin, which came from beyond the frame and so lightened nothing.
+
+        Its rows are then dark further on in the next view, or at the other side half a turn away.
+        """
+        (rows, columns), width, count = box, self._shape[1], len(self._order)
+        length, at = columns.stop - columns.start, np.arange(width)
+        if min(columns.start, width - columns.stop) > reach or length > width / 4:
+            return False
+        facing = mirror.facing(self._scan.angles[self._order], view).tolist()
+        near = (columns.start - reach <= at) & (at < columns.stop + reach)
+        lit = np.median(self._view(view)[rows], axis=0) > jumps.DENSE
+        beside = [(other, near) for other in (view - 1, view + 1) if 0 <= other < count]
+        return any(
+            ((self._view(other)[rows] < jumps.DENSE).all(axis=0) & lit & where).any()
+            for other, where in [*beside, *((other, near[::-1]) for other in facing)]
+        )
 
     def _follow(self, hint: jumps.Hint) -> _Suspect | None:
         pair = hint.at, hint.at + 1
