@@ -11,12 +11,12 @@ from nearhit.lamino.simulation.projector import Kind, shapes
 TURN = np.arange(160) * 2.25
 
 
-def rock(axis, roll=0.0, noise=0.007):
+def rock(axis, roll=0.0, noise=0.007, rows=64):
     rng = np.random.default_rng(3)
     centres, radii = rng.uniform(-1, 1, (100, 3)) * [70, 70, 16], rng.uniform(1.5, 6, (100, 1))
     grains = shapes(Kind.ELLIPSOID, centres, radii, rng.choice([-0.002, 0.005, 0.01], 100))
     sample = np.r_[shapes(Kind.ELLIPSOID, [0, 0, 0], [128, 115, 32], 0.005), grains]
-    lines = varied_scans._project(sample, TURN, 0, 64, 160, axis, roll)
+    lines = varied_scans._project(sample, TURN, 0, rows, 160, axis, roll)
     return lines + rng.normal(0, noise, lines.shape)
 
 
@@ -46,7 +46,14 @@ def test_an_upright_axis_is_not_taken_for_a_horizontal_one(seed):
     assert found.axis == pytest.approx(12.3, abs=0.1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="noise hides the shared columns")
-def test_a_noisy_scan_does_not_go_on_without_its_roll():
-    found = verdict(rock(36.3, 0.7, noise=0.08), TURN, Given(0, 36.3))
-    assert found.finding or found.roll == pytest.approx(0.7, abs=0.3)
+@pytest.mark.parametrize("axis, roll", [(36.3, 0.7), (36.3, 0), (121.6, -1), (10.3, 1.3)])
+def test_a_noisy_scan_does_not_go_on_without_its_roll(axis, roll):
+    found = verdict(rock(axis, roll, noise=0.08), TURN, Given(0, axis))
+    assert (found.finding, found.roll) == (None, pytest.approx(roll, abs=0.3))
+
+
+def test_a_roll_that_the_views_leave_open_is_asked_for():
+    frames = rock(8.3, 1.5, noise=0.08, rows=16)
+    finding = verdict(frames, TURN, Given(0, 8.3)).finding
+    assert finding and "--rotation-axis-roll, or 0" in finding.message()
+    assert verdict(frames, TURN, Given(0, 8.3, 1.5)).finding is None

@@ -14,7 +14,16 @@ from msgspec.structs import replace
 from nearhit.checks.geometry.agreement import Fit
 from nearhit.checks.geometry.attempt import Attempt, is_central
 from nearhit.checks.geometry.depth import Energy
-from nearhit.checks.geometry.examiner import Ask, Compare, Depths, Look, Outline, Sideways, Sign
+from nearhit.checks.geometry.examiner import (
+    Ask,
+    Compare,
+    Depths,
+    LeanNear,
+    Look,
+    Outline,
+    Sideways,
+    Sign,
+)
 from nearhit.checks.geometry.faint_tilt import rounder_tilt, sharper_tilt
 from nearhit.checks.geometry.finding import Finding
 from nearhit.checks.geometry.order import spans_radians
@@ -39,6 +48,7 @@ _SETTLED = 25.0  # strength, above which the views show a tilt to a fraction of 
 _DEPTH_PARTS = 8
 _LEAN_AXIS = 0.1  # columns of the copy: the error of an axis that is fitted with its roll
 _VAGUE_LEAN = 1.0  # degrees
+_OPEN_ROLL = 0.7  # degrees; one degree triples the error of an offset scan's volume
 _DISORDERS: tuple[Sign, ...] = "order", "turns", "repeats"
 
 
@@ -104,12 +114,13 @@ class _Examination:
         if not rival and (self._is_clipped or not views.is_unbeatable):
             self._look(*(("balance",) if given.tilt else ("balance", "overlap")))
             witness = self._or_the_mean_view(views, stated)
-        roll, wrong_roll = self._roll(witness)
-        if lean:
-            roll, wrong_roll = self._roll_at_the_edge(lean, roll, wrong_roll)
-            if roll or not self._seen.get("overlap"):
-                self._seen["overlap"] = [lean.axis, _LEAN_AXIS]
+        in_spectra = self._roll(witness)
+        roll, wrong_roll = self._with_lean(lean, *in_spectra)
         axis, wrong_axis = self._axis(self._under(roll, witness))
+        named = wrong_axis.value if wrong_axis and wrong_axis.cause == "axis" else axis
+        if closer := self._closer_lean(lean, named):
+            roll, wrong_roll = self._with_lean(lean := closer, *in_spectra)
+            axis, wrong_axis = self._axis(self._under(roll, witness))
         findings = [
             span,
             Finding("radians") if spans_radians(sampling) else None,
@@ -131,7 +142,7 @@ class _Examination:
             finding = finding or self._thicker(where, views) or self._doubted(where, stated)
             if not finding and given.slab and given.tilt and not self._is_clipped:
                 finding = Finding("slab") if self._second.needs_more_depth(where) else None
-        return Verdict(axis, roll, finding)
+        return Verdict(axis, roll, finding or self._unsettled_roll(lean, roll))
 
     def _best(self, stated: Compare) -> tuple[Attempt, Finding | None]:
         cut: Sign = "cut" if stated.tilt else "cut sides"  # untilted, no ray leaves its row
@@ -272,6 +283,35 @@ class _Examination:
         lean = Lean(*seen) if (seen := self._seen["lean"]) else None
         is_sure = lean and lean.error < _VAGUE_LEAN and not is_central(lean.axis, width)
         return lean if is_sure else None
+
+    def _closer_lean(self, lean: Lean | None, axis: float | None) -> Lean | None:
+        """From every pair of views, where a few of them, or the search for the axis, fell short."""
+        sampling, width = self._sampling, self._sampling.shape[1]
+        if self._given.tilt or not (self._is_cut and sampling.is_tall) or axis is None:
+            return None
+        column = sampling.binned(axis)
+        if (lean and lean.is_precise) or is_central(column, width) or not 0 < column < width - 1:
+            return None
+        [seen] = self._ask([LeanNear(column)])
+        closer = Lean(*seen) if seen else None
+        return closer if closer and not (lean and lean.error < closer.error) else None
+
+    def _with_lean(
+        self, lean: Lean | None, roll: float, finding: Finding | None
+    ) -> tuple[float, Finding | None]:
+        """Also takes the lean's axis, unless an upright one is known and applies."""
+        if lean and lean.error < _VAGUE_LEAN:
+            roll, finding = self._roll_at_the_edge(lean, roll, finding)
+            if roll or not self._seen.get("overlap"):
+                self._seen["overlap"] = [lean.axis, _LEAN_AXIS]
+        return roll, finding
+
+    def _unsettled_roll(self, lean: Lean | None, roll: float) -> Finding | None:
+        """Whether the views allow a roll that is far from the one that would be taken."""
+        if lean is None or self._given.roll is not None:
+            return None
+        is_open = abs(lean.roll - roll) + lean.scatter > _OPEN_ROLL
+        return Finding("no roll", lean.roll) if is_open else None
 
     def _roll_at_the_edge(
         self, lean: Lean, roll: float, finding: Finding | None

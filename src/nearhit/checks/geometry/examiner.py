@@ -145,13 +145,19 @@ class Ends(msgspec.Struct, frozen=True, tag=True):
     lift: float
 
 
+class LeanNear(msgspec.Struct, frozen=True, tag=True):
+    """Gives the `Lean` of an untilted turn about an axis near this one, if the views show it."""
+
+    axis: float
+
+
 class Look(msgspec.Struct, frozen=True, tag=True):
     """Gives an `Estimate`, a `Lean`, a `Likeness` or a 1, if the views show what is looked for."""
 
     at: Sign
 
 
-Task = Compare | Depths | Outline | Sharpness | Foretell | Sideways | Ends | Look
+Task = Compare | Depths | Outline | Sharpness | Foretell | Sideways | Ends | LeanNear | Look
 Ask = Callable[[list[Task]], list[list[float]]]
 """Has the tasks done, in any order and anywhere, and gives their results in order."""
 
@@ -218,6 +224,9 @@ class Examiner:
     def _do(self, task: Task) -> list[float]:
         if isinstance(task, Look):
             return self._look(task.at)
+        if isinstance(task, LeanNear):
+            lean = overlap.lean_near(self._views, self._sampling.angles, self._row, task.axis)
+            return list(map(float, lean or ()))
         if isinstance(task, Sideways):
             return self._sideways(task.tilt)
         if isinstance(task, Ends):

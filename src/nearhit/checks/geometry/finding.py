@@ -10,6 +10,7 @@ Cause = Literal[
     "axis",
     "no axis",
     "roll",
+    "no roll",
     "sideways",
     "slab",
     "beyond",
@@ -55,6 +56,9 @@ _MESSAGES: dict[Cause, str] = {
     "(pass --align) can hide the axis too",
     "roll": "the scan fits another lean of the axis much better{figures}; "
     "pass --rotation-axis-roll {value:.2f}",
+    "no roll": "the rotation axis is near the detector's edge, and opposite views share too little "
+    "to show how far it leans (they suggest {value:.1f} degrees). Pass your stage's own lean as "
+    "--rotation-axis-roll, or 0 if it is upright",
     "sideways": "the scan fits a horizontal rotation axis much better than a vertical one, as if "
     "the camera lay on its side; save the frames, flats and darks with their rows and columns "
     "swapped, or turned by 90 degrees",

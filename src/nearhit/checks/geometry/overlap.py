@@ -4,6 +4,8 @@ The spectra's window fades out most of what views share about an axis near the d
 """
 
 import math
+from collections.abc import Iterator
+from itertools import islice
 from typing import NamedTuple
 
 import numpy as np
@@ -15,14 +17,16 @@ from nearhit.checks.geometry.sampling import is_arc, nearest, usual_step
 _MIRRORED = 0.25  # the most misfit of columns that are each other's mirror image
 _RIVAL = 3.0  # how much more every other axis must have
 _ALIKE, _LEAD = 0.5, 1.5  # the same, to begin a fit that then gives its own error
-_MOST_VIEWS = 24
+_MOST_VIEWS, _AT_ONCE = 24, 12
+_AROUND, _NEAR = 8, 2  # columns from a known axis: the best of those must be among these
 _BANDS = 16  # of rows, each of which meets a leaning axis at a column of its own
 _MOST_ROLL = math.radians(8)
 _BLUR = 1.0  # pixels; interpolation would smooth sharper noise under some geometries only
-_RIM = 1.5  # pixels, in which the blur reaches past the detector
+_RIM = 1.5  # times the blur, in which that reaches past the detector
 _STEPS = 6
 _BIAS = 0.03  # pixels, at the corners of the shared part
 _SURE = 4.0  # standard errors
+_PRECISE = 0.05  # degrees
 
 
 class Lean(NamedTuple):
@@ -31,32 +35,81 @@ class Lean(NamedTuple):
     roll: float
     error: float
     axis: float
+    scatter: float
+    """The part of the error that the pairs' disagreement shows."""
+
+    @property
+    def is_precise(self) -> bool:
+        return self.error < _PRECISE
 
     def rules_out(self, roll: float) -> bool:
         return abs(roll - self.roll) > _SURE * self.error
 
 
+class _Pairs:
+    """What moves in views that face each other, blurred. A pair is made when it is needed."""
+
+    def __init__(self, views: np.ndarray, numbers: np.ndarray, blur: float) -> None:
+        self._views, self._still = views, views.mean(axis=0)
+        self.numbers = np.unique(np.sort(numbers), axis=0)
+        self.shape, self.blur = (len(self.numbers), *views.shape[1:]), blur
+
+    def __iter__(self) -> Iterator[np.ndarray]:
+        from scipy import ndimage  # slow to import
+
+        for pair in self.numbers:
+            moving = self._views[pair] - self._still
+            yield ndimage.gaussian_filter(moving, (0, self.blur, self.blur))
+
+
 def overlap_axis(views: np.ndarray, angles: np.ndarray) -> Estimate | None:
     """That of an upright axis."""
-    if (facing := _facing(views, angles)) is None:
+    if not len(facing := _a_few(_facing(angles))):
         return None
-    misfits = _misfits(_sums(*facing))
+    still = views.mean(axis=0)
+    misfits = _misfits(_sums(*(views[side] - still for side in facing.T)))
     axis = lowest(np.arange(len(misfits)) / 2, misfits)
     return Estimate(axis, 0.05) if _stands_out(misfits, _MIRRORED, _RIVAL) else None
 
 
 def overlap_lean(views: np.ndarray, angles: np.ndarray, row: float) -> Lean | None:
-    """With the axis as it crosses this `row`."""
-    if (facing := _facing(views, angles)) is None:
+    """From a few pairs, if one axis stands out from all others. That is where it crosses `row`."""
+    if not len(facing := _a_few(_facing(angles))):
         return None
-    from scipy import ndimage  # slow to import
+    curves = _curves(pairs := _Pairs(views, facing, _BLUR), row)
+    roll = min(curves, key=lambda each: curves[each].min())
+    if not _stands_out(curves[roll], _ALIKE, _LEAD):
+        return None
+    return _refined(pairs, complex(curves[roll].argmin() / 2, row), roll)
 
-    for view in (*facing[0], *facing[1]):
-        view[:] = ndimage.gaussian_filter(view, _BLUR)
-    bands = np.array_split(np.arange(views.shape[1]), min(_BANDS, views.shape[1]))
-    sums = [_sums(*(each[:, band] for each in facing)) for band in bands]
+
+def lean_near(views: np.ndarray, angles: np.ndarray, row: float, axis: float) -> Lean | None:
+    """From every pair, for an axis that is roughly known. Noise may need the wider blur."""
+    if not len(facing := np.r_[_facing(angles), _facing(angles, -1)]):
+        return None
+    leans = []
+    for blur in (_BLUR, 2 * _BLUR):
+        curves = _curves(pairs := _Pairs(views, facing, blur), row)
+        near = slice(max(round(2 * (axis - _AROUND)), 0), round(2 * (axis + _AROUND)))
+        roll = min(curves, key=lambda each: curves[each][near].min())
+        column = (near.start + int(curves[roll][near].argmin())) / 2
+        if abs(column - axis) <= _NEAR and (lean := _refined(pairs, complex(column, row), roll)):
+            leans.append(lean)
+            if lean.is_precise:
+                break
+    return min(leans, key=lambda each: each.error, default=None)
+
+
+def _curves(pairs: _Pairs, row: float) -> dict[float, np.ndarray]:
+    """For each roll in radians, the misfits by twice the axis."""
+    count, height, width = pairs.shape
+    bands = np.array_split(np.arange(height), min(_BANDS, height))
+    doubled, waiting = np.arange(2 * width - 1), iter(pairs)
+    sums = np.zeros((len(bands), 2, len(doubled)))
+    for _ in range(0, count, _AT_ONCE):
+        some = np.stack(list(islice(waiting, _AT_ONCE)), axis=1)
+        sums += [_sums(*some[:, :, band]) for band in bands]
     heights = np.array([band.mean() for band in bands]) - row
-    doubled = np.arange(sums[0].shape[1])
 
     def misfits(roll: float) -> np.ndarray:
         total = np.zeros(sums[0].shape)
@@ -65,24 +118,21 @@ def overlap_lean(views: np.ndarray, angles: np.ndarray, row: float) -> Lean | No
             total += [np.interp(at, doubled, each, 0, 0) for each in band]
         return _misfits(total)
 
-    steps = math.ceil(_MOST_ROLL * views.shape[1])
-    curves = {roll: misfits(roll) for roll in np.linspace(-1, 1, 2 * steps + 1) * _MOST_ROLL}
-    roll = min(curves, key=lambda each: curves[each].min())
-    if not _stands_out(curves[roll], _ALIKE, _LEAD):
-        return None
-    return _refined(*facing, complex(curves[roll].argmin() / 2, row), roll)
+    steps = math.ceil(_MOST_ROLL * height)
+    return {roll: misfits(roll) for roll in np.linspace(-1, 1, 2 * steps + 1) * _MOST_ROLL}
 
 
-def _facing(views: np.ndarray, angles: np.ndarray) -> tuple[np.ndarray, np.ndarray] | None:
-    """What moves in some of the views, and in their opposites."""
+def _facing(angles: np.ndarray, side: int = 1) -> np.ndarray:
+    """`[pair, 2]`: each view of a full turn that has an opposite, and that one."""
     # Where two views are equally near the opposite angle, take each side in turn.
-    nudge = 1e-7 * (-1) ** np.arange(len(angles))
+    nudge = side * 1e-7 * (-1) ** np.arange(len(angles))
     opposite, off = nearest(angles, angles + np.pi + nudge)
-    facing = np.flatnonzero(off <= usual_step(angles))
-    if is_arc(angles) or not len(facing):
-        return None
-    facing, still = facing[:: math.ceil(len(facing) / _MOST_VIEWS)], views.mean(axis=0)
-    return views[facing] - still, views[opposite[facing]] - still
+    facing = np.flatnonzero((off <= usual_step(angles)) & (not is_arc(angles)))
+    return np.stack([facing, opposite[facing]], axis=1)
+
+
+def _a_few(pairs: np.ndarray) -> np.ndarray:
+    return pairs[:: math.ceil(len(pairs) / _MOST_VIEWS) or 1]
 
 
 def _sums(one: np.ndarray, other: np.ndarray) -> np.ndarray:
@@ -106,23 +156,23 @@ def _stands_out(misfits: np.ndarray, most: float, lead: float) -> bool:
     return bool(best in dips and misfits[best] <= min(most, rival / lead))
 
 
-def _refined(one: np.ndarray, other: np.ndarray, pivot: complex, roll: float) -> Lean | None:
+def _refined(pairs: _Pairs, pivot: complex, roll: float) -> Lean | None:
     """By Newton's method. Each pair may also differ by a lift, since a sample may drift."""
     from scipy import ndimage
 
-    count, height, width = one.shape
+    count, height, width = pairs.shape
     reach = int(min(pivot.real, width - 1 - pivot.real)) + 1
     v, u = np.meshgrid(np.arange(height) - pivot.imag, np.arange(-reach, reach + 1), indexing="ij")
     lifts = np.zeros(count)
     for _ in range(_STEPS):
         sides = [pivot + (side * u + 1j * v) * np.exp(1j * roll) for side in (1, -1)]
         from_edges = [[at.real, width - 1 - at.real, at.imag, height - 1 - at.imag] for at in sides]
-        shared = np.min(from_edges, axis=(0, 1)) >= _RIM
+        shared = np.min(from_edges, axis=(0, 1)) >= _RIM * pairs.blur
         curvature, pulls = np.zeros((2, 2)), np.zeros((count, 2))
-        for pair, lift in enumerate(lifts):
+        for pair, (views, lift) in enumerate(zip(pairs, lifts, strict=True)):
             images = [
                 ndimage.map_coordinates(view, [at.imag + by, at.real], order=1, mode="nearest")
-                for view, at, by in zip((one[pair], other[pair]), sides, (lift, -lift), strict=True)
+                for view, at, by in zip(views, sides, (lift, -lift), strict=True)
             ]
             first, second = (
                 np.array([across, u * down - v * across, down])[:, shared]
@@ -140,7 +190,7 @@ def _refined(one: np.ndarray, other: np.ndarray, pivot: complex, roll: float) ->
             return None
         moves = np.linalg.solve(curvature, pulls.T)
         pivot, roll = pivot + moves[0].sum(), roll + moves[1].sum()
-    # A pair may be there twice, once in each order.
-    error = math.sqrt(2) * np.linalg.norm(moves[1]) + abs(moves[1].sum())
-    error = math.hypot(error, _BIAS / math.hypot(height / 2, reach))
-    return Lean(math.degrees(roll), math.degrees(error), pivot.real)
+    # The errors of a view with two opposites, half a step to each side, largely cancel.
+    scatter = np.linalg.norm(np.bincount(pairs.numbers[:, 0], moves[1])) + abs(moves[1].sum())
+    error = math.hypot(scatter, _BIAS / math.hypot(height / 2, reach))
+    return Lean(math.degrees(roll), math.degrees(error), pivot.real, math.degrees(scatter))
