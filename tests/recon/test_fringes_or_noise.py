@@ -1,5 +1,6 @@
 """Fringes and noise both need negative values. Only fringes are a reason to doubt or to stop."""
 
+import h5py
 import pytest
 
 import nearhit
@@ -10,14 +11,32 @@ from tests.recon.fringes import spots
 
 FRINGES = {"attenuation": 0.3, "propagation_distance": 50.0, "dose": 3e4}
 NOISE = {"phantom": "tissue", "attenuation": 0.001, "dose": 25}
+PLATE = FRINGES | {"phantom": "particles", "sample_width": 3, "attenuation": 0.8}
+
+
+def undeclared(file):
+    del file["measurement/instrument/detector/distance"]
+
+
+def declared(file):
+    values = {"detector/distance": (50, "mm"), "monochromator/energy": (25, "keV")}
+    for name, (value, units) in values.items():
+        file.create_dataset(f"measurement/instrument/{name}", data=value).attrs["units"] = units
+
+
+def one_flat(file):
+    file["exchange/data_white"] = file.pop("exchange/data_white")[:1]
 
 
 @pytest.fixture
 def solve(tmp_path):
-    def solve(sample=None, **fields):
+    def solve(sample=None, edit=lambda file: None, **fields):
         simulation = Simulation(size=64, **fields)
         write_scan(Simulator(simulation, sample), scan := tmp_path / "scan.h5")
+        with h5py.File(scan, "r+") as file:
+            edit(file)
         given = {"lamino_angle": simulation.tilt, "rotation_axis": 32, "out": tmp_path / "v.h5"}
+        given |= {"pixel_size": simulation.pixel_size}
         try:
             return nearhit.reconstruct(scan, **given, slices=simulation.height or 16, nodes=1)
         except nearhit.DoubtfulVolume as doubted:
@@ -28,13 +47,37 @@ def solve(tmp_path):
 
 @pytest.mark.parametrize("phantom", ["chip", "particles", "tissue"])
 def test_fringes_are_doubted_where_the_volume_fits_only_their_dark_half(solve, phantom):
-    [why] = solve(phantom=phantom, tilt=0.0, **FRINGES).doubts.values()
+    [why] = solve(edit=undeclared, phantom=phantom, tilt=0.0, **FRINGES).doubts.values()
     assert "but not the bright" in why and "paganin" in why
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="fine grains leave such a misfit too")
 def test_so_are_fringes_in_a_wide_plate_that_absorbs(solve):
-    assert solve(phantom="particles", sample_width=3, **FRINGES | {"attenuation": 0.8}).doubts
+    assert solve(edit=undeclared, **PLATE).doubts
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {},
+        {"edit": one_flat},
+        {"detector_blur": 0.7, "propagation_distance": 150.0, "delta_beta": 30.0},
+        {"phantom": "chip", "propagation_distance": 20.0},
+    ],
+    ids=["a wide plate", "one flat", "a scintillator", "a short distance"],
+)
+def test_fringes_are_doubted_where_the_file_declares_their_distance(solve, fields):
+    [why] = solve(**PLATE | fields).doubts.values()
+    assert "declared energy" in why and "paganin" in why
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [{}, {"detector_blur": 0.7}, {"phantom": "chip", "tilt": 0.0}, NOISE],
+    ids=["a wide plate", "a scintillator", "level layers", "noise"],
+)
+def test_a_declared_distance_alone_is_no_reason_to_doubt(solve, fields):
+    assert not solve(edit=declared, **PLATE | {"propagation_distance": 0.0} | fields).doubts
 
 
 @pytest.mark.parametrize(

@@ -56,14 +56,14 @@ def frame_noise(alike: AlikeFrames, views: np.ndarray, between_pixels: float) ->
 
 
 def _in_flats(scan: Scan, preparer: Preparer) -> tuple[float | np.floating, ...]:
-    if (flats := _two_flats(scan, preparer)) is None:
+    if (flats := two_flats(scan, preparer)) is None:
         return ()
     noise = (flats[0] - flats[1]) / math.sqrt(2)
     whole = math.sqrt(np.square(noise, dtype="f8").mean())
     return whole, _BEND * float(np.median(np.abs(np.diff(noise, 2)))), flats[0].mean()
 
 
-def _two_flats(scan: Scan, preparer: Preparer) -> list[np.ndarray] | None:
+def two_flats(scan: Scan, preparer: Preparer) -> list[np.ndarray] | None:
     """Prepared as projections are."""
     if scan.flats and len(scan.flats) >= _FEWEST_FLATS:
         flipped = tuple(axis for axis, flip in enumerate(scan.layout.flips, 1) if flip)

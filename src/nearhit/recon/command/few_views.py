@@ -8,6 +8,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
+from nearhit.checks.declared_fringes import check_declared_fringes, declared_area
 from nearhit.checks.fringes import check_fringes, excess_light
 from nearhit.lamino.solver.crossings import with_crossings
 from nearhit.lamino.solver.shades import measure_shades
@@ -15,7 +16,7 @@ from nearhit.lamino.solver.survey import Survey, survey, views_to_survey
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.start.gaps import wide_share
 from nearhit.scans.corrections import Corrections
-from nearhit.scans.frame_noise import compare_alike, frame_noise
+from nearhit.scans.frame_noise import compare_alike, frame_noise, two_flats
 from nearhit.scans.frames import in_threads
 from nearhit.scans.prepare.noise_spread import noise_spread
 from nearhit.scans.prepare.preparer import Preparer
@@ -29,7 +30,7 @@ class Seen(NamedTuple):
     gaps: float
     """Their `wide_share`."""
     fringes: str
-    """What `check_fringes` says."""
+    """What `check_fringes` or `check_declared_fringes` says."""
 
 
 def look_at_views(scan: Scan, tilt: float, iterates: bool, checks: bool) -> Seen:
@@ -44,12 +45,20 @@ def look_at_views(scan: Scan, tilt: float, iterates: bool, checks: bool) -> Seen
         found = survey(views, tilt, spread.result(), preparer.chain.phase_length)
         found = with_crossings(found, views, scan.angles, tilt, partial(preparer.view, scan))
     noise = frame_noise(alike.result(), views, found.noise) if alike else None
-    return Seen(found, noise, gaps.result(), check_fringes(light.result()) if light else "")
+    fringes = check_fringes(light.result()) if light else ""
+    if light and not fringes and _keeps_fringes(scan, preparer) and (area := declared_area(scan)):
+        fringes = check_declared_fringes(area, views, noise or 0.0, two_flats(scan, preparer))
+    return Seen(found, noise, gaps.result(), fringes)
+
+
+def _keeps_fringes(scan: Scan, preparer: Preparer) -> bool:
+    """Not if its phase is retrieved, or its frames may be phases."""
+    return not (preparer.chain.phase_length or scan.source.normalised == "attenuation")
 
 
 def fringe_light(scan: Scan, preparer: Preparer, tilt: float) -> float:
-    """The scan's `excess_light`, or 0 if its phase is retrieved or its frames may be phases."""
-    if preparer.chain.phase_length or scan.source.normalised == "attenuation":
+    """The scan's `excess_light`, or 0 if its views can't have fringes."""
+    if not _keeps_fringes(scan, preparer):
         return 0.0
     view = partial(preparer.view, scan, chain=Chain())  # the flats' pattern must stay in place
     return excess_light(view, scan.angles, math.radians(tilt))
