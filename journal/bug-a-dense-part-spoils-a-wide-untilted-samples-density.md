@@ -5,10 +5,13 @@ summary: Around a dense pin or core, a light, wide, untilted sample gets a wrong
 
 # A dense part spoils the density of a light, wide, untilted sample
 
-- **Found by:** a model's search for limits that follow [a dense pin's peak](bug-a-dense-pin-hid-a-light-samples-reach.md). Still open.
+- **Found by:** a model's search for limits that follow [a dense pin's peak](bug-a-dense-pin-hid-a-light-samples-reach.md). Mended for parts that stay in view.
 - **How it showed:** A light cylinder of 1.2 detector widths read 0.39 of its density around a pin that is 700 times as dense, and 0.96 without it.
   The run says that the density is an estimate.
-- **Cause:** Not settled. Level rays leave a [wide sample's mean](bug-a-very-wide-untilted-sample-read-too-dense.md) open, and the error of its estimate seems to grow with the densest part.
+- **Cause:** Coarse cells can't fit the part's sharp outline. Level rays leave a [wide sample's mean](bug-a-very-wide-untilted-sample-read-too-dense.md) open, so the coarse solve moves the light body to make up for that.
+  With the margin of the same scan without its pin, 24 of 24 scans came within 4%.
+- **Fix:** A part that never leaves the view casts no shadow in the margin. Under 10° of tilt, its shadow is bridged before the coarse solve (`lamino/solver/dense_parts.py`), if it has the same mass in every view.
+  Of 48 fresh scans at 0° or 3°, with a pin, a core or grains, 40 were over 20% off, the worst by 89%. Now the worst is 6% off. At 8°, the worst of 16 went from 13% to 10%.
 
 **What failed.** We guessed that the dense part narrows the disc from which the coarse solve starts, and chose that disc in three other ways.
 These are the scans that ended over 20% off, of 23 or 24 fresh ones of each kind, with 64 columns and a sample of 1.1 to 2.8 widths:
@@ -23,4 +26,6 @@ These are the scans that ended over 20% off, of 23 or 24 fresh ones of each kind
 None is better, so none was kept. The worst were 61% off with a pin, and 122% with a core. Without a dense part, 72 scans were within 4%.
 At 2° of tilt the worst was 47% off, and at 20° it was 16%.
 
-- **Test:** `test_a_light_untilted_sample_keeps_its_density_beside_a_dense_pin`, which is expected to fail.
+**Still open.** A pin that leaves the view at some angles can't be bridged, and can empty the body. At 20°, a pin costs up to 22% even with the true margin, so that has another cause.
+
+- **Test:** `test_a_light_sample_keeps_its_density_beside_a_dense_pin`, with an expected failure for a pin that leaves the view.

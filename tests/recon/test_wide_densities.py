@@ -53,15 +53,31 @@ def test_a_mat_of_fibres_a_pixel_thick_goes_on(tmp_path):
     assert solve(scan_of(tmp_path, mat), **GIVEN | {"slices": 12}, nodes=1).volumes
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="the margin's error follows the dense part"
+OF_THE_PIN = pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="a pin that leaves the view still misleads the fit"
 )
-def test_a_light_untilted_sample_keeps_its_density_beside_a_dense_pin(tmp_path):
-    sizes, densities = [[56, 56, 8], [3, 3, 8]], [0.001, 0.7]
-    sample = projector.shapes(projector.Kind.CYLINDER, np.zeros((2, 3)), sizes, densities)
-    volume = read(solve(write(tmp_path / "s.h5", sample, 0, 20), 0, rotation_axis=48).volumes[0])
-    radius = np.hypot(*np.mgrid[-48:48, -48:48])
-    assert volume[6:14, (radius > 10) & (radius < 40)].mean() == pytest.approx(0.001, rel=0.2)
+
+
+@pytest.mark.parametrize(
+    ("tilt", "reach", "radius", "density"),
+    [
+        (0, 0, 3, 0.7),
+        (0, 25, 3, 0.5),
+        (0, 0, 12, 0.1),
+        (3, 12, 3, 0.7),
+        pytest.param(0, 50, 3, 0.7, marks=OF_THE_PIN),
+    ],
+)
+def test_a_light_sample_keeps_its_density_beside_a_dense_pin(
+    tmp_path, tilt, reach, radius, density
+):
+    centres, sizes = [[0, 0, -0.5], [reach, 0, -0.5]], [[56, 56, 8], [radius, radius, 8]]
+    sample = projector.shapes(projector.Kind.CYLINDER, centres, sizes, [0.001, density])
+    scan = write(tmp_path / "s.h5", sample, tilt, 20 + 2 * tilt)
+    volume = read(solve(scan, tilt, rotation_axis=48, slices=16).volumes[0])
+    y, x = np.mgrid[-48:48, -48:48]
+    body = (np.hypot(y, x - reach) > radius + 7) & (np.hypot(y, x) < 40)
+    assert volume[4:12, body].mean() == pytest.approx(0.001, rel=0.1)
 
 
 def test_so_does_one_whose_tips_alone_leave_the_view(tmp_path):

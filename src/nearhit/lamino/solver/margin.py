@@ -15,11 +15,13 @@ from msgspec.structs import replace
 from nearhit.lamino.geometry import Geometry, default_slices, field_width
 from nearhit.lamino.solver.beam_fit import KnownBeam, ViewMeans, fit_means
 from nearhit.lamino.solver.coarse import Cells, Projector, best_radius, fit
+from nearhit.lamino.solver.dense_parts import without_dense_parts
 from nearhit.parallel import parallel_map
 
 _MOST_MISSING = 0.3  # of a coarse pixel that still counts
 _LEAST_RISE = 0.25  # layers, over the reach: rays that rise less count as level
 _LEVEL_REACH = 3.0  # times the reach: a wider sample's shadow is too flat to show its width
+_NEARLY_LEVEL = math.radians(10)  # from this tilt on, dense parts no longer mislead the fit
 
 
 class Group(Protocol):
@@ -137,10 +139,16 @@ def solve_coarse(
     parallel_map(shrink, np.flatnonzero(np.isin(chosen, mine)).tolist(), pool)
     if group:
         views = group.allreduce(views)
+
+    def to_fit() -> np.ndarray:
+        """Unlike the margin, a gap may hide a dense part."""
+        is_misled = g.wide and missing is None and abs(g.tilt) < _NEARLY_LEVEL
+        return without_dense_parts(views[:count]) if is_misled else views[:count]
+
     cells = lateral, depth, cols.measured, rows.measured
     if g.wide and not far:  # a sample that is squeezed into the even cells would read too dense
         wider = Projector(*cells, g.tilt, _LEVEL_REACH * reach)
-        if best_radius(wider, views[:count].mean(axis=0)) > reach:
+        if best_radius(wider, to_fit().mean(axis=0)) > reach:
             far = _LEVEL_REACH * reach
     measuring = Projector(*cells, g.tilt, far)
     steady = fit_means(measuring, g.tilt, far, every[chosen], views, beam) if beam else None
@@ -148,7 +156,9 @@ def solve_coarse(
     if steady:
         steady.restore(views, every[chosen])
     counted = True if missing is None else cols.binning @ missing.T @ rows.binning.T < _MOST_MISSING
-    whole = fitted = fit(measuring, every[chosen], views, effort.iterations, pool, counted, far > 0)
+    whole = fitted = fit(
+        measuring, every[chosen], to_fit(), effort.iterations, pool, counted, far > 0
+    )
     edge = np.clip((g.n / 2 - 1 - abs(measuring.centres)) / lateral.size - 0.5, 0, 1).astype("f4")
     window = np.outer(edge, edge).reshape(-1, 1)
     inside = whole * window
