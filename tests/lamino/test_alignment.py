@@ -57,7 +57,9 @@ def test_shifts_are_found_to_a_tenth_of_a_pixel(changes):
     assert not doubt and np.std(shifts - simulator.shifts) < 0.1
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="only opposite views check one another")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only opposite views check one another"
+)
 def test_the_wobble_of_an_untilted_wide_sample_is_found():
     wide = {"phantom": "particles", "tilt": 0.0, "slices": 100, "sample_width": 1.5, "jitter": 2.0}
     simulator = Simulator(Simulation(**BOARD | wide))
@@ -97,15 +99,22 @@ def test_noise_is_not_aligned_but_a_shaky_stage_is_found_under_it(jitter, limit)
     assert not doubt and np.std(shifts - simulator.shifts) <= limit
 
 
-def mesh(jitter, pitch=9.0):
-    line, rng = np.arange(-160, 160, pitch), np.random.default_rng(0)
+def mesh(jitter, pitch=9.0, reach=160, **changes):
+    line, rng = np.arange(-reach, reach, pitch), np.random.default_rng(0)
     vias = np.stack(np.meshgrid(line, line, 0), -1).reshape(-1, 3)
     parts = (
-        shapes(Kind.BOX, np.outer(line, [1, 0, 0]) - [0, 0, 5], [1.6, 160, 2], 5),
-        shapes(Kind.BOX, np.outer(line, [0, 1, 0]) - [0, 0, -5], [160, 1.6, 2], 5),
+        shapes(Kind.BOX, np.outer(line, [1, 0, 0]) - [0, 0, 5], [1.6, reach, 2], 5),
+        shapes(Kind.BOX, np.outer(line, [0, 1, 0]) - [0, 0, -5], [reach, 1.6, 2], 5),
         shapes(Kind.BOX, vias[rng.random(len(vias)) < 0.5], [1.5, 1.5, 3], 7),
     )
-    return Simulator(Simulation(**BOARD, jitter=jitter), volume_phantom(np.concatenate(parts)))
+    simulation = Simulation(**BOARD | changes, jitter=jitter)
+    return Simulator(simulation, volume_phantom(np.concatenate(parts)))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="over 256 columns, it is binned")
+def test_a_fine_mesh_in_wide_frames_keeps_no_wobble():
+    simulator = mesh(2, 12.0, 600, size=520, angles=128)
+    assert np.std(found(simulator)[0].shifts - simulator.shifts) <= 0.1
 
 
 @pytest.mark.parametrize("pitch", [10.0, 12.0, 13.0])

@@ -103,6 +103,12 @@ def test_a_region_starts_from_the_whole_volume_and_another_from_it(wide, whole, 
     assert distance(volume, whole[PART]) < 0.05
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its exterior is solved coarsely")
+def test_a_region_is_within_a_hundredth_of_the_whole_volume(wide, whole, tmp_path):
+    volume, _ = solve(wide, tmp_path / "v.h5", region=REGION, iterations=80, no_cache=True)
+    assert distance(volume, whole[PART]) < 0.01
+
+
 def test_a_standing_cluster_keeps_a_region_in_parts(wide, short, tmp_path):
     with local.private(tmp_path / "cluster", 2):
         options = SHORT | {"cluster": tmp_path / "cluster", "out_on_nodes": True, "slices": 16}

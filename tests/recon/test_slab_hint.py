@@ -28,7 +28,9 @@ def options_in(message):
     return {key.replace("-", "_"): int(n) for key, n in re.findall(r"--(\S+) (\d+)", named)}
 
 
-UNDER_NOISE = pytest.mark.xfail(raises=AssertionError, reason="25 photons hide the faintest layer")
+UNDER_NOISE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="25 photons hide the faintest layer"
+)
 
 
 def test_weak_layers_close_beside_a_strong_one_are_found(tmp_path):
@@ -82,7 +84,9 @@ def test_a_thin_faint_layer_that_touches_a_strong_one_is_found(tmp_path, tilt, r
     assert options["slices"] == pytest.approx(16, rel=0.1)
 
 
-BLURRED = pytest.mark.xfail(raises=AssertionError, reason="a wide board's pores stay blurred")
+BLURRED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a wide board's pores stay blurred"
+)
 
 
 @pytest.mark.parametrize("seed", [60, pytest.param(61, marks=BLURRED)])
