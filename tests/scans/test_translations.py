@@ -138,7 +138,7 @@ NUMBERS = np.arange(3 + VIEWS)
     "fields",
     [
         {"aux/data": np.zeros(3 + VIEWS), "aux/NDArrayUniqueId": NUMBERS + (NUMBERS > 40)},
-        {"detector/sequence_number": np.r_[0:3, 3 + np.argsort(np.arange(VIEWS) * 0.381966 % 1)]},
+        {"detector/sequence_number": np.r_[0:3, 3 + np.argsort(np.arange(VIEWS) * 0.618034 % 1)]},
     ],
     ids=["another detector's", "sorted by angle"],
 )
