@@ -35,7 +35,7 @@ _LIGHTEST_BODY, _IN_A_HIDDEN_BODY = 3e-5, 0.15
 shade; and the share of the detail for it."""
 _LEVEL = math.radians(5)  # a smaller tilt counts as none
 _USUAL_WAVES, _SOFTEST = 7.0, 2.0
-_STIFF_WAVES, _STIFF_SHARE = 4.5, 0.35
+_STIFF_WAVES, _STIFF_SHARE = 6.0, 0.4
 """Planes with fewer waves across the slab never hit, as far as they are at most that share."""
 _FEW_VIEWS, _ENOUGH_VIEWS = 0.3, 150  # for each column, and for any detector
 _MOST_HELD = 3.0

@@ -16,7 +16,7 @@ from nearhit.spans import batches, length, shifted
 _USABLE = 0.93  # of the free memory; the rest is for kernels' code, cuFFT's plans and gaps
 _MOST_ROWS, _MOST_BATCH = 128, 16
 _BAND_SHARE, _BATCH_SHARE = 0.08, 0.03
-_USUAL_MISSES, _USUAL_BITS, _AHEAD_SHARE = 0.5, 8, 4 / 14
+_USUAL_MISSES, _USUAL_BITS, _AHEAD_SHARE = 0.8, 12, 4 / 14
 _STATE_BANDS = 6
 """In a step: up to two last bands, the present one's old and new rows, the next band, and
 one on its way back to the host."""

@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-_HIT_STEP, _HIT_DETAIL = 0.55, 0.005
+_HIT_STEP, _HIT_DETAIL = 0.55, 0.0035
 _ROUNDING_STEP, _ROUNDING_DETAIL = 0.11, 0.01
 _BLIND = 0.5  # a factor on those
 _SETTLING = 10  # iterations; an error's weight doubles over the first so many

@@ -61,7 +61,7 @@ _CONVOLVING, _GRIDDING = 2.2, 2.2
 
 _CACHED_SLACK = 8 << 20
 """A large cached solve was measured just over the other figures."""
-_USUAL_MISSES, _USUAL_BITS, _FIRST_BITS = 0.75, 12, 16
+_USUAL_MISSES, _USUAL_BITS, _FIRST_BITS = 0.8, 12, 16
 _SLACK = 1.025
 """For what the allocator keeps, and for small arrays that grow with the large ones."""
 _PADDING = 1.1
