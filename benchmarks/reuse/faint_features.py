@@ -50,11 +50,14 @@ def main() -> None:
     parser.add_argument("--scans", type=int, default=36, help="in each family")
     parser.add_argument("--seed", type=int, default=100, help="of each family's first scan")
     parser.add_argument("--grid", type=int, default=320)
+    parser.add_argument("--tilt", type=float, help="in place of the drawn 15 to 40 degrees")
     parser.add_argument("--command", action="store_true")
     parser.add_argument("--at-once", type=int, help="scans; by default one for each core")
     options = parser.parse_args()
     seeds = range(options.seed, options.seed + options.scans)
     scans = [(f, case_of(f, options.grid, seed)) for seed in seeds for f in FAINT_FAMILIES]
+    if options.tilt is not None:
+        scans = [(family, replace(case, tilt=options.tilt)) for family, case in scans]
     measure = by_command if options.command else in_process
     results = on_each_core(measure, [case for _, case in scans], options.at_once)
     found: dict[str, list[list[Outcome]]] = {}

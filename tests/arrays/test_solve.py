@@ -203,3 +203,25 @@ def test_a_wrong_argument_is_named(wrong, words):
     frames, g = scan()
     with pytest.raises(nearhit.NearhitError, match=words):
         nearhit.solve(**{"frames": frames, "geometry": g} | wrong)
+
+
+both_solves = pytest.mark.parametrize("no_cache", [True, False], ids=["exact", "cached"])
+
+
+@both_solves
+@pytest.mark.parametrize("tv_weight", [0.01, 1])
+@pytest.mark.parametrize("scale", [2e-20, 1e-15])
+def test_the_volume_scales_with_tiny_frames(scale, tv_weight, no_cache):
+    frames, g = scan()
+    frames = frames / frames.max()
+    expected = nearhit.solve(frames, g, tv_weight=tv_weight, no_cache=True)
+    found = nearhit.solve(frames * scale, g, tv_weight=tv_weight, no_cache=no_cache)
+    assert distance(found.astype(float) / scale, expected) < 1e-4
+
+
+@both_solves
+@pytest.mark.parametrize("scale", [1e-22, 1e-33, 1e-42])
+def test_frames_too_small_for_single_precision_are_refused(scale, no_cache):
+    frames, g = scan()
+    with pytest.raises(nearhit.NearhitError, match="too small for the solver's single precision"):
+        nearhit.solve(frames.astype(float) * scale, g, no_cache=no_cache)

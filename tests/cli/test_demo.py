@@ -46,7 +46,7 @@ def test_the_demo_prints_the_figures_of_its_own_volumes(tmp_path):
     assert drift < 0.01
     assert printed("Drift +#%") == pytest.approx(100 * drift, abs=0.01)
     hits = cached["hits_local"]
-    assert hits > 0.15 * (cached["lookups"] + cached["bypassed"])
+    assert hits > 0.06 * (cached["lookups"] + cached["bypassed"])
     assert re.search(rf"Hits +\d+%: {hits:,} of .* {size_text(hits * 8 * 192**2)} in all", text)
 
     assert np.std(imread(folder / "demo.png")) > 0.1

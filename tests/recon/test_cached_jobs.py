@@ -33,10 +33,10 @@ def assert_on_course(run, exact):
         assert drift.whole < DRIFT_LIMIT / 2 and drift.sample < SAMPLE_DRIFT_LIMIT / 2, drift
 
 
-def assert_contrasts_are_kept(simulator, run, exact, within=0.02):
+def assert_contrasts_are_kept(simulator, run, exact, within=0.001):
     phantom, volumes = simulator.phantom, (read(each.volumes[0]) for each in (run, exact))
     whole, _, contrast = drifts(*volumes, phantom, phantom.contrasts(simulator.truth()))
-    assert whole < 1e-5 and contrast < within
+    assert whole < 1.5e-6 and contrast < within
 
 
 @every_way
@@ -80,8 +80,8 @@ def test_such_a_job_is_as_strict_after_it_resumes(tmp_path, monkeypatch):
     hooks.use(monkeypatch, tmp_path, "shared", fail=(6, 45))
     run = solve(tmp_path, "cached.h5", **job)
     assert run.resumed_from
-    # At the same drift of 2e-6, these contrasts vary by up to 3% between runs and processors.
-    assert_contrasts_are_kept(simulator, run, exact, within=0.1)
+    # A last bit of the data term moves the exact solve by 6e-7, and these contrasts by 1.6%.
+    assert_contrasts_are_kept(simulator, run, exact, within=0.05)
 
 
 @pytest.mark.parametrize("way", ["shared", "streamed", "partly offloaded"])

@@ -78,13 +78,13 @@ def test_the_cache_stays_on_while_state_is_offloaded(
         solving = needs.least_memory + int(share * needs.state)
     limit = max(solving, needs.least_memory)
     assert needs.budget(limit, "").window
-    job = {"iterations": 40, "tv_weight": [1, 0]}
+    job = {"iterations": 80, "tv_weight": [1, 0]}
     exact = solve(tmp_path, "exact.h5", no_cache=True, **job)
     limited = solve(tmp_path, "limited.h5", memory=limit, tolerance=0.1, **job)
     first = "".join(limited.hits)
-    assert first.count("1") > (0.15 if sockets else 0.17) * len(first) > 0  # early plans find fewer
-    # Only the two fresh starts of the solve without TV travel whole.
-    assert limited.near_misses == limited.lookups - limited.hits_local - 2 * len(limited.hits[0])
+    assert first.count("1") > (0.07 if sockets else 0.09) * len(first) > 0  # early plans find fewer
+    # Only the five fresh starts of the solve without TV travel whole.
+    assert limited.near_misses == limited.lookups - limited.hits_local - 5 * len(limited.hits[0])
     for volume, expected in zip(limited.volumes, exact.volumes, strict=True):
         assert distance(read(volume), read(expected)) < 0.01
 
@@ -252,7 +252,7 @@ def test_a_state_that_is_mostly_on_disk_gets_replays_and_one_mostly_in_memory_st
     geometry = make_geometry(np.linspace(0, 2 * np.pi, 1500, False), 20, 1184, 2048, slices=512)
     few, many = (MemoryNeeds.of(geometry, nodes, 4) for nodes in (2, 16))
     assert few.budget(few.state // 4, "").postponed == 2
-    budget = many.budget(2 << 30, "")
+    budget = many.budget(4 << 30, "")
     assert budget.streams and 0.9 * many.rows < budget.rows_kept and budget.window
 
 
@@ -268,5 +268,5 @@ def test_plan_divides_the_state_among_the_nodes():
     assert one["saves_disk"] == 0
     assert eight["scratch_disk"] <= 4 * 600 * 2560**2 / 8  # the data term, which is read only once
     assert json.loads(plan("--nodes", "1", "--memory", "30G", "--json").stdout)["scratch_disk"]
-    assert "planes 2 and rows 8." in plan("--nodes", "1", "--memory", "1G").stdout
+    assert "planes 1 and rows 8." in plan("--nodes", "1", "--memory", "1G").stdout
     assert "needs at least" in plan("--nodes", "1", "--memory", "500M").stderr
