@@ -59,7 +59,7 @@ def node(rank, options, geometry, barrier):
         return np.median(times)
 
     planes, z, every = Planes(geometry), ZTransform(geometry), np.arange(geometry.planes)
-    state, data_term = State((rows, nz, n), False, allocate), filled("data", rows, nz, n)
+    state, data_term = State((rows, nz, n), allocate), filled("data", rows, nz, n)
     v, x, _ = state.arrays.values()
     v[...] = x[...] = data_term
     spread, owned = filled("spread", len(every), rows, 2, n), filled("owned", len(mine), n, 2, n)

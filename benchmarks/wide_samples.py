@@ -44,7 +44,7 @@ def reference(case: Case, iterations: int) -> np.ndarray:
     measured = spectra.pad(geometry, case.scan)
     mask = spectra.pad(geometry, np.ones_like(case.scan[:1]))
     threshold = survey.tv_threshold(geometry, case.survey, norm, survey.DEFAULT_TV_WEIGHT)
-    state = State((geometry.n, geometry.nz, geometry.n), False, in_memory)
+    state = State((geometry.n, geometry.nz, geometry.n), in_memory)
     v, x, _ = state.arrays.values()
     v[...] = x[...] = measured.sum() / (mask * operator.project(np.ones_like(v))).sum()
     for iteration in range(iterations):

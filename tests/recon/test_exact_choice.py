@@ -58,9 +58,10 @@ def test_typing_the_default_tolerance_gives_the_same_job_and_volume(size, memory
     assert typed.job == left_out.job and np.array_equal(read(typed.volumes[0]), volume)
 
 
-def test_an_untilted_job_must_be_far_larger_to_keep_the_cache(tmp_path):
+@pytest.mark.parametrize("memory", [None, "1G"])
+def test_an_untilted_job_is_solved_exactly_even_over_sockets(memory, tmp_path):
     write(tmp_path, 320, tilt=0)
-    assert says_so(solve(tmp_path, lamino_angle=0))
+    assert says_so(solve(tmp_path, lamino_angle=0, memory=memory))
 
 
 @pytest.mark.parametrize("name", ["volume.h5", "volume.zarr", "volume.tiff"])
@@ -88,16 +89,18 @@ def test_a_short_job_is_solved_exactly_unless_it_has_another_tolerance(tmp_path)
         solve(tmp_path, iterations=4),
         solve(tmp_path, "b.h5", iterations=4, tolerance=0.09),
     )
-    assert any("too short" in notice for notice in run.notices) and not run.cache
+    assert says_so(run) and not run.cache
     assert asked.cache and asked.lookups and not says_so(asked)
 
 
-@pytest.mark.parametrize("tilt", [0, 20])
-def test_a_short_job_over_sockets_is_rounded_and_keeps_features_under_the_noise(tilt, tmp_path):
+@pytest.mark.parametrize(("tilt", "tolerance"), [(0, 0.09), (20, None)])
+def test_a_short_job_over_sockets_is_rounded_and_keeps_features_under_the_noise(
+    tilt, tolerance, tmp_path
+):
     case = Case("beads", 256, tilt, contrast=0.003, bright=10, dose=3e3, angles=96, slices=24)
     write_scan(simulator := simulator_of(case), tmp_path / "scan.h5")
     job = {"lamino_angle": tilt, "rotation_axis": simulator.axis, "iterations": 20, "slices": 24}
-    run = solve(tmp_path, memory="1G", **job)
+    run = solve(tmp_path, memory="1G", tolerance=tolerance, **job)
     exact = solve(tmp_path, "exact.h5", no_cache=True, **job)
     phantom, volumes = simulator.phantom, (read(each.volumes[0]) for each in (run, exact))
     *_, contrast = drifts(*volumes, phantom, phantom.contrasts(simulator.truth()))

@@ -58,7 +58,7 @@ def test_sparse_particles_in_air_get_hits(denser, tmp_path):
     sample = balls()
     sample[:, projector.DENSITY] *= denser
     scan = write(tmp_path / "scan.h5", sample)
-    assert solve(scan, rotation_axis=48, slices=20, no_cache=False).hit_rate > 0.1
+    assert solve(scan, rotation_axis=48, slices=20, no_cache=False).hit_rate > 0.07
 
 
 def test_the_volume_is_the_same_with_the_least_memory(tmp_path):

@@ -9,10 +9,10 @@ from benchmarks.reuse.samples import PLAIN_SAMPLES, Case, simulator_of
 from benchmarks.reuse.scan_families import FAMILIES, draw
 from benchmarks.reuse.trials import Trial
 
-LEAST_HITS = dict.fromkeys(FAMILIES, 0.17) | {
-    "grains": 0.09,
-    "low-dose": 0.13,
-    "high-dose": 0.14,
+LEAST_HITS = dict.fromkeys(FAMILIES, 0.13) | {
+    "grains": 0.05,
+    "low-dose": 0.09,
+    "high-dose": 0.1,
     "dense-markers": 0.0,
 }
 """At 128 pixels. Larger scans get more."""

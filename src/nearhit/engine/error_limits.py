@@ -26,7 +26,7 @@ _USUAL_ITERATIONS = 80
 and its default tolerance with the cube."""
 _EVEN_RANGE = 20.0
 """The most that the densest shade is over the faintest in ordinary samples, such as chips."""
-_LEVEL_RANGE = 12.0  # level rays are longer, so a dense part stands out less in them
+_IF_LEVEL = 0.3  # of the detail, since without a tilt every plane is stiff
 _LIGHT_PARTS, _IN_LIGHT_PARTS = (0.005, 0.04), (0.3, 1.0)
 """A part's shade over the bulk's, and the share of the detail for it. The bulk's errors spread into
 it: see `journal/bug-a-light-part-beside-a-dense-one.md`."""
@@ -63,7 +63,7 @@ def is_default(tolerance: float | None) -> bool:
 
 def allowance(problem: Problem, survey: Survey, tv_weight: float) -> Allowance:
     """For the planes of one solve. No tolerance makes it larger."""
-    g, is_tilted = problem.geometry, abs(problem.geometry.tilt) >= _LEVEL
+    g, is_tilted = problem.geometry, not is_level(problem.geometry)
     fineness = min(max((problem.tolerance or 0.0) / _FINE_TOLERANCE, _FINEST_ROUNDING), 1.0)
     shade = (
         _DETAIL * fineness * share_of_detail(g, survey, problem.iterations) * survey.shades.densest
@@ -83,13 +83,17 @@ def share_of_detail(geometry: Geometry, survey: Survey, iterations: int) -> floa
     shades = survey.shades
     if not shades.densest:
         return 0.0
-    even_range = _LEVEL_RANGE if abs(geometry.tilt) < _LEVEL else _EVEN_RANGE
     may_hide_a_body = shades.hidden > _LIGHTEST_BODY * shades.densest
-    return _length(iterations) ** 2 * min(
-        even_range * shades.faintest / shades.densest,
+    share = _length(iterations) ** 2 * (_IF_LEVEL if is_level(geometry) else 1.0)
+    return share * min(
+        _EVEN_RANGE * shades.faintest / shades.densest,
         float(np.interp(shades.lightest_part, _LIGHT_PARTS, _IN_LIGHT_PARTS)),
         _IN_A_HIDDEN_BODY if may_hide_a_body else 1.0,
     )
+
+
+def is_level(geometry: Geometry) -> bool:
+    return abs(geometry.tilt) < _LEVEL
 
 
 def is_even(survey: Survey) -> bool:
@@ -137,7 +141,7 @@ def _softness(geometry: Geometry) -> np.ndarray:
 def _may_hit(geometry: Geometry) -> np.ndarray | bool:
     """For each plane. Hits make the stiffest ring. Without a tilt, they also move the streaks of
     missing views, which fill whole slices."""
-    if abs(geometry.tilt) < _LEVEL:
+    if is_level(geometry):
         return not _lacks_views(geometry)
     waves = _waves(geometry)
     return np.asarray(waves >= min(_STIFF_WAVES, _STIFF_SHARE * waves[-1]))

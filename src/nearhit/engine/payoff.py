@@ -10,7 +10,6 @@ ALWAYS_CACHE_VARIABLE = "NEARHIT_ALWAYS_CACHE"
 """For tests, whose small scans stand in for large ones."""
 _LEAST_WIDTH, _LEAST_WIDTH_OVER_SOCKETS, _USUAL_SLICES = 320, 256, 64
 """On a narrower grid with fewer voxels, planning an iteration takes longer than its hits save."""
-_LEAST_UNTILTED_VOXELS = 1 << 26  # such a scan has fewer hits, and its planes cost less
 _LEAST_SHARE = 0.5  # of the usual allowance
 _LEAST_TV_WEIGHT = 0.3  # under it, the steps stay too long for hits
 
@@ -20,11 +19,12 @@ def reuse_pays(problem: Problem, survey: Survey, over_sockets: bool) -> bool:
     if os.environ.get(ALWAYS_CACHE_VARIABLE):
         return True
     geometry = problem.geometry
+    if error_limits.is_level(geometry):  # where even a last bit can spoil a light part's features
+        return False
     width = _LEAST_WIDTH_OVER_SOCKETS if over_sockets else _LEAST_WIDTH
     voxels = geometry.n**2 * geometry.nz
     if geometry.n < width and voxels < width**2 * _USUAL_SLICES:
         return False
-    is_large_enough = bool(geometry.tilt) or voxels >= _LEAST_UNTILTED_VOXELS
     share = error_limits.share_of_detail(geometry, survey, problem.iterations)
     has_few_hits = share < _LEAST_SHARE or max(problem.tv_weights) < _LEAST_TV_WEIGHT
-    return over_sockets or (is_large_enough and not has_few_hits)
+    return over_sockets or not has_few_hits

@@ -9,7 +9,7 @@ from nearhit.recon.job.options import Options
 from nearhit.recon.job.spec import JobSpec
 
 _EXACT = (
-    "this job is too small, too short or too uneven in density for the cache to pay, so it is "
+    "the cache would not pay on this small, short, untilted or very uneven job, so it is "
     "solved exactly; a --tolerance other than 0.1 keeps the cache on in a new job"
 )
 
