@@ -156,8 +156,9 @@ def test_an_operator_that_is_first_used_in_mid_solve_knows_the_iteration(way, de
 
 
 def as_plain_fista(cache, way, normal):
-    if way == "split":
-        return cache.split_operator("n", None, solver="plain-fista", channels=None).wrap(normal)
+    if way != "wrap":
+        options = {"solver": "plain-fista", "channels": None, "blend": way == "split"}
+        return cache.split_operator("n", None, **options).wrap(normal)
     return cache.operator("n", linear=True, solver="plain-fista", channels=None).wrap(normal)
 
 
@@ -294,13 +295,16 @@ def test_fista_that_guards_its_objective_ends_on_course_or_in_an_error(way, reme
 @pytest.mark.parametrize("way", ["wrap", "split"])
 @pytest.mark.parametrize("seed", [0, 1, 5])
 @pytest.mark.parametrize("rejects", [True, False])
-def test_fista_that_halves_its_step_ends_on_course_or_in_an_error(way, seed, rejects):
+def test_fista_that_halves_its_step_ends_on_course_or_in_an_error(
+    way, seed, rejects, noise=0.0, low=-np.inf
+):
     """It goes back to its last good input, or else keeps its momentum."""
 
     def normal(x, _=None):
         return gaussian_filter(x, 1 + seed % 3)
 
-    data = normal(np.float32(0.1 + grains(np.random.default_rng(seed), 64)))
+    rng = np.random.default_rng(seed)
+    data = normal(np.float32(0.1 + grains(rng, 64) + rng.normal(0, noise, (64, 64))))
 
     def solve(apply, tick=lambda: None):
         x = ahead = good = np.zeros_like(data)
@@ -313,7 +317,7 @@ def test_fista_that_halves_its_step_ends_on_course_or_in_an_error(way, seed, rej
                 if rejects:
                     x, ahead, best, k = good, good, np.inf, 0
                     continue
-            best, good, last, x = value, ahead, x, ahead - step * (y - data)
+            best, good, last, x = value, ahead, x, np.maximum(ahead - step * (y - data), low)
             ahead, k = x + k / (k + 3) * (x - last), k + 1
         return x
 
@@ -325,6 +329,32 @@ def test_fista_that_halves_its_step_ends_on_course_or_in_an_error(way, seed, rej
             assert "line search" in str(error)
         else:
             assert drift(x, solve(normal)) < 0.01
+
+
+@pytest.mark.usefixtures("no_faint_part")
+@pytest.mark.parametrize("way", ["wrap", "split"])
+def test_a_step_that_hits_have_shortened_to_nothing_gets_the_error(way):
+    def normal(x, _=None):
+        return gaussian_filter(x, 1)
+
+    data = normal(np.float32(1 + grains(np.random.default_rng(0), 64)))
+    x = ahead = np.zeros_like(data)
+    apply = as_plain_fista(cache := connect(iterations=100), way, normal)
+    for k in range(100):
+        last, x = x, ahead - 0.5 ** max(k - 40, 0) * (apply(ahead) - data)
+        ahead = x + k / (k + 3) * (x - last)
+    with pytest.raises(nearhit.NearhitError, match="almost nothing"):
+        cache.close()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the bound bends its path as results would"
+)
+def test_fista_that_halves_its_step_under_a_bound_ends_on_course_or_in_an_error():
+    for seed in range(96):
+        test_fista_that_halves_its_step_ends_on_course_or_in_an_error(
+            "unblended", seed, False, 1.0, 0
+        )
 
 
 def test_a_step_may_be_rejected_after_a_split_operator_has_stepped_aside(monkeypatch):
@@ -437,6 +467,14 @@ def test_fista_with_a_denoiser_that_swings_only_late_ends_on_course_or_in_an_err
             )
             x = denoised_fista(p, lambda x: apply(x.reshape(1, p.n, p.n).astype("f")).ravel())
         assert drift(x, denoised_fista(p, p.normal)) < 0.01
+
+
+@pytest.mark.usefixtures("no_faint_part")
+def test_a_denoiser_that_keeps_swinging_after_hits_gets_the_error():
+    p, cache = problem("blur", 0), connect(iterations=300)
+    denoised_fista(p, as_plain_fista(cache, "wrap", p.normal))
+    with pytest.raises(nearhit.NearhitError, match="kept swinging"):
+        cache.close()
 
 
 UNTOLD = pytest.mark.xfail(strict=True, raises=nearhit.NearhitError, reason="a restart's calls")

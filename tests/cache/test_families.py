@@ -104,11 +104,12 @@ def test_a_false_declaration_that_may_not_show_on_blur_does_no_harm(family):
 
 
 def test_a_solver_that_stops_as_it_restarts_is_noticed_on_closing():
-    """Unless nothing was reused, as in a sample whose haze may be a light part."""
-    settings = [Setting("FISTA with restarts", "ramp-weighted", seed) for seed in (302, 303, 306)]
-    outcomes = [measure(each, misdeclare="plain-fista") for each in settings]
-    assert all(each.refused or each.hits == each.drift == 0 for each in outcomes), outcomes
-    assert any(each.refused for each in outcomes)
+    ways = [("ramp-weighted", seed) for seed in range(302, 312)] + [
+        ("tomography", 5, 0.1, False, False)
+    ]
+    outcomes = [measure(Setting("FISTA with restarts", *way), "plain-fista") for way in ways]
+    assert all(each.refused or each.drift + each.iterations < 1e-3 for each in outcomes), outcomes
+    assert sum(each.refused and each.hits > 0 for each in outcomes) >= 2, outcomes
 
 
 @pytest.mark.parametrize(
@@ -191,6 +192,8 @@ def test_a_line_search_is_reported_although_another_location_had_seemed_to_be_on
     assert any(each.refused for each in outcomes)
 
 
-def test_a_true_fista_that_swings_late_gets_no_closing_error():
-    for seed in range(700, 716):
-        assert not measure(Setting("FISTA, declared", "undersampled", seed)).refused
+@pytest.mark.parametrize("split", [False, True])
+@pytest.mark.parametrize("seed", [712, 717, 725, 746, 748, 750])
+def test_a_true_fista_that_swings_late_gets_no_closing_error(seed, split):
+    outcome = measure(Setting("FISTA, declared", "undersampled", seed), split=split, blend=False)
+    assert outcome.on_course and not outcome.refused, outcome

@@ -157,11 +157,14 @@ def test_a_false_declaration_that_may_not_show_on_blur_does_no_harm(family):
 
 
 def test_a_solver_that_stops_as_it_restarts_is_noticed_on_closing():
-    """Unless nothing was reused, as in a sample whose haze may be a light part."""
-    settings = [Setting("FISTA with restarts", "ramp-weighted", seed) for seed in (302, 303, 306)]
-    outcomes = [measure(each, misdeclare="plain-fista", split=True) for each in settings]
-    assert all(each.refused or each.hits == each.drift == 0 for each in outcomes), outcomes
-    assert any(each.refused for each in outcomes)
+    ways = [("ramp-weighted", seed) for seed in range(302, 312)] + [
+        ("tomography", 5, 0.1, False, False)
+    ]
+    outcomes = [
+        measure(Setting("FISTA with restarts", *way), "plain-fista", split=True) for way in ways
+    ]
+    assert all(each.refused or each.drift + each.iterations < 1e-3 for each in outcomes), outcomes
+    assert sum(each.refused and each.hits > 0 for each in outcomes) >= 2, outcomes
 
 
 @pytest.mark.parametrize(
@@ -169,11 +172,11 @@ def test_a_solver_that_stops_as_it_restarts_is_noticed_on_closing():
     [
         ("FISTA with restarts", False, None, "error"),
         ("FISTA with restarts", False, False, None),
-        ("FISTA with restarts, never stopping", True, False, None),
+        ("FISTA with restarts, never stopping", True, False, "warning"),
     ],
 )
 @pytest.mark.usefixtures("no_faint_part")
-def test_a_restart_is_noticed_or_does_no_harm(family, told, blend, sign):
+def test_a_restart_is_noticed_or_does_no_harm(family, told, blend, sign, caplog):
     """Which problems restart after a hit depends on the gates."""
     problems = [(kind, seed) for kind in ("tomography", "ramp-weighted") for seed in range(2, 8)]
     outcomes = [
@@ -182,6 +185,7 @@ def test_a_restart_is_noticed_or_does_no_harm(family, told, blend, sign):
     ]
     assert all(each.refused or each.on_course for each in outcomes)
     assert sign != "error" or any(each.refused for each in outcomes)
+    assert sign != "warning" or "solver restarts" in caplog.text
 
 
 @pytest.mark.parametrize("blend", [None, False])
@@ -200,3 +204,9 @@ def test_a_restart_after_a_hit_gets_a_warning(blend, caplog):
 def test_the_low_cap_of_a_long_solve_causes_no_restart(told):
     setting = Setting("FISTA with restarts", "tomography", 3, 0.1, told, told)
     assert measure(setting, misdeclare="plain-fista", split=True).on_course
+
+
+@pytest.mark.parametrize("seed", range(2, 10))
+def test_restarts_on_blur_end_on_course_or_in_an_error_whatever_the_rounding(seed):
+    outcome = measure(Setting("FISTA with restarts", "blur", seed), "plain-fista", split=True)
+    assert outcome.on_course or outcome.refused, outcome

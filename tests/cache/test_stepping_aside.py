@@ -12,6 +12,7 @@ import nearhit
 from nearhit import libc
 from nearhit.cache.context import Context
 from nearhit.cache.keys.key import Sketch
+from nearhit.cache.policy.budget import ProbeSchedule
 from nearhit.cache.policy.counts import Counts
 from nearhit.cache.solve.admission import Admission
 from tests.cache.storage_rig import eventually
@@ -426,3 +427,12 @@ def test_a_fista_whose_chunks_move_can_still_afford_its_first_hit(first_hit):
             client.admission.moving = True
         believed |= i >= first_hit and max(streaks.values()) >= 14
     assert total < 0.6 * 80 * 32
+
+
+def test_a_location_rests_while_its_errors_are_far_over_their_cap():
+    schedule = ProbeSchedule()
+    assert not schedule.wait_for(10, 3) and schedule.resume == 0
+    assert schedule.wait_for(10, 10) and 20 <= schedule.resume < 25
+    assert schedule.wait_for(30, np.inf) and schedule.resume == 75
+    schedule.record(75, work=1, gain=0.9)
+    assert not schedule.wait_for(76, 100)

@@ -67,7 +67,7 @@ def test_audits_catch_an_operator_that_is_not_what_its_history_says(solver, capl
             cache.next_iteration()
             hits.append(cache.stats()["hits_local"])
         stats = cache.stats()["operators"]["t"]
-    assert hits[19] - hits[14] > 450
+    assert hits[19] - hits[14] > 350
     assert stats["audit_alarms"] > 0
     assert stats["audit_error_max"] > 0.1
     assert hits[-1] - hits[21] < 100

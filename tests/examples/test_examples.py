@@ -38,6 +38,6 @@ def test_mpi_ranks_reuse_each_others_results(tmp_path):
         pytest.skip("mpirun is not installed")
     with local.private(tmp_path, 2):
         # Large enough that a fetch is cheaper than recomputing, on a busy machine too.
-        said = run("mpi_ranks.py", tmp_path, 192, launcher=MPIRUN)
+        said = run("mpi_ranks.py", tmp_path, 192, launcher=[*MPIRUN, "-c", WITHOUT_THE_CLOCK])
     assert number("# remote hits", said) > 0
     assert number("drift #%", said) < 1

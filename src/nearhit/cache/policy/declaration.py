@@ -18,6 +18,7 @@ from nearhit.cache.policy.each import Each
 from nearhit.cache.policy.gates import CAUTIOUS, CHECKED, Gates
 from nearhit.cache.policy.motion import (
     Motion,
+    coasts,
     drops_its_momentum,
     has_met_bounds,
     outruns_its_step,
@@ -75,9 +76,13 @@ _SETTLED_BY, _LONG_UNSETTLED = 30, 40  # the iteration, and calls
 # It also falls on the whole. So many times its lowest mean ends hits, and so many show a false
 # declaration, if it still gets there after these calls without a hit.
 _RISING, _RISEN, _EXACT_CALLS = 1.7, 2.2, 12
+_BEYOND_CONVEX = 0.15  # and gets this far. On undersampled data, a true FISTA's mean reaches 0.12
 _TURNING_MEMORY, _MEASURED_BY = 0.93, 55  # from call to call; the iteration of the first true mean
 _FULL_SIZE = 0.7  # of the largest input
 _OUTWARD, _STILL = 0.5, 0.01  # the growth of the norm: of a step, and of its fastest
+# Results that change by this share of the norm times the step, over the iteration squared, push a
+# FISTA off its line within so many calls, or such a share of its iterations.
+_FELT, _COASTING, _COASTING_SHARE = 3.0, 8, 0.15
 _SLOWING = 0.6  # of the last step; FISTA slows down before it turns back, and a search does not
 
 
@@ -214,6 +219,19 @@ def _stopped_in_a_restart(path: SolverPath) -> bool:
     return has_fallen and _is_abrupt(path, within)
 
 
+def _follow_coasting(path: SolverPath, norm: float, iteration: int) -> None:
+    """Measures the solver's step. One that has been shortened often leaves only the momentum."""
+    if path.coasting == math.inf:
+        return
+    is_felt = _slope(path) * iteration**2 > _FELT * norm
+    ignores = (
+        is_felt and len(path.motions) > 1 and coasts(path.motions[-2], path.motions[-1], iteration)
+    )
+    path.coasting = path.coasting + 1 if ignores else 0.0
+    if path.coasting >= max(_COASTING, _COASTING_SHARE * iteration) and _is_spread(path):
+        path.coasting = math.inf
+
+
 def _step(path: SolverPath) -> float:
     return math.sqrt(path.each.mean(path.step * path.step))
 
@@ -289,7 +307,7 @@ class DeclarationCheck:
                 return True
         return False
 
-    def follow_settling(self, path: SolverPath, size: float, iteration: int) -> None:
+    def follow_settling(self, path: SolverPath, size: float, norm: float, iteration: int) -> None:
         """After `follow`. Under a denoiser, momentum can multiply every error without end.
 
         Stale results make any path turn, so one that is `unsettled` gets none until that ends.
@@ -310,7 +328,11 @@ class DeclarationCheck:
         path.unsettled = path.unsettled + 1 if turns else max(path.unsettled - 1, 0)
         inexact = path.has_reused or self.rounded
         needed = _EXACT_CALLS if rise > _RISEN else _LONG_UNSETTLED
-        self._never_settles |= inexact and path.unsettled >= needed
+        self._never_settles |= (
+            inexact and path.unsettled >= needed and path.turning > _BEYOND_CONVEX
+        )
+        if inexact:
+            _follow_coasting(path, norm, iteration)
 
     def is_restless(self, path: SolverPath, iteration: int) -> bool:
         return not self._never_settles and self._turning(path, iteration) > _RESTLESS
@@ -350,6 +372,8 @@ class DeclarationCheck:
             return "shortened its step in a line search"
         if self._shown(lambda path: 0 < _CONVERGED * path.step_at_restart < _step(path)):
             return "restarted"
+        if self._shown(lambda path: path.coasting == math.inf):
+            return "shortened its step to almost nothing, as in a line search"
         if self._reused and done is not None and done + 1 < self._iterations:
             return f"stopped after {done} of {self._iterations} iterations"
         if self._never_settles:

@@ -17,6 +17,7 @@ _COASTING, _IDLE, _SHORT = 0.85, 0.2, 0.5  # of the momentum
 # Of a step that goes back with a cosine of 0.99, at most 0.14 is made by values that move on.
 _MOVING_ON = 0.2
 _IN_LINE = 0.7  # a product of two cosines; such values reach at most 0.5
+_NO_PUSH = 0.7  # steps over the iteration. The gradient adds about three such, or more
 _SAME = 1e-3  # of a step
 _BACK = 0.95  # a cosine
 _GIVEN_UP, _FROM_REST = 0.55, 0.35  # of the momentum, and of the step that took it back
@@ -70,6 +71,13 @@ def drops_its_momentum(motions: Sequence[Motion]) -> bool:
     is_short = stop.step < _SHORT**2 * stop.before
     stops = is_short and abs(stop.carried) < _IDLE
     return coast.carried > _COASTING and stops and then.carried > -_IDLE
+
+
+def coasts(last: Motion, now: Motion, iteration: int) -> bool:
+    """Whether this step is all momentum, which FISTA shortens by `3 / iteration`."""
+    kept = 1 - 3 / (iteration + 1.5)
+    push = now.step - 2 * kept * now.product(last) + kept * kept * last.step
+    return push * iteration**2 < _NO_PUSH**2 * now.step
 
 
 def undoes(last: Motion, now: Motion) -> bool:

@@ -71,6 +71,7 @@ class Decision(NamedTuple):
     pooled: bool  # whether the locations share their allowances
     load: Each  # the share of its allowance that a hit would use
     gain: Each = 1.0  # the share of a residual that the operator passes on
+    excess: float = 0.0  # the least load on the cap of `result_errors`, once that is well known
 
 
 Lessons = tuple[float, bool, bool]
@@ -153,8 +154,10 @@ class ReusePolicy:
         path.reused = reuse & (not identical)
         path.has_reused |= gates.lag and bool(each.any(path.reused))
         allowed = each.full(path.locations, 0.0) if identical else gates.gain * single * unit
+        is_known = gates.lag == self.gates.lag and path.seen_steps > gates.depth
+        excess = float(each.least(on_faintest)) if is_known and each.any(fit.several) else 0.0
         return Decision(
-            path, iteration, fit, reuse, audited, allowed, rounding, gates.lag, load, gain
+            path, iteration, fit, reuse, audited, allowed, rounding, gates.lag, load, gain, excess
         )
 
     def learn(
@@ -265,7 +268,7 @@ class ReusePolicy:
         if self._check:
             size = float(path.each.mean(fit.norm))
             restarted = self._check.follow(path, travel, size, self._norm, searching, again)
-            self._check.follow_settling(path, size, self._iterations.start + done)
+            self._check.follow_settling(path, size, self._norm, self._iterations.start + done)
             if self._check.insensitive and self.gates.gain < Gates.gain:
                 self.gates = replace(self.gates, gain=Gates.gain)
             path.cautious |= searching

@@ -32,7 +32,7 @@ class PathState(msgspec.Struct, array_like=True):
     last: bytes  # these two are of float32, and empty where they are not known
     vectors: bytes
     counts: tuple[int, int]
-    numbers: Annotated[tuple[float, ...], msgspec.Meta(min_length=15, max_length=15)]
+    numbers: Annotated[tuple[float, ...], msgspec.Meta(min_length=16, max_length=16)]
     flags: tuple[bool, bool, bool, bool]
     recent: list[tuple[float, bool]]
     speeds: list[float]
@@ -56,6 +56,7 @@ _NUMBERS = (
     "run",
     "stretch",
     "first_norm",
+    "coasting",
     "unsettled",
     "turning",
     "least_turning",
@@ -95,6 +96,7 @@ class SolverPath:
         self.run = each.full(locations, 0.0)  # how many in a row were
         self.norm = self.first_norm = 0.0  # of the last inputs, and of the first, fading
         self.stretch = each.full(locations, 1.0)  # its longest step, over the inverse norm
+        self.coasting = 0.0  # calls in a row whose results it has ignored; infinite once too many
         self.unsettled = 0.0  # calls in which it turned too much, less those since that did not
         # A fading mean of its turns times the iteration, as a share of the input, and the lowest.
         self.turning, self.least_turning = _FIRST_TURNING, math.inf

@@ -278,6 +278,13 @@ class Admission:
             self._proven_until = self._proven_until or self.round + TRIAL
             self._proven = self.round < self._proven_until
 
+    def wait_for(self, place: Location, excess: float) -> None:
+        """Rest a location that has yet to hit, while its errors are far over their cap."""
+        may_rest = self._cost_rule and not self._proven
+        has_scouted = self._declared and place is self._scout
+        if may_rest and place.schedule.wait_for(self.iteration, excess) and has_scouted:
+            self._scout = None
+
     def invest(self, seconds: float) -> None:
         """Count a cost that is paid once, and so says nothing of the calls to come."""
         self.budget.record(spent=seconds)

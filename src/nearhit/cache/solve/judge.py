@@ -124,6 +124,7 @@ class Judge:
         faintest = Faintest(*[norm * share for share in place.faintest])
         seen = offer.identical, again, waits, admission.pace
         decision = policy.decide(path, admission.iteration, travel, faintest, offer.fit, *seen)
+        admission.wait_for(place, decision.excess)
         if decision.reuse and not offer.identical:
             if only_watched or decision.load > admission.bearable_load:
                 decision, path.reused = decision._replace(reuse=False), False

@@ -212,6 +212,7 @@ class SplitOperator:
             compute(np.arange(count))
             return
 
+        self._payoff.wait_for(decision.excess)
         if is_exact:
             solve.path.reused = np.zeros(count, bool)
             decision = decision._replace(reuse=np.zeros(count, bool))

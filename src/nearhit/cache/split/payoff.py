@@ -28,13 +28,15 @@ class Payoff:
         """The rounds in which the cache is used whatever it costs."""
         self._cost_rule = context.cost_rule
         self._budget, self._schedule = LossBudget(rounds or SHORT_SOLVE, _GRACE), ProbeSchedule()
-        self._round = 0
+        self._round = self._waits_until = 0
         self._reserve = 0.0  # seconds that the balance must hold for the cache to be tried
         self._cheapest = float("inf")  # of the calls' overheads
 
     @property
     def uses_cache(self) -> bool:
         budget, schedule = self._budget, self._schedule
+        if self._opening <= self._round < self._waits_until:
+            return False
         if not self._cost_rule or self._round < self.warm_up or budget.spent <= _GRACE:
             return True
         is_due = self._round >= schedule.resume or (self._round < self._opening and budget.is_ample)
@@ -46,6 +48,12 @@ class Payoff:
         self._reserve, self._cheapest = 0.0, min(self._cheapest, spent)
         if self._round >= self.warm_up or saved:
             self._schedule.record(self._round, self.recompute, saved - spent, hopeless)
+
+    def wait_for(self, excess: float) -> None:
+        """Rest while errors are far over their cap, unless something has hit."""
+        may_rest = self._cost_rule and not self._budget.saved
+        if may_rest and self._schedule.wait_for(self._round, excess):
+            self._waits_until = self._schedule.resume
 
     def bypass(self) -> None:
         """Count a call that did not. The next trial waits until it can last to its first hit."""
