@@ -8,7 +8,7 @@ from scipy.ndimage import gaussian_filter
 import nearhit
 from nearhit.checks.instrument import corrected
 from nearhit.scans import open_scan
-from nearhit.scans.prepare.preparer import Preparer
+from nearhit.scans.prepare.preparer import Preparer, rows_beside
 from nearhit.scans.source import ScanSource
 from tests.lamino.pillars import DENSITY, pillar_views
 from tests.recon.jobs import distance, read
@@ -43,6 +43,8 @@ def solve(path, **options):
 def prepared(path, view=7, **options):
     with open_scan(ScanSource(str(path), **options)) as opened:
         scan = corrected(opened)
+        more = len(scan.rows_read) // scan.source.bin_factor - scan.height
+        assert more <= rows_beside(scan.source), "the memory plan counts too few rows"
         return Preparer(scan.source, scan.references()).view(scan, view)
 
 

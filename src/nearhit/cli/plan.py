@@ -83,7 +83,7 @@ def plan(
     from nearhit.recon.job.memory import Instrument, MemoryNeeds, size_text
     from nearhit.recon.job.region_memory import needs_with_zoom
     from nearhit.recon.queue.capacity import check_copies, corner_share, saves_disk, with_disks
-    from nearhit.scans.prepare.preparer import chain_for
+    from nearhit.scans.prepare.preparer import chain_for, rows_beside
 
     check_roll(roll := rotation_axis_roll or 0.0)
     may_span_machines = nodes is not None
@@ -97,6 +97,7 @@ def plan(
     chain, factor = chain_for(source or ScanSource("")), source.bin_factor if source else 1
     part = None if region is None else Region(*parse_region(region))
     nodes = min(nodes, MOST_NODES) if part else nodes
+    more_rows = rows_beside(source) if source else 0
     rim = blur_rim(detector_blur / factor, lamino_angle, width)
 
     def plan_for(axis: float, any_roll: bool = False) -> tuple[Geometry, MemoryNeeds]:
@@ -115,7 +116,7 @@ def plan(
         filled = gaps + corner_share(geometry, any_roll)
         zoom = plan_zoom(geometry, part) if part else None
         moves = bool(align or chain.moves or zoom)
-        instrument = Instrument(chain, moves, align, ray_weights == "counts")
+        instrument = Instrument(chain, moves, align, ray_weights == "counts", more_rows)
         job = not no_cache, stripes, filled, factor, decoding, instrument
 
         def needs_of(solved: Geometry, solves: int) -> MemoryNeeds:

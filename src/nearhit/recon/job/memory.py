@@ -84,6 +84,8 @@ class Instrument(NamedTuple):
     """Whether views are shifted, so that gaps fall on other pixels in each."""
     aligns: bool = False
     weighs_rays: bool = False
+    more_rows: int = 0
+    """The binned rows that are read beside a band."""
 
 
 class _Binning(NamedTuple):
@@ -94,9 +96,9 @@ class _Binning(NamedTuple):
     thread: int
 
     @classmethod
-    def of(cls, geometry: Geometry, bin_factor: int) -> "_Binning":
+    def of(cls, geometry: Geometry, bin_factor: int, more_rows: int = 0) -> "_Binning":
         prepared = 4 * geometry.height * geometry.width
-        raw = prepared * bin_factor**2
+        raw = (prepared + 4 * more_rows * geometry.width) * bin_factor**2
         more = max(raw - max(prepared, BATCH_BYTES), 0)
         return cls(_REFERENCES * (raw - prepared) >> 20 << 20, _FRAMES_PER_THREAD * more)
 
@@ -183,9 +185,11 @@ class MemoryNeeds:
         largest = max(plane, spectrum, frame)
         gridding = int((_CONVOLVING + _GRIDDING) * plane) + spectrum
         filtering = stripes * 48 * g.width * (len(g.angles) + g.width)
-        binning = _Binning.of(g, bin_factor)
+        binning = _Binning.of(g, bin_factor, instrument.more_rows)
         batch = max(frame, BATCH_BYTES)
-        staging = _FRAMES_BESIDE_STAGES * batch + instrument.chain.memory(g.height, g.width)
+        staging = _FRAMES_BESIDE_STAGES * batch + instrument.chain.memory(
+            g.height + instrument.more_rows, g.width
+        )
         reading = max(_FRAMES_PER_THREAD * batch + binning.thread, staging)
         convolving = int(_CONVOLVING * plane)
         first, usual = (

@@ -20,6 +20,7 @@ from nearhit.lamino.geometry import Geometry
 from nearhit.recon.job.memory import Instrument, MemoryNeeds, size_text
 from nearhit.recon.job.region_memory import needs_with_zoom
 from nearhit.recon.job.spec import JobSpec
+from nearhit.scans.prepare.preparer import rows_beside
 from nearhit.scans.volumes.target import target_of
 from nearhit.state.records import LEAST_COPIES
 from nearhit.state.saves.upkeep import free_space
@@ -161,7 +162,9 @@ def _needs(spec: JobSpec, nodes: int, cores: int, any_roll: bool = False) -> Mem
             spec.gaps + corner_share(problem.geometry, any_roll),
             spec.source.bin_factor,
             spec.decoding,
-            Instrument(spec.chain, moves, asked.aligns, asked.weighs_rays),
+            Instrument(
+                spec.chain, moves, asked.aligns, asked.weighs_rays, rows_beside(spec.source)
+            ),
         )
 
     solves = 0 if problem.direct else len(problem.tv_weights)

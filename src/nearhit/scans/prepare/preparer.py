@@ -54,6 +54,14 @@ def is_averaged(source: ScanSource) -> bool:
     return bool(source.binning or (source.corrections and source.corrections.phase_length))
 
 
+def rows_beside(source: ScanSource) -> int:
+    """The most binned rows that are read beside the chosen ones."""
+    if (source.start_row, source.end_row) == (0, -1) or not (corrections := source.corrections):
+        return 0
+    reach = Paganin(corrections.phase_length / source.bin_factor).reach
+    return 2 * (reach + max(map(abs, corrections.followed), default=0))
+
+
 def rows_mixed(source: ScanSource) -> int:
     """From how many prepared rows away a shift may bring something into a row."""
     corrections = source.corrections or Corrections()
