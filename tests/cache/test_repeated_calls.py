@@ -8,6 +8,7 @@ import pytest
 import nearhit
 from nearhit.cache import operator_entries
 from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
+from nearhit.cache.solve.offers import Offers
 from nearhit.cluster.launch import local
 from tests.cache.remote_rig import MB
 
@@ -154,3 +155,32 @@ def test_the_repeat_of_a_call_that_bypassed_gets_no_near_hit(cache):
     call(9 * X, 1), cache.next_iteration(), call(X, 0), cache.next_iteration()
     admission._turn = 1  # a trial starts only where a location has waited
     assert all(np.array_equal(call(1.02 * X, 1), 2 * (1.02 * X)) for _ in range(2))
+
+
+@pytest.mark.parametrize("copy", [True, False])
+def test_a_blend_of_own_and_borrowed_results_can_be_repeated(cluster, monkeypatch, copy):
+    """Two clients run one descent, and take turns at coming first."""
+    gains, x, mixed, lasting = 0.01 + 0.99 * X, np.zeros_like(X), [], Offers.lasting
+
+    def watched(self, offer, result):
+        own = [self._store.owns(entry) for entry in offer.used]
+        mixed.append(own[0] and not all(own))
+        return lasting(self, offer, result)
+
+    monkeypatch.setattr(Offers, "lasting", watched)
+    options = JOB | {"job": f"mixed{copy}", "node": "node0", "iterations": 80}
+    with nearhit.connect(cluster, **options) as one, nearhit.connect(cluster, **options) as other:
+        operators = [each.operator("f", linear=True, solver="fixed-step") for each in (one, other)]
+        calls, kept = [each.wrap(lambda x: gains * x, copy) for each in operators], []
+        assert one.flush(20) and other.flush(20)
+        stores = [each.context.store for each in operators]
+        for store, neighbour in stores, stores[::-1]:
+            store._remote.boards.meet(neighbour._own_entries.arena.holder)
+        for order in np.random.default_rng(0).choice([1, -1], 80):
+            for call in calls[::order]:
+                first, again = call(x, location=0), call(x, location=0)
+                kept += [(first, again.copy()), (again, first.copy())]
+            x = x - gains * (x - 1 - X[::-1])
+            one.next_iteration(), other.next_iteration()
+        assert any(mixed)
+        assert all(np.array_equal(*pair) for pair in kept)

@@ -2,7 +2,6 @@
 
 import threading
 
-import msgspec
 import numpy as np
 
 from nearhit.cache.local.entry import PIECE, Entry
@@ -27,16 +26,19 @@ class Repeatable:
         self._held.update([entry.id for entry in entries if entry.holder is holder])
         return all(entry.holder is holder or entry.payload is not None for entry in entries)
 
-    def copy(self, like: Entry, result: np.ndarray) -> Entry | None:
-        """An entry that carries the result, if there is room. No search finds it: it has no key."""
+    def copy(self, sources: list[Entry], result: np.ndarray) -> Entry | None:
+        """An entry that carries a result whose sources `hold` has refused, if there is room.
+
+        It counts as another client's. It has no key and no extents, so nothing finds or frees it.
+        """
+        like = next(each for each in sources if each.holder is not self._own_entries.arena.holder)
         if not self.charge(like.overhead + like.size):
             return None
-        name, payload = next(self._own_entries.ids), result.tobytes()
-        copy = msgspec.structs.replace(
-            like, id=name, key_bytes=b"", payload=payload, prefetched=True
-        )
+        name = next(self._own_entries.ids)
+        copy = Entry(name, like.scope, b"", like.metadata, like.size, like.holder, like.bucket)
+        copy.cost, copy.payload, copy.prefetched = like.cost, result.tobytes(), True
         pieces = range(0, copy.size or 1, PIECE)
-        copy.sums = b"".join([checksum((copy, payload, None), start) for start in pieces])
+        copy.sums = b"".join([checksum((copy, copy.payload, None), start) for start in pieces])
         self._copies.append(copy)
         return copy
 

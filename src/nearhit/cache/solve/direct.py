@@ -182,7 +182,7 @@ class Direct:
         if entry.key_bytes == asked.key.tobytes():
             self._remember_exact(name)
         elif repeatable.charge(_ANSWER + entry.overhead * (not self._store.owns(entry))):
-            kept = entry if repeatable.hold([entry]) else repeatable.copy(entry, result) or entry
+            kept = entry if repeatable.hold([entry]) else repeatable.copy([entry], result) or entry
             answers[name] = kept, min(float(np.linalg.norm(asked.key - entry.key)), asked.radius)
 
     def _remember_exact(self, name: bytes) -> None:

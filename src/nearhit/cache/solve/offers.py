@@ -74,7 +74,7 @@ class Offers:
         repeatable = self._store.repeatable
         if offer.identical or repeatable.hold(offer.used):
             return offer
-        copy = repeatable.copy(offer.used[0], result)
+        copy = repeatable.copy(offer.used, result)
         return Offer([copy], [read_metadata(copy.metadata)], EXACT_FIT, False) if copy else offer
 
     def remember(
