@@ -249,7 +249,9 @@ class ReusePolicy:
         if result_errors.is_shrinking(path) or path.unsettled:
             return each.full(path.locations, np.inf)
         now = self.trust * self.fading(done) * sharpness**2
-        at_end = self.fading(max(done, (len(self._iterations) or _USUAL_SOLVE) - 1))
+        last = max(done, (len(self._iterations) or _USUAL_SOLVE) - 1)
+        # What shows now may be streaks, which will have faded by the end.
+        at_end = self.fading(last) * (iteration + 1) / (self._iterations.start + last + 1)
         is_shut = result_errors.rounding_load(path, fit, faintest) > at_end
         is_shut |= result_errors.is_fragile(fit, faintest, self._iterations.stop)
         return each.where(
