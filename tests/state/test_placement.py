@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from nearhit.cluster.resources import slurm_rack
 from nearhit.state.disks.protocol import Disk
 from nearhit.state.errors import SaveDelayed
+from nearhit.state.saves.held import HeldRun
 from nearhit.state.saves.idle_guard import IdleGuard
 from nearhit.state.saves.leaving import jobs_that_need
 from nearhit.state.saves.placement import Placement
@@ -173,6 +174,17 @@ def test_a_draining_node_stands_in_for_a_full_disk_and_is_then_needed(make_rig, 
     hooks.clear()
     savers[0].restore(manifest)
     assert not jobs_that_need(rig, rig.nodes["n0"])
+
+
+def test_it_is_needed_also_if_a_save_is_replaced_while_it_looks(make_rig, hooks, monkeypatch):
+    rig, packs_of = make_rig("abc"), HeldRun.packs_of
+    hooks.append(on_disk(rig, "n2", "pack.opened", no_space))
+    rig.nodes["n0"] = replace(rig.nodes["n0"], draining=True)
+    rig.save(savers := rig.new_epoch(), 1)
+    monkeypatch.setattr(
+        HeldRun, "packs_of", lambda *given: rig.save(savers, 2) and packs_of(*given)
+    )
+    assert jobs_that_need(rig, rig.nodes["n0"]) == [JOB]
 
 
 @pytest.mark.parametrize("has_room", ["n2", "n3", "n4"])

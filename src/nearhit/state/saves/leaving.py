@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from nearhit.cluster.handle import Cluster, Member
 from nearhit.state.disks.peers import Peers
-from nearhit.state.disks.store import runs_in
+from nearhit.state.disks.store import PackStore, runs_in
 from nearhit.state.ledger import job_of
 from nearhit.state.saves.copies import Copies
 from nearhit.state.saves.held import HeldRun
@@ -22,6 +22,7 @@ def jobs_that_need(cluster: Cluster, member: Member) -> list[str]:
     disks = live_disks([*others, replace(member, up=True, draining=True)])
 
     def is_needed(run: str) -> bool:
+        before = PackStore(Path(member.data_dir), run).packs()
         held, peers = HeldRun(cluster, Path(member.data_dir), run), Peers(cluster.secret, run, None)
         for saved in held.saves:
             placement = Placement(disks, held.copies_wanted(saved))
@@ -29,6 +30,6 @@ def jobs_that_need(cluster: Cluster, member: Member) -> list[str]:
             here = held.packs_of(saved, copies).keys() & held.store.packs()
             if not all(placement.outlasts_draining(copies.holders(pack)) for pack in here):
                 return True
-        return False
+        return held.store.packs() != before  # then a later save may rely on this disk
 
     return [job_of(run) for run in runs_in(Path(member.data_dir)) if is_needed(run)]
