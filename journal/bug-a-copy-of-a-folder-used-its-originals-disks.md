@@ -13,3 +13,5 @@ summary: A copy has none of the original's nodes, local folders or drafts
 **Fix.** The roster itself shows another folder's nodes as down, to every command and node. A folder whose marker has several links owns no local saves, and gets a marker of its own when it next runs. Cancelling in a copy follows no link out of it. All drafts are abandoned through one function.
 
 **Tests.** `test_moved_folders.py`, `test_local_disks.py` and `test_collecting.py`.
+
+**After a second independent test.** A copy whose `nodes` is a link ran on the original's data folders. A node now refuses such a folder.

@@ -15,3 +15,5 @@ summary: After a move, a scan's content decides whether it has a name
 **Cost.** Up to 1 MiB is read from each scan. A scan that is both moved and changed between two batches is solved under a new name.
 
 **Tests.** `tests/recon/test_batch_names.py`. The fixture of `test_batch.py` now claims its names after copying the folder.
+
+**Left.** If a record of 0.4.0 leads to two different scans, neither gets the name, and the true owner is solved again. File dates could guess, but a wrong guess would replace a volume.

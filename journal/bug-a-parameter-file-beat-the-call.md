@@ -13,3 +13,5 @@ summary: A file's options give way to a call's arrays, and to every typed option
 **Fix.** `recon/job/giving_way.py` sees the arrays, and takes the refused pairs from `modes.py` itself, in both directions. An array together with a keyword that would replace it is refused.
 
 **Tests.** `tests/cli/test_config.py`.
+
+**A second independent test** objected that a file's `angle-units` no longer applies to a call's `angles=`. That stays: those are documented as degrees, and the call can pass `angle_units` itself.

@@ -17,3 +17,7 @@ summary: An earlier release's job stops if its scan now reads materially otherwi
 **Cost.** One more screening of a large scan, once for each upgrade.
 
 **Tests.** `test_migration.py` and `test_released_0_4_0.py`. The former ran under a screening that refused everything, to show that old jobs need none; that is now the case that must stop.
+
+**After a second independent test.** Comparing frames missed a grid that was too narrow, an axis that 0.1.0 assumed (66% off), and faults that come after the frames, which are now listed by name. A job of 0.1.0 now has its geometry examined, and is doubted if that fails. `jobs collect` skipped the review; it now reviews if the scan is there, and doubts rather than refuses. A batch with checks skipped what only `--no-checks` had let through, so such a volume is labelled.
+
+**Left.** The command can't tell whether the nodes would now fit a changing beam that the old job didn't, or whether `--align` left a pillar's vertical jitter. Stopping all such jobs would stop mostly sound ones.

@@ -52,7 +52,8 @@ def test_the_same_arrays_resume_an_interrupted_job(given):
         ({"flats": None}, "needs flats, or normalised"),
         ({"darks": np.zeros((2, 3))}, "darks must be one or more frames of the shape"),
         ({"scan": "scan.h5"}, "`angles` goes with a scan that is an array"),
-        ({"data_path": "/elsewhere"}, "the given arrays"),
+        ({"data_path": "/elsewhere"}, "leave out data_path"),
+        ({"darks": None, "dark_path": "/elsewhere"}, "the given arrays"),
     ],
 )
 def test_a_wrong_argument_is_named(given, wrong, words):

@@ -222,6 +222,9 @@ def test_a_refused_run_leaves_the_file_that_describes_the_volume():
     assert not nearhit.reconstruct_batch(["scan.h5"], out_dir="out", **given)[0].ok
     with pytest.raises(NearhitError, match="already exists"):
         nearhit.reconstruct("scan.h5", out="out/scan.h5", nodes=2, **given)
+    simulate(Path("larger.h5"))
+    with pytest.raises(NearhitError, match="--lamino-angle"):
+        nearhit.reconstruct("larger.h5", out="v.h5", **given | {"lamino_angle": -20, "slices": 16})
     assert Path("c.toml").read_text() == written
 
 

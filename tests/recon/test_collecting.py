@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 import subprocess
 
 import numpy as np
@@ -231,3 +232,15 @@ def test_a_work_folder_is_collected_within_its_memory_limit(scan, tmp_path, gate
         job = begin(scan, tmp_path / "v.h5", lambda progress: progress.saved_iteration, **given)
     collecting.collect(str(work), job, str(tmp_path / "w.h5"), False, look)
     assert limits == {600 << 20}
+
+
+@pytest.mark.parametrize("name", ["SIGTERM", "SIGHUP"])
+def test_a_signal_undoes_a_collect_too(scan, tmp_path, gate, name):
+    with gate.shut(40), local.private(tmp_path / "cluster", 1) as cluster:
+        cluster_folder.mark_standing(cluster.folder)
+        job = begin(scan, own := str(tmp_path / "a.h5"), cluster=cluster.spec)
+        line = command("jobs", "collect", cluster.spec, job, "--out", tmp_path / "b.h5")
+        with subprocess.Popen(line) as process:
+            wait_for(lambda: not JobRecords(cluster.registry, job).orders.peek().has_scan, "it")
+            process.send_signal(signal.Signals[name])
+        assert out_of(cluster, job) == own

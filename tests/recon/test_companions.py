@@ -78,3 +78,9 @@ def test_the_list_of_a_deleted_volume_is_replaced():
     Path(out).unlink()
     finish(2, out.replace("h5", "zarr"))
     assert lists() == {out.removesuffix(".h5"): 2}
+
+
+def test_sweeps_that_share_a_weight_each_keep_a_list():
+    for weight in (2.0, 3.0, 4.0):
+        finish(weight, "v.h5", tv_weight=(1.0, weight))
+    assert sorted(lists().values()) == [2, 3, 4]

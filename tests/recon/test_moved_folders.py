@@ -6,6 +6,7 @@ from contextlib import ExitStack, contextmanager
 
 import pytest
 
+from nearhit import NearhitError
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local
 from nearhit.state.ledger import list_jobs
@@ -79,11 +80,13 @@ def test_a_copy_of_a_running_clusters_folder_has_none_of_its_nodes(folders):
         assert all(node.up for each in (original, Cluster.open(link)) for node in each.members())
 
 
-def test_cancelling_in_a_copy_spares_disks_that_both_link_to(solve, folders, tmp_path):
+def test_a_copy_spares_disks_that_both_link_to(solve, folders, tmp_path):
     old, new = folders
     stop_after(solve, 10, work_dir=old)
     for disk in list(old.glob("nodes/*")):
         disk.symlink_to(disk.rename(tmp_path / disk.name))
     saves = set(tmp_path.glob("node*/state/*/*.pack"))
-    cancel_in(shutil.copytree(old, new, symlinks=True))
+    with pytest.raises(NearhitError, match="cp -aL"):
+        solve(work_dir=shutil.copytree(old, new, symlinks=True))
+    cancel_in(new)
     assert saves and set(tmp_path.glob("node*/state/*/*.pack")) == saves

@@ -10,10 +10,20 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 import nearhit
+from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local
+from nearhit.recon.command.collecting import collect
+from nearhit.recon.command.earlier_work import for_collecting
+from nearhit.recon.job.findings import Findings
+from nearhit.recon.job.migration import read_spec
+from nearhit.recon.job.scan_stamp import ScanStamp
+from nearhit.scans import open_scan
+from nearhit.scans.corrections import Corrections
 from nearhit.scans.volumes.reading import open_volume
+from nearhit.state.ledger import Ledger, list_jobs
 from tests.recon import hooks
 from tests.recon.archives import run, unpacked
 from tests.recon.jobs import distance, read
@@ -95,3 +105,35 @@ def test_overwrite_solves_again_what_that_release_finished():
         assert volume.parameters["release"] == version("nearhit")
     for state in ("done", "skipped"):
         assert nearhit.reconstruct_batch(["raw/one.h5"], out_dir="batch", **given)[0].state == state
+
+
+def stored(case):
+    registry = Cluster.open(f"{case}-out.h5.work").registry
+    [(job, record)] = list_jobs(registry).items()
+    return job, read_spec(Ledger(registry, job).spec()), Findings(registry, record.run)
+
+
+@pytest.mark.parametrize("misread", ["", "its frames differ"])
+def test_a_job_is_collected_and_doubted_if_its_command_refused_it(misread):
+    job, _, findings = stored("exact")
+    findings.misread.renew(misread)
+    report = collect("exact-out.h5.work", job, "v.h5", False, lambda _: None)
+    assert [misread in doubt for doubt in report.doubts.values()] == [True] * bool(misread)
+    assert distance(read(report.volumes[0]), read("exact-whole.h5")) < 1e-4
+
+
+def test_so_is_one_whose_scan_is_here_and_reads_otherwise():
+    _, spec, findings = stored("exact")
+    with open_scan(spec.source) as scan:
+        spec = replace(spec, scan_stamp=ScanStamp(scan).text)
+        dimmed = replace(spec.source, corrections=Corrections(beam=(0.9,) * len(scan.angles)))
+    assert for_collecting(spec, findings) == spec
+    assert "frames differ" in for_collecting(replace(spec, source=dimmed), findings).doubt
+
+
+def test_and_one_whose_phase_filter_saw_only_a_band():
+    _, spec, findings = stored("exact")
+    source = replace(spec.source, corrections=Corrections(phase_length=3.0))
+    assert (
+        "chosen rows" in for_collecting(replace(spec, source=source, cropped=True), findings).doubt
+    )

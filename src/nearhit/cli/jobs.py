@@ -1,5 +1,7 @@
 """`nearhit jobs`: `list`, `preview`, `collect` and `cancel`."""
 
+import signal
+import sys
 from pathlib import Path
 from typing import Annotated
 
@@ -98,6 +100,9 @@ def collect(
         raise typer.BadParameter("name one cluster and one job")
     place = places[0] if places else collecting.find_place(job, out)
     noticed: set[str] = set()
+    for each in signal.SIGTERM, signal.SIGHUP:  # so that the job gets its own outputs back
+        if signal.getsignal(each) == signal.SIG_DFL:
+            signal.signal(each, lambda number, _: sys.exit(128 + number))
     with progress_bar(noticed=noticed) as watcher:
         report = collecting.collect(place, job, out, overwrite, watcher)
     print(summary(report, noticed))

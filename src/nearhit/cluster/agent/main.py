@@ -160,7 +160,8 @@ class Agent:
         return float("inf") if self._options.cache_only else self._workers.tend(jobs)
 
     def _take_folder(self) -> DataFolder:
-        folder = DataFolder(Path(self._options.data_dir), self._cluster.identity)
+        last_user.check_unshared(path := Path(self._options.data_dir), self._cluster.folder)
+        folder = DataFolder(path, self._cluster.identity)
         last_user.note(folder.path, self._cluster.folder)
         return folder
 

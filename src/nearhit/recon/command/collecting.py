@@ -14,6 +14,7 @@ from nearhit.cluster.launch.tasks import Ranks
 from nearhit.errors import NearhitError
 from nearhit.recon.command import (
     conflicts,
+    earlier_work,
     found_shifts,
     reaching,
 )
@@ -24,6 +25,7 @@ from nearhit.recon.command.finding import Found
 from nearhit.recon.command.run import Run
 from nearhit.recon.command.serving import Relay
 from nearhit.recon.job import identity, migration
+from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.home import is_a_copy
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.records import JobRecords, Orders, Settings
@@ -151,7 +153,8 @@ def _finish(
         )
         for volume, (path, kind) in zip(stored.volumes, identity.outputs(options), strict=True)
     }
-    spec = replace(stored, volumes=(*moved.values(),), format=FORMAT)
+    spec = earlier_work.for_collecting(stored, Findings(cluster.registry, record.run))
+    spec = replace(spec, volumes=(*moved.values(),), format=FORMAT)
     run = Run(cluster, Found(job, spec, disks, record, Step.RESUME, []), options)
     run.check_outputs(spec.source.files)
     run.check_room(run.nodes())
@@ -160,7 +163,7 @@ def _finish(
             run.submit(watch)
             report = watch.until_done(stop, lambda: False)
         except BaseException:
-            run.put_back(replace(stored, format=FORMAT), orders)
+            run.put_back(stored, orders)
             raise
         assert report
         run.conclude(report, relay)

@@ -8,6 +8,7 @@ import os
 import re
 from collections.abc import Callable
 from contextlib import suppress
+from itertools import chain, count
 from pathlib import Path
 
 from nearhit import waits
@@ -36,13 +37,18 @@ class Companion:
         self._ending, self._described_in = ending, described_in
 
     def path(self) -> Path:
-        own = self._named(self.volumes[0])
-        is_taken = not all(map(is_doubtful_name, self._other_owners()))
-        return own if is_taken or os.path.exists(own) else self._named(self._name)
+        """The file that describes these very volumes, or else the first that no other needs."""
+        names = [self._name, *self.volumes]
+        for path in map(self._named, names):
+            if self._described(path) == self.volumes:
+                return path
+        numbered = (f"{self.volumes[0]}-{number}" for number in count(2))
+        paths = map(self._named, chain(names, numbered))
+        return next(path for path in paths if all(map(is_doubtful_name, self._other_owners(path))))
 
     def claim(self) -> Path:
         """Its path, from which a doubtful volume's file is first moved to that volume's name."""
-        if (path := self.path()) == self._named(self._name) and (doubted := self._other_owners()):
+        if doubted := self._other_owners(path := self.path()):
             with suppress(OSError):  # writing the new file fails too, and says why
                 path.rename(self._named(doubted[0]))
         return path
@@ -50,12 +56,15 @@ class Companion:
     def _named(self, name: str) -> Path:
         return self._folder / f"{name}{self._ending}"
 
-    def _other_owners(self) -> list[str]:
-        if not os.path.isfile(usual := self._named(self._name)):
+    def _other_owners(self, path: Path) -> list[str]:
+        others = (name for name in self._described(path) if name not in self.volumes)
+        return [name for name in others if os.path.lexists(self._folder / name)]
+
+    def _described(self, path: Path) -> list[str]:
+        if not os.path.isfile(path):
             return []
-        present = set(os.listdir(self._folder)) - set(self.volumes)
-        if (described := self._described_in(usual)) is None:
-            alike = re.compile(rf"{re.escape(self._name)}(_tv[\d.e+-]+)?")
-            named = sorted(name for name in present if alike.fullmatch(bare_name(Path(name))))
-            return [name for name in named if not self._named(name).exists()]
-        return [name for name in map(os.path.basename, described) if name in present]
+        if (described := self._described_in(path)) is not None:
+            return [os.path.basename(volume) for volume in described]
+        alike = re.compile(rf"{re.escape(self._name)}(_tv[\d.e+-]+)?")
+        named = (each.name for each in self._folder.iterdir() if alike.fullmatch(bare_name(each)))
+        return sorted(name for name in named if not self._named(name).exists())

@@ -110,7 +110,7 @@ def make_job(
         for name, value in msgspec.structs.asdict(source).items()
         if value is not None and value not in source.files and name != "corrections"
     }
-    for name in ("align", "detector_blur", "ray_weights"):
+    for name in ("align", "detector_blur", "ray_weights", "no_checks"):
         if name in identity.options:
             parameters[name] = getattr(options, name)
     if options.initial:

@@ -180,6 +180,8 @@ class Run:
                     Queue(self._cluster).advance(ticket)
                 self._ledger.store_spec(msgspec.json.encode(stored))
                 self._job_records.orders.post(orders)
+                if migration.hold(self._cluster.registry, self.job):
+                    Queue(self._cluster).advance()
                 if not ticket or record.status != "running":  # or its nodes may be writing there
                     kept = {volume.path for volume in stored.gathered}
                     new = [volume for volume in moved.gathered if volume.path not in kept]

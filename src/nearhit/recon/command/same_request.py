@@ -53,6 +53,8 @@ def is_volume_of(
         return False
     if (volume.pixel_size, labels.get("pixel_size")) != (scan.pixel_size, scan.source.pixel_size):
         return False
+    if labels.get("no_checks") and not options.no_checks:  # an upgraded job keeps its id
+        return False
     if labels.get("initial") != identity.options.get("initial"):
         return False
     read = msgspec.convert(labels.get(LABEL), ReadFrames | None)

@@ -94,10 +94,14 @@ class Pending:
             self._due = None
 
     def watching(self, watcher: "Callable[[Progress], None]") -> "Callable[[Progress], None]":
-        """The same watcher, which first writes the file if a job has begun."""
+        """The same watcher, which first writes the file if a job has begun.
+
+        It replaces an earlier file only once the nodes have accepted the geometry.
+        """
 
         def watch(progress: "Progress") -> None:
-            if progress.id:
+            has_passed = progress.iteration or progress.saved_iteration is not None
+            if self._due and progress.id and (has_passed or not self._due[0].exists()):
                 self.write()
             watcher(progress)
 

@@ -175,7 +175,7 @@ class OldJob:
         spec = self._as_solved()
         if record.saved and not self._has_family:
             spec = replace(spec, inherited=record.saved.iteration)
-        checks = spec.request.checks and self.has_checks
+        checks = (spec.format == 1 or spec.request.checks) and self.has_checks
         columns = self._scan.column(0), self._scan.column(1)
         return replace(
             spec,
