@@ -81,3 +81,25 @@ def test_a_long_container_is_compared_whole_but_not_by_a_call_that_bypasses(kind
         wrapped(START, table, location=1)
         assert (cache.stats()["hits_local"], cache.stats()["bypassed"]) == (2, 1)
         assert 0 < len(steps) < 30
+
+
+SETTINGS = {
+    "dict": lambda p: {f"option{i}": i for i in range(19)} | {"chunk": p},
+    "list": lambda p: [0.5] * 2999 + [p],
+    "mixed": lambda p: (START, "text", None, np.int64(p), *range(200)),
+    "nested": lambda p: [(0, 1)] * 29 + [{"rows": np.arange(p, p + 4)}],
+}
+
+
+@pytest.mark.parametrize("kind", SETTINGS)
+def test_one_member_of_a_long_container_tells_locations_apart(kind):
+    def hits(settings):
+        with nearhit.connect(None, job="j", geometry={}, tolerance=0.1, cost_rule=False) as cache:
+            wrapped = cache.operator("f", linear=True, solver="fixed-step").wrap(lambda x, _: 2 * x)
+            for i in range(40):
+                for p in range(6):
+                    wrapped(START + 1e-4 * i * HEADING, settings(p))
+                cache.next_iteration()
+            return cache.stats()["hits_local"]
+
+    assert hits(SETTINGS[kind]) == hits(int) > 60

@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 
 import nearhit
+from nearhit.cache.keys.geometry import identity_of
 from nearhit.cache.keys.scope import digest
 from nearhit.cache.policy import energy
 from nearhit.cache.split.near_misses import Stages
@@ -277,7 +278,7 @@ def test_a_records_cached_property_need_not_be_plain_data():
     with connect() as cache:
         wrapped, scan = cache.operator("f").wrap(lambda x, scan: scan.plan(x)), Scan(20)
         assert [wrapped(X, each)[0] for each in (*[scan] * 3, Scan(45))] == [20, 20, 20, 45]
-        assert cache.stats()["hits_local"] == 1
+        assert cache.stats()["hits_local"] == 0
 
 
 @dataclasses.dataclass
@@ -299,4 +300,4 @@ def test_a_value_that_is_assigned_over_a_cached_property_counts():
         wrapped = cache.operator("f").wrap(amplified)
         assert [wrapped(X, each)[0] for each in (Gains(), gains(2.0))] == [1, 2]
         assert [wrapped(X, gains(lambda i=i: i))[0] for i in range(9)] == list(range(9))
-    assert digest(Gains()) == digest(gains(1.0)) != digest(gains(2.0))
+    assert identity_of(Gains()) == identity_of(gains(1.0)) != identity_of(gains(2.0))

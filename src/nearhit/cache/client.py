@@ -13,6 +13,7 @@ import numpy as np
 
 from nearhit.cache.context import UNCHARGED, Context
 from nearhit.cache.keys.channels import NOT_GIVEN, Channels, NotGiven
+from nearhit.cache.keys.geometry import identity_of, seed_of
 from nearhit.cache.keys.key import FOLDS, Sketch
 from nearhit.cache.keys.scope import digest
 from nearhit.cache.mpi import MpiGroup, is_communicator
@@ -73,8 +74,8 @@ def connect(
         raise NearhitError(f"iterations must be a whole number or a range, not {iterations!r}")
     if isinstance(memory, str):
         memory = parse_size(memory)
-    identity = digest(job, geometry, key_folds)
-    seed = int.from_bytes(identity[:8], "little")
+    identity = identity_of(job, geometry, key_folds)
+    seed = seed_of(job, geometry, key_folds)
     if isinstance(cluster, str | os.PathLike):
         cluster = Cluster.open(os.fspath(cluster))
     return Cache(

@@ -4,7 +4,6 @@ Python's `==` is too loose for that: a function may tell 2 from 2.0, 1 from True
 """
 
 import os
-import weakref
 from collections.abc import Callable, Collection, Hashable
 from contextlib import suppress
 from typing import Any
@@ -13,17 +12,20 @@ import numpy as np
 
 from nearhit.cache import values
 from nearhit.cache.keys.key import fingerprint
-from nearhit.cache.keys.scope import cached_properties, digest, record_state
+from nearhit.cache.keys.scope import cached_values, digest, record_state
 from nearhit.cache.local.metadata import Form
 from nearhit.errors import NearhitError
 
 Read = Callable[[np.ndarray], bytes]
 Choose = Callable[[Collection[Any]], Collection[Any]]
-_TOKENS: dict[int, bytes] = {}  # by the id of a live object
 _NUMBERS = frozenset({int, float, complex, bool, *(np.dtype(code).type for code in "?ilfdFD")})
 
 OWN_NAMES = frozenset({type(None), int, str})
 """The types of location that `name_of` leaves as they are."""
+
+
+class IncomparableError(Exception):
+    """A record has cached what is no plain data, such as a plan, whose changes can't be seen."""
 
 
 def name_of(location: Hashable) -> Hashable:
@@ -42,6 +44,8 @@ def name_of(location: Hashable) -> Hashable:
         return digest(location.dtype.str, location)
     try:
         return digest(described(location, "a location", fingerprint))
+    except IncomparableError:
+        return os.urandom(16)
     except NearhitError:  # which a scope raises, if the operator differs by location
         return type(location), location
 
@@ -73,15 +77,12 @@ def described(value: Any, what: str, read: Read, choose: Choose = lambda every: 
         as_it_lies = array.transpose(order) if order else array
         return type(value).__name__, layout, read(as_it_lies)
     if type(value) in (list, tuple, dict):
-        members = choose(value.items() if type(value) is dict else value)
+        members = choose([*value, *value.values()] if type(value) is dict else value)
         whole = _of_numbers(members) or [described(each, what, read, choose) for each in members]
         return type(value).__name__, len(value), whole
     if (state := record_state(value)) is not None:
-        held = getattr(value, "__dict__", {})
-        known = held.keys() & cached_properties(value) if held.keys() - state.keys() else ()
-        cached = {name: _content_or_token(held[name], what, read, choose) for name in known}
         fields = {name: described(each, what, read, choose) for name, each in state.items()}
-        return type(value).__qualname__, fields, cached
+        return type(value).__qualname__, fields, _of_cached(value, what, read, choose)
     if isinstance(value, np.dtype) or (
         isinstance(value, type) and issubclass(value, (np.generic, float, complex, int))
     ):
@@ -99,13 +100,11 @@ def _of_numbers(members: Collection[Any]) -> tuple[str, str, bytes] | None:
     return None
 
 
-def _content_or_token(value: Any, what: str, read: Read, choose: Choose) -> bytes:
-    """What is no plain data, such as a sparse matrix or a plan, equals only itself."""
-    with suppress(NearhitError):
-        return digest(described(value, what, read, choose))
-    if (token := _TOKENS.get(id(value))) is None:
-        token = os.urandom(16)
-        with suppress(TypeError):  # nothing would tell when its id is reused, so it never hits
-            weakref.finalize(value, _TOKENS.pop, id(value), None)
-            _TOKENS[id(value)] = token
-    return token
+def _of_cached(record: Any, what: str, read: Read, choose: Choose) -> dict[str, bytes]:
+    digests = {}
+    for name, value in cached_values(record).items():
+        try:
+            digests[name] = digest(described(value, what, read, choose))
+        except NearhitError as error:
+            raise IncomparableError(f"{type(record).__name__}.{name}") from error
+    return digests

@@ -3,7 +3,9 @@
 import dataclasses
 import enum
 import hashlib
+import os
 from collections import OrderedDict, defaultdict
+from collections.abc import Callable
 from functools import cached_property
 from numbers import Number
 from types import MemberDescriptorType
@@ -17,19 +19,32 @@ from nearhit.errors import NearhitError
 _SINGLE = frozenset({type(None), bool, int, float, str, bytes})
 _MORE_THAN_ATTRIBUTES = (type, list, tuple, dict, set, frozenset, str, bytes, Number, np.ndarray)
 _BOOKKEEPING = frozenset({"_fields", "_field_defaults", "_abc_impl", "_is_protocol"})
+_SPARSE_FORMATS = frozenset({"bsr", "coo", "csc", "csr", "dia"})  # those made of plain arrays
 _encoder = msgspec.msgpack.Encoder(order="deterministic")
 
+Cached = Callable[[Any], dict[str, bytes]]
+"""Gives what counts of a record's cached properties."""
 
-def digest(*parts: object) -> bytes:
+
+def _content_or_unique(record: Any) -> dict[str, bytes]:
+    """What is no plain data may have been changed in place, so it equals nothing."""
+    values = cached_values(record)
+    try:
+        return {name: digest(value) for name, value in values.items()}
+    except NearhitError:
+        return dict.fromkeys(values, os.urandom(16))
+
+
+def digest(*parts: object, cached: Cached = _content_or_unique) -> bytes:
     """Sixteen bytes that name `parts`, the same in every process. Arrays count by content."""
     try:
-        encoded = _encoder.encode(_plain(parts))
+        encoded = _encoder.encode(_plain(parts, cached))
     except (TypeError, OverflowError, RecursionError) as error:
         raise NearhitError(f"a geometry or location must be plain data: {error}") from error
     return hashlib.blake2b(encoded, digest_size=16).digest()
 
 
-def _plain(value: Any) -> Any:
+def _plain(value: Any, cached: Cached) -> Any:
     """All that `value` holds, in types that MessagePack keeps whole.
 
     A subclass of an array, a number or a container may carry a unit or a mask that its values
@@ -39,30 +54,28 @@ def _plain(value: Any) -> Any:
     if kind in _SINGLE:
         return value
     if kind in (list, tuple):
-        return [each if type(each) in _SINGLE else _plain(each) for each in value]
+        return [each if type(each) in _SINGLE else _plain(each, cached) for each in value]
     if kind is OrderedDict:
-        return "ordered", _plain(list(value.items())), _plain(vars(value))
+        return "ordered", _plain(list(value.items()), cached), _plain(vars(value), cached)
     if kind is defaultdict:
-        missing = value.default_factory and [_plain(value.default_factory())]
-        return "default", _plain(dict(value)), missing
+        missing = value.default_factory and [_plain(value.default_factory(), cached)]
+        return "default", _plain(dict(value), cached), missing
     if kind is dict:
         if all(type(name) is str for name in value):
-            return {name: _plain(each) for name, each in value.items()}
-        return "dict", sorted(map(digest, value.items()))
+            return {name: _plain(each, cached) for name, each in value.items()}
+        return "dict", sorted(digest(each, cached=cached) for each in value.items())
     if kind in (set, frozenset):
-        return "set", sorted(map(digest, value))
+        return "set", sorted(digest(each, cached=cached) for each in value)
     if kind in (slice, range):
-        return "range", _plain((value.start, value.stop, value.step))
+        return "range", _plain((value.start, value.stop, value.step), cached)
     if kind is complex:
         return "complex", value.real, value.imag
     if kind in (np.ndarray, np.memmap) or (isinstance(value, np.generic) and module == "numpy"):
-        return _plain_array(value)
+        return _plain_array(value, cached)
     if isinstance(value, enum.Enum):
-        return kind.__qualname__, value.name, _plain(value.value)
+        return kind.__qualname__, value.name, _plain(value.value, cached)
     if (state := record_state(value)) is not None:
-        # Worked out now, so that it doesn't matter which processes have used them.
-        state |= {name: getattr(value, name) for name in cached_properties(value)}
-        return kind.__qualname__, _plain(state)
+        return kind.__qualname__, _plain(state | cached(value), cached)
     if module in ("builtins", "datetime", "decimal", "uuid"):
         return value  # the encoder takes it whole, or refuses it
     raise TypeError(
@@ -71,13 +84,13 @@ def _plain(value: Any) -> Any:
     )
 
 
-def _plain_array(value: np.ndarray | np.generic) -> Any:
+def _plain_array(value: np.ndarray | np.generic, cached: Cached) -> Any:
     dtype = value.dtype
     if dtype.hasobject or dtype.metadata:
         raise TypeError(f"an array of {dtype} holds objects, or has metadata in its type")
     if isinstance(value, np.generic) and dtype.kind in "biufcSU":
         item = value.item()  # which leaves an extended-precision number as it is
-        return str(item) if isinstance(item, np.generic) else _plain(item)
+        return str(item) if isinstance(item, np.generic) else _plain(item, cached)
     return "array", str(dtype.descr) if dtype.names else dtype.str, value.shape, value.tobytes()
 
 
@@ -85,7 +98,7 @@ def record_state(value: Any) -> dict[str, Any] | None:
     """All that a dataclass, `Struct` or named tuple holds. None for anything else.
 
     Beside its fields, that is what was assigned to it later, and the constants of its class, but
-    not its `cached_properties`.
+    not its `cached_values`.
     """
     if dataclasses.is_dataclass(value) and not isinstance(value, _MORE_THAN_ATTRIBUTES):
         names = [field.name for field in dataclasses.fields(value)]
@@ -103,10 +116,24 @@ def record_state(value: Any) -> dict[str, Any] | None:
     return {name: getattr(value, name) for name in sorted(names) if hasattr(value, name)}
 
 
-def cached_properties(record: Any) -> list[str]:
-    """Their values need not follow from the rest of the record, since they may be assigned."""
-    kind = type(record)
-    return [name for name in dir(kind) if isinstance(getattr(kind, name, None), cached_property)]
+def cached_values(record: Any) -> dict[str, Any]:
+    """What its cached properties hold so far. They may have been assigned, or changed in place."""
+    return {
+        name: unpacked(value)
+        for name, value in list(getattr(record, "__dict__", {}).items())
+        if isinstance(getattr(type(record), name, None), cached_property)
+    }
+
+
+def unpacked(value: Any) -> Any:
+    """One of SciPy's sparse matrices as its shape and arrays. Anything else as it is."""
+    kind = type(value)
+    if not kind.__module__.startswith("scipy.sparse."):
+        return value
+    if getattr(value, "format", None) not in _SPARSE_FORMATS:
+        return value
+    held = {name: each for name, each in vars(value).items() if not name.startswith("_has_")}
+    return kind.__name__, sorted(held.items())  # SciPy sets those flags as it is used
 
 
 def _holds_data(name: str, attribute: Any) -> bool:

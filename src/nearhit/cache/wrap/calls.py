@@ -1,6 +1,8 @@
 """One call of a wrapped function: which argument is what."""
 
 import inspect
+import marshal
+import os
 from collections.abc import Callable, Collection, Iterator
 from functools import partial
 from itertools import chain, count, islice
@@ -8,9 +10,10 @@ from typing import Any
 
 import msgspec
 import numpy as np
+import xxhash
 
 from nearhit.cache import values
-from nearhit.cache.identity import Choose, Read, described, has_numpy_part
+from nearhit.cache.identity import Choose, IncomparableError, Read, described, has_numpy_part
 from nearhit.cache.keys.key import fingerprint
 from nearhit.cache.keys.scope import digest
 from nearhit.cache.local.metadata import Form
@@ -20,7 +23,12 @@ from nearhit.errors import NearhitError
 
 _Parameter = inspect.Parameter
 _LARGE = 512 << 10  # bytes that take as long to hash as the sample takes to gather
-_MANY = 16  # members of a list, tuple or dict
+_FEW = 16  # members of a list, tuple or dict
+# So many of a container's scalars, and of its other members, all count in a location's name.
+_MOST_SCALARS, _MOST_OTHERS = 8192, 64
+_SCALARS = frozenset(
+    {type(None), bool, int, float, complex, str, *(np.dtype(code).type for code in "?ilfdFD")}
+)
 _SAMPLE = np.sort(np.arange(1024) * (5**0.5 - 1) / 2 % 1)  # places that follow no grid
 
 
@@ -58,6 +66,8 @@ class Arguments:
         self._kwargs, self._owns_memory = kwargs, False
         self.stays_out = False
         """Whether the cache must stay out of this call."""
+        self.incomparable = ""
+        """The cached property of an argument that makes it so, if any."""
         # Most calls give an array and a location alone.
         plain = len(args) == 1 and type(args[0]) is np.ndarray and function.takes_input_alone
         if plain and len(kwargs) == ("location" in kwargs) and not values.torch_modes():
@@ -121,9 +131,13 @@ class Arguments:
         request = RawInput(arrays, location, own.get("scale"))
         if given or form.parts or modes:
             identity = partial(_identity, function.name, given, form, modes)
-            request.identity = identity(sampler := _Sampler(), sampler.choose)
+            sampler = _Sampler()
+            try:
+                request.identity = identity(sampler, sampler.choose)
+            except IncomparableError as error:
+                self.stays_out, self.incomparable = True, str(error)
             if sampler.has_skipped:
-                request.whole_identity = partial(identity, fingerprint, list)
+                request.whole_identity = partial(_whole, identity)
         return request
 
     def compute(self) -> list[Any]:
@@ -209,16 +223,31 @@ def _identity(
     return (digest(form, parts, modes),)
 
 
+def _whole(identity: Callable[[Read, Choose], tuple[bytes]]) -> tuple[bytes]:
+    try:
+        return identity(fingerprint, list)
+    except IncomparableError:  # in a member that was not sampled
+        return (os.urandom(16),)
+
+
 class _Sampler:
     """Reads only enough of a large array or container to name the call's location."""
 
     has_skipped = False
 
     def choose(self, members: Collection[Any]) -> Collection[Any]:
-        if len(members) <= _MANY:
+        if len(members) <= _FEW:
             return members
-        self.has_skipped = True
-        return list(islice(members, 0, None, 4 * len(members) // _MANY))
+        self.has_skipped = True  # at least NumPy's types
+        scalars = list(islice(members, 0, None, -(-len(members) // _MOST_SCALARS)))
+        others = []
+        if not _SCALARS.issuperset(map(type, scalars)):
+            others = [each for each in scalars if type(each) not in _SCALARS]
+            scalars = [each for each in scalars if type(each) in _SCALARS]
+        if len(others) > _MOST_OTHERS:
+            others = others[:: len(others) // 4]
+        # Later versions of this format also tell which objects are shared.
+        return [xxhash.xxh3_128_digest(marshal.dumps(scalars, 2)), *others]
 
     def __call__(self, array: np.ndarray) -> bytes:
         if array.nbytes <= _LARGE:

@@ -18,6 +18,7 @@ from nearhit.cache.untraced import eagerly, is_traced
 from nearhit.cache.wrap.calls import Arguments, Function
 
 _FLOATS = tuple(map(np.dtype, "fdFD"))
+_INCOMPARABLE = "calls with %s are not cached, since that is not plain data and may change unseen"
 
 
 class Wrapper:
@@ -62,6 +63,8 @@ class Wrapper:
             else:
                 call = Arguments(described, args, kwargs.copy())
                 place, request = admit(call.request.site, call.unplaced), call.request
+                if call.incomparable:
+                    driver.warn(_INCOMPARABLE, call.incomparable)
                 copying = copy and call.out is None  # what goes on to `out` is not copied twice
             own = place and (place.function is function or self._is_own(function, place))
             own = own and not (call and call.stays_out)
