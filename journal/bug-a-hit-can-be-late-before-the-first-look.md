@@ -22,6 +22,7 @@ None was late between the lookup's own looks, so no deadline grew, and garbage c
 
 Half a millisecond is fifty times the usual need, and also covers a caller who frees its last result of 4 MB before reading the clock.
 The changed instruction was tried on Python 3.11, 3.12, 3.13 and 3.15. On each, a pending signal ran first in 5,000 of 5,000 calls without it, and in none with it.
+It broke `torch.compile`, and has since been [replaced](bug-hits-were-late-again-beside-a-thread.md).
 
 A new record from outside, with 18 nodes and 23 faults, then had none of 34,262 hits over 5 ms by the wall clock. On the old code it had 4 of 33,504.
 

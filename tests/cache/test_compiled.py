@@ -70,3 +70,10 @@ def test_a_compiled_step_can_call_a_split_operator():
         step = torch.compile(lambda x: x + torch.as_tensor(call(x.numpy())), backend="eager")
         for x in torch.arange(720.0).reshape(3, 2, 4, 30):
             assert torch.equal(step(x), 3 * x)
+
+
+def test_a_wrapped_function_can_itself_be_compiled():
+    torch.compiler.reset()
+    with nearhit.connect(None, job="j", geometry={}, tolerance=0.1) as cache:
+        call, x = torch.compile(cache.operator("f").wrap(double), backend="eager"), torch.ones(600)
+        assert all(torch.equal(call(x, location=0), 2 * x) for _ in range(3))

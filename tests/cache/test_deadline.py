@@ -1,10 +1,12 @@
 """Promise 3: wherever a call is held up, it is not a hit."""
 
 import _thread
+import inspect
 import signal
 import sys
 import time
 import weakref
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from itertools import count
 from operator import call as invoke
@@ -131,12 +133,7 @@ def test_a_result_with_no_time_left_for_returning_it_is_a_miss(cache, clock, pat
     assert operator.stats()["hits_local"] == 0
 
 
-UNSEEN = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no function can time what precedes its first line"
-)
-
-
-@pytest.mark.parametrize("seconds", [0, pytest.param(2 * DEADLINE, marks=UNSEEN)])
+@pytest.mark.parametrize("seconds", [0, 2 * DEADLINE])
 @pytest.mark.parametrize("path", PATHS)
 def test_a_lookup_that_loses_the_interpreter_as_it_is_entered_is_a_miss(
     cache, clock, path, seconds
@@ -165,3 +162,42 @@ def test_the_time_for_freeing_an_input_counts(cache, clock, gated, seconds):
     operator.put(X, 2 * X)
     one, (many,) = operator.lookup(slow_to_free()), operator.lookup_many([slow_to_free()])
     assert (one is None) == (many is None) == bool(seconds)
+
+
+def test_a_timed_call_shows_only_its_public_parameters(cache):
+    operator = cache.operator("f")
+    assert [*inspect.signature(operator.lookup).parameters] == ["x", "location", "scale", "copy"]
+    assert [*inspect.signature(operator.wrap(double)).parameters] == ["args", "kwargs"]
+    assert operator.lookup_many.__doc__.startswith("`lookup` for many inputs")
+
+
+def test_another_threads_lookup_does_not_restart_the_clock(cache, clock):
+    def meanwhile(*_):
+        clock.fill(2 * DEADLINE)
+        with ThreadPoolExecutor() as pool:
+            assert pool.submit(look_up).result() is not None
+
+    look_up = PATHS["lookup"](cache.operator("f"))
+    before = signal.signal(signal.SIGUSR1, meanwhile)
+    try:
+        _, result = map(invoke, [partial(_thread.interrupt_main, signal.SIGUSR1), look_up])
+    finally:
+        signal.signal(signal.SIGUSR1, before)
+    assert result is None
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the kernel may take the core after the last look"
+)
+def test_a_lookup_that_loses_its_core_as_it_returns_is_a_miss(cache, clock):
+    def lose_core(frame, event, argument):
+        if event == "return" and frame.f_code is look_up.func.__code__:
+            clock.fill(2 * DEADLINE)
+
+    look_up = PATHS["lookup"](cache.operator("f"))
+    sys.setprofile(lose_core)
+    try:
+        result = look_up()
+    finally:
+        sys.setprofile(None)
+    assert result is None or time.monotonic() <= DEADLINE

@@ -1,5 +1,6 @@
 """Within an iteration, a repeated call gets the same answer."""
 
+import time
 import weakref
 
 import numpy as np
@@ -8,6 +9,7 @@ import pytest
 import nearhit
 from nearhit.cache import operator_entries
 from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
+from nearhit.cache.solve.batch_clock import BatchClock
 from nearhit.cache.solve.offers import Offers
 from nearhit.cluster.launch import local
 from tests.cache.remote_rig import MB
@@ -184,3 +186,71 @@ def test_a_blend_of_own_and_borrowed_results_can_be_repeated(cluster, monkeypatc
             one.next_iteration(), other.next_iteration()
         assert any(mixed)
         assert all(np.array_equal(*pair) for pair in kept)
+
+
+@pytest.mark.parametrize("solver", ["plain-fista", "fixed-step"])
+def test_the_repeat_of_a_batchs_leftover_gets_no_near_hit(solver, monkeypatch):
+    monkeypatch.setattr(BatchClock, "can_take_on", lambda *_: False)
+    gains, x, last, t, near = (0.01 + 0.99 * X) ** 2, np.zeros_like(X), 0, 1, 0
+    with nearhit.connect(None, job="j", iterations=80, **JOB) as cache:
+        operator = cache.operator("f", linear=True, solver=solver, channels=None)
+
+        def completed(y, location):
+            if y is None:
+                operator.put(x, y := gains * x, location)
+            return y
+
+        for i in range(80):
+            order = [0, 1] if i % 8 else [1, 0]
+            ys = list(map(completed, operator.lookup_many([x, x], order), order))
+            for y, location in zip(ys, order, strict=True):
+                assert np.array_equal(completed(operator.lookup(x, location), location), y)
+                near += not np.array_equal(y, gains * x)
+            new, t, was = x - gains * (x - 1 - X[::-1]), (1 + (1 + 4 * t * t) ** 0.5) / 2, t
+            x, last = new + (solver == "plain-fista") * (was - 1) / t * (new - last), new
+            cache.next_iteration()
+    assert near > 10
+
+
+def test_a_repeat_stops_at_its_batchs_cutoff_and_keeps_its_answer(cache, monkeypatch):
+    operator = cache.operator("f", linear=True, solver="fixed-step")
+    for i in range(40):
+        cache.next_iteration()
+        first = caller(operator, "lookup")(x := X + 1e-4 * i * X[::-1])
+        if cache.stats()["hits_local"]:
+            break
+    now, count = [0.0], operator._driver.count
+
+    def count_slowly(hit):
+        now[0] += 50  # of 60 s, so a second hit would make the batch late
+        count(hit)
+
+    monkeypatch.setattr(time, "monotonic", lambda: now[0])
+    monkeypatch.setattr(BatchClock, "can_take_on", lambda *_: True)
+    monkeypatch.setattr(operator._driver, "count", count_slowly)
+    assert [y is None for y in operator.lookup_many([x, x], [0, 0])] == [False, True]
+    assert np.array_equal(operator.lookup(x, 0), first)
+
+
+SHRINKS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="memory that a node takes back is freed at once"
+)
+
+
+@each_way
+@pytest.mark.parametrize("pressure", ["puts", pytest.param("a smaller share", marks=SHRINKS)])
+def test_an_answer_is_not_evicted(way, pressure):
+    with nearhit.connect(None, job="j", memory=2 * MB, **JOB) as cache:
+        operator, other = (cache.operator(name, solver="unchecked") for name in "fg")
+        call, inputs = caller(operator, way), np.random.default_rng(1).random((70, X.size))
+        for location, x in enumerate(inputs[:40]):
+            other.put(x, x, location)
+        call(X), cache.next_iteration()
+        first = call(1.02 * X)
+        if pressure == "puts":
+            for location, x in [*enumerate(inputs)] * 8:
+                other.put(x, x, location)
+        else:
+            operator.context.store._own_entries.resize(MB)
+        assert np.array_equal(first, 2 * X)
+        assert np.array_equal(call(1.02 * X), first)

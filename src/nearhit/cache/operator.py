@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import DTypeLike
 
 from nearhit.cache.context import Context
+from nearhit.cache.entering import entered, timed
 from nearhit.cache.local.metadata import Metadata
 from nearhit.cache.operator_entries import Declaration, OperatorEntries, is_past
 from nearhit.cache.solve.batch_clock import BatchClock
@@ -85,8 +86,15 @@ class Operator:
             yield y
         y.flags.writeable = False
 
+    @timed
     def lookup(
-        self, x: Any, location: Hashable = None, scale: float | None = None, copy: bool = True
+        self,
+        x: Any,
+        location: Hashable = None,
+        scale: float | None = None,
+        copy: bool = True,
+        *,
+        _timed: None = None,
     ) -> Any:
         """A stored result that may stand in for that of `x`, as a private copy, or None.
 
@@ -99,6 +107,7 @@ class Operator:
         started = time.monotonic()
         if is_traced():
             return eagerly(Operator.lookup)(self, x, location, scale, copy)
+        started = entered(started)
         request = RawInput.of(x, location, scale)
         if self._gated:
             result, hit = self._pending.look_up(started, request, copy)
@@ -114,12 +123,15 @@ class Operator:
             return None
         return result
 
+    @timed
     def lookup_many(
         self,
         xs: Sequence[Any] | np.ndarray,
         locations: Sequence[Hashable] | None = None,
         scale: float | None = None,
         copy: bool = True,
+        *,
+        _timed: None = None,
     ) -> list[Any]:
         """`lookup` for many inputs. They share one deadline and, if ungated, round trips.
 
@@ -128,6 +140,7 @@ class Operator:
         started = time.monotonic()
         if is_traced():
             return eagerly(Operator.lookup_many)(self, xs, locations, scale, copy)
+        started = entered(started)
         locations = [None] * len(xs) if locations is None else locations
         if len(locations) != len(xs):
             raise NearhitError(f"{len(xs)} inputs were given with {len(locations)} locations")

@@ -52,7 +52,13 @@ class UncachedOperator(Operator):
         y.flags.writeable = False
 
     def lookup(
-        self, x: Any, location: Hashable = None, scale: float | None = None, copy: bool = True
+        self,
+        x: Any,
+        location: Hashable = None,
+        scale: float | None = None,
+        copy: bool = True,
+        *,
+        _timed: None = None,
     ) -> Any:
         self._bypassed += 1
 
@@ -62,6 +68,8 @@ class UncachedOperator(Operator):
         locations: Sequence[Hashable] | None = None,
         scale: float | None = None,
         copy: bool = True,
+        *,
+        _timed: None = None,
     ) -> list[Any]:
         self._bypassed += len(xs)
         return [None] * len(xs)

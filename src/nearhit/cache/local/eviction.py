@@ -10,6 +10,7 @@ Time is counted in accesses (hits and offers), so it needs no notice of where an
 """
 
 import mmap
+from collections.abc import Container
 
 from nearhit.cache.local import cells
 from nearhit.cache.local.arena import footprint
@@ -67,15 +68,20 @@ class CyclePolicy:
             last.slot = entry.slot
             self.entries[entry.slot] = last
 
-    def victims(self, newcomer: Entry, siblings: list[Entry], needed: int) -> list[Entry]:
-        """Entries to evict so as to free `needed` bytes; none if the newcomer is not worth it."""
+    def victims(
+        self, newcomer: Entry, siblings: list[Entry], needed: int, held: Container[int]
+    ) -> list[Entry]:
+        """Entries to evict so as to free `needed` bytes; none if the newcomer is not worth it.
+
+        Those whose ids are `held` stay.
+        """
         ceiling = self._worth(newcomer) / _ADVANTAGE
         chosen: dict[int, Entry] = {}
         candidates = siblings
         for _ in range(2 + min(len(self.entries), 4096) // _SAMPLE):
             before = needed
             for worth, slot in sorted((self._worth(each), each.slot) for each in candidates):
-                if worth < ceiling and slot not in chosen:
+                if worth < ceiling and slot not in chosen and self.entries[slot].id not in held:
                     chosen[slot] = victim = self.entries[slot]
                     needed -= footprint(victim.size) + victim.overhead
                     if needed <= 0:

@@ -38,6 +38,7 @@ class OwnEntries:
         self.used = self.evicted = self.refused = 0
         self.records = 0  # the part of `used` that has been charged for other things than entries
         self.ids = itertools.count(self.arena.holder.arena)
+        self.held: set[int] = set()  # the ids of those that no put may evict
         self._overhead = self._touched = 0
         self._space = Space(capacity)
         self.dropped: Callable[[Entry], None] = lambda _: None
@@ -237,7 +238,9 @@ class OwnEntries:
                 self._space.set_limit(min(room + _SLACK, self.capacity))  # the limit is out of date
                 continue
             siblings = [each for each in siblings if each.stored]
-            victims = self.policy.victims(entry, siblings, excess if excess > 0 else size)
+            victims = self.policy.victims(
+                entry, siblings, excess if excess > 0 else size, self.held
+            )
             if not victims:
                 break
             for victim in victims:

@@ -14,7 +14,7 @@ class Repeatable:
 
     def __init__(self, own_entries: OwnEntries) -> None:
         self._own_entries = own_entries
-        self._held: set[int] = set()  # ids
+        self._held = own_entries.held
         self._superseded: list[Entry] = []
         self._copies: list[Entry] = []
         self._charged = 0

@@ -84,11 +84,12 @@ class Driver:
             self.pass_up()
 
     def ask(
-        self, entered: float, place: Location, request: RawInput, copy: bool
+        self, entered: float, place: Location, request: RawInput, copy: bool, insist: bool = False
     ) -> Hit | Miss | None:
         """Look up an admitted call that began at `entered`. None if its input is not finite.
 
-        Follow a hit with `count`, and then with the last look at the clock.
+        Follow a hit with `count`, and then with the last look at the clock. With `insist`, the
+        repeat of a near hit is read however late it is.
         """
         started = time.perf_counter()
         if self.admission.timed_round != self.admission.round:
@@ -98,7 +99,8 @@ class Driver:
         encoded, deadline = None, deadline_for(entered)
         if request.whole_identity:  # here, so that it counts as the cache's time
             request.identity = request.whole_identity()
-        drifting = None if self._judge.exact_only else place.drifting
+        exact_only = self._judge.exact_only or place.unjudged == self.admission.round
+        drifting = None if exact_only else place.drifting
         if drifting and (keyed := drifting.in_memory_order(request)) is not None:
             encoded = self._context.sketch.encode(keyed, self._context.tolerance, request.scale)
             outcome = self._drift_on(place, drifting, encoded, deadline, copy)
@@ -106,7 +108,7 @@ class Driver:
             if (x := Input.of(request, self._entries, encoded)) is None:
                 self.pass_by(place)
                 return None
-            outcome = self._look_up(place, x, deadline, copy)
+            outcome = self._look_up(place, x, deadline, copy, insist)
         place.iteration = self.admission.iteration
         place.streak += place.unjudged != self.admission.round
         if isinstance(outcome, Hit):
@@ -125,6 +127,12 @@ class Driver:
         with self._lock:
             self._counts.bypassed += 1
             place.bypassed += 1
+
+    def leave_unjudged(self, place: Location) -> None:
+        """`pass_by` for an input that was computed. Its repeats must not get a near hit."""
+        self.pass_by(place)
+        if self.admission.told:
+            place.unjudged = self.admission.round
 
     def count(self, hit: Hit) -> None:
         """Count a hit that is ready to be returned."""
@@ -305,7 +313,9 @@ class Driver:
             return None
         return self._offers.remember(place, scope, encoded, offer, self.admission.round)
 
-    def _look_up(self, place: Location, x: Input, deadline: float, copy: bool) -> Hit | Miss:
+    def _look_up(
+        self, place: Location, x: Input, deadline: float, copy: bool, insist: bool
+    ) -> Hit | Miss:
         admission, offers, handover = self.admission, self._offers, self._handover
         now, iteration, is_shared, was_given = admission.round, admission.iteration, False, False
         read: list[Entry] = []  # before this client's copies have taken their place
@@ -318,8 +328,10 @@ class Driver:
             if (offer := answer.offer) is None:
                 return Miss(place, x, promising=True, is_first=is_first)
             was_given = not offer.identical and self._context.store.repeatable.hold(offer.used)
-            if (stored := offers.read(x, offer, math.inf if was_given else deadline, copy)) is None:
-                answer.offer = None
+            until = math.inf if was_given and insist else deadline
+            if (stored := offers.read(x, offer, until, copy)) is None:
+                if not (was_given and time.monotonic() > until):
+                    answer.offer = None
                 return Miss(place, x, offer, promising=True, is_first=is_first)
             is_first = False if offer.identical and not place.unplaced else is_first
         elif is_first is not None:

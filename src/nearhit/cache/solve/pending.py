@@ -147,7 +147,7 @@ class Pending:
         """Whether to store the result of an input that was left out. The gates have not seen it."""
         place = self._driver.admission.admit(request.site, request.location is None)
         if place and self._entries.declared.gated:
-            self._driver.pass_by(place)
+            self._driver.leave_unjudged(place)
             return False
         return place is not None
 

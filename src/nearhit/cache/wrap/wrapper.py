@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 
 from nearhit.cache import values
+from nearhit.cache.entering import entered, timed
 from nearhit.cache.identity import OWN_NAMES, has_numpy_part, name_of
 from nearhit.cache.operator_entries import Declaration, is_past
 from nearhit.cache.solve.driver import Driver, Hit
@@ -34,10 +35,11 @@ class Wrapper:
         driver, admit, clock, plain = self._driver, admission.admit, time.perf_counter, np.ndarray
 
         @functools.wraps(function, updated=())
-        def reusing(*args: Any, **kwargs: Any) -> Any:
-            entered = time.monotonic()
+        def reusing(*args: Any, _timed: None = None, **kwargs: Any) -> Any:
+            started = time.monotonic()
             if is_traced():
                 return eagerly(reusing)(*args, **kwargs)
+            started = entered(started)
             # Most calls give an array and a location alone. They run with cold processor caches,
             # where each function costs microseconds, so only a miss sorts their arguments.
             call, overwritten = None, []
@@ -68,7 +70,9 @@ class Wrapper:
                 copying = copy and call.out is None  # what goes on to `out` is not copied twice
             own = place and (place.function is function or self._is_own(function, place))
             own = own and not (call and call.stays_out)
-            outcome = driver.ask(entered, place, request, copying) if place and own else None
+            outcome = (
+                driver.ask(started, place, request, copying, insist=True) if place and own else None
+            )
             if not isinstance(outcome, Hit):
                 return self._compute(call or Arguments(described, args, kwargs), outcome)
             if call:
@@ -85,7 +89,7 @@ class Wrapper:
             return result
 
         del reusing.__wrapped__  # its signature is not the function's
-        return reusing
+        return timed(reusing)
 
     def _miss_late(
         self, call: Arguments, hit: Hit, result: Any, overwritten: list[tuple[Any, np.ndarray]]
