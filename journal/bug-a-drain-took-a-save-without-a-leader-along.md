@@ -18,4 +18,6 @@ summary: The agents guard every save that no leader does, and a drain that can't
 - **Rejected:** Having agents guard running jobs too would copy large packs twice during a recovery. Failing the last node's drain would make every shutdown an error, so
   it logs what its folder holds.
 - **A first version raced:** a save that was replaced during the look seemed to need nothing. A node now looks again if its packs have changed meanwhile.
+- **It also left the receipts behind,** as a model's independent test of the fix showed: once all old nodes had gone, no disk could name the save. Guards now send the
+  receipt after the packs, and a node leaves only once the new holders have stored it.
 - **Tests:** `tests/state/test_every_state.py` drains and crashes holders in ten states. `tests/recon/test_changing_nodes.py` uses real nodes.

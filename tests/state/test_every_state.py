@@ -75,3 +75,26 @@ def test_a_queued_jobs_save_gets_the_copies_that_a_later_command_asks_for(rig):
     rig.ledger.create(b"spec")
     let_the_agents_look(rig, False)
     assert {len(rig.holders(tile.pack)) for tile in manifest.tiles} == {3}
+
+
+@pytest.mark.parametrize("fault", ["drain", "drain under a leader", "crash"])
+def test_a_saves_receipt_moves_with_it(make_rig, fault):
+    rig = make_rig("abcd")
+    rig.stop("n2"), rig.stop("n3")
+    restore = back_up(rig)
+    manifest = rig.save(savers := rig.new_epoch(), 10)
+    rig.start("n2"), rig.start("n3")
+    for name in "n1", "n0":
+        if fault == "crash":
+            rig.wipe(name)
+        else:
+            rig.nodes[name] = replace(rig.nodes[name], draining=True)
+        if "leader" in fault:
+            savers[0].restore(manifest)
+        else:
+            let_the_agents_look(rig, False)
+        assert not jobs_that_need(rig, rig.nodes[name])
+        rig.wipe(name)
+    restore()
+    assert recall(rig).catch_up(rig.ledger.read()).saves == [10]
+    assert rig.resume()[1].iteration == 10

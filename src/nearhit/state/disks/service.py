@@ -130,7 +130,8 @@ class StateService:
                     named, epoch = set(unneeded.get(self._disk, ())), peers.epoch_to_write
                     store.collect(epoch, iteration, lambda pack: pack not in named, receipt, spared)
                 case protocol.KeepReceipt(receipt):
-                    store.keep_receipt(receipt)
+                    if not store.keep_receipt(receipt) and store.packs():
+                        raise OSError("its disk can't take a receipt")
                 case protocol.Sweep(finished=True):
                     self._discard(peers.run)
                 case protocol.Sweep() if store.folder.exists():

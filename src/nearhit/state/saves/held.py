@@ -4,27 +4,29 @@ import re
 from pathlib import Path
 
 from nearhit.cluster.handle import Cluster
+from nearhit.state.disks.peers import Peers
+from nearhit.state.disks.protocol import Disk, KeepReceipt
 from nearhit.state.disks.store import PACK_NAME, PackStore
 from nearhit.state.errors import StateLost
 from nearhit.state.ledger import Ledger, job_of, may_delete
 from nearhit.state.packs import EXTENT_SIZE, PAGE, aligned_buffer, checksum
 from nearhit.state.records import LEAST_COPIES, PackContents, Saved, Tile, by_pack
 from nearhit.state.saves.copies import Copies
-from nearhit.state.saves.receipts import opened
+from nearhit.state.saves.receipts import opened, sealed
 
 
 class HeldRun:
     """One run, as a node that has a folder of it finds it now."""
 
     def __init__(self, cluster: Cluster, data_dir: Path, run: str) -> None:
-        self.store = PackStore(data_dir, run)
+        self._cluster, self._run, self.store = cluster, run, PackStore(data_dir, run)
         # First, so that a receipt is ahead of the record only if the registry has gone back.
-        receipts = opened(cluster, run, self.store.receipts())
+        self._receipts = opened(cluster, run, self.store.receipts())
         found = Ledger(cluster.registry, job_of(run)).read()
         self.has_ended = may_delete(run, found)
         self.record = record = found if found and found.run == run else None
         last = record.saved if record else None
-        receipts += [record.set_aside] if record and record.set_aside else []
+        receipts = self._receipts + ([record.set_aside] if record and record.set_aside else [])
         rivals = [each.saved for each in receipts if not record or record.may_go_over_to(each)]
         self.saves = [] if self.has_ended else [*dict.fromkeys(filter(None, (last, *rivals)))]
         """Those from which the job may yet go on."""
@@ -48,6 +50,15 @@ class HeldRun:
                 if int(name[1]) <= saved.epoch and int(name[2]) <= saved.iteration
             }
         return {contents.pack: contents for contents in by_pack(tiles)}
+
+    def pass_on_receipt(self, saved: Saved, disks: list[Disk]) -> bool:
+        """Only by that is the save found without its record. False if a disk didn't take it."""
+        cluster, run = self._cluster, self._run
+        for receipt in self._receipts:
+            if receipt.saved.manifest == saved.manifest:
+                order = KeepReceipt(sealed(cluster, run, receipt))
+                return len(Peers(cluster.secret, run, None).broadcast(order, disks)) == len(disks)
+        return True
 
     def as_it_lies(self, pack: str, node: str) -> PackContents:
         """All of a pack on this disk as one tile, so that it can be copied without its manifest."""

@@ -120,7 +120,10 @@ class IdleGuard:
         packs = self._own_share(held, saved, copies, drains)
         packs = [contents for contents in packs if not copies.missing([contents])]
         if packs := copies.damaged(packs) if self._scrubs and packs else packs:
-            copies.ensure(packs, verify=self._scrubs)
+            try:
+                copies.ensure(packs, verify=self._scrubs)
+            finally:  # some may have been copied in any case
+                held.pass_on_receipt(saved, placement.disks)
         self._unfinished.discard(saved)
 
     def _own_share(

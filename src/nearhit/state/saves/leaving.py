@@ -1,4 +1,4 @@
-"""Whether a draining node may go. The guards of the jobs' copies move them; this only looks."""
+"""Whether a draining node may go. The guards move its packs, and this sends their receipts."""
 
 from pathlib import Path
 
@@ -29,6 +29,9 @@ def jobs_that_need(cluster: Cluster, member: Member) -> list[str]:
             copies = Copies(peers, placement, cluster.folder, held.store)
             here = held.packs_of(saved, copies).keys() & held.store.packs()
             if not all(placement.outlasts_draining(copies.holders(pack)) for pack in here):
+                return True
+            heirs = {disk for pack in here for disk in copies.holders(pack) if not disk.draining}
+            if not held.pass_on_receipt(saved, [*heirs]):
                 return True
         return held.store.packs() != before  # then a later save may rely on this disk
 
