@@ -38,5 +38,8 @@ These are 160 oval rocks of 16 to 64 rows, with the axis at 5% to 30% and noise 
 | Upright, with the axis given | 77; 0; 3 | 74; 0; 6 |
 | Upright, without it | 69; 2; 9 | 68; 2; 10 |
 
+The five wrong axes, all at a noise of 0.2, were that far rim. Over a turn the mean view mirrors about the axis, so an axis near the edge
+about which it is lopsided is now refused. All five then ask for the axis. Given it, three are right, one asks for the roll, and one misses its roll of 1.4°. No true axis of the 160 is lopsided.
+
 - **What failed:** Weighing each axis by the columns that it shares still left the far rim as a rival: 30 of 80 scans got no fit. Asking at two standard errors stopped 7 upright scans in place of 3, and saved no other.
 - **Cost:** Those 3 of 80 must pass `--rotation-axis-roll 0`. The fit takes about half a second more, for offset scans only.

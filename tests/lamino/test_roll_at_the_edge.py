@@ -57,3 +57,10 @@ def test_a_roll_that_the_views_leave_open_is_asked_for():
     finding = verdict(frames, TURN, Given(0, 8.3)).finding
     assert finding and "--rotation-axis-roll, or 0" in finding.message()
     assert verdict(frames, TURN, Given(0, 8.3, 1.5)).finding is None
+
+
+def test_an_ovals_far_rim_is_not_taken_for_the_axis():
+    frames = rock(8.3, noise=0.15, rows=32)
+    found = verdict(frames, TURN, Given(0))
+    assert found.finding.cause == "no axis" if found.axis is None else abs(found.axis - 8.3) < 1
+    assert verdict(frames, TURN, Given(0, 8.3, 0.0)).finding is None

@@ -28,7 +28,7 @@ from nearhit.checks.geometry.faint_tilt import rounder_tilt, sharper_tilt
 from nearhit.checks.geometry.finding import Finding
 from nearhit.checks.geometry.order import spans_radians
 from nearhit.checks.geometry.outline import Estimate
-from nearhit.checks.geometry.overlap import Lean
+from nearhit.checks.geometry.overlap import Lean, is_lopsided
 from nearhit.checks.geometry.sampling import Sampling, around_the_arc, is_arc, usual_step
 from nearhit.checks.geometry.search import LEAST_TILT, Search
 from nearhit.checks.geometry.second_look import SecondLook, Where
@@ -337,6 +337,8 @@ class _Examination:
         sampling, given, fit = self._sampling, self._given.axis, best.fit
         misfits = 1 - best.about_assumed, 1 - fit.agreement
         shown = self._shown_axis(best)
+        if self._is_a_rim(shown.axis if shown else fit.axis):
+            return given, _no_axis(sampling, self._given)
         if not shown or shown.axis == fit.axis:
             column = None if given is None else sampling.binned(given)
             if self._search.refutes_axis(best, column):
@@ -355,6 +357,14 @@ class _Examination:
         if abs(found - given) <= sampling.close + 4 * error:
             return given, None
         return given, Finding("axis", found, misfits if shown.axis == fit.axis else None)
+
+    def _is_a_rim(self, axis: float) -> bool:
+        """An oval's far rim looks the same half a turn later, and in noise passes for the axis."""
+        sampling = self._sampling
+        if self._given.tilt or is_arc(sampling.angles) or is_central(axis, sampling.shape[1]):
+            return False
+        self._look("levels")
+        return self._is_cut and is_lopsided(np.array(self._seen["levels"]), axis)
 
     def _shown_axis(self, best: Attempt) -> Estimate | None:
         agreed, width = Estimate(best.fit.axis, best.fit.axis_error), self._sampling.shape[1]

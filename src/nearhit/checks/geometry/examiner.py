@@ -50,6 +50,7 @@ _SIDEWAYS_VIEWS, _SIDEWAYS_PAIRS = 24, 6000  # more would pass the memory of an 
 Sign = Literal[
     "overlap",
     "lean",
+    "levels",
     "balance",
     "negative",
     "degrees",
@@ -289,6 +290,8 @@ class Examiner:
             case "lean":
                 lean = overlap.overlap_lean(views, sampling.angles, self._row)
                 return list(map(float, lean or ()))
+            case "levels":
+                return list(map(float, self._mean.mean(axis=0)))
             case "balance":
                 return list(map(float, outline.balance_axis(views, sampling.angles) or ()))
             case "cut":

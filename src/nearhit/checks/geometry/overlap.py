@@ -26,6 +26,7 @@ _RIM = 1.5  # times the blur, in which that reaches past the detector
 _STEPS = 6
 _BIAS = 0.03  # pixels, at the corners of the shared part
 _SURE = 4.0  # standard errors
+_LOPSIDED, _UNEVEN_BEAM = 0.1, 0.03  # of the mean view's peak, and in attenuation
 _PRECISE = 0.05  # degrees
 
 
@@ -70,6 +71,14 @@ def overlap_axis(views: np.ndarray, angles: np.ndarray) -> Estimate | None:
     misfits = _misfits(_sums(*(views[side] - still for side in facing.T)))
     axis = lowest(np.arange(len(misfits)) / 2, misfits)
     return Estimate(axis, 0.05) if _stands_out(misfits, _MIRRORED, _RIVAL) else None
+
+
+def is_lopsided(levels: np.ndarray, axis: float) -> bool:
+    """Whether the mean view's columns rule out this axis: over a turn, they mirror about it."""
+    reach = np.arange(int(min(axis, len(levels) - 1 - axis)) + 1)
+    left, right = (np.interp(axis + by, np.arange(len(levels)), levels) for by in (-reach, reach))
+    apart = abs(np.sum(left - right)) / max(len(reach), 1)
+    return bool(apart > max(_LOPSIDED * np.abs(levels).max(), _UNEVEN_BEAM))
 
 
 def overlap_lean(views: np.ndarray, angles: np.ndarray, row: float) -> Lean | None:
