@@ -74,9 +74,8 @@ def from_air(
     both_sides = np.ptp(columns) == np.ptp(places.columns)  # so the sample fits between them
     clear = both_sides or _stays_clearest(air, attenuation, noise)
     proven = bool(steady) or not _may_have_swung_in(air, rest, attenuation, places.columns)
-    if steady or (
-        _in_step(air, close, attenuation, places.columns) and not _jumps_alone(air, rest, error)
-    ):
+    is_even = steady or _in_step(air, close, attenuation, places.columns)
+    if is_even and not _jumps_alone(air, rest, error):
         return Air(air, proven) if clear else None
     if _is_shared(air, rest, error):
         # The edge of a large sample comes into one column while the rest darkens roughly as much.
