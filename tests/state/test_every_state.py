@@ -98,3 +98,13 @@ def test_a_saves_receipt_moves_with_it(make_rig, fault):
     restore()
     assert recall(rig).catch_up(rig.ledger.read()).saves == [10]
     assert rig.resume()[1].iteration == 10
+
+
+def test_a_drain_waits_for_no_more_copies_than_the_leader_now_keeps(make_rig):
+    rig = make_rig("abcd")
+    manifest = rig.save(savers := rig.new_epoch(copies=3), 1)
+    rig.ledger.create(b"spec", copies=2)
+    savers[0].keep_copies(2)
+    rig.nodes["n1"] = replace(rig.nodes["n1"], draining=True)
+    savers[0].restore(manifest)
+    assert not jobs_that_need(rig, rig.nodes["n1"])

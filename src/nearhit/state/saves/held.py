@@ -10,7 +10,7 @@ from nearhit.state.disks.store import PACK_NAME, PackStore
 from nearhit.state.errors import StateLost
 from nearhit.state.ledger import Ledger, job_of, may_delete
 from nearhit.state.packs import EXTENT_SIZE, PAGE, aligned_buffer, checksum
-from nearhit.state.records import LEAST_COPIES, PackContents, Saved, Tile, by_pack
+from nearhit.state.records import LEAST_COPIES, PackContents, Saved, Tile, by_pack, copies_to_keep
 from nearhit.state.saves.copies import Copies
 from nearhit.state.saves.receipts import opened, sealed
 
@@ -35,6 +35,8 @@ class HeldRun:
             self.epoch = max(self.epoch, self.store.last_epoch())
 
     def copies_wanted(self, saved: Saved) -> int:
+        if self.record and saved == self.record.saved:  # as its leader would
+            return copies_to_keep(None, self.record)
         asked = self.record.copies if self.record else None
         return max(saved.copies, asked or LEAST_COPIES)
 
