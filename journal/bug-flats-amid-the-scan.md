@@ -10,9 +10,9 @@ summary: Flats taken amid a scan, or averaged over it, mis-scaled every view
 
 **Cause.** Only an image key dated flats. Undated ones could lie only at the scan's ends. Air that matched the mean flat in mid-scan was taken for a light plate, and the beam was pinned to 100% at an end.
 
-**Fix.** A counter that runs through the TIFF names dates them, and so does `theta_white`. Undated flats at three levels or more may lie evenly over the scan, if the projections fit that best. Air keeps its own level if it passes through every flat's and begins or ends as they do, or if a lone flat matches its mean. Air is also followed wherever it strays from the flats' line by more than its noise.
+**Fix.** A counter that runs through the TIFF names dates them, and so does `theta_white`. Undated flats at three levels or more may lie evenly over the scan, if the projections fit that best. Air keeps its own level if it passes through every flat's and begins or ends as they do, or if a lone flat matches its mean. Air is also followed wherever it strays from the flats' line by more than its noise and 0.25%.
 
-**A first attempt** only spread the undated groups evenly. That left uneven ones up to 19% off, though air was in view.
+**A first attempt** only spread the undated groups evenly. That left uneven ones up to 19% off, though air was in view. A second let air overrule exact flats, because a trace of the sample put its level 0.25% off. So air is now matched to the flats at one end before they are compared.
 
 **What is left.** A lone flat from the scan's end, behind a plain plate that absorbs half of the beam's fall, gives the counts of air and a mean flat. It is now read as that. Behind a wide sample, undated groups at uneven times are misplaced.
 

@@ -245,13 +245,13 @@ class BeamJudge(MonitorJudge):
     ) -> None:
         """Or the air, where it strays from their `drift`. `undated` has their beams' logarithms."""
         span = self._span()
-        is_held = bool(shown and undated is not None and shown.passes_through(undated, span))
-        if not (shown and shown.strays_from(drift, span, is_held)):
+        held = shown.through(undated, span) if shown and undated is not None else None
+        if not (shown and (held or shown).strays_from(drift, span, bool(held))):
             self._allow("interpolated between flats from different times", drift)
             return
         nearest = flats_at[self._distance(np.array(flats_at)).argmin()]
         end = min(max(nearest, span.start), span.stop - 1)
-        level = 1 if is_held else drift[end] * np.exp(shown.added[end])
+        level = 1 if held else drift[end] * np.exp(shown.added[end])
         self._allow(_BY_AIR, level * np.exp(-shown.added))
         whole = not self._distance(np.array([0, len(self._seen) - 1])).any()
         self._level = "closed" if whole and shown.closes(drift, span) else "guessed"

@@ -38,17 +38,19 @@ class Shown:
         """Whether it differs from that `drift` by more than its noise."""
         left = (self.added + np.log(drift))[span]
         apart = np.hypot(left.std(), left.mean() * with_its_level)
-        return bool(apart > np.clip(2 * np.diff(left).std(), LEAST_CHANGE / 4, _OFF_THE_LINE))
+        return bool(apart > np.clip(2 * np.diff(left).std(), LEAST_CHANGE / 2, _OFF_THE_LINE))
 
-    def passes_through(self, flats: np.ndarray, span: slice) -> bool:
-        """Whether it takes each of these logarithms of a beam, and begins or ends as they do.
+    def through(self, flats: np.ndarray, span: slice) -> "Shown | None":
+        """Held to the first or the last of these logarithms of undated flats' beams.
 
-        Then it is that of air, and no light plate's, whenever the flats were taken.
+        None unless it begins or ends as they do and takes each of them, as no light plate would.
         """
         own = -self.added[span]
         slack = LEAST_CHANGE + 2 * np.median(np.abs(np.diff(own)))
-        apart = min(abs(np.median(own[:3]) - flats[0]), abs(np.median(own[-3:]) - flats[-1]))
-        return bool(max(apart, flats.max() - own.max(), own.min() - flats.min()) < slack)
+        apart = min(own[0] - flats[0], own[-1] - flats[-1], key=abs)
+        if max(abs(apart), flats.max() - own.max(), own.min() - flats.min()) > slack:
+            return None
+        return replace(self, added=self.added + apart)
 
     def held_to(self, flats_at: list[int], times: np.ndarray, own_change: float) -> "Shown":
         """What is left of it if air must match the flats at one of the times they may be from.
