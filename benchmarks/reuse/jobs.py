@@ -45,17 +45,23 @@ def through_recon(
     """
     simulator = simulator_of(case)
     true_contrasts, runs = simulator.phantom.contrasts(simulator.truth()), []
-    options = [
+    layout = [
         f"--lamino-angle={case.tilt}",
         f"--slices={simulator.slices}",
         f"--rotation-axis={simulator.axis}",
+        *(
+            [f"--region={region.start}:{region.stop},{region.start}:{region.stop}"]
+            if region
+            else []
+        ),
+    ]
+    options = [
+        *layout,
         f"--iterations={case.iterations}",
         f"--tv-weight={case.tv}",
         f"--weighting={case.weighting}",
         *["--allow-negative"] * (not case.nonnegative),
     ]
-    if region:
-        options.append(f"--region={region.start}:{region.stop},{region.start}:{region.stop}")
     margins = [(0, 0), *[(region.start, case.size - region.stop) if region else (0, 0)] * 2]
     with tempfile.TemporaryDirectory() as temporary:
         folder = (keep or Path(temporary)) / str(case).replace(" ", ",")
@@ -64,7 +70,10 @@ def through_recon(
             write_scan(simulator, scan)
         exact, exact_report = _recon(scan, options, "exact", folder)
         for way in ways:
-            limit = [f"--memory={_tight_memory(case, simulator)}"] if way == "offloaded" else []
+            limit = []
+            if way == "offloaded":
+                memory = _least_memory(scan, layout) if region else _tight_memory(case, simulator)
+                limit = [f"--memory={memory}"]
             volume, report = _recon(scan, options + limit, way, Path(temporary))
             wholes = np.pad(volume, margins), np.pad(exact, margins)
             *_, contrast = drifts(*wholes, simulator.phantom, true_contrasts)
@@ -100,6 +109,11 @@ def _tight_memory(case: Case, simulator: Simulator) -> int:
     needs = MemoryNeeds.of(geometry, _NODES, 1)
     limits = range(needs.least_memory + needs.state // 2, needs.least_memory - 1, -(1 << 16))
     return next(limit for limit in limits if needs.budget(limit, "").window)
+
+
+def _least_memory(scan: Path, layout: list[str]) -> int:
+    line = [sys.executable, "-m", "nearhit", "plan", str(scan), *layout, f"--nodes={_NODES}"]
+    return int(json.loads(subprocess.check_output([*line, "--json"]))["least_memory"])
 
 
 def _recon(scan: Path, options: list[str], way: str, folder: Path) -> tuple[np.ndarray, Any]:

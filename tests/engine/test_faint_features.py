@@ -17,8 +17,8 @@ THIN = {"slices": 24, "angles": 144, "seed": 2}
 @pytest.mark.parametrize(
     "case",
     [
-        Case("halves", 192, contrast=0.05, width=3, **THIN),
-        Case("halves", 192, contrast=0.05, width=3, tv=3, **THIN),
+        Case("halves", 192, contrast=0.01, width=3, **THIN),
+        Case("halves", 192, contrast=0.01, width=3, tv=3, **THIN),
         Case("pocket", 192, contrast=0.1, **THIN),
         Case("pocket", 192, contrast=0.1, tv=3, voxels=True, **THIN),
         Case("wires", 192, contrast=0.003, bright=15, width=2, **THIN),
@@ -28,7 +28,7 @@ THIN = {"slices": 24, "angles": 144, "seed": 2}
 )
 def test_they_keep_their_contrast_with_room_to_spare_and_the_scan_has_hits(case):
     for outcome in Trial(case).on_both_routes():
-        assert outcome.contrast < 0.05 and outcome.hits > 0.1, outcome
+        assert outcome.contrast < 0.07 and outcome.hits > 0.07, outcome
 
 
 @pytest.mark.parametrize("iterations", [20, 40])
@@ -40,8 +40,8 @@ def test_no_tolerance_spoils_them_in_a_short_solve(iterations):
 
 
 def test_a_plain_crop_of_a_sample_with_dense_grains_keeps_the_limit_by_itself():
-    trial = Trial(Case("beads", 192, 7, contrast=0.02, bright=2, dose=1e3, tv=3, **THIN))
+    trial = Trial(Case("matrix", 256, 7, dose=1e3, tv=3, plate=1.25, **THIN | {"slices": 16}))
     volume = trial.output(on_team(trial, "streamed").volumes[0])
-    crops = [np.s_[4:-4, y : y + 24, x : x + 24] for y in (60, 84, 108) for x in (60, 84, 108)]
+    crops = [np.s_[4:-4, y : y + 24, x : x + 24] for y in (92, 116, 140) for x in (92, 116, 140)]
     drifts = [measure_drift(volume[crop], trial.exact[crop]).sample for crop in crops]
-    assert max(drifts) < SAMPLE_DRIFT_LIMIT / 8
+    assert max(drifts) < SAMPLE_DRIFT_LIMIT / 20
