@@ -41,7 +41,7 @@ def test_the_demo_prints_the_figures_of_its_own_volumes(tmp_path):
     exact, cached = reports["exact"], reports["cached"]
     assert cached["cache"] and not exact["cache"]
     assert exact["iterations"] == cached["iterations"]
-    assert printed("Gain +#") == round(exact["seconds"] / cached["seconds"], 2)
+    assert printed("Speed +#") == round(exact["seconds"] / cached["seconds"], 2)
     drift = distance(volumes["cached"], volumes["exact"])
     assert drift < 0.01
     assert printed("Drift +#%") == pytest.approx(100 * drift, abs=0.01)

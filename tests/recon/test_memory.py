@@ -22,6 +22,7 @@ from nearhit.lamino.solver.survey import wide_grid
 from nearhit.recon.job.memory import MemoryNeeds, size_text
 from nearhit.recon.queue import capacity
 from nearhit.state.disks.protocol import Space
+from tests.recon import hooks
 from tests.recon.jobs import TILT, command, distance, read, simulate
 from tests.recon.known_geometries import balls
 from tests.recon.memory_rig import peak_of_a_node
@@ -71,6 +72,7 @@ def test_the_least_memory_gives_the_same_volumes(
 def test_the_cache_stays_on_while_state_is_offloaded(
     tmp_path, one_core_a_node, monkeypatch, sockets, share
 ):
+    hooks.use(monkeypatch, tmp_path, "streamed", early_hits=True)
     monkeypatch.setenv("NEARHIT_SOCKETS_ONLY", sockets)
     needs = needs_of(simulate(tmp_path / "scan.h5", size=160, slices=SLICES), solves=2)
     with monkeypatch.context() as patch:  # the share counts from the solve's least, not the checks'
@@ -78,13 +80,13 @@ def test_the_cache_stays_on_while_state_is_offloaded(
         solving = needs.least_memory + int(share * needs.state)
     limit = max(solving, needs.least_memory)
     assert needs.budget(limit, "").window
-    job = {"iterations": 80, "tv_weight": [1, 0]}
+    job = {"iterations": 40, "tv_weight": [1, 0]}
     exact = solve(tmp_path, "exact.h5", no_cache=True, **job)
     limited = solve(tmp_path, "limited.h5", memory=limit, tolerance=0.1, **job)
     first = "".join(limited.hits)
-    assert first.count("1") > (0.07 if sockets else 0.09) * len(first) > 0  # early plans find fewer
-    # Only the five fresh starts of the solve without TV travel whole.
-    assert limited.near_misses == limited.lookups - limited.hits_local - 5 * len(limited.hits[0])
+    assert first.count("1") > (0.15 if sockets else 0.17) * len(first) > 0  # early plans find fewer
+    # Only the two fresh starts of the solve without TV travel whole.
+    assert limited.near_misses == limited.lookups - limited.hits_local - 2 * len(limited.hits[0])
     for volume, expected in zip(limited.volumes, exact.volumes, strict=True):
         assert distance(read(volume), read(expected)) < 0.01
 

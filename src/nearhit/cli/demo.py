@@ -47,7 +47,7 @@ def demo(
     if size is None:
         print(
             f"That size is chosen for {cores} {'core' if cores == 1 else 'cores'} and "
-            f"{memory / 2**30:.0f} GiB. Smaller scans gain less from the cache"
+            f"{memory / 2**30:.0f} GiB"
         )
     write_scan(simulator, scan)
 
@@ -105,7 +105,7 @@ def _compare(simulator: "Simulator", runs: dict[str, "RunReport"], picture: Path
     with ThreadPoolExecutor(machine_cores()) as pool:
         truth = simulator.truth(pool)
     seconds = {name: run.seconds for name, run in runs.items()}
-    gain = f"{seconds['exact'] / seconds['cached']:.2f} times as fast"
+    speed = f"{seconds['exact'] / seconds['cached']:.2f} times as fast"
     with ExitStack() as stack:
         volumes = {
             name: stack.enter_context(open_volume(Path(run.volumes[0])))
@@ -129,7 +129,7 @@ def _compare(simulator: "Simulator", runs: dict[str, "RunReport"], picture: Path
     print(f"\n{'':28}  Seconds  From the truth")
     for name, label in zip(_RUNS, labels, strict=True):
         print(f"{label:28}  {seconds[name]:7.1f}  {errors[name]:14.1%}")
-    print(f"\nGain     {gain} with the cache, from the scan's file to the volume's")
+    print(f"\nSpeed    {speed} with the cache, from the scan's file to the volume's")
     print(f"Hits     {_hits(runs['cached'])}")
     print(f"Drift    {drift:.2%}, the relative distance between the two iterative volumes")
     print(f"Picture  {picture}")

@@ -167,7 +167,7 @@ INLINE void forward_group(const Dft *dft, idx y, idx first, Group next, const id
 }
 
 /* What becomes of the adjoint: less the data term, it goes through the port `sum`, and then `step`
- * times it is taken from the rows. Without a step it replaces them. Narrow rows are left alone. */
+ * times it is taken from the rows. Without a step it replaces them. */
 typedef struct {
     Py_buffer *data_term;
     const Port *sum;
