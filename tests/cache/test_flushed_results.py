@@ -173,6 +173,19 @@ def test_a_client_with_another_tolerance_sees_the_same_results(pair, monkeypatch
         assert np.array_equal(reader.operator("f", per_location=False).lookup_many(xs), 2 * xs)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="they are published again only when the ring changes"
+)
+def test_a_closed_clients_keys_return_once_their_shard_has_memory_again(pair, monkeypatch):
+    monkeypatch.setattr("nearhit.cache.remote.strays._REST", 0.0)
+    cluster, join = pair
+    fill(writer := join(0), range(20))
+    writer.close()
+    tell(cluster, "node1", protocol.Claim(MB, MB))
+    reader = join(1)
+    eventually(lambda: hits(reader, range(20)) == 20, 3)
+
+
 IN_THE_SHARD = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="a closed client's small results are only in shards"
 )

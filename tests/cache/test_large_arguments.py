@@ -89,10 +89,14 @@ SETTINGS = {
     "mixed": lambda p: (START, "text", None, np.int64(p), *range(200)),
     "nested": lambda p: [(0, 1)] * 29 + [{"rows": np.arange(p, p + 4)}],
 }
+UNSAMPLED = pytest.param(
+    lambda p: [(0, 1)] * 99 + [(p, 1)],
+    marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a sample names it"),
+)
 
 
-@pytest.mark.parametrize("kind", SETTINGS)
-def test_one_member_of_a_long_container_tells_locations_apart(kind):
+@pytest.mark.parametrize("container", [*SETTINGS.values(), UNSAMPLED], ids=[*SETTINGS, "longer"])
+def test_one_member_of_a_long_container_tells_locations_apart(container):
     def hits(settings):
         with nearhit.connect(None, job="j", geometry={}, tolerance=0.1, cost_rule=False) as cache:
             wrapped = cache.operator("f", linear=True, solver="fixed-step").wrap(lambda x, _: 2 * x)
@@ -102,4 +106,4 @@ def test_one_member_of_a_long_container_tells_locations_apart(kind):
                 cache.next_iteration()
             return cache.stats()["hits_local"]
 
-    assert hits(SETTINGS[kind]) == hits(int) > 60
+    assert hits(container) == hits(int) > 60
