@@ -1,6 +1,7 @@
 ---
 topic: Bugs
 summary: A bounded FISTA ended up to 10% off over a light part beside a dense one; mended where air surrounds the sample, and open where none does
+replaced: Its guards and open cases, by [bug-errors-were-capped-by-the-bright-parts](bug-errors-were-capped-by-the-bright-parts.md)
 ---
 # A light part drifts in scans of few views (partly open)
 

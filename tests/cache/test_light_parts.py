@@ -11,7 +11,7 @@ from benchmarks.reuse.light_parts import LAYOUTS, Setting, Solve
 pytestmark = pytest.mark.usefixtures("one_blas_thread")
 FILLED = {"radius": 1.0, "prior": "none"}
 CASES = {
-    "a light location through keys": Setting("image", way="keys", **FILLED),
+    "through keys": Setting("quarter", operator="blur", way="keys", radius=1.0),
     "without a watch": Setting("image", way="unwatched", **FILLED),
     "a faint channel without momentum": Setting(
         "image", 1e5, solver="primal-dual", layout="interleaved", dtype="d"
@@ -84,3 +84,9 @@ def test_a_step_that_amplifies_the_rounding_of_results_keeps_its_course(way):
             found = solve(cache.split_operator("n", None, **declared).wrap(normal))
     exact = solve(normal)
     assert np.std(found - exact) < 0.01 * np.std(exact)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="so can a last bit of any result")
+def test_a_part_that_rounding_alone_can_move_keeps_its_course():
+    for iterations in 300, 301, 302:
+        assert Solve(Setting.drawn(500228)._replace(iterations=iterations)).outcome().on_course

@@ -60,6 +60,10 @@ def test_a_declared_imaginary_part_counts_however_faint(ratio, channels):
     assert shown(x) > 0.1
 
 
+def test_a_constant_channel_has_its_own_level():
+    assert shown(np.array([1, 1e-5]), 2) < 1e-4
+
+
 def test_a_bound_may_hide_a_part_but_rounding_to_single_precision_does_not():
     _, hidden, _ = faintest_shares([np.maximum(TEXTURE, 0.3)], None)
     assert hidden < 0.005

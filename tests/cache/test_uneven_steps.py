@@ -52,7 +52,7 @@ def test_a_solver_with_longer_steps_at_the_edge_of_a_beam_keeps_its_course(way, 
     assert stats["hits_local"] or way == "split"
 
 
-def split_drift(normal, step, truth):
+def split_drift(normal, step, truth, rounds=True):
     """Of FISTA through near misses, with the mean removed."""
 
     def solve(apply, tick):
@@ -70,7 +70,7 @@ def split_drift(normal, step, truth):
             "normal", None, solver="plain-fista", channels=None, blend=False
         )
         x = solve(operator.wrap(normal), cache.next_iteration)
-        assert cache.stats()["near_misses"]
+        assert cache.stats()["near_misses"] or not rounds
     exact = solve(normal, lambda: None)
     return np.std(x - exact) / np.std(exact)
 
@@ -88,7 +88,8 @@ def test_a_few_or_interleaved_weak_pixels_keep_their_course(where, weakness):
         return (gain * gaussian_filter(gain * x, 1, axes=(-2, -1))).astype("f")
 
     steps = 1 / np.maximum(normal(np.ones_like(TRUTH)), 1e-12)
-    assert split_drift(normal, steps.__mul__, TRUTH) < 0.01
+    # Pixels that never move look as if a bound held them, which may leave no near misses.
+    assert split_drift(normal, steps.__mul__, TRUTH, rounds=weakness > 0) < 0.01
 
 
 @pytest.mark.parametrize("floor", [1e-2, 1e-3])

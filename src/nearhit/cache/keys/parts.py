@@ -31,7 +31,7 @@ _SLAB, _FEWEST_SLABS = 1024, 8  # values in a slab, unless that leaves an axis t
 _OF_RANGE = 0.1  # the level of a slab
 # If held and free values met in every run: of the standard deviation, and of the shown level.
 _HIDDEN, _OF_SHOWN = 0.018, 4.0
-_SAMPLES = 512
+_SAMPLES = 512  # of a flat vector, to find its axes
 _SHARPNESS = 8  # a sum of such powers is close to its largest term
 _CHANCE = 3 * _RUN, 1e-4  # values, and their share, in runs whose ties may be due to rounding
 
@@ -75,6 +75,7 @@ def levels_of_whole(total: np.ndarray) -> np.ndarray:
     return levels
 
 
+@np.errstate(all="ignore")
 def _levels(arrays: np.ndarray) -> np.ndarray:
     count, size = len(arrays), arrays[0].size
     (levels, swinging), tied = np.full((2, count), math.inf), np.zeros(count)
@@ -84,18 +85,18 @@ def _levels(arrays: np.ndarray) -> np.ndarray:
         slabs = np.tile([math.inf, -math.inf, 0], (count, -(-shape[1] // thickness), 1))
         scan(arrays, shape, thickness, runs, slabs)
         low, high, nonzero = slabs.transpose(2, 0, 1)
+        whole = high.max(1) - low.min(1)
         # A few specks of haze in empty space are no part.
-        ranges = np.where(nonzero >= _RUN, high - low, (high.max(1) - low.min(1))[:, None])
+        ranges = np.where(nonzero >= _RUN, high - low, whole[:, None])
         of_slabs = _OF_RANGE * ranges.min(1, where=ranges > 0, initial=math.inf)
         levels = np.minimum.reduce([levels, of_slabs, np.sqrt(runs[:, :_KEPT].mean(1))])
         tied = np.maximum(tied, runs[:, -1])
         swinging = np.minimum(swinging, np.sqrt(runs[:, _KEPT:-1].mean(1)))
+    levels = np.where((whole == 0) & (high[:, 0] != 0), np.abs(high[:, 0]), levels)  # a constant
     is_held = tied > max(_CHANCE[0], _CHANCE[1] * size)
     spread = np.where(is_held, arrays.reshape(count, -1).std(1), 1.0) if is_held.any() else 1.0
-    hidden = np.where(is_held, tied / size, np.inf) * np.minimum(
-        _HIDDEN * spread, _OF_SHOWN * levels
-    )
-    return np.array([levels, hidden, swinging])
+    hidden = np.minimum(_HIDDEN * spread, _OF_SHOWN * levels) * tied / size
+    return np.array([levels, np.where(is_held, hidden, np.inf), swinging])
 
 
 def _axes(arrays: np.ndarray) -> set[tuple[int, int, int]]:

@@ -78,9 +78,8 @@ def follow(path: SolverPath, iteration: int, fit: Fit) -> None:
 def contrast(path: SolverPath, fit: Fit, faintest: Faintest) -> float:
     """The share of a near miss's usual rounding that all the locations can bear."""
     each = path.each
-    return float(
-        each.least(each.fmin(each.ratio(each.fmin(*faintest[:2]), _AMPLE * fit.norm), 1.0))
-    )
+    size = each.fmin(faintest.shown, _SPREADING * faintest.hidden)  # rounding may meet any gain
+    return float(each.least(each.fmin(each.ratio(size, _AMPLE * fit.norm), 1.0)))
 
 
 def fading_load(path: SolverPath, fit: Fit, faintest: Faintest) -> Each:
