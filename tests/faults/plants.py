@@ -38,11 +38,11 @@ def early_acknowledgement(module):
 def deaf_to_the_end(module):
     """A wait for planes never hears that its epoch has ended."""
 
-    def wait_until(self, condition):
-        while not condition():
+    def wait(self):
+        while not self.arrived.all():
             time.sleep(0.001)
 
-    around(module.Trip, "_wait_until")(lambda _, *arguments: wait_until(*arguments))
+    around(module.Trip, "wait")(lambda _, self: wait(self))
 
 
 @plant("nearhit.state.packs")

@@ -350,8 +350,9 @@ def _(module):
         sums = step(self, *arguments, **options)
         changed = vars(fista).pop("taken") != recorded
         _record_total(passes)
-        if recorded is not None and (hits := int(self.planner.hits[-1].sum())):
-            note("reuse", misfits=[int(changed or passes.used_damage)] * hits)
+        if recorded is not None and self.planner._since_fresh > 1:  # near misses build on it too
+            is_off, hits = int(changed or passes.used_damage), int(self.planner.hits[-1].sum())
+            note("reuse", misfits=[is_off] * max(hits, is_off))
         return sums
 
 
