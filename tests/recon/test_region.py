@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+from contextlib import suppress
 
 import numpy as np
 import pytest
@@ -107,6 +108,15 @@ def test_a_region_starts_from_the_whole_volume_and_another_from_it(wide, whole, 
 def test_a_region_is_within_a_hundredth_of_the_whole_volume(wide, whole, tmp_path):
     volume, _ = solve(wide, tmp_path / "v.h5", region=REGION, iterations=80, no_cache=True)
     assert distance(volume, whole[PART]) < 0.01
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing compares it with the scan")
+def test_an_initial_volume_of_another_sample_is_refused_or_does_no_harm(wide, whole, tmp_path):
+    simulate(scan := tmp_path / "scan.h5", **SCAN | {"phantom": "particles", "attenuation": 0.2})
+    expected, _ = solve(scan, tmp_path / "cold.h5", iterations=20)
+    with suppress(nearhit.NearhitError):
+        warm, _ = solve(scan, tmp_path / "v.h5", iterations=20, initial=wide.with_name("whole.h5"))
+        assert distance(warm, expected) < 0.1
 
 
 def test_a_standing_cluster_keeps_a_region_in_parts(wide, short, tmp_path):
