@@ -48,6 +48,17 @@ Of 24 fresh boards, those within the view went from 0 to 10 good hints of 12, an
 peaks do elsewhere. Of 50 fresh layered scans, two with single grains were mended and two others spoilt. One of those had a false face where the frames end, so a sixth of the
 slices at each end no longer counts. On the next 38, from seed 5000, no verdict changed. Their misses are faint layers and grains that neither method lifts over the noise.
 
+An independent review, run by a model, counted the wide boards' thin hints as a bug. Their pores do stand about 10 dB over the next slices. What outdid them lay
+far out, towards the volume's ends. A face is now compared with only 12 slices. Of 12 fresh wide boards, 7 get a good hint, where none did, and the counts for 4 narrow boards
+and 25 layered scans are unchanged. The boards that we looked at and that still fail mostly have a tilt under 18°. Faint layers and single grains are missed as before.
+
+| What failed, on 17 wide boards and 36 layered scans | Good boards | Layered scans made too thick |
+|---|---|---|
+| Before, and with 12 slices | 3 and 10 | 0 |
+| Comparing from 3 to 5 slices out, in place of 2 | 3 | 0 or 1 |
+| That, at 2.5 or 3 times in place of 4 | 5 | 0 |
+| Only 6 slices | 11 | 1 |
+
 Two thin layers' side lobes had added up to 9e-4, and passed for a layer 13 rows away. A shoulder must now exceed 1.5e-3 of the energy there. That changed no verdict of 74.
 
 ## Each view's residual

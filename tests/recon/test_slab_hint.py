@@ -85,11 +85,11 @@ def test_a_thin_faint_layer_that_touches_a_strong_one_is_found(tmp_path, tilt, r
 
 
 BLURRED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a wide board's pores stay blurred"
+    strict=True, raises=AssertionError, reason="at 16° a wide board's pores stay blurred"
 )
 
 
-@pytest.mark.parametrize("seed", [60, pytest.param(61, marks=BLURRED)])
+@pytest.mark.parametrize("seed", [60, 61, pytest.param(69, marks=BLURRED)])
 def test_a_boards_porous_faces_are_found(seed):
     assert try_board(192, seed)[2] == "good"
 

@@ -1,10 +1,12 @@
 """A sample's faces in a roughly solved volume. journal/suggesting-the-slab.md has the limits."""
 
 import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
 from scipy.ndimage import gaussian_filter
 
 _SHARP, _WITHIN = 4.0, 2
-"""At a face the slices change so many times more than anywhere from so many slices further out."""
+"""At a face the slices change so many times more than they do from so many slices further out."""
+_NEARBY = 12  # slices that are compared; far out, a wide sample's volume has false detail
 _LEVEL = 0.8  # of the change one slice further in
 _FAINTEST = 1e-4  # of the largest change
 _ENDS = 1 / 6  # of the slices: structure fades there because it leaves the frames
@@ -39,7 +41,7 @@ def _changes(volume: np.ndarray) -> np.ndarray:
 
 def _ends_here(changes: np.ndarray) -> np.ndarray:
     """The peaks after which little follows. What TV smears beyond a face only ever falls."""
-    beyond = np.maximum.accumulate(changes[::-1])[::-1]
+    beyond = sliding_window_view(np.pad(changes, (0, _NEARBY - 1)), _NEARBY).max(axis=1)
     least = np.maximum(_SHARP * np.roll(beyond, -_WITHIN), _FAINTEST * changes.max())
     ends: np.ndarray = changes > np.maximum(least, _LEVEL * np.roll(changes, 1))
     unseen = max(round(_ENDS * len(ends)), _WITHIN)
