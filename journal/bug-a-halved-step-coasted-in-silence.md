@@ -1,6 +1,6 @@
 ---
 topic: Bugs
-summary: A falsely declared FISTA whose path ignores its results now gets the closing error; open where a bound bends that path
+summary: A falsely declared FISTA whose path ignores its results now gets the closing error; open while results still bend that path
 ---
 
 # A halved step coasted in silence (partly open)
@@ -13,7 +13,7 @@ summary: A falsely declared FISTA whose path ignores its results now gets the cl
 
 | 81 deblurring solves for each: 27 seeds, through `wrap` and split operators | Over 1% off in silence, 0.4.0 | With the cap | Also measuring the step |
 |---|---|---|---|
-| Halves its step | 81, up to 15% | 31, up to 11% | 4: three up to 1.3%, and one 5.7% |
+| Halves its step | 81, up to 15% | 31, up to 11% | 3, up to 1.3% |
 | Restarts, steps back, or has momentum under `"fixed-step"` | 0 | 0 | not repeated |
 
 A FISTA with restarts had ended 4.6% off in silence on one processor, and not on another. We could not repeat that solve. With the cap, none of 288 such solves on 12 seeds is off course in silence.
@@ -22,4 +22,4 @@ With the cap lifted, hits still hid one restart (16%), so this is rarer and not 
 - **Cost:** a few products for each call. None of 1,658 true FISTAs of `benchmarks.reuse.light_parts` got the error.
 - **Tests:** `test_fista_that_halves_its_step_…` and `test_a_step_that_hits_have_shortened_to_nothing_gets_the_error` in `tests/cache/test_declarations.py`.
 - **Not taken:** the step from how weakly the operator acts along the path. A bound raises that figure tenfold in a true FISTA.
-- **Still open:** values that meet a bound bend a coasting path, and a step that is halved only a few times looks like a short fixed one. `test_fista_that_halves_its_step_under_a_bound_…` is expected to fail.
+- **Still open:** a step that is halved late, or only a few times, looks like a short fixed one. With noise of 30 to 100% of the contrast, 12 of 216 such solves ended over 1% off in silence, at worst 6.8%. `test_fista_that_halves_its_step_on_noisy_data_…` is expected to fail.

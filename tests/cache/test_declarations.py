@@ -295,9 +295,7 @@ def test_fista_that_guards_its_objective_ends_on_course_or_in_an_error(way, reme
 @pytest.mark.parametrize("way", ["wrap", "split"])
 @pytest.mark.parametrize("seed", [0, 1, 5])
 @pytest.mark.parametrize("rejects", [True, False])
-def test_fista_that_halves_its_step_ends_on_course_or_in_an_error(
-    way, seed, rejects, noise=0.0, low=-np.inf
-):
+def test_fista_that_halves_its_step_ends_on_course_or_in_an_error(way, seed, rejects, noise=0.0):
     """It goes back to its last good input, or else keeps its momentum."""
 
     def normal(x, _=None):
@@ -317,7 +315,7 @@ def test_fista_that_halves_its_step_ends_on_course_or_in_an_error(
                 if rejects:
                     x, ahead, best, k = good, good, np.inf, 0
                     continue
-            best, good, last, x = value, ahead, x, np.maximum(ahead - step * (y - data), low)
+            best, good, last, x = value, ahead, x, ahead - step * (y - data)
             ahead, k = x + k / (k + 3) * (x - last), k + 1
         return x
 
@@ -348,13 +346,11 @@ def test_a_step_that_hits_have_shortened_to_nothing_gets_the_error(way):
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the bound bends its path as results would"
+    strict=True, raises=AssertionError, reason="results still bend its path a little"
 )
-def test_fista_that_halves_its_step_under_a_bound_ends_on_course_or_in_an_error():
+def test_fista_that_halves_its_step_on_noisy_data_ends_on_course_or_in_an_error():
     for seed in range(96):
-        test_fista_that_halves_its_step_ends_on_course_or_in_an_error(
-            "unblended", seed, False, 1.0, 0
-        )
+        test_fista_that_halves_its_step_ends_on_course_or_in_an_error("wrap", seed, False, 1.0)
 
 
 def test_a_step_may_be_rejected_after_a_split_operator_has_stepped_aside(monkeypatch):
