@@ -52,6 +52,7 @@ def saved(monkeypatch):
 def test_a_job_resumes_unasked_and_gives_its_own_releases_volume(case):
     report = nearhit.reconstruct("raw/one.h5", out=f"{case}-out.h5", **CASES[case])
     assert (report.resumed_from, report.discarded) == ([30], 0)
+    assert ("faint features" in "".join(report.notices)) == ("tolerance" in CASES[case])
     for path in report.volumes:
         theirs = read(path.replace("-out", "-whole"))
         assert distance(read(path), theirs) < (0.01 if "tolerance" in CASES[case] else 1e-4)

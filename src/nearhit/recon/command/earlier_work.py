@@ -21,6 +21,10 @@ from nearhit.scans.prepare.preparer import Preparer, is_averaged
 from nearhit.scans.scan import Scan
 
 _BLUR_REACH = 4  # sigmas
+_LOOSER_CACHE = (
+    "an earlier release's cache began this job, and may have changed faint features in plain or "
+    "light parts; --restart avoids that"
+)
 _VIEWS = 32
 _MATERIAL = 0.01
 """The relative L2 distance between two readings, or the share of views that only one of them uses,
@@ -41,6 +45,8 @@ def reviewed(stored: JobSpec, new: NewJob, findings: Findings, checks: bool) -> 
         if not (why := why or (not checks and findings.misread.get()) or ""):
             unused = stored.left_out_content or left_out_content(theirs)
             doubt = stored.doubt or today.doubt
+            if stored.problem.tolerance and _is_up_to_0_4(stored):
+                stored = replace(stored, notices=(*stored.notices, _LOOSER_CACHE))
             return replace(stored, read_by=today.release, doubt=doubt, left_out_content=unused)
     if checks:
         findings.misread.renew(why)
