@@ -12,4 +12,6 @@ summary: --bright-ratio or separate flats mis-scaled a scan with a beam monitor
 
 **Fix.** The option is only the exposures' ratio. The question about a doubtful step is answered with `--beam`. Flats without readings get those of the projections beside them: by their dates, by their own levels if they are from both ends, by the air, or else the start's. The digests of stored jobs are unchanged.
 
+**A regression,** which an independent retest by a model found: nothing could override a false step behind a wide plate any more (39% of the density). With `--bright-ratio`, a step that no air confirms now stops the run, and `--beam` settles it.
+
 **Tests.** `tests/scans/test_monitor.py`. Two older tests asserted the option's second meaning, and now assert the new one.

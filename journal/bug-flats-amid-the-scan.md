@@ -14,6 +14,8 @@ summary: Flats taken amid a scan, or averaged over it, mis-scaled every view
 
 **A first attempt** only spread the undated groups evenly. That left uneven ones up to 19% off, though air was in view. A second let air overrule exact flats, because a trace of the sample put its level 0.25% off. So air is now matched to the flats at one end before they are compared.
 
+**Two regressions,** which an independent retest by a model found. Fifty flats taken in one go under a decay were spread over the scan (119% to 174% of the density). Now only leaps of 0.5% part them, and such a group's nearer end gives the beam. And newly dated flats overruled the air after a top-up (80%). Air now keeps its level with dated flats too, and is never left brighter than the beam.
+
 **What is left.** A lone flat from the scan's end, behind a plain plate that absorbs half of the beam's fall, gives the counts of air and a mean flat. It is now read as that. Behind a wide sample, undated groups at uneven times are misplaced.
 
 **Tests.** `tests/scans/test_flat_dates.py`.

@@ -95,10 +95,27 @@ def test_only_a_shared_counter_dates_flats(projections, flats, darks, dates):
 
 
 @pytest.mark.parametrize(
-    "angles, dates", [([0, 180, 0], [0, 45, 90]), ([0, 0, 0], None), ([356, 180, 0], None)]
+    "angles, dates",
+    [([0, 180, 0], [0, 45, 90]), ([0, 0, 0], None), ([0, 4, 8], None), ([356, 180, 0], None)],
 )
 @pytest.mark.parametrize("sense", [1, -1])
 def test_only_angles_that_follow_the_scan_date_flats(tmp_path, angles, dates, sense):
     with h5py.File(tmp_path / "s.h5", "w") as file:
         file["a/theta"], file["a/theta_white"] = sense * DEGREES, np.multiply(sense, angles)
         np.testing.assert_equal(by_angle(file, "/a/data", COUNT, 3), dates)
+
+
+@pytest.mark.parametrize("passed, first", [(IN_AIR, -40), (PLATE, -40), (IN_AIR, COUNT)])
+def test_many_flats_taken_in_one_go_stay_at_their_end(tmp_path, passed, first):
+    made, _, beam = made_with(first + np.arange(40), 0.1, passed, each=1)
+    found = corrections_of(write_exchange(tmp_path / "s.h5", made)).beam
+    # Behind a plate the nodes fit the rest.
+    np.testing.assert_allclose(found or 1, beam[0] if passed is PLATE else beam, atol=0.004)
+
+
+@pytest.mark.parametrize("last", [0.982, 0.95])
+def test_air_shows_a_top_up_between_dated_flats_and_the_first_view(tmp_path, last):
+    beam, flats = 1 - 0.06 * (np.linspace(0, 2.3, COUNT) % 1), np.repeat([0.94, last], 4)
+    made = scan_with(beam[:, None, None] * IN_AIR, flats)
+    path = write_series(tmp_path, made, np.repeat([0, COUNT], 4))
+    assert_beam(path, beam / np.delete(flats, corrections_of(path).dropped("flat")).mean())

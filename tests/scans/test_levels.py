@@ -6,6 +6,7 @@ import pytest
 import tifffile
 
 from nearhit.errors import NearhitError
+from nearhit.scans.corrections import Corrections
 from tests.scans.making import assert_reads_as, read, write_exchange
 from tests.scans.screened import (
     COUNT,
@@ -71,9 +72,12 @@ def test_doubtful_exposures_are_asked_about(tmp_path, declared, value):
     assert corrections_of(path, bright_ratio=2.0).beam == (0.5,) * COUNT
 
 
-def test_the_users_ratio_leaves_a_monitors_step_in_force(tmp_path):
+def test_the_users_ratio_replaces_a_monitors_step(tmp_path):
     path = write_keyed(tmp_path / "s.nx", scan_with(0.7), control__data=[1] * 12 + [0.7] * COUNT)
-    assert corrections_of(path, bright_ratio=1.0).beam == (0.7,) * COUNT
+    found = corrections_of(path, bright_ratio=1.0, beam="steady")
+    [note] = found.notes
+    assert found == Corrections(notes=(note,)) and "ignored the beam monitor's step" in note
+    assert corrections_of(path, bright_ratio=1.0).beam == (0.7,) * COUNT  # which the air confirms
 
 
 @pytest.mark.parametrize("place", [DARK_VALUE, DETECTOR + "dark_field_value"])

@@ -23,7 +23,7 @@ def write(path, passed, exposure=1.0, integrates=False, timed=True, beam=BEAM):
     return write_keyed(path, scan_with(exposure * beam[:, None, None] * passed), **extra)
 
 
-def assert_beam(path, beam, **options):
+def assert_beam(path, beam, /, **options):
     np.testing.assert_allclose(corrections_of(path, **options).beam, beam, rtol=0.004)
 
 
@@ -45,7 +45,7 @@ def test_a_step_that_hides_it_is_asked_about_unless_air_tells(tmp_path, integrat
         corrections_of(path)
     with h5py.File(path, "a") as file:
         file["entry/control/data"].attrs["units"] = "counts" if integrates else "mA"
-    assert_beam(path, 1.2 * beam, bright_ratio=1.0 if integrates else None)
+    assert_beam(path, 1.2 * beam, bright_ratio=1.0 if integrates else None, beam="changing")
 
 
 @SAMPLES
@@ -54,7 +54,13 @@ def test_a_step_that_hides_it_is_asked_about_unless_air_tells(tmp_path, integrat
 @pytest.mark.parametrize("step", [1, 0.93])
 def test_a_given_ratio_acts_as_a_declared_one(tmp_path, passed, integrates, exposure, step):
     path = write(tmp_path / "s.nx", passed, exposure, integrates, timed=False, beam=step * BEAM)
-    assert_beam(path, exposure * step * BEAM, bright_ratio=1 / exposure)
+    given = {"bright_ratio": 1 / exposure}
+    if step != 1 and passed is PLATE:
+        with pytest.raises(NearhitError, match="beyond --bright-ratio"):
+            corrections_of(path, **given)
+        assert_beam(path, exposure * BEAM, **given, beam="steady")
+        given["beam"] = "changing"
+    assert_beam(path, exposure * step * BEAM, **given)
 
 
 @pytest.mark.parametrize(

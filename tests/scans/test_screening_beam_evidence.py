@@ -174,3 +174,10 @@ def test_a_beam_that_is_slightly_brighter_than_the_flats_is_followed(tmp_path, b
 def test_a_noisy_bar_on_an_arc_or_a_cups_broad_fringe_is_no_beam(tmp_path, kind, seed):
     kind.make(seed).write(tmp_path / "s.h5")
     assert corrections_of(tmp_path / "s.h5") == Corrections()
+
+
+@pytest.mark.parametrize("lean", [0.008 * TIME, 0.008 + 0 * TIME], ids=["growing", "constant"])
+def test_a_beam_that_leans_is_no_stronger(tmp_path, lean):
+    beam = 1 + lean[:, None, None] * np.linspace(-1, 1, TRUTH.shape[1])[:, None]
+    made = scan_with(beam * np.exp(TRUTH * (1 - 0.1 * (abs(np.arange(WIDTH) - 24) < 8))))
+    assert corrections_of(write_exchange(tmp_path / "s.h5", made)).beam == ()

@@ -122,6 +122,11 @@ def _slightly_bright(
     ):
         return None
     air = attenuation[:, even].mean(axis=1)
+    # A beam that leans leaves other air, above or below, as much darker.
+    spread = (attenuation - air[:, None]).std(axis=0)
+    still = np.isin(places.columns, columns[[0, -1]]) & (spread < 2 * np.median(spread[even]))
+    if np.count_nonzero(still & (levels > level / 2) & (levels < -3 * level)) > 1:
+        return None
     course = np.polynomial.Polynomial.fit(times, air, 3)(times)
     return Air(course) if _slow(air - course) < (_IN_STEP * level) ** 2 else None
 
@@ -157,6 +162,8 @@ def _slight_change(
     apart = (left - right).var() - _noise(left - right) * (1 + 3 / np.sqrt(len(air)))
     if apart > _ROUGHLY**2 * change or _is_a_window(air, angles, error, may_be_fringe=False):
         return None
+    if np.cov(course, attenuation.mean(axis=1))[0, 1] < _SHARED * course.var() and is_smooth:
+        return None  # the beam has only moved, and other air changes the opposite way
     is_steady = is_smooth and beside_smooth_beam(course, times).var() < _IN_STEP**2 * change
     if not (is_steady or _slow(attenuation.mean(axis=1) - air) < _ROUGHLY**2 * change):
         return None

@@ -145,12 +145,21 @@ def judge_flats(
 
 
 def _spread(level: np.ndarray, end: int) -> np.ndarray | None:
-    """Even times for undated flats whose levels make three groups or more, or go one way."""
+    """Even times for undated flats whose levels make three groups or more, or leap one way."""
     steps = np.diff(np.log(level))
     begins = np.abs(steps) > max(LEAST_CHANGE / 2, _NEW_GROUP * np.median(np.abs(steps)))
-    if not begins.any() and abs(np.sign(steps).sum()) == len(steps):
+    if not begins.any() and max(steps.min(), -steps.max()) > LEAST_CHANGE:
         begins[:] = True
     return np.cumsum(np.r_[0, begins]) * end / begins.sum() if begins.sum() > 1 else None
+
+
+def ends_of_one_group(logs: np.ndarray) -> tuple[float, float] | None:
+    """The first and the last flat's beam, if these logarithms of theirs make a sloping line."""
+    if len(logs) < _LEAST_VIEWS:
+        return None
+    line = np.polyval(np.polyfit(times := np.arange(len(logs)), logs, 1), times)
+    is_line = np.ptp(line) > max(LEAST_CHANGE, (logs - line).std() / _EVEN)
+    return (float(np.exp(line[0])), float(np.exp(line[-1]))) if is_line else None
 
 
 def _of_another_beam(

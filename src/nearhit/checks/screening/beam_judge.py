@@ -231,27 +231,38 @@ class BeamJudge(MonitorJudge):
             if shown:  # so far against the brightest flats
                 scale = np.nanmean(self._open / brightest) * self._beam[0] / declared[0]
                 shown = replace(shown, added=shown.added + np.log(scale))
-            self._follow_flats(verdict.drift, flats_at, shown, None if dated else beams)
+            self._follow_flats(verdict.drift, flats_at, shown, beams)
         else:
+            if (ends := beam.ends_of_one_group(beams)) and not np.ptp(taken_at):
+                is_after = self._measured_at[0] > scan.numbers[0] or (
+                    not dated and self._outshines(self._beam * ends[1])
+                )
+                strengths = np.full(len(self._beam), ends[not is_after])
+                self._allow("allowed for the beam's change while the flats were taken", strengths)
             own_change = np.inf if len(flats) == 1 else 0 if dated else np.ptp(beams)
             self._follow_projections(flats_at, own_change)
+
+    def _outshines(self, strengths: np.ndarray) -> bool:
+        first = self._attenuation(strengths)[self._sound()][:NEAR_FLATS]
+        return bool(np.median(np.quantile(first, 0.15, axis=1)) < -BRIGHTER)
 
     def _follow_flats(
         self,
         drift: np.ndarray,
         flats_at: list[int],
         shown: undeclared_beam.Shown | None,
-        undated: np.ndarray | None,
+        beams: np.ndarray,
     ) -> None:
-        """Or the air, where it strays from their `drift`. `undated` has their beams' logarithms."""
+        """Or the air, where it strays from their `drift`. `beams` are their own, as logarithms."""
         span = self._span()
-        held = shown.through(undated, span) if shown and undated is not None else None
+        held = shown.through(beams, span) if shown else None
         if not (shown and (held or shown).strays_from(drift, span, bool(held))):
             self._allow("interpolated between flats from different times", drift)
             return
         nearest = flats_at[self._distance(np.array(flats_at)).argmin()]
         end = min(max(nearest, span.start), span.stop - 1)
         level = 1 if held else drift[end] * np.exp(shown.added[end])
+        level = 1 if level < 1 - BRIGHTER else level  # air can't be brighter than the beam
         self._allow(_BY_AIR, level * np.exp(-shown.added))
         whole = not self._distance(np.array([0, len(self._seen) - 1])).any()
         self._level = "closed" if whole and shown.closes(drift, span) else "guessed"

@@ -58,10 +58,17 @@ class MonitorJudge(SeenFrames):
                 "flats. Pass --beam steady if that part is air, or --beam changing if the sample "
                 "covers the detector"
             )
-        if verdict == "doubtful step" and scan.source.beam == "steady":
+        is_contested = bool(scan.source.bright_ratio) and verdict == "sound" and step != 1
+        if is_contested and self._checks and not (scan.source.beam or self._leaves_air(monitored)):
+            raise NearhitError(
+                f"the beam monitor of {scan.source.path} changes by {step - 1:+.1%} from the flats "
+                "to the projections, beyond --bright-ratio. Add --beam steady to ignore that, or "
+                "--beam changing to follow it"
+            )
+        if (is_contested or verdict == "doubtful step") and scan.source.beam == "steady":
             monitored = monitored / step
             self._notes.append(
-                f"ignored the beam monitor's rise of {step - 1:.1%} from the flats to the "
+                f"ignored the beam monitor's step of {step - 1:+.1%} from the flats to the "
                 "projections"
             )
         elif verdict == "false step":
@@ -74,7 +81,8 @@ class MonitorJudge(SeenFrames):
             raise NearhitError(
                 f"the beam monitor of {scan.source.path} doesn't show whether it counts over each "
                 "exposure or reads a rate, since the beam changed where the exposure did. Pass "
-                "--bright-ratio 1 if it counts, or else give its data units such as mA or 1/s"
+                "--beam changing --bright-ratio 1 if it counts, or else give its data units such "
+                "as mA or 1/s"
             )
         if np.ptp(np.r_[monitored / exposed, 1]) > beam.LEAST_CHANGE:
             self._note_beam("followed the beam monitor", monitored / exposed)

@@ -41,7 +41,7 @@ class Shown:
         return bool(apart > np.clip(2 * np.diff(left).std(), LEAST_CHANGE / 2, _OFF_THE_LINE))
 
     def through(self, flats: np.ndarray, span: slice) -> "Shown | None":
-        """Held to the first or the last of these logarithms of undated flats' beams.
+        """Held to the first or the last of these logarithms of the flats' beams.
 
         None unless it begins or ends as they do and takes each of them, as no light plate would.
         """

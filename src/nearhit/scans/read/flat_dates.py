@@ -58,6 +58,8 @@ def by_angle(file: h5py.File, data_path: str, projections: int, flats: int) -> n
         own, theirs = -own, -theirs
     if not (len(own) > 1 and (np.diff(own) > 0).all() and np.isfinite(theirs).all()):
         return None
+    if flats <= projections and np.allclose(theirs, own[:flats]):
+        return None  # the writer has only repeated the first angles
     slack = _ROUNDING * np.median(np.diff(own))
     taken = np.searchsorted(own, theirs - slack)
     taken[theirs > own[-1] - slack] = projections
