@@ -7,6 +7,7 @@ import subprocess
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import msgspec
@@ -276,14 +277,17 @@ def test_a_paused_shard_is_asked_once_and_then_moves(own_cluster, join, monkeypa
     borrow, askers = victim.borrow, []
 
     def noting(deadline):
-        askers.append(threading.get_ident())
+        askers.append(threading.current_thread())
         return borrow(deadline)
 
     with paused(own_cluster.members()[2].pids.cache):
         monkeypatch.setattr(victim, "borrow", noting)
         assert 20 < hits(user, range(60), 10, seconds=0.2) < 60
         # A background chore may ask too, before the first wait has ended. But none asks again.
-        assert threading.get_ident() in askers and len(askers) == len(set(askers))
+        assert threading.current_thread() in askers and len(askers) == len(set(askers))
+        with ThreadPoolExecutor(1) as other:  # nor does one that had not asked yet
+            assert other.submit(hits, user, range(60), 10, seconds=0.2).result() > 20
+            assert other.submit(threading.current_thread).result() not in askers
         eventually(lambda: hits(user, range(60), 10, seconds=0.2) == 60)
     eventually(lambda: len(user._remote.placement.ring.peers) == 3)
     eventually(lambda: hits(user, range(60), 10) == 60)

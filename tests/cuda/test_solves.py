@@ -124,7 +124,7 @@ def test_entries_that_stay_on_the_host_change_no_bit(nodes, way, share):
 
 
 @pytest.mark.parametrize("cached", [False, True])
-@pytest.mark.parametrize("share", [0, 0.5, 1])
+@pytest.mark.parametrize("share", [0, 0.15, 0.5, 1])
 def test_a_solve_stays_within_its_room(stand_in, share, cached):
     room, before = room_for(share, 1, 2, cached), stand_in.get_default_memory_pool().used_bytes()
     with no_collector():

@@ -117,7 +117,7 @@ def test_a_fine_mesh_in_wide_frames_keeps_no_wobble():
     assert np.std(found(simulator)[0].shifts - simulator.shifts) <= 0.1
 
 
-@pytest.mark.parametrize("pitch", [10.0, 12.0, 13.0])
+@pytest.mark.parametrize("pitch", [10.0, 12.0, 13.0, 15.0])
 def test_no_view_of_a_mesh_stays_a_period_away(pitch):
     (shifts, doubt), _ = found(simulator := mesh(3, pitch))
     assert not doubt and np.abs(shifts - simulator.shifts).max() < 1

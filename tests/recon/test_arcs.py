@@ -68,6 +68,13 @@ def small(seed):
     return SimpleNamespace(attenuation=lambda: frames, degrees=degrees, tilt=0, axis=66.3)
 
 
+def used_for(scan, tmp_path, **options):
+    with h5py.File(path := tmp_path / "scan.h5", "w") as file:
+        file["exchange/data"], file["exchange/theta"] = scan.attenuation(), scan.degrees
+    given = {"lamino_angle": scan.tilt, "slices": "all", "normalised": "attenuation"}
+    return used(path, **given, **options)
+
+
 ASKS = "less than a full turn can mislead"
 # Rounding changes the photon counts that 116271 draws, and its false axis stands out in only some
 # draws (a clarity of 6.3 to 6.8, where 6.5 is needed). Either stop must ask for the axis.
@@ -83,15 +90,23 @@ ASKS_FOR_THE_AXIS = (
 )  # fmt: skip
 def test_an_arc_that_misleads_is_never_solved_with_what_it_shows(tmp_path, make, seed, axis):
     scan = make(seed)
-    with h5py.File(path := tmp_path / "scan.h5", "w") as file:
-        file["exchange/data"], file["exchange/theta"] = scan.attenuation(), scan.degrees
-    given = {"lamino_angle": scan.tilt, "slices": "all", "normalised": "attenuation"}
     try:
-        found = used(path, **given, rotation_axis=axis)
+        found = used_for(scan, tmp_path, rotation_axis=axis)
     except NearhitError as stop:
         assert re.search(ASKS_FOR_THE_AXIS if seed == 116271 else ASKS, str(stop))
     else:
         assert found == (pytest.approx(scan.axis, abs=0.6), 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an opaque part misleads it")
+def test_auto_accepts_no_false_axis(tmp_path):
+    axis, _ = used_for(scan := opaque(108), tmp_path, rotation_axis="auto")
+    assert axis == pytest.approx(scan.axis, abs=0.6)
+
+
+@pytest.mark.xfail(strict=True, raises=NearhitError, reason="it asks about a false roll")
+def test_an_opaque_bar_gives_a_tilted_half_turn_no_roll(tmp_path):
+    assert used_for(opaque(247), tmp_path, rotation_axis="auto")[1] == 0
 
 
 def test_a_full_turn_needs_neither_even_if_some_frames_were_blocked(tmp_path):
