@@ -243,3 +243,29 @@ def test_a_busy_host_costs_its_node_only_if_that_lastingly_repays(
         lateness = 0.01 + delay * (n < spell) * (np.arange(NODES) == 5)
         found = found or judge.judge(0.4 + lateness.max(), lateness, 0.1 + lateness, iterations - n)
     assert bool(found) == is_dropped
+
+
+def is_dropped_at_half_speed(spell, iterations):
+    """The others take 0.5 s for their work, and 0.2 s more for an iteration."""
+    judge = Stragglers(0)
+    for n in range(iterations):
+        work = 0.5 + 0.5 * (n < spell) * (np.arange(NODES) == 5)
+        if judge.judge(0.2 + work.max(), work - 0.5, work / 2, iterations - n):
+            return True
+    return False
+
+
+LIKE_A_SPELL = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="passing and lasting slowness begin alike"
+)
+
+
+@LIKE_A_SPELL
+def test_a_machine_that_is_slow_throughout_a_job_is_dropped():
+    assert is_dropped_at_half_speed(240, 240)
+
+
+@LIKE_A_SPELL
+def test_one_that_is_slow_for_a_spell_of_a_long_job_stays():
+    """It goes after iteration 100, which saves under 25 s. Its work costs the others 28."""
+    assert not is_dropped_at_half_speed(150, 1000)

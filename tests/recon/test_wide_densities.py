@@ -56,6 +56,7 @@ def test_a_mat_of_fibres_a_pixel_thick_goes_on(tmp_path):
 OF_THE_PIN = pytest.mark.xfail(
     raises=AssertionError, strict=True, reason="a pin that leaves the view still misleads the fit"
 )
+TILTED = pytest.mark.xfail(raises=AssertionError, strict=True, reason="it reads 25% too dense")
 
 
 @pytest.mark.parametrize(
@@ -66,6 +67,8 @@ OF_THE_PIN = pytest.mark.xfail(
         (0, 0, 12, 0.1),
         (3, 12, 3, 0.7),
         pytest.param(0, 50, 3, 0.7, marks=OF_THE_PIN),
+        (20, 25, 3, 0.0),
+        pytest.param(20, 25, 3, 0.7, marks=TILTED),
     ],
 )
 def test_a_light_sample_keeps_its_density_beside_a_dense_pin(
@@ -78,6 +81,14 @@ def test_a_light_sample_keeps_its_density_beside_a_dense_pin(
     y, x = np.mgrid[-48:48, -48:48]
     body = (np.hypot(y, x - reach) > radius + 7) & (np.hypot(y, x) < 40)
     assert volume[4:12, body].mean() == pytest.approx(0.001, rel=0.1)
+
+
+def test_so_does_an_untilted_one_whose_slices_are_not_given(tmp_path):
+    sizes, densities = [[56, 56, 8], [3, 3, 8]], [0.001, 0.7]
+    sample = projector.shapes(projector.Kind.CYLINDER, np.zeros((2, 3)), sizes, densities)
+    volume = read(solve(write(tmp_path / "s.h5", sample, 0, 20), 0, rotation_axis=48).volumes[0])
+    radius = np.hypot(*np.mgrid[-48:48, -48:48])
+    assert volume[6:14, (radius > 10) & (radius < 40)].mean() == pytest.approx(0.001, rel=0.1)
 
 
 def test_so_does_one_whose_tips_alone_leave_the_view(tmp_path):

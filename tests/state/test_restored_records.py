@@ -272,3 +272,13 @@ def test_parts_that_a_restored_run_writes_again_replace_the_first(rig, epochs):
     assert left() == ["v_y00000"]
     finish("v_y00032")
     assert left() == ["v_y00032"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a crash before it leaves the same")
+def test_a_commit_without_receipts_outlasts_a_backup_of_the_save_before(rig, hooks):
+    rig.save(savers := rig.new_epoch(), 1)
+    restore = back_up(rig)
+    commit_without_receipts(rig, hooks, savers, 2)
+    restore()
+    recall(rig).catch_up(rig.ledger.read())
+    assert rig.resume()[1].iteration == 2
