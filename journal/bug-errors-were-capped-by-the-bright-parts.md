@@ -77,7 +77,7 @@ Hits without stepping aside. All but the plates are bounded at zero, and only th
 | Linearized ADMM | 25% | 24% |
 
 A bounded FISTA loses most: under a blur or a ramp filter it gets no hits at all. Where about a tenth of the calls hit, the cache pays only for calls of some tens of milliseconds, and steps aside for shorter ones.
-Measuring takes 5 to 7 ns a value at each stored miss, outside the lookup's deadline. Every FISTA's blends now get the correction of their energy, and its inner products.
+On a busy machine, measuring takes 0.3 ms and 10 to 14 ns a value at each stored miss, outside the lookup's deadline. Every FISTA's blends now get the correction of their energy, and its inner products.
 
 | Floor on hits that was lowered | Before | After |
 |---|---|---|
@@ -107,11 +107,24 @@ Tests of other mechanisms, which need many hits, lift the cap with the fixture `
 | More error late and less early; no hits at the end; none in a row | No better |
 | No hits in the first 30 iterations of long solves | No safer |
 
+## Gaps in the first version
+
+A second independent test, which a model ran, found these after the measurements above. The loads in the table of costs lost at most one point of hits.
+
+| Off by | Where | Fix |
+|---|---|---|
+| 11% | A light seam under eight values wide | Three small neighbours of one sign count as a part |
+| 10% | A complex input at a phase of −45°, whose parts were added and cancelled | It is measured aslant to its own main phase |
+| 4% | Mixed channels that are a split operator's locations | With `channels=0`, the faintest caps them all |
+
 ## Still open
 
+- **A light part of an unknown that is transformed before the call**, as into planes along z: up to 13%. Any input is some transform of an unknown with a light part, so no measure of inputs can rule that out in general.
+  The smallest singular value of the locations' keys would show mixtures of slices, but only for far fewer locations than a key has numbers, and only if one client sees them all. It was not built.
+  `test_a_light_slice_keeps_its_course_if_the_cache_sees_only_mixtures_of_slices` is expected to fail.
 - A part over 10,000 times lighter can be moved by some percent by single precision's rounding alone. If it shows only after the first inexact result, the solve ends as far off: 4.1% where one last bit moved the exact solve by 3.6%, and 6.0% beside 6.6%.
   Of 700 solves that were drawn to be hard, two ended over 2% off, and one of those still does. Only a solve without any reuse can avoid that. `test_a_part_that_rounding_alone_can_move_keeps_its_course` is expected to fail.
 - A light part that the bound holds at zero gives the same calls as air. The cap for it is measured, not proved.
-- A part shows for certain only if it is 15 values long on one axis, and six such lines wide. A flat vector's axes are inferred.
+- A plain part shows for certain only if it is 15 values long on one axis, and a light one of one sign if it is five. Either needs six such lines. A flat vector's axes are inferred.
 
 **Tests:** `tests/cache/test_light_parts.py` and `test_parts.py`, and the former expected failures in `test_bright_parts.py`.

@@ -140,8 +140,15 @@ def test_a_light_slice_of_one_quantity_keeps_its_course(way, layout, slices):
 
 
 def test_a_faint_location_leaves_the_others_their_hits():
-    drift, hits = drift_and_hits("split", "locations", images(20, "dim"), low=-np.inf)
+    drift, hits = drift_and_hits(
+        "split", "locations", images(20, "dim"), one_quantity=True, low=-np.inf
+    )
     assert drift < 0.02 and hits > 0.1
+
+
+def test_a_faint_location_that_is_a_channel_sets_the_errors_of_all():
+    """The solver may mix the results."""
+    assert drift_and_hits("split", "locations", images(20, "dim"), low=-np.inf)[1] < 0.05
 
 
 PAIRS = {

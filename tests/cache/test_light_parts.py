@@ -90,3 +90,17 @@ def test_a_step_that_amplifies_the_rounding_of_results_keeps_its_course(way):
 def test_a_part_that_rounding_alone_can_move_keeps_its_course():
     for iterations in 300, 301, 302:
         assert Solve(Setting.drawn(500228)._replace(iterations=iterations)).outcome().on_course
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no input shows that part")
+def test_a_light_slice_keeps_its_course_if_the_cache_sees_only_mixtures_of_slices(monkeypatch):
+    through, turn = Solve._through, np.float32([[0.6, 0.8], [0.8, -0.6]])
+
+    def mixed(solve, cache):
+        apply = through(solve, cache)
+        return lambda x: np.tensordot(turn, apply(np.tensordot(turn, x, 1)), 1)
+
+    monkeypatch.setattr(Solve, "_through", mixed)
+    for seed in range(6):
+        setting = Setting("image", 3000, way="locations", seed=seed, **FILLED)
+        assert Solve(setting).outcome().on_course

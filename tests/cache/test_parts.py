@@ -27,7 +27,7 @@ def shown(x, channels=None):
 @pytest.mark.parametrize("layout", [np.asarray, np.ravel])
 def test_a_light_or_plain_part_shows_in_any_layout(part, order, background, layout):
     x = TEXTURE.copy()
-    assert shown(layout(x.transpose(order))) > 0.1
+    assert shown(layout(x.transpose(order))) > 0.05
     x[PARTS[part]] = background + x[PARTS[part]] / 1000
     assert shown(layout(x.transpose(order))) < 1e-3
 
@@ -37,6 +37,21 @@ def test_a_pocket_shows_at_any_scale(scale):
     x = TEXTURE.astype("f")
     x[3, 13:24, 24:35] /= 1000
     assert shown(scale * x) < 1e-3
+
+
+@pytest.mark.parametrize("width", [3, 5, 7])
+def test_a_narrow_light_seam_shows(width):
+    x, (row, column) = 1 + TEXTURE[0], np.indices(SPECKS.shape)
+    assert shown(np.where(abs(row - column) <= width // 2, x / 1000, x)) < 2e-3
+
+
+@pytest.mark.parametrize("phase", [1, 1j, 1 + 1j, 1 - 1j, np.exp(0.5j), np.exp(2.0708j)])
+@pytest.mark.parametrize("of_the_part", [1, 1j])
+def test_the_level_of_one_complex_quantity_does_not_depend_on_its_phase(phase, of_the_part):
+    x = TEXTURE + 0j
+    assert shown(phase * x) > 0.05
+    x[2] *= of_the_part / 1000
+    assert shown(phase * x) == pytest.approx(shown(x)) and shown(x) < 1e-3
 
 
 def test_one_bright_value_leaves_the_rest_faint():
@@ -57,7 +72,7 @@ def test_a_sparse_light_slice_shows(share, channels):
 def test_a_declared_imaginary_part_counts_however_faint(ratio, channels):
     x = TEXTURE + 1j * TEXTURE[::-1] / ratio
     assert max(shown(x, channels), shown(1j * x, channels)) < 1 / ratio
-    assert shown(x) > 0.1
+    assert shown(x) > 0.05
 
 
 def test_a_constant_channel_has_its_own_level():

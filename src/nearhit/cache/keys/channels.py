@@ -24,6 +24,7 @@ MEANING = (
     "the axis along which the input holds quantities of different scale, their number in a flat "
     'vector, "complex" for its real and imaginary parts, or None if it holds one quantity'
 )
+_ASLANT = 0.5  # radians
 
 
 def checked(channels: object) -> Channels:
@@ -50,7 +51,10 @@ def taken_apart(x: np.ndarray, channels: Channels) -> list[np.ndarray]:
     if x.dtype.kind != "c":
         return ways
     if channels is None:
-        return [each.real + each.imag for each in ways]
+        # Seen aslant to its main phase, so that neither that nor the one across it is lost.
+        with np.errstate(all="ignore"):
+            turn = np.exp(-1j * (np.angle(np.square(x).sum()) / 2 + _ASLANT))
+            return [(each * complex(turn)).real for each in ways]
     return [part for each in ways for part in (each.real, each.imag)]
 
 

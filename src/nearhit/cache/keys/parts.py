@@ -6,6 +6,7 @@ level is the least of any part:
 
 - A *run* is eight neighbours along any axis. Its level is their standard deviation, and the six
   faintest runs count together.
+- In a run of one sign, three small neighbours show a narrower light part, by their size.
 - A *slab* is a slice across any axis, or a few small ones. Its level follows from the range of its
   values, so it shows a sparse part too.
 
@@ -31,6 +32,7 @@ _SLAB, _FEWEST_SLABS = 1024, 8  # values in a slab, unless that leaves an axis t
 _OF_RANGE = 0.1  # the level of a slab
 # If held and free values met in every run: of the standard deviation, and of the shown level.
 _HIDDEN, _OF_SHOWN = 0.018, 4.0
+_HAZY = 3.0  # times their size, for neighbours that may be mere haze above a bound
 _SAMPLES = 512  # of a flat vector, to find its axes
 _SHARPNESS = 8  # a sum of such powers is close to its largest term
 _CHANCE = 3 * _RUN, 1e-4  # values, and their share, in runs whose ties may be due to rounding
@@ -78,10 +80,10 @@ def levels_of_whole(total: np.ndarray) -> np.ndarray:
 @np.errstate(all="ignore")
 def _levels(arrays: np.ndarray) -> np.ndarray:
     count, size = len(arrays), arrays[0].size
-    (levels, swinging), tied = np.full((2, count), math.inf), np.zeros(count)
+    (levels, swinging, dark), tied = np.full((3, count), math.inf), np.zeros(count)
     for shape in _axes(arrays):
         thickness = max(min(shape[1] // _FEWEST_SLABS, -(-_SLAB * shape[1] // size)), 1)
-        runs = np.tile([math.inf] * 2 * _KEPT + [0], (count, 1))
+        runs = np.tile([math.inf] * 3 * _KEPT + [0], (count, 1))
         slabs = np.tile([math.inf, -math.inf, 0], (count, -(-shape[1] // thickness), 1))
         scan(arrays, shape, thickness, runs, slabs)
         low, high, nonzero = slabs.transpose(2, 0, 1)
@@ -91,11 +93,13 @@ def _levels(arrays: np.ndarray) -> np.ndarray:
         of_slabs = _OF_RANGE * ranges.min(1, where=ranges > 0, initial=math.inf)
         levels = np.minimum.reduce([levels, of_slabs, np.sqrt(runs[:, :_KEPT].mean(1))])
         tied = np.maximum(tied, runs[:, -1])
-        swinging = np.minimum(swinging, np.sqrt(runs[:, _KEPT:-1].mean(1)))
+        swinging = np.minimum(swinging, np.sqrt(runs[:, _KEPT : 2 * _KEPT].mean(1)))
+        dark = np.minimum(dark, runs[:, 2 * _KEPT : -1].mean(1))
     levels = np.where((whole == 0) & (high[:, 0] != 0), np.abs(high[:, 0]), levels)  # a constant
     is_held = tied > max(_CHANCE[0], _CHANCE[1] * size)
     spread = np.where(is_held, arrays.reshape(count, -1).std(1), 1.0) if is_held.any() else 1.0
     hidden = np.minimum(_HIDDEN * spread, _OF_SHOWN * levels) * tied / size
+    levels = np.minimum(levels, np.where(is_held, _HAZY, 1.0) * dark)
     return np.array([levels, np.where(is_held, hidden, np.inf), swinging])
 
 

@@ -6,6 +6,7 @@ enum { RUN = 8, KEPT = 6 };
 typedef struct {
     double least[KEPT]; /* variances of runs without a tie, in ascending order */
     double swinging[KEPT]; /* the same for those of them that have both signs */
+    double dark[KEPT]; /* `darkest` of the runs of one sign */
     double tied;        /* values in runs that have a tie, but are not constant */
 } Runs;
 
@@ -24,14 +25,28 @@ INLINE void keep(double *least, double variance) {
     least[place] = variance;
 }
 
+/* The least magnitude that three unequal neighbours of a run stay under. Zeros don't count. */
+static double darkest(const char *x, Py_ssize_t stride, int item) {
+    double least = INFINITY;
+    for (int k = 2; k < RUN; k++) {
+        double a = fabs(at(x, (k - 2) * stride, item)), b = fabs(at(x, (k - 1) * stride, item));
+        double c = fabs(at(x, k * stride, item));
+        if (a && b && c && a != b && b != c) least = fmin(least, fmax(fmax(a, b), c));
+    }
+    return least;
+}
+
 INLINE void add_run(Runs *runs, const char *x, Py_ssize_t stride, int item) {
     double sum = 0, squares = 0;
-    int ties = 0, negative = at(x, 0, item) < 0;
+    double limit = runs->dark[KEPT - 1];
+    int ties = 0, negative = at(x, 0, item) < 0, small = fabs(at(x, 0, item)) < limit;
     UNROLLED for (int k = 1; k < RUN; k++) {
         double value = at(x, k * stride, item), offset = value - at(x, 0, item);
         sum += offset, squares += offset * offset;
         ties += value == at(x, (k - 1) * stride, item), negative += value < 0;
+        small += (fabs(value) < limit) & (value != 0);
     }
+    if (small >= 3 && negative % RUN == 0) keep(runs->dark, darkest(x, stride, item));
     runs->tied += RUN * (0 < ties && ties < RUN - 1);
     if (ties) return;
     double variance = (squares - sum * sum / RUN) / RUN;

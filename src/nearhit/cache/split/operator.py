@@ -160,7 +160,10 @@ class SplitOperator:
             channels, shape = self._declared.channels, (layout.shape[0], *inputs.shape[2:])
             is_flat = inputs.ndim == 2 and channels not in (0, -2)
             check_fit(shape if is_flat else (len(inputs), *shape), inputs.dtype, channels)
-            keys = _with_levels(keys, faintest_levels(inputs, channels))
+            levels = faintest_levels(inputs, channels)
+            if channels in (0, -inputs.ndim):  # the solver may mix them, and their errors
+                levels = levels.min(1, keepdims=True)
+            keys = _with_levels(keys, levels)
         if self._solver is None:
             keys = _with_digests(keys, list(map(fingerprint, inputs)))
         self._key_seconds = time.perf_counter() - started
