@@ -103,6 +103,7 @@ def test_a_faint_channel_keeps_its_course(layout, way, kind, count, capped):
 def test_channels_that_are_alike_keep_their_hits(layout, way):
     drift, hits = drift_and_hits(way, layout, images(5, "alike"), low=-np.inf)
     assert drift < 0.02 and hits > 0.1
+    assert drift_and_hits(way, layout, images(5, "alike"))[0] < 0.02
 
 
 def test_a_faint_channel_in_one_stretch_of_a_flat_vector_keeps_its_course():
@@ -146,6 +147,12 @@ def test_a_faint_location_leaves_the_others_their_hits():
     assert drift < 0.02 and hits > 0.1
 
 
+@pytest.mark.parametrize("one_quantity", [False, True])
+def test_a_faint_location_keeps_its_course_under_a_bound(one_quantity):
+    drift, _ = drift_and_hits("split", "locations", images(20, "dim"), one_quantity=one_quantity)
+    assert drift < 0.02
+
+
 def test_a_faint_location_that_is_a_channel_sets_the_errors_of_all():
     """The solver may mix the results."""
     assert drift_and_hits("split", "locations", images(20, "dim"), low=-np.inf)[1] < 0.05
@@ -185,6 +192,15 @@ def test_a_channel_that_is_faint_at_one_location_keeps_its_course(layout, channe
         wrapped = operator.wrap(lambda x, _: given(normal(taken(x)[None])[0]))
         cached, exact = solve(lambda x: taken(wrapped(given(x)))), solve(normal)
     assert np.std(cached - exact) < 0.02 * np.std(exact)
+
+
+@pytest.mark.parametrize("kind", ["on a substrate", "complex noise"])
+def test_a_sample_with_mere_noise_in_some_slices_or_one_part_keeps_its_course(kind):
+    truth, noise = images(20, "alike"), np.random.default_rng(0).normal(0, 1e-3, (7, SIDE, SIDE))
+    truth[:7] = 0.5 + noise
+    if kind == "complex noise":
+        truth = np.complex64(truth[-1:] + 1j * noise[0])
+    assert drift_and_hits("wrap", "stacked", truth, one_quantity=True)[0] < 0.02
 
 
 def test_one_complex_quantity_keeps_its_hits_although_it_is_nearly_real():

@@ -105,3 +105,9 @@ def test_nodes_find_about_the_same_levels_wherever_their_rows_begin(channels):
     total = sum(summable(faintest_levels(each, channels), each.shape[1] / 48) for each in pieces)
     ratios = levels_of_whole(total)[0] / faintest_levels(x, channels)[0]
     assert 0.2 < ratios.min() <= ratios.max() < 1.5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every run reaches out of it")
+def test_a_narrow_plain_seam_shows():
+    x, (row, column) = 1 + TEXTURE[0], np.indices(SPECKS.shape)
+    assert shown(np.where(abs(row - column) < 4, 1 + x / 1000, x)) < 2e-3
