@@ -26,6 +26,6 @@ These are the scans that ended over 20% off, of 23 or 24 fresh ones of each kind
 None is better, so none was kept. The worst were 61% off with a pin, and 122% with a core. Without a dense part, 72 scans were within 4%.
 At 2° of tilt the worst was 47% off, and at 20° it was 16%.
 
-**Still open.** A pin that leaves the view at some angles can't be bridged, and can empty the body. At 20°, a pin costs up to 22% even with the true margin, so that has another cause.
+**Still open.** A pin that leaves the view at some angles can't be bridged, and can empty the body. At 20°, a pin has cost 22% even with the true margin, so that has another cause.
 
-- **Test:** `test_a_light_sample_keeps_its_density_beside_a_dense_pin`, with an expected failure for a pin that leaves the view.
+- **Test:** `test_a_light_sample_keeps_its_density_beside_a_dense_pin`, with expected failures for a pin that leaves the view, and for one at 20° that makes the body 25% too dense.

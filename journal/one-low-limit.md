@@ -59,3 +59,17 @@ On one machine the cache [gains nothing any more](../docs/performance/README.md#
 | Hits at 40 to 70 iterations | 10 to 33% | 0 to 4% |
 | Bytes between three nodes | 20% | 30% |
 | Mean bits of a boundary row | 11 | 20 |
+| Hits of noisy grains | 30% | no floor |
+| Hits in `test_on_course.py` | 10 to 46% | 1 to 14%. The shell is an expected failure |
+| Hits with the axis off the centre | 20% | 7% |
+| Hits of the demo | 40% | 6% |
+| Hits without the floor at zero | 40% | 8% |
+| Hits in `test_planner.py` | counted from the start | counted from the first hit |
+| Bytes in `test_on_course.py` | 12% | 42% |
+| Bytes on a GPU's bus | 50% | 60% |
+| Memory at which 2048²×512 on 16 nodes must stream | 2 GiB | 4 GiB |
+| Threads for planes that `plan` gives a lone node in 1 GiB | 2 | 1 |
+
+Some workloads changed too, so that they still have hits. A region's sweep runs 80 iterations, not 40. `test_offloaded_planes.py` tries three amounts of room.
+Tests that force the cache on do so with 0.09, or through the environment. Brief tests of mechanics run under looser limits than users get (`hooks.hit_early`), with their old bounds on accuracy.
+The large scan of the promises' tests, with 24 iterations, now has no hits in its solver.

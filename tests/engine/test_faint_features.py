@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from benchmarks.reuse.trials import Case, Trial
-from nearhit.scans.volumes.drift import SAMPLE_DRIFT_LIMIT, measure_drift
+from nearhit.scans.volumes.drift import CONTRAST_LIMIT, SAMPLE_DRIFT_LIMIT, measure_drift
 from tests.engine.team import on_team
 
 pytestmark = pytest.mark.usefixtures("one_blas_thread")
@@ -37,6 +37,19 @@ def test_no_tolerance_spoils_them_in_a_short_solve(iterations):
     for tolerance in 0.099, 1000:
         outcome, _ = trial.in_recon(tolerance, streamed=True)
         assert outcome.contrast < 0.02, outcome
+
+
+STRONG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="errors grow with the weight")
+
+
+@pytest.mark.parametrize("tv", [1, pytest.param(10, marks=STRONG)])
+def test_they_keep_it_in_a_noisy_scan_under_any_usual_weight(tv):
+    """The features have about 200 millionths of the 99th percentile's density."""
+    solve = {"tv": tv, "iterations": 160, "nonnegative": False}
+    case = Case("beads", tilt=6, contrast=0.0003, dose=200, slices=24, seed=4, **solve)
+    outcome, _ = Trial(case).in_recon()
+    assert outcome.contrast < CONTRAST_LIMIT, outcome
+    assert outcome.local < 30e-6, outcome  # rounding decides whether it lands on a feature
 
 
 def test_a_plain_crop_of_a_sample_with_dense_grains_keeps_the_limit_by_itself():
