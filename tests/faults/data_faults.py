@@ -68,9 +68,17 @@ def flip_tiles(rig, chance, who):
     goes_on(rig)
 
 
+def until_hits(rig, chance):
+    """No fault: past the first steps, and in a cached job on to where it reuses results."""
+    rig.advance(8)
+    while rig.scenario.cached and not any(event.misfits for event in rig.history.of("reuse")):
+        rig.advance(1)
+
+
 def flip_scratch(rig, chance, arrays=""):
     """In every page of a worker's offloaded `arrays`, by the start of their names."""
-    rig.advance(8 + chance.randrange(3))  # the first steps are too long for hits
+    until_hits(rig, chance)
+    rig.advance(chance.randrange(3))
     rig.wait_until_idle()
     name, pages = victim(rig, chance, "member"), 0
     (worker,) = rig.family(name, "worker")
@@ -117,7 +125,7 @@ def flip_cache_wire(rig, chance):
 def flip_arenas(rig, chance):
     """In every arena of the clients and the workers, and in the solver's own entries."""
     with no_rollback(rig, "a damaged entry"):
-        rig.advance(8)  # the first steps are too long for hits
+        until_hits(rig, chance)
         for _ in range(6):
             some_lookups(rig, 2)
             for name in rig.processes:

@@ -11,7 +11,7 @@ SHORT = {
     "paused while finishing": Scenario((("pause_at_the_end", "volume.finished"),), clients=0),
     "undisturbed": Scenario((("saves",), ("lookups",)), cached=True),
     "leader killed twice": Scenario(
-        (("kill", "node", "leader"), ("kill", "worker", "leader")), cached=True
+        (("kill", "node", "leader"), ("until_hits",), ("kill", "worker", "leader")), cached=True
     ),
     "leader paused": Scenario((("pause", "node", "leader"),), sockets=True, scan="wide"),
     "late commit": Scenario((("late_commit",),), clients=0),
@@ -99,7 +99,11 @@ SHORT = {
     "leader starved": Scenario((("starve", "leader"),), nodes=4, spare=True, clients=0),
     "offloaded": Scenario((("kill", "node", "member"),), memory="1G", offload="planes", clients=0),
     "entries on disk": Scenario(
-        (("kill", "node", "leader"),), memory="1G", offload="planes", cached=True, clients=0
+        (("kill", "node", "leader"), ("until_hits",), ("kill", "node", "leader")),
+        memory="1G",
+        offload="planes",
+        cached=True,
+        clients=0,
     ),
     "two jobs": Scenario((("kill", "node", "leader"),), jobs=2, clients=0),
 }
