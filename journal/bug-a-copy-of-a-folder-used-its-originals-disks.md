@@ -15,3 +15,5 @@ summary: A copy has none of the original's nodes, local folders or drafts
 **Tests.** `test_moved_folders.py`, `test_local_disks.py` and `test_collecting.py`.
 
 **After a second independent test.** A copy whose `nodes` is a link ran on the original's data folders. A node now refuses such a folder.
+
+**A wrong guess.** Comparing the folders with `samefile` took a second NFS mount for a copy, so two ranks never met. Folders are compared by inode and file system id.

@@ -82,9 +82,7 @@ class Cluster:
             return False
         with suppress(OSError):
             if cluster_folder.holds_cluster(served := Path(member.cluster)):
-                if member.host == machine_identity():
-                    return not served.samefile(self.folder)
-                return served.stat().st_ino != self.folder.stat().st_ino  # or it is mounted twice
+                return _whichever_mount(served) != _whichever_mount(self.folder)
         return False
 
     def members(self, max_age: float = 0.0) -> list[Member]:
@@ -98,6 +96,11 @@ class Cluster:
 
     def local_member(self) -> Member | None:
         return local_among(self.members())
+
+
+def _whichever_mount(folder: Path) -> tuple[int, int]:
+    """Unlike the device's number, this is the same for two mounts of one shared folder."""
+    return folder.stat().st_ino, os.statvfs(folder).f_fsid
 
 
 def local_among(members: list[Member]) -> Member | None:

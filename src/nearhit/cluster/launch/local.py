@@ -19,7 +19,7 @@ from nearhit.cluster import cluster_folder, data_folder, resources
 from nearhit.cluster.agent import children
 from nearhit.cluster.data_folder import ClusterBusy
 from nearhit.cluster.disk import nfs
-from nearhit.cluster.handle import Cluster
+from nearhit.cluster.handle import Cluster, Member
 from nearhit.cluster.launch import local_disks
 from nearhit.cluster.launch.local_disks import take_over_saves
 from nearhit.cluster.membership import control, roster
@@ -204,7 +204,7 @@ def down(place: Place) -> int:
 
     cluster = Cluster.open(place)
     try:
-        members = [member for member in cluster.members() if not cluster.is_anothers(member)]
+        members = [member for member in cluster.members() if not _serves_another(cluster, member)]
     except ForeignRows as error:
         _clear_lone_stranger(cluster, error)
         return 0
@@ -223,6 +223,14 @@ def down(place: Place) -> int:
     if unheard and any(m.up and m.host != resources.machine_identity() for m in members):
         raise NearhitError(f"only the nodes on this machine were stopped, since {unheard}")
     return sum(member.up for member in members)
+
+
+def _serves_another(cluster: Cluster, member: Member) -> bool:
+    """A snapshot of a whole disk passes for a second mount, so no node of either is killed."""
+    theirs, is_here = Path(member.cluster), member.host == resources.machine_identity()
+    if cluster.folder and member.cluster and is_here and cluster_folder.holds_cluster(theirs):
+        return not theirs.samefile(cluster.folder)
+    return cluster.is_anothers(member)
 
 
 def _clear_lone_stranger(cluster: Cluster, error: ForeignRows) -> None:
