@@ -281,7 +281,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-guarded-fista-ended-off-course-in-silence](bug-a-guarded-fista-ended-off-course-in-silence.md) | A FISTA that guards its objective, falsely declared plain, ended 11 to 14% off without the closing error. |  |
 | [bug-a-half-removed-work-folder-was-unusable](bug-a-half-removed-work-folder-was-unusable.md) | A kill while a private cluster was being removed made its work folder unusable |  |
 | [bug-a-half-turn-listed-as-a-full-one](bug-a-half-turn-listed-as-a-full-one.md) | A half turn listed as a full one, or the reverse, passed every check |  |
-| [bug-a-halved-step-coasted-in-silence](bug-a-halved-step-coasted-in-silence.md) | A falsely declared FISTA whose path ignores its results now gets the closing error; open where a bound bends that path |  |
+| [bug-a-halved-step-coasted-in-silence](bug-a-halved-step-coasted-in-silence.md) | A falsely declared FISTA whose path ignores its results now gets the closing error; open while results still bend that path |  |
 | [bug-a-healthy-node-was-dropped](bug-a-healthy-node-was-dropped.md) | Undisturbed jobs dropped a healthy node |  |
 | [bug-a-hit-can-be-late-before-the-first-look](bug-a-hit-can-be-late-before-the-first-look.md) | Hits came after 5 ms by the caller's clock, because of time before the lookup's first look at the clock and after its last |  |
 | [bug-a-hit-returned-another-inputs-result](bug-a-hit-returned-another-inputs-result.md) | The home-made checksums collided on sparse data, so a hit could return another input's result |  |
@@ -459,6 +459,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-faint-features-that-no-detector-finds](bug-faint-features-that-no-detector-finds.md) | Reuse changed faint features in plain and light parts by 20 to 90%, and a plain region by 2.7%, so the limit is now low for every scan |  |
 | [bug-fault-checks-that-had-gone-slack](bug-fault-checks-that-had-gone-slack.md) | Five checks of the fault tests had been weakened by changes that they had to follow, and are strict again |  |
 | [bug-fault-tests-skip-the-gates](bug-fault-tests-skip-the-gates.md) | The fault tests ran only unchecked lookups, and the cost rule's tests had been eased. |  |
+| [bug-faults-struck-before-the-first-hit](bug-faults-struck-before-the-first-hit.md) | Faults that damage a solve's entries wait for its first hit |  |
 | [bug-faults-that-look-like-a-sample](bug-faults-that-look-like-a-sample.md) | Faults of the beam, the exposure or the references give a wrong volume that no screening can find |  |
 | [bug-features-under-the-noise](bug-features-under-the-noise.md) | Features far under the noise changed by over 10%, through ringing, early hits and the narrow state; such scans now get lower limits |  |
 | [bug-fewer-nodes-filled-the-disk](bug-fewer-nodes-filled-the-disk.md) | Resuming on fewer nodes kept the others' copies, and could fill a disk that had held the job | The others' copies now go with the first save, by [copies-across-failure-domains](copies-across-failure-domains.md) |
@@ -585,6 +586,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-spread-noise-passed-for-little-noise](bug-spread-noise-passed-for-little-noise.md) | Behind a scintillator, a noisy scan passed for a clean one, and a faint feature changed by 14% | Its cap, by [one-rule](one-rule.md) |
 | [bug-steps-that-differ-by-pixel](bug-steps-that-differ-by-pixel.md) | SIRT and FISTA drifted by 6% and more when their fixed step differed by pixel or by frequency |  |
 | [bug-streaks-hid-crowded-markers](bug-streaks-hid-crowded-markers.md) | In a short solve, or without the floor at zero, crowded markers never counted as a dense part | Its fix, by [one-rule](one-rule.md) |
+| [bug-strong-tv-moves-faint-features](bug-strong-tv-moves-faint-features.md) | Under a TV weight of 10, a cached solve of a noisy scan changes faint features by up to 35%, which is still open |  |
 | [bug-survey-missed-an-outer-part](bug-survey-missed-an-outer-part.md) | An offset scan lost a part that none of 16 views had on the edge |  |
 | [bug-tables-of-shifts-were-guessed](bug-tables-of-shifts-were-guessed.md) | Only known headings choose the columns of a table of shifts, or reorder its lines |  |
 | [bug-tests-had-been-weakened](bug-tests-had-been-weakened.md) | Some tests had been weakened until the product passed them |  |
