@@ -1,15 +1,15 @@
 ---
 topic: Bugs
-summary: A node that drained while others stayed is not waited for
+summary: Replaced nodes still count against a majority, since leaving them out gave up a save
 ---
 
-# Retired nodes counted against a majority
+# Retired nodes count against a majority
 
 - **Found by:** an independent test of 0.4.0, which a model ran, from reading the code.
-- **How it showed:** Once half of a cluster's nodes had been replaced, a job whose save was out of reach would wait without end.
+- **How it shows:** Once half of a cluster's nodes have been replaced under new names, a job whose save is out of reach after a stop of all nodes waits without end. `--restart` begins it again.
 - **Cause:** The job starts again only if most nodes are back, and the roster forgets none.
-- **Fix:** A node whose drain has moved its copies says so in its last row, and is not counted.
-- **Rejected:** Leaving out every drained node. After all had drained together, the first one back would be a majority.
-- **A first version raced:** the row that said `draining` could be published after the last one. The agent now waits for that thread.
-- **Cost:** An optional field in the roster's rows.
-- **Tests:** `test_the_last_resort`, and `test_a_drain_that_cannot_move_its_copies_fails_and_names_the_job`.
+- **Failed attempt:** A node that had drained while others stayed was not counted. A second independent test, also run by a model, drained six nodes in turn and started the first two.
+  They were a majority, and set aside a save of iteration 744 with no fault at all. That is worse than waiting, so the change is undone, with its exception in the promises.
+- **Rejected:** Letting the mark lapse once the nodes that stayed have left too. The count matters only after that.
+- **Still open:** Nothing tells a replaced node from a late one. The operator would have to say.
+- **Tests:** `test_after_drains_in_turn_a_job_waits_only_for_nodes_that_will_return`, whose second case is expected to fail.

@@ -32,7 +32,7 @@ WAIT, STOP, START_AGAIN = LastResort
         ("rrkk", "standing", WAIT),
         ("rrrkk", "no command", WAIT),
         ("rrrkk", "standing", START_AGAIN),
-        ("rrkddd", "standing", START_AGAIN),
+        ("rrdddd", "standing", WAIT),
         ("rrrkk", "collect", WAIT),
         ("...ss", "collect", WAIT),
         ("...ss", "private collect", STOP),
@@ -50,7 +50,7 @@ def test_the_last_resort(monkeypatch, nodes, venue, wanted):
         ".": {},
         "s": down,
         "k": down,
-        "d": down | {"has_retired": True},
+        "d": down | {"draining": True},
         "r": {"life": "new"},
         "w": {"life": "new", "disk": ""},
     }

@@ -58,7 +58,7 @@ class Agent:
         self._machine_memory = machine_memory()
         self._requests = 0
         self._inviting = deque[Address](maxlen=1)
-        self._draining = self._stopping = self._has_relabelled = self._has_retired = False
+        self._draining = self._stopping = self._has_relabelled = False
         self._drain_error: Exception | None = None
         self._folder = self._take_folder()
         self._alarm, self._bell = socket.socketpair()
@@ -123,15 +123,13 @@ class Agent:
 
     def _shut_down(self) -> None:
         leaving = not self._presence.ended
-        self._presence.end(_TICK if self._has_retired else 0)
+        self._presence.ended = True
         processes = [*self._workers.processes(), *filter(None, [self._cache.child])]
         for child in processes:
             child.signal(signal.SIGKILL)
         if leaving and self._stopping:
             with suppress(RegistryUnavailable):  # the watchers will find out
-                me = [self._presence.member]
-                row = roster.joined(me) if self._has_retired else {}
-                self._cluster.registry.publish(row | roster.stopped(me))
+                self._cluster.registry.publish(roster.stopped([self._presence.member]))
         for child in processes:
             child.wait(_REAPING)
 
@@ -144,8 +142,7 @@ class Agent:
     def _drain(self) -> None:
         try:
             self._presence.refresh_soon()
-            drain = pkgutil.resolve_name(self._options.programs.drain)
-            self._has_retired = drain(self._cluster, self._presence.member)
+            pkgutil.resolve_name(self._options.programs.drain)(self._cluster, self._presence.member)
         except Exception as error:
             self._drain_error = error
         finally:
@@ -275,7 +272,6 @@ class Agent:
             host=self._host,
             rack=options.rack or slurm_rack(),
             draining=self._draining,
-            has_retired=self._has_retired,
             cache_only=options.cache_only,
             agent=self._advertised(self._state_server.address),
             control=self._advertised(self._control_server.address),

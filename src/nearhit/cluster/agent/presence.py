@@ -43,7 +43,6 @@ class Presence:
         self._changed = changed
         self._lives = [os.urandom(8).hex()]
         self._due = threading.Event()
-        self._thread: threading.Thread | None = None
         self._restores = 0
         self._found_dead = "", 0.0
         """The last life that was, and when this node learnt of it."""
@@ -60,17 +59,7 @@ class Presence:
 
     def start(self, delay: float = 0.0) -> None:
         """Read the roster for the first time after `delay`, or when woken."""
-        self._thread = threading.Thread(
-            target=self._run, args=(delay,), name="presence", daemon=True
-        )
-        self._thread.start()
-
-    def end(self, seconds: float) -> None:
-        """Waits so long for a row that is being published, which could replace a later one."""
-        self.ended = True
-        self.refresh_soon()
-        if self._thread:
-            self._thread.join(seconds)
+        threading.Thread(target=self._run, args=(delay,), name="presence", daemon=True).start()
 
     def refresh_soon(self) -> None:
         self._due.set()

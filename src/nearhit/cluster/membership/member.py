@@ -22,7 +22,6 @@ class Member(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     rack: str = ""  # the same for nodes that are likely to fail together; empty if not known
     up: bool = True
     draining: bool = False  # told to stop: it still serves its disk, but takes no more work
-    has_retired: bool = False  # it has drained, and nodes that stayed took its copies
     cache_only: bool = False
     agent: Address = ("", 0)  # serves this node's saved state
     control: Address = ("", 0)  # answers pings and wake-ups

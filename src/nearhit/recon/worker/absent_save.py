@@ -19,7 +19,7 @@ from nearhit.wire.connection import Connection
 
 def last_resort(cluster: Cluster, job: str, team: list[Member]) -> LastResort:
     """`team` is that of the job's last epoch."""
-    nodes = [node for node in cluster.members() if not (node.cache_only or node.has_retired)]
+    nodes = [node for node in cluster.members() if not node.cache_only]
     up = [node for node in nodes if node.up]
     is_standing = Queue(cluster).holds(job)
     has_survivors = not {node.life for node in up}.isdisjoint(node.life for node in team)

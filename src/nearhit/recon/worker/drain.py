@@ -59,11 +59,8 @@ def for_job(job: str, progress: Progress | None) -> Wait:
     return Wait(f"job {job}, which is {progress.state if progress else 'starting'}", LONGEST)
 
 
-def until_unneeded(cluster: Cluster, node: Member) -> bool:
-    """Returns whether other nodes stay, and so have its copies.
-
-    Raises if it gives up while a job's iterations or saves still depend on the node.
-    """
+def until_unneeded(cluster: Cluster, node: Member) -> None:
+    """Raises if it gives up while a job's iterations or saves still depend on the node."""
     patience, told, began = Patience(), "", awake()
     while waits := _waits(cluster, node, patience, is_early=awake() < began + TOGETHER):
         awaited = "; ".join(wait.what for wait in waits)
@@ -75,11 +72,8 @@ def until_unneeded(cluster: Cluster, node: Member) -> bool:
         if awaited != told:
             _log.info("draining: waiting for %s. SIGINT stops the node at once", told := awaited)
         time.sleep(cluster.poll_interval / _LOOKS)
-    if not all(other.draining for other in _others(cluster, node)):
-        return True
-    if jobs := _jobs_held(node):
+    if all(other.draining for other in _others(cluster, node)) and (jobs := _jobs_held(node)):
         _log.warning("no node stays to take the saves of %s, so keep %s", jobs, node.data_dir)
-    return False
 
 
 def _waits(cluster: Cluster, node: Member, patience: Patience, is_early: bool) -> list[Wait]:
