@@ -125,7 +125,7 @@ class Ledger:
 
         run = f"{self._job}.{os.urandom(6).hex()}"
         self.store_spec(spec)
-        return self._change(start, absent=JobRecord(run, self._forgotten_epoch()))
+        return self._change(start, absent=JobRecord(run, self.forgotten_epoch()))
 
     def findings(self, run: str, only_alias: bool = False) -> dict[str, bytes]:
         """For a receipt. Only the alias can change during an epoch, when a command joins."""
@@ -299,10 +299,10 @@ class Ledger:
 
     def note_epoch(self, record: JobRecord) -> None:
         """Before it is deleted. An old disk may return, and its run must not look the later."""
-        if record.epoch > self._forgotten_epoch():
+        if record.epoch > self.forgotten_epoch():
             self._registry.post(_FORGOTTEN, b"%d" % record.epoch)
 
-    def _forgotten_epoch(self) -> int:
+    def forgotten_epoch(self) -> int:
         def attempt() -> bool:
             found.append(int(self._registry.peek(_FORGOTTEN) or 0))
             return True

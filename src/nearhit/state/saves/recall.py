@@ -89,14 +89,23 @@ class Recall:
         return record
 
     def later_runs(self, record: JobRecord | None) -> list[JobRecord]:
-        """Saved runs that began after `record` was written, the latest first."""
+        """Saved runs that the registry has lost, the latest first."""
         found = []
         for run in {run for held in self._held for run in held.receipts}:
             is_known = record and (run == record.run or may_delete(run, record))
             receipt = None if is_known else self._newest(run)
-            if receipt and (not record or receipt.saved.epoch > record.epoch):
+            if receipt and (not record or self._was_lost(run, receipt.saved, record)):
                 found.append(JobRecord(run, receipt.saved.epoch, saved=receipt.saved))
         return sorted(found, key=lambda each: -each.epoch)
+
+    def _was_lost(self, run: str, saved: Saved, record: JobRecord) -> bool:
+        """It began after `record` was written, or is ahead of a first run that began without it."""
+        if saved.epoch > record.epoch:
+            return True
+        if record.ended or not record.needs_state or saved.epoch <= self._ledger.forgotten_epoch():
+            return False  # the user may have given it up
+        is_ahead = saved.iteration > (record.saved.iteration if record.saved else 0)
+        return is_ahead and self._is_whole(JobRecord(run), saved)
 
     def finding(self, run: str, name: str) -> bytes | None:
         """As one of the `later_runs` had stored it."""
