@@ -67,7 +67,9 @@ class Run:
             copies = options.copies or (self._resumed.copies if self._resumed else None)
             settings = Settings(options.save_every, options.nodes, copies, options.device)
             orders = Orders(settings, (server.address,), has_scan=relay.has_scan)
-            yield Watch(cluster, self.job, self._ticket(), orders, relay, watcher)
+            yield Watch(
+                cluster, self.job, self._ticket(), orders, relay, watcher, not self._resumed
+            )
 
     def conclude(self, report: RunReport, relay: Relay) -> None:
         """Raise unless the volumes are here, and record the end if the leader could not."""
@@ -167,7 +169,7 @@ class Run:
                 watch.start()
         except OutputTaken as taken:
             if not self._resumed:
-                endings.cancel_if_unsaved(self._cluster, self.job, record.run)
+                endings.cancel_if_unsaved(self._cluster, self.job, record.run, is_new=True)
             raise conflicts.output_taken(self._cluster, taken.job, taken.path, None) from None
         endings.abandon_drafts(self._cluster, self._superseded, seen.run if seen else record.run)
 

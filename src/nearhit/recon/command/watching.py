@@ -52,8 +52,11 @@ class Watch:
         orders: Orders,
         server: Relay,
         watcher: Watcher,
+        is_new: bool = False,
     ) -> None:
         self._cluster, self._job, self._ticket = cluster, job, ticket
+        self._is_new = is_new
+        """Whether this command began the run, and has heard of no save."""
         self._orders, self._relay, self._watcher = orders, server, watcher
         self._ledger, self._job_records = (
             Ledger(cluster.registry, job),
@@ -183,8 +186,9 @@ class Watch:
         if record.status == "done" and (report := self._job_records.report(record).peek()):
             return report
         written = progress and progress.state == "finishing"
+        self._is_new &= not record.saved
         if record.status == "failed" and not record.saved and not written:
-            endings.cancel_if_unsaved(self._cluster, self._job, record.run)
+            endings.cancel_if_unsaved(self._cluster, self._job, record.run, self._is_new)
         if record.status in ("failed", "cancelled"):
             why = record.message or f"job {self._job} was {record.status}"
             raise self._handed_off(NearhitError(why))

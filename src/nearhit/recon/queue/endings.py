@@ -66,11 +66,18 @@ def abandon_drafts(cluster: Cluster, volumes: Iterable[VolumeSpec], run: str) ->
             staging.abandon(volume, run)
 
 
-def cancel_if_unsaved(cluster: Cluster, job: str, run: str) -> bool:
-    """Cancel a run of which neither the registry nor a disk knows a save. True if it has ended."""
+def cancel_if_unsaved(cluster: Cluster, job: str, run: str, is_new: bool = False) -> bool:
+    """Cancel a run of which neither the registry nor a disk knows a save. True if it has ended.
+
+    The registry may be a restored one, so every disk must answer, unless the run `is_new`: the
+    caller began it, and has heard of no save.
+    """
     ledger = Ledger(cluster.registry, job)
     if record := ledger.read():
-        Recall(cluster, job, solving_nodes(cluster)).catch_up(record)
+        disks = Recall(cluster, job, solving_nodes(cluster))
+        record = disks.catch_up(record)
+        if not (is_new or all(n.cache_only or n.name in disks.by_node for n in cluster.members())):
+            return may_delete(run, record)
     if ended := bool(record) and may_delete(run, ledger.mark_discarded(run, unless_saved=True)):
         cancel(cluster, job, run)
     return ended
