@@ -142,9 +142,12 @@ class Queue:
         team = best_team(spec, least_busy_first(nodes, others), ticket.nodes)
         needs = capacity.with_disks(capacity.needs_of(spec, team), len(nodes))
         left, node = capacity.memory_left(team, nodes, [other.reservation for other in others])
-        if others and left < needs.memory:
-            wanted = min(needs.memory, capacity.memory_left(team, nodes)[0])
-            return f"{size_text(wanted)} of memory on {node.name}"
+        wanted, alone = needs.memory, capacity.memory_left(team, nodes)[0]
+        if wanted > alone:  # it offloads in any case, so it need not wait for spare workers to end
+            spares = [replace(other.reservation, team=()) for other in others]
+            wanted = max(capacity.memory_left(team, nodes, spares)[0], needs.least_memory)
+        if others and left < wanted:
+            return f"{size_text(min(needs.memory, alone))} of memory on {node.name}"
         mine = Holding(capacity.reserve(spec, needs, team, left, ticket.copies), ticket.output_disk)
         for disk in capacity.disk_use(self._cluster, nodes, mine, others) if others else ():
             if disk.reserved and disk.needed > disk.free - disk.reserved:
