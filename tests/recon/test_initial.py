@@ -23,6 +23,15 @@ from tests.recon.interrupted import finish, first_save
 from tests.recon.jobs import TILT, distance, read, start_recon, wait_for
 
 WARM = {"iterations": 6, "no_cache": True}
+NOTES_NAMES = """
+from pathlib import Path
+from nearhit.recon.job.relay import Files
+def finish(self, draft, finish=Files.finish, **options):
+    with open(Path(__file__).with_name("named"), "a") as file:
+        print(draft.spec.path, file=file)
+    return finish(self, draft, **options)
+Files.finish = finish
+"""
 BLIND_NODES = """
 from nearhit.recon.job import relay
 relay.open_initial = lambda path, opened=relay.open_initial: opened(path + ".elsewhere")
@@ -77,6 +86,17 @@ def test_a_cached_sweep_stays_on_course(scan, first, warm, tmp_path, monkeypatch
     _, report = solve(scan, tmp_path / "v.h5", initial=first, **job)
     assert report.cache and report.near_misses
     assert distance(read(report.volumes[1]), warm) < 0.005
+
+
+def test_a_sweep_replaces_its_initial_volume_last(scan, first, tmp_path, monkeypatch):
+    """One node has no save, so after a crash between the renames it needs that volume again."""
+    (tmp_path / "sitecustomize.py").write_text(NOTES_NAMES)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    shutil.copy(first, start := tmp_path / "v_tv2.0.h5")
+    job = {"tv_weight": [2.0, 1.0], "overwrite": True, "nodes": 1}
+    _, report = solve(scan, tmp_path / "v.h5", initial=start, **job | WARM)
+    assert report.volumes[0] == str(start)
+    assert (tmp_path / "named").read_text().splitlines() == report.volumes[::-1]
 
 
 def test_a_job_in_place_resumes_unless_its_volume_has_changed(scan, first, warm, tmp_path, gate):

@@ -1,5 +1,6 @@
 """The end of a job on one worker: write the volume, and on the leader report that it is done."""
 
+import os
 import resource
 from collections.abc import Callable
 from contextlib import suppress
@@ -17,7 +18,7 @@ from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.records import JobRecords
 from nearhit.recon.job.relay import Files
 from nearhit.recon.job.run_report import RunReport
-from nearhit.recon.job.spec import JobSpec
+from nearhit.recon.job.spec import Initial, JobSpec
 from nearhit.recon.worker import device_errors, unrecorded
 from nearhit.recon.worker.misfit import Measured
 from nearhit.recon.worker.output import write_and_measure
@@ -74,7 +75,7 @@ class Finishing:
             with backend.timer.timed("write"):
                 with suppress(RegistryUnavailable):
                     self.post("finishing")
-                named = self._name(drafts, measured) if spec.gathered else {}
+                named = self._name(drafts, measured, spec.initial) if spec.gathered else {}
             named |= {path: doubt for _, _, parts in usage for path, doubt in parts.items()}
             report = self._report(spec, tally, usage, measured, named)
         patience = awake() + silence.LONGEST_WITNESSED + _VERDICT_SECONDS
@@ -86,11 +87,24 @@ class Finishing:
             mesh.ended.wait(_RETRY_SECONDS)
         mesh.barrier()
 
-    def _name(self, drafts: list[Draft], measured: list[Measured]) -> dict[str, str]:
-        """Give the volumes their names. Returns each one's path and its doubt, if any."""
+    def _name(
+        self, drafts: list[Draft], measured: list[Measured], initial: Initial | None
+    ) -> dict[str, str]:
+        """Give the volumes their names. Returns each one's path and its doubt, if any.
+
+        One that replaces `initial` comes last: without a save, the others need that volume again.
+        """
+        volumes = in_turn = list(zip(drafts, measured, strict=True))
+        if initial and len(volumes) > 1:
+            start = os.path.realpath(initial.path)
+            in_turn = sorted(volumes, key=lambda v: os.path.realpath(v[0].spec.path) == start)
+        paths = {
+            draft.spec.path: self.files.finish(draft, is_doubtful=bool(each.doubt))
+            for draft, each in in_turn
+        }
         named = {}
-        for draft, each in zip(drafts, measured, strict=True):
-            path = self.files.finish(draft, is_doubtful=bool(each.doubt))
+        for draft, each in volumes:
+            path = paths[draft.spec.path]
             was_doubted = path != draft.spec.path and is_doubtful_name(path)
             named[path] = each.doubt or (_DOUBTED_BEFORE if was_doubted else "")
         return named
