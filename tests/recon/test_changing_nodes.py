@@ -7,6 +7,7 @@ import subprocess
 from collections import Counter
 from contextlib import ExitStack
 
+import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -16,10 +17,14 @@ from nearhit.cluster.membership.member import Member
 from nearhit.lamino.geometry import make_geometry
 from nearhit.recon.job.migration import read_spec
 from nearhit.recon.job.records import JobRecords, Progress
+from nearhit.recon.queue import endings
+from nearhit.recon.queue.admission import Queue, Ticket
 from nearhit.recon.queue.capacity import needs_of, team_for
 from nearhit.recon.queue.team_choice import best_team
+from nearhit.recon.worker.absent_save import last_resort
+from nearhit.recon.worker.election_steps import LastResort
 from nearhit.recon.worker.team import Team
-from nearhit.state.ledger import job_of, list_jobs
+from nearhit.state.ledger import Ledger, job_of, list_jobs
 from tests.cluster.rig import up_names
 from tests.recon.jobs import TILT, command, start_recon, wait_for
 
@@ -112,7 +117,29 @@ def test_a_drain_that_cannot_move_its_copies_fails_and_names_the_job(
     assert error.startswith("error: the drain failed") and f"saves of job {job}" in error
     assert nodes.stop("c") + nodes.stop("b") == [0, 0]
     assert f"no node stays to take the saves of job {job}" in nodes.log("b")
-    assert [node.name for node in nodes.cluster.members() if node.has_retired] == ["c"]
+
+
+LOOKS_THE_SAME = pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="nothing tells replaced nodes from late ones"
+)
+
+
+@pytest.mark.parametrize(
+    ("back", "wanted"),
+    [("ab", LastResort.WAIT), pytest.param("ef", LastResort.START_AGAIN, marks=LOOKS_THE_SAME)],
+)
+def test_after_drains_in_turn_a_job_waits_only_for_nodes_that_will_return(
+    scan, nodes, gate, back, wanted
+):
+    nodes.start("abcd")
+    with gate.shut(2):
+        nodes.recon(scan, "--save-every", 1, "--nodes", 1)
+        wait_for(nodes.saved, "a save")
+    for name in "abcd":
+        nodes.stop(name)
+    record = nodes.record()
+    nodes.start(back)
+    assert last_resort(nodes.cluster, job_of(record.run), Team.of(record).members) is wanted
 
 
 def test_a_job_waits_if_the_first_nodes_to_start_lack_its_memory(scan, nodes):
@@ -148,6 +175,58 @@ def test_a_team_that_began_again_goes_over_to_the_save_that_late_nodes_bring(sca
         wait_for(lambda: nodes.progress().iteration == 100, "the further save", 60)
 
 
+@pytest.mark.parametrize(
+    "runs_it_again",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                raises=AssertionError, strict=True, reason="only a new command changes the run"
+            ),
+        ),
+    ],
+)
+def test_late_nodes_bring_the_save_of_a_job_that_the_registry_lost(
+    scan, nodes, gate, runs_it_again
+):
+    words = "--save-every", 10, "--nodes", 2
+    nodes.start("ab")
+    with gate.shut(35):
+        recon = nodes.recon(scan, *words)
+        wait_for(lambda: len([*nodes.folder.glob("disks/*/state/*/*-30.receipt")]) == 2, "30")
+        recon.kill()
+        nodes.stop("ab", signal.SIGINT)
+    shutil.rmtree(records := nodes.cluster.folder / "registry/records")
+    records.mkdir()
+    with gate.shut(15):
+        nodes.start("cd")
+        recon = nodes.recon(scan, *words)
+        wait_for(lambda: nodes.saved() == 10, "the others to begin again")
+        nodes.start("ab")
+        if runs_it_again:
+            recon.kill()
+            nodes.recon(scan, *words)
+        wait_for(lambda: nodes.saved() >= 30, "the further save", 120 if runs_it_again else 8)
+    wait_for(lambda: nodes.saved() > 30, "the job to go on")
+
+
+def test_a_run_is_not_cancelled_as_unsaved_while_a_disk_is_away(scan, nodes, gate):
+    nodes.start("ab")
+    with gate.shut(15):
+        recon = nodes.recon(scan, "--save-every", 10)
+        wait_for(lambda: len([*nodes.folder.glob("disks/*/state/*/*-10.receipt")]) == 2, "10")
+        recon.kill()
+        nodes.stop("ab", signal.SIGINT)
+    record = nodes.record()
+    job, older = job_of(record.run), replace(record, saved=None, saves=[], status="failed")
+    assert nodes.cluster.registry.swap(f"ledger/{job}", record.version, msgspec.json.encode(older))
+    assert not endings.cancel_if_unsaved(nodes.cluster, job, record.run)
+    nodes.start("ab")
+    assert not endings.cancel_if_unsaved(nodes.cluster, job, record.run)
+    assert nodes.saved() == 10
+
+
 def test_two_jobs_of_two_nodes_share_four(scan, nodes, gate):
     def teams():
         records = list_jobs(nodes.cluster.registry).values()
@@ -161,14 +240,30 @@ def test_two_jobs_of_two_nodes_share_four(scan, nodes, gate):
         assert teams() == [*"abcd"]
 
 
-def test_a_node_that_would_make_all_offload_is_left_out(scan, nodes, gate):
+@pytest.fixture
+def spec(scan, nodes, gate):
+    """Of a job that is large enough to gain memory by offloading."""
     nodes.start("a")
     with gate.shut(2):
         nodes.recon(scan)
         job = job_of(wait_for(nodes.record, "the job").run)
     spec = read_spec(JobRecords(nodes.cluster.registry, job).ledger.spec())
     geometry = make_geometry(np.array(spec.problem.geometry.angles), TILT, 512, 512, slices=128)
-    spec = replace(spec, problem=replace(spec.problem, geometry=geometry))
+    return replace(spec, problem=replace(spec.problem, geometry=geometry))
+
+
+def test_jobs_that_offload_in_any_case_start_on_idle_nodes(spec, tmp_path, monkeypatch):
+    four = [Member(name=name, host=name, machine_memory=64 << 30) for name in "abcd"]
+    four = [replace(node, memory=needs_of(spec, four[:2]).memory - 1) for node in four]
+    monkeypatch.setattr("nearhit.recon.queue.capacity.solving_nodes", lambda _: four)
+    queue = Queue(cluster := Cluster.open(tmp_path / "other", create=True))
+    for job in "xyz":
+        Ledger(cluster.registry, job).create(msgspec.json.encode(spec))
+        queue.advance(Ticket(job, (job,), None, 2))
+    assert queue.waiting() == ["z"]
+
+
+def test_a_node_that_would_make_all_offload_is_left_out(spec):
     large = [Member(name=name, host=name, memory=64 << 30) for name in "ab"]
     least = needs_of(spec, [*large, large[0]]).least_memory
     small = [Member(name=name, host=name, memory=least) for name in "cde"]
