@@ -71,6 +71,37 @@ def test_the_filter_does_not_draw_on_rows_outside_the_beam(tmp_path):
     assert distance(band, lit[4:8]) < 0.002
 
 
+def test_the_beams_edge_does_not_move_a_bands_bins(tmp_path):
+    path = write(tmp_path, views(64, 0.3, radius=0), (np.arange(64) >= 15)[:, None])
+    band, lit = (
+        prepared(path, start_row=at, end_row=to, binning=1, **PAGANIN)
+        for at, to in [(28, 36), (16, 64)]
+    )
+    assert distance(band, lit[6:10]) < 0.002
+
+
+HALO = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it passes for more sample")
+
+
+@pytest.mark.parametrize(
+    "beside", ["holder", "dead", "saturated", "slit", pytest.param("light holder", marks=HALO)]
+)
+def test_the_filter_does_not_draw_on_what_was_cropped_away(tmp_path, beside):
+    rows, options = np.arange(64)[:, None], PAGANIN | {"start_row": 16, "end_row": 48}
+    seen = views(64, 0.1, radius=0) * (abs(rows - 32) < 12)
+    clean, light = prepared(write(tmp_path, seen), 100, **options), 1.0
+    if beside == "slit":
+        light = np.clip((rows - 12) / 2, 0, 1)
+        seen[:, 13] -= np.log1p(DEGREES / 360)[:, None]
+    elif beside == "saturated":
+        seen[:, 13:15] = -0.25
+    elif beside == "dead":
+        seen[:, :14] = 30
+    else:
+        seen[:, 50:] = 4 if beside == "holder" else seen.max()
+    assert distance(prepared(write(tmp_path, seen, light), 100, **options), clean) < 0.2
+
+
 def test_a_band_gives_the_whole_frames_slices_on_two_nodes(tmp_path):
     path, options = (
         write(tmp_path, views(48, 0.3, radius=0)),

@@ -17,6 +17,7 @@ from nearhit.scans.corrections import Corrections, Kind
 from nearhit.scans.frames import Frames
 from nearhit.scans.phase_filter import phase_filter
 from nearhit.scans.prepare import stripes
+from nearhit.scans.prepare.foreign_rows import without_foreign_rows
 from nearhit.scans.prepare.pixel_values import why_no_flats
 from nearhit.scans.prepare.references import References, measure_references, with_more_rows
 from nearhit.scans.read.angles import projection_angles
@@ -26,6 +27,7 @@ from nearhit.stages.phase import Paganin
 
 LARGE_SCAN = 1 << 30
 """Bytes of projections from which on one process should not read them all before a job starts."""
+_VIEWS_BESIDE = 8  # in which the rows beside a band are compared with it
 
 
 @waits.on(waits.SCAN)
@@ -80,11 +82,15 @@ class Scan:
         self.pixel_size = raw_pixel_size * factor if raw_pixel_size else None
         stripes.check_usable(source.remove_stripe_method, len(self.angles), self.width)
 
+    def _phase_length(self) -> float:
+        with suppress(NearhitError):  # whoever asks for the filter is told
+            return phase_filter(self.source, self.layout)[0]
+        return 0.0
+
     def _rows_in_reach(self) -> range:
         """The chosen rows, and the whole bins beside them that a filter or a shift draws on."""
-        rows, factor, bins = self._rows, self.source.bin_factor, 0
-        with suppress(NearhitError):  # whoever asks for the filter is told
-            bins = Paganin(phase_filter(self.source, self.layout)[0] / factor).reach
+        rows, factor = self._rows, self.source.bin_factor
+        bins = Paganin(self._phase_length() / factor).reach
         bins += max(map(abs, self._corrections.followed), default=0)
         spare = rows.start, self.projections.stack.shape[1] - rows.stop
         before, after = (factor * min(bins, count // factor) for count in spare)
@@ -176,6 +182,11 @@ class Scan:
             found = measure_references(*frames, self._view, dead)
             if self.rows_read != self._rows:
                 found = with_more_rows(found, self.rows_read, *frames, self._view, dead)
+                if length := self._phase_length():
+                    spread = np.linspace(0, len(self.numbers) - 1, _VIEWS_BESIDE).astype(int)
+                    views = (self.read_raw(at, at + 1)[0] for at in spread.tolist())
+                    found = without_foreign_rows(found, views, Paganin(length))
+                found = found.in_whole_bins(self.source.bin_factor)
             self._references = found
         return self._references
 

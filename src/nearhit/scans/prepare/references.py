@@ -11,7 +11,7 @@ from nearhit.scans.frames import Frames, in_threads, thread_count
 
 _ZINGER, _LEAST_ZINGER = 8, 20  # times the usual gap between the two largest values, and counts
 _MOST_ZINGERS = 0.02  # of the pixels
-_LIT = 0.1  # of the chosen rows' light: a dimmer row is outside the beam
+LIT = 0.1  # of the chosen rows' light: a dimmer row is outside the beam
 
 
 class References(msgspec.Struct, frozen=True):
@@ -34,6 +34,11 @@ class References(msgspec.Struct, frozen=True):
 
     def frame(self, stored: bytes) -> np.ndarray:
         return np.frombuffer(stored, "<f4").reshape(self.shape)[slice(*self.lit)]
+
+    def in_whole_bins(self, factor: int) -> "References":
+        """The lit rows are binned from their start, and the chosen ones must begin a bin."""
+        start, stop = self.lit
+        return msgspec.structs.replace(self, lit=(start + (self.chosen[0] - start) % factor, stop))
 
 
 def usual_exposure(times: np.ndarray) -> float:
@@ -99,7 +104,7 @@ def with_more_rows(
         wider = replace(flats, rows=rows), darks and replace(darks, rows=rows)
         mean, response, _ = _dark_and_response(projections, *wider, zingers=False)
         light = np.median(np.nan_to_num(response), axis=1)
-        dark, lit = mean[view].tobytes(), light > _LIT * np.median(light[chosen])
+        dark, lit = mean[view].tobytes(), light > LIT * np.median(light[chosen])
     stored = _without(dead, response, rows)[view].tobytes() if flats or dead else b""
     spans = (np.flatnonzero(marks[view[0]]).tolist() for marks in (chosen, chosen | lit))
     inner, outer = ((span[0], span[-1] + 1) for span in spans)
@@ -194,7 +199,7 @@ def _variance(flats: list[np.ndarray], response: np.ndarray) -> float:
         steps = np.abs(
             np.diff((flats[0][sample].astype("f4") - flats[-1][sample]) / response[sample])
         )
-    lit = response[sample] > _LIT * np.nanmedian(response[sample])
+    lit = response[sample] > LIT * np.nanmedian(response[sample])
     steps = steps[np.isfinite(steps) & lit[:, 1:] & lit[:, :-1]]
     # Each holds the noise of four values, and nine tenths lie within 3.29 deviations of one.
     return (float(np.quantile(steps, 0.9)) / 3.29) ** 2 if len(steps) else 0.0
