@@ -11,6 +11,6 @@ summary: Only known headings choose the columns of a table of shifts, or reorder
 
 **Cause.** Any column whose sorted values stepped by 1 was the counter. Only the last line that was divided like the numbers gave headings, and unknown ones meant columns first.
 
-**Fix.** Every line above the numbers is read, however it is divided. Only a column that is headed as the views' numbers reorders lines. Unknown or contradictory headings, other units and file names that go back are errors. The cost: headings such as `a,b`, or a title of two words, must be replaced. Tables of angles were read for the same guesses: they are never reordered, and stop if the column or the order is unclear.
+**Fix.** Every line above the numbers is read, however it is divided. Only a column that is headed as the views' numbers reorders lines. Unknown or contradictory headings, other units and file names that go back are errors. The cost: headings such as `a,b` must be replaced. Tables of angles were read for the same guesses: they are never reordered, and stop if the column or the order is unclear.
 
 **Test.** `tests/scans/test_shift_text.py`.

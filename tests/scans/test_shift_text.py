@@ -23,6 +23,7 @@ SAVED = {
     "rows first": lines("{1} {0}", "# rows (px) columns (px)\n"),
     "pandas": lines("{n},{0},{1}", ",0,1\n"),
     "a line of units": lines("{1},{0}", "y,x\npx,px\n"),
+    "another column's units": lines("{1},{0},7.5", "y,x,height\npx,px,mm\n"),
     "a comment below the headings": lines("{1} {0}", "# rows columns\n# in pixels\n"),
     "headings divided otherwise": lines("{1}\t{0}", "# dy dx\n"),
     "matlab": lines("{1} {0}", "% dy dx\n"),
@@ -69,4 +70,33 @@ def test_a_saved_file_reads_like_a_clean_one(tmp_path, form):
 def test_a_bad_file_is_refused_with_its_fault(tmp_path, text, words):
     (path := tmp_path / "shifts.txt").write_text(text)
     with pytest.raises(NearhitError, match=words):
+        read_shifts(path)
+
+
+@pytest.mark.parametrize("headings", ["", "x,y\n"])
+@pytest.mark.parametrize(
+    "title",
+    [
+        "/data/cm1234/rock_20keV_50mm.h5", "rock_20keV_50mm.h5", "Operator: M. Smith",
+        "pixel size (um): 0.65", "pixel size 0.65 um/px", "found in three steps",
+        "Measured shifts", "Stage log", "stage log",
+    ],
+)  # fmt: skip
+def test_a_harmless_title_stops_nothing(tmp_path, title, headings):
+    (path := tmp_path / "shifts.txt").write_text(lines("{},{}", f"# {title}\n{headings}"))
+    assert read_shifts(path).tolist() == SHIFTS
+
+
+@pytest.mark.parametrize("headings", ["x,y", "x,y,angle", "x,y,angle,score"])
+@pytest.mark.parametrize(
+    "title",
+    [
+        "all shifts are in um", "all shifts in um", "shifts in um", "Shifts in microns",
+        "units: 1 um", "in units of 10 nm", "pixel size 0.65 um, shifts in um", "x/mm,y/mm",
+    ],
+)  # fmt: skip
+def test_a_titles_units_count_however_many_words_it_has(tmp_path, title, headings):
+    form = "{},{}" + ",0.9" * (headings.count(",") - 1)
+    (path := tmp_path / "shifts.txt").write_text(lines(form, f"# {title}\n{headings}\n"))
+    with pytest.raises(NearhitError, match="has the heading"):
         read_shifts(path)

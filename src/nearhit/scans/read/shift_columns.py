@@ -19,7 +19,21 @@ _PLAIN = re.compile(  # words that change nothing about a shift
 _OTHER_UNITS = re.compile(
     r"[cmnuμ]?m|microns?|(milli|micro|nano)?met(er|re)s?|binned|steps|counts|inch(es)?"
 )
-_ASIDE = re.compile(r"x-ray|(?<![\w.])[0-9][0-9.,]* ?[^\W\d]+", re.I)  # such as `0.65 um`
+_SCALE = re.compile(r"\b(in|units?|multiples|steps)( of| are| is)?[ :=]+[0-9][0-9.,e-]*", re.I)
+_ASIDE = re.compile(
+    r"""x-ray
+    | (?<![^\W_]) (?<!\.) [0-9][0-9.,]* (e-?[0-9]+)? \ ? [^\W\d_]+   # 0.65 um
+    | \b (two|three|four|five|six|several) \ steps
+    | (size|distance|length|thickness|pitch) [\W_]+ (in\ )? [^\W\d]+ [\])\ :=]+ [0-9.,]+
+    | (?<!\w) ([a-z]:)? [/\\] [\w.-]+ [/\\] [^\s,;]*                 # a path
+    | (?-i: \b M\.\ ?[A-Z]\w+ )                                      # a name
+    """,
+    re.I | re.X,
+)
+_PIXELS = re.compile(r"\W*(px|pix|pixels?)\W*", re.I)
+_TITLE = re.compile(  # headings are written alike, and none of them is `log`
+    r"\W*([A-Z][a-z]{2,}( [a-z]{3,})+|(\w{3,} )+(?i:shifts|offsets|log|table|results?))\W*"
+)
 _MARKS = ";", "\t", r"\|", ",", r"\s{2,}", r"\s+"
 
 
@@ -48,12 +62,17 @@ def shift_headings(
     for line in above:
         if line == own:
             continue
-        divisions = _divisions(line, width)
-        said = " ".join(divisions[0][at] for at in pair) if divisions and pair else line
-        words = _words(_ASIDE.sub(" ", said))
+        divisions = [] if _TITLE.fullmatch(line) else _divisions(line, width)
+        if pair and any(
+            _pair(cells, numeric) or all(_PIXELS.fullmatch(cells[at]) for at in pair)
+            for cells in divisions
+        ):
+            continue  # any other units are those of other columns
+        words = _words(_ASIDE.sub(" ", _SCALE.sub(" ", line)))
         if any(map(_OTHER_UNITS.fullmatch, words)):
             raise NearhitError(f"{path} has the heading {quote(line)}, but {FORM}")
-        if words and not pair and (divisions or (_ACROSS | _DOWN).intersection(words)):
+        may_be_headings = divisions and not _ASIDE.search(line)
+        if words and not pair and (may_be_headings or (_ACROSS | _DOWN).intersection(words)):
             raise NearhitError(
                 f"cannot tell from {quote(line)} which shift is which in {path}; {REMEDY}"
             )
