@@ -1,9 +1,11 @@
 """Fringes and noise both need negative values. Only fringes are a reason to doubt or to stop."""
 
 import h5py
+import numpy as np
 import pytest
 
 import nearhit
+from nearhit.lamino.simulation import projector
 from nearhit.lamino.simulation.phantoms import volume_phantom
 from nearhit.lamino.simulation.scan import Simulation, Simulator
 from nearhit.lamino.simulation.scan_file import write_scan
@@ -28,15 +30,21 @@ def one_flat(file):
     file["exchange/data_white"] = file.pop("exchange/data_white")[:1]
 
 
+def normalised(file):
+    flat, dark = (file.pop(f"exchange/data_{kind}")[()].mean(axis=0) for kind in ("white", "dark"))
+    file["exchange/data"] = ((file.pop("exchange/data")[()] - dark) / (flat - dark)).astype("f4")
+    return {"normalised": "transmission"}
+
+
 @pytest.fixture
 def solve(tmp_path):
     def solve(sample=None, edit=lambda file: None, **fields):
         simulation = Simulation(size=64, **fields)
         write_scan(Simulator(simulation, sample), scan := tmp_path / "scan.h5")
         with h5py.File(scan, "r+") as file:
-            edit(file)
+            options = edit(file) or {}
         given = {"lamino_angle": simulation.tilt, "rotation_axis": 32, "out": tmp_path / "v.h5"}
-        given |= {"pixel_size": simulation.pixel_size}
+        given |= {"pixel_size": simulation.pixel_size} | options
         try:
             return nearhit.reconstruct(scan, **given, slices=simulation.height or 16, nodes=1)
         except nearhit.DoubtfulVolume as doubted:
@@ -78,6 +86,28 @@ def test_fringes_are_doubted_where_the_file_declares_their_distance(solve, field
 )
 def test_a_declared_distance_alone_is_no_reason_to_doubt(solve, fields):
     assert not solve(edit=declared, **PLATE | {"propagation_distance": 0.0} | fields).doubts
+
+
+@pytest.mark.parametrize("flats", [one_flat, normalised])
+@pytest.mark.parametrize("fields", [{}, NOISE], ids=["a wide plate", "noise"])
+def test_nor_is_a_lack_of_flats(solve, flats, fields):
+    def edit(file):
+        declared(file)
+        return flats(file)
+
+    assert not solve(edit=edit, **PLATE | {"propagation_distance": 0.0} | fields).doubts
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without a flat they pass for noise")
+def test_declared_fringes_are_doubted_in_normalised_frames(solve):
+    assert solve(edit=normalised, **PLATE).doubts
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they level the spectrum too")
+def test_fine_grains_at_a_declared_distance_are_not_doubted(solve):
+    centres = np.random.default_rng(0).uniform(-1, 1, (200, 3)) * (18, 18, 6)
+    grains = projector.shapes(projector.Kind.ELLIPSOID, centres, 1, 1.0)
+    assert not solve(volume_phantom(grains), declared, attenuation=0.3, dose=3e4).doubts
 
 
 @pytest.mark.parametrize(

@@ -36,18 +36,18 @@ def check_declared_fringes(
 
     Two `flats`, each a stack of one, show how the detector blurs the `noise` and fringes.
     """
-    why = "it takes three flats to rule them out"
-    if flats:
-        change = flats[0] - flats[1]
-        passed = _powers(change / change.std()) if change.std() else np.ones(2)
-        coarse, fine = _powers(views) / np.maximum(passed, 1e-9)
-        if fine - _NOISE_ROOM * noise**2 <= _STEEP * max(coarse - noise**2, 0):
-            return ""
-        why = "the projections' finest detail is as strong as fringes make it"
+    passed = np.ones(2)
+    if flats and (change := flats[0] - flats[1]).std():
+        passed = _powers(change / change.std())
+    coarse, fine = _powers(views) / np.maximum(passed, 1e-9)
+    if fine - _NOISE_ROOM * noise**2 <= _STEEP * max(coarse - noise**2, 0):
+        return ""
     return (
         "the scan's declared energy, distance and pixel size give phase fringes "
-        f"{math.sqrt(area):.1f} pixels wide, and {why}. Their volume has dense rims and false "
-        "densities: pass --retrieve-phase-method paganin, or --allow-negative to keep the edges"
+        f"{math.sqrt(area):.1f} pixels wide, and the projections' finest detail is as strong as "
+        "fringes make it. They give dense rims and false densities: pass --retrieve-phase-method "
+        "paganin, or --allow-negative to keep the edges. If the detail is the sample's own, the "
+        "volume is sound, and --no-checks accepts it"
     )
 
 

@@ -55,6 +55,12 @@ def frame_noise(alike: AlikeFrames, views: np.ndarray, between_pixels: float) ->
     return max(in_flats, min(in_views, between_pixels * whole / fine, _QUIETEST_FLATS * in_flats))
 
 
+def most_noise(scan: Scan, views: np.ndarray) -> float:
+    """The bound that even a single flat sets, by its roughness. Without flats there is none."""
+    in_flat = scan.references().noise * math.exp(max(float(views[0].mean()), 0) / 2)
+    return _QUIETEST_FLATS * in_flat or math.inf
+
+
 def _in_flats(scan: Scan, preparer: Preparer) -> tuple[float | np.floating, ...]:
     if (flats := two_flats(scan, preparer)) is None:
         return ()

@@ -16,7 +16,7 @@ from nearhit.lamino.solver.survey import Survey, survey, views_to_survey
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.start.gaps import wide_share
 from nearhit.scans.corrections import Corrections
-from nearhit.scans.frame_noise import compare_alike, frame_noise, two_flats
+from nearhit.scans.frame_noise import compare_alike, frame_noise, most_noise, two_flats
 from nearhit.scans.frames import in_threads
 from nearhit.scans.prepare.noise_spread import noise_spread
 from nearhit.scans.prepare.preparer import Preparer
@@ -47,7 +47,9 @@ def look_at_views(scan: Scan, tilt: float, iterates: bool, checks: bool) -> Seen
     noise = frame_noise(alike.result(), views, found.noise) if alike else None
     fringes = check_fringes(light.result()) if light else ""
     if light and not fringes and _keeps_fringes(scan, preparer) and (area := declared_area(scan)):
-        fringes = check_declared_fringes(area, views, noise or 0.0, two_flats(scan, preparer))
+        flats = two_flats(scan, preparer)
+        bound = math.inf if flats else most_noise(scan, views)
+        fringes = check_declared_fringes(area, views, min(noise or 0.0, bound), flats)
     return Seen(found, noise, gaps.result(), fringes)
 
 
