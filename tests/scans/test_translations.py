@@ -152,3 +152,64 @@ def test_frame_numbers_that_show_no_loss_stop_nothing(tmp_path, fields):
 def test_the_cameras_pixel_size_alone_hides_no_move(tmp_path):
     with pytest.raises(NearhitError, match=r"x_translation.*--pixel-size"):
         corrections_of(moved_scan(tmp_path, pixel_size=80))
+
+
+def with_field(scan, path, values, units="um", **attributes):
+    with h5py.File(scan, "a") as file:
+        file[f"entry/{path}"] = np.r_[values[:3], values]
+        file[f"entry/{path}"].attrs.update(units=units, **attributes)
+    return scan
+
+
+@pytest.mark.parametrize("form", ["single", "mm", "readback", "end"])
+def test_a_move_that_is_declared_twice_is_undone_once(tmp_path, form):
+    scan, x, path = moved_scan(tmp_path), 2 * made(1.5)[1][:, 0], "sample/transformations/x"
+    copies = {"single": x.astype("f4"), "mm": x / 1000, "readback": x + MOVES[:, 0] / 200, "end": x}
+    with_field(scan, path, copies[form], "mm" if form == "mm" else "um")
+    if form == "end":
+        with_field(scan, f"{path}_end", x + np.linspace(0, 3, VIEWS))
+    np.testing.assert_allclose(corrections_of(scan).shifts, made(1.5)[1], atol=1e-3)
+
+
+def test_a_detector_that_drifts_along_the_beam_stops_nothing(tmp_path):
+    path, drift = "instrument/detector/transformations/z", np.linspace(50, 50.002, VIEWS)
+    scan = with_field(moved_scan(tmp_path), path, drift, "mm", vector=[0, 0, 1])
+    np.testing.assert_allclose(corrections_of(scan).shifts, made(1.5)[1], atol=1e-3)
+
+
+@pytest.mark.xfail(strict=True, raises=NearhitError, reason="neighbours can't tell it from a helix")
+@pytest.mark.parametrize("drift", [np.linspace(0, 6, VIEWS), 2.0 * (np.arange(VIEWS) > 50)])
+def test_nor_does_a_sample_that_drifts_along_the_beam(tmp_path, drift):
+    assert not corrections_of(nxtomo(tmp_path, 0, z_translation=drift)).shifts
+
+
+def test_a_chain_without_its_first_slash_is_followed(tmp_path):
+    with h5py.File(scan := nxtomo(tmp_path, 0), "a") as file:
+        file["entry/sample/depends_on"] = "entry/sample/rotation_angle"
+    assert not corrections_of(scan).shifts
+
+
+def mesh_scan(folder, moves, reach=30):
+    """Bumps 6 pixels apart, under a tilt of 25°. Its file declares `MOVES`."""
+    x, y = np.mgrid[-reach : reach + 1 : 6, -reach : reach + 1 : 6].reshape(2, -1)
+    turned = np.outer(np.exp(-1j * ANGLES), x + 1j * y)
+    across, down = (
+        np.exp(-((np.arange(size) - size / 2 - (at + move[:, None])[..., None]) ** 2) / 2)
+        for size, at, move in zip((96, 64), (turned.real, 0.42 * turned.imag), moves.T, strict=True)
+    )
+    scan = nxtomo(folder, x_translation=2 * MOVES[:, 0], y_translation=2 * MOVES[:, 1])
+    return showing(scan, 0.1 * down.swapaxes(1, 2) @ across)
+
+
+NO_RIM = pytest.mark.xfail(strict=True, raises=NearhitError, reason="every period matches as well")
+
+
+@pytest.mark.parametrize("reach", [30, pytest.param(96, marks=NO_RIM)])
+def test_a_meshs_moves_are_undone(tmp_path, reach):
+    scan = mesh_scan(tmp_path, MOVES, reach)
+    np.testing.assert_allclose(corrections_of(scan).shifts, MOVES, atol=1e-3)
+
+
+def test_but_not_if_its_stage_stuck_for_part_of_the_scan(tmp_path):
+    with pytest.raises(NearhitError, match="_translation"):
+        corrections_of(mesh_scan(tmp_path, MOVES * (np.arange(VIEWS) < 76)[:, None]))

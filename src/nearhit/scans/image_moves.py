@@ -10,6 +10,7 @@ from scipy import fft, ndimage
 _SMOOTHING = 1.0  # pixels
 _REACH = 1 / 2  # of the frame, each way
 _NEARER = 0.1  # how much worse the furthest move counts, so that noise doesn't choose it
+_AS_GOOD = 0.7  # of the best match's correlation
 
 
 def detail(view: np.ndarray) -> np.ndarray:
@@ -20,8 +21,13 @@ def detail(view: np.ndarray) -> np.ndarray:
     return slopes[:, rows, columns]
 
 
-def move_between(before: np.ndarray, after: np.ndarray) -> np.ndarray:
-    """Along the columns and the rows, from the `detail` of two views."""
+def move_between(
+    before: np.ndarray, after: np.ndarray, expected: np.ndarray | None = None
+) -> np.ndarray:
+    """Along the columns and the rows, from the `detail` of two views.
+
+    A mesh matches itself at every period. Of such matches, the one nearest `expected` is taken.
+    """
     sizes = before.shape[1:]
     down, across = (np.arange(-int(_REACH * size), int(_REACH * size) + 1) for size in sizes)
     periods = [fft.next_fast_len(size + int(_REACH * size), real=True) for size in sizes]
@@ -36,6 +42,12 @@ def move_between(before: np.ndarray, after: np.ndarray) -> np.ndarray:
     misfit = 1 - 2 * shared / np.maximum(energy, 0.1 * energy.max() or 1)
     far = (down[:, None] / sizes[0]) ** 2 + (across / sizes[1]) ** 2
     best = (misfit * (1 + _NEARER * far / _REACH**2)).argmin()
+    if expected is not None:
+        matches = misfit == ndimage.minimum_filter(misfit, 3)
+        matches &= 1 - misfit >= _AS_GOOD * (1 - misfit.flat[best])
+        matches.flat[best] = True
+        off = np.hypot(across - expected[0], down[:, None] - expected[1])
+        best = np.where(matches, off, np.inf).argmin()
     row, column = map(int, np.unravel_index(best, misfit.shape))
     return np.array(
         [across[column] + _beside(misfit[row], column), down[row] + _beside(misfit[:, column], row)]

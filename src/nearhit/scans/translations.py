@@ -6,6 +6,8 @@ pace changes, the image's does too. It is used only if it moves the image by as 
 and left alone only if the frames refute all of it. Anything else is for the user to settle.
 """
 
+from itertools import product
+
 import numpy as np
 
 from nearhit.scans.frames import in_threads
@@ -16,6 +18,7 @@ from nearhit.scans.scan import Scan
 _HARMLESS = 0.2  # pixels from its usual place, within which a stage counts as still
 _CLOSE, _CLOSE_SHARE = 0.3, 0.03  # pixels, or of the move: how well the frames must bear it out
 _CLEAR = 0.1  # the largest standard error of an effect that still shows it
+_ASTRAY = 1.5  # prepared pixels, beyond which another detail has been matched
 _SURE = 3.5  # standard errors
 _MOST_MAGNIFIED = 100  # by the optics before a camera
 _MOST_TRIPLES, _MOST_PIXELS = 24, 1024  # of neighbouring views, and along each side of them
@@ -27,7 +30,8 @@ class Unsettled(Exception):
 
 def moving(scan: Scan) -> dict[str, np.ndarray]:
     """Each translation that varies among the projections in use, in pixels, by its origin."""
-    pixel_size, found = scan.source.pixel_size or scan.layout.pixel_size, {}
+    pixel_size = scan.source.pixel_size or scan.layout.pixel_size
+    found: dict[str, np.ndarray] = {}
     for field in scan.layout.instrument.translations:
         if field.fault:
             raise Unsettled(field.fault)
@@ -46,8 +50,15 @@ def moving(scan: Scan) -> dict[str, np.ndarray]:
             raise Unsettled(f"{varies}, but lacks a value for each frame")
         # Moves about zero are measured from it, and a stage's own readings from their middle.
         home = 0 if values.min() <= 0 <= values.max() else np.median(values)
-        found[field.origin] = (values - home) * field.unit / pixel_size
+        places = (values - home) * field.unit / pixel_size
+        if not any(_is_copy(places, other) for other in found.values()):
+            found[field.origin] = places
     return found
+
+
+def _is_copy(one: np.ndarray, other: np.ndarray) -> bool:
+    """Whether two fields tell of one move. If both do move the image, the frames refute it."""
+    return bool(min(np.std(one - other), np.std(one + other)) <= min(_HARMLESS, one.std() / 4))
 
 
 def moves_between(scan: Scan, one: int, other: int) -> bool:
@@ -146,7 +157,7 @@ def _effects(scan: Scan, places: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
     declared = jerks[chosen]
     if len(chosen) <= 2 * fields or np.linalg.matrix_rank(declared, tol=_HARMLESS) < fields:
         return np.zeros((fields, 2, 2)), np.full((fields, 2, 2), np.inf)
-    preparer = Preparer(scan.source, scan.references())
+    preparer, factor = Preparer(scan.source, scan.references()), scan.source.bin_factor
     middle = [slice(max(size - _MOST_PIXELS, 0) // 2, None) for size in (scan.height, scan.width)]
 
     def view(index: int) -> np.ndarray:
@@ -155,13 +166,30 @@ def _effects(scan: Scan, places: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
     spread = order[:: max(len(order) // _MOST_TRIPLES, 1)].tolist()
     fixed = sum(map(view, spread)) / len(spread)
 
-    def measure(first: int) -> np.ndarray:
-        views = np.array([view(index) for index in order[first : first + 3].tolist()])
-        looks = [move_between(b, c) - move_between(a, b) for a, b, c in (views, views - fixed)]
-        return np.ravel(looks) * scan.source.bin_factor
+    def measure(first: int, guess: np.ndarray | None = None) -> np.ndarray:
+        three = order[first : first + 3]
+        views = np.array([view(index) for index in three.tolist()])
+        ab, bc = (None, None) if guess is None else np.diff(places[three], axis=0) @ guess / factor
+        looks = [
+            move_between(b, c, bc) - move_between(a, b, ab) for a, b, c in (views, views - fixed)
+        ]
+        return np.ravel(looks) * factor
 
     measured = np.array(in_threads(measure, chosen.tolist()))
+    if (guess := _by_majority(declared / factor, measured[:, :2] / factor)) is not None:
+        again = np.array(in_threads(lambda first: measure(first, guess), chosen.tolist()))
+        if np.abs(again[:, :2] - declared @ guess).max() < 2 * _ASTRAY * factor:
+            measured = again  # a mesh's periods explain every stray
     effects = np.linalg.lstsq(declared, measured)[0]
     scatter = np.sum((measured - declared @ effects) ** 2, axis=0) / (len(chosen) - fields)
     errors = np.sqrt(np.outer(np.diag(np.linalg.inv(declared.T @ declared)), scatter))
     return effects.reshape(fields, 2, 2), errors.reshape(fields, 2, 2)
+
+
+def _by_majority(declared: np.ndarray, measured: np.ndarray) -> np.ndarray | None:
+    """The directions `[field, 2]` that most of the large changes of pace bear out, but not all."""
+    each = np.eye(declared.shape[1])
+    large = np.abs(declared).max(axis=1) > 2 * _ASTRAY
+    guesses = np.array(list(product([*each, *-each, 0 * each[0]], repeat=2))[:-1]).swapaxes(1, 2)
+    votes = (np.linalg.norm(declared @ guesses - measured, axis=2) < _ASTRAY)[:, large].sum(axis=1)
+    return guesses[votes.argmax()] if large.sum() / 2 < votes.max() < large.sum() else None

@@ -38,9 +38,7 @@ def read_instrument(
 
     moves: list[Quantity] = []
     for component in dict.fromkeys([*(f"{entry}/sample" for entry in entries), *detectors]):
-        for move in _translations(file, component, projections):
-            if move.fault or not any(_is_copy(move, other) for other in moves):
-                moves.append(move)
+        moves += _translations(file, component, projections)
     energies = [f"{entry}/{place}" for entry in (*entries, "/measurement") for place in _ENERGIES]
     distances = [f"{entry}/sample/propagation_distance" for entry in entries]
     distances += [f"{detector}/distance" for detector in detectors]
@@ -74,6 +72,8 @@ def _translations(file: h5py.File, component: str, projections: Frames) -> Itera
     chain = on_chain(file, component)
     for path in dict.fromkeys([*named, *chain, *in_groups(file, component)]):
         node, found = hdf5.child(file, path), _read(file, path, MICROMETRES, projections)
+        if node is not None and _is_along_beam(node) and not component.endswith("/sample"):
+            continue  # a detector's distance; a sample's z may be up, or turn with its stage
         kind = "" if node is None else hdf5.text(node.attrs.get("transformation_type", "")).lower()
         if found and (node is None or found.unit or "translation" in (kind or path)):
             yield found
@@ -82,5 +82,5 @@ def _translations(file: h5py.File, component: str, projections: Frames) -> Itera
             yield Quantity(np.empty(0), None, path, fault)
 
 
-def _is_copy(one: Quantity, other: Quantity) -> bool:
-    return one.unit == other.unit and np.array_equal(one.values, other.values, equal_nan=True)
+def _is_along_beam(node: h5py.HLObject) -> bool:
+    return np.ravel(node.attrs.get("vector", ())).tolist() in ([0, 0, 1], [0, 0, -1])
