@@ -7,6 +7,8 @@ from scipy.ndimage import gaussian_filter
 
 import nearhit
 from nearhit.checks.instrument import corrected
+from nearhit.lamino.simulation.scan import Simulation, Simulator
+from nearhit.lamino.simulation.scan_file import write_scan
 from nearhit.scans import open_scan
 from nearhit.scans.prepare.preparer import Preparer, rows_beside
 from nearhit.scans.source import ScanSource
@@ -72,12 +74,12 @@ def test_the_filter_does_not_draw_on_rows_outside_the_beam(tmp_path):
 
 
 def test_the_beams_edge_does_not_move_a_bands_bins(tmp_path):
-    path = write(tmp_path, views(64, 0.3, radius=0), (np.arange(64) >= 15)[:, None])
-    band, lit = (
-        prepared(path, start_row=at, end_row=to, binning=1, **PAGANIN)
-        for at, to in [(28, 36), (16, 64)]
+    seen, options = views(64, 1, radius=0), PAGANIN | {"start_row": 28, "end_row": 36, "binning": 1}
+    odd, even = (
+        prepared(write(tmp_path, seen, (np.arange(64) >= edge)[:, None]), **options)
+        for edge in (15, 16)
     )
-    assert distance(band, lit[6:10]) < 0.002
+    assert distance(odd, even) < 0.03  # their noise differs by 0.014
 
 
 HALO = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it passes for more sample")
@@ -133,6 +135,20 @@ def test_the_detectors_blur_does_not_join_the_frames_ends(tmp_path, sigma, optio
     middle = slice(volume.shape[1] // 2 - 10, volume.shape[1] // 2 + 10)
     levels = volume[[0, 1, 2, -3, -2, -1], middle, middle].mean(axis=(1, 2)) / DENSITY
     np.testing.assert_allclose(levels, [0, 0, 0, 1, 1, 1], atol=0.04)
+
+
+@pytest.mark.parametrize("options", [{}, {"no_checks": True, "rotation_axis_roll": 0}])
+def test_the_blurs_rim_is_added_once(tmp_path, options):
+    given = {"lamino_angle": 0, "rotation_axis": 48, "nodes": 1, "out": tmp_path / "v.h5"} | options
+    report = nearhit.reconstruct(write(tmp_path, views(16, 0)), detector_blur=1, **given)
+    assert report.parameters["solved_slices"] == [-9, 25]
+
+
+def test_the_blurs_rim_does_not_hide_that_a_slab_cuts_the_sample(tmp_path):
+    simulation = Simulation(size=64, height=32, tilt=5.0, sample_width=0.8, detector_blur=2)
+    write_scan(Simulator(simulation), path := tmp_path / "scan.h5")
+    with pytest.raises(nearhit.NearhitError, match="--slices all"):
+        solve(path, lamino_angle=5, rotation_axis=32, detector_blur=2, slices=6)
 
 
 @pytest.mark.parametrize("beam", [None, "changing"])

@@ -72,7 +72,7 @@ class Examination:
         settled = self._findings.settled.get() if mesh.rank == 0 else None
         is_moot = not (request.checks or request.aligns or None in (request.axis, request.roll))
         if mesh.rank == 0 and is_moot and not settled:
-            given = Settled(g.axis, request.roll or 0.0, (g.nz, g.z_offset))
+            given = Settled(g.axis, request.roll or 0.0, (g.nz - 2 * g.rim, g.z_offset))
             settled = self._keep(given)
         if settled := mesh.share(settled, Settled | None):
             return asked.settle(settled)

@@ -55,7 +55,8 @@ def _measure(backend: HostBackend, spec: JobSpec, findings: Findings, number: in
     measured, residual = samples[:, 0], probe.residual(samples, columns)
     if zeros is not None:
         noise = max(survey.tv_noise, survey.whole_noise)
-        doubt, notice = check_floor(measured, residual, noise, zeros)
+        rim = backend.geometry.rim  # its frames are faded out, so it is empty
+        doubt, notice = check_floor(measured, residual, noise, zeros[rim : len(zeros) - rim])
     shaking = shaking_notice(residual, probe.slopes(columns), spec.source.bin_factor)
     if shaking and not spec.request.aligns and can_align(backend.geometry):
         notice = shaking  # views that disagree also make the floor add mass

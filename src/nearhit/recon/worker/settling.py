@@ -53,11 +53,11 @@ def settle(spec: JobSpec, sampling: Sampling, ask: Ask) -> Settled:
     """Raises if the job must stop."""
     asked, g = spec.request, spec.problem.geometry
     assert asked
+    slab = g.nz - 2 * g.rim, g.z_offset
     # A backprojection's slices don't depend on one another, so they may cut the sample.
     may_cut = (
-        asked.checks and not spec.problem.direct and g.nz < default_slices(g.height, asked.tilt)
+        asked.checks and not spec.problem.direct and slab[0] < default_slices(g.height, asked.tilt)
     )
-    slab = g.nz, g.z_offset
     given = Given(
         asked.tilt,
         asked.axis,
