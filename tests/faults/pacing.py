@@ -41,14 +41,17 @@ def with_a_save(rig):
 def no_rollback(rig, what, drains=False):
     """No epoch begins, but for a planned one that takes on nodes, or lets go of one that `drains`.
 
-    `check_saves` verifies that those repeat no iteration.
+    `check_saves` verifies that those repeat no iteration. With `wide_planes` the rig itself slows
+    node1, which the team may rightly leave behind.
     """
 
     def epochs():
         teams = {(e.job, e.epoch): {*e.team} for e in rig.history.of("epoch")}
         grown = {new for old, new in pairwise(sorted(teams)) if teams[new] > teams[old]}
         planned = {(e.job, e.epoch) for e in rig.history.of("recovery") if e.planned}
-        return teams.keys() - (planned if drains else planned & grown)
+        slow = rig.history.of("recovery") if rig.scenario.wide_planes else ()
+        shed = {(e.job, e.epoch) for e in slow if "node1 was left behind" in e.reason}
+        return teams.keys() - shed - (planned if drains else planned & grown)
 
     before = epochs()
     yield

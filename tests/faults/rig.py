@@ -16,6 +16,7 @@ from itertools import count
 import psutil
 
 from nearhit.cache.policy.gates import DEFAULT_TOLERANCE
+from nearhit.engine.payoff import ALWAYS_CACHE_VARIABLE
 from tests.cluster.network import machines
 from tests.faults import check_saves, history, recorder
 from tests.faults.check import check
@@ -51,6 +52,7 @@ class Rig(ExitStack):
         self.note = history.Writer(folder / "history")
         self.history = history.Reader(folder / "history")
         self._environment = recorder.environment(folder / "history") | {
+            ALWAYS_CACHE_VARIABLE: "1",  # or so small a job would be solved exactly
             recorder.RIG: str(folder),
             "NEARHIT_SECRET": os.urandom(16).hex(),
             "NEARHIT_EXCHANGE_GROUPS": "2" if scenario.relays else "",

@@ -260,11 +260,16 @@ def _quiet(seed):
     )
 
 
+def _in_time(faults):
+    """`flip_arenas` waits for hits, after which the job has room for only one more fault."""
+    return (faults[1], faults[0], *faults[2:]) if faults[0] == ("flip_arenas",) else faults
+
+
 def _wide(seed):
     chance, kind = random.Random(seed), _WIDE[(seed - WIDE_FROM) % len(_WIDE)]
     first = ("flip_arenas",) if "cached" in kind else chance.choice(_FOR_ANY_JOB)
     return Scenario(
-        (first, *chance.sample(_FOR_ANY_JOB, 2)),
+        _in_time((first, *chance.sample(_FOR_ANY_JOB, 2))),
         seed,
         nodes=5,
         paired="sockets" in kind,
@@ -336,7 +341,7 @@ def _first_set(seed):
     default_saving = kinds <= _WITH_DEFAULT_SAVING and chance.random() < 0.6
     default_saving |= "stalled_first_save" in kinds
     return Scenario(
-        tuple(faults),
+        _in_time(tuple(faults)),
         seed,
         venue,
         nodes,

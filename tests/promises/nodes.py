@@ -9,6 +9,7 @@ from contextlib import suppress
 
 import psutil
 
+from nearhit.engine.payoff import ALWAYS_CACHE_VARIABLE
 from tests.promises.checks import PATIENCE, Broken
 
 _READ_METRICS = """
@@ -80,7 +81,7 @@ class Nodes:
                 stdin=subprocess.DEVNULL,
                 stdout=stdout or errors,
                 stderr=errors,
-                env=os.environ | secret,
+                env=os.environ | secret | {ALWAYS_CACHE_VARIABLE: "1"},
                 text=True,
             )
         self._started.append(process)
