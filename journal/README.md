@@ -234,6 +234,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-bounded-fista-drifted-over-a-faint-sample](bug-a-bounded-fista-drifted-over-a-faint-sample.md) | A true FISTA under an upper bound ended 2 to 4% off over a faint sample. |  |
 | [bug-a-cached-page-was-not-verified](bug-a-cached-page-was-not-verified.md) | Damage to offloaded state was accepted if another reader had brought its page into the page cache |  |
 | [bug-a-cached-property-changed-in-place](bug-a-cached-property-changed-in-place.md) | An argument's cached sparse matrix or plan gave stale results once it was changed in place |  |
+| [bug-a-cached-property-refers-back-to-its-record](bug-a-cached-property-refers-back-to-its-record.md) | A cycle through a cached property hangs connect and crashes calls |  |
 | [bug-a-channel-that-is-faint-at-one-location-drifted](bug-a-channel-that-is-faint-at-one-location-drifted.md) | A split operator spoiled a channel that was faint at one location alone | The detection, by [channels-are-declared](channels-are-declared.md) |
 | [bug-a-cloned-data-folder-hid-its-twin](bug-a-cloned-data-folder-hid-its-twin.md) | A node on a copy of another's data folder hid its twin's disk, which then filled up |  |
 | [bug-a-closed-arena-kept-a-late-page](bug-a-closed-arena-kept-a-late-page.md) | A closed client's arena could keep a huge page that was brought in just after it had been freed |  |
@@ -303,10 +304,12 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-light-part-drifts-in-scans-of-few-views](bug-a-light-part-drifts-in-scans-of-few-views.md) | A bounded FISTA ended up to 10% off over a light part beside a dense one; mended where air surrounds the sample, and open where none does | Its guards and open cases, by [bug-errors-were-capped-by-the-bright-parts](bug-errors-were-capped-by-the-bright-parts.md) |
 | [bug-a-light-plate-taken-for-air](bug-a-light-plate-taken-for-air.md) | A light plate was taken for air and erased, if the beam was ever stronger than in the flats |  |
 | [bug-a-login-never-rejoined-a-restored-etcd](bug-a-login-never-rejoined-a-restored-etcd.md) | With a login, no node rejoined an etcd that was restored from a backup | Its login after each timeout, by [bug-a-stall-started-a-storm-of-logins](bug-a-stall-started-a-storm-of-logins.md) |
+| [bug-a-lone-sweep-started-from-its-result](bug-a-lone-sweep-started-from-its-result.md) | A sweep replaces its initial volume last |  |
 | [bug-a-lone-worker-did-not-wait](bug-a-lone-worker-did-not-wait.md) | The first whole fault campaign found a lone worker that went on without a healthy node; a minority now waits for one whose worker answers |  |
 | [bug-a-long-batch-lost-every-hit](bug-a-long-batch-lost-every-hit.md) | A lookup_many that could not finish in 5 ms withdrew the hits that it had, too |  |
 | [bug-a-long-dict-merged-locations](bug-a-long-dict-merged-locations.md) | Calls that differed in one member of a dict of 20 settings shared a location, and lost all their hits |  |
 | [bug-a-long-list-slowed-every-call](bug-a-long-list-slowed-every-call.md) | A list of 3,000 angles as a further argument made calls six times slower, even while they bypassed the cache |  |
+| [bug-a-lost-jobs-late-save-was-ignored](bug-a-lost-jobs-late-save-was-ignored.md) | A command takes the further save of a run that the registry lost, though another run has begun |  |
 | [bug-a-lost-registry-skipped-the-floors-check](bug-a-lost-registry-skipped-the-floors-check.md) | After a lost registry the floor's check was skipped, and with etcd down its refusal never came |  |
 | [bug-a-mark-in-the-flats-overflowed](bug-a-mark-in-the-flats-overflowed.md) | A bad pixel's mark in flats of a wider type than the projections gave a traceback |  |
 | [bug-a-mat-of-thin-fibres-is-refused](bug-a-mat-of-thin-fibres-is-refused.md) | A sound mat of thin fibres is refused after its solve, as if it had phase fringes | The refusal, by [doubtful-volumes](doubtful-volumes.md) |
@@ -353,6 +356,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-resumed-job-skipped-the-new-checks](bug-a-resumed-job-skipped-the-new-checks.md) | A job that 0.2.0 had examined skipped every check that came later | The stop, by [knowing-a-job-by-its-request](knowing-a-job-by-its-request.md) |
 | [bug-a-resumed-job-went-back-into-the-cache](bug-a-resumed-job-went-back-into-the-cache.md) | A job that had left the cache took one rounded step through it after each resume | Its fix, by [one-rule](one-rule.md) |
 | [bug-a-roll-invented-the-corners](bug-a-roll-invented-the-corners.md) | Under a roll, pixels that were never measured were invented and fitted as data |  |
+| [bug-a-run-was-unsaved-while-its-disks-were-away](bug-a-run-was-unsaved-while-its-disks-were-away.md) | A run is cancelled as unsaved only if every disk has answered |  |
 | [bug-a-sagging-beam-taken-for-a-lean](bug-a-sagging-beam-taken-for-a-lean.md) | A beam that sagged, or fell in an S, was taken for a leaning plate | By [fitting-the-beam](fitting-the-beam.md) |
 | [bug-a-sample-that-swings-by-taken-for-the-beam](bug-a-sample-that-swings-by-taken-for-the-beam.md) | A large sample far from the axis was "corrected" as a changing beam | Where no air is in view, by [fitting-the-beam](fitting-the-beam.md) |
 | [bug-a-second-launch-took-the-first-ones-ranks](bug-a-second-launch-took-the-first-ones-ranks.md) | A second launch with the same work folder gave its ranks to the first, and both failed |  |
@@ -375,6 +379,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-symmetric-outline-passed-on-its-side](bug-a-symmetric-outline-passed-on-its-side.md) | An untilted sample whose top mirrors its bottom passes on its side |  |
 | [bug-a-team-of-one-drained-without-a-save](bug-a-team-of-one-drained-without-a-save.md) | SIGTERM to all nodes cost a team of one its iterations since the last save, as its spares left at once |  |
 | [bug-a-tilted-vector-where-z-is-up](bug-a-tilted-vector-where-z-is-up.md) | A tilted rotation `vector` could reverse the angles of a file whose z is up |  |
+| [bug-a-true-fista-coasts-into-the-closing-error](bug-a-true-fista-coasts-into-the-closing-error.md) | A bounded FISTA on undersampled data is taken for one whose step has vanished |  |
 | [bug-a-true-fista-was-taken-for-a-denoiser](bug-a-true-fista-was-taken-for-a-denoiser.md) | Swings raise the closing error only beyond those of convex problems; a call after the loop still needs iterations= |  |
 | [bug-a-very-wide-untilted-sample-read-too-dense](bug-a-very-wide-untilted-sample-read-too-dense.md) | An untilted sample of over three detector widths read up to three times too dense, and no run called its density an estimate |  |
 | [bug-a-virtual-scan-crashed-the-commands-exit](bug-a-virtual-scan-crashed-the-commands-exit.md) | With a virtual dataset, `info` and `recon` did their work and then died of a segmentation fault |  |
@@ -393,12 +398,14 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-an-exact-volume-was-labelled-with-a-tolerance](bug-an-exact-volume-was-labelled-with-a-tolerance.md) | A job that was solved exactly by default labelled its volume with a tolerance of 0.1 |  |
 | [bug-an-interlaced-sample-taken-for-the-beam](bug-an-interlaced-sample-taken-for-the-beam.md) | In interlaced or coarse scans, a sample that crossed the air was taken for the beam |  |
 | [bug-an-off-centre-half-turn-cut-the-sample-off](bug-an-off-centre-half-turn-cut-the-sample-off.md) | A half turn about an off-centre axis lost the part of a sample that lay far from the axis | Its search for a far part, by [asking-about-arcs](asking-about-arcs.md) |
+| [bug-an-offloading-job-queued-beside-idle-nodes](bug-an-offloading-job-queued-beside-idle-nodes.md) | A job that offloads in any case starts on idle nodes |  |
 | [bug-an-offset-scan-lost-its-roll](bug-an-offset-scan-lost-its-roll.md) | An untilted scan with its axis near the edge lost its roll, or was said to lie on its side |  |
 | [bug-an-old-disk-brought-back-a-cancelled-run](bug-an-old-disk-brought-back-a-cancelled-run.md) | A node that returned with an old disk sent a job back to a cancelled run's save |  |
 | [bug-an-old-overwrite-replaced-a-later-volume](bug-an-old-overwrite-replaced-a-later-volume.md) | --overwrite is for the volume that was there when it was given |  |
 | [bug-an-opaque-edge-taken-for-a-seam](bug-an-opaque-edge-taken-for-a-seam.md) | A sound scan with an opaque stub or pin was stopped for the order of its frames |  |
 | [bug-an-opaque-rods-edge-taken-for-a-blocked-beam](bug-an-opaque-rods-edge-taken-for-a-blocked-beam.md) | On a few dozen columns, views in which an opaque rod covered one more column were left out as blocked |  |
 | [bug-an-open-volume-was-called-foreign](bug-an-open-volume-was-called-foreign.md) | A volume that a notebook had open in h5py was called another program's file |  |
+| [bug-an-ordered-dict-hides-its-members-types](bug-an-ordered-dict-hides-its-members-types.md) | Arguments that differ only by a tuple or a list inside an OrderedDict or defaultdict share results |  |
 | [bug-an-unreachable-node-gave-a-traceback](bug-an-unreachable-node-gave-a-traceback.md) | `recon --cluster` ended in a traceback if the last node's name or network was out of reach |  |
 | [bug-an-untilted-span-a-tenth-off-passed](bug-an-untilted-span-a-tenth-off-passed.md) | An untilted scan passed with a span that was a tenth off |  |
 | [bug-an-upgraded-job-needs-its-registry](bug-an-upgraded-job-needs-its-registry.md) | A job that an earlier release began started again if its registry was lost |  |
@@ -466,6 +473,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-fewer-ranks-could-not-reach-their-machines-saves](bug-fewer-ranks-could-not-reach-their-machines-saves.md) | Fewer ranks could not reach the saves on their own machine |  |
 | [bug-finished-job-begins-again](bug-finished-job-begins-again.md) | A job that finished as its command came back began again from nothing |  |
 | [bug-finished-parts-deleted](bug-finished-parts-deleted.md) | A finished `--out-on-nodes` volume was deleted by a rerun, or by restoring the registry |  |
+| [bug-fixed-step-refuses-channels-that-it-ignored](bug-fixed-step-refuses-channels-that-it-ignored.md) | A fixed-step program of 0.4.0 raises if its channels don't fit the input |  |
 | [bug-flats-amid-the-scan](bug-flats-amid-the-scan.md) | Flats taken amid a scan, or averaged over it, mis-scaled every view |  |
 | [bug-flush-true-for-unreadable-results](bug-flush-true-for-unreadable-results.md) | `flush()` was True for results that no other node could read |  |
 | [bug-flush-trusted-its-own-view-of-the-shards](bug-flush-trusted-its-own-view-of-the-shards.md) | `flush()` said True after a cache process had restarted, or while only this client avoided one |  |
@@ -479,6 +487,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-gap-filling-overran-memory](bug-gap-filling-overran-memory.md) | Filling a detector's gaps took memory that `plan` and `--memory` didn't count |  |
 | [bug-gaps-were-filled-before-the-beam-was-fitted](bug-gaps-were-filled-before-the-beam-was-fitted.md) | The small solve that fills a detector's gaps fits a wide sample's beam first |  |
 | [bug-growable-rows](bug-growable-rows.md) | An HDF5 scan that may grow along its rows or columns was read as garbage |  |
+| [bug-harmless-translations-stopped-a-scan](bug-harmless-translations-stopped-a-scan.md) | Copies of a translation count once, and a mesh's periods no longer hide its moves |  |
 | [bug-hdf5-tracebacks](bug-hdf5-tracebacks.md) | Odd or damaged HDF5 metadata, or over 1,000 source files, ended in a traceback |  |
 | [bug-hits-were-late-again-beside-a-thread](bug-hits-were-late-again-beside-a-thread.md) | Without the patched bytecode, a wait for another thread as a lookup was entered went uncounted |  |
 | [bug-holes-shift-angles](bug-holes-shift-angles.md) | A hole in the frames shifted every later angle |  |
@@ -535,6 +544,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-out-on-nodes-redirects-a-job](bug-out-on-nodes-redirects-a-job.md) | A second command with `--out-on-nodes` redirected a running job |  |
 | [bug-out-was-a-link-or-a-mount-point](bug-out-was-a-link-or-a-mount-point.md) | An `--out` that was a link was replaced, and one that was a mount point failed after the whole solve |  |
 | [bug-overlapping-solves-left-blas-one-thread](bug-overlapping-solves-left-blas-one-thread.md) | Two overlapping calls of `solve` left the program's BLAS with one thread |  |
+| [bug-paganins-filter-drew-on-cropped-rows](bug-paganins-filter-drew-on-cropped-rows.md) | A band's phase filter stops short of rows that are unlike the band |  |
 | [bug-paganins-filter-saw-only-the-chosen-rows](bug-paganins-filter-saw-only-the-chosen-rows.md) | A band is read with the rows that its phase filter reaches |  |
 | [bug-parts-kept-the-old-pixel-size](bug-parts-kept-the-old-pixel-size.md) | A corrected `--pixel-size` was ignored for a finished `--out-on-nodes` job |  |
 | [bug-paused-cache-lifts-the-memory-limit](bug-paused-cache-lifts-the-memory-limit.md) | While a cache process was paused, each new client took all of `--cache-memory` |  |
@@ -559,13 +569,14 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-restarting-a-warm-start-on-a-full-disk-crashed](bug-restarting-a-warm-start-on-a-full-disk-crashed.md) | The command that makes room knows the initial volume |  |
 | [bug-restored-registry-loses-saves](bug-restored-registry-loses-saves.md) | After a registry was restored, a job that had saved since could not resume |  |
 | [bug-rests-outlast-32-iterations](bug-rests-outlast-32-iterations.md) | A location where reuse has not paid can rest for far longer than 32 iterations. |  |
-| [bug-retired-nodes-counted-against-a-majority](bug-retired-nodes-counted-against-a-majority.md) | A node that drained while others stayed is not waited for |  |
+| [bug-retired-nodes-counted-against-a-majority](bug-retired-nodes-counted-against-a-majority.md) | Replaced nodes still count against a majority, since leaving them out gave up a save |  |
 | [bug-rims-of-starved-shadows](bug-rims-of-starved-shadows.md) | Pixels without light at the rim of a shadow stay dark, and are not repaired from lit neighbours |  |
 | [bug-rot-showed-only-at-a-recovery](bug-rot-showed-only-at-a-recovery.md) | Damage at rest showed only at a recovery, so one rotten copy and one crash lost a save |  |
 | [bug-rows-that-go-dark-are-solved-as-sample](bug-rows-that-go-dark-are-solved-as-sample.md) | Rows, columns or blocks that were dark, bright or frozen in only some frames were solved as part of the sample |  |
 | [bug-saturated-air-taken-for-gaps](bug-saturated-air-taken-for-gaps.md) | Saturated air was taken for a detector gap, and one overexposed frame or pixel misled screening |  |
 | [bug-saves-assumed-small-pages-and-links-across-folders](bug-saves-assumed-small-pages-and-links-across-folders.md) | Direct I/O and hard links each fall back in one place |  |
 | [bug-saves-took-a-third-more-disk](bug-saves-took-a-third-more-disk.md) | A job's saves took a third more disk than `plan` said, and `--memory` leaves some things out |  |
+| [bug-scans-without-flats-were-doubted-for-fringes](bug-scans-without-flats-were-doubted-for-fringes.md) | The views' spectrum decides on declared fringes, however few flats there are |  |
 | [bug-second-machine-gets-no-volume](bug-second-machine-gets-no-volume.md) | The same command on a second machine said that it wrote a volume that it never got |  |
 | [bug-shade-on-the-rims-hid-a-half-turns-axis](bug-shade-on-the-rims-hid-a-half-turns-axis.md) | A half turn of a sample that just reaches the rims was asked for its axis |  |
 | [bug-shard-tables-are-not-counted](bug-shard-tables-are-not-counted.md) | A cache process grew by 260 MB under a limit of 64 with 12,000 scopes |  |
@@ -591,6 +602,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-tables-of-shifts-were-guessed](bug-tables-of-shifts-were-guessed.md) | Only known headings choose the columns of a table of shifts, or reorder its lines |  |
 | [bug-tests-had-been-weakened](bug-tests-had-been-weakened.md) | Some tests had been weakened until the product passed them |  |
 | [bug-tests-that-raced-a-clock](bug-tests-that-raced-a-clock.md) | Some tests passed only if they won a race |  |
+| [bug-the-blurs-rim-was-added-twice](bug-the-blurs-rim-was-added-twice.md) | A job adds the blur's extra slices once, and its checks don't count them |  |
 | [bug-the-checker-missed-a-drain-of-all-nodes](bug-the-checker-missed-a-drain-of-all-nodes.md) | The fault tests never checked that a drain of all nodes saves its last iteration |  |
 | [bug-the-command-crashed-after-its-summary](bug-the-command-crashed-after-its-summary.md) | The command crashed or hung after its summary, in three runs of one fault campaign |  |
 | [bug-the-command-listened-on-loopback](bug-the-command-listened-on-loopback.md) | The command faces a node on another machine, or goes by its own node's name |  |
@@ -614,6 +626,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-tiff-order](bug-tiff-order.md) | TIFF names were sorted into an order that contradicted the angles |  |
 | [bug-tiff-orientation](bug-tiff-orientation.md) | TIFF's Orientation tag was ignored |  |
 | [bug-tiny-frames-lost-their-tv](bug-tiny-frames-lost-their-tv.md) | Frames of 1e-22 and less were solved without TV, or not at all, and are now refused |  |
+| [bug-titles-of-shift-tables-were-misread](bug-titles-of-shift-tables-were-misread.md) | A title's units count whatever its length, and paths, names and pixel sizes stop nothing |  |
 | [bug-two-calls-raised-after-the-fixes](bug-two-calls-raised-after-the-fixes.md) | Two calls that worked in 0.2.0 raised in mid-solve after the fixes to `wrap` |  |
 | [bug-two-equal-halves-lost-their-darks](bug-two-equal-halves-lost-their-darks.md) | The usual exposure was one that no frame had |  |
 | [bug-two-fixes-to-reading-misread-other-files](bug-two-fixes-to-reading-misread-other-files.md) | Two of the fixes to reading misread files that 0.2.0 had read rightly |  |

@@ -4,6 +4,7 @@ Python's `==` is too loose for that: a function may tell 2 from 2.0, 1 from True
 """
 
 import os
+from collections import OrderedDict, defaultdict
 from collections.abc import Callable, Collection, Hashable
 from contextlib import suppress
 from typing import Any
@@ -12,7 +13,7 @@ import numpy as np
 
 from nearhit.cache import values
 from nearhit.cache.keys.key import fingerprint
-from nearhit.cache.keys.scope import cached_values, digest, record_state
+from nearhit.cache.keys.scope import cached_values, digest, record_state, unless_reading
 from nearhit.cache.local.metadata import Form
 from nearhit.errors import NearhitError
 
@@ -80,6 +81,8 @@ def described(value: Any, what: str, read: Read, choose: Choose = lambda every: 
         members = choose([*value, *value.values()] if type(value) is dict else value)
         whole = _of_numbers(members) or [described(each, what, read, choose) for each in members]
         return type(value).__name__, len(value), whole
+    if type(value) in (OrderedDict, defaultdict):
+        return type(value).__name__, value, described(dict(value), what, read, choose)
     if (state := record_state(value)) is not None:
         fields = {name: described(each, what, read, choose) for name, each in state.items()}
         return type(value).__qualname__, fields, _of_cached(value, what, read, choose)
@@ -100,6 +103,7 @@ def _of_numbers(members: Collection[Any]) -> tuple[str, str, bytes] | None:
     return None
 
 
+@unless_reading
 def _of_cached(record: Any, what: str, read: Read, choose: Choose) -> dict[str, bytes]:
     digests = {}
     for name, value in cached_values(record).items():

@@ -5,7 +5,7 @@ import os
 from contextlib import suppress
 from typing import Any
 
-from nearhit.cache.keys.scope import cached_values, digest, unpacked
+from nearhit.cache.keys.scope import cached_values, digest, unless_reading, unpacked
 from nearhit.errors import NearhitError
 
 log = logging.getLogger("nearhit.cache")
@@ -21,6 +21,7 @@ def seed_of(*parts: object) -> int:
     return int.from_bytes(digest(*parts, cached=lambda _: {})[:8], "little")
 
 
+@unless_reading
 def _not_derived(record: Any) -> dict[str, bytes]:
     """Digests of the cached values that may have been assigned, or changed in place."""
     found = {}

@@ -6,7 +6,8 @@ import hashlib
 import os
 from collections import OrderedDict, defaultdict
 from collections.abc import Callable
-from functools import cached_property
+from contextvars import ContextVar
+from functools import cached_property, wraps
 from numbers import Number
 from types import MemberDescriptorType
 from typing import Any
@@ -20,12 +21,30 @@ _SINGLE = frozenset({type(None), bool, int, float, str, bytes})
 _MORE_THAN_ATTRIBUTES = (type, list, tuple, dict, set, frozenset, str, bytes, Number, np.ndarray)
 _BOOKKEEPING = frozenset({"_fields", "_field_defaults", "_abc_impl", "_is_protocol"})
 _SPARSE_FORMATS = frozenset({"bsr", "coo", "csc", "csr", "dia"})  # those made of plain arrays
+_being_read = ContextVar[tuple[int, ...]]("being_read", default=())
 _encoder = msgspec.msgpack.Encoder(order="deterministic")
 
 Cached = Callable[[Any], dict[str, bytes]]
 """Gives what counts of a record's cached properties."""
 
 
+def unless_reading(read: Callable[..., dict[str, bytes]]) -> Callable[..., dict[str, bytes]]:
+    """For a reader of a record's cached values, which may refer back to that record."""
+
+    @wraps(read)
+    def guarded(record: Any, *more: Any) -> dict[str, bytes]:
+        if id(record) in (reading := _being_read.get()):
+            return {}
+        token = _being_read.set((*reading, id(record)))
+        try:
+            return read(record, *more)
+        finally:
+            _being_read.reset(token)
+
+    return guarded
+
+
+@unless_reading
 def _content_or_unique(record: Any) -> dict[str, bytes]:
     """What is no plain data may have been changed in place, so it equals nothing."""
     values = cached_values(record)

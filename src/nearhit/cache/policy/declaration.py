@@ -223,7 +223,7 @@ def _follow_coasting(path: SolverPath, norm: float, iteration: int) -> None:
     """Measures the solver's step. One that has been shortened often leaves only the momentum."""
     if path.coasting == math.inf:
         return
-    is_felt = _slope(path) * iteration**2 > _FELT * norm
+    is_felt = _slope(path, path.last_slope) * iteration**2 > _FELT * norm
     ignores = (
         is_felt and len(path.motions) > 1 and coasts(path.motions[-2], path.motions[-1], iteration)
     )
@@ -236,13 +236,13 @@ def _step(path: SolverPath) -> float:
     return math.sqrt(path.each.mean(path.step * path.step))
 
 
-def _slope(path: SolverPath) -> float:
+def _slope(path: SolverPath, slopes: Each) -> float:
     """One figure for all locations, each weighted by its step. NaN if none is known."""
     each = path.each
-    known = each.isfinite(path.slope)
+    known = each.isfinite(slopes)
     weights = each.where(known, path.step * path.step, 0.0)
     weights = weights if each.any(weights) else 1.0 * known
-    squares = each.where(known, path.slope * path.slope, 0.0)
+    squares = each.where(known, slopes * slopes, 0.0)
     return math.sqrt(each.ratio(each.total(weights * squares), each.total(weights)))
 
 
@@ -275,7 +275,7 @@ class DeclarationCheck:
         result follows its input, and quasi-Newton steps are each unlike the last.
         """
         if path.is_smooth and not path.has_reused:
-            slope = _slope(path)
+            slope = _slope(path, path.slope)
             self.plausible |= bool(slope < _WEAK * norm or slope > _EXPANDING)
             self.insensitive |= bool(slope > max(_STRONGEST * norm, _EXPANDING))
         self._reused |= path.has_reused

@@ -181,7 +181,10 @@ class ReusePolicy:
         # A miss has a smoother residual than a close blend, and so often shows too low a gain.
         gain, slope = each.at(path.gain, missed), each.at(path.slope, missed)
         gain = each.where(telling, each.fmax(gains, _GAIN_MEMORY * gain), gain)
-        slope = each.where(telling, each.ratio(changes, each.at(fit.distance, missed)), slope)
+        now = each.ratio(changes, distance := each.at(fit.distance, missed))
+        slope = each.where(telling, now, slope)
+        now = each.where(distance > ROUNDING * norm, now, np.nan)
+        path.last_slope = each.put(path.last_slope, missed, now)
         path.gain = each.put(path.gain, missed, gain)
         path.slope = each.put(path.slope, missed, slope)
         if self._measures_norm and each.any(norm > 0):

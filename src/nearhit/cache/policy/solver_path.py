@@ -32,7 +32,7 @@ class PathState(msgspec.Struct, array_like=True):
     last: bytes  # these two are of float32, and empty where they are not known
     vectors: bytes
     counts: tuple[int, int]
-    numbers: Annotated[tuple[float, ...], msgspec.Meta(min_length=16, max_length=16)]
+    numbers: Annotated[tuple[float, ...], msgspec.Meta(min_length=17, max_length=17)]
     flags: tuple[bool, bool, bool, bool]
     recent: list[tuple[float, bool]]
     speeds: list[float]
@@ -52,6 +52,7 @@ _NUMBERS = (
     "bend",
     "gain",
     "slope",
+    "last_slope",
     "result_size",
     "run",
     "stretch",
@@ -91,6 +92,7 @@ class SolverPath:
         self.bend = each.full(locations, 1.0)  # the sharpest of late, fading
         self.gain = each.full(locations, np.nan)  # error over residual, from the last misses
         self.slope = each.full(locations, np.nan)  # change of result over that of input, lately
+        self.last_slope = each.full(locations, np.nan)  # at the last miss, even on a straight path
         self.result_size = each.full(locations, 0.0)
         self.reused = each.full(locations, False)  # whether the last results were approximate
         self.run = each.full(locations, 0.0)  # how many in a row were
