@@ -612,6 +612,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-the-matching-flats-were-left-out](bug-the-matching-flats-were-left-out.md) | The flats that matched the scan were left out, and brighter ones kept |  |
 | [bug-the-next-command-got-a-removed-work-folder](bug-the-next-command-got-a-removed-work-folder.md) | A command that waited for a work folder got it just after it had been removed |  |
 | [bug-the-plan-left-out-the-cipher](bug-the-plan-left-out-the-cipher.md) | Between machines a node could exceed `--memory` by the cipher's library |  |
+| [bug-the-portable-wheel-aborts-on-python-3-11](bug-the-portable-wheel-aborts-on-python-3-11.md) | Native functions built with Python 3.12's headers returned `True` and `None` without counting the reference. |  |
 | [bug-the-projector-aliased-at-steep-tilts](bug-the-projector-aliased-at-steep-tilts.md) | At steep tilts the projector read frequencies beyond the grid's band |  |
 | [bug-the-registry-gave-a-short-secret-away](bug-the-registry-gave-a-short-secret-away.md) | The registry's checksums and the data folders' names use the stretched secret |  |
 | [bug-the-rim-was-judged-by-the-wrong-noise-and-peak](bug-the-rim-was-judged-by-the-wrong-noise-and-peak.md) | Air passed for a wide sample behind a scintillator, and a light plate passed for air beside dense grains |  |

@@ -1,6 +1,7 @@
-"""Rules for the tests themselves."""
+"""Rules for the tests and the native sources themselves."""
 
 import re
+from pathlib import Path
 
 from tests import tiers
 
@@ -18,3 +19,10 @@ def test_no_test_module_is_imported():
 def test_every_expected_failure_names_its_exception(request):
     marks = [(i.nodeid, mark) for i in request.session.items for mark in i.iter_markers("xfail")]
     assert not [test for test, mark in marks if "raises" not in mark.kwargs]
+
+
+def test_native_code_counts_the_references_that_it_returns():
+    """Python 3.12's `Py_RETURN_` macros count none, and one wheel also serves Python 3.11."""
+    sources = list((Path(__file__).parents[1] / "src").rglob("*.[ch]"))
+    assert sources
+    assert not [path for path in sources if "Py_RETURN_" in path.read_text()]

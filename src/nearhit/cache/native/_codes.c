@@ -355,7 +355,7 @@ static PyObject *pass_rows(PyObject *self, PyObject *args) {
                 if (writes) memcpy(values, piece, bytes);
             }
     Py_END_ALLOW_THREADS
-    Py_RETURN_NONE;
+    return Py_NewRef(Py_None);
 }
 
 FOR_EACH_CPU static void verify_pieces(const Coder *c) {
@@ -377,7 +377,7 @@ static PyObject *verify(PyObject *self, PyObject *args) {
     Py_BEGIN_ALLOW_THREADS
     verify_pieces(c);
     Py_END_ALLOW_THREADS
-    Py_RETURN_NONE;
+    return Py_NewRef(Py_None);
 }
 
 /* Copies `count` pieces of this room, without their slack on one side. Returns that side's bytes,

@@ -96,7 +96,7 @@ static PyObject *run_with(Cursor *target, PyObject *args) {
     PyThreadState *thread = size > BRIEF ? PyEval_SaveThread() : NULL;
     pass(action, target, depth, start, Py_MIN(stop, size));
     if (thread) PyEval_RestoreThread(thread);
-    Py_RETURN_TRUE;
+    return Py_NewRef(Py_True);
 }
 
 static PyObject *run(PyObject *self, PyObject *args) {

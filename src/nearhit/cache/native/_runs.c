@@ -98,7 +98,7 @@ static PyObject *scan(PyObject *self, PyObject *args) {
         scan_either((char *)x.buf + i * block, length, inner, thickness, x.itemsize,
                     (Runs *)runs.buf + i / outer, (Range *)slabs.buf + i / outer * count);
     if (thread) PyEval_RestoreThread(thread);
-    Py_RETURN_NONE;
+    return Py_NewRef(Py_None);
 }
 
 MODULE(_runs, METHOD(scan))

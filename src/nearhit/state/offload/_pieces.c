@@ -44,7 +44,7 @@ static PyObject *close_queue(PyObject *self, PyObject *args) {
     Py_BEGIN_ALLOW_THREADS
     syscall(SYS_io_destroy, queue);
     Py_END_ALLOW_THREADS
-    Py_RETURN_NONE;
+    return Py_NewRef(Py_None);
 }
 
 /* Adds to the bytes `moved`, and returns an error's number or 0. Whatever was started has ended. */
