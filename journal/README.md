@@ -378,7 +378,9 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-sweep-killed-between-its-renames](bug-a-sweep-killed-between-its-renames.md) | A resumed sweep neither starts from its own result nor keeps an old pixel size |  |
 | [bug-a-symmetric-outline-passed-on-its-side](bug-a-symmetric-outline-passed-on-its-side.md) | An untilted sample whose top mirrors its bottom passes on its side |  |
 | [bug-a-team-of-one-drained-without-a-save](bug-a-team-of-one-drained-without-a-save.md) | SIGTERM to all nodes cost a team of one its iterations since the last save, as its spares left at once |  |
+| [bug-a-test-waits-for-a-fetch-that-is-not-repeated](bug-a-test-waits-for-a-fetch-that-is-not-repeated.md) | Under load, a test of fetching ahead could wait for one result until it failed. |  |
 | [bug-a-tilted-vector-where-z-is-up](bug-a-tilted-vector-where-z-is-up.md) | A tilted rotation `vector` could reverse the angles of a file whose z is up |  |
+| [bug-a-title-in-sized-pixels-is-refused](bug-a-title-in-sized-pixels-is-refused.md) | Open. A sound table of shifts is refused under the comment `shifts in 0.65 um pixels`. |  |
 | [bug-a-true-fista-coasts-into-the-closing-error](bug-a-true-fista-coasts-into-the-closing-error.md) | A bounded FISTA on undersampled data is taken for one whose step has vanished |  |
 | [bug-a-true-fista-was-taken-for-a-denoiser](bug-a-true-fista-was-taken-for-a-denoiser.md) | Swings raise the closing error only beyond those of convex problems; a call after the loop still needs iterations= |  |
 | [bug-a-very-wide-untilted-sample-read-too-dense](bug-a-very-wide-untilted-sample-read-too-dense.md) | An untilted sample of over three detector widths read up to three times too dense, and no run called its density an estimate |  |

@@ -52,7 +52,10 @@ def test_a_solve_gets_new_results_in_time_over_a_network_too_slow_to_ask(tmp_pat
             assert maker.flush(20)
             remote = user._remote  # the solver is busy with other inputs meanwhile
             place = remote.deferred._found if remote._expected else remote._news._index
-            eventually(lambda: look(10**6) or place.get(entry.id))
+            try:
+                eventually(lambda: look(10**6) or place.get(entry.id), 6)
+            except AssertionError:  # a fetch ahead is tried only once, so this input is a miss
+                return False
             return np.array_equal(look(i), floats(i, COUNT))
 
         for _ in range(3):

@@ -87,6 +87,14 @@ def test_a_harmless_title_stops_nothing(tmp_path, title, headings):
     assert read_shifts(path).tolist() == SHIFTS
 
 
+@pytest.mark.xfail(strict=True, raises=NearhitError, reason="the pixels' size is taken for a unit")
+def test_a_title_may_give_the_size_of_its_pixels(tmp_path):
+    (path := tmp_path / "shifts.txt").write_text(
+        lines("{},{}", "# shifts in 0.65 um pixels\nx,y\n")
+    )
+    assert read_shifts(path).tolist() == SHIFTS
+
+
 @pytest.mark.parametrize("headings", ["x,y", "x,y,angle", "x,y,angle,score"])
 @pytest.mark.parametrize(
     "title",
