@@ -79,19 +79,12 @@ def test_a_bad_file_is_refused_with_its_fault(tmp_path, text, words):
     [
         "/data/cm1234/rock_20keV_50mm.h5", "rock_20keV_50mm.h5", "Operator: M. Smith",
         "pixel size (um): 0.65", "pixel size 0.65 um/px", "found in three steps",
-        "Measured shifts", "Stage log", "stage log",
+        "Measured shifts", "Stage log", "stage log", "shifts in 0.65 um pixels",
+        "in units of 650nm px", "units: 1 px", "searched in steps of 0.1 px",
     ],
 )  # fmt: skip
 def test_a_harmless_title_stops_nothing(tmp_path, title, headings):
     (path := tmp_path / "shifts.txt").write_text(lines("{},{}", f"# {title}\n{headings}"))
-    assert read_shifts(path).tolist() == SHIFTS
-
-
-@pytest.mark.xfail(strict=True, raises=NearhitError, reason="the pixels' size is taken for a unit")
-def test_a_title_may_give_the_size_of_its_pixels(tmp_path):
-    (path := tmp_path / "shifts.txt").write_text(
-        lines("{},{}", "# shifts in 0.65 um pixels\nx,y\n")
-    )
     assert read_shifts(path).tolist() == SHIFTS
 
 
@@ -101,6 +94,7 @@ def test_a_title_may_give_the_size_of_its_pixels(tmp_path):
     [
         "all shifts are in um", "all shifts in um", "shifts in um", "Shifts in microns",
         "units: 1 um", "in units of 10 nm", "pixel size 0.65 um, shifts in um", "x/mm,y/mm",
+        "in units of 0.1 px", "shifts in 1/16 pixel", "unit = 2 pixels", "in 100ths of a pixel",
     ],
 )  # fmt: skip
 def test_a_titles_units_count_however_many_words_it_has(tmp_path, title, headings):

@@ -19,7 +19,11 @@ _PLAIN = re.compile(  # words that change nothing about a shift
 _OTHER_UNITS = re.compile(
     r"[cmnuμ]?m|microns?|(milli|micro|nano)?met(er|re)s?|binned|steps|counts|inch(es)?"
 )
-_SCALE = re.compile(r"\b(in|units?|multiples|steps)( of| are| is)?[ :=]+[0-9][0-9.,e-]*", re.I)
+_SCALE = re.compile(  # but not the pixels' own size, as in `in 0.65 um pixels`
+    r"\b(in|units?|multiples|steps)( of| are| is)?[ :=]+(?P<size>[0-9][0-9.,/e-]*+)"
+    r"(?! ?[^\W\d_]+[ -](px|pixels?)\b)(?P<of_pixels>(ths?)? ?(of a )?(px|pixels?)\b)?",
+    re.I,
+)
 _ASIDE = re.compile(
     r"""x-ray
     | (?<![^\W_]) (?<!\.) [0-9][0-9.,]* (e-?[0-9]+)? \ ? [^\W\d_]+   # 0.65 um
@@ -69,7 +73,7 @@ def shift_headings(
         ):
             continue  # any other units are those of other columns
         words = _words(_ASIDE.sub(" ", _SCALE.sub(" ", line)))
-        if any(map(_OTHER_UNITS.fullmatch, words)):
+        if any(map(_OTHER_UNITS.fullmatch, words)) or _scales_pixels(line):
             raise NearhitError(f"{path} has the heading {quote(line)}, but {FORM}")
         may_be_headings = divisions and not _ASIDE.search(line)
         if words and not pair and (may_be_headings or (_ACROSS | _DOWN).intersection(words)):
@@ -77,6 +81,14 @@ def shift_headings(
                 f"cannot tell from {quote(line)} which shift is which in {path}; {REMEDY}"
             )
     return headings, pair
+
+
+def _scales_pixels(line: str) -> bool:
+    """As `in units of 0.1 px` does. `steps of 0.1 px` gives only their precision."""
+    return any(
+        found["of_pixels"] and found["size"] not in ("1", "1.0") and "step" not in line.lower()
+        for found in _SCALE.finditer(line)
+    )
 
 
 def _words(text: str) -> list[str]:

@@ -36,10 +36,9 @@ def shifts_text(shifts: np.ndarray) -> str:
 def read_shifts(path: Path) -> np.ndarray:
     """`[view, 2]`: along the columns, then the rows. Headings may name them in another order."""
     written = read_text(path, "shifts").splitlines()
-    lines = [
-        _PIXELS.sub("", unicodedata.normalize("NFKC", line).replace("−", "-")) for line in written
-    ]
+    lines = [unicodedata.normalize("NFKC", line).replace("−", "-") for line in written]
     bare = ["" if line[:1] == "%" else COMMENT.split(line, maxsplit=1)[0] for line in lines]
+    bare = [_PIXELS.sub("", line) for line in bare]
     numeric = [line for line in bare if re.search("[0-9]", line)]
     if not numeric:
         raise NearhitError(f"{path} holds no shifts; {FORM}")
