@@ -3,6 +3,7 @@
 import numpy as np
 from msgspec.structs import replace
 
+from nearhit.checks.declared_turns import check_declared_turns
 from nearhit.checks.screening.screen import screen
 from nearhit.checks.screening.sweep import Readers, read_here
 from nearhit.errors import NearhitError
@@ -33,6 +34,8 @@ def corrected(
     """
     length, declared = phase_filter(scan.source, scan.layout)
     given_shifts(scan)  # a mistake in the file need not wait for the screening
+    if checks:
+        check_declared_turns(scan)
     scan = screen(scan, checks, fingerprint, tilt, readers)
     corrections = scan.source.corrections or Corrections()
     notes = [f"took {value} from {origin}" for value, origin in declared]

@@ -1,5 +1,6 @@
-"""What an HDF5 file declares about the instrument: translations, energy and distance."""
+"""What an HDF5 file declares about the instrument: its moves, energy and distance."""
 
+import math
 from collections.abc import Iterator
 
 import h5py
@@ -18,7 +19,10 @@ MICROMETRES |= {"micron": 1.0, "angstrom": 1e-4, "å": 1e-4} | {
     for prefix, size in {"": 1e6, "centi": 1e4, "milli": 1e3, "micro": 1.0, "nano": 1e-3}.items()
     for metre in ("meter", "metre")
 }
+_UP, _BEAM = [0, 1, 0], [0, 0, 1]
 _KEV = {"kev": 1.0, "kiloelectron_volt": 1.0, "ev": 1e-3, "electron_volt": 1e-3}
+_RADIANS = {"rad": 1.0, "radian": 1.0, "mrad": 1e-3, "urad": 1e-6, "µrad": 1e-6, "μrad": 1e-6}
+_RADIANS |= dict.fromkeys(("deg", "degree", "°"), math.pi / 180)
 _ENERGIES = (
     "beam/incident_energy",
     "instrument/beam/incident_energy",
@@ -37,13 +41,16 @@ def read_instrument(
         return next(iter(found), None)
 
     moves: list[Quantity] = []
+    turns: list[Quantity] = []
     for component in dict.fromkeys([*(f"{entry}/sample" for entry in entries), *detectors]):
         moves += _translations(file, component, projections)
+        turns += _rotations(file, component, projections)
     energies = [f"{entry}/{place}" for entry in (*entries, "/measurement") for place in _ENERGIES]
     distances = [f"{entry}/sample/propagation_distance" for entry in entries]
     distances += [f"{detector}/distance" for detector in detectors]
     distances += ["/measurement/instrument/detector/distance"]
-    return Instrument(tuple(moves), first(energies, _KEV), first(distances, MICROMETRES))
+    energy, distance = first(energies, _KEV), first(distances, MICROMETRES)
+    return Instrument(tuple(moves), energy, distance, tuple(turns))
 
 
 def _read(
@@ -72,7 +79,7 @@ def _translations(file: h5py.File, component: str, projections: Frames) -> Itera
     chain = on_chain(file, component)
     for path in dict.fromkeys([*named, *chain, *in_groups(file, component)]):
         node, found = hdf5.child(file, path), _read(file, path, MICROMETRES, projections)
-        if node is not None and _is_along_beam(node) and not component.endswith("/sample"):
+        if node is not None and _is_along(node, _BEAM) and not component.endswith("/sample"):
             continue  # a detector's distance; a sample's z may be up, or turn with its stage
         kind = "" if node is None else hdf5.text(node.attrs.get("transformation_type", "")).lower()
         if found and (node is None or found.unit or "translation" in (kind or path)):
@@ -82,5 +89,15 @@ def _translations(file: h5py.File, component: str, projections: Frames) -> Itera
             yield Quantity(np.empty(0), None, path, fault)
 
 
-def _is_along_beam(node: h5py.HLObject) -> bool:
-    return np.ravel(node.attrs.get("vector", ())).tolist() in ([0, 0, 1], [0, 0, -1])
+def _rotations(file: h5py.File, component: str, projections: Frames) -> Iterator[Quantity]:
+    """Those among its transformations, but for the turns that the scan's angles stand for."""
+    for path in dict.fromkeys([*on_chain(file, component), *in_groups(file, component)]):
+        node = hdf5.child(file, path)
+        if node is None or _is_along(node, _UP) or path.endswith("/rotation_angle"):
+            continue
+        if "vector" in node.attrs and (found := _read(file, path, _RADIANS, projections)):
+            yield found
+
+
+def _is_along(node: h5py.HLObject, axis: list[int]) -> bool:
+    return np.ravel(node.attrs.get("vector", ())).tolist() in (axis, [-each for each in axis])

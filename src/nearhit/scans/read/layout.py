@@ -41,7 +41,7 @@ class Quantity:
 
     values: np.ndarray
     unit: float | None
-    """In micrometres or keV. None if the file names no known unit."""
+    """In micrometres, radians or keV. None if the file names no known unit."""
     origin: str
     fault: str = ""
     """Why it can't be read. That stops only a run that needs it."""
@@ -56,6 +56,8 @@ class Instrument:
     energy: Quantity | None = None
     distance: Quantity | None = None
     """From the sample to the detector."""
+    rotations: tuple[Quantity, ...] = ()
+    """Of the sample and the detector, about other axes than the upright one."""
 
 
 @dataclass(frozen=True)
