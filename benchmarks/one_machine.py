@@ -16,7 +16,7 @@ from pathlib import Path
 import h5py
 import numpy as np
 
-SEED, PHANTOM = 31, "chip"
+SEED, PHANTOM = 52, "chip"
 
 
 def nearhit(*words):
