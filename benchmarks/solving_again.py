@@ -1,4 +1,4 @@
-"""What `--initial` and `--region` keep of a whole solve from zero, on scans from the ray projector.
+"""What `--initial` and `--approximate-region` keep of a whole solve from zero, on traced scans.
 
     python -m benchmarks.solving_again warm FOLDER [SEED [SIZE]]
     python -m benchmarks.solving_again regions FOLDER [SEED [SIZE]]
@@ -93,7 +93,7 @@ def regions(folder: Path, seed: int = 31, size: int = 512) -> None:
         truth, wholes, cells = scan.simulator.truth(), scan.solve(tv_weight=weights), []
         for x, y in np.multiply([(6, 6), (3, 8), (0, 6), (12, 0)], size // 16):
             box, region = np.s_[:, y : y + side, x : x + side], f"{x}:{x + side},{y}:{y + side}"
-            parts = scan.solve(tv_weight=weights, region=region)
+            parts = scan.solve(tv_weight=weights, region=region, approximate_region=True)
             for part, whole in zip(parts, wholes, strict=True):
                 ratio = distance(part, truth[box]) / distance(whole[box], truth[box])
                 cells.append(f"{distance(part, whole[box]):.1%} ({ratio:.2f})")
@@ -104,7 +104,8 @@ def seconds(folder: Path, seed: int = 31, size: int = 1024) -> None:
     x, y, side = size * 3 // 16, size // 2, size // 4
     scan = Scan("chip", folder, seed, size)
     long, [whole] = scan.seconds(), _read([scan.out])
-    short, [part] = scan.seconds("--region", f"{x}:{x + side},{y}:{y + side}"), _read([scan.out])
+    short = scan.seconds("--approximate-region", "--region", f"{x}:{x + side},{y}:{y + side}")
+    [part] = _read([scan.out])
     apart = distance(part, whole[:, y : y + side, x : x + side])
     print(f"whole {long:.1f} s, region {short:.1f} s, ratio {short / long:.3f}, {apart:.1%} apart")
 

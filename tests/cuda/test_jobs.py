@@ -59,6 +59,7 @@ def test_a_card_starts_from_a_volume(scan, on_cpu, tmp_path):
 def test_a_card_solves_a_region(tmp_path):
     simulate(scan := tmp_path / "scan.h5", size=256, slices=4, angles=121, tilt=0)
     options = {"lamino_angle": 0, "iterations": 3, "region": "90:150,40:100", "no_checks": True}
+    options["approximate_region"] = True
     for device in ("cpu", "cuda"):
         report = nearhit.reconstruct(scan, out=tmp_path / f"{device}.h5", device=device, **options)
     assert report.parameters["coarse_voxel"] == 1

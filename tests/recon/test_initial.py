@@ -20,7 +20,7 @@ from nearhit.scans.source import ScanSource
 from nearhit.scans.volumes.reading import open_volume
 from tests.recon import hooks
 from tests.recon.interrupted import finish, first_save
-from tests.recon.jobs import TILT, distance, read, start_recon, wait_for
+from tests.recon.jobs import TILT, distance, read, simulate, start_recon, wait_for
 
 WARM = {"iterations": 6, "no_cache": True}
 NOTES_NAMES = """
@@ -207,6 +207,32 @@ def test_a_volume_that_cannot_be_used_is_refused(scan, tmp_path, values, labels,
             file["process/parameters"] = json.dumps(labels)
     with pytest.raises(nearhit.NearhitError, match=words):
         solve(scan, tmp_path / "v.h5", initial=path)
+
+
+@pytest.mark.parametrize("wrong", ["another sample", "mirrored", "other units"])
+def test_a_volume_that_the_scan_does_not_show_is_refused(scan, first, tmp_path, wrong):
+    values = {"mirrored": read(first)[:, ::-1], "other units": 1000 * read(first)}
+    with h5py.File(start := tmp_path / "start.h5", "w") as file:
+        file["exchange/data"] = values.get(wrong, read(first))
+    if wrong == "another sample":
+        simulate(scan := tmp_path / "other.h5", seed=5)
+    with pytest.raises(nearhit.NearhitError, match="another sample, geometry or unit"):
+        solve(scan, tmp_path / "v.h5", initial=start, nodes=2, **WARM)
+    assert not (tmp_path / "v.h5").exists()
+
+
+@pytest.mark.parametrize(
+    "made", [{"region": "9:30,20:41"}, {"binning": 1, "slices": 8}, {"reconstruction_type": "fbp"}]
+)
+def test_a_part_or_a_rough_volume_of_the_sample_is_accepted(scan, tmp_path, made):
+    solve(scan, start := tmp_path / "start.h5", nodes=1, **made)
+    solve(scan, tmp_path / "v.h5", initial=start, nodes=1, **WARM)
+
+
+def test_a_volume_of_fewer_slices_is_refused_under_a_tilt(scan, first, tmp_path):
+    with pytest.raises(nearhit.NearhitError, match="only 16 of the 24 slices"):
+        solve(scan, tmp_path / "v.h5", initial=first, slices=24, nodes=1, **WARM)
+    solve(scan, tmp_path / "v.h5", initial=first, slices=24, nodes=1, no_checks=True, **WARM)
 
 
 def test_a_backprojection_refuses_it_and_so_does_its_own_place(scan, first, tmp_path):

@@ -12,13 +12,16 @@ from nearhit.cli.html.page import render
 from nearhit.cluster.launch import local
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.solver.zoom import Region, plan_zoom, why_whole
+from nearhit.recon.command import make_job
+from nearhit.recon.job.spec import Request
 from nearhit.scans.volumes.reading import open_volume
 from tests.recon import hooks
 from tests.recon.jobs import TILT, command, distance, read, simulate
 
 SCAN = {"size": 256, "slices": 16, "angles": 200, "height": 60, "sample_width": 1.6}
 REGION, PART = "91:155,70:118", np.s_[:, 70:118, 91:155]
-SHORT = {"region": REGION, "iterations": 8, "no_cache": True}
+ROUGH = {"region": REGION, "approximate_region": True}
+SHORT = ROUGH | {"iterations": 8, "no_cache": True}
 
 
 def solve(scan, out, **options):
@@ -46,7 +49,7 @@ def short(wide):
 def test_a_sweep_of_a_region_is_close_to_the_whole_volume_and_says_where_it_lies(
     wide, whole, tmp_path
 ):
-    options = {"region": REGION, "iterations": 80, "tv_weight": [1, 0.5, 2]}
+    options = ROUGH | {"iterations": 80, "tv_weight": [1, 0.5, 2]}
     volume, report = solve(wide, tmp_path / "v.zarr", **options)
     assert distance(volume, whole[PART]) < 0.05 and not report.notices
     where = {"first_x": 91, "first_y": 70, "full_width": 256, "coarse_voxel": 2}
@@ -97,20 +100,34 @@ def _(decide, self, iteration, urgent):
 
 
 def test_a_region_starts_from_the_whole_volume_and_another_from_it(wide, whole, tmp_path):
-    options = {"iterations": 1, "initial": wide.with_name("whole.h5")}
+    options = {"iterations": 1, "initial": wide.with_name("whole.h5"), "approximate_region": True}
     volume, _ = solve(wide, first := tmp_path / "v.h5", region="60:180,50:170", **options)
     assert distance(volume, whole[:, 50:170, 60:180]) < 0.03
-    volume, _ = solve(wide, tmp_path / "w.h5", region=REGION, iterations=1, initial=first)
+    volume, _ = solve(wide, tmp_path / "w.h5", iterations=1, initial=first, **ROUGH)
     assert distance(volume, whole[PART]) < 0.05
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its exterior is solved coarsely")
 def test_a_region_is_within_a_hundredth_of_the_whole_volume(wide, whole, tmp_path):
     volume, _ = solve(wide, tmp_path / "v.h5", region=REGION, iterations=80, no_cache=True)
     assert distance(volume, whole[PART]) < 0.01
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing compares it with the scan")
+def test_a_job_that_began_as_an_approximation_resumes_and_says_so(
+    wide, short, tmp_path, monkeypatch
+):
+    """Up to 0.4.0 a request had no `may_zoom`, and every region was approximated."""
+    hooks.use(monkeypatch, tmp_path, "shared")
+    with open(tmp_path / "sitecustomize.py", "a") as file:
+        file.write(STOP_ONCE.format(mark=str(tmp_path / "stopped")))
+    options = SHORT | {"approximate_region": False, "save_every": 2}
+    with monkeypatch.context() as patch, pytest.raises(nearhit.NearhitError, match="test stopped"):
+        patch.setattr(make_job, "Request", lambda *some, may_zoom, **more: Request(*some, **more))
+        solve(wide, tmp_path / "v.h5", **options)
+    volume, report = solve(wide, tmp_path / "v.h5", **options)
+    assert report.resumed_from == [4] and np.array_equal(volume, short)
+    assert "began as an approximation" in "".join(report.notices)
+
+
 def test_an_initial_volume_of_another_sample_is_refused_or_does_no_harm(wide, whole, tmp_path):
     simulate(scan := tmp_path / "scan.h5", **SCAN | {"phantom": "particles", "attenuation": 0.2})
     expected, _ = solve(scan, tmp_path / "cold.h5", iterations=20)
@@ -136,7 +153,7 @@ def test_a_region_follows_the_options_for_the_instrument(tmp_path):
     options = {"shifts_file": shifts, "detector_blur": 0.8, "ray_weights": "counts"}
     options |= {"remove_stripe_method": "ti", "iterations": 20}
     whole, _ = solve(scan, tmp_path / "whole.h5", **options)
-    volume, report = solve(scan, tmp_path / "v.h5", region=REGION, **options)
+    volume, report = solve(scan, tmp_path / "v.h5", **ROUGH, **options)
     assert report.parameters["coarse_voxel"] and distance(volume, whole[PART]) < 0.05
 
 
@@ -144,7 +161,7 @@ def test_an_untilted_region_is_free_of_the_exteriors_streaks(tmp_path):
     fields = {"phantom": "particles", "slices": 8, "tilt": 0, "sample_width": 1.8}
     simulate(scan := tmp_path / "scan.h5", size=256, **fields)
     whole, _ = solve(scan, tmp_path / "whole.h5", lamino_angle=0, slices=8)
-    volume, report = solve(scan, tmp_path / "v.h5", lamino_angle=0, slices=8, region=REGION)
+    volume, report = solve(scan, tmp_path / "v.h5", lamino_angle=0, slices=8, **ROUGH)
     assert report.parameters["coarse_voxel"] == 1 and distance(volume, whole[PART]) < 0.05
 
 
@@ -175,7 +192,7 @@ def test_a_region_keeps_its_place_in_a_binned_scan_with_an_off_centre_slab(tmp_p
     options = {"lamino_angle": -30, "binning": 1, "slices": 24, "iterations": 30}
     options |= {"lamino_start_row": 90, "lamino_end_row": 138}
     whole, _ = solve(scan, tmp_path / "whole.h5", **options)
-    volume, report = solve(scan, tmp_path / "v.h5", region=REGION, **options)
+    volume, report = solve(scan, tmp_path / "v.h5", **ROUGH, **options)
     assert report.parameters["coarse_voxel"] and report.parameters["z_offset"] > 2
     assert distance(volume, whole[PART]) < 0.05
 
@@ -206,7 +223,7 @@ def test_the_plan_of_a_region_is_a_small_part_of_the_whole_one():
     words = "plan", "--shape", 1500, 1200, 2560, "--lamino-angle", 20, "--slices", 600, "--json"
     whole, part = (
         json.loads(subprocess.check_output(command(*words, "--nodes", 2, *more)))
-        for more in ([], ["--region", "0:640,700:1340"])
+        for more in ([], ["--approximate-region", "--region", "0:640,700:1340"])
     )
     assert 16 * part["output"] == whole["output"] and part["grid"] == [600, 960, 960]
     assert 4 * part["memory"] < whole["memory"]

@@ -70,6 +70,9 @@ OTHER_JOB = {
     "ray_weights": ({}, {"ray_weights": "counts"}),
     "initial": ({"initial": "zeros.h5"}, {"initial": "ones.h5"}),
     "region": ({"region": "0:8,4:12"}, {"region": "4:12,0:8"}),
+    "approximate_region": tuple(
+        {"region": "0:8,0:8", "approximate_region": a} for a in (False, True)
+    ),
     "lamino_angle": ({}, {"lamino_angle": TILT + 1}),
     "out": ({}, {"out": "../v"}),
     "reconstruction_type": ({}, {"reconstruction_type": "fbp"}),

@@ -46,6 +46,9 @@ def plan(
         str, Option(metavar="N|all", help="Thickness of the volume, as for recon.")
     ] = "all",
     region: Annotated[str | None, Option(metavar="X0:X1,Y0:Y1", help="As for recon.")] = None,
+    approximate_region: Annotated[
+        bool, Option("--approximate-region", help="As for recon.")
+    ] = False,
     memory: Annotated[
         str | None, Option(metavar="SIZE", help="Show how the job runs within this limit.")
     ] = None,
@@ -96,7 +99,8 @@ def plan(
     cut = Survey(wide_grid(width, lamino_angle), 0, 0, ("left", "right"))
     chain, factor = chain_for(source or ScanSource("")), source.bin_factor if source else 1
     part = None if region is None else Region(*parse_region(region))
-    nodes = min(nodes, MOST_NODES) if part else nodes
+    zoomed = part if approximate_region else None
+    nodes = min(nodes, MOST_NODES) if zoomed else nodes
     more_rows = rows_beside(source) if source else 0
     rim = blur_rim(detector_blur / factor, lamino_angle, width)
 
@@ -114,7 +118,7 @@ def plan(
         if geometry.planes > _MOST:
             raise NearhitError(f"a tilt of {lamino_angle:g}° needs more than {_MOST} planes")
         filled = gaps + corner_share(geometry, any_roll)
-        zoom = plan_zoom(geometry, part) if part else None
+        zoom = plan_zoom(geometry, zoomed) if zoomed else None
         moves = bool(align or chain.moves or zoom)
         instrument = Instrument(chain, moves, align, ray_weights == "counts", more_rows)
         job = not no_cache, stripes, filled, factor, decoding, instrument
@@ -134,8 +138,9 @@ def plan(
     area = (geometry.crop.stop - geometry.crop.start) ** 2
     if part:
         part.check(geometry)
-        area, zoom = (part.x1 - part.x0) * (part.y1 - part.y0), plan_zoom(geometry, part)
-        geometry = zoom.fine if zoom else geometry
+        area = (part.x1 - part.x0) * (part.y1 - part.y0)
+    if zoomed and (zoom := plan_zoom(geometry, zoomed)):
+        geometry = zoom.fine
     rows = [
         ("state", needs.state, "solver state"),
         ("memory", full, "memory for full speed"),

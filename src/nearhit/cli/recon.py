@@ -66,8 +66,11 @@ def recon(
     lamino_end_row: Annotated[int, _option(_VOLUME, "The slice after its last; -1: all.")] = -1,
     region: Annotated[
         str | None,
-        _option(_VOLUME, "Solve only these voxels of every slice.", metavar="X0:X1,Y0:Y1"),
+        _option(_VOLUME, "Write only these voxels of every slice.", metavar="X0:X1,Y0:Y1"),
     ] = None,
+    approximate_region: Annotated[
+        bool, _option(_VOLUME, "Solve the rest coarsely: 2 to 14% off.", "--approximate-region")
+    ] = False,
     save_format: Annotated[
         Literal["h5", "tiff", "zarr"] | None,
         _option(_VOLUME, "The volume's format.", show_default="from --out"),

@@ -2,7 +2,8 @@
 
 import math
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 
 import msgspec
 import numpy as np
@@ -81,6 +82,15 @@ class Engine:
         self._start = start
         if not self.iteration:
             self._reset()
+
+    @contextmanager
+    def trial_step(self, size: float) -> Iterator[None]:
+        """Within this, the first solve has gone from its start down the data's gradient alone."""
+        self._prepare()
+        self.solves = [solve := ExactSolve(self.backend.exact(0, Step(size, 0.0, False)))]
+        solve.step(0, 1.0, from_zero=False)
+        yield
+        self._reset()
 
     def resume(self, iteration: int, tally: Tally) -> None:
         """Go on from a state that has been loaded into the backend, given its `figures`."""

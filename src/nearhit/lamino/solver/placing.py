@@ -74,6 +74,11 @@ def _covers(place: Place, grid: Place, axis: int, span: slice) -> bool:
     return bool(low - slack <= first + span.start and first + span.stop <= high + slack)
 
 
+def _reached(place: Place, grid: Place, axis: int) -> range:
+    low, high = (round(end - grid.ends(axis)[0]) for end in place.ends(axis))
+    return range(max(low, 0), min(high, grid.shape[axis]))
+
+
 class OnGrid:
     """A volume as an engine's `Start`. `read` gives a `Box` of it as floats. For any thread.
 
@@ -90,6 +95,8 @@ class OnGrid:
     ) -> None:
         grid, self._read = Place.of_grid(geometry), read
         self.read_per_voxel = max(place.voxel**-3, 1)
+        self.covered = [_reached(place, grid, axis) for axis in range(3)]
+        """The grid's z, y and x that lie within the volume."""
         spans = enumerate(written or (geometry.crop, geometry.crop), 1)
         goes_on = all(_covers(place, grid, axis, span) for axis, span in spans)
         z, y, x = (_taps(place, grid, axis, axis > 0 and goes_on) for axis in range(3))

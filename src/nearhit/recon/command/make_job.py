@@ -75,6 +75,7 @@ def make_job(
         weighs_rays=options.ray_weights == "counts",
         accepts_axis=options.rotation_axis == "auto",
         region=Region(*parse_region(options.region)) if options.region else None,
+        may_zoom=options.approximate_region,
     )
     # Such a scan doesn't show each slice's level, and a floor at zero can then erase a faint layer.
     has_no_level = options.slices == "all" and options.lamino_angle and found.is_wide

@@ -50,6 +50,7 @@ IN_IDENTITY: dict[str, Any] = {
     "ray_weights": "none",
     "initial": None,
     "region": None,
+    "approximate_region": False,
 }
 """Options that count by their value. Each is left out at the value given here, which means what
 happened before the option existed. Never change such a value, even if the default changes."""
@@ -118,6 +119,7 @@ def canonical(given: Mapping[str, Any]) -> dict[str, Any]:
     as_if_left_out = {
         "rotation_axis": "auto",
         "weighting": DEFAULT_WEIGHTING,
+        "approximate_region": not given["region"],
         "tolerance": given["tolerance"] if given["no_cache"] else DEFAULT_TOLERANCE,
     }
     idle = _IDLE_IN_FBP if given["reconstruction_type"] == "fbp" else ()

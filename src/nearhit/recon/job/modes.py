@@ -83,6 +83,7 @@ _MODES = (
         chosen_by=("reconstruction_type",),
     ),
     _Mode(lambda given: given.get("no_cache"), "--no-cache reuses nothing", idle=("tolerance",)),
+    _Mode(lambda given: not given.get("region"), "it needs --region", idle=("approximate_region",)),
     _Mode(_type_is("full", "fbp"), "this is no trial", idle=TRIAL_OPTIONS),
     _Mode(
         _type_is("try", "try_lamino", "try_roll"),
@@ -103,6 +104,7 @@ _MODES = (
 )
 _NEUTRAL = {
     "align": (False,),
+    "approximate_region": (False,),
     "detector_blur": (0,),
     "ray_weights": ("none",),
     "device": ("cpu",),

@@ -75,6 +75,7 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     lamino_start_row: int = 0
     lamino_end_row: int = -1
     region: str | None = None
+    approximate_region: bool = False
     initial: str | None = None
     iterations: int = 80
     tv_weight: tuple[float, ...] = (1.0,)

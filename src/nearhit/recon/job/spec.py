@@ -30,6 +30,10 @@ FORMAT = 4
 an earlier format waits for its command, so a release that reads scans differently raises it."""
 _NEARLY_LEVEL = math.radians(5)
 _UNFITTED_BEAM = "; if the beam changed with no air in view to show it, pass --beam changing"
+_UNASKED_ZOOM = (
+    "this job began as an approximation of its region, which may be 2 to 14% from the whole "
+    "volume; --restart solves it exactly"
+)
 
 
 class Settled(msgspec.Struct, frozen=True):
@@ -91,6 +95,8 @@ class Request(msgspec.Struct, frozen=True):
     accepts_axis: bool = False
     """Whether an axis that is found on less than a full turn may be used."""
     region: Region | None = None
+    may_zoom: bool = True
+    """Whether what lies around that region may be solved coarsely."""
 
     def column(self, axis: float) -> float:
         """A prepared column as a value of `--rotation-axis`."""
@@ -157,11 +163,16 @@ class JobSpec(msgspec.Struct, frozen=True):
 
     @property
     def zoom(self) -> Zoom | None:
-        """How its region is solved. A backprojection's is cut from the whole, and so exact."""
-        g, region = self.problem.geometry, self.request.region
+        """How its region is solved, unless it is cut from the whole volume."""
+        g, region = self.problem.geometry, self._approximated
         if self.settled:
             return self.settled.zoom and self.settled.zoom.with_angles(g.angles)
-        return plan_zoom(g, region) if region and not self.problem.direct else None
+        return plan_zoom(g, region) if region else None
+
+    @property
+    def _approximated(self) -> Region | None:
+        """The region, unless it must be cut from the whole volume, as a backprojection's is."""
+        return self.request.region if self.request.may_zoom and not self.problem.direct else None
 
     @property
     def solved(self) -> Problem:
@@ -180,7 +191,7 @@ class JobSpec(msgspec.Struct, frozen=True):
     def most_nodes(self) -> int:
         """It holds for any geometry that the nodes may settle on."""
         most = most_nodes(self.problem.geometry)
-        return min(most, MOST_NODES) if self.request.region else most
+        return min(most, MOST_NODES) if self._approximated else most
 
     def start(self, place: Place, read: Callable[[Box], np.ndarray]) -> OnGrid:
         """A volume that lies at `place`, on the `solved` grid."""
@@ -250,9 +261,11 @@ class JobSpec(msgspec.Struct, frozen=True):
 
     @property
     def region_notice(self) -> str:
-        if not self.request.region or self.zoom or self.problem.direct:
+        if self.zoom and "approximate_region" not in self.identity.options:
+            return _UNASKED_ZOOM
+        if self.zoom or not (region := self._approximated):
             return ""
-        why = why_whole(self.problem.geometry, self.request.region)
+        why = why_whole(self.problem.geometry, region)
         return why and f"the whole volume is solved and cropped to --region, since {why}"
 
     @property

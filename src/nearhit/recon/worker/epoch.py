@@ -45,6 +45,7 @@ from nearhit.recon.start import inherited, narrow_saves
 from nearhit.recon.start.coarse_solve import cast_shadows
 from nearhit.recon.start.data_term import compute_data_term
 from nearhit.recon.start.fresh_memory import touch_snapshot, touch_state
+from nearhit.recon.start.initial_check import check_initial
 from nearhit.recon.worker import device_errors, outside, unrecorded
 from nearhit.recon.worker.cache_claim import claiming
 from nearhit.recon.worker.examination import Examination
@@ -187,7 +188,9 @@ class Epoch:
             del refills  # they hold a volume
             if initial := self._spec.initial:
                 read = stack.enter_context(self._files.initial(initial))
-                self._engine.start_from(self._spec.start(initial.place, read))
+                self._engine.start_from(start := self._spec.start(initial.place, read))
+                if self._spec.request.checks and not self._engine.iteration:
+                    check_initial(self._engine, backend, start, initial.path)
             stack.enter_context(touch_snapshot(backend, saver))
             if self._solve():
                 self._finish()
