@@ -1,6 +1,6 @@
 ---
 topic: Bugs
-summary: A band's phase filter stops short of rows that are unlike the band
+summary: A band's phase filter ends its rows where they leave the least halo
 ---
 
 # Paganin's filter drew on what was cropped away
@@ -11,8 +11,21 @@ summary: A band's phase filter stops short of rows that are unlike the band
 
 **Cause.** Every row whose flat had light was used, whatever the projections showed there. Those rows were also binned from their own start, which could move the band by part of a bin.
 
-**Fix.** In eight views, each row's filtered mean is held against the range of the band, filtered by itself. The rows end halfway to the first that is far outside it. All three scans are 14% off, as without the fault. The rows now begin at a whole bin. It costs reading and filtering eight views.
+**The first fix** ended the rows halfway to the first whose mean was far outside the band's range. It missed light holders and pins (43 and 75% off). It also cut through the fringes of a dense part of the sample itself, which left a light band beside it 97% off.
 
-**Still open.** A holder that absorbs under three times as much as the band's darkest detail passes for more of the sample. A fault beside the band in only a few views can be missed.
+**Fix.** In eight views, the filter is tried with up to eleven ends on each side. Each is scored by the filtered slope in the band's last rows, over the unfiltered slope at the same place. A sample's own slope is steeper before the filter, and a halo's is absent there. All rows are kept unless an end lowers the score by 30%. The rows begin at a whole bin.
 
-**Test.** `tests/recon/test_options_together.py`, with an expected failure for the light holder.
+Of 1,056 propagated scans with fresh seeds, these are over 10 points worse than the better of all rows and the band alone:
+
+| Beside the band | Of | Band alone (0.4.0) | All rows | First fix | Now |
+|---|---|---|---|---|---|
+| The sample's own material, bands of 16 or 30 rows | 377 | 232 | 0 | 40 | 9 |
+| The same, 1 or 4 rows | 391 | 326 | 0 | 61 | 28 |
+| A twentieth of its δ/β, 16 or 30 rows | 140 | 40 | 46 | 22 | 18 |
+| The same, 1 or 4 rows | 148 | 66 | 52 | 14 | 21 |
+
+**What failed.** Ending at the quietest row before one that is level only without the filter kept the first fix's faults. The vertical slope alone cut a sixth of plain cones. A limit of 10 or 20% cut spheres.
+
+**Still open.** A holder that touches the sample, or holders on both sides of a thin band, can still cast a halo, as they do in the whole frame. A level layer with graded faces can be cut.
+
+**Test.** `tests/recon/test_options_together.py`, with an expected failure for a holder that touches the sample.

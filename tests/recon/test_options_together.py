@@ -3,7 +3,7 @@
 import h5py
 import numpy as np
 import pytest
-from scipy.ndimage import gaussian_filter
+from scipy.ndimage import gaussian_filter, laplace
 
 import nearhit
 from nearhit.checks.instrument import corrected
@@ -12,6 +12,7 @@ from nearhit.lamino.simulation.scan_file import write_scan
 from nearhit.scans import open_scan
 from nearhit.scans.prepare.preparer import Preparer, rows_beside
 from nearhit.scans.source import ScanSource
+from nearhit.stages.phase import paganin_length
 from tests.lamino.pillars import DENSITY, pillar_views
 from tests.recon.jobs import distance, read
 
@@ -82,11 +83,8 @@ def test_the_beams_edge_does_not_move_a_bands_bins(tmp_path):
     assert distance(odd, even) < 0.03  # their noise differs by 0.014
 
 
-HALO = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it passes for more sample")
-
-
 @pytest.mark.parametrize(
-    "beside", ["holder", "dead", "saturated", "slit", pytest.param("light holder", marks=HALO)]
+    "beside", ["holder", "dead", "dead on both sides", "saturated", "slit", "light holder", "pin"]
 )
 def test_the_filter_does_not_draw_on_what_was_cropped_away(tmp_path, beside):
     rows, options = np.arange(64)[:, None], PAGANIN | {"start_row": 16, "end_row": 48}
@@ -99,9 +97,30 @@ def test_the_filter_does_not_draw_on_what_was_cropped_away(tmp_path, beside):
         seen[:, 13:15] = -0.25
     elif beside == "dead":
         seen[:, :14] = 30
+    elif beside == "dead on both sides":
+        seen[:, :14] = seen[:, 53:] = 30
+    elif beside == "pin":
+        seen[:, 50:, 44:52] = 10 * seen.max()
     else:
         seen[:, 50:] = 4 if beside == "holder" else seen.max()
     assert distance(prepared(write(tmp_path, seen, light), 100, **options), clean) < 0.2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the sample's slopes hide its halo")
+def test_nor_on_a_light_holder_that_touches_the_sample(tmp_path):
+    seen, options = views(64, 0.1, radius=0), PAGANIN | {"start_row": 40, "end_row": 48}
+    clean = prepared(write(tmp_path, seen), 100, **options)
+    seen[:, 48:, 32:64] += seen.max()
+    assert distance(prepared(write(tmp_path, seen), 100, **options), clean) < 0.2
+
+
+def test_a_light_band_keeps_both_fringes_of_a_dense_part_beside_it(tmp_path):
+    sample = gaussian_filter(views(64, 0.1, radius=0), (0, 1, 1))
+    sample += gaussian_filter(0.3 * (np.arange(64) >= 44), 1.5)[:, None]
+    passed = np.exp(-sample)
+    fringed = passed - paganin_length(25, 50, 1.6, 100) ** 2 * np.array([*map(laplace, passed)])
+    band = prepared(write(tmp_path, -np.log(fringed)), start_row=24, end_row=40, **PAGANIN)
+    assert distance(band, sample[7, 24:40]) < 0.2
 
 
 def test_a_band_gives_the_whole_frames_slices_on_two_nodes(tmp_path):
