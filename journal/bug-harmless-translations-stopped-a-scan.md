@@ -13,6 +13,8 @@ summary: Copies of a translation count once, and a mesh's periods no longer hide
 
 **Fix.** Fields are compared in pixels. The detector's moves along the beam are skipped, and so is NeXus's `_end`. A path that leads nowhere is tried from the root. If most comparisons bear out one set of directions, they are repeated, taking the good match that is nearest to it. That alone also accepted a mesh whose stage had stuck for a fifth of the scan, so the second measurement counts only if no stray is left. It costs reading those frames twice.
 
-**Still open.** A sample that drifts or steps along the beam stops the run, since neighbouring frames can't tell that from a helix, which was 91% off when ignored. A grid that is wider than the frame is refused, as in 0.4.0.
+**A sample that drifts along the beam** still stopped the run, since neighbouring frames can't tell that from a helix. `scans/stillness.py` now asks the whole scan. A shadow that the frame doesn't cut must have a centre that follows a cosine. Where it is cut, the last view must lead on to the first, or mirror it at the same height after half an untilted turn. The ends alone were not enough: a drift that turns with an untilted stage lies along the beam at both. Readings that only jitter, without a pixel size, are held against the frames in their own units.
 
-**Test.** `tests/scans/test_translations.py`, with expected failures for both.
+**Still open.** The run still asks about a wide sample's drift, unless it is tilted and makes a full turn, and about some faint pillars'. A grid that is wider than the frame is refused, as in 0.4.0.
+
+**Test.** `tests/scans/test_translations.py`, with an expected failure for the grid. The test of a helix had still frames, which are now rightly accepted, so its frames now rise.

@@ -38,6 +38,6 @@ def nxtomo(folder, jitter=1.5, pixel_size=2.0, units="um", **sample):
     return path
 
 
-def corrections_of(path, checks=True, **options):
+def corrections_of(path, checks=True, tilt=None, **options):
     with open_scan(ScanSource(str(path), **options)) as scan:
-        return corrected(scan, checks).source.corrections or Corrections()
+        return corrected(scan, checks, tilt=tilt).source.corrections or Corrections()

@@ -65,10 +65,7 @@ def test_a_still_stage_and_the_scans_own_turn_stop_nothing(tmp_path, values, vec
     assert not corrections_of(turning(tmp_path, values, vector), **options).shifts
 
 
-NO_SCALE = pytest.mark.xfail(strict=True, raises=NearhitError, reason="any move may be a pixel")
-
-
-@pytest.mark.parametrize("pixel_size", [2.0, pytest.param(None, marks=NO_SCALE)])
+@pytest.mark.parametrize("pixel_size", [2.0, None])
 def test_a_nanometre_of_noise_from_a_still_stage_stops_nothing(tmp_path, pixel_size):
     readings = np.random.default_rng(0).normal(0, 0.001, VIEWS)
     assert not corrections_of(nxtomo(tmp_path, 0, pixel_size, x_translation=readings)).shifts

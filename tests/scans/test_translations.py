@@ -6,6 +6,7 @@ import pytest
 from scipy import ndimage
 
 from nearhit import NearhitError
+from nearhit.stages.shifts import moved
 from tests.lamino.pillars import pillar_views
 from tests.scans.staged import PAGANIN, VIEWS, corrections_of, made, nxtomo
 
@@ -46,8 +47,13 @@ def test_a_fixed_pattern_does_not_hide_a_faint_samples_moves(tmp_path):
 def test_a_helix_with_inexact_readings_stops_the_run(tmp_path, field, errors):
     rise = np.linspace(0, 20, VIEWS)
     readings = rise.round() if errors == "rounding" else rise + errors * MOVES[:, 0] / 3.5
+    with h5py.File(scan := nxtomo(tmp_path, 0, **{field: readings}), "a") as file:
+        data = file["entry/instrument/detector/data"]
+        dark, flat = data[0].astype("f4"), data[1:3].mean(axis=0)
+        risen = moved((data[3:] - dark) / (flat - dark), np.c_[0 * rise, rise / 2 - 5])
+        data[3:] = dark + risen * (flat - dark)
     with pytest.raises(NearhitError, match=f"{field}.*--shifts-file"):
-        corrections_of(nxtomo(tmp_path, 0, **{field: readings}))
+        corrections_of(scan)
 
 
 def test_a_field_in_units_a_thousand_times_too_large_stops_the_run(tmp_path):
@@ -177,10 +183,30 @@ def test_a_detector_that_drifts_along_the_beam_stops_nothing(tmp_path):
     np.testing.assert_allclose(corrections_of(scan).shifts, made(1.5)[1], atol=1e-3)
 
 
-@pytest.mark.xfail(strict=True, raises=NearhitError, reason="neighbours can't tell it from a helix")
-@pytest.mark.parametrize("drift", [np.linspace(0, 6, VIEWS), 2.0 * (np.arange(VIEWS) > 50)])
+DRIFT = np.linspace(0, 6, VIEWS)
+
+
+@pytest.mark.parametrize("drift", [DRIFT, 2.0 * (np.arange(VIEWS) > 50)])
 def test_nor_does_a_sample_that_drifts_along_the_beam(tmp_path, drift):
     assert not corrections_of(nxtomo(tmp_path, 0, z_translation=drift)).shifts
+    shifts = corrections_of(moved_scan(tmp_path, z_translation=drift)).shifts
+    np.testing.assert_allclose(shifts, made(1.5)[1], atol=1e-3)
+
+
+@pytest.mark.parametrize("arc", [1, 0.5])
+@pytest.mark.parametrize("way", ["beam", "up", "turning"])
+def test_a_pillars_drift_is_left_alone_only_along_the_beam(tmp_path, way, arc):
+    moves = np.c_[DRIFT * np.sin(arc * ANGLES) * (way == "turning"), DRIFT * (way == "up")] / 2
+    scan = showing(
+        nxtomo(tmp_path, z_translation=DRIFT), pillar_views(arc * ANGLES, moves, 64, 0.2)
+    )
+    with h5py.File(scan, "a") as file:
+        file["entry/sample/rotation_angle"][...] *= arc
+    if way == "beam":
+        assert not corrections_of(scan, tilt=0).shifts
+    else:
+        with pytest.raises(NearhitError, match="z_translation"):
+            corrections_of(scan, tilt=0)
 
 
 def test_a_chain_without_its_first_slash_is_followed(tmp_path):

@@ -41,7 +41,7 @@ def corrected(
     notes = [f"took {value} from {origin}" for value, origin in declared]
     if (shifts := given_shifts(scan)) is None:
         try:
-            shifts, found = declared_shifts(scan)
+            shifts, found = declared_shifts(scan, tilt)
         except Unsettled as doubt:
             if checks and not aligns:
                 raise NearhitError(

@@ -8,13 +8,16 @@ import numpy as np
 from scipy import fft, ndimage
 
 _SMOOTHING = 1.0  # pixels
+_MOST_PIXELS = 1024  # along each side
 _REACH = 1 / 2  # of the frame, each way
 _NEARER = 0.1  # how much worse the furthest move counts, so that noise doesn't choose it
 _AS_GOOD = 0.7  # of the best match's correlation
 
 
 def detail(view: np.ndarray) -> np.ndarray:
-    """A view's slopes `[2, row, column]`, which no level or gain of the beam changes."""
+    """The slopes `[2, row, column]` in a view's middle, which no change of the beam alters."""
+    middle = (slice(max(size - _MOST_PIXELS, 0) // 2, None) for size in view.shape)
+    view = view[*middle][:_MOST_PIXELS, :_MOST_PIXELS]
     orders = (0, 1), (1, 0)
     slopes = np.array([ndimage.gaussian_filter(view, _SMOOTHING, order) for order in orders])
     rows, columns = (slice(rim, size - rim) for size in view.shape for rim in [min(2, size // 8)])

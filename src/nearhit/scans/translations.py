@@ -3,12 +3,15 @@
 NeXus names the stage's axes, but not which way the detector's rows and columns run, and writers
 differ on whether y or z is up. So each translation is held against the frames: where the stage's
 pace changes, the image's does too. It is used only if it moves the image by as much as it says,
-and left alone only if the frames refute all of it. Anything else is for the user to settle.
+and left alone only if the frames refute all of it, its slow course too. Anything else is for the
+user to settle.
 """
 
+from functools import partial
 from itertools import product
 
 import numpy as np
+from msgspec.structs import replace
 
 from nearhit.scans.frames import in_threads
 from nearhit.scans.listed_shifts import given_shifts
@@ -21,7 +24,7 @@ _CLEAR = 0.1  # the largest standard error of an effect that still shows it
 _ASTRAY = 1.5  # prepared pixels, beyond which another detail has been matched
 _SURE = 3.5  # standard errors
 _MOST_MAGNIFIED = 100  # by the optics before a camera
-_MOST_TRIPLES, _MOST_PIXELS = 24, 1024  # of neighbouring views, and along each side of them
+_MOST_TRIPLES = 24  # of neighbouring views
 
 
 class Unsettled(Exception):
@@ -43,6 +46,8 @@ def moving(scan: Scan) -> dict[str, np.ndarray]:
         if field.unit is None:
             raise Unsettled(f"{varies}, in no known units")
         if not pixel_size:
+            if fits and len(known) == len(values) and _is_noise(scan, values):
+                continue
             raise Unsettled(f"{varies}, which can't be put in pixels without --pixel-size")
         if np.ptp(known) * field.unit / pixel_size <= 2 * _HARMLESS:
             continue
@@ -54,6 +59,13 @@ def moving(scan: Scan) -> dict[str, np.ndarray]:
         if not any(_is_copy(places, other) for other in found.values()):
             found[field.origin] = places
     return found
+
+
+def _is_noise(scan: Scan, values: np.ndarray) -> bool:
+    """Whether readings of an unknown scale only jitter, while the image doesn't."""
+    values = (values - values.mean()) / values.std()
+    [effects], [errors] = _effects(scan, values[:, None])
+    return not _has_a_course(values) and bool(np.all(np.abs(effects) + errors < _HARMLESS / 2))
 
 
 def _is_copy(one: np.ndarray, other: np.ndarray) -> bool:
@@ -74,16 +86,26 @@ def moves_between(scan: Scan, one: int, other: int) -> bool:
     )
 
 
-def declared_shifts(scan: Scan) -> tuple[np.ndarray | None, list[str]]:
+def declared_shifts(scan: Scan, tilt: float | None) -> tuple[np.ndarray | None, list[str]]:
     """`[view, 2]` in unbinned pixels, and a note on each field. May raise `Unsettled`."""
     if not (fields := moving(scan)):
         _check_slight(scan)
         return None, []
     places = np.stack(list(fields.values()), axis=1)
-    effects, errors = _effects(scan, places)
-    directions = np.array(
-        [_direction(*field, effects[at], errors[at]) for at, field in enumerate(fields.items())]
-    )
+    shape = len(fields), 2, 2
+    effects, errors, directions = np.zeros(shape), np.full(shape, np.inf), np.zeros(shape[:2])
+    jerks = np.diff(places[np.argsort(scan.angles, kind="stable")], 2, axis=0)
+    if (is_rough := np.linalg.norm(jerks, axis=0) > 2 * _HARMLESS).any():
+        effects[is_rough], errors[is_rough] = _effects(scan, places[:, is_rough])
+    doubts = []
+    for at, (name, values) in enumerate(fields.items()):
+        try:
+            directions[at] = _direction(name, values, effects[at], errors[at])
+        except Unsettled as doubt:
+            doubts.append((values, doubt))
+    for values, why in doubts:
+        if not (_has_a_course(values) and _is_refuted(scan, tilt, places @ directions, values)):
+            raise why
     notes = [
         f"undid the sample's moves in {name}"
         if direction.any()
@@ -91,6 +113,16 @@ def declared_shifts(scan: Scan) -> tuple[np.ndarray | None, list[str]]:
         for name, direction in zip(fields, directions, strict=True)
     ]
     return places @ directions, notes
+
+
+def _is_refuted(scan: Scan, tilt: float | None, shifts: np.ndarray, drift: np.ndarray) -> bool:
+    """Whether the image stays in place once these `shifts` are undone."""
+    from nearhit.scans.stillness import stays_in_place  # SciPy is slow to import
+
+    unbinned = Scan(replace(scan.source, binning=0), scan.layout)
+    preparer = Preparer(unbinned.source, unbinned.references())
+    view = partial(preparer.view, unbinned, chain=preparer.chain.shifted(shifts))
+    return stays_in_place(view, scan.angles, tilt, drift)
 
 
 def _check_slight(scan: Scan) -> None:
@@ -158,10 +190,9 @@ def _effects(scan: Scan, places: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
     if len(chosen) <= 2 * fields or np.linalg.matrix_rank(declared, tol=_HARMLESS) < fields:
         return np.zeros((fields, 2, 2)), np.full((fields, 2, 2), np.inf)
     preparer, factor = Preparer(scan.source, scan.references()), scan.source.bin_factor
-    middle = [slice(max(size - _MOST_PIXELS, 0) // 2, None) for size in (scan.height, scan.width)]
 
     def view(index: int) -> np.ndarray:
-        return detail(preparer.view(scan, index)[*middle][:_MOST_PIXELS, :_MOST_PIXELS])
+        return detail(preparer.view(scan, index))
 
     spread = order[:: max(len(order) // _MOST_TRIPLES, 1)].tolist()
     fixed = sum(map(view, spread)) / len(spread)
