@@ -8,9 +8,6 @@ from pathlib import PurePath
 from tests.faults.disks import NEVER, Disks
 from tests.faults.history import Violation
 
-LEAST_WAIT = 30.0
-"""Seconds for which a job must wait for a save that is out of reach."""
-
 
 @dataclass
 class Save:
@@ -43,15 +40,8 @@ class Record:
         self.versions = [first[version] for version in sorted(first)]
         offered = {(e.version, e.sum): e.t for e in reversed(history.of("swap"))}
         commits = {(e.epoch, e.iteration): e for e in history.of("commit") if e.job == self.job}
-        destroyed = {event.manifest: event.began for event in history.of("save destroyed")}
         self.saves, last = [], None
-        self.new_starts = []
-        """The versions that gave up a save, long enough after the rig had destroyed it."""
         for version in self.versions:
-            gives_up = last and not (version.saved or version.discarded)
-            if gives_up and version.t >= destroyed.get(last.manifest, NEVER) + LEAST_WAIT:
-                self.new_starts.append(version)
-                last = None  # its other packs must stay until the job ends
             if version.status == "done" or version.discarded:
                 for save in self.saves:
                     save.needed_until = min(save.needed_until, version.t)
@@ -114,8 +104,7 @@ def _one_record(record, skew):
         if after.saved and after.saved != before.saved and after.saved[1] != after.epoch:
             what = f"commits a save of epoch {after.saved[1]} in epoch {after.epoch}"
             yield Violation("fenced commit", f"{where} {what}")
-        may_go_back = after.discarded or after in record.new_starts
-        if before.saved and not may_go_back and (after.saved or [-1])[0] < before.saved[0]:
+        if before.saved and not after.discarded and (after.saved or [-1])[0] < before.saved[0]:
             yield Violation("no rollback", f"{where} goes from {before.saved} to {after.saved}")
 
 
@@ -185,8 +174,7 @@ def _resumes(history, record, staged, figures):
             by_epoch[event.epoch][event.kind].append(event)
     planned = {e.epoch: e.planned for e in history.of("recovery") if e.job == record.job}
     for epoch, events in by_epoch.items():
-        start = max((v.epoch for v in record.new_starts if v.epoch <= epoch), default=0)
-        save = next((s for s in reversed(record.saves) if start <= s.epoch < epoch), None)
+        save = next((s for s in reversed(record.saves) if s.epoch < epoch), None)
         saved = save.iteration if save else 0
         figures["resumes"] += bool(events["load"])
         done = [event.iteration for event in events["iteration"]]

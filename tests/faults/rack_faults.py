@@ -6,6 +6,8 @@ import time
 from tests.faults.pacing import goes_on, in_flight, with_a_save
 from tests.faults.rig import Broken
 
+_LATE = 40  # seconds, past every limit of an election
+
 
 def _lose_together(rig, names, with_their_disks=True):
     rig.signal([process for name in names for process in rig.family(name)], signal.SIGSTOP)
@@ -42,7 +44,7 @@ def lose_any_two(rig, chance):
 
 
 def lose_every_holder(rig, chance, how):
-    """The job must wait and say so. They then `return`, or it starts again if they don't."""
+    """The job must wait and say so. They then `return` at once, or are `late`."""
     rig.advance(6)
     rig.wait_until_idle()
     holders, since = sorted(rig.holders(rig.last_save().tiles["data-0"])), time.time()
@@ -51,13 +53,10 @@ def lose_every_holder(rig, chance, how):
         notices = (event.notice for event in rig.history.of("told") if event.t > since)
         return any("tile" in notice and "waiting" in notice for notice in notices)
 
-    _lose_together(rig, holders, with_their_disks=how != "return")
-    if how != "return":
-        rig.note("save destroyed", manifest=rig.last_save().manifest, began=since)
+    _lose_together(rig, holders, with_their_disks=False)
     rig.wait(is_told, "a notice that names the tiles", rule="user is told")
-    if how != "return":
-        goes_on(rig, without=holders)
-    elif any(event.t > since for event in rig.history.of("iteration")):
+    time.sleep(_LATE if how == "late" else 0)
+    if any(event.t > since for event in rig.history.of("iteration")):
         raise Broken("refusal", "the job iterated while every copy of a tile was away")
     rig.start_nodes(*holders)
     goes_on(rig)

@@ -167,7 +167,7 @@ RACKS = [
     (("lose_any_two",), {"nodes": 6, "copies": 3}),
     (("lose_any_two",), {"nodes": 16, "copies": 3}),
     (("lose_every_holder", "return"), {"nodes": 5}),
-    (("lose_every_holder", "for good"), {"nodes": 4}),
+    (("lose_every_holder", "late"), {"nodes": 4}),
 ]
 
 RELAYS_FROM = 445

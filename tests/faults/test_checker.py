@@ -139,13 +139,9 @@ def rollbacks(folder, *events):
     return [violation.rule for violation in found if "rollback" in violation.rule]
 
 
-@pytest.mark.parametrize(
-    ("destroyed", "waited", "broken"),
-    [("manifest", 31, False), ("manifest", 29, True), ("another", 1000, True)],
-)
-def test_only_a_destroyed_save_may_be_given_up_and_not_at_once(tmp_path, destroyed, waited, broken):
-    loss = {"kind": "save destroyed", "manifest": destroyed, "began": 10, "t": 10}
-    assert rollbacks(tmp_path, loss, version(2, 2, None, 10 + waited)) == ["no rollback"] * broken
+@pytest.mark.parametrize("waited", [29, 31, 1000])
+def test_no_save_may_be_given_up(tmp_path, waited):
+    assert rollbacks(tmp_path, version(2, 2, None, 10 + waited)) == ["no rollback"]
 
 
 @pytest.mark.parametrize("empty_epochs", [0, 1])

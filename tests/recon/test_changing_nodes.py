@@ -12,17 +12,17 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+import nearhit
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.membership.member import Member
 from nearhit.lamino.geometry import make_geometry
+from nearhit.recon.command import watching
 from nearhit.recon.job.migration import read_spec
 from nearhit.recon.job.records import JobRecords, Progress
 from nearhit.recon.queue import endings
 from nearhit.recon.queue.admission import Queue, Ticket
 from nearhit.recon.queue.capacity import needs_of, team_for
 from nearhit.recon.queue.team_choice import best_team
-from nearhit.recon.worker.absent_save import last_resort
-from nearhit.recon.worker.election_steps import LastResort
 from nearhit.recon.worker.team import Team
 from nearhit.state.ledger import Ledger, job_of, list_jobs
 from tests.cluster.rig import up_names
@@ -119,27 +119,30 @@ def test_a_drain_that_cannot_move_its_copies_fails_and_names_the_job(
     assert f"no node stays to take the saves of job {job}" in nodes.log("b")
 
 
-LOOKS_THE_SAME = pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="nothing tells replaced nodes from late ones"
-)
-
-
-@pytest.mark.parametrize(
-    ("back", "wanted"),
-    [("ab", LastResort.WAIT), pytest.param("ef", LastResort.START_AGAIN, marks=LOOKS_THE_SAME)],
-)
-def test_after_drains_in_turn_a_job_waits_only_for_nodes_that_will_return(
-    scan, nodes, gate, back, wanted
+@pytest.mark.parametrize("disks", ["found", "lost"])
+def test_a_command_names_replaced_holders_and_only_restart_gives_up_their_save(
+    scan, nodes, gate, monkeypatch, disks
 ):
+    def replace_both_holders(progress):
+        if progress.saved_iteration and "a" in nodes.running:
+            for name in "ac":  # or the second would hand its copies on
+                nodes.running[name].send_signal(signal.SIGSTOP)
+            nodes.stop("ac", signal.SIGKILL)
+            nodes.start("ef")
+
+    options = {"lamino_angle": TILT, "slices": 16, "iterations": 20, "save_every": 5}
+    options |= {"out": nodes.folder / "v.h5", "cluster": nodes.cluster.spec}
     nodes.start("abcd")
-    with gate.shut(2):
-        nodes.recon(scan, "--save-every", 1, "--nodes", 1)
-        wait_for(nodes.saved, "a save")
-    for name in "abcd":
-        nodes.stop(name)
-    record = nodes.record()
-    nodes.start(back)
-    assert last_resort(nodes.cluster, job_of(record.run), Team.of(record).members) is wanted
+    with gate.shut(8), monkeypatch.context() as patch:
+        patch.setattr(watching, "FOR_HOLDERS", 2)
+        with pytest.raises(nearhit.NearhitError, match=r"on (a and c|c and a).*--restart"):
+            nearhit.reconstruct(scan, progress=replace_both_holders, **options)
+    assert (nodes.record().status, nodes.saved()) == ("running", 5)
+    if disks == "found":
+        (nodes.folder / "disks/a").rename(nodes.folder / "disks/g")
+        nodes.start("g")
+    report = nearhit.reconstruct(scan, restart=disks == "lost", **options)
+    assert set(report.resumed_from[:1]) == ({5} if disks == "found" else set())
 
 
 def test_a_job_waits_if_the_first_nodes_to_start_lack_its_memory(scan, nodes):

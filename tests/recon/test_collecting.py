@@ -22,6 +22,7 @@ from nearhit.scans.volumes.reading import open_volume
 from nearhit.state.ledger import Ledger, list_jobs
 from nearhit.state.records import JobRecord
 from tests.recon.jobs import TILT, command, distance, read, wait_for
+from tests.state.rig import set_aside
 
 OPTIONS = {"lamino_angle": TILT, "slices": 16, "iterations": 60, "no_cache": True}
 
@@ -113,7 +114,7 @@ def test_a_save_that_the_record_no_longer_has_is_collected(lose_the_command, wan
     job = lose_the_command(lambda progress: progress.saved_iteration, **options)
     ledger = JobRecords(Cluster.open(work).registry, job).ledger
     ledger.create(ledger.spec())
-    assert ledger.raise_epoch(ledger.read(), b"", starts_again=True)
+    set_aside(ledger)
     if how == "forgotten":
         ledger._change(lambda record: JobRecord(record.run))
     ledger.set_status(None, "failed")

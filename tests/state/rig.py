@@ -15,6 +15,7 @@ from nearhit.state import steps
 from nearhit.state.disks.service import StateService
 from nearhit.state.disks.store import PackStore
 from nearhit.state.ledger import Ledger
+from nearhit.state.records import Receipt
 from nearhit.state.saves.recall import Recall
 from nearhit.state.saves.saver import Saver
 from nearhit.wire.server import Server
@@ -136,6 +137,17 @@ def back_up(rig):
     records = rig.folder / "registry/records"
     backup = shutil.copytree(records, rig.folder / "backup")
     return lambda: (shutil.rmtree(records), backup.rename(records))
+
+
+def set_aside(ledger):
+    """As 0.4.0 did with a save that stayed out of reach."""
+
+    def without_its_save(record):
+        aside = Receipt(record.saved, record.saves, {})
+        record = replace(record, set_aside=aside, set_aside_epochs=record.epoch)
+        return replace(record, saved=None, saves=[], epoch=record.epoch + 1, team=b"")
+
+    ledger._change(without_its_save)
 
 
 def recall(rig):

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from nearhit.state.disks.store import PackStore
 from nearhit.state.saves.idle_guard import IdleGuard
 from nearhit.state.saves.leaving import jobs_that_need
-from tests.state.rig import JOB, back_up, recall
+from tests.state.rig import JOB, back_up, recall, set_aside
 
 INACTIVE = ["queued", "interrupted", "failed", "registry lost", "registry restored"]
 ACTIVE = ["waiting", "restored and waiting", "set aside", "manifest away", "set aside and away"]
@@ -23,7 +23,7 @@ def put_in_state(rig, state):
     if "away" in state:
         rig.stop("n0"), rig.stop("n3")
     if "set aside" in state:
-        rig.ledger.raise_epoch(rig.ledger.read(), b"team", starts_again=True)
+        set_aside(rig.ledger)
         rig.save(rig.new_epoch(), 1)
     elif "restored" in state:
         restore()

@@ -1,11 +1,11 @@
-"""A job that starts again keeps the save that was out of reach, and uses it if that still pays."""
+"""A job that 0.4.0 started again keeps the save that was out of reach, and uses it if that pays."""
 
 import msgspec
 import pytest
 
 from nearhit.recon.job.run_report import Recovery
 from nearhit.recon.worker.team import Team
-from tests.state.rig import caught_up
+from tests.state.rig import caught_up, set_aside
 
 AWAY = "n0", "n2"
 
@@ -16,7 +16,7 @@ def started_again(make_rig):
     rig.save(rig.new_epoch(), 10)
     for name in AWAY:
         rig.stop(name)
-    rig.ledger.raise_epoch(rig.ledger.read(), b"team", starts_again=True)
+    set_aside(rig.ledger)
     return rig
 
 
@@ -36,14 +36,6 @@ def test_the_further_save_counts_once_the_nodes_are_back(started_again, reached,
 
 def test_a_job_that_then_fails_before_it_saves_is_not_deleted(started_again):
     assert started_again.ledger.mark_discarded(unless_saved=True).needs_state
-
-
-def test_a_save_that_was_committed_meanwhile_is_not_set_aside(rig):
-    rig.save(savers := rig.new_epoch(), 1)
-    seen = rig.ledger.read()
-    rig.save(savers, 2)
-    assert not rig.ledger.raise_epoch(seen, b"team", starts_again=True)
-    assert rig.resume()[1].iteration == 2
 
 
 def test_going_back_keeps_the_recoveries_so_far(started_again):

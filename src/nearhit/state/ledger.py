@@ -198,26 +198,18 @@ class Ledger:
         return self._change(skip)
 
     def raise_epoch(
-        self,
-        seen: JobRecord,
-        team: bytes | Callable[[JobRecord], bytes],
-        starts_again: bool = False,
+        self, seen: JobRecord, team: bytes | Callable[[JobRecord], bytes]
     ) -> JobRecord | None:
         """Start the epoch after `seen`'s, unless someone else has or the job has ended.
 
         The result names the last save, which no earlier epoch can change from now on. It may be
         later than `seen`'s, so a `team` that depends on it can be a function of the record.
-        An epoch that `starts_again` sets `seen`'s save aside, and so needs that to be the last.
         """
         token = os.urandom(8).hex()
 
         def advance(record: JobRecord) -> JobRecord:
             if (record.run, record.epoch, record.status) != (seen.run, seen.epoch, "running"):
                 return record
-            if starts_again:
-                if record.saved != seen.saved:
-                    return record
-                record = _without_its_save(record)
             stored = team if isinstance(team, bytes) else team(record)
             return replace(
                 record, epoch=record.epoch + 1, team=stored, former_team=b"", raised_by=token
@@ -359,13 +351,6 @@ class Ledger:
 
     def _unknown(self) -> UnknownJob:
         return UnknownJob(f"This cluster has no job {self._job}")
-
-
-def _without_its_save(record: JobRecord) -> JobRecord:
-    aside, saved = record.set_aside, record.saved
-    if saved and not (aside and aside.saved.iteration > saved.iteration):
-        aside = Receipt(saved, record.saves, {})
-    return replace(record, saved=None, saves=[], set_aside=aside, set_aside_epochs=record.epoch)
 
 
 def _with_its_run(record: JobRecord) -> list[str]:

@@ -64,8 +64,6 @@ class Saved(msgspec.Struct, frozen=True):
     manifest: Tile
     copies: int = LEAST_COPIES
     """On how many disks it is to be kept, by whoever looks after it."""
-    seconds: float = 3600.0
-    """How long the job has worked to get here. An hour is assumed if its release didn't say."""
     is_linked: bool | None = None
     """Whether its copies are links to one file, which doesn't count as saved. None if unsaid."""
 
@@ -106,7 +104,7 @@ class JobRecord(msgspec.Struct, frozen=True):
     overwrites: list[str] = []
     """The runs whose parts on the nodes the user has asked this one to replace."""
     set_aside: Receipt | None = None
-    """The furthest save that the run has gone on without, because it stayed out of reach."""
+    """The furthest save that an earlier release went on without, as it stayed out of reach."""
     set_aside_epochs: int = 0
     """The saves of epochs up to this are set aside: no disk deletes them before the run ends."""
     former_team: bytes = b""

@@ -22,7 +22,7 @@ from nearhit.recon.job import file_waits
 from nearhit.recon.job.commands import WAITING, ping
 from nearhit.recon.job.file_waits import Stalled
 from nearhit.recon.job.options import Options
-from nearhit.recon.job.records import STUCK, JobRecords, Orders, Progress
+from nearhit.recon.job.records import AWAITING_HOLDERS, STUCK, JobRecords, Orders, Progress
 from nearhit.recon.job.run_report import RunReport
 from nearhit.recon.queue import endings
 from nearhit.recon.queue.admission import Queue, Ticket
@@ -39,6 +39,8 @@ _CRASHES = 5
 _MOST_COMMANDS = 8
 SILENCE = 120.0
 """How long a job may show no sign of life, not counting time in which the command is paused."""
+FOR_HOLDERS = 600.0
+"""How long a command waits with a job whose save is out of reach. The job itself waits on."""
 
 
 class Watch:
@@ -65,7 +67,7 @@ class Watch:
         self._queue = Queue(cluster)
         self._posted: Progress | None = None
         self._relayed: Progress | None = None
-        self._heard_at = self._checked_at = awake()
+        self._heard_at = self._checked_at = self._in_reach_at = awake()
         self.started_at: float | None = None
         """When a leader was first heard from, on the monotonic clock."""
         self._queued = False
@@ -194,7 +196,19 @@ class Watch:
             raise self._handed_off(NearhitError(why))
         if record.status == "interrupted":  # by a rank that took this one for lost
             raise stop_job(self._cluster, self._job) or NearhitError("the job was stopped")
+        self._end_if_holders_stay_away(progress.notice if progress else "")
         return None
+
+    def _end_if_holders_stay_away(self, notice: str) -> None:
+        """They may have been replaced, and a script or a batch must not wait without end."""
+        if not notice.endswith(AWAITING_HOLDERS) or self._queued:
+            self._in_reach_at = awake()
+        elif awake() - self._in_reach_at > FOR_HOLDERS:
+            raise NearhitError(
+                f"{notice.removesuffix(AWAITING_HOLDERS)}job {self._job} keeps the rest and waits. "
+                "Start those nodes, or others with their data folders, and run the command again. "
+                "If their disks are lost, pass --restart"
+            )
 
     def _check(self) -> None:
         """Nothing new has reached the registry for a while. Find out why."""

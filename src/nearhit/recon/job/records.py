@@ -14,6 +14,8 @@ Value = TypeVar("Value")
 _WORKING = ("seats", "orders", "probes", "previews")
 STUCK = "stuck"
 """The state in which the command gives up on a disk. The notice is then its error."""
+AWAITING_HOLDERS = "waiting for one of their nodes to return. If none can, pass --restart"
+"""How the notice of a job ends whose save is out of reach."""
 
 
 class Endpoint(msgspec.Struct, frozen=True):
@@ -60,7 +62,7 @@ class Orders(msgspec.Struct):
     """Where commands serve the scan and take the volume, the latest first. Some may have ended."""
     suspend: bool = False
     has_scan: bool = True
-    """False for `jobs collect`, with which the job can't start again."""
+    """False for `jobs collect`."""
 
 
 class PostedValue(Generic[Value]):

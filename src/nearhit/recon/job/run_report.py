@@ -18,7 +18,7 @@ class Recovery(msgspec.Struct, omit_defaults=True):
     planned: bool = False
     """Whether nothing had failed, and nodes only came or went."""
     set_aside: int | None = None
-    """The saved iteration that stayed out of reach, if the job started again from the scan."""
+    """The saved iteration that stayed out of reach, if an earlier release then started again."""
 
 
 class RunReport(Tally):

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from nearhit.cluster.membership.member import Member
 from nearhit.engine.partition import LEAST_ROWS
-from nearhit.recon.job.records import Endpoint
+from nearhit.recon.job.records import AWAITING_HOLDERS, Endpoint
 from nearhit.recon.job.run_report import Recovery
 from nearhit.recon.worker.blame import at_fault, explain
 from nearhit.recon.worker.election_steps import (
@@ -129,6 +129,8 @@ class Election:
         self._over_at: float | None = None
         self._turn_from = -math.inf
         self._missing_at: float | None = None
+        self._hopeful_at = -math.inf
+        """When a node that may hold the missing tiles was last seen to be down."""
         self._is_minority = False
         self._outcast = False
         """Whether the team may be at work, but out of the cluster's reach and so unable to save."""
@@ -287,28 +289,12 @@ class Election:
             + ", ".join(missing[:8])
             + (f" and {len(missing) - 8} more" if len(missing) > 8 else "")
         )
-        waited, patience = self._now - self._missing_at, max(LOST_AFTER, self._seconds_to_redo())
-        if last_resort is LastResort.STOP:
-            return ReportLoss(self._record, text, waited >= LOST_AFTER, waited)
-        notice = f"{text}; waiting for one of their nodes to return"
+        waited = self._now - self._missing_at
         if last_resort is LastResort.WAIT:
-            return ReportLoss(self._record, notice, False, waited)
-        if waited < patience:
-            notice += f", for up to {patience:.0f} s, and then starting again from the scan"
-            return ReportLoss(self._record, notice, False, waited)
-        return self._start_again(f"started again from the scan, since for {waited:.0f} s {text}")
-
-    def _seconds_to_redo(self) -> float:
-        """Until the workers that are left would be back at the last save."""
-        assert self._record.saved
-        fewer = len(self._team.members) / len(self._probed.workers)
-        return self._record.saved.seconds * max(fewer, 1)
-
-    def _start_again(self, reason: str) -> Propose:
-        team = self._propose().team
-        recovery = Recovery(0, reason, set_aside=_saved_iteration(self._record))
-        team = replace(team, recoveries=[*team.recoveries[:-1], recovery])
-        return Propose(self._record, team, starts_again=True)
+            self._hopeful_at = self._now
+            return ReportLoss(self._record, f"{text}; {AWAITING_HOLDERS}", False, waited)
+        is_final = self._now - max(self._missing_at, self._hopeful_at) >= LOST_AFTER
+        return ReportLoss(self._record, text, is_final, waited)
 
     def _propose(self) -> Propose:
         old, free = self._team, self._probed.workers

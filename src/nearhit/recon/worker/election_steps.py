@@ -27,7 +27,6 @@ class LastResort(Enum):
 
     WAIT = "it waits for as long as it takes"
     STOP = "it stops, and keeps its state"
-    START_AGAIN = "it starts again from the scan, once that would have been quicker than waiting"
 
 
 @dataclass(frozen=True)
@@ -130,8 +129,6 @@ class Propose:
     record: JobRecord
     team: Team
     futile: str = ""
-    starts_again: bool = False
-    """Whether the new epoch sets the record's save aside."""
 
 
 @dataclass(frozen=True)

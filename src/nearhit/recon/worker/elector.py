@@ -118,8 +118,8 @@ class Elector:
                     return self._check_save(record, reachable)
             case steps.Propose(record) if not record.saved and self._catches_up(record):
                 pass
-            case steps.Propose(record, team, futile, starts_again):
-                self._propose(record, team, starts_again)
+            case steps.Propose(record, team, futile):
+                self._propose(record, team)
                 if futile:
                     self._fail(record.epoch + 1, futile)
             case steps.MakeOffer(leader, offer):
@@ -217,14 +217,14 @@ class Elector:
         stored = self._cluster.registry.peek(key)
         return _decode(stored) if stored else Team([], [], [])
 
-    def _propose(self, record: JobRecord, team: Team, starts_again: bool) -> None:
+    def _propose(self, record: JobRecord, team: Team) -> None:
         log.info("proposing epoch %d with %d nodes", record.epoch + 1, len(team.endpoints))
         registry, replaced = self._cluster.registry, self._team.key
         team = replace(team, groups=group_count(len(team.members)))
         if len(team.members) > MOST_IN_RECORD:
             team = replace(team, key=f"seats/{self._job}/teams/{os.urandom(8).hex()}")
             registry.post(team.key, msgspec.msgpack.encode(team))
-        if raised := self._ledger.raise_epoch(record, team.as_stored_in, starts_again):
+        if raised := self._ledger.raise_epoch(record, team.as_stored_in):
             endpoints = [worker.endpoint for worker in self._free if worker.endpoint]
             self._canvasser.team = encoded = msgspec.msgpack.encode(team)
             self._listener.start(self._canvasser.invite(encoded, endpoints))

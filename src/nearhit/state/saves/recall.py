@@ -124,7 +124,7 @@ class Recall:
         later = [each for each in self._uncommitted(last) if each.is_newer_than(last.saved)]
         later = [each for each in later if each.saved.iteration > receipt.saved.iteration]
         if (found := self._furthest_whole(last, later)) and self._ledger.read() == record:
-            saved = replace(found.saved, copies=receipt.saved.copies, seconds=receipt.saved.seconds)
+            saved = replace(found.saved, copies=receipt.saved.copies)
             saved = replace(saved, is_linked=receipt.saved.is_linked)
             receipt = Receipt(saved, found.saves, receipt.findings)
         return self._ledger.adopt(run, receipt, self._last_epoch, record)

@@ -21,7 +21,6 @@ import numpy as np
 from msgspec.structs import replace
 
 from nearhit import waits
-from nearhit.clock import awake
 from nearhit.cluster.handle import Cluster, Member
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
@@ -95,8 +94,6 @@ class Saver:
         self.record = record
         """The job's, as the epoch began."""
         self._saved, self._saves = record.saved, record.saves
-        self._job_began = awake() - (record.saved.seconds if record.saved else 0)
-        """As if the job had never been interrupted."""
         self._findings: dict[str, bytes] = {}
         self.large_findings: dict[str, bytes] = {}
         """For each manifest."""
@@ -239,9 +236,9 @@ class Saver:
                 self._copies().ensure(damaged, verify=True)
         with self._committing:
             self._reached("commit.started", iteration)
-            stored, seconds = self._store_manifest(manifest), round(awake() - self._job_began, 1)
+            stored = self._store_manifest(manifest)
             linked = self.shares_files and self._store.has_links({t.pack for t in tiles})
-            saved = Saved(iteration, self._epoch, stored, self.copies, seconds, linked)
+            saved = Saved(iteration, self._epoch, stored, self.copies, linked)
             self._reached("commit.manifest_stored", iteration)
             packs = by_pack([*tiles, saved.manifest])
             listed, lack = self._copies(refresh=True), ""
