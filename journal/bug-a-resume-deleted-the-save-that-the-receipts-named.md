@@ -16,3 +16,9 @@ summary: A disk deletes a save only once it holds the next one's receipt, and ke
   now also brings the disks up to the record. It does so only for a whole save: a restored registry's receipt would hide the manifests of releases that wrote none.
 - **What remains:** if the registry is lost before anything has resumed, the job goes on from the save before, which is whole. No run had shown the later one.
 - **Tests:** four in `tests/state/test_restored_records.py`, and the extra resume in `test_nodes_find_the_last_save_without_a_command`.
+
+## A backup from just before the commit
+
+If all nodes stopped before a commit's receipts, a backup that named the save before cost the later one. A crash just before the commit leaves the same disks and record, so both must be treated alike.
+An election in which no node of the last team has survived now finishes that commit, if every pack is on two disks that answer. So after a power loss a job may resume from one save later than was listed.
+A command doesn't do it, since it would take a running team's save in flight. Tests: `test_a_backup_from_just_before_the_last_commit_does_not_cost_it`, and one in `tests/state/test_restored_records.py`.

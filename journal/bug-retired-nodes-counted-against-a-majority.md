@@ -1,6 +1,6 @@
 ---
 topic: Bugs
-summary: Replaced nodes still count against a majority, since leaving them out gave up a save
+summary: No majority is counted, and a command whose save's holders stay away ends and names them
 ---
 
 # Retired nodes count against a majority
@@ -11,5 +11,5 @@ summary: Replaced nodes still count against a majority, since leaving them out g
 - **Failed attempt:** A node that had drained while others stayed was not counted. A second independent test, also run by a model, drained six nodes in turn and started the first two.
   They were a majority, and set aside a save of iteration 744 with no fault at all. That is worse than waiting, so the change is undone, with its exception in the promises.
 - **Rejected:** Letting the mark lapse once the nodes that stayed have left too. The count matters only after that.
-- **Still open:** Nothing tells a replaced node from a late one. The operator would have to say.
-- **Tests:** `test_after_drains_in_turn_a_job_waits_only_for_nodes_that_will_return`, whose second case is expected to fail.
+- **Fix:** No majority is counted, since [a job never starts again by itself](bug-a-job-gave-up-a-save-that-was-out-of-reach.md). Nothing tells a replaced node from a late one, so the operator says which. The notice names the holders and `--restart`. After 10 minutes the command ends with that error, so no script or batch hangs. The job waits on, and resumes as soon as a node of any name brings one of the data folders.
+- **Test:** `test_a_command_names_replaced_holders_and_only_restart_gives_up_their_save`.

@@ -5,6 +5,8 @@ summary: Wait for a save's holders as long as solving again would take, then sta
 
 # When every copy is out of reach
 
+This rule [has been withdrawn](bug-a-job-gave-up-a-save-that-was-out-of-reach.md).
+
 ## The problem
 
 Three of twelve nodes rebooted. The job stopped after 31 s and waited for a person, though its command was attached and its scan readable.

@@ -178,22 +178,11 @@ def test_a_team_that_began_again_goes_over_to_the_save_that_late_nodes_bring(sca
         wait_for(lambda: nodes.progress().iteration == 100, "the further save", 60)
 
 
-@pytest.mark.parametrize(
-    "runs_it_again",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                raises=AssertionError, strict=True, reason="only a new command changes the run"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("runs_it_again", [True, False])
 def test_late_nodes_bring_the_save_of_a_job_that_the_registry_lost(
     scan, nodes, gate, runs_it_again
 ):
-    words = "--save-every", 10, "--nodes", 2
+    words = "--save-every", 10, "--nodes", 2, "--iterations", 60
     nodes.start("ab")
     with gate.shut(35):
         recon = nodes.recon(scan, *words)
@@ -209,9 +198,36 @@ def test_late_nodes_bring_the_save_of_a_job_that_the_registry_lost(
         nodes.start("ab")
         if runs_it_again:
             recon.kill()
-            nodes.recon(scan, *words)
-        wait_for(lambda: nodes.saved() >= 30, "the further save", 120 if runs_it_again else 8)
-    wait_for(lambda: nodes.saved() > 30, "the job to go on")
+            recon = nodes.recon(scan, *words)
+        wait_for(lambda: nodes.saved() >= 30, "the further save")
+    assert "30" in recon.communicate(timeout=120)[0] and recon.returncode == 0
+    wait_for(lambda: not nodes.copies(), "both runs' saves to go")
+    assert not [*nodes.folder.glob(".*.partial")]
+
+
+@pytest.mark.parametrize("first", ["nodes", "command"])
+def test_a_job_that_has_finished_since_the_backup_is_done(scan, nodes, gate, first):
+    registry, backup = nodes.cluster.folder / "registry", nodes.folder / "backup"
+    words = "--save-every", 5, "--iterations", 10
+    nodes.start("ab")
+    with gate.shut(7):
+        recon = nodes.recon(scan, *words)
+        wait_for(lambda: nodes.saved() and nodes.progress().saved_iteration, "a save")
+        shutil.copytree(registry / "records", backup, ignore=shutil.ignore_patterns(".draft-*"))
+    assert recon.wait(120) == 0
+    nodes.stop("ab", signal.SIGINT)
+    JobRecords(nodes.cluster.registry, job_of(run := nodes.record().run)).delete_report(run)
+    shutil.rmtree(registry / "records")
+    backup.rename(registry / "records")
+    volume = (nodes.folder / "v.h5").read_bytes()
+    if first == "command":  # as if the nodes could not see the volume
+        Ledger(nodes.cluster.registry, job_of(nodes.record().run)).set_status(None, "failed")
+    nodes.start("ab")
+    if first == "nodes":
+        wait_for(lambda: nodes.record().status == "done", "the nodes to notice", 60)
+    said = (recon := nodes.recon(scan, *words)).communicate(timeout=120)[0]
+    assert (recon.returncode, nodes.record().status) == (0, "done"), said
+    assert (nodes.folder / "v.h5").read_bytes() == volume
 
 
 def test_a_run_is_not_cancelled_as_unsaved_while_a_disk_is_away(scan, nodes, gate):

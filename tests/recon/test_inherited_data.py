@@ -47,12 +47,7 @@ def test_a_wide_sample_whose_margin_is_now_filled_differently_is_solved_again(
         assert run.resumed_from and any("done again" in notice for notice in run.notices)
 
 
-UNSAID = pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="nothing on the disks says what it solved"
-)
-
-
-@pytest.mark.parametrize("until", ["a save", "the load", pytest.param("never", marks=UNSAID)])
+@pytest.mark.parametrize("until", ["a save", "the load"])
 def test_an_upgraded_job_resumes_without_its_registry(tmp_path, monkeypatch, until, gate):
     given = OPTIONS | {"lamino_angle": 0, "no_checks": True, "no_cache": True}
     solve = partial(nearhit.reconstruct, FOLDER / "level.h5", **given)
@@ -65,12 +60,27 @@ def test_an_upgraded_job_resumes_without_its_registry(tmp_path, monkeypatch, unt
             raise KeyboardInterrupt
 
     with unpacked(ARCHIVE, FOLDER):
-        if until != "never":
-            with gate.shut(400), monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
-                if until == "the load":
-                    at_start(tmp_path, patch, NO_ITERATIONS)
-                solve(out=out, save_every=10, progress=interrupt)
+        with gate.shut(400), monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+            if until == "the load":
+                at_start(tmp_path, patch, NO_ITERATIONS)
+            solve(out=out, save_every=10, progress=interrupt)
         shutil.rmtree(work / "registry")
         assert solve(out=out).resumed_from
         assert distance(read(out), read(solve(out=FOLDER / "fresh.h5").volumes[0])) < 1e-5
         assert not work.exists()
+
+
+@pytest.mark.parametrize("remedy", ["restore", "restart"])
+def test_one_that_loses_it_before_the_upgrade_stops_and_keeps_its_save(tmp_path, remedy):
+    given = OPTIONS | {"lamino_angle": 0, "no_checks": True, "no_cache": True}
+    solve = partial(nearhit.reconstruct, FOLDER / "level.h5", out=FOLDER / "level-out.h5", **given)
+    work = FOLDER / "level-out.h5.work"
+    with unpacked(ARCHIVE, FOLDER):
+        shutil.move(work / "registry", tmp_path)
+        for work_dir in None, work:
+            with pytest.raises(nearhit.NearhitError, match=r"saved iteration \d+ .*--restart"):
+                solve(work_dir=work_dir)
+        if remedy == "restore":
+            shutil.rmtree(work / "registry")
+            shutil.move(tmp_path / "registry", work)
+        assert bool(solve(restart=remedy == "restart").resumed_from) == (remedy == "restore")

@@ -56,7 +56,8 @@ def test_a_private_job_resumes_on_other_nodes(scan, tmp_path, uninterrupted, num
 
     saved = record_in(work).saved.iteration
     finish(start_recon(scan, out, *LONG, "--nodes", 2, "--report", report))
-    assert json.loads(report.read_text())["resumed_from"] == [saved]
+    was_committing = [[saved + 20]] * (number != signal.SIGTERM)
+    assert json.loads(report.read_text())["resumed_from"] in [[saved], *was_committing]
     assert distance(read(out), uninterrupted) < 1e-4
     assert not work.exists()
 

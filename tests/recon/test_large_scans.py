@@ -121,6 +121,20 @@ def test_a_copy_resumes_the_job(interrupted, tmp_path):
     assert {path.name for path in tmp_path.iterdir()} == {"copy.h5", "v.h5"}
 
 
+def test_a_touched_scan_resumes_though_its_band_follows_shifts(scan, tmp_path, gate):
+    def interrupt(progress):
+        if progress.saved_iteration:
+            raise KeyboardInterrupt
+
+    path = shutil.copy(scan, tmp_path / "scan.h5")
+    np.savetxt(table := tmp_path / "shifts.txt", [(0, n % 5 - 2) for n in range(len(read(path)))])
+    band = {"start_row": 8, "end_row": 30, "shifts_file": table, "no_checks": True}
+    with gate.shut(30), pytest.raises(KeyboardInterrupt):
+        solve(path, progress=interrupt, **band)
+    path.touch()
+    assert solve(path, **band).resumed_from
+
+
 def test_one_changed_pixel_makes_another_job_and_keeps_the_first(interrupted, tmp_path):
     original = shutil.copy(interrupted, tmp_path / "original.h5")
     with h5py.File(interrupted, "a") as file:

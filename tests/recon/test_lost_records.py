@@ -22,6 +22,7 @@ from nearhit.recon.queue import endings
 from nearhit.state.ledger import list_jobs
 from tests.recon import stopped_jobs
 from tests.recon.jobs import command, distance, read, wait_for
+from tests.recon.killed_commands import at_start
 from tests.recon.stopped_jobs import OPTIONS, stop_after
 
 
@@ -137,10 +138,13 @@ def test_cancel_deletes_the_saves_that_it_can_reach_and_names_the_rest(solve, tm
     assert f"{far.name}:{far.data_dir}/state/{job}" in said.stdout and near.name not in said.stdout
 
 
-def test_a_job_resumes_in_a_folder_that_has_moved(solve, tmp_path):
+@pytest.mark.parametrize("registry", ["kept", "lost"])
+def test_a_job_resumes_in_a_folder_that_has_moved(solve, tmp_path, registry):
     (before := tmp_path / "before").mkdir()
     saved = stop_after(solve, 10, out=before / "v.h5")
     after = before.rename(tmp_path / "after")
+    if registry == "lost":
+        shutil.rmtree(after / "v.h5.work/registry")
     assert solve(out=after / "v.h5").resumed_from[-1] >= saved
     assert os.listdir(after) == ["v.h5"]
 
@@ -252,3 +256,34 @@ def test_the_first_nodes_of_a_launch_make_no_copies_for_the_late_ones(solve, tmp
     with local.private(work, 2):
         time.sleep(2)
         assert set(work.glob("nodes/*/state/*/*.pack")) <= packs
+
+
+NO_RECEIPTS = """
+import sys, time
+def hold(_, given):
+    if given[:1] == ("commit.swapped",) and given[1]["iteration"] == 20:
+        time.sleep(3600)
+sys.addaudithook(hold)
+"""
+
+
+def test_a_backup_from_just_before_the_last_commit_does_not_cost_it(
+    solve, wanted, tmp_path, monkeypatch
+):
+    records, backup = tmp_path / "v.h5.work/registry/records", tmp_path / "backup"
+
+    def back_up_and_stop(progress):
+        if progress.saved_iteration == 10 and not backup.exists():
+            shutil.copytree(records, backup, ignore=shutil.ignore_patterns(".draft-*"))
+            solve.gate.open()
+        found = list_jobs(Cluster.open(tmp_path / "v.h5.work").registry).get(progress.id)
+        if found and found.saved_iteration == 20:
+            raise KeyboardInterrupt
+
+    with solve.gate.shut(15), monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        at_start(tmp_path, patch, solve.gate.code + NO_RECEIPTS)
+        solve(save_every=10, progress=back_up_and_stop)
+    shutil.rmtree(records)
+    backup.rename(records)
+    assert solve().resumed_from == [20]
+    assert distance(read(tmp_path / "v.h5"), wanted) < 1e-5

@@ -274,11 +274,28 @@ def test_parts_that_a_restored_run_writes_again_replace_the_first(rig, epochs):
     assert left() == ["v_y00032"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a crash before it leaves the same")
-def test_a_commit_without_receipts_outlasts_a_backup_of_the_save_before(rig, hooks):
+@pytest.mark.parametrize(("epochs", "down", "resumed"), [(0, (), 2), (1, (), 2), (0, ["n1"], 1)])
+def test_a_commit_without_receipts_outlasts_a_backup_of_the_save_before(
+    rig, hooks, epochs, down, resumed
+):
+    """But a save that may never have reached two disks doesn't replace one that has."""
     rig.save(savers := rig.new_epoch(), 1)
     restore = back_up(rig)
-    commit_without_receipts(rig, hooks, savers, 2)
+    commit_without_receipts(rig, hooks, rig.new_epoch() if epochs else savers, 2)
     restore()
-    recall(rig).catch_up(rig.ledger.read())
-    assert rig.resume()[1].iteration == 2
+    for name in down:
+        rig.stop(name)
+    recall(rig).finish_commit(rig.ledger.read())
+    assert rig.resume()[1].iteration == resumed
+
+
+@pytest.mark.parametrize("end", ["done", "cancelled"])
+def test_a_lost_run_is_ahead_of_a_new_one_unless_the_user_began_again(rig, end):
+    rig.ledger.set_status(None, "done") if end == "done" else discard(rig, JOB)
+    restore, lost = back_up(rig), rig.ledger.create(b"spec").run
+    rig.save(rig.new_epoch(), 50)
+    restore()
+    rig.ledger.create(b"spec")
+    rig.save(rig.new_epoch(), 5)
+    later = recall(rig).later_runs(rig.ledger.read())
+    assert [each.run for each in later] == [lost] * (end == "done")

@@ -10,7 +10,7 @@ An absent record, or one of another run, is no evidence.
 
 import os
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Sequence, Set
 
 import msgspec
 from msgspec.structs import replace
@@ -118,7 +118,8 @@ class Ledger:
             if record.status == "done" and after not in (None, record.run):
                 return record
             if not record.needs_state:  # the next epoch fences the earlier run's workers
-                record = JobRecord(run, epoch=record.epoch + 1, ended=_with_its_run(record))
+                new = JobRecord(run, epoch=record.epoch + 1, ended=_with_its_run(record))
+                record = replace(new, follows_a_finish=record.status == "done")
             replaced = sorted({*record.overwrites, *overwrites} - {record.run})
             record = replace(record, copies=copies or record.copies)
             return replace(record, status="running", message="", overwrites=replaced)
@@ -288,6 +289,16 @@ class Ledger:
             return replace(record, status="cancelled", saved=None, discarded=True)
 
         return self._change(give_up)
+
+    def end_rivals(self, run: str, rivals: Set[str]) -> JobRecord:
+        """Once `run` has finished, runs of its job that the registry has lost are of no use."""
+
+        def end(record: JobRecord) -> JobRecord:
+            if (record.run, record.status) != (run, "done"):
+                return record
+            return replace(record, ended=[*record.ended, *sorted(rivals - {run, *record.ended})])
+
+        return self._change(end)
 
     def note_epoch(self, record: JobRecord) -> None:
         """Before it is deleted. An old disk may return, and its run must not look the later."""

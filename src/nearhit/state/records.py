@@ -111,6 +111,8 @@ class JobRecord(msgspec.Struct, frozen=True):
     """The last team, while the epoch has none. It lists the recoveries so far."""
     copies: int | None = None
     """The number that a command last asked for."""
+    follows_a_finish: bool = False
+    """Whether the run before this one finished, and so was not given up."""
 
     def without_team(self, epoch: int) -> "JobRecord":
         former = self.team or self.former_team

@@ -6,12 +6,17 @@ import msgspec
 from msgspec.structs import replace
 
 from nearhit.cluster.handle import Cluster
+from nearhit.errors import NearhitError
 from nearhit.recon.command.same_request import Asked
 from nearhit.recon.job.findings import Alias
+from nearhit.recon.job.identity import outputs
 from nearhit.recon.job.migration import read_spec
+from nearhit.recon.job.options import Options
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.queue.capacity import solving_nodes
 from nearhit.scans.corrections import Corrections
+from nearhit.scans.volumes import staging
+from nearhit.scans.volumes.spec import VolumeSpec
 from nearhit.state.ledger import ALIAS, Ledger, job_of
 from nearhit.state.saves.recall import Recall
 
@@ -21,18 +26,36 @@ def alias_of(asked: Asked, spec: JobSpec) -> Alias:
 
 
 def restore(cluster: Cluster, asked: Asked, lost: Iterable[str]) -> bool:
-    """Record again one of the `lost` jobs that was last run by this command, if there is one.
+    """Record again those of the `lost` jobs that this command may have run. False if none.
 
     A job keeps its id through an upgrade, a move of its folder or a copy of its scan.
     """
+    restored = False
     for job in sorted(lost):
         disks = Recall(cluster, job, solving_nodes(cluster))
         for record in disks.later_runs(None)[:1]:
-            if (alias := _alias(disks, record.run)) and alias.job == asked.job:
+            alias = _alias(disks, record.run)
+            if alias and (alias.job == asked.job or asked.may_have_moved(read_spec(alias.spec))):
                 restore_spec(cluster, asked, disks, record.run)
                 disks.adopt(record.run, None)
-                return True
-    return False
+                restored = True
+    return restored
+
+
+def check_none_is_stranded(cluster: Cluster, options: Options, lost: Iterable[str]) -> None:
+    """Don't begin again beside a save for this output that only its lost record could explain."""
+    is_own_folder = not (options.cluster or options.work_dir)
+    volumes = [VolumeSpec(path, kind, (0, 0, 0)) for path, kind in outputs(options)]
+    for job in sorted(lost):
+        disks = Recall(cluster, job, solving_nodes(cluster))
+        for run in disks.runs:
+            saved = disks.furthest_unexplained(run)
+            if saved and (is_own_folder or any(staging.was_begun(v, run) for v in volumes)):
+                raise NearhitError(
+                    f"an earlier release saved iteration {saved} of job {job} for {options.out}, "
+                    f"but the registry of {cluster.spec} has lost what it solves. Restore the "
+                    "registry from any backup that lists the job, or pass --restart to begin again"
+                )
 
 
 def restore_spec(cluster: Cluster, asked: Asked, disks: Recall, run: str) -> None:

@@ -5,7 +5,7 @@ from importlib.metadata import version
 from typing import NamedTuple
 
 from nearhit.cluster.handle import Cluster
-from nearhit.recon.command import aliases, decisions, earlier_work
+from nearhit.recon.command import aliases, decisions, earlier_work, lost_runs
 from nearhit.recon.command.decisions import Step
 from nearhit.recon.command.new_job import NewJob
 from nearhit.recon.command.same_request import Asked
@@ -18,13 +18,13 @@ from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.queue.capacity import (
     solving_nodes,
 )
+from nearhit.recon.queue.lost_finish import note_if_finished
 from nearhit.scans.volumes import staging
 from nearhit.scans.volumes.spec import VolumeSpec
 from nearhit.state.errors import UnknownJob
 from nearhit.state.ledger import list_jobs
 from nearhit.state.records import JobRecord
 from nearhit.state.saves.recall import Recall
-from nearhit.state.saves.upkeep import available
 
 
 class Found(NamedTuple):
@@ -46,7 +46,7 @@ class Found(NamedTuple):
 
 
 def find_run(cluster: Cluster, asked: Asked, new: NewJob, options: Options) -> Found:
-    job, record, disks = _read(cluster, asked)
+    job, record, disks = _read(cluster, asked, options)
     job_records, earlier, stored = JobRecords(cluster.registry, job), list[VolumeSpec](), None
     is_collected = bool(record and record.status == "done" and job_records.collected(record).peek())
     step = decisions.next_step(record, options.restart, is_collected)
@@ -76,7 +76,7 @@ def find_run(cluster: Cluster, asked: Asked, new: NewJob, options: Options) -> F
     return Found(job, spec, disks, record, step, decisions.superseded(earlier, spec.volumes))
 
 
-def _read(cluster: Cluster, asked: Asked) -> tuple[str, JobRecord | None, Recall]:
+def _read(cluster: Cluster, asked: Asked, options: Options) -> tuple[str, JobRecord | None, Recall]:
     """The job's record is brought up to the save that the disks hold, if the registry lost that."""
     job = asked.find(records := list_jobs(cluster.registry))
     disks = Recall(cluster, job, solving_nodes(cluster))
@@ -84,17 +84,13 @@ def _read(cluster: Cluster, asked: Asked) -> tuple[str, JobRecord | None, Recall
     if is_unknown and aliases.restore(cluster, asked, disks.other_jobs - records.keys()):
         job = asked.find(records := list_jobs(cluster.registry))
         disks = Recall(cluster, job, solving_nodes(cluster))
-
-    def is_whole(run: JobRecord) -> bool:
-        return not available(cluster, job, run, solving_nodes(cluster))
-
-    later = disks.later_runs(record := records.get(job))
-    whole = list(filter(is_whole, later))
-    own = disks.catch_up(record) if whole and record and record.needs_state else None
-    if run := decisions.run_to_adopt(record, own if own and is_whole(own) else None, later, whole):
+    run, record = lost_runs.choose(cluster, job, disks, records.get(job))
+    if run:
         aliases.restore_spec(cluster, asked, disks, run)
-        return job, disks.adopt(run, record), disks
-    return job, own or (record and disks.catch_up(record)), disks
+        record = disks.adopt(run, record)
+    elif not (record or options.restart):
+        aliases.check_none_is_stranded(cluster, options, disks.other_jobs - records.keys())
+    return job, record and note_if_finished(cluster, record), disks
 
 
 def _report_of(found: Found, job_records: JobRecords) -> RunReport | None:

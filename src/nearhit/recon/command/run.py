@@ -15,6 +15,7 @@ from nearhit.errors import NearhitError
 from nearhit.recon.command import conflicts, reaching
 from nearhit.recon.command.background_call import Watcher
 from nearhit.recon.command.finding import Found
+from nearhit.recon.command.lost_runs import LateDisks
 from nearhit.recon.command.serving import Relay
 from nearhit.recon.command.watching import Watch
 from nearhit.recon.job import migration
@@ -36,7 +37,7 @@ from nearhit.scans.volumes import staging
 from nearhit.scans.volumes.target import target_of
 from nearhit.state.errors import UnknownJob
 from nearhit.state.ledger import Ledger
-from nearhit.state.records import copies_to_keep
+from nearhit.state.records import JobRecord, copies_to_keep
 from nearhit.state.saves.recall import Recall
 from nearhit.state.saves.upkeep import delete_in_folder, delete_saves
 
@@ -53,6 +54,7 @@ class Run:
         most = self.spec.most_nodes
         self._most_nodes = min(options.nodes or most, most)
         self._run, self._has_prepared = "", False
+        self._late_disks = LateDisks(cluster, self.job, found.disks)
 
     def nodes(self) -> list[Member]:
         if not (nodes := solving_nodes(cluster := self._cluster)):
@@ -67,8 +69,10 @@ class Run:
             copies = options.copies or (self._resumed.copies if self._resumed else None)
             settings = Settings(options.save_every, options.nodes, copies, options.device)
             orders = Orders(settings, (server.address,), has_scan=relay.has_scan)
+            may_go_over = options.cluster and relay.has_scan and not options.restart
+            late = self._late_disks if may_go_over else None
             yield Watch(
-                cluster, self.job, self._ticket(), orders, relay, watcher, not self._resumed
+                cluster, self.job, self._ticket(), orders, relay, watcher, not self._resumed, late
             )
 
     def conclude(self, report: RunReport, relay: Relay) -> None:
@@ -269,6 +273,13 @@ class Run:
             record = self._ledger.read()
             if done := record if record and record.status == "done" else None:
                 endings.release(self._cluster, self.job, done.run)
+                self._end_rivals(done)
             endings.forget_old_jobs(self._cluster)
             if done and self._options.cluster:
                 self._job_records.collected(done).post(True)
+
+    def _end_rivals(self, done: JobRecord) -> None:
+        if rivals := self._late_disks.runs - {done.run, *done.ended}:
+            for run in rivals.intersection(self._ledger.end_rivals(done.run, rivals).ended):
+                delete_saves(self._cluster, run)
+                endings.abandon_drafts(self._cluster, self.spec.gathered, run)

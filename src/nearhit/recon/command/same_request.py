@@ -145,6 +145,10 @@ class Asked:
             and not Findings(self._registry, record.run).samples.get()
         )
 
+    def may_have_moved(self, stored: JobSpec) -> bool:
+        """Whether a work folder's job differs from this one at most in where its outputs lie."""
+        return not self._options.cluster and stored.identity == self._identity
+
     def faulty_jobs(self) -> dict[str, str]:
         """The jobs that `find` passed over although this very command made them, and why."""
         found = self._differences.items()

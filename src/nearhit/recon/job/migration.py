@@ -39,6 +39,7 @@ from nearhit.scans.corrections import Corrections
 from nearhit.scans.prepare.references import measure_references
 from nearhit.scans.scan import Scan
 from nearhit.scans.slab import choose_slab
+from nearhit.scans.volumes import staging
 from nearhit.scans.volumes.reading import open_volume
 from nearhit.state.ledger import Ledger, finding_key
 from nearhit.state.records import JobRecord
@@ -101,13 +102,16 @@ def hold(registry: Registry, job: str) -> bool:
 
 
 def report_without_figures(job: str, spec: JobSpec, record: JobRecord) -> RunReport:
-    """Up to 0.2.0 a report was not synced, so a power cut could leave only the volume."""
-    with open_volume(spec.volumes[0].path) as volume:
+    """From the volumes alone. Up to 0.2.0 no report was synced, and a restore can lose one."""
+    paths = [staging.published_path(volume, record.run) or volume.path for volume in spec.volumes]
+    doubted = set(paths) - {volume.path for volume in spec.volumes}
+    with open_volume(paths[0]) as volume:
         parameters = dict(volume.parameters)
     return RunReport(
         job=job,
         scan=spec.source.path,
-        volumes=[volume.path for volume in spec.volumes],
+        volumes=paths,
+        doubts=dict.fromkeys(sorted(doubted), "the reason was lost with the job's record"),
         iterations=spec.problem.iterations,
         saved=record.saves,
         cache=spec.problem.tolerance is not None,

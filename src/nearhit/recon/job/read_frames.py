@@ -16,7 +16,7 @@ LABEL = "projections"
 """Among a volume's parameters."""
 
 
-class ReadFrames(msgspec.Struct, frozen=True):
+class ReadFrames(msgspec.Struct, frozen=True, omit_defaults=True):
     used: str
     """The digest that the nodes took."""
     left_out: tuple[int, ...]
@@ -24,19 +24,23 @@ class ReadFrames(msgspec.Struct, frozen=True):
     """The digest that the command took of the projections that are left out."""
     change_times: str
     """While the files have these, nothing needs to be read."""
+    reach: int = 0
+    """By how many rows its shifts had the nodes read beyond the chosen ones."""
 
     @classmethod
     def of(cls, spec: JobSpec, findings: Findings) -> Self | None:
         """None until the nodes have read the scan, and for a small one."""
         if not (spec.identity.files and (used := findings.content.get())):
             return None
-        left_out = (spec.source.corrections or Corrections()).dropped("projection")
-        return cls(used.hex(), tuple(left_out), spec.left_out_content, spec.change_times)
+        corrections = spec.source.corrections or Corrections()
+        left_out = tuple(corrections.dropped("projection"))
+        reach = max(map(abs, corrections.followed), default=0)
+        return cls(used.hex(), left_out, spec.left_out_content, spec.change_times, reach)
 
     def are_in(self, scan: Scan) -> bool:
         """Reads the scan through."""
         left_out = tuple(LeftOut("projection", number, "") for number in self.left_out)
-        scan = scan.with_corrections(Corrections(left_out))
+        scan = scan.with_corrections(Corrections(left_out, followed=(self.reach,)))
         return self.unused in ("", left_out_content(scan)) and self.used == content(scan).hex()
 
 

@@ -19,6 +19,7 @@ from nearhit.recon.job.records import JobRecords, Progress
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.queue import capacity
 from nearhit.recon.queue.admission import Queue
+from nearhit.recon.queue.lost_finish import note_if_finished
 from nearhit.recon.queue.team_choice import best_team, least_busy_first
 from nearhit.recon.worker import election_steps as steps
 from nearhit.recon.worker.absent_save import last_resort
@@ -169,7 +170,12 @@ class Elector:
     def _catches_up(self, record: JobRecord) -> bool:
         """Whether the disks knew of a later save, as they do after a registry is restored."""
         nodes = [worker.node for worker in self._free if worker.state is State.FREE]
-        return Recall(self._cluster, self._job, nodes).catch_up(record) != record
+        disks = Recall(self._cluster, self._job, nodes)
+        if disks.catch_up(record) != record:
+            return True
+        lives = {node.life for node in self._team.members}
+        all_stopped = lives.isdisjoint(node.life for node in nodes)
+        return all_stopped and disks.finish_commit(record) != record
 
     def _offer_own_save(self) -> None:
         """A spare's disk may hold part of a save that is further than the team has got.
@@ -195,6 +201,7 @@ class Elector:
         missing = available(cluster, job, record, reachable)
         if not (missing := missing and available(cluster, job, record, up)):
             return steps.SaveChecked([])
+        note_if_finished(cluster, record)
         return steps.SaveChecked(missing, last_resort(cluster, job, self._team.members))
 
     def _read_record(self) -> JobRecord | None:

@@ -9,6 +9,7 @@ of those two renames succeeds.
 """
 
 import errno
+import glob
 import math
 import os
 import shutil
@@ -154,6 +155,13 @@ def is_prepared(spec: VolumeSpec, run: str) -> bool:
     """Whether this process sees the folder that the command made."""
     nfs.refresh_way_to(folder := folder_of(spec, run))
     return os.path.exists(folder)
+
+
+@waits.on(waits.VOLUME)
+def was_begun(spec: VolumeSpec, run: str) -> bool:
+    """Whether that run has a folder for a volume of this name, whatever its shape and labels."""
+    stage = _stage(spec)
+    return any(stage.parent.glob(f"{glob.escape(stage.name.rsplit('.', 2)[0])}.*.partial/{run}"))
 
 
 @waits.on(waits.VOLUME)

@@ -19,11 +19,12 @@ from nearhit.state.disks.holdings import holdings
 from nearhit.state.disks.peers import CONNECT_SECONDS, FAN_OUT, Peers
 from nearhit.state.disks.protocol import Holdings
 from nearhit.state.disks.store import handoff_store
+from nearhit.state.errors import Fenced, SaveDelayed
 from nearhit.state.ledger import ALIAS, Ledger, job_of, may_delete
 from nearhit.state.records import JobRecord, Receipt, Saved
 from nearhit.state.saves.placement import disk_of
 from nearhit.state.saves.receipts import opened, sealed
-from nearhit.state.saves.upkeep import available
+from nearhit.state.saves.upkeep import available, is_on_two_disks
 
 
 @waits.on(waits.PEER)
@@ -88,10 +89,42 @@ class Recall:
             return self._ledger.skip_to_epoch(record.run, wrote)
         return record
 
+    def finish_commit(self, record: JobRecord) -> JobRecord:
+        """Take the save that the last team was committing. All of that team must have stopped.
+
+        It may have been committed, and the registry restored from just before.
+        """
+        if not (last := record.saved):
+            return record
+        found = [
+            _like(each, last, self._ledger.findings(record.run))
+            for each in self._uncommitted(record)
+            if each.saved.epoch >= record.epoch and each.saved.iteration > last.iteration
+            if is_on_two_disks(self._cluster, record.run, each.saved, self._members)
+        ]
+        if not found or self._ledger.read() != record:
+            return record
+        receipt = max(found, key=lambda each: each.saved.iteration)
+        if receipt.saved.epoch > record.epoch:
+            return self._ledger.adopt(record.run, receipt, self._last_epoch, record)
+        self._send_receipt(replace(record, saves=receipt.saves), receipt.saved)  # syncs its names
+        with suppress(Fenced, SaveDelayed):  # another worker was quicker
+            return self._ledger.commit(record.run, receipt.saved)
+        return record
+
+    @property
+    def runs(self) -> set[str]:
+        return {run for held in self._held for run in held.receipts}
+
+    def furthest_unexplained(self, run: str) -> int:
+        """The iteration that a run has saved, unless its receipts say what it solves. Else 0."""
+        stored = [saved.iteration for held in self._held for saved in held.manifests.get(run, ())]
+        return 0 if self.finding(run, ALIAS) else max(0, self.furthest(run), *stored)
+
     def later_runs(self, record: JobRecord | None) -> list[JobRecord]:
         """Saved runs that the registry has lost, the latest first."""
         found = []
-        for run in {run for held in self._held for run in held.receipts}:
+        for run in self.runs:
             is_known = record and (run == record.run or may_delete(run, record))
             receipt = None if is_known else self._newest(run)
             if receipt and (not record or self._was_lost(run, receipt.saved, record)):
@@ -99,10 +132,12 @@ class Recall:
         return sorted(found, key=lambda each: -each.epoch)
 
     def _was_lost(self, run: str, saved: Saved, record: JobRecord) -> bool:
-        """It began after `record` was written, or is ahead of a first run that began without it."""
+        """It began after `record` was written, or is ahead of a run that began without it."""
         if saved.epoch > record.epoch:
             return True
-        if record.ended or not record.needs_state or saved.epoch <= self._ledger.forgotten_epoch():
+        is_after_a_cancel = bool(record.ended) and not record.follows_a_finish
+        is_forgotten = saved.epoch <= self._ledger.forgotten_epoch()
+        if is_after_a_cancel or is_forgotten or not record.needs_state:
             return False  # the user may have given it up
         is_ahead = saved.iteration > (record.saved.iteration if record.saved else 0)
         return is_ahead and self._is_whole(JobRecord(run), saved)
@@ -124,9 +159,7 @@ class Recall:
         later = [each for each in self._uncommitted(last) if each.is_newer_than(last.saved)]
         later = [each for each in later if each.saved.iteration > receipt.saved.iteration]
         if (found := self._furthest_whole(last, later)) and self._ledger.read() == record:
-            saved = replace(found.saved, copies=receipt.saved.copies)
-            saved = replace(saved, is_linked=receipt.saved.is_linked)
-            receipt = Receipt(saved, found.saves, receipt.findings)
+            receipt = _like(found, receipt.saved, receipt.findings)
         return self._ledger.adopt(run, receipt, self._last_epoch, record)
 
     def _best(self, record: JobRecord, receipts: list[Receipt]) -> Receipt | None:
@@ -213,3 +246,9 @@ class Recall:
     def _receipts(self, run: str) -> list[Receipt]:
         stored = (each for held in self._held for each in held.receipts.get(run, ()))
         return opened(self._cluster, run, stored)
+
+
+def _like(found: Receipt, before: Saved, findings: dict[str, bytes]) -> Receipt:
+    """A manifest doesn't say how its save is kept, so the one before does."""
+    saved = replace(found.saved, copies=before.copies, is_linked=before.is_linked)
+    return Receipt(saved, found.saves, findings)

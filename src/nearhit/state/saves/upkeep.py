@@ -11,7 +11,7 @@ from nearhit.state.disks.peers import CONNECT_SECONDS, FAN_OUT, Peers
 from nearhit.state.disks.store import shared_stores
 from nearhit.state.errors import StateLost
 from nearhit.state.ledger import Ledger, may_delete
-from nearhit.state.records import JobRecord, PackContents, by_pack
+from nearhit.state.records import JobRecord, PackContents, Saved, by_pack
 from nearhit.state.saves.copies import Copies
 from nearhit.state.saves.placement import Placement, disk_of, live_disks
 
@@ -28,6 +28,17 @@ def available(cluster: Cluster, job: str, record: JobRecord, reachable: list[Mem
         return copies.missing(by_pack(copies.manifest(record.saved).tiles))
     except (StateLost, TimeoutError):
         return [PackContents(record.saved.manifest.pack, [record.saved.manifest]).describe()]
+
+
+@waits.on(waits.PEER)
+def is_on_two_disks(cluster: Cluster, run: str, saved: Saved, members: list[Member]) -> bool:
+    """Whether every pack has the copies that a commit needs."""
+    placement = Placement(disk_of(member) for member in members)
+    copies = Copies(Peers(cluster.secret, run, None), placement, cluster.folder)
+    with suppress(StateLost, TimeoutError):
+        packs = {tile.pack for tile in (*copies.manifest(saved).tiles, saved.manifest)}
+        return all(placement.counts(copies.holders(pack)) for pack in packs)
+    return False
 
 
 def free_space(cluster: Cluster, members: list[Member]) -> list[tuple[Member, protocol.Space]]:
