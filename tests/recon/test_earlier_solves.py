@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from benchmarks.changing_beam import SLICES, Plate
 from nearhit.errors import NearhitError
-from nearhit.recon.command.earlier_work import reviewed
+from nearhit.recon.command.earlier_work import for_collecting, reviewed
 from nearhit.recon.command.new_job import Laps, NewJob
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.scan_stamp import ScanStamp
@@ -29,7 +29,14 @@ def resume(path, binning=0, fitted=False, change=lambda stored: stored, **option
             stored = replace(stored, survey=replace(stored.survey, grid=None, cut_at=()))
         unset = Mock(get=lambda: None)
         findings = Mock(settled=unset, beam=unset, misread=unset)
-        return reviewed(change(stored), new, findings, checks=True).read_by
+        doubt = for_collecting(stored := change(stored), findings).doubt
+        try:
+            resumed = reviewed(stored, new, findings, checks=True)
+        except NearhitError:
+            assert doubt, "`jobs collect` must doubt what `recon` refuses"
+            raise
+        assert not doubt
+        return resumed.read_by
 
 
 def test_binning_filled_the_empty_pixels_of_a_low_dose(tmp_path):
@@ -58,6 +65,32 @@ def test_the_survey_missed_a_part_that_leaves_the_view(tmp_path):
     assert resume(path)
     with pytest.raises(NearhitError, match=r"leaves the view.*--restart"):
         resume(path, fitted=True)
+
+
+def test_a_dense_pin_misled_the_margin_of_a_wide_body(tmp_path):
+    def write(pin):
+        def chords(at, radius):
+            return 2 * np.sqrt(np.maximum(radius**2 - at**2, 0))
+
+        degrees, columns = np.arange(0, 360, 4.0), np.arange(64) - 32
+        swing = 10 * np.sin(np.radians(degrees))[:, None, None]
+        shadow = 0.002 * chords(columns, 45) + pin * chords(columns - swing, 3) + np.zeros((12, 1))
+        lights = np.exp(-shadow), 1 + 0 * shadow[:20], 0 * shadow[:4]
+        parts = map(np.random.default_rng(1).poisson, (3e4 * light for light in lights))
+        made = Made(*(part.astype("u2") for part in parts), degrees, shadow)
+        return write_exchange(tmp_path / f"{pin}.h5", made)
+
+    assert resume(write(0.004), lamino_angle=0)
+    with pytest.raises(NearhitError, match=r"dense part misled.*--restart"):
+        resume(write(0.3), lamino_angle=0)
+
+
+def test_a_sweeps_first_weight_filled_in_the_data(tmp_path):
+    simulate(path := tmp_path / "s.h5", size=48, slices=8, angles=60)
+    assert resume(path, tv_weight=(10.0, 1.0))
+    assert resume(path, tv_weight=(1.0, 10.0), ray_weights="counts")
+    with pytest.raises(NearhitError, match=r"later weights.*--restart"):
+        resume(path, tv_weight=(10.0, 1.0), ray_weights="counts")
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only the nodes fit a beam")

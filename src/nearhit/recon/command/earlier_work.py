@@ -7,9 +7,13 @@ from importlib.metadata import version
 import numpy as np
 from msgspec.structs import replace
 
+from nearhit.checks.geometry.roll import corners_to_fill
 from nearhit.checks.instrument import corrected
 from nearhit.errors import NearhitError
 from nearhit.lamino.operators.fbp import angle_weights, view_weights
+from nearhit.lamino.solver.dense_parts import without_dense_parts
+from nearhit.lamino.solver.survey import DEFAULT_TV_WEIGHT, Survey, choose_grid
+from nearhit.recon.command.few_views import few_views, look_at_views
 from nearhit.recon.command.new_job import NewJob
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.scan_stamp import ScanStamp
@@ -26,6 +30,7 @@ _LOOSER_CACHE = (
     "light parts; --restart avoids that"
 )
 _VIEWS = 32
+_COARSE_COLUMNS = 32
 _MATERIAL = 0.01
 """The relative L2 distance between two readings, or the share of views that only one of them uses,
 from which the volumes may differ by the 1% that is allowed."""
@@ -39,14 +44,11 @@ def reviewed(stored: JobSpec, new: NewJob, findings: Findings, checks: bool) -> 
         why = f"a new job would stop: {today}"
     else:
         ours = new.scan_with(today.source.corrections or Corrections())
-        solved = stored.settle(findings.settled.get())
-        why = _difference(theirs, ours, not _is_up_to_0_4(stored))
-        why = why or _too_narrow(solved, today) or _known_fault(solved, findings)
+        why = _fault(stored, findings, theirs, ours, today.survey)
         if not (why := why or (not checks and findings.misread.get()) or ""):
             unused = stored.left_out_content or left_out_content(theirs)
             doubt = stored.doubt or today.doubt
-            if stored.problem.tolerance and _is_up_to_0_4(stored):
-                stored = replace(stored, notices=(*stored.notices, _LOOSER_CACHE))
+            stored = _with_cache_notice(stored)
             return replace(stored, read_by=today.release, doubt=doubt, left_out_content=unused)
     if checks:
         findings.misread.renew(why)
@@ -65,8 +67,8 @@ def for_collecting(stored: JobSpec, findings: Findings) -> JobSpec:
     """Its scan may be lost, so no job is refused. One that may be wrong is doubted."""
     if stored.read_by == version("nearhit"):
         return stored
-    solved = stored.settle(findings.settled.get())
-    why = findings.misread.get() or _known_fault(solved, findings) or _read_again(stored)
+    solved, stored = stored.settle(findings.settled.get()), _with_cache_notice(stored)
+    why = findings.misread.get() or _known_fault(solved, findings) or _read_again(stored, findings)
     began = f"nearhit {stored.release} began this job"
     if why is None:
         notice = f"{began}, and without its scan it can't be checked for that release's faults"
@@ -74,29 +76,60 @@ def for_collecting(stored: JobSpec, findings: Findings) -> JobSpec:
     return replace(stored, doubt=stored.doubt or (why and f"{began}, and {why}"))
 
 
-def _read_again(stored: JobSpec) -> str | None:
-    """How today's reading differs. None if the job's files are not here."""
+def _read_again(stored: JobSpec, findings: Findings) -> str | None:
+    """What today's reading holds against the job. None if its files are not here."""
     asked = stored.request
     with suppress(NearhitError), open_any(replace(stored.source, corrections=None)) as scan:
         if ScanStamp(scan).text != stored.scan_stamp:
             return None
         try:
             ours = corrected(scan, asked.checks, aligns=asked.aligns, tilt=asked.tilt)
+            seen = look_at_views(ours, asked.tilt, not stored.problem.direct, asked.checks)
         except NearhitError as refusal:
             return f"a new job would stop: {refusal}"
         theirs = scan.with_corrections(stored.source.corrections or Corrections())
-        return _difference(theirs, ours, not _is_up_to_0_4(stored))
+        fringes = "" if "allow_negative" in stored.identity.options else seen.fringes
+        return _fault(stored, findings, theirs, ours, seen.survey) or fringes
     return None
+
+
+def _fault(stored: JobSpec, findings: Findings, theirs: Scan, ours: Scan, today: Survey) -> str:
+    """All that the scan, as the job read it and as a new one would, shows to be wrong."""
+    solved = stored.settle(findings.settled.get())
+    return (
+        _difference(theirs, ours, not _is_up_to_0_4(stored))
+        or _too_narrow(stored, today)
+        or _known_fault(solved, findings)
+        or _misled_margin(solved, ours)
+    )
+
+
+def _with_cache_notice(stored: JobSpec) -> JobSpec:
+    if stored.problem.tolerance and _is_up_to_0_4(stored) and _LOOSER_CACHE not in stored.notices:
+        return replace(stored, notices=(*stored.notices, _LOOSER_CACHE))
+    return stored
 
 
 def _is_up_to_0_4(stored: JobSpec) -> bool:
     return stored.release.startswith(("0.1.", "0.2.", "0.3.", "0.4."))
 
 
-def _too_narrow(solved: JobSpec, today: JobSpec) -> str:
-    lacks_a_margin = today.survey.is_wide and not solved.survey.grid
-    is_offset = today.problem.geometry.offset_scan and not solved.problem.geometry.offset_scan
-    if lacks_a_margin or (is_offset and not solved.survey.cut_at):
+def _misled_margin(solved: JobSpec, ours: Scan) -> str:
+    if not (_is_up_to_0_4(solved) and solved.density_notice):
+        return ""
+    views = few_views(ours, Preparer(ours.source, ours.references())).swapaxes(1, 2)
+    parts = np.array_split(views, min(_COARSE_COLUMNS, ours.width), axis=1)
+    coarse = np.stack([part.mean(axis=1) for part in parts], axis=1)
+    if without_dense_parts(coarse) is coarse:
+        return ""
+    return "a dense part misled its estimate of the wide sample's density"
+
+
+def _too_narrow(stored: JobSpec, today: Survey) -> str:
+    g, tilt = stored.problem.geometry, stored.request.tilt
+    _, offset_scan = choose_grid(today, g.angles, tilt, g.width, g.axis, stored.problem.direct)
+    lacks_a_margin = today.is_wide and not stored.survey.grid
+    if lacks_a_margin or (offset_scan and not g.offset_scan and not stored.survey.cut_at):
         return "it takes the sample to fit the detector, though a part of it leaves the view"
     return ""
 
@@ -116,6 +149,10 @@ def _known_fault(solved: JobSpec, findings: Findings) -> str:
         return "its detector blur joins the top of the frames to their bottom"
     if findings.beam.get() and solved.gaps:
         return "it filled the detector's gaps before it corrected the beam"
+    first, *later = solved.problem.tv_weights
+    is_refilled = g.refilled or solved.gaps or solved.request.weighs_rays
+    if later and first != DEFAULT_TV_WEIGHT and (is_refilled or corners_to_fill(g) is not None):
+        return "the sweep's later weights use data that was filled in under its first"
     return ""
 
 
