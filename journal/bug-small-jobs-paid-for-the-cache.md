@@ -33,3 +33,18 @@ Time over that of `--no-cache`, with default settings on a quiet 32-core machine
 **What remains.** The phantoms of 256 pixels keep the cache, since their hits are promised too. On 32 cores they gain nothing from it. Nor can the command know beforehand that a dense part or weak TV will take the hits.
 
 Tests: `tests/recon/test_exact_choice.py`.
+
+## With the one low limit
+
+[Fewer hits](one-low-limit.md) brought the bug back for larger jobs. We looked for a count that tells where the cache pays on one machine.
+These are chips with half as many views as columns, on 4 cores of a busy machine. Each ratio is between medians of three runs in turn, or of two for the last.
+
+| Volume | 384²×16 | 512²×16 | 1024²×24 | 512²×48 | 320²×80 | 512²×128 | 384²×256 | 768²×96 |
+|---|---|---|---|---|---|---|---|---|
+| Hits | 11% | 10% | 6% | 16% | 21% | 23% | 25% | 22% |
+| Time over `--no-cache`'s | 1.21 | 1.30 | 1.31 | 1.33 | 1.19 | 1.24 | 1.25 | 1.22 |
+
+A slab under a sixteenth of its grid's width gets hardly any hits, so on one machine it is now solved exactly (`test_a_thin_job_keeps_the_cache_only_over_sockets`).
+
+For the others the attempt failed. No width, thickness or number of planes gave under 1.05, and on 32 cores the same 512²×128 volume has taken 0.95 to 1.10.
+The only rule that would hold is to turn reuse off on one machine altogether.

@@ -6,7 +6,9 @@
 import numpy as np
 import pytest
 
+import nearhit
 from benchmarks.reuse.trials import Case, Trial
+from nearhit.engine.payoff import ALWAYS_CACHE_VARIABLE
 from nearhit.scans.volumes.drift import CONTRAST_LIMIT, SAMPLE_DRIFT_LIMIT, measure_drift
 from tests.engine.team import on_team
 
@@ -39,15 +41,25 @@ def test_no_tolerance_spoils_them_in_a_short_solve(iterations):
         assert outcome.contrast < 0.02, outcome
 
 
-STRONG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="errors grow with the weight")
-
-
-@pytest.mark.parametrize("tv", [1, pytest.param(10, marks=STRONG)])
-def test_they_keep_it_in_a_noisy_scan_under_any_usual_weight(tv):
+@pytest.mark.parametrize(
+    ("tv", "dose", "iterations", "bright"),
+    [(1, 200, 160, 0), (2, 200, 80, 15), (3, 1e4, 80, 15), (10, 200, 160, 0)],
+)
+def test_they_keep_it_in_a_noisy_scan_under_any_usual_weight(
+    tv, dose, iterations, bright, monkeypatch
+):
     """The features have about 200 millionths of the 99th percentile's density."""
-    solve = {"tv": tv, "iterations": 160, "nonnegative": False}
-    case = Case("beads", tilt=6, contrast=0.0003, dose=200, slices=24, seed=4, **solve)
-    outcome, _ = Trial(case).in_recon()
+    monkeypatch.delenv(ALWAYS_CACHE_VARIABLE)
+    solve = {"tv": tv, "iterations": iterations, "nonnegative": False, "bright": bright}
+    trial = Trial(Case("beads", tilt=6, contrast=0.0003, dose=dose, slices=24, seed=4, **solve))
+    scan, frames = trial.simulator, trial.simulator.attenuation()
+    geometry = nearhit.Geometry(scan.degrees, 6, frames.shape[1:], 24, scan.axis)
+    volume, exact = (
+        nearhit.solve(frames, geometry, iterations, tv_weight=tv, allow_negative=True, **how)
+        for how in ({"tolerance": 0.099}, {"no_cache": True})
+    )
+    outcome = trial.judge(volume, 0, 0, exact)
+    assert outcome.local or tv > 1  # the default weight uses the cache
     assert outcome.contrast < CONTRAST_LIMIT, outcome
     assert outcome.local < 30e-6, outcome  # rounding decides whether it lands on a feature
 

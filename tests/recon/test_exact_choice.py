@@ -20,12 +20,12 @@ def as_for_users(monkeypatch):
 
 
 def solve(folder, name="volume.h5", **options):
-    common = {"lamino_angle": TILT, "slices": 8, "iterations": 80, "nodes": 2, "no_checks": True}
+    common = {"lamino_angle": TILT, "slices": 20, "iterations": 80, "nodes": 2, "no_checks": True}
     return nearhit.reconstruct(folder / "scan.h5", out=folder / name, **common | options)
 
 
 def write(folder, size, **scan):
-    case = Case(size=size, slices=8, angles=32, markers=6, marker_radius=0.01, **scan)
+    case = Case(size=size, slices=20, angles=32, markers=6, marker_radius=0.01, **scan)
     write_scan(simulator_of(case), folder / "scan.h5")
 
 
@@ -62,6 +62,22 @@ def test_typing_the_default_tolerance_gives_the_same_job_and_volume(size, memory
 def test_an_untilted_job_is_solved_exactly_even_over_sockets(memory, tmp_path):
     write(tmp_path, 320, tilt=0)
     assert says_so(solve(tmp_path, lamino_angle=0, memory=memory))
+
+
+@pytest.mark.parametrize(
+    "job", [{"tv_weight": 1.5}, {"tv_weight": [1, 10], "memory": "1G", "tolerance": 0}], ids=str
+)
+def test_so_is_one_with_strong_tv_under_any_tolerance(job, tmp_path):
+    write(tmp_path, 320)
+    run = solve(tmp_path, **job)
+    assert not run.cache and any("--tv-weight over 1" in notice for notice in run.notices)
+
+
+@pytest.mark.parametrize("memory", [None, "1G"])
+def test_a_thin_job_keeps_the_cache_only_over_sockets(memory, tmp_path):
+    write(tmp_path, 320)
+    run = solve(tmp_path, slices=8, memory=memory)
+    assert run.cache == bool(memory) != says_so(run)
 
 
 @pytest.mark.parametrize("name", ["volume.h5", "volume.zarr", "volume.tiff"])

@@ -5,8 +5,8 @@ from msgspec.structs import replace
 
 from nearhit.arrays.instrument import Frames, axis_of
 from nearhit.checking import BadArgument, count, number
-from nearhit.engine.error_limits import check_tv_weights, is_default, tolerance_for
-from nearhit.engine.payoff import reuse_pays
+from nearhit.engine.error_limits import check_tv_weights, tolerance_for
+from nearhit.engine.payoff import uses_cache
 from nearhit.engine.problem import Problem
 from nearhit.errors import NearhitError
 from nearhit.lamino.solver.grid import solved_geometry
@@ -42,7 +42,7 @@ def make_problem(
     except NearhitError as error:
         raise BadArgument(str(error).replace("--tv-weight", "tv_weight")) from None
     exact = Problem(solved, weights, int(iterations), not allow_negative, None)
-    if no_cache or (is_default(tolerance) and not reuse_pays(exact, found, over_sockets=False)):
+    if no_cache or not uses_cache(exact, found, tolerance, over_sockets=False):
         return exact, found
     return replace(exact, tolerance=tolerance_for(tolerance, iterations)), found
 

@@ -3,14 +3,16 @@
 from msgspec.structs import replace
 
 from nearhit.cluster.membership.member import Member
-from nearhit.engine.error_limits import is_default
-from nearhit.engine.payoff import reuse_pays
+from nearhit.engine.payoff import has_strong_tv, uses_cache
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.spec import JobSpec
 
 _EXACT = (
-    "the cache would not pay on this small, short, untilted or very uneven job, so it is "
+    "the cache would not pay on this small, thin, short, untilted or very uneven job, so it is "
     "solved exactly; a --tolerance other than 0.1 keeps the cache on in a new job"
+)
+_STRONG_TV = (
+    "at a --tv-weight over 1 the cache could change faint features, so this job is solved exactly"
 )
 
 
@@ -19,12 +21,13 @@ def exact_unless_reuse_pays(spec: JobSpec, options: Options, nodes: list[Member]
     over_sockets = len({n.host for n in nodes}) != 1 or any(n.memory for n in nodes)
     solved = (zoom.coarse, zoom.fine) if (zoom := spec.zoom) else (spec.problem.geometry,)
     problems = [replace(spec.problem, geometry=geometry) for geometry in solved]
-    pays = any(reuse_pays(problem, spec.survey, over_sockets) for problem in problems)
-    if pays or not is_default(options.tolerance):
+    if any(uses_cache(each, spec.survey, options.tolerance, over_sockets) for each in problems):
         return spec
     return replace(spec, problem=replace(spec.problem, tolerance=None))
 
 
 def notices(spec: JobSpec, options: Options) -> list[str]:
     is_exact = spec.problem.tolerance is None and not spec.problem.direct
-    return [_EXACT] if is_exact and not options.no_cache else []
+    if not is_exact or options.no_cache:
+        return []
+    return [_STRONG_TV if has_strong_tv(spec.problem) else _EXACT]
