@@ -24,8 +24,10 @@ Of 1,056 propagated scans with fresh seeds, these are over 10 points worse than 
 | A twentieth of its δ/β, 16 or 30 rows | 140 | 40 | 46 | 22 | 18 |
 | The same, 1 or 4 rows | 148 | 66 | 52 | 14 | 21 |
 
+A second independent test, which a model ran, found that a gap marked with 65535 just beyond the band passed for air, so that the last slice had 0.57 of its density. Screening sees only the chosen rows, so the others are now searched for such marks. It also found that unequal exposures switched the first fix off; slopes don't depend on them.
+
 **What failed.** Ending at the quietest row before one that is level only without the filter kept the first fix's faults. The vertical slope alone cut a sixth of plain cones. A limit of 10 or 20% cut spheres.
 
-**Still open.** A holder that touches the sample, or holders on both sides of a thin band, can still cast a halo, as they do in the whole frame. A level layer with graded faces can be cut.
+**Still open.** A holder that touches the sample, or holders on both sides of a thin band, can still cast a halo, as they do in the whole frame. A level layer with graded faces can be cut. A fault that lies between the eight views is missed.
 
 **Test.** `tests/recon/test_options_together.py`, with an expected failure for a holder that touches the sample.

@@ -74,6 +74,16 @@ def test_the_filter_does_not_draw_on_rows_outside_the_beam(tmp_path):
     assert distance(band, lit[4:8]) < 0.002
 
 
+@pytest.mark.parametrize("marked", [["data"], ["data", "data_white"]])
+def test_a_marked_gap_beside_a_band_is_not_taken_for_air(tmp_path, marked):
+    options = PAGANIN | {"start_row": 24, "end_row": 40}
+    dead = prepared(write(tmp_path, views(64, 0), abs(np.arange(64)[:, None] - 44) > 4), **options)
+    with h5py.File(path := write(tmp_path, views(64, 0)), "a") as file:
+        for name in marked:
+            file[f"exchange/{name}"][:, 40:49] = 65535
+    assert distance(prepared(path, **options), dead) < 0.005
+
+
 def test_the_beams_edge_does_not_move_a_bands_bins(tmp_path):
     seen, options = views(64, 1, radius=0), PAGANIN | {"start_row": 28, "end_row": 36, "binning": 1}
     odd, even = (

@@ -8,6 +8,7 @@ import numpy as np
 from nearhit.errors import NearhitError
 from nearhit.scans.corrections import Block
 from nearhit.scans.frames import Frames, in_threads, thread_count
+from nearhit.scans.prepare.pixel_values import few_of, find_gaps
 
 _ZINGER, _LEAST_ZINGER = 8, 20  # times the usual gap between the two largest values, and counts
 _MOST_ZINGERS = 0.02  # of the pixels
@@ -97,15 +98,21 @@ def with_more_rows(
     """From the chosen rows' `own` references to those of more `rows`, which may lack a beam."""
     chosen = np.isin(rows, projections.rows)
     projections, dark = replace(projections, rows=rows), b""
-    if flats is None:
-        frame = projections.read(0, 1)[0]
-        response, lit = np.ones(frame.shape, "<f4"), np.isfinite(frame).mean(axis=1) > 0.5
+    frames, wider = few_of(projections, 3), flats and replace(flats, rows=rows)
+    gaps = np.zeros(projections.frame_shape, bool)  # screening has seen only the chosen rows
+    for marked in find_gaps(frames, few_of(wider, 3) if wider else None).values():
+        gaps[~chosen] |= marked[~chosen]
+    if wider is None:
+        response = (~gaps).astype("<f4")
+        lit = (np.isfinite(frames[0]) & ~gaps).mean(axis=1) > 0.5
     else:
-        wider = replace(flats, rows=rows), darks and replace(darks, rows=rows)
-        mean, response, _ = _dark_and_response(projections, *wider, zingers=False)
+        darks = darks and replace(darks, rows=rows)
+        mean, response, _ = _dark_and_response(projections, wider, darks, zingers=False)
+        response[gaps] = 0
         light = np.median(np.nan_to_num(response), axis=1)
         dark, lit = mean[view].tobytes(), light > LIT * np.median(light[chosen])
-    stored = _without(dead, response, rows)[view].tobytes() if flats or dead else b""
+    is_needed = flats or dead or gaps.any()
+    stored = _without(dead, response, rows)[view].tobytes() if is_needed else b""
     spans = (np.flatnonzero(marks[view[0]]).tolist() for marks in (chosen, chosen | lit))
     inner, outer = ((span[0], span[-1] + 1) for span in spans)
     return References(dark, stored, projections.frame_shape, own.noise, inner, outer, own.variance)
