@@ -12,23 +12,25 @@ from nearhit.recon.command.earlier_work import for_collecting, reviewed
 from nearhit.recon.command.new_job import Laps, NewJob
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.scan_stamp import ScanStamp
+from nearhit.recon.job.spec import Settled
 from nearhit.scans import open_scan
 from nearhit.scans.source import ScanSource
+from tests.lamino.pillars import pillar_views
 from tests.recon.jobs import TILT, simulate
 from tests.scans.making import Made, write_exchange
 from tests.scans.screened import DEGREES, TRUTH
 
 
-def resume(path, binning=0, fitted=False, change=lambda stored: stored, **options):
+def resume(path, source=None, fitted=False, change=lambda stored: stored, beam=None, **options):
     options = Options(**{"lamino_angle": TILT, "out": f"{path}.v.h5", "slices": "all"} | options)
-    with open_scan(ScanSource(str(path), binning=binning)) as scan:
+    with open_scan(ScanSource(str(path), **source or {})) as scan:
         new = NewJob(scan, ScanStamp(scan), options, Laps(0))
         new.begin()
         stored = replace(new.outcome(), release="0.4.0", read_by="")
         if fitted:
             stored = replace(stored, survey=replace(stored.survey, grid=None, cut_at=()))
         unset = Mock(get=lambda: None)
-        findings = Mock(settled=unset, beam=unset, misread=unset)
+        findings = Mock(settled=unset, beam=Mock(get=lambda: beam), misread=unset)
         doubt = for_collecting(stored := change(stored), findings).doubt
         try:
             resumed = reviewed(stored, new, findings, checks=True)
@@ -46,9 +48,9 @@ def test_binning_filled_the_empty_pixels_of_a_low_dose(tmp_path):
         made = Made(*(part.astype("u2") for part in parts), DEGREES, TRUTH)
         return write_exchange(tmp_path / f"{photons}.h5", made)
 
-    assert resume(write(5000), binning=1)
+    assert resume(write(5000), {"binning": 1})
     with pytest.raises(NearhitError, match=r"corrected frames differ.*--restart"):
-        resume(write(4), binning=1)
+        resume(write(4), {"binning": 1})
 
 
 def test_a_tilted_backprojection_weighed_all_views_alike(tmp_path):
@@ -93,7 +95,6 @@ def test_a_sweeps_first_weight_filled_in_the_data(tmp_path):
         resume(path, tv_weight=(10.0, 1.0), ray_weights="counts")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only the nodes fit a beam")
 def test_a_sagging_beam_stayed_in_a_wide_sample(tmp_path):
     """`test_changing_beam.py` shows that this sag, unfitted, costs over 20% of the contrast."""
 
@@ -102,8 +103,40 @@ def test_a_sagging_beam_stayed_in_a_wide_sample(tmp_path):
         return replace(stored, release="0.3.0", source=source)
 
     scan, _ = Plate(0, "stepped", False, "steady").scan()
+    given = {"lamino_angle": scan.tilt, "slices": SLICES}
+    scan.write(path := tmp_path / "steady.h5")
+    assert resume(path, change=unfitted, **given)
     beam = 1 - 0.1 * np.sin(np.radians(scan.degrees) / 2) ** 4
     scan.data[:] = np.rint((scan.data - 100.0) * beam[:, None, None] + 100)
     scan.write(path := tmp_path / "s.h5")
-    with pytest.raises(NearhitError, match="--restart"):
-        resume(path, change=unfitted, lamino_angle=scan.tilt, slices=SLICES)
+    for earlier in {"change": unfitted}, {"beam": ""}, {"beam": "made 96.0% to 100.0% of"}:
+        with pytest.raises(NearhitError, match=r"would have fitted.*--restart"):
+            resume(path, **earlier, **given)
+    assert resume(path, beam="made 90.0% to 100.0% of", **given)
+
+
+def test_an_alignment_left_a_pillars_vertical_jitter(tmp_path):
+    def having_found(ways):
+        table = tuple(map(tuple, (shifts * ways).tolist()))
+        return lambda stored: stored.settle(Settled(48, 0, (16, 0), shifts=table))
+
+    shifts = np.random.default_rng(0).normal(size=(len(DEGREES), 2))
+    shadow = pillar_views(np.radians(DEGREES), shifts, 16, contrast=1)
+    lights = np.exp(-shadow), 1 + 0 * shadow[:8], 0 * shadow[:4]
+    parts = map(np.random.default_rng(1).poisson, (3e4 * light for light in lights))
+    path = write_exchange(
+        tmp_path / "s.h5", Made(*(p.astype("u2") for p in parts), DEGREES, shadow)
+    )
+    assert resume(path, change=having_found((1, 1)), lamino_angle=0, align=True)
+    with pytest.raises(NearhitError, match=r"alignment left.*--restart"):
+        resume(path, change=having_found((1, 0)), lamino_angle=0, align=True)
+
+
+def test_a_bands_phase_filter_is_wrong_only_if_the_rows_beside_it_matter(tmp_path):
+    fringes = {"propagation_distance": 50.0, "attenuation": 0.1, "dose": 1e6}
+    simulate(path := tmp_path / "s.h5", size=48, slices=8, height=48, angles=60, **fringes)
+    source = {"retrieve_phase_method": "paganin", "retrieve_phase_delta_beta": 100.0}
+    source |= {"pixel_size": 1.6, "start_row": 4}
+    assert resume(path, source | {"end_row": 44})
+    with pytest.raises(NearhitError, match=r"corrected frames differ.*--restart"):
+        resume(path, source | {"end_row": 28})

@@ -13,6 +13,7 @@ from nearhit.errors import NearhitError
 from nearhit.lamino.operators.fbp import angle_weights, view_weights
 from nearhit.lamino.solver.dense_parts import without_dense_parts
 from nearhit.lamino.solver.survey import DEFAULT_TV_WEIGHT, Survey, choose_grid
+from nearhit.recon.command.earlier_fits import other_fit
 from nearhit.recon.command.few_views import few_views, look_at_views
 from nearhit.recon.command.new_job import NewJob
 from nearhit.recon.job.findings import Findings
@@ -70,6 +71,9 @@ def for_collecting(stored: JobSpec, findings: Findings) -> JobSpec:
     solved, stored = stored.settle(findings.settled.get()), _with_cache_notice(stored)
     why = findings.misread.get() or _known_fault(solved, findings) or _read_again(stored, findings)
     began = f"nearhit {stored.release} began this job"
+    has_filter = (stored.source.corrections or Corrections()).phase_length
+    if why is None and has_filter and stored.cropped and _is_up_to_0_4(stored):
+        why = "its phase filter saw only the chosen rows"
     if why is None:
         notice = f"{began}, and without its scan it can't be checked for that release's faults"
         return replace(stored, notices=(*stored.notices, notice))
@@ -101,6 +105,7 @@ def _fault(stored: JobSpec, findings: Findings, theirs: Scan, ours: Scan, today:
         or _too_narrow(stored, today)
         or _known_fault(solved, findings)
         or _misled_margin(solved, ours)
+        or other_fit(solved, findings, theirs, ours)
     )
 
 
@@ -136,15 +141,13 @@ def _too_narrow(stored: JobSpec, today: Survey) -> str:
 
 def _known_fault(solved: JobSpec, findings: Findings) -> str:
     """What its release did wrongly with the same frames."""
-    g, corrections = solved.problem.geometry, solved.source.corrections or Corrections()
+    g = solved.problem.geometry
     if not _is_up_to_0_4(solved):
         return ""
     if solved.problem.direct and g.tilt:
         old, now = angle_weights(angles := np.array(g.angles)), view_weights(angles, g.tilt)
         if np.abs(old - now).sum() > _MATERIAL * now.sum():
             return "it counts some directions twice as much as others"
-    if corrections.phase_length and solved.cropped:
-        return "its phase filter saw only the chosen rows"
     if g.blur and not g.rim and g.width * abs(math.tan(g.tilt)) / 2 < _BLUR_REACH * g.blur:
         return "its detector blur joins the top of the frames to their bottom"
     if findings.beam.get() and solved.gaps:
@@ -156,26 +159,29 @@ def _known_fault(solved: JobSpec, findings: Findings) -> str:
     return ""
 
 
-def _difference(theirs: Scan, ours: Scan, kept_noise: bool) -> str:
+def _difference(theirs: Scan, ours: Scan, is_recent: bool) -> str:
     """In words for the user. Empty if it doesn't matter."""
     if len(bad := np.setdiff1d(theirs.numbers, ours.numbers)):
         return f"it uses {numbered('projection', bad.tolist())}, which a new job leaves out"
     if len(lacking := np.setdiff1d(ours.numbers, theirs.numbers)) > _MATERIAL * len(ours.numbers):
         return f"it leaves out {numbered('projection', lacking.tolist())}, which a new job uses"
-    if (distance := _distance(theirs, ours, kept_noise)) <= _MATERIAL:
+    if (distance := _distance(theirs, ours, is_recent)) <= _MATERIAL:
         return ""
     old, now = ((each.source.corrections or Corrections()).describe() for each in (theirs, ours))
     notes = "".join(f" ({note})" for note in now if note not in old)
     return f"its corrected frames differ by {distance:.1%} from a new job's{notes}"
 
 
-def _distance(theirs: Scan, ours: Scan, kept_noise: bool) -> float:
+def _distance(theirs: Scan, ours: Scan, is_recent: bool) -> float:
     """Over some views that both use, as the solver gets them."""
-    if theirs is ours and (kept_noise or not is_averaged(ours.source)):
+    if theirs is ours and (is_recent or not is_averaged(ours.source)):
         return 0.0
+    references = theirs.references()
+    if not is_recent:  # its phase filter saw only the chosen rows
+        references = replace(references, lit=references.chosen)
     readings = [
-        (scan, Preparer(scan.source, scan.references(), keeps_noise))
-        for scan, keeps_noise in ((theirs, kept_noise), (ours, True))
+        (theirs, Preparer(theirs.source, references, keeps_noise=is_recent)),
+        (ours, Preparer(ours.source, ours.references())),
     ]
     sums, choice = np.zeros(2), np.random.default_rng(0)  # even steps could miss a periodic fault
     for number in choice.permutation(theirs.numbers)[:_VIEWS]:
