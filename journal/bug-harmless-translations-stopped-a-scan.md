@@ -15,6 +15,8 @@ summary: Copies of a translation count once, and a mesh's periods no longer hide
 
 **A sample that drifts along the beam** still stopped the run, since neighbouring frames can't tell that from a helix. `scans/stillness.py` now asks the whole scan. A shadow that the frame doesn't cut must have a centre that follows a cosine. Where it is cut, the last view must lead on to the first, or mirror it at the same height after half an untilted turn. The ends alone were not enough: a drift that turns with an untilted stage lies along the beam at both. Readings that only jitter, without a pixel size, are held against the frames in their own units.
 
+**Equal moves along x and y** were taken for copies, which a review by a model suspected. A sample with clear detail was refused, and a faint pillar kept 6 pixels of vertical jitter in silence. Fields that are named for different axes now make one diagonal move, of which the frames must show both parts.
+
 **Still open.** The run still asks about a wide sample's drift, unless it is tilted and makes a full turn, and about some faint pillars'. A grid that is wider than the frame is refused, as in 0.4.0.
 
 **Test.** `tests/scans/test_translations.py`, with an expected failure for the grid. The test of a helix had still frames, which are now rightly accepted, so its frames now rise.

@@ -177,6 +177,18 @@ def test_a_move_that_is_declared_twice_is_undone_once(tmp_path, form):
     np.testing.assert_allclose(corrections_of(scan).shifts, made(1.5)[1], atol=1e-3)
 
 
+@pytest.mark.parametrize("contrast", [0.3, 0.02, 0.005])
+@pytest.mark.parametrize("slope", [1, -1])
+def test_equal_moves_along_two_axes_are_no_copies(tmp_path, slope, contrast):
+    x, y = 2 * (moves := np.outer(MOVES[:, 0], [1, slope])).T
+    views = pillar_views(ANGLES, moves, 64, contrast)
+    scan = showing(nxtomo(tmp_path, x_translation=x, y_translation=y), views)
+    try:
+        np.testing.assert_allclose(corrections_of(scan).shifts, moves, atol=1e-3)
+    except NearhitError:
+        assert contrast < 0.1, "only faint grains hide which way is up"
+
+
 def test_a_detector_that_drifts_along_the_beam_stops_nothing(tmp_path):
     path, drift = "instrument/detector/transformations/z", np.linspace(50, 50.002, VIEWS)
     scan = with_field(moved_scan(tmp_path), path, drift, "mm", vector=[0, 0, 1])

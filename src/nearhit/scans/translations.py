@@ -25,6 +25,7 @@ _ASTRAY = 1.5  # prepared pixels, beyond which another detail has been matched
 _SURE = 3.5  # standard errors
 _MOST_MAGNIFIED = 100  # by the optics before a camera
 _MOST_TRIPLES = 24  # of neighbouring views
+_IN_STEP = ", in step with "  # joins the names of two axes that make a diagonal move
 
 
 class Unsettled(Exception):
@@ -56,9 +57,17 @@ def moving(scan: Scan) -> dict[str, np.ndarray]:
         # Moves about zero are measured from it, and a stage's own readings from their middle.
         home = 0 if values.min() <= 0 <= values.max() else np.median(values)
         places = (values - home) * field.unit / pixel_size
-        if not any(_is_copy(places, other) for other in found.values()):
+        twin = next((name for name, other in found.items() if _is_copy(places, other)), None)
+        if twin is None:
             found[field.origin] = places
+        elif _name_other_axes(twin, field.origin):
+            found[twin + _IN_STEP + field.origin] = found.pop(twin)
     return found
+
+
+def _name_other_axes(*origins: str) -> bool:
+    one, other = (set(origin.rpartition("/")[2].lower()) & set("xyz") for origin in origins)
+    return bool(one and other and one.isdisjoint(other))
 
 
 def _is_noise(scan: Scan, values: np.ndarray) -> bool:
@@ -69,7 +78,7 @@ def _is_noise(scan: Scan, values: np.ndarray) -> bool:
 
 
 def _is_copy(one: np.ndarray, other: np.ndarray) -> bool:
-    """Whether two fields tell of one move. If both do move the image, the frames refute it."""
+    """Whether two fields tell of one move."""
     return bool(min(np.std(one - other), np.std(one + other)) <= min(_HARMLESS, one.std() / 4))
 
 
@@ -145,15 +154,18 @@ def _check_slight(scan: Scan) -> None:
 def _direction(
     name: str, values: np.ndarray, effects: np.ndarray, errors: np.ndarray
 ) -> np.ndarray:
-    """The columns and rows that a field moves the image by: one of them ±1, or both 0."""
+    """The columns and rows that a field moves the image by: each of them ±1 or 0."""
     reach = np.abs(values).max()
     close = max(_CLOSE / reach, _CLOSE_SHARE)
     is_clear = errors < max(_CLEAR, min(close, 1) / 2)
     for effect, error, clear in zip(effects, errors, is_clear, strict=True):
         # A pillar may show no move along itself, but then the whole move is seen across it.
         direction = np.rint(effect).clip(-1, 1) * clear
-        if np.abs(direction).sum() == 1 and np.all(
-            np.abs(effect - direction) <= close + np.where(direction, 1, _SURE) * error
+        is_whole = clear.all() if _IN_STEP in name else np.abs(direction).sum() == 1
+        if (
+            is_whole
+            and direction.any()
+            and np.all(np.abs(effect - direction) <= close + np.where(direction, 1, _SURE) * error)
         ):
             return np.asarray(direction)
     beyond_noise = (np.abs(effects) - _SURE * errors) * reach
