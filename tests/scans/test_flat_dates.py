@@ -119,3 +119,20 @@ def test_air_shows_a_top_up_between_dated_flats_and_the_first_view(tmp_path, las
     made = scan_with(beam[:, None, None] * IN_AIR, flats)
     path = write_series(tmp_path, made, np.repeat([0, COUNT], 4))
     assert_beam(path, beam / np.delete(flats, corrections_of(path).dropped("flat")).mean())
+
+
+@pytest.mark.parametrize("form", ["flat_{}_{}.tif", "flats_{}/{}.tif"])
+@pytest.mark.parametrize("words", [("before", "mid", "after"), ("start", "middle", "end")], ids=str)
+def test_words_in_their_names_date_the_flats(tmp_path, words, form):
+    made, taken, beam = made_with([0, 45, 90], 0.1, PLATE)
+    for at, flat in enumerate(sorted(write_series(tmp_path, made, 0 * taken).glob("flat*"))):
+        (named := tmp_path / form.format(words[at // 3], at % 3)).parent.mkdir(exist_ok=True)
+        flat.rename(named)
+    assert_beam(tmp_path, beam)
+
+
+def test_a_flat_at_each_views_angle_gives_that_views_beam(tmp_path):
+    made, _, beam = made_with(np.arange(COUNT), 0.1, PLATE, each=1)
+    with h5py.File(path := write_exchange(tmp_path / "s.h5", made), "a") as file:
+        file["exchange/theta_white"] = DEGREES
+    assert_beam(path, beam)

@@ -141,6 +141,8 @@ def _with_flats_dated(layout: Layout) -> Layout:
         darks = layout.darks.stack.paths if layout.darks else ()
         if layout.format == "TIFF":
             dates = flat_dates.by_counter(own.stack.paths, flats.stack.paths, darks)
+            if dates is None:
+                dates = flat_dates.by_words(own.stack.paths, flats.stack.paths)
     return replace(layout, flats=replace(flats, dates=dates))
 
 

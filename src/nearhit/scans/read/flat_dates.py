@@ -1,6 +1,7 @@
 """When flats that are stored apart were taken: how many projections came before each."""
 
 import posixpath
+import re
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -12,6 +13,16 @@ from nearhit.scans.read.angles import units_named
 from nearhit.scans.read.tiff_order import whole_numbers
 
 _ROUNDING = 0.6  # of the step between two angles
+_SHARES = {
+    "before": 0,
+    "pre": 0,
+    "start": 0,
+    "mid": 0.5,
+    "middle": 0.5,
+    "after": 1,
+    "post": 1,
+    "end": 1,
+}
 
 
 def by_counter(
@@ -41,6 +52,18 @@ def _fills_the_holes(counter: np.ndarray, numbers: np.ndarray) -> bool:
     return bool(inside and inside + len(counter) == np.ptp(counter) + 1)
 
 
+def by_words(projections: Sequence[str], flats: Sequence[str]) -> np.ndarray | None:
+    """If each flat's name, or its folder's, has one word such as `before` that the scan's lack."""
+
+    def words(path: str) -> set[str]:
+        return set(re.findall("[a-z]+", " ".join(Path(path).parts[-2:]).lower())) & _SHARES.keys()
+
+    shares = [{_SHARES[word] for word in words(flat) - words(projections[0])} for flat in flats]
+    if any(len(each) != 1 for each in shares):
+        return None
+    return np.array([round(each.pop() * len(projections)) for each in shares])
+
+
 def by_angle(file: h5py.File, data_path: str, projections: int, flats: int) -> np.ndarray | None:
     """From Data Exchange's `theta_white`, if the stage turned one way and the flats differ in it.
 
@@ -58,7 +81,7 @@ def by_angle(file: h5py.File, data_path: str, projections: int, flats: int) -> n
         own, theirs = -own, -theirs
     if not (len(own) > 1 and (np.diff(own) > 0).all() and np.isfinite(theirs).all()):
         return None
-    if flats <= projections and np.allclose(theirs, own[:flats]):
+    if flats < projections and np.allclose(theirs, own[:flats]):
         return None  # the writer has only repeated the first angles
     slack = _ROUNDING * np.median(np.diff(own))
     taken = np.searchsorted(own, theirs - slack)
