@@ -102,6 +102,7 @@ class Cache:
         self._groups: list[MpiGroup] = []
         self._lock = threading.Lock()
 
+    @untraced
     def operator(
         self,
         name: str,
@@ -148,6 +149,7 @@ class Cache:
         self, name: str, group: Any, *, locations: None = None, **options: Any
     ) -> SplitFunction: ...
 
+    @untraced
     def split_operator(
         self, name: str, group: Any, *, locations: int | None = None, **options: Any
     ) -> SplitOperator | SplitFunction:
@@ -224,10 +226,12 @@ class Cache:
                 operator.next_iteration()
             self._context.store.next_iteration()
 
+    @untraced
     def flush(self, timeout: float = 2.0) -> bool:
         """Wait until other nodes can see what was put. False if they can't by then."""
         return self._context.store.flush(timeout)
 
+    @untraced
     def stats(self) -> dict[str, Any]:
         """Totals of this client's calls, and each operator's own figures under `operators`."""
         each = {name: operator.stats() for name, operator in list(self._operators.items())}
@@ -235,6 +239,7 @@ class Cache:
         totals["late"] += self._context.store.late
         return totals | {"operators": each, "store": self._context.store.stats()}
 
+    @untraced
     def close(self) -> None:
         """Raises, once closed, if a false `solver=` may have sent the solve off course."""
         self._context.store.close()

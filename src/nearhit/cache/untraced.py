@@ -23,10 +23,15 @@ def eagerly(function: Callable[_Arguments, _Result]) -> Callable[_Arguments, _Re
 
 def untraced(function: Callable[_Arguments, _Result]) -> Callable[_Arguments, _Result]:
     """For an entry point without a deadline. One that has one asks `is_traced` itself."""
+    eager = functools.cache(functools.partial(eagerly, function))
 
     @functools.wraps(function)
     def entered(*args: _Arguments.args, **kwargs: _Arguments.kwargs) -> _Result:
-        return (eagerly(function) if is_traced() else function)(*args, **kwargs)
+        if is_traced():
+            return eagerly(function)(*args, **kwargs)
+        # The compiler passes over a frame without tensors, but not over those that it calls.
+        may_compile = hasattr(sys.modules.get("torch._dynamo"), "disable")
+        return (eager() if may_compile else function)(*args, **kwargs)
 
     return entered
 
