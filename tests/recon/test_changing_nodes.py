@@ -246,6 +246,16 @@ def test_a_run_is_not_cancelled_as_unsaved_while_a_disk_is_away(scan, nodes, gat
     assert nodes.saved() == 10
 
 
+def test_a_later_command_with_fewer_nodes_frees_the_others(scan, nodes):
+    nodes.start("abc")
+    nodes.recon(scan)
+    wait_for(lambda: nodes.record() and nodes.progress().iteration, "an iteration")
+    nodes.recon(scan, "--nodes", 1)
+    wait_for(lambda: (nodes.progress().nodes, nodes.progress().state) == (1, "solving"), "one")
+    [change] = Team.of(nodes.record()).recoveries
+    assert change.planned and change.iteration and "--nodes 1" in change.reason
+
+
 def test_two_jobs_of_two_nodes_share_four(scan, nodes, gate):
     def teams():
         records = list_jobs(nodes.cluster.registry).values()

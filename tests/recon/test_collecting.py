@@ -88,10 +88,9 @@ STEP_TOO_LONG = """
 from nearhit.engine.iteration import Engine
 Engine._check_step_size = lambda self, *_, **__: self.iteration == 10 and self.restart()
 """
-UNSAVED = pytest.mark.xfail(raises=AssertionError, strict=True, reason="no save holds that volume")
 
 
-@pytest.mark.parametrize("begins_again", [False, pytest.param(True, marks=UNSAVED)])
+@pytest.mark.parametrize("begins_again", [False, True])
 def test_a_warm_starts_first_save_needs_no_initial_volume(
     lose_the_command, scan, tmp_path, monkeypatch, begins_again
 ):

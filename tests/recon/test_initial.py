@@ -68,7 +68,7 @@ def test_each_format_may_be_replaced_by_its_own_result(scan, warm, tmp_path, nam
 
 
 @pytest.mark.parametrize(("way", "step"), [("shared", 0), ("offloaded", 0), ("offloaded", 1)])
-def test_a_recovery_starts_from_it_again_or_from_the_save_of_the_first_iteration(
+def test_a_recovery_starts_from_it_again_or_from_its_copy_in_the_first_save(
     scan, first, warm, tmp_path, monkeypatch, way, step
 ):
     """The nodes don't see the file, so the command serves it."""
@@ -76,7 +76,7 @@ def test_a_recovery_starts_from_it_again_or_from_the_save_of_the_first_iteration
     with open(tmp_path / "sitecustomize.py", "a") as file:
         file.write(BLIND_NODES)
     volume, report = solve(scan, tmp_path / "v.h5", initial=first, **WARM)
-    assert report.resumed_from == [step] and np.array_equal(volume, warm)
+    assert report.resumed_from == [0] and np.array_equal(volume, warm)
 
 
 @pytest.mark.parametrize("way", ["shared", "offloaded streamed"])

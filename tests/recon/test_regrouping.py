@@ -127,16 +127,6 @@ def test_a_later_command_with_more_nodes_gets_them():
         assert world.run(30, lambda world=world: len(world.names()) == 4), seed
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an election shrinks a team")
-def test_a_later_command_with_fewer_nodes_frees_the_others():
-    world = without(0, 4)
-    world.wanted = 2
-    for _ in range(10):
-        world.save(world.nodes)
-        world.run(10)
-    assert len(world.names()) == 2
-
-
 def test_the_leader_lets_only_its_own_draining_nodes_go_whatever_that_costs():
     team, changes = [Member(name=name, life=name.upper()) for name in "ab"], Changes()
     roster = {name: Member(name=name, life=name.upper(), draining=True) for name in "bc"}

@@ -1,5 +1,6 @@
 """`nearhit plan`: the memory and disk that a job needs, from its scan or that scan's shape."""
 
+import dataclasses
 import json
 from typing import TYPE_CHECKING, Annotated, Any, Literal
 
@@ -65,6 +66,7 @@ def plan(
     align: Annotated[bool, Option("--align", help="As for recon.")] = False,
     detector_blur: Annotated[float, Option(min=0, max=MOST_BLUR, help="As for recon.")] = 0.0,
     ray_weights: Annotated[Literal["none", "counts"], Option(help="As for recon.")] = "none",
+    initial: Annotated[str | None, Option(metavar="VOLUME", help="As for recon.")] = None,
     no_cache: Annotated[bool, Option("--no-cache", help="The exact solve.")] = False,
     copies: Annotated[int, Option(min=2, max=_MOST, help="Disks that hold a save.")] = 2,
     device: Annotated[Literal["cpu", "cuda"], Option(help="As for recon.")] = "cpu",
@@ -127,6 +129,7 @@ def plan(
             return MemoryNeeds.of(solved, nodes, cores, solves, *job)
 
         needs = with_disks(needs_with_zoom(needs_of, geometry, tv_weights, zoom, nodes), disks)
+        needs = dataclasses.replace(needs, is_warm=bool(initial))
         return geometry, needs.with_encryption() if may_span_machines else needs
 
     geometry, needs = plan_for(width / 2 if axis is None else axis)

@@ -20,6 +20,10 @@ class Start(Protocol):
     def read_per_voxel(self) -> float:
         """How many values it reads to make one, and so has in memory."""
 
+    @property
+    def slices_at_once(self) -> int:
+        """The fewest that are worth reading together."""
+
     def __call__(self, rows: slice, slices: slice, /) -> np.ndarray:
         """Those rows and slices of the whole grid, as floats `[y, z, x]`. For any thread."""
 

@@ -163,7 +163,6 @@ class HostBackend(Backend):
                 self._copy_in(start)
 
     def _copy_in(self, start: Start) -> None:
-        """In blocks of many rows and few slices, since files hold a volume slice by slice."""
         local, (_, nz, n) = self.local, self._shape
         lines = int(_START_BLOCK / start.read_per_voxel) // n
 
@@ -177,7 +176,7 @@ class HostBackend(Backend):
         for cut in local.stream(local.cuts, lambda cut: [array[cut] for array in arrays]):
             blocks = [
                 (shifted(rows, cut.start), slices)
-                for rows in batches(length(cut), lines // 2)
+                for rows in batches(length(cut), lines // start.slices_at_once)
                 for slices in batches(nz, lines // length(rows))
             ]
             parallel_map(copy, blocks, local.pool)

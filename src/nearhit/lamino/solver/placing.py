@@ -86,6 +86,8 @@ class OnGrid:
     and x, by default the geometry's `crop`. So if the volume covers those, its rim is continued.
     """
 
+    slices_at_once = 2  # files hold a volume slice by slice
+
     def __init__(
         self,
         geometry: Geometry,

@@ -1,7 +1,7 @@
 """How much memory and disk a job needs on each node, and how it lives within less."""
 
 import math
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 import numpy as np
@@ -152,6 +152,8 @@ class MemoryNeeds:
     """What the leader needs for that, which it gives back before the solve."""
     gap_solve: int
     """Likewise what every node needs to fill a detector's gaps."""
+    is_warm: bool = field(default=False, kw_only=True)
+    """Whether it keeps an initial volume, on its disk and in its saves."""
 
     @classmethod
     def of(
@@ -286,11 +288,11 @@ class MemoryNeeds:
     @property
     def saves_disk(self) -> int:
         """Its own and a partner's copy of the data term and of two generations."""
-        return self.saves * 2 * (2 * self.saved - self.volume)
+        return self.saves * 2 * (self.saved + self.solver + self.is_warm * self.volume)
 
     def scratch_disk(self, budget: Budget) -> int:
         if budget.arrays is None:
-            return max(self.volume - budget.data, 0)
+            return max(self.volume - budget.data, 0) + self.is_warm * self.volume
 
         def padding(size: int, block: int) -> int:
             """Each plane's part of each block ends in a page of its own."""
@@ -306,6 +308,7 @@ class MemoryNeeds:
             kept = bool(budget.postponed) * int(MOST_KEPT * (self.solver + self.totals))
             stacks = max(stacks, 2 * self.held + kept + self.solves * padded)
         passing = max(self.spectra + self.frames + self.planes, self.kernels + stacks)
+        passing += self.is_warm * self.volume
         mirrors = self.totals
         return int(_PADDING * (self.changing + mirrors + self.volume + self.fill + passing))
 

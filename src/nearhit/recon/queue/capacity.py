@@ -168,7 +168,8 @@ def _needs(spec: JobSpec, nodes: int, cores: int, any_roll: bool = False) -> Mem
         )
 
     solves = 0 if problem.direct else len(problem.tv_weights)
-    return needs_with_zoom(needs_of, problem.geometry, solves, zoom, nodes)
+    needs = needs_with_zoom(needs_of, problem.geometry, solves, zoom, nodes)
+    return replace(needs, is_warm=bool(spec.initial))
 
 
 def memory_left(

@@ -46,6 +46,7 @@ from nearhit.recon.start.coarse_solve import cast_shadows
 from nearhit.recon.start.data_term import compute_data_term
 from nearhit.recon.start.fresh_memory import touch_snapshot, touch_state
 from nearhit.recon.start.initial_check import check_initial
+from nearhit.recon.start.kept_start import KeptStart
 from nearhit.recon.worker import device_errors, outside, unrecorded
 from nearhit.recon.worker.cache_claim import claiming
 from nearhit.recon.worker.examination import Examination
@@ -56,7 +57,7 @@ from nearhit.recon.worker.outside import Outside, Party
 from nearhit.recon.worker.pace import Pace
 from nearhit.recon.worker.previews import Previews
 from nearhit.recon.worker.regrouping import Changes
-from nearhit.recon.worker.saved_rows import CONSTANT, SavedRows
+from nearhit.recon.worker.saved_rows import CONSTANT, START, SavedRows, has_start
 from nearhit.recon.worker.saving import Order, Saving
 from nearhit.recon.worker.standstill import Standstill
 from nearhit.recon.worker.team import Team
@@ -179,6 +180,7 @@ class Epoch:
             self._saving.starts_from_zero = not self._spec.initial
             stack.enter_context(touch_state(backend, self._engine))
             self._started = True
+            self._kept_start: KeptStart | None = None
             refills = self._start(self._is_saved_narrow(saver))
             if self._leads and self._spec.request.checks:
                 saver.large_findings = {_SAMPLES: self._findings.samples.get() or b""}
@@ -186,16 +188,29 @@ class Epoch:
                 return self._finish()
             self._engine.sharpen(refills)
             del refills  # they hold a volume
-            if initial := self._spec.initial:
-                read = stack.enter_context(self._files.initial(initial))
-                self._engine.start_from(start := self._spec.start(initial.place, read))
-                if self._spec.request.checks and not self._engine.iteration:
-                    check_initial(self._engine, backend, start, initial.path)
+            self._warm_start(stack)
             stack.enter_context(touch_snapshot(backend, saver))
             if self._solve():
                 self._finish()
             else:
                 self._suspend()
+
+    def _warm_start(self, stack: ExitStack) -> None:
+        engine, backend = self._engine, self._backend
+        if (initial := self._spec.initial) and not self._kept_start:
+            read = stack.enter_context(self._files.initial(initial))
+            engine.start_from(start := self._spec.start(initial.place, read))
+            if not engine.iteration:
+                self._keep_start().take()
+                self._saving.forget_data_term()
+                if self._spec.request.checks:
+                    check_initial(engine, backend, start, initial.path)
+        if self._kept_start:
+            engine.start_from(self._kept_start)
+
+    def _keep_start(self) -> KeptStart:
+        self._kept_start = KeptStart(self._backend, self._node.memory is not None)
+        return self._kept_start
 
     def _is_short_of_disk(self, budget: Budget) -> bool:
         """Links never replace true copies. If the disk has filled since, the saves wait instead."""
@@ -282,6 +297,8 @@ class Epoch:
         arrays = dict(states or self._backend.arrays()) if Order.STATE in order else {}
         if Order.DATA in order:
             arrays[CONSTANT] = self._backend.data_term if data is None else data
+            if self._kept_start:
+                arrays[START] = self._kept_start.rows
         local = self._backend.local
         return SavedRows(arrays, local.rows, local.geometry.n, local.store.pager)
 
@@ -316,7 +333,12 @@ class Epoch:
     def _load(self, is_narrow: bool, data: np.ndarray | None = None) -> None:
         backend, self._progress.state = self._backend, "loading"
         narrow = narrow_saves.room_for(backend) if is_narrow else None
-        rows_for = partial(self._rows, data=data, states=narrow)
+
+        def rows_for(order: Order) -> SavedRows:
+            if self._saving.manifest and has_start(self._saving.manifest):
+                self._keep_start()
+            return self._rows(order, data, narrow)
+
         load = partial(self._saving.load, self._record, rows_for, backend.cores)
         steps: list[Callable[[], Any]] = [backend.make_kernels, load]
         with backend.timer.timed("load"):
@@ -417,6 +439,7 @@ class Epoch:
         while not self._mesh.ended.is_set():
             with suppress(RegistryUnavailable):
                 self._orders = self._files.follow() or self._orders
+                self._changes.note_wanted(self._team.members, self._orders.settings.nodes)
                 self._post()
                 if not self._files.registry_is_down:
                     self._previews.look()

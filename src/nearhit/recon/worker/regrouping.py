@@ -42,6 +42,7 @@ class Changes:
     def __init__(self) -> None:
         self.offer: Offer | None = None
         self.drain: Regrouping | None = None
+        self._surplus: Regrouping | None = None
 
     def note_roster(self, team: Sequence[Member], roster: Mapping[str, Member]) -> None:
         listed = (roster.get(node.name, node) for node in team)
@@ -50,10 +51,16 @@ class Changes:
             ending = Ending(f"the job let {_named(names)} go, to be stopped", planned=names)
             self.drain = Regrouping(ending, tuple(leaving.values()))
 
+    def note_wanted(self, team: Sequence[Member], wanted: int | None) -> None:
+        """The latest command's `--nodes`."""
+        names = tuple(node.name for node in team[wanted or len(team) :])
+        ending = Ending(f"a command asked for --nodes {wanted}", planned=names)
+        self._surplus = Regrouping(ending) if names else None
+
     def due(self, left: int, pace: float | None, save: float) -> Regrouping | None:
         """With `left` iterations to go, each of `pace` seconds, and saves of `save` seconds."""
-        if self.drain or pace is None or not (offer := self.offer):
-            return self.drain
+        if (leaving := self.drain or self._surplus) or pace is None or not (offer := self.offer):
+            return leaving
         self.offer = None
         if left * pace * offer.gain <= _SECONDS + _SAVES * save + _ITERATIONS * pace:
             return None

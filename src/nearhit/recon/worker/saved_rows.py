@@ -15,6 +15,8 @@ from nearhit.state.records import Manifest
 
 CONSTANT = "data"
 """The prefix of tiles that are saved once."""
+START = f"{CONSTANT}.start"
+"""A warm start's volume, on the solver's grid."""
 
 Tiles = Mapping[str, np.ndarray]
 
@@ -52,6 +54,11 @@ class SavedRows(NamedTuple):
                 with self.pager.using([target]):
                     target[...] = whole[shifted(mine, -tile.start)]
         load(inside)
+
+
+def has_start(manifest: Manifest) -> bool:
+    """Earlier releases saved none."""
+    return any(tile.name.startswith(START) for tile in manifest.tiles)
 
 
 def _tile_count(manifest: Manifest) -> int:

@@ -46,7 +46,7 @@ class Order(IntFlag):
     NONE = 0
     STATE = 1
     DATA = 2
-    """Alone, it is a save of iteration 0, at which the state was zero."""
+    """Alone, it is a save of iteration 0, at which the state was zero, or the saved start."""
     EVERYTHING = STATE | DATA
     REGROUP = 4
     """The team then waits for the save, and ends the epoch."""
@@ -70,7 +70,7 @@ class Saving:
         self._saver, self._mesh = saver, mesh
         self.iterations, self._every = iterations, every
         self.starts_from_zero = True
-        """If not, the data term alone is no save: it takes the initial volume to go on from it."""
+        """If not, the job must have a save before it writes, since it may replace its start."""
         self.saved = list(saved)
         self._tried = max(saved, default=0)
         """The iteration of the last save that was begun."""
@@ -192,7 +192,7 @@ class Saving:
         if self._guard.lost and self._is_idle() and awake() - self._began > _RETRY_GAP:
             self._constant = []  # the nodes still have everything in memory
             return Order.EVERYTHING
-        needs_its_start = last and not (self.saved or self.starts_from_zero)  # it may replace that
+        needs_its_start = last and not (self.saved or self.starts_from_zero)
         if urgent or needs_its_start or (self._every and iteration % self._every == 0):
             due = self.wait()
         elif not last and self._expects_a_failure(iteration):
@@ -210,7 +210,7 @@ class Saving:
             gap, owed = awake() - self._began, len(self.saved) < LEAST
             due = self._schedule.is_due(iteration, self.iterations, gap, owed)
             if not due and not self.saved:
-                return Order.DATA if self.starts_from_zero else Order.EVERYTHING
+                return Order.DATA
             due |= not self._constant
             due |= self._is_time_to_retry()
         if not due:
