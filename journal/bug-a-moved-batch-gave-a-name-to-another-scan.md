@@ -16,4 +16,5 @@ summary: After a move, a scan's content decides whether it has a name
 
 **Tests.** `tests/recon/test_batch_names.py`. The fixture of `test_batch.py` now claims its names after copying the folder.
 
-**Left.** If a record of 0.4.0 leads to two different scans, neither gets the name, and the true owner is solved again. File dates could guess, but a wrong guess would replace a volume.
+**Two candidates.** If a record of 0.4.0 leads to two different scans, the volume decides: its job's noted request holds the scan's content. That needs the same options and a finished volume.
+Otherwise neither gets the name, since a wrong guess would replace a volume. The test is in `test_released_0_4_0.py`.

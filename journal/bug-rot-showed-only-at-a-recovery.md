@@ -13,7 +13,11 @@ summary: Damage at rest showed only at a recovery, so one rotten copy and one cr
 fiftieth of the time. Both look without the commit's lock, and take it only to mend. A copy counts as damaged only if its disk still lists it afterwards,
 since a later save may have replaced it meanwhile. The reading has its own thread, or it would delay restoring a lost holder's copies by minutes.
 
-**Still open.** Rot and the loss of the other holder between two readings are two faults, which two copies can't bear. The last test keeps that case.
+**Rot and the loss of the other holder between two readings** leave one damaged copy, so that copy must mend itself. The unused half of a pack's first page now holds the XOR of all its 2 KiB stripes.
+If an extent verifies nowhere, the reader reads a copy through, which gives the flipped bits, and tries them on each stripe of the extent until its checksum matches. So any damage within one stripe of a pack is mended.
+No file grows, and earlier packs open as before. The XOR is native, since agents have no NumPy, and takes as long as the checksum.
+
+**What can't be mended.** Damage to two stripes of the only copy, its first 24 bytes, or a sector that can't be read. Any code has such a limit, short of a third copy: `--copies 3`.
 
 **Cost.** Each commit reads 8 bytes a voxel in the background, beside the 14 to 28 that the save writes.
 

@@ -83,13 +83,3 @@ def test_a_name_of_0_4_0_follows_its_scan_but_goes_to_no_other(tmp_path):
     as_in_0_4_0(old / "out")
     old.rename(new)
     assert names(new, put(old / "raw/s.h5", "3"), "raw/t.h5") == ["raw_s", "t"]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that record holds no content")
-def test_a_name_of_0_4_0_follows_its_scan_beside_a_namesake_at_the_old_path(tmp_path):
-    old, new = tmp_path / "current", tmp_path / "monday"
-    names(old, put(old / "raw/s.h5", "1"))
-    as_in_0_4_0(old / "out")
-    old.rename(new)
-    put(old / "raw/s.h5", "2")
-    assert names(new, "raw/s.h5") == ["s"]

@@ -5,9 +5,11 @@ a job that was stopped after saving iteration 30. It also holds a volume in each
 parameter file, two batches' folders and a standing cluster. Never remake it with a later version.
 """
 
+import shutil
 from importlib.metadata import version
 from pathlib import Path
 
+import h5py
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -15,6 +17,7 @@ from msgspec.structs import replace
 import nearhit
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local
+from nearhit.recon.batch.api import Batch
 from nearhit.recon.command.collecting import collect
 from nearhit.recon.command.earlier_work import for_collecting
 from nearhit.recon.job.findings import Findings
@@ -106,6 +109,19 @@ def test_overwrite_solves_again_what_that_release_finished():
         assert volume.parameters["release"] == version("nearhit")
     for state in ("done", "skipped"):
         assert nearhit.reconstruct_batch(["raw/one.h5"], out_dir="batch", **given)[0].state == state
+
+
+@pytest.mark.parametrize("is_moved", [True, False])
+def test_its_volume_shows_which_of_two_namesakes_a_moved_batch_solved(tmp_path, is_moved):
+    shutil.move("batch", tmp_path)
+    shutil.copytree("raw", tmp_path / "raw")
+    scans = [FOLDER / "raw/one.h5", tmp_path / "raw/one.h5"]
+    owner, namesake = scans[is_moved], scans[not is_moved]
+    with h5py.File(namesake, "a") as file:
+        file["exchange/data"][3, 3, 3] += 1
+    assert Batch([namesake], tmp_path / "batch", **EXACT).names[str(namesake)] != "one"
+    [outcome] = nearhit.reconstruct_batch([owner], out_dir=tmp_path / "batch", **EXACT)
+    assert (outcome.state, outcome.volumes) == ("skipped", [str(tmp_path / "batch/one.h5")])
 
 
 def stored(case):

@@ -15,6 +15,7 @@ from nearhit.state import steps
 from nearhit.state.disks.service import StateService
 from nearhit.state.disks.store import PackStore
 from nearhit.state.ledger import Ledger
+from nearhit.state.packs import STRIPE
 from nearhit.state.records import Receipt
 from nearhit.state.saves.recall import Recall
 from nearhit.state.saves.saver import Saver
@@ -174,3 +175,8 @@ def flip(path: Path, offset: int) -> None:
     with open(path, "r+b") as file:
         byte = os.pread(file.fileno(), 1, offset)[0]
         os.pwrite(file.fileno(), bytes([byte ^ 4]), offset)
+
+
+def spoil(path: Path, offset: int) -> None:
+    """More damage than a pack's parity can mend."""
+    flip(path, offset), flip(path, offset + STRIPE)

@@ -19,7 +19,7 @@ from nearhit.state.errors import Fenced, SaveDelayed, StateLost
 from nearhit.state.saves.upkeep import available
 from nearhit.wire import WireError, WireTimeout
 from nearhit.wire.connection import Connection
-from tests.state.rig import JOB, flip, no_space, on_disk, rows_at
+from tests.state.rig import JOB, flip, no_space, on_disk, rows_at, spoil
 
 
 class Crash(WireError):
@@ -166,7 +166,7 @@ def test_another_disk_at_a_partners_address_is_not_that_partner(make_rig):
 def test_different_damage_in_both_copies_is_mended(rig):
     manifest = rig.save(rig.new_epoch()[:1], 1)
     for node, tile in zip(["n0", "n1"], manifest.tiles, strict=False):
-        flip(rig.store(node).folder / tile.pack, tile.offset + 17)
+        spoil(rig.store(node).folder / tile.pack, tile.offset + 17)
     rig.resume()
     rig.wipe("n1")
     rig.resume()
@@ -191,7 +191,7 @@ def test_a_tile_damaged_in_both_copies_is_refused_by_name(rig):
     rig.save(savers[:1], 1)
     tile = rig.save(savers[:1], 2).tiles[3]
     for node in tile.holders:
-        flip(rig.store(node).folder / tile.pack, tile.offset)
+        spoil(rig.store(node).folder / tile.pack, tile.offset)
     with pytest.raises(StateLost, match=r"(?s)iteration 2.*x/0 to x/5 .*n0 and n1.*checksum"):
         rig.resume()
 

@@ -3,13 +3,14 @@
 import shutil
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 from nearhit.state.errors import StateLost
-from nearhit.state.packs import PAGE
+from nearhit.state.packs import PAGE, STRIPE
 from nearhit.state.saves.guard import CopyGuard
 from nearhit.state.saves.idle_guard import IdleGuard
-from tests.state.rig import flip
+from tests.state.rig import flip, spoil
 
 
 @pytest.fixture
@@ -23,7 +24,7 @@ def saved(make_rig):
 def rot(rig, pack, holder=0):
     """Returns the other holder."""
     holders = rig.holders(pack)
-    flip(rig.store(holders.pop(holder)).folder / pack, PAGE + 9)
+    spoil(rig.store(holders.pop(holder)).folder / pack, PAGE + 9)
     return holders[0]
 
 
@@ -79,15 +80,58 @@ def test_a_damaged_third_copy_is_mended_too(saved, scrub, holder):
     [third] = set(rig.nodes) - set(holders := rig.holders(pack))
     shutil.copy(rig.store(holders[0]).folder / pack, rig.store(third).folder / pack)
     copies = [rig.store(node).folder / pack for node in sorted(rig.nodes)]
-    flip(copies[holder], PAGE + 9)
+    spoil(copies[holder], PAGE + 9)
     scrub(rig, savers, manifest)
     for other in {*copies} - {copies[holder]}:
         other.unlink()
     rig.resume(repair=False)
 
 
-@pytest.mark.xfail(strict=True, raises=StateLost, reason="two copies can't bear two faults")
-def test_rot_and_a_crash_before_the_next_scrub_lose_nothing(saved):
-    rig, _, data, _ = saved
-    rig.wipe(rot(rig, data[0].pack))
+@pytest.mark.parametrize("part", ["state", "data term", "manifest"])
+@pytest.mark.parametrize("holder", [0, 1])
+def test_rot_and_a_crash_before_the_next_scrub_lose_nothing(saved, part, holder):
+    rig, _, data, manifest = saved
+    stored = rig.ledger.read().saved.manifest
+    tile = {"state": manifest.tiles[0], "data term": data[0], "manifest": stored}[part]
+    holders = rig.holders(tile.pack)
+    flip(rig.store(holders[holder]).folder / tile.pack, tile.offset + tile.size - 1)
+    rig.wipe(holders[1 - holder])
+    rig.resume()
+    rig.wipe(holders[holder])
     rig.resume(repair=False)
+
+
+def test_any_sector_of_a_large_pack_is_mended_though_both_copies_lose_it(rig):
+    chance = np.random.default_rng(0)
+    tile, (saver, *_) = chance.integers(256, size=9_000_001, dtype=np.uint8), rig.new_epoch()
+    manifest = saver.commit(1, saver.secure(saver.stage(1, {"x": tile}, None)), b"")
+    for sector in 0, *chance.integers(tile.size // 512, size=3), tile.size // 512:
+        for node in rig.holders(pack := manifest.tiles[0].pack):
+            with open(rig.store(node).folder / pack, "r+b") as file:
+                file.seek(PAGE + 512 * sector)
+                file.write(chance.bytes(512))
+        saver.load(manifest, {"x": (loaded := np.zeros_like(tile))})
+        assert np.array_equal(loaded, tile)
+        saver.repair(manifest)
+
+
+def test_worse_rot_in_different_tiles_of_both_copies_loses_nothing(saved):
+    rig, _, data, _ = saved
+    for node, tile in zip(holders := rig.holders(data[0].pack), data[:2], strict=True):
+        spoil(rig.store(node).folder / data[0].pack, tile.offset)
+    rig.resume()
+    rig.wipe(holders[0])
+    rig.resume(repair=False)
+
+
+def test_an_earlier_releases_pack_has_no_parity_and_its_rot_is_refused(saved):
+    rig, _, data, _ = saved
+    rotten, lost = rig.holders(data[0].pack)
+    with open(path := rig.store(rotten).folder / data[0].pack, "r+b") as file:
+        file.seek(16)
+        file.write(bytes(2 * STRIPE - 16))
+    rig.wipe(lost)
+    rig.resume(repair=False)
+    flip(path, PAGE)
+    with pytest.raises(StateLost):
+        rig.resume(repair=False)

@@ -1,6 +1,7 @@
 """Pack files: the tiles that one node staged at one time, in one file that is written once.
 
 A pack is a page with a magic string and a format number, then tiles that start on page boundaries.
+That page also holds the pack's size and its parity, which up to 0.4.0 were zeros.
 It moves in blocks of a few megabytes, past the page cache where the file system allows it. That
 takes a fortieth of the CPU time of a buffered write, and leaves nothing in memory.
 """
@@ -8,7 +9,8 @@ takes a fortieth of the CPU time of a buffered write, and leaves nothing in memo
 import mmap
 import os
 import struct
-from collections.abc import Iterable, Iterator
+import threading
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple, Self
@@ -18,6 +20,7 @@ import xxhash
 from nearhit.cluster.disk.direct import open_direct, read_at, write_at
 from nearhit.cluster.disk.files import sync_folder
 from nearhit.cluster.disk.space import reserve
+from nearhit.state._parity import fold
 from nearhit.state.steps import reached
 
 PAGE = 4096
@@ -25,6 +28,12 @@ EXTENT_SIZE = 2 << 20
 BLOCK_SIZE = 4 << 20
 FORMAT = 1
 _HEADER = struct.pack("<12sI", b"nearhit pack", FORMAT)
+_SIZE = struct.Struct("<Q")
+STRIPE = PAGE // 2
+"""The parity is the XOR of all stripes of this size after the first page, whose end it fills."""
+
+Read = Callable[[int, memoryview], None]
+"""Fills an aligned buffer of whole pages from that offset of one copy of a pack."""
 
 
 class Extent(NamedTuple):
@@ -73,6 +82,27 @@ def checksum(data: memoryview) -> int:
     digest = xxhash.xxh3_64()
     digest.update(data)
     return digest.intdigest()
+
+
+def flipped_bits(read: Read) -> bytearray:
+    """Those of a stripe in which a copy differs from its parity. It is read through."""
+    buffer = aligned_buffer()
+    read(0, buffer[:PAGE])
+    (size,), flipped = _SIZE.unpack_from(buffer, len(_HEADER)), bytearray(buffer[STRIPE:PAGE])
+    for offset in range(PAGE, size, BLOCK_SIZE):
+        read(offset, data := buffer[: whole_pages(size - offset)])
+        fold(flipped, data)
+    return flipped
+
+
+def mend(extent: Extent, pages: memoryview, flipped: bytearray) -> bool:
+    """Undo damage to one stripe of the extent's pages. Only its checksum can tell which."""
+    for start in range(0, extent.size if any(flipped) else 0, STRIPE):
+        fold(stripe := pages[start:][:STRIPE], flipped)
+        if checksum(pages[: extent.size]) == extent.checksum:
+            return True
+        fold(stripe, flipped)
+    return False
 
 
 def whole_pages(size: int) -> int:
@@ -126,24 +156,31 @@ class PackWriter:
     def __init__(self, path: Path, partial: Path, size: int) -> None:
         self.partial = partial
         self._path = path
+        self._page, self._folding = aligned_buffer(PAGE), threading.Lock()
+        self._page[: len(_HEADER) + _SIZE.size] = _HEADER + _SIZE.pack(size)
         self._details = {"folder": str(path.parent), "pack": path.name}
         self._file: int | None = open_direct(partial, os.O_WRONLY | os.O_CREAT)
         try:
             reached("pack.opened", **self._details)
             reserve(self._file, size)  # a full disk shows now, before anything is sent to it
-            page = aligned_buffer(PAGE)
-            page[: len(_HEADER)] = _HEADER
-            self.write(0, page)
+            self._write(0, self._page)
         except BaseException:
             self.close()
             raise
 
     def write(self, offset: int, data: memoryview) -> None:
-        """Write an aligned buffer of whole pages."""
+        """Write an aligned buffer of whole pages, each only once."""
+        fold(parity := bytearray(STRIPE), data)
+        with self._folding:
+            fold(self._page[STRIPE:], parity)
+        self._write(offset, data)
+
+    def _write(self, offset: int, data: memoryview) -> None:
         reached("pack.writing", **self._details)
         write_at(self._descriptor(), data, offset)
 
     def finish(self) -> None:
+        write_at(self._descriptor(), self._page, 0)
         reached("pack.written", **self._details)
         os.fsync(self._descriptor())
         reached("pack.synced", **self._details)

@@ -6,7 +6,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from msgspec.structs import asdict, replace
+from msgspec.structs import asdict, astuple, replace
 
 from nearhit.errors import NearhitError, check_recordable
 from nearhit.recon.api import parse_request, with_config
@@ -73,7 +73,7 @@ class Batch:
         paths = _scan_paths(scans, self.folder)
         self._outcomes = {str(path): _before_the_run(path) for path in paths}
         usable = [path for path in paths if self._outcomes[str(path)].state == "not begun"]
-        names = OutputFolder(self.folder).claim_names(usable)
+        names = OutputFolder(self.folder, self._was_made_from).claim_names(usable)
         self.names = {str(path): names[path] for path in usable}
         """For each scan that can be run, what its outputs are called."""
         own: dict[str, Any] = {"scans": [*self._outcomes], "out_dir": str(self.folder)}
@@ -99,10 +99,15 @@ class Batch:
         def watch(scan: str, told: Progress) -> None:
             self._config.watching(partial(progress, scan))(told)
 
-        Schedule(map(self._task, self.names), self._at_once, watch, note).run()
+        Schedule(map(self._task, self.names, self.names.values()), self._at_once, watch, note).run()
 
-    def _task(self, scan: str) -> Task:
-        name, options = self.names[scan], self._options
+    def _was_made_from(self, name: str, scan: Path) -> bool:
+        from nearhit.recon.batch.finished import has_made  # it imports NumPy
+
+        return has_made(*astuple(self._task(str(scan), name)))
+
+    def _task(self, scan: str, name: str) -> Task:
+        options = self._options
         volume = f"{name}.{options.save_format or 'h5'}"
         options = replace(
             options,

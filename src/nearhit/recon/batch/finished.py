@@ -89,6 +89,17 @@ def earlier_outcome(source: ScanSource, options: Options) -> Outcome | None:
     return None
 
 
+def has_made(source: ScanSource, options: Options) -> bool:
+    """Whether a volume in one of these places came from this very request."""
+    folder = OutputFolder(Path(options.out).parent)
+    found = (_volumes(VolumeSpec(path, kind, (0, 0, 0))) for path, kind in outputs(options))
+    if not (noted := {folder.request_of(volume.job) for each in found for volume in each}):
+        return False
+    with suppress(NearhitError), open_any(source) as scan, given_initial(scan, options) as start:
+        return request_digest(identity_of(scan, options, start[0] if start else None)) in noted
+    return False
+
+
 def report_file(volumes: list[str], options: Options) -> Companion:
     return Companion(
         options, volumes, ".json", lambda path: (_report_in(path) or RunReport()).volumes

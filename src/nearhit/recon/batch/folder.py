@@ -10,7 +10,7 @@ origin is unknown.
 import os
 import re
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager
 from itertools import count
 from operator import attrgetter
@@ -36,9 +36,15 @@ _MARKS_OF_FOLDERS = ("parameters.json", ".zattrs", cluster_folder.MARKER)
 
 @waits.on(waits.VOLUME)
 class OutputFolder:
-    """Several batches may share one, also at the same time."""
+    """Several batches may share one, also at the same time.
 
-    def __init__(self, path: Path) -> None:
+    `was_made_from` says whether the volume of a name is a scan's, for records without a digest.
+    """
+
+    def __init__(
+        self, path: Path, was_made_from: Callable[[str, Path], bool] = lambda *_: False
+    ) -> None:
+        self._was_made_from = was_made_from
         self.path, self._records = path, path / ".nearhit-batch"
 
     def claim_names(self, scans: list[Path]) -> dict[Path, str]:
@@ -85,7 +91,7 @@ class OutputFolder:
                 free[place(owners[name])].append(name)
             for scan, now in scans.items():
                 for name in free[place(now)]:
-                    if scan not in names and owners[name].is_now(now, self.path):
+                    if scan not in names and self._is_owner(name, owners[name], now):
                         names[scan] = name
         # Some file systems ignore case. A name that would suit several scans goes to none.
         taken = {name.casefold() for name in owners}
@@ -97,6 +103,11 @@ class OutputFolder:
             names[scan] = next(own, "") or next(n for n in numbered if n.casefold() not in taken)
             taken.add(names[scan].casefold())
         return names
+
+    def _is_owner(self, name: str, recorded: Owner, now: Owner) -> bool:
+        if recorded.is_now(now, self.path):
+            return True
+        return not recorded.sample and self._was_made_from(name, Path(now.absolute))
 
     def _is_output(self, path: Path, names: Collection[str]) -> bool:
         """Or a part of one."""

@@ -9,16 +9,25 @@ from nearhit.state.disks.peers import Peers, cause
 from nearhit.state.disks.protocol import Disk
 from nearhit.state.disks.store import PackStore
 from nearhit.state.errors import StateLost
-from nearhit.state.packs import PAGE, Block, Extent, aligned_buffer, blocks
+from nearhit.state.packs import (
+    PAGE,
+    Block,
+    Extent,
+    Read,
+    aligned_buffer,
+    blocks,
+    flipped_bits,
+    mend,
+)
 from nearhit.wire import NotListening, Unauthenticated, WireError
 
 Source = PackStore | Disk
-_Read = Callable[[int, memoryview], None]
 
 
 class Gatherer:
     """Reads blocks of one pack, taking each extent from the first source where it verifies.
 
+    If it verifies nowhere, a copy's parity may mend it.
     `sources` is consumed only as far as needed, so its later items may be costly to find.
     """
 
@@ -29,7 +38,7 @@ class Gatherer:
         self._peers = peers
         self._pack = pack
         self._untried = iter(sources)
-        self._readers: dict[str, _Read] = {}
+        self._readers: dict[str, Read] = {}
         self._problems: dict[str, str] = {}
         self.late: set[str] = set()
         """The nodes that did not answer in time, or whose connection broke."""
@@ -59,6 +68,9 @@ class Gatherer:
                     return data
                 self._problems[name] = "its copy fails the checksum"
                 wanted = [Block([extent]) for extent in damaged]
+        extents = [extent for part in wanted for extent in part.extents]
+        if all(self._mend(extent, data[extent.offset - block.offset :]) for extent in extents):
+            return data
         self._peers.check_open()
         problems = "; ".join(f"{name}: {why}" for name, why in self._problems.items())
         if self.late:
@@ -89,12 +101,22 @@ class Gatherer:
     def __exit__(self, *_: object) -> None:
         self._stack.close()
 
+    def _mend(self, extent: Extent, into: memoryview) -> bool:
+        for name, read in self._readers.items():
+            try:
+                read(extent.offset, pages := into[: Block([extent]).size])
+                if mend(extent, pages, flipped_bits(read)):
+                    return True
+            except OSError as error:
+                self._failed(name, error)
+        return False
+
     def _failed(self, name: str, error: OSError) -> None:
         self._problems[name] = cause(error)
         if isinstance(error, WireError) and not isinstance(error, NotListening | Unauthenticated):
             self.late.add(name)
 
-    def _sources(self) -> Iterator[tuple[str, _Read]]:
+    def _sources(self) -> Iterator[tuple[str, Read]]:
         yield from list(self._readers.items())
         for source in self._untried:
             name = str(source.data_dir) if isinstance(source, PackStore) else source.node
@@ -109,7 +131,7 @@ class Gatherer:
                 continue
             yield name, self._readers[name]
 
-    def _open(self, source: Source) -> _Read:
+    def _open(self, source: Source) -> Read:
         if isinstance(source, PackStore):
             return self._stack.enter_context(source.reader(self._pack)).read
         session = self._stack.enter_context(self._peers.session(source))
