@@ -11,6 +11,6 @@ summary: A command takes the further save of a run that the registry lost, thoug
 - **Fix:** It also takes a whole save that is ahead of the job's first run, unless the registry has forgotten a job of that epoch on purpose.
 - **Without a new command:** A waiting command asks each node that comes for its runs of the job. If one is whole and ahead, it looks for its job again, as a new command would. That also holds for a job that had finished once before, but not after `--restart` or a cancel. When the job finishes, the other runs' packs and drafts are deleted.
 - **What can't be done:** To wait instead of beginning. While all holders are down, the job looks like any new one, which must start beside dead nodes. And a worker can't change the run, whose specification and drafts a command makes. So with no command attached, the lesser run goes on, and the further save stays for the next command.
-- **A moved work folder** whose registry was lost too began again, since its job's id had changed. Its receipts are now matched by the scan and the options as well.
+- **A moved work folder** whose registry was lost too began again, since its job's id had changed. An independent test, which a model ran, found the same of a large scan that was copied. Receipts are now matched by the scan and the options as well.
 - **Cost:** A waiting command reads the roster every 2 s.
 - **Tests:** `test_late_nodes_bring_the_save_of_a_job_that_the_registry_lost`, `test_a_lost_run_is_ahead_of_a_new_one_unless_the_user_began_again`, `test_a_job_resumes_in_a_folder_that_has_moved`.

@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 import subprocess
+from functools import partial
 
 import numpy as np
 import pytest
@@ -22,6 +23,7 @@ from nearhit.scans.volumes.reading import open_volume
 from nearhit.state.ledger import Ledger, list_jobs
 from nearhit.state.records import JobRecord
 from tests.recon.jobs import TILT, command, distance, read, wait_for
+from tests.recon.killed_commands import at_start
 from tests.state.rig import set_aside
 
 OPTIONS = {"lamino_angle": TILT, "slices": 16, "iterations": 60, "no_cache": True}
@@ -244,3 +246,37 @@ def test_a_signal_undoes_a_collect_too(scan, tmp_path, gate, name):
             wait_for(lambda: not JobRecords(cluster.registry, job).orders.peek().has_scan, "it")
             process.send_signal(signal.Signals[name])
         assert out_of(cluster, job) == own
+
+
+BLIND_NODES = """
+from nearhit.recon.job.relay import Files
+Files._sees = lambda *_: False
+"""
+
+
+@pytest.mark.parametrize("change", ["pixel size", "overwrite", "collect over a volume"])
+def test_a_solved_job_follows_the_command_that_it_has_waited_for(
+    scan, wanted, tmp_path, monkeypatch, gate, change
+):
+    def interrupt(progress):
+        if progress.iteration:
+            raise KeyboardInterrupt(progress.id)
+
+    other, out = tmp_path / "other.h5", tmp_path / "v.h5"
+    at_start(tmp_path, monkeypatch, gate.code + BLIND_NODES)
+    with local.private(tmp_path / "cluster", 2) as cluster:
+        cluster_folder.mark_standing(cluster.folder)
+        solve = partial(nearhit.reconstruct, scan, out=out, cluster=cluster.spec, **OPTIONS)
+        solve(out=other, iterations=1)
+        with gate.shut(2), pytest.raises(KeyboardInterrupt) as stopped:
+            solve(progress=interrupt, overwrite="collect" in change)
+        progress = JobRecords(cluster.registry, job := stopped.value.args[0]).progress
+        wait_for(lambda: progress.peek().notice == WAITING, "the nodes to miss their command")
+        if change == "pixel size":
+            report = solve(pixel_size=2.0)
+        elif change == "overwrite":
+            other.rename(out)
+            report = solve(overwrite=True)
+        else:
+            report = collecting.collect(cluster.spec, job, str(other), True, lambda _: None)
+    assert not report.recoveries and distance(read(report.volumes[0]), wanted) < 1e-5

@@ -114,7 +114,10 @@ def test_exposures_that_are_corrected_in_a_linked_file_are_screened_again(scan, 
     assert not solve(path, no_checks=True).resumed_from
 
 
-def test_a_copy_resumes_the_job(interrupted, tmp_path):
+@pytest.mark.parametrize("registry", ["kept", "lost"])
+def test_a_copy_resumes_the_job(interrupted, tmp_path, registry):
+    if registry == "lost":
+        shutil.rmtree(tmp_path / "v.h5.work/registry")
     copy = shutil.copy(interrupted, tmp_path / "copy.h5")
     interrupted.unlink()
     assert solve(copy).resumed_from

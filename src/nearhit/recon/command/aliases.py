@@ -35,7 +35,7 @@ def restore(cluster: Cluster, asked: Asked, lost: Iterable[str]) -> bool:
         disks = Recall(cluster, job, solving_nodes(cluster))
         for record in disks.later_runs(None)[:1]:
             alias = _alias(disks, record.run)
-            if alias and (alias.job == asked.job or asked.may_have_moved(read_spec(alias.spec))):
+            if alias and (alias.job == asked.job or asked.resembles(read_spec(alias.spec))):
                 restore_spec(cluster, asked, disks, record.run)
                 disks.adopt(record.run, None)
                 restored = True

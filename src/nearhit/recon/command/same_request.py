@@ -145,9 +145,13 @@ class Asked:
             and not Findings(self._registry, record.run).samples.get()
         )
 
-    def may_have_moved(self, stored: JobSpec) -> bool:
-        """Whether a work folder's job differs from this one at most in where its outputs lie."""
-        return not self._options.cluster and stored.identity == self._identity
+    def resembles(self, stored: JobSpec) -> bool:
+        """Whether a job may be this one, after its scan was copied or its work folder moved."""
+        theirs, ours = stored.identity, self._identity
+        if theirs.options != ours.options or theirs.scan.items() - ours.scan.items():
+            return False
+        places = [(volume.path, volume.format) for volume in stored.volumes]
+        return not self._options.cluster or places == outputs(self._options)
 
     def faulty_jobs(self) -> dict[str, str]:
         """The jobs that `find` passed over although this very command made them, and why."""

@@ -138,9 +138,8 @@ class Relay:
     def _placed(self, volume: VolumeSpec) -> VolumeSpec:
         if not (own := self._outputs.get(volume.path)):
             raise NearhitError(f"the command was not asked to write {volume.path}")
-        if own.path == volume.path:
-            return volume
-        return replace(volume, path=own.path, format=own.format, overwrite=own.overwrite)
+        volume = replace(volume, overwrite=own.overwrite, replaces=own.replaces)
+        return replace(volume, path=own.path, format=own.format)
 
     def _writer(self, draft: Draft) -> writing.Writer:
         if (key := (draft.spec.path, draft.run, draft.epoch)) not in self._writers:

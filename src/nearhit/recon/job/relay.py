@@ -125,6 +125,11 @@ class Files:
         self.registry_is_down = False
         return orders
 
+    def is_outdated(self, spec: JobSpec) -> bool:
+        """The leader's: whether a later command wants other volumes."""
+        self.follow()
+        return self._latest[1].volumes != spec.volumes
+
     def latest_spec(self) -> JobSpec:
         """Collective. The job as the latest command stored it. Works without the registry."""
         if self._mesh.rank == 0 and not self.registry_is_down:

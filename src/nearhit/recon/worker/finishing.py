@@ -14,6 +14,7 @@ from nearhit.clock import awake
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.engine.tally import Tally
+from nearhit.errors import NearhitError
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.records import JobRecords
 from nearhit.recon.job.relay import Files
@@ -21,7 +22,7 @@ from nearhit.recon.job.run_report import RunReport
 from nearhit.recon.job.spec import Initial, JobSpec
 from nearhit.recon.worker import device_errors, unrecorded
 from nearhit.recon.worker.misfit import Measured
-from nearhit.recon.worker.output import write_and_measure
+from nearhit.recon.worker.output import begin, write_and_measure
 from nearhit.recon.worker.saving import Saving
 from nearhit.recon.worker.team import Team
 from nearhit.scans.volumes.staging import Draft
@@ -60,10 +61,13 @@ class Finishing:
         """Only the last step needs the registry, and the command need not wait for that."""
         backend, mesh, files = self.backend, self.mesh, self.files
         with backend.timer.timed("write"):
-            spec = replace(files.latest_spec().settle(spec.settled), doubt=spec.doubt)
-            drafts = [Draft(volume, self.record.run, self.record.epoch) for volume in spec.volumes]
+            run, node, begun = self.record.run, self.team.members[mesh.rank], None
+            while begun is None:
+                spec = replace(files.latest_spec().settle(spec.settled), doubt=spec.doubt)
+                drafts = [Draft(volume, run, self.record.epoch) for volume in spec.volumes]
+                begun = begin(mesh, spec, files, self.findings, drafts)
             parts, measured = write_and_measure(
-                backend, mesh, self.team.members[mesh.rank], spec, files, self.findings, drafts
+                backend, mesh, node, spec, files, self.findings, drafts, begun
             )
             peak = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss << 10
             usage = mesh.gather((peak, mesh.bytes_sent, parts), _Usage)
@@ -75,7 +79,13 @@ class Finishing:
             with backend.timer.timed("write"):
                 with suppress(RegistryUnavailable):
                     self.post("finishing")
-                named = self._name(drafts, measured, spec.initial) if spec.gathered else {}
+                try:
+                    named = self._name(drafts, measured, spec.initial) if spec.gathered else {}
+                except NearhitError:
+                    if files.is_outdated(spec):
+                        mesh.end("a later command asked for other volumes")
+                        mesh.check()
+                    raise
             named |= {path: doubt for _, _, parts in usage for path, doubt in parts.items()}
             report = self._report(spec, tally, usage, measured, named)
         patience = awake() + silence.LONGEST_WITNESSED + _VERDICT_SECONDS

@@ -37,6 +37,21 @@ _BLOCK_BYTES = 4 << 20
 _BLOCK_COPIES = 4
 
 
+def begin(
+    mesh: Mesh, spec: JobSpec, files: Files, findings: Findings, drafts: list[Draft]
+) -> list[bool] | None:
+    """Collective. Which drafts are to be written. None if an awaited command wants others."""
+    begun: list[bool] | None = []
+    try:
+        if spec.gathered and not mesh.rank:
+            begun = list(map(files.begin, drafts, labelled_volumes(spec, findings)))
+    except NearhitError:
+        if not files.is_outdated(spec):
+            raise
+        begun = None
+    return mesh.share(begun, list[bool] | None)  # type: ignore[no-any-return]
+
+
 def write_and_measure(
     backend: HostBackend,
     mesh: Mesh,
@@ -45,17 +60,13 @@ def write_and_measure(
     files: Files,
     findings: Findings,
     drafts: list[Draft],
+    begun: list[bool],
 ) -> tuple[dict[str, str], list[Measured]]:
     """Collective. Returns the doubt of each `NODE:PATH` that stays here, and each volume's misfit.
 
     Writing waits for disks and measuring for the network, so they overlap where memory allows.
     """
-    solved, begun = backend.volumes, []
-    if spec.gathered and not mesh.rank:
-        begun = list(map(files.begin, drafts, labelled_volumes(spec, findings)))
-    begun = mesh.share(begun, list[bool])
-
-    mine = [_Rows(backend, spec, volume) for volume in solved]
+    mine = [_Rows(backend, spec, volume) for volume in backend.volumes]
 
     def measure() -> list[Measured]:
         found = measure_volumes(backend, spec, findings)
