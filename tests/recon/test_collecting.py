@@ -23,7 +23,7 @@ from nearhit.scans.volumes.reading import open_volume
 from nearhit.state.ledger import Ledger, list_jobs
 from nearhit.state.records import JobRecord
 from tests.recon.jobs import TILT, command, distance, read, wait_for
-from tests.recon.killed_commands import at_start
+from tests.recon.killed_commands import BLIND, at_start
 from tests.state.rig import set_aside
 
 OPTIONS = {"lamino_angle": TILT, "slices": 16, "iterations": 60, "no_cache": True}
@@ -248,12 +248,6 @@ def test_a_signal_undoes_a_collect_too(scan, tmp_path, gate, name):
         assert out_of(cluster, job) == own
 
 
-BLIND_NODES = """
-from nearhit.recon.job.relay import Files
-Files._sees = lambda *_: False
-"""
-
-
 @pytest.mark.parametrize("change", ["pixel size", "overwrite", "collect over a volume"])
 def test_a_solved_job_follows_the_command_that_it_has_waited_for(
     scan, wanted, tmp_path, monkeypatch, gate, change
@@ -263,7 +257,7 @@ def test_a_solved_job_follows_the_command_that_it_has_waited_for(
             raise KeyboardInterrupt(progress.id)
 
     other, out = tmp_path / "other.h5", tmp_path / "v.h5"
-    at_start(tmp_path, monkeypatch, gate.code + BLIND_NODES)
+    at_start(tmp_path, monkeypatch, gate.code + BLIND)
     with local.private(tmp_path / "cluster", 2) as cluster:
         cluster_folder.mark_standing(cluster.folder)
         solve = partial(nearhit.reconstruct, scan, out=out, cluster=cluster.spec, **OPTIONS)

@@ -287,3 +287,19 @@ def test_a_backup_from_just_before_the_last_commit_does_not_cost_it(
     backup.rename(records)
     assert solve().resumed_from == [20]
     assert distance(read(tmp_path / "v.h5"), wanted) < 1e-5
+
+
+ENDS_BEFORE_THE_LOAD = """
+from nearhit.recon.worker.epoch import Epoch
+def ended(self, saver, is_narrow=Epoch._is_saved_narrow):
+    if len(self._team.recoveries) == 1 and self._leads:
+        self._mesh.end("a node was lost")
+    return is_narrow(self, saver)
+Epoch._is_saved_narrow = ended
+"""
+
+
+def test_a_failure_just_before_the_load_does_not_fail_the_job(solve, tmp_path, monkeypatch):
+    stop_after(solve, 10)
+    at_start(tmp_path, monkeypatch, ENDS_BEFORE_THE_LOAD)
+    assert len(solve().resumed_from) == 2

@@ -10,6 +10,7 @@ from importlib.metadata import version
 from pathlib import Path
 
 import h5py
+import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -137,6 +138,16 @@ def test_a_job_is_collected_and_doubted_if_its_command_refused_it(misread):
     report = collect("exact-out.h5.work", job, "v.h5", False, lambda _: None)
     assert [misread in doubt for doubt in report.doubts.values()] == [True] * bool(misread)
     assert distance(read(report.volumes[0]), read("exact-whole.h5")) < 1e-4
+
+
+def test_a_collected_volume_has_the_pixel_size_that_the_scan_now_gives():
+    job, spec, _ = stored("exact")
+    with open_scan(source := replace(spec.source, pixel_size=0.3)) as scan:
+        spec = replace(spec, source=source, scan_stamp=ScanStamp(scan).text)
+    Ledger(Cluster.open("exact-out.h5.work").registry, job).store_spec(msgspec.json.encode(spec))
+    report = collect("exact-out.h5.work", job, "v.h5", False, lambda _: None)
+    with open_volume(report.volumes[0]) as volume:
+        assert volume.pixel_size == 0.3 != spec.volumes[0].pixel_size
 
 
 def test_so_is_one_whose_scan_is_here_and_reads_otherwise():

@@ -90,3 +90,17 @@ def test_a_refusal_says_what_would_fit(one_copy, tmp_path, monkeypatch):
     assert re.search("Free 1 MiB.*--out on another.*--work-dir.*--nodes 1", str(refusal.value))
     alone = OPTIONS | {"nodes": 1, "iterations": 2}
     assert nearhit.reconstruct(tmp_path / "scan.h5", out=tmp_path / "v.h5", **alone).volumes
+
+
+OTHER_DEVICES = """
+import os, types
+from nearhit.recon.queue import capacity
+capacity.os = types.SimpleNamespace(**vars(os))
+capacity.os.stat = lambda path: types.SimpleNamespace(st_dev=str(path).endswith("node0"))
+"""
+
+
+def test_a_leaders_own_tight_disk_does_not_make_the_others_share(one_copy, tmp_path, monkeypatch):
+    leave_free(monkeypatch, tmp_path, OUTPUT + int(1.2 * one_copy), OTHER_DEVICES)
+    job = OPTIONS | {"nodes": 3, "iterations": 4, "save_every": 2}
+    assert nearhit.reconstruct(tmp_path / "scan.h5", out=tmp_path / "v.h5", **job).saved == [2, 4]

@@ -299,3 +299,13 @@ def test_a_lost_run_is_ahead_of_a_new_one_unless_the_user_began_again(rig, end):
     rig.save(rig.new_epoch(), 5)
     later = recall(rig).later_runs(rig.ledger.read())
     assert [each.run for each in later] == [lost] * (end == "done")
+
+
+@pytest.mark.parametrize("has_alias", [True, False])
+def test_another_copys_receipts_explain_its_save_too(rig, has_alias):
+    if (run := rig.ledger.read().run) and has_alias:
+        rig.registry.swap(finding_key(run, "alias"), 0, b"its request")
+    rig.save(rig.new_epoch(), 3)
+    for receipt in [*rig.folder.parent.glob("disks/*/state/*/*.receipt")]:
+        receipt.rename(receipt.with_suffix(".hint"))
+    assert recall(rig).furthest_unexplained(run) == (0 if has_alias else 3)

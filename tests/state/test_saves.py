@@ -290,3 +290,15 @@ def test_loading_uses_both_holders_but_not_one_that_has_left_the_team(make_rig, 
         saver.load(manifest, loaded := {"large": np.zeros(3 << 20, np.int32)})
         np.testing.assert_equal(loaded, tiles)
         assert asked == holders
+
+
+def test_links_between_other_nodes_than_the_leader_do_not_count_as_saved(make_rig):
+    savers = (rig := make_rig("aaaa")).new_epoch()
+    tiles = rig.secure(savers, 1)
+    pack = next(tile.pack for tile in tiles if "n0" not in tile.holders)
+    first, second = (rig.store(node).folder / pack for node in rig.holders(pack))
+    second.unlink()
+    second.hardlink_to(first)
+    savers[0].shares_files, savers[0]._link = True, lambda *_: False
+    savers[0].commit(1, tiles, b"")
+    assert rig.ledger.read().saved_iteration is None

@@ -2,6 +2,7 @@
 
 import time
 from contextlib import nullcontext, suppress
+from importlib.metadata import version
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -30,12 +31,15 @@ from nearhit.recon.job.home import is_a_copy
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.records import JobRecords, Orders, Settings
 from nearhit.recon.job.run_report import RunReport
+from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.job.spec import FORMAT, JobSpec
+from nearhit.recon.job.synthetic import open_any
 from nearhit.recon.queue import endings
 from nearhit.recon.queue.capacity import (
     solving_nodes,
 )
 from nearhit.scans.corrections import Corrections
+from nearhit.scans.volumes.spec import VolumeSpec
 from nearhit.scans.volumes.staging import in_place_of_the_present
 from nearhit.state.disks.store import shared_stores
 from nearhit.state.ledger import list_jobs
@@ -136,6 +140,15 @@ def _has_a_save(cluster: Cluster, job: str, record: JobRecord) -> bool:
     return in_folder or Recall(cluster, job, solving_nodes(cluster)).furthest(record.run) >= 0
 
 
+def _volumes(stored: JobSpec) -> tuple[VolumeSpec, ...]:
+    """With the pixel size of the scan, if that is here and an earlier release read it."""
+    if stored.read_by != version("nearhit"):
+        with suppress(NearhitError), open_any(replace(stored.source, corrections=None)) as scan:
+            if ScanStamp(scan).text == stored.scan_stamp:
+                return tuple(replace(each, pixel_size=scan.pixel_size) for each in stored.volumes)
+    return stored.volumes
+
+
 def _finish(
     cluster: Cluster, job: str, options: Options, orders: Orders, watcher: Watcher, stop: StopSignal
 ) -> RunReport:
@@ -151,7 +164,7 @@ def _finish(
         volume.path: in_place_of_the_present(
             replace(volume, path=path, format=kind, overwrite=options.overwrite)
         )
-        for volume, (path, kind) in zip(stored.volumes, identity.outputs(options), strict=True)
+        for volume, (path, kind) in zip(_volumes(stored), identity.outputs(options), strict=True)
     }
     spec = earlier_work.for_collecting(stored, Findings(cluster.registry, record.run))
     spec = replace(spec, volumes=(*moved.values(),), format=FORMAT)

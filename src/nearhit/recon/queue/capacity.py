@@ -301,7 +301,7 @@ def check_any_team_fits(spec: JobSpec, memory: int, nodes: int | None) -> None:
 def must_share_files(
     spec: JobSpec, team: list[Member], budget: Budget, copies: int, is_saved: bool
 ) -> bool:
-    """For the leader, before its team has used the disk: whether a team on one machine lacks the
+    """For the leader, before its team has used the disk: whether a team on one device lacks the
     room for saves of separate `copies`. If the job `is_saved`, one of them has its room already."""
     if len({node.host for node in team}) > 1:
         return False
@@ -310,6 +310,8 @@ def must_share_files(
     needed -= len(team) * is_saved * needs.saved
     try:
         free, device = shutil.disk_usage(folder).free, os.stat(folder).st_dev
+        if any(os.stat(node.data_dir).st_dev != device for node in team):
+            return False
     except OSError:
         return False
     with suppress(OSError):  # the nodes may not see the volume's folder

@@ -62,7 +62,7 @@ from nearhit.recon.worker.saving import Order, Saving
 from nearhit.recon.worker.standstill import Standstill
 from nearhit.recon.worker.team import Team
 from nearhit.state.disks.store import PackStore
-from nearhit.state.errors import DiskFailed, Fenced, StateLost, TransferFailed
+from nearhit.state.errors import DiskFailed, Fenced, SaveDelayed, StateLost, TransferFailed
 from nearhit.state.ledger import Ledger
 from nearhit.state.records import JobRecord, copies_to_keep, counts_as_saved
 from nearhit.state.saves.saver import Saver, is_linked
@@ -77,6 +77,7 @@ RECOVERABLE = (
     Damaged,
     DeviceFailed,
     Fenced,
+    SaveDelayed,
     StateLost,
     RegistryUnavailable,
     ConnectionError,

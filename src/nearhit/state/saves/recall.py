@@ -119,7 +119,11 @@ class Recall:
     def furthest_unexplained(self, run: str) -> int:
         """The iteration that a run has saved, unless its receipts say what it solves. Else 0."""
         stored = [saved.iteration for held in self._held for saved in held.manifests.get(run, ())]
-        return 0 if self.finding(run, ALIAS) else max(0, self.furthest(run), *stored)
+        hints = (each for held in self._held for each in held.hints.get(run, ()))
+        receipts = self._receipts(run) + opened(self._cluster, run, hints)
+        if any(ALIAS in each.findings for each in receipts):
+            return 0
+        return max(0, self.furthest(run), *stored)
 
     def later_runs(self, record: JobRecord | None) -> list[JobRecord]:
         """Saved runs that the registry has lost, the latest first."""

@@ -237,7 +237,7 @@ class Saver:
         with self._committing:
             self._reached("commit.started", iteration)
             stored = self._store_manifest(manifest)
-            linked = self.shares_files and self._store.has_links({t.pack for t in tiles})
+            linked = self.shares_files and self._any_is_linked({t.pack for t in (*tiles, stored)})
             saved = Saved(iteration, self._epoch, stored, self.copies, linked)
             self._reached("commit.manifest_stored", iteration)
             packs = by_pack([*tiles, saved.manifest])
@@ -414,6 +414,10 @@ class Saver:
                 link = protocol.Link(staged.pack, str(self._store.data_dir))
                 return bool(self._peers.call(disk, link, STALL_SECONDS))
         return False
+
+    def _any_is_linked(self, packs: Collection[str]) -> bool:
+        """A team that shares files has one machine, so the leader sees all of its folders."""
+        return any(PackStore(Path(node.data_dir), self._run).has_links(packs) for node in self.team)
 
     def _store_manifest(self, manifest: Manifest) -> Tile:
         encoded = msgspec.json.encode(manifest)
