@@ -14,3 +14,8 @@ summary: A title may give the pixels' size, but one that scales the pixels is re
 **Fix.** `px` is dropped only from cells. A number with a unit before `pixels` is the pixels' size. Any other number than 1 before `pixels` is a scale, and an error. `steps of 0.1 px` gives a precision, and passes.
 
 **Test.** `tests/scans/test_shift_text.py`, the two tests of titles.
+
+## More of the kind
+
+An independent test of scans, which a model ran, found that any number with a word after it turned the refusals off: `sy sx (pixel size 0.65 um)` was read swapped (45% off), and `shifts [1e-3 mm]` and `x (0.25 px), y (0.25 px)` as pixels (71 and 82%).
+A line now also counts as possible headings without its remark, a number in a heading's brackets is an error, and so are a binning and words of order. The guess that two words with one capital are a title is gone, since `Axial lateral` passed by it. So an unknown title of two words over a table without headings stops the run.

@@ -59,6 +59,12 @@ def test_a_saved_file_reads_like_a_clean_one(tmp_path, form):
         (lines("{},{}", "x,y\nmm,mm\n"), "in pixels"),
         (lines("{},{}", "# all values are in microns\nx,y\n"), "in pixels"),
         (lines("{} {}", "sy sx\n"), "which shift is which"),
+        (lines("{} {}", "# sy sx (pixel size 0.65 um)\n"), "which shift is which"),
+        (lines("{} {}", "# b a, taken at 20 keV\n"), "which shift is which"),
+        (lines("{} {}", "Axial lateral\n"), "which shift is which"),
+        (lines("{} {}", "# order: yx\n"), "which shift is which"),
+        (lines("{} {}", "# x (0.25 px), y (0.25 px)\n"), "in pixels"),
+        (lines("{},{}", "x [1/4 px],y [1/4 px]\n"), "in pixels"),
         (lines("{},{}", "z,x\n"), "which shift is which"),
         (lines("{n},{0},{1}", ",a,b\n"), "which shift is which"),
         (lines("{} {}", "# rows come first here\n"), "which shift is which"),
@@ -80,7 +86,8 @@ def test_a_bad_file_is_refused_with_its_fault(tmp_path, text, words):
         "/data/cm1234/rock_20keV_50mm.h5", "rock_20keV_50mm.h5", "Operator: M. Smith",
         "pixel size (um): 0.65", "pixel size 0.65 um/px", "found in three steps",
         "Measured shifts", "Stage log", "stage log", "shifts in 0.65 um pixels",
-        "in units of 650nm px", "units: 1 px", "searched in steps of 0.1 px",
+        "in units of 650nm px", "units: 1 px", "searched in steps of 0.1 px", "binning: 1",
+        "Rock sample", "no binning", "shifts (20 keV)", "shifts (200 views)",
     ],
 )  # fmt: skip
 def test_a_harmless_title_stops_nothing(tmp_path, title, headings):
@@ -95,6 +102,7 @@ def test_a_harmless_title_stops_nothing(tmp_path, title, headings):
         "all shifts are in um", "all shifts in um", "shifts in um", "Shifts in microns",
         "units: 1 um", "in units of 10 nm", "pixel size 0.65 um, shifts in um", "x/mm,y/mm",
         "in units of 0.1 px", "shifts in 1/16 pixel", "unit = 2 pixels", "in 100ths of a pixel",
+        "shifts [1e-3 mm]", "offsets / 10 nm", "binning 2", "in Å",
     ],
 )  # fmt: skip
 def test_a_titles_units_count_however_many_words_it_has(tmp_path, title, headings):

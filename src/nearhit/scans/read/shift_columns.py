@@ -17,10 +17,12 @@ _PLAIN = re.compile(  # words that change nothing about a shift
     r"(shift|offset|drift|move|translation|displacement|pixel)s?|px|pix|unbinned|delta|in|along|the"
 )
 _OTHER_UNITS = re.compile(
-    r"[cmnuμ]?m|microns?|(milli|micro|nano)?met(er|re)s?|binned|steps|counts|inch(es)?"
+    r"[cmnpuμ]?m|microns?|(centi|milli|micro|nano)?met(er|re)s?|å|[aå]ngstr[oö]ms?|inch(es)?"
+    r"|binned|bin|binning|steps|counts"
 )
 _SCALE = re.compile(  # but not the pixels' own size, as in `in 0.65 um pixels`
-    r"\b(in|units?|multiples|steps)( of| are| is)?[ :=]+(?P<size>[0-9][0-9.,/e-]*+)"
+    r"\b((in|units?|multiples|steps)( of| are| is)?[ :=]+|(shifts?|offsets?|values) ?[(\[/] ?)"
+    r"(?P<size>[0-9][0-9.,/^e-]*+)"
     r"(?! ?[^\W\d_]+[ -](px|pixels?)\b)(?P<of_pixels>(ths?)? ?(of a )?(px|pixels?)\b)?",
     re.I,
 )
@@ -35,9 +37,13 @@ _ASIDE = re.compile(
     re.I | re.X,
 )
 _PIXELS = re.compile(r"\W*(px|pix|pixels?)\W*", re.I)
-_TITLE = re.compile(  # headings are written alike, and none of them is `log`
-    r"\W*([A-Z][a-z]{2,}( [a-z]{3,})+|(\w{3,} )+(?i:shifts|offsets|log|table|results?))\W*"
+_TITLE = re.compile(  # no heading ends so
+    r"\W*(\w{3,} )+(shifts|offsets|log|table|results?|scan|sample|data|alignment|corrections?)\W*",
+    re.I,
 )
+_OF_ORDER = _ACROSS | _DOWN | {"order", "yx", "vu", "vert", "horiz", "swapped", "reversed"}
+_UNBINNED = re.compile(r"\bbin(ning)?\W*(0|1(x1)?|none|off)\b|\b(no|without) binning", re.I)
+_BRACKETS = re.compile(r"[(\[][^)\]]*[0-9][^)\]]*[)\]]")  # that hold a number
 _MARKS = ";", "\t", r"\|", ",", r"\s{2,}", r"\s+"
 
 
@@ -63,6 +69,8 @@ def shift_headings(
     for line, _, other in found:
         if other != pair:
             raise NearhitError(f"{path} has other headings beside {quote(line)}; {REMEDY}")
+    if own and any(_BRACKETS.search(cells[at] + ")") for _, cells, _ in found for at in pair):
+        raise NearhitError(f"{path} has the heading {quote(own)}, but {FORM}")
     for line in above:
         if line == own:
             continue
@@ -72,15 +80,25 @@ def shift_headings(
             for cells in divisions
         ):
             continue  # any other units are those of other columns
-        words = _words(_ASIDE.sub(" ", _SCALE.sub(" ", line)))
+        words = _words(_ASIDE.sub(" ", _SCALE.sub(" ", _UNBINNED.sub(" ", line))))
         if any(map(_OTHER_UNITS.fullmatch, words)) or _scales_pixels(line):
             raise NearhitError(f"{path} has the heading {quote(line)}, but {FORM}")
-        may_be_headings = divisions and not _ASIDE.search(line)
-        if words and not pair and (may_be_headings or (_ACROSS | _DOWN).intersection(words)):
+        names_an_order = _OF_ORDER.intersection(_words(_ASIDE.sub(" ", line)))
+        if words and not pair and (names_an_order or _may_be_headings(line, width)):
             raise NearhitError(
                 f"cannot tell from {quote(line)} which shift is which in {path}; {REMEDY}"
             )
     return headings, pair
+
+
+def _may_be_headings(line: str, width: int) -> bool:
+    """As it stands, or without a remark in brackets or at its end."""
+    line = _UNBINNED.sub("", line)
+    ways = line, _BRACKETS.sub("", line), re.split(r"[,;] | -+ ", line)[0]
+    return any(
+        _divisions(way.strip(), width) and not (_TITLE.fullmatch(way) or _ASIDE.search(way))
+        for way in ways
+    )
 
 
 def _scales_pixels(line: str) -> bool:
