@@ -20,18 +20,26 @@ def in_tmp_path(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
 
 
-def finish(shift, out, doubtful=None, **more):
+def finish(shift, out, doubtful=None, given=None, **more):
     options = Options(lamino_angle=20, out=out, align=True, **more)
     volumes = [doubtful] if doubtful else [*map(str, options.outputs)]
     for volume in volumes:
         Path(volume).touch()
-    spec = SimpleNamespace(source=ScanSource("scan.h5"), flips=(False, False))
+    spec = SimpleNamespace(source=ScanSource("scan.h5", shifts_file=given), flips=(False, False))
     found_shifts.deliver(RunReport(volumes=volumes, shifts=[(shift, 0.5)] * 3), spec, options)
 
 
 def lists():
     found = Path().glob("*.shifts.txt")
     return {path.name.removesuffix(".shifts.txt"): read_shifts(path)[0, 0] for path in found}
+
+
+@pytest.mark.parametrize("given", ["v.shifts.txt", "link.txt"])
+def test_the_list_that_a_run_was_given_stays(given):
+    finish(1, "v.h5")
+    Path("link.txt").symlink_to("v.shifts.txt")
+    finish(2, "v.h5", given=given)
+    assert lists() == {"v": 1, "v.h5": 2}
 
 
 def test_only_a_formats_suffix_is_dropped_from_a_name():

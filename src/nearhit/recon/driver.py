@@ -56,7 +56,7 @@ def drive(
     laps = Laps(began)
     laps.end("imports")
     check_report(source, options)
-    found_shifts.check_place(options)
+    found_shifts.check_place(source, options)
     with ExitStack() as stack:
         stalls = stack.enter_context(StallWatch(source.path, options, watcher))
         scan = stack.enter_context(open_any(source))

@@ -71,7 +71,7 @@ def earlier_outcome(source: ScanSource, options: Options) -> Outcome | None:
         conflicts.check_none_will_replace(cluster, options, but=own[0].job)
     if len(own) == len(found):
         outcome = _outcome(source, options, own)
-        if found_shifts.restore(outcome.volumes, outcome.report, options):
+        if found_shifts.restore(outcome.volumes, outcome.report, source, options):
             return outcome
         if not options.overwrite:
             raise NearhitError(

@@ -88,7 +88,7 @@ def collect(place: str, job: str, out: str, overwrite: bool, watcher: Watcher) -
         align=spec.request.aligns,
     )
     options = _within_earlier_limits(options, cluster) if is_private else options
-    found_shifts.check_place(options)
+    found_shifts.check_place(spec.source, options)
     with (
         stop.caught() if is_private else nullcontext(),
         cluster_for(options, Ranks(0, 1), "", stop) as ready,

@@ -6,7 +6,7 @@ describes a volume that stays, the new file takes its own volume's whole name: `
 
 import os
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from itertools import chain, count
 from pathlib import Path
@@ -22,6 +22,7 @@ class Companion:
     """That of the `volumes` that a run has written.
 
     `described_in` gives the volumes that an existing file is about, or None if it doesn't say.
+    It never takes the place of the file that the run was `given`.
     """
 
     def __init__(
@@ -30,20 +31,22 @@ class Companion:
         volumes: list[str],
         ending: str,
         described_in: Callable[[Path], list[str] | None],
+        given: str | None = None,
     ) -> None:
         paths = options.outputs if options.out_on_nodes else map(Path, volumes)
         self.volumes = [path.name for path in paths]
         self._folder, self._name = options.outputs[0].parent, bare_name(Path(options.out))
         self._ending, self._described_in = ending, described_in
+        self._given = given and os.path.realpath(given)
 
     def path(self) -> Path:
         """The file that describes these very volumes, or else the first that no other needs."""
         names = [self._name, *self.volumes]
-        for path in map(self._named, names):
+        for path in self._places(names):
             if self._described(path) == self.volumes:
                 return path
         numbered = (f"{self.volumes[0]}-{number}" for number in count(2))
-        paths = map(self._named, chain(names, numbered))
+        paths = self._places(chain(names, numbered))
         return next(path for path in paths if all(map(is_doubtful_name, self._other_owners(path))))
 
     def claim(self) -> Path:
@@ -52,6 +55,9 @@ class Companion:
             with suppress(OSError):  # writing the new file fails too, and says why
                 path.rename(self._named(doubted[0]))
         return path
+
+    def _places(self, names: Iterable[str]) -> Iterator[Path]:
+        return (path for path in map(self._named, names) if os.path.realpath(path) != self._given)
 
     def _named(self, name: str) -> Path:
         return self._folder / f"{name}{self._ending}"

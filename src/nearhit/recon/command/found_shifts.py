@@ -13,28 +13,31 @@ from nearhit.recon.job.options import Options
 from nearhit.recon.job.run_report import RunReport
 from nearhit.recon.job.spec import JobSpec
 from nearhit.scans.read.shift_text import shifts_text
+from nearhit.scans.source import ScanSource
 
 _VOLUMES = b"# nearhit: for the volumes "
 """Begins the last line, which goes on with their names in JSON."""
 
 
-def check_place(options: Options) -> None:
+def check_place(source: ScanSource, options: Options) -> None:
     if options.align:
-        path = _file_of([*map(str, options.outputs)], options).path()
+        path = _file_of([*map(str, options.outputs)], source, options).path()
         outputs.check(path, "list of shifts", "--out")
 
 
-def restore(volumes: list[str], report: RunReport | None, options: Options) -> bool:
+def restore(
+    volumes: list[str], report: RunReport | None, source: ScanSource, options: Options
+) -> bool:
     """Write a finished job's file again if it has gone. False if the report has gone too."""
-    if not options.align or (file := _file_of(volumes, options)).path().exists():
+    if not options.align or (file := _file_of(volumes, source, options)).path().exists():
         return True
     if report and report.shifts:
         _write(file, np.array(report.shifts))
     return report is not None
 
 
-def _file_of(volumes: list[str], options: Options) -> Companion:
-    return Companion(options, volumes, ".shifts.txt", _volumes_in)
+def _file_of(volumes: list[str], source: ScanSource, options: Options) -> Companion:
+    return Companion(options, volumes, ".shifts.txt", _volumes_in, source.shifts_file)
 
 
 def _volumes_in(path: Path) -> list[str] | None:
@@ -56,7 +59,7 @@ def deliver(report: RunReport, spec: JobSpec, options: Options) -> None:
     table = as_listed(spec.source, spec.flips, np.array(report.shifts))
     report.shifts = list(map(tuple, table.tolist()))
     if options.align:
-        path = _write(_file_of(report.volumes, options), table)
+        path = _write(_file_of(report.volumes, spec.source, options), table)
         size = f"by {np.sqrt(np.mean(table**2)):.2f} pixels, and at most {np.abs(table).max():.1f}"
         found = f"the views had moved {size}" if table.any() else "the views had not moved"
         report.notices.append(f"{found}; their shifts are in {path}")
