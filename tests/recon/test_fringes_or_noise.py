@@ -9,7 +9,7 @@ from nearhit.lamino.simulation import projector
 from nearhit.lamino.simulation.phantoms import volume_phantom
 from nearhit.lamino.simulation.scan import Simulation, Simulator
 from nearhit.lamino.simulation.scan_file import write_scan
-from tests.recon.fringes import spots
+from tests.recon.fringes import DENSITY, plate, spots
 
 FRINGES = {"attenuation": 0.3, "propagation_distance": 50.0, "dose": 3e4}
 NOISE = {"phantom": "tissue", "attenuation": 0.001, "dose": 25}
@@ -103,11 +103,23 @@ def test_declared_fringes_are_doubted_in_normalised_frames(solve):
     assert solve(edit=normalised, **PLATE).doubts
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they level the spectrum too")
+def test_but_plain_parts_of_those_show_the_noise(solve):
+    fields = FRINGES | {"phantom": "particles", "tilt": 0.0, "delta_beta": 10.0, "seed": 1295}
+    [why] = solve(edit=normalised, sample_width=0.8, **fields).doubts.values()
+    assert "declared energy" in why
+
+
 def test_fine_grains_at_a_declared_distance_are_not_doubted(solve):
     centres = np.random.default_rng(0).uniform(-1, 1, (200, 3)) * (18, 18, 6)
     grains = projector.shapes(projector.Kind.ELLIPSOID, centres, 1, 1.0)
     assert not solve(volume_phantom(grains), declared, attenuation=0.3, dose=3e4).doubts
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they are as fine, and as bright")
+def test_nor_are_fine_pores(solve):
+    centres = np.random.default_rng(0).uniform(-1, 1, (2000, 3)) * (70, 70, 6)
+    sample = np.r_[plate(), projector.shapes(projector.Kind.ELLIPSOID, centres, 1, -DENSITY)]
+    assert not solve(volume_phantom(sample), declared, dose=1e6).doubts
 
 
 @pytest.mark.parametrize(

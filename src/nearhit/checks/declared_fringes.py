@@ -2,7 +2,8 @@
 
 Fringes that stay under the open beam give the counts of a sample with dense rims or fine grains.
 So the counts can't prove them, but they can rule them out: the spectrum of a sample that only
-absorbs falls steeply, unless it has such grains, and fringes level it.
+absorbs falls steeply, unless it has such grains, and fringes level it. Grains, in turn, only darken
+the air or the plate around them.
 """
 
 import math
@@ -17,6 +18,9 @@ _LEAST_AREA = 0.15  # square pixels; below it, fringes need a δ/β of several h
 _COARSE, _FINE = 0.4, 1.6  # radians a pixel, from each of which an octave is measured
 _STEEP = 0.045  # the power of the one over that of the other; level, sharp faces give up to 0.04
 _NOISE_ROOM = 1.2  # times the noise's power, which is only estimated
+_LEVEL = 0.05  # of the strongest fine detail; harmful fringes give about 0.4, and grains 0.02
+_PATCH = 8  # pixels a side
+_UNEVEN = 4  # how much more variance the noise may have in other patches, under an uneven beam
 _MOST_PIXELS = 512  # along each side of a piece that is transformed
 
 
@@ -39,8 +43,10 @@ def check_declared_fringes(
     passed = np.ones(2)
     if flats and (change := flats[0] - flats[1]).std():
         passed = _powers(change / change.std())
+    else:
+        noise = min(noise, _noise_in_plain_parts(views))
     coarse, fine = _powers(views) / np.maximum(passed, 1e-9)
-    if fine - _NOISE_ROOM * noise**2 <= _STEEP * max(coarse - noise**2, 0):
+    if fine - _NOISE_ROOM * noise**2 <= _STEEP * max(coarse - noise**2, 0) or _only_darkens(views):
         return ""
     return (
         "the scan's declared energy, distance and pixel size give phase fringes "
@@ -49,6 +55,34 @@ def check_declared_fringes(
         "paganin, or --allow-negative to keep the edges. If the detail is the sample's own, the "
         "volume is sound, and --no-checks accepts it"
     )
+
+
+def _only_darkens(views: np.ndarray) -> bool:
+    """Whether the lightest tenth of each view is level, beside the size of its fine detail."""
+    from scipy import ndimage  # slow to import
+
+    def is_level(view: np.ndarray) -> bool:
+        detail = np.quantile(np.abs(view - ndimage.gaussian_filter(view, 1)), 0.995)
+        return bool(np.ptp(np.quantile(view, [0.002, 0.1])) < _LEVEL * detail)
+
+    return sum(map(is_level, views)) > len(views) / 2
+
+
+def _noise_in_plain_parts(views: np.ndarray) -> float:
+    """A bound from the fine detail of the smoothest patches, which fringes don't raise."""
+    from scipy import fft  # slow to import
+
+    rows, columns = (size // _PATCH for size in views.shape[1:])
+    if not rows * columns:
+        return math.inf
+    patches = views[:, : rows * _PATCH, : columns * _PATCH].reshape(-1, _PATCH, columns, _PATCH)
+    patches = patches[:: math.ceil(len(patches) / _MOST_PIXELS)].swapaxes(1, 2)
+    is_fine = np.hypot(*np.indices((_PATCH, _PATCH))) * np.pi / _PATCH >= _FINE
+    power = np.mean(fft.dctn(patches, axes=(2, 3), norm="ortho")[..., is_fine] ** 2, axis=2)
+    darkness = np.exp(patches).mean(axis=(2, 3))  # with which the noise's variance grows
+    if not (is_measured := power > 0).any():  # unlike a masked or clipped patch
+        return math.inf
+    return math.sqrt(_UNEVEN * np.quantile((power / darkness)[is_measured], 0.2) * darkness.mean())
 
 
 def _value(quantity: Quantity | None) -> float:
