@@ -17,6 +17,8 @@ summary: Copies of a translation count once, and a mesh's periods no longer hide
 
 **Equal moves along x and y** were taken for copies, which a review by a model suspected. A sample with clear detail was refused, and a faint pillar kept 6 pixels of vertical jitter in silence. Fields that are named for different axes now make one diagonal move, of which the frames must show both parts.
 
+**Thin bands and many steps** were found by another independent test, which a model ran. A band of up to 8 rows lost its image between views, so its exact moves were refused; they are now measured in 64 unbinned rows first. And a stage that stepped often was stopped for the frames' order, since a step was held against the deviation of all steps. It is now held against their median.
+
 **Still open.** The run still asks about a wide sample's drift, unless it is tilted and makes a full turn, and about some faint pillars'. A grid that is wider than the frame is refused, as in 0.4.0.
 
 **Test.** `tests/scans/test_translations.py`, with an expected failure for the grid. The test of a helix had still frames, which are now rightly accepted, so its frames now rise.

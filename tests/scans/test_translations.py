@@ -6,6 +6,9 @@ import pytest
 from scipy import ndimage
 
 from nearhit import NearhitError
+from nearhit.scans import open_scan
+from nearhit.scans.source import ScanSource
+from nearhit.scans.translations import moves_between
 from nearhit.stages.shifts import moved
 from tests.lamino.pillars import pillar_views
 from tests.scans.staged import PAGANIN, VIEWS, corrections_of, made, nxtomo
@@ -135,6 +138,19 @@ def test_one_declared_step_is_no_seam_in_the_frames_order(tmp_path, way):
     views = pillar_views(ANGLES, moves, 64, contrast=0.05)
     scan = showing(nxtomo(tmp_path, x_translation=2 * moves[:, way]), views)
     np.testing.assert_allclose(corrections_of(scan).shifts, moves, atol=1e-3)
+
+
+def test_nor_is_any_of_many_steps(tmp_path):
+    steps = np.array([0, 1, 6, 0, -6, 5, 4, -4]).repeat(VIEWS // 8)
+    with open_scan(ScanSource(str(nxtomo(tmp_path, x_translation=2.0 * steps)))) as scan:
+        excused = [moves_between(scan, view, view + 1) for view in range(VIEWS - 1)]
+    assert excused == (np.diff(steps) != 0).tolist()
+
+
+@pytest.mark.parametrize(("rows", "binning"), [(1, 0), (8, 0), (16, 2)])
+def test_a_thin_bands_moves_are_confirmed_in_the_rows_beside_it(tmp_path, rows, binning):
+    found = corrections_of(moved_scan(tmp_path), start_row=28, end_row=28 + rows, binning=binning)
+    np.testing.assert_allclose(found.shifts, made(1.5)[1], atol=1e-3)
 
 
 NUMBERS = np.arange(3 + VIEWS)

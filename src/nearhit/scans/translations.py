@@ -7,12 +7,14 @@ and left alone only if the frames refute all of it, its slow course too. Anythin
 user to settle.
 """
 
+from contextlib import suppress
 from functools import partial
 from itertools import product
 
 import numpy as np
 from msgspec.structs import replace
 
+from nearhit.errors import NearhitError
 from nearhit.scans.frames import in_threads
 from nearhit.scans.listed_shifts import given_shifts
 from nearhit.scans.prepare.preparer import Preparer
@@ -23,6 +25,8 @@ _CLOSE, _CLOSE_SHARE = 0.3, 0.03  # pixels, or of the move: how well the frames 
 _CLEAR = 0.1  # the largest standard error of an effect that still shows it
 _ASTRAY = 1.5  # prepared pixels, beyond which another detail has been matched
 _SURE = 3.5  # standard errors
+_JUMP = 5  # times the usual step
+_ENOUGH_ROWS = 64  # in which moves are measured
 _MOST_MAGNIFIED = 100  # by the optics before a camera
 _MOST_TRIPLES = 24  # of neighbouring views
 _IN_STEP = ", in step with "  # joins the names of two axes that make a diagonal move
@@ -90,13 +94,29 @@ def moves_between(scan: Scan, one: int, other: int) -> bool:
     except Unsettled:
         return False
     return any(
-        abs(values[one] - values[other]) > max(2 * _HARMLESS, _SURE * np.diff(values).std())
+        abs(values[one] - values[other])
+        > max(2 * _HARMLESS, _JUMP * np.median(abs(np.diff(values))))
         for values in fields
     )
 
 
 def declared_shifts(scan: Scan, tilt: float | None) -> tuple[np.ndarray | None, list[str]]:
     """`[view, 2]` in unbinned pixels, and a note on each field. May raise `Unsettled`."""
+    if scan.height < min(_ENOUGH_ROWS, scan.projections.stack.shape[1]) and moving(scan):
+        with suppress(NearhitError, Unsettled):  # the rows beside a band may be unusable
+            return _confirmed(_taller(scan), tilt)
+    return _confirmed(scan, tilt)
+
+
+def _taller(scan: Scan) -> Scan:
+    """Unbinned, and with rows beside the chosen ones if those are few."""
+    rows, height = scan.projections.rows, scan.projections.stack.shape[1]
+    more = max(_ENOUGH_ROWS - len(rows), 0) // 2
+    start, stop = max(rows.start - more, 0), min(rows.stop + more, height)
+    return Scan(replace(scan.source, binning=0, start_row=start, end_row=stop), scan.layout)
+
+
+def _confirmed(scan: Scan, tilt: float | None) -> tuple[np.ndarray | None, list[str]]:
     if not (fields := moving(scan)):
         _check_slight(scan)
         return None, []
