@@ -13,3 +13,5 @@ summary: TIFF darks among or beside the flats were neither used nor named
 **Fix.** If a kind is still missing, files of such a folder count by their own names. The search also looks beside folders, and among the flats.
 
 **Tests.** `tests/scans/test_unused_darks.py`.
+
+**Later.** An independent test, which a model ran, found that `dark_current.tif` or `AVG_dark.tif` beside `proj.tif` was passed over (0.81 of the density), since every word had to name darks. Words for averages and exposures are now ignored, and beside a scan with a name like `proj` one word for darks is enough.

@@ -96,7 +96,13 @@ def test_only_a_shared_counter_dates_flats(projections, flats, darks, dates):
 
 @pytest.mark.parametrize(
     "angles, dates",
-    [([0, 180, 0], [0, 45, 90]), ([0, 0, 0], None), ([0, 4, 8], None), ([356, 180, 0], None)],
+    [
+        ([0, 180, 0], [0, 45, 90]),
+        ([0, 0, 0], None),
+        ([0, 4, 8], None),
+        ([348, 352, 356], None),
+        ([356, 180, 0], None),
+    ],
 )
 @pytest.mark.parametrize("sense", [1, -1])
 def test_only_angles_that_follow_the_scan_date_flats(tmp_path, angles, dates, sense):

@@ -45,7 +45,9 @@ def test_darks_in_the_file_of_the_flats(tmp_path, scan, made, keyed):
     assert_named_options_mend(made, scan, flat_file_name=references)
 
 
-@pytest.mark.parametrize("name", ["darks.tif", "rock_dark_field.tif", "references/dark_0.tif"])
+@pytest.mark.parametrize(
+    "name", ["darks.tif", "rock_dark_field.tif", "AVG_dark_100ms.tif", "references/dark_0.tif"]
+)
 def test_darks_beside_the_scan_or_among_its_flats(tmp_path, scan, made, name):
     flats = write_tiffs(tmp_path / "references", made.flats, "flat_{}.tif")
     tifffile.imwrite(tmp_path / name, made.darks, photometric="minisblack")
@@ -91,10 +93,11 @@ def test_darks_of_an_unknown_name_among_the_flats(tmp_path, made):
         screened(tmp_path / "scan", angle_step=30.0)
 
 
-def test_a_folder_of_darks_beside_the_folders_that_were_named(tmp_path, made):
+@pytest.mark.parametrize("name", ["darks", "overnight_darks"])
+def test_a_folder_of_darks_beside_the_folders_that_were_named(tmp_path, made, name):
     scan = write_tiffs(tmp_path / "proj", made.frames, "proj_{:04}.tif")
     flats = write_tiffs(tmp_path / "flats", made.flats, "flat_{:04}.tif")
-    write_tiffs(tmp_path / "darks", made.darks, "dark_{:04}.tif")
+    write_tiffs(tmp_path / name, made.darks, "dark_{:04}.tif")
     with pytest.raises(NearhitError, match="darks is named or marked like them"):
         screened(scan, flat_file_name=flats, angle_step=30.0)
     assert_takes_zero(scan, flat_file_name=flats, angle_step=30.0, dark_path="none")

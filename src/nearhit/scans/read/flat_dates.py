@@ -13,6 +13,7 @@ from nearhit.scans.read.angles import units_named
 from nearhit.scans.read.tiff_order import whole_numbers
 
 _ROUNDING = 0.6  # of the step between two angles
+_SPINNING = 1 / 3  # of the scan
 _SHARES = {
     "before": 0,
     "pre": 0,
@@ -67,7 +68,8 @@ def by_words(projections: Sequence[str], flats: Sequence[str]) -> np.ndarray | N
 def by_angle(file: h5py.File, data_path: str, projections: int, flats: int) -> np.ndarray | None:
     """From Data Exchange's `theta_white`, if the stage turned one way and the flats differ in it.
 
-    Flats that all have one angle may be from any time, since the stage is parked for them.
+    Flats that all have one angle may be from any time, since the stage is parked for them. So may
+    those in one short arc, since it may have spun on from another turn.
     """
     paths = [f"{posixpath.dirname(data_path)}/{name}" for name in ("theta", "theta_white")]
     theirs = hdf5_values.optional_numbers(file, paths[1])
@@ -88,4 +90,5 @@ def by_angle(file: h5py.File, data_path: str, projections: int, flats: int) -> n
     taken[theirs > own[-1] - slack] = projections
     if taken[0] == 0:
         taken[(taken == 0) & (np.maximum.accumulate(taken) > 0)] = projections  # the stage returned
-    return taken if np.ptp(taken) and (np.diff(taken) >= 0).all() else None
+    least = _SPINNING * projections if taken[0] else 0
+    return taken if np.ptp(taken) > least and (np.diff(taken) >= 0).all() else None
