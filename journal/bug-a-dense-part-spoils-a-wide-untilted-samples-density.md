@@ -5,7 +5,7 @@ summary: Around a dense pin or core, a light, wide, untilted sample gets a wrong
 
 # A dense part spoils the density of a light, wide, untilted sample
 
-- **Found by:** a model's search for limits that follow [a dense pin's peak](bug-a-dense-pin-hid-a-light-samples-reach.md). Mended for parts that stay in view.
+- **Found by:** a model's search for limits that follow [a dense pin's peak](bug-a-dense-pin-hid-a-light-samples-reach.md). Mended for compact parts.
 - **How it showed:** A light cylinder of 1.2 detector widths read 0.39 of its density around a pin that is 700 times as dense, and 0.96 without it.
   The run says that the density is an estimate.
 - **Cause:** Coarse cells can't fit the part's sharp outline. Level rays leave a [wide sample's mean](bug-a-very-wide-untilted-sample-read-too-dense.md) open, so the coarse solve moves the light body to make up for that.
@@ -26,6 +26,23 @@ These are the scans that ended over 20% off, of 23 or 24 fresh ones of each kind
 None is better, so none was kept. The worst were 61% off with a pin, and 122% with a core. Without a dense part, 72 scans were within 4%.
 At 2° of tilt the worst was 47% off, and at 20° it was 16%.
 
-**Still open.** A pin that leaves the view at some angles can't be bridged, and can empty the body. At 20°, a pin has cost 22% even with the true margin, so that has another cause.
+**Parts that leave the view** could still empty the body, since they do cast a shadow in the margin. They now get a coarse solve of their own, confined to the cells
+that nearly always lie in a dense shadow, and that volume is added to the body's. It is used only if it explains those shadows to 30%. On 122 varied scans it left under 22% or over 68%.
 
-- **Test:** `test_a_light_sample_keeps_its_density_beside_a_dense_pin`, with expected failures for a pin that leaves the view, and for one at 20° that makes the body 25% too dense.
+On 200 fresh scans at 0° to 8° it was used in 95. Of those, 56 had been over 20% off, and 31 under 0.3 of their density. Now 11 and 1 are.
+Three that had been within 20% are no longer. Two of them are about three widths wide and untilted, where [the width is a guess](bug-a-very-wide-untilted-sample-read-too-dense.md), and read 0.55 and 0.13.
+
+| On 12 scans with one such pin | The body's density over the truth |
+|---|---|
+| Before | 0.00–1.17 |
+| Only bridging its shadow | 0.53–1.38 |
+| Filling the margin again from the rough solve | 0.00–1.14 |
+| Both | 0.48–1.17 |
+| **A solve of its own** | 0.80–1.07 |
+
+Looking again for parts of 1.6 or 1.2 times the body's shade mended five more scans and spoilt five, so it was not kept.
+
+**Still open.** Crowded grains, tracks, wires and tubes have no separate shadows, and can still put the body far off, or empty it.
+At 20°, a pin costs 25% for another reason, and as much in a sample that fits the view: [the floor lifts its streaks](bug-noise-turns-into-mass.md). Without the floor the body is within 6%.
+
+- **Test:** `test_a_light_sample_keeps_its_density_beside_a_dense_pin`, with expected failures for the pin at 20°, and for one at 2° that leaves the body 13% too light.

@@ -46,5 +46,6 @@ These are chips with half as many views as columns, on 4 cores of a busy machine
 
 A slab under a sixteenth of its grid's width gets hardly any hits, so on one machine it is now solved exactly (`test_a_thin_job_keeps_the_cache_only_over_sockets`).
 
-For the others the attempt failed. No width, thickness or number of planes gave under 1.05, and on 32 cores the same 512²×128 volume has taken 0.95 to 1.10.
+For the others the attempt failed. No width, thickness or number of planes gave under 1.05. Nor did they tell the jobs apart on a quiet machine with 32 cores,
+where medians of six gave 1.07 for 384²×96, 1.05 for 512²×128, 1.04 for 640²×160 and 1.05 for 1024²×32.
 The only rule that would hold is to turn reuse off on one machine altogether.

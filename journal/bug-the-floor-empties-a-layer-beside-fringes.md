@@ -31,6 +31,8 @@ Weaker fringes leave no sign: a plate with spots of ±4 times its density has a 
 **Not kept.**
 
 - Leaving the floor out. For grains in air it is what finds each slice's level: in scan 74072 the levels' error goes from 1.2 to 3.2 times the mass.
+- A floor on each slice's local mean, in a NumPy copy of the solver. Over a Gaussian of 2 voxels, the emptied layer still had 0.08 of its density. Over 4 it had 0.68,
+  but then over a third of a sound scan's voxels were negative, and its error was 10 to 22% larger, just as without a floor.
 - The depth of the negative values in a solve without the floor. Noise gives up to 7 times the mass, and harmful fringes 1.2 to 3.
 - A small solve during the examination, which would stop sooner. It was not built: binning a large scan removes fringes a few pixels wide.
 

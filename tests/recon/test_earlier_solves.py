@@ -69,13 +69,14 @@ def test_the_survey_missed_a_part_that_leaves_the_view(tmp_path):
         resume(path, fitted=True)
 
 
-def test_a_dense_pin_misled_the_margin_of_a_wide_body(tmp_path):
+@pytest.mark.parametrize("reach", [10, 38])
+def test_a_dense_pin_misled_the_margin_of_a_wide_body(tmp_path, reach):
     def write(pin):
         def chords(at, radius):
             return 2 * np.sqrt(np.maximum(radius**2 - at**2, 0))
 
         degrees, columns = np.arange(0, 360, 4.0), np.arange(64) - 32
-        swing = 10 * np.sin(np.radians(degrees))[:, None, None]
+        swing = reach * np.sin(np.radians(degrees))[:, None, None]
         shadow = 0.002 * chords(columns, 45) + pin * chords(columns - swing, 3) + np.zeros((12, 1))
         lights = np.exp(-shadow), 1 + 0 * shadow[:20], 0 * shadow[:4]
         parts = map(np.random.default_rng(1).poisson, (3e4 * light for light in lights))

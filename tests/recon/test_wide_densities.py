@@ -53,10 +53,8 @@ def test_a_mat_of_fibres_a_pixel_thick_goes_on(tmp_path):
     assert solve(scan_of(tmp_path, mat), **GIVEN | {"slices": 12}, nodes=1).volumes
 
 
-OF_THE_PIN = pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="a pin that leaves the view still misleads the fit"
-)
-TILTED = pytest.mark.xfail(raises=AssertionError, strict=True, reason="it reads 25% too dense")
+LIGHT = pytest.mark.xfail(raises=AssertionError, strict=True, reason="it reads 13% too light")
+TILTED = pytest.mark.xfail(raises=AssertionError, strict=True, reason="the floor lifts its streaks")
 
 
 @pytest.mark.parametrize(
@@ -66,7 +64,9 @@ TILTED = pytest.mark.xfail(raises=AssertionError, strict=True, reason="it reads 
         (0, 25, 3, 0.5),
         (0, 0, 12, 0.1),
         (3, 12, 3, 0.7),
-        pytest.param(0, 50, 3, 0.7, marks=OF_THE_PIN),
+        (0, 50, 3, 0.7),
+        (0, 46, 8, 0.1),
+        pytest.param(2, 48, 3, 0.3, marks=LIGHT),
         (20, 25, 3, 0.0),
         pytest.param(20, 25, 3, 0.7, marks=TILTED),
     ],

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from nearhit.lamino.geometry import Geometry, default_slices, field_width
 from nearhit.lamino.solver.beam_fit import KnownBeam, ViewMeans, fit_means
 from nearhit.lamino.solver.coarse import Cells, Projector, best_radius, fit
-from nearhit.lamino.solver.dense_parts import without_dense_parts
+from nearhit.lamino.solver.dense_parts import separate
 from nearhit.parallel import parallel_map
 
 _MOST_MISSING = 0.3  # of a coarse pixel that still counts
@@ -78,6 +78,8 @@ class Coarse(NamedTuple):
     """`whole`, before its outside was smoothed."""
     steady: ViewMeans | None = None
     """If the beam was fitted: the means to give the frames before they are filled."""
+    has_dense_parts: bool = False
+    """Whether some were kept apart from the body's fit."""
 
 
 def _extent(g: Geometry, effort: Effort) -> tuple[float, float, float, float]:
@@ -140,15 +142,17 @@ def solve_coarse(
     if group:
         views = group.allreduce(views)
 
-    def to_fit() -> np.ndarray:
+    def separated(projector: Projector) -> tuple[np.ndarray, np.ndarray | float]:
         """Unlike the margin, a gap may hide a dense part."""
         is_misled = g.wide and missing is None and abs(g.tilt) < _NEARLY_LEVEL
-        return without_dense_parts(views[:count]) if is_misled else views[:count]
+        if not is_misled:
+            return views[:count], 0.0
+        return separate(projector, every[chosen[:count]], views[:count])
 
     cells = lateral, depth, cols.measured, rows.measured
     if g.wide and not far:  # a sample that is squeezed into the even cells would read too dense
         wider = Projector(*cells, g.tilt, _LEVEL_REACH * reach)
-        if best_radius(wider, to_fit().mean(axis=0)) > reach:
+        if best_radius(wider, separated(wider)[0].mean(axis=0)) > reach:
             far = _LEVEL_REACH * reach
     measuring = Projector(*cells, g.tilt, far)
     steady = fit_means(measuring, g.tilt, far, every[chosen], views, beam) if beam else None
@@ -156,8 +160,9 @@ def solve_coarse(
     if steady:
         steady.restore(views, every[chosen])
     counted = True if missing is None else cols.binning @ missing.T @ rows.binning.T < _MOST_MISSING
-    whole = fitted = fit(
-        measuring, every[chosen], to_fit(), effort.iterations, pool, counted, far > 0
+    light, parts = separated(measuring)
+    whole = fitted = parts + fit(
+        measuring, every[chosen], light, effort.iterations, pool, counted, far > 0
     )
     edge = np.clip((g.n / 2 - 1 - abs(measuring.centres)) / lateral.size - 0.5, 0, 1).astype("f4")
     window = np.outer(edge, edge).reshape(-1, 1)
@@ -166,7 +171,9 @@ def solve_coarse(
     # from the data would harm the volume.
     whole = inside + _blurred(whole, len(edge)) * (1 - window)
     projector = Projector(lateral, depth, cols.cells, rows.cells, g.tilt, far)
-    return Coarse(inside, whole, projector, rows, cols, fitted, steady)
+    return Coarse(
+        inside, whole, projector, rows, cols, fitted, steady, not np.array_equal(light, views)
+    )
 
 
 def shadow(coarse: Coarse, angle: float) -> np.ndarray:

@@ -11,8 +11,8 @@ from nearhit.checks.geometry.roll import corners_to_fill
 from nearhit.checks.instrument import corrected
 from nearhit.errors import NearhitError
 from nearhit.lamino.operators.fbp import angle_weights, view_weights
-from nearhit.lamino.solver.dense_parts import without_dense_parts
-from nearhit.lamino.solver.survey import DEFAULT_TV_WEIGHT, Survey, choose_grid
+from nearhit.lamino.solver.margin import Effort, solve_coarse
+from nearhit.lamino.solver.survey import DEFAULT_TV_WEIGHT, Survey, choose_grid, views_to_survey
 from nearhit.recon.command.earlier_fits import other_fit
 from nearhit.recon.command.few_views import few_views, look_at_views
 from nearhit.recon.command.new_job import NewJob
@@ -31,7 +31,6 @@ _LOOSER_CACHE = (
     "light parts; --restart avoids that"
 )
 _VIEWS = 32
-_COARSE_COLUMNS = 32
 _MATERIAL = 0.01
 """The relative L2 distance between two readings, or the share of views that only one of them uses,
 from which the volumes may differ by the 1% that is allowed."""
@@ -122,10 +121,9 @@ def _is_up_to_0_4(stored: JobSpec) -> bool:
 def _misled_margin(solved: JobSpec, ours: Scan) -> str:
     if not (_is_up_to_0_4(solved) and solved.density_notice):
         return ""
-    views = few_views(ours, Preparer(ours.source, ours.references())).swapaxes(1, 2)
-    parts = np.array_split(views, min(_COARSE_COLUMNS, ours.width), axis=1)
-    coarse = np.stack([part.mean(axis=1) for part in parts], axis=1)
-    if without_dense_parts(coarse) is coarse:
+    views = few_views(ours, Preparer(ours.source, ours.references()))
+    g = replace(solved.problem.geometry, angles=tuple(ours.angles[views_to_survey(ours.angles)]))
+    if not solve_coarse(g, views, effort=Effort(iterations=0)).has_dense_parts:
         return ""
     return "a dense part misled its estimate of the wide sample's density"
 
