@@ -1,9 +1,9 @@
 ---
 topic: Bugs
-summary: A falsely declared FISTA whose path ignores its results now gets the closing error; open while results still bend that path
+summary: A falsely declared FISTA whose path ignores its results gets the closing error, and blends no longer make its objective seem to rise
 ---
 
-# A halved step coasted in silence (partly open)
+# A halved step coasted in silence
 
 - **Found by:** an independent review, which a model ran. It was a known issue of 0.4.0.
 - **How it showed:** a FISTA that halves its step when the objective rises, but keeps its momentum, was declared plain. It ended up to 34% off, without an error.
@@ -22,4 +22,19 @@ With the cap lifted, hits still hid one restart (16%), so this is rarer and not 
 - **Cost:** a few products for each call. None of 1,658 true FISTAs of `benchmarks.reuse.light_parts` got the error.
 - **Tests:** `test_fista_that_halves_its_step_…` and `test_a_step_that_hits_have_shortened_to_nothing_gets_the_error` in `tests/cache/test_declarations.py`.
 - **Not taken:** the step from how weakly the operator acts along the path. A bound raises that figure tenfold in a true FISTA.
-- **Still open:** a step that is halved late, or only a few times, looks like a short fixed one. With noise of 30 to 100% of the contrast, 12 of 216 such solves ended over 1% off in silence, at worst 6.8%. `test_fista_that_halves_its_step_on_noisy_data_…` is expected to fail.
+
+## The cause of the false rises
+
+A step that is halved late looks like a short fixed one. On noisy data, 12 of 216 such solves still ended over 1% off in silence, at worst 6.8%. So we looked at why hits raised the objective at all, since blends are corrected to second order.
+
+| Cause | Fix |
+|---|---|
+| A blend in single precision used rounded weights, and its correction the unrounded ones. That moved the objective by 2e-7 of itself, which is more than a late iteration gains | Blends are summed in double precision |
+| A correction under a last bit was rounded away | Such a blend is made a thousandth too small, and scaled up |
+| A near miss's rounding moves the objective in first order | It is limited by an iteration's progress (`policy/descent.py`) |
+| A solver may test the gradient's norm, which an error larger than the result's change can raise | A blend's error stays under a share of that change |
+
+Before, 3 of 160 drawn solves that halve on the objective ended off course in silence, and 9 of 160 that halve on the gradient. Now none of 200 does for either.
+
+- **Wrong guess:** a gate on the second-order term changed nothing, even when it was seven times tighter.
+- **Tests:** `test_fista_that_halves_its_step_on_noisy_data_…`, which was an expected failure, and `test_no_blend_makes_…` in `tests/cache/test_amplified_errors.py`.

@@ -117,14 +117,21 @@ A second independent test, which a model ran, found these after the measurements
 | 10% | A complex input at a phase of −45°, whose parts were added and cancelled | It is measured aslant to its own main phase |
 | 4% | Mixed channels that are a split operator's locations | With `channels=0`, the faintest caps them all |
 
+## Narrow plain parts, and steps that differ by pixel
+
+- **Weak contrast in a bright seam** ended 2.2% off, since every run of eight reaches out of it. Squares of two by two values now count too, at any offset. They also show a light seam, so the rule of three small neighbours is gone.
+  None of 600 drawn solves with a slanted or curved seam is off course. Squares with equal corners had to be left out, or haze above a bound ended all hits. The test is `test_a_narrow_plain_seam_shows`.
+- **A step that makes up for weights of 1e-5** amplified rounding to 9%, as an independent test by a model found. The inputs are even, but the results show the weak pixels. Their weakest runs now count in the limit on rounding, so such a solve in single precision gets no near hits.
+  The test is `test_a_step_that_makes_up_for_weak_pixels_keeps_its_course`.
+
+The rule for an L1 prior has given way to [a horizon](bug-a-threshold-amplified-early-hits.md), which also keeps parts that are over 10,000 times lighter.
+
 ## Still open
 
 - **A light part of an unknown that is transformed before the call**, as into planes along z: up to 13%. Any input is some transform of an unknown with a light part, so no measure of inputs can rule that out in general.
   The smallest singular value of the locations' keys would show mixtures of slices, but only for far fewer locations than a key has numbers, and only if one client sees them all. It was not built.
   `test_a_light_slice_keeps_its_course_if_the_cache_sees_only_mixtures_of_slices` is expected to fail.
-- A part over 10,000 times lighter can be moved by some percent by single precision's rounding alone. If it shows only after the first inexact result, the solve ends as far off: 4.1% where one last bit moved the exact solve by 3.6%, and 6.0% beside 6.6%.
-  Of 700 solves that were drawn to be hard, two ended over 2% off, and one of those still does. Only a solve without any reuse can avoid that. `test_a_part_that_rounding_alone_can_move_keeps_its_course` is expected to fail.
 - A light part that the bound holds at zero gives the same calls as air. The cap for it is measured, not proved.
-- A plain part shows for certain only if it is 15 values long on one axis, and a light one of one sign if it is five. Either needs six such lines. A flat vector's axes are inferred.
+- A part shows for certain only if it holds six runs or squares. A flat vector's axes are inferred.
 
 **Tests:** `tests/cache/test_light_parts.py` and `test_parts.py`, and the former expected failures in `test_bright_parts.py`.

@@ -48,7 +48,6 @@ That was a mistake. Our usual restarting solver tests the gradient, which hits h
 
 Tests: `test_plain_fista_on_a_few_unknowns_gets_no_closing_error` and those around it.
 
-## A true FISTA that swings (open)
+## Since then
 
-Of 100 true solves that announce their length, 3 are told that they "kept swinging". All are on course, and all are of the undersampled problem. No mend has been tried, for lack of time.
-The test is `test_a_true_fista_that_swings_late_gets_no_closing_error`.
+A true FISTA that swings got the error too. That rule and the one for a last input without momentum are gone, as [a horizon](bug-a-threshold-amplified-early-hits.md) makes both needless.

@@ -162,7 +162,7 @@ def test_a_long_solve_that_does_not_announce_its_length_keeps_its_course(monkeyp
 
 def test_without_a_bright_part_it_still_hits():
     outcome = Solve(Setting("plain", 0, 48)).through("wrap")
-    assert outcome.on_course and outcome.hits > 0.15, outcome
+    assert outcome.on_course and outcome.hits > 0.08, outcome
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the guards for light parts shut it")

@@ -207,7 +207,7 @@ def test_one_complex_quantity_keeps_its_hits_although_it_is_nearly_real():
     noise = np.random.default_rng(0).normal(0, 1e-3, (SIDE, SIDE))
     truth = np.complex64(images(20, "alike")[-1:] + 1j * noise)
     drift, hits = drift_and_hits("wrap", "stacked", truth, one_quantity=True, low=-np.inf)
-    assert drift < 0.02 and hits > 0.2
+    assert drift < 0.02 and hits > 0.15
 
 
 def doubling(cache, way, **channels):
@@ -250,7 +250,7 @@ def test_without_channels_only_identical_inputs_hit_and_one_warning_says_why(way
 @pytest.mark.parametrize("channels", [7, -1, "complex", "rgb", True, 2.0, (0, 1)], ids=str)
 def test_channels_that_do_not_fit_are_refused_by_the_first_call(way, channels):
     with (
-        nearhit.connect(None, **OPTIONS) as cache,
+        nearhit.connect(None, iterations=80, **OPTIONS) as cache,
         pytest.raises(nearhit.NearhitError, match="channels="),
     ):
         doubling(cache, way, channels=channels)(np.zeros(60, np.float32))
@@ -259,7 +259,7 @@ def test_channels_that_do_not_fit_are_refused_by_the_first_call(way, channels):
 @pytest.mark.parametrize("axis", [3, -4])
 def test_an_axis_that_the_input_lacks_is_refused(axis):
     declared = {"solver": "plain-fista", "channels": axis}
-    with nearhit.connect(None, **OPTIONS) as cache:
+    with nearhit.connect(None, iterations=80, **OPTIONS) as cache:
         for operator in (
             cache.operator("a", True, **declared),
             cache.split_operator("b", None, **declared),

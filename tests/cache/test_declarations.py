@@ -1,7 +1,6 @@
 """Near hits need a declared solver, through `wrap`, `lookup` and split operators alike."""
 
 from contextlib import suppress
-from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -10,8 +9,6 @@ from scipy.ndimage import gaussian_filter, median_filter
 import nearhit
 from benchmarks.reuse.families import Setting, measure
 from benchmarks.reuse.problems import problem
-from benchmarks.reuse.solvers import Run, restarted_fista
-from nearhit.cache.policy.gates import CHECKED
 from nearhit.cache.solve.admission import Admission
 from nearhit.cache.split.operator import SplitOperator
 from nearhit.cache.split.payoff import Payoff
@@ -345,9 +342,6 @@ def test_a_step_that_hits_have_shortened_to_nothing_gets_the_error(way):
         cache.close()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="results still bend its path a little"
-)
 def test_fista_that_halves_its_step_on_noisy_data_ends_on_course_or_in_an_error():
     for seed in range(96):
         test_fista_that_halves_its_step_ends_on_course_or_in_an_error("wrap", seed, False, 1.0)
@@ -423,7 +417,7 @@ def test_fista_of_short_steps_that_returns_to_its_iterate_ends_on_course_or_in_a
     for rng in map(np.random.default_rng, range(12)):
         data = normal(np.float32(1 + grains(rng, 96) + 0.2 * rng.standard_normal((96, 96))))
         with suppress(nearhit.NearhitError):
-            with connect() as cache:
+            with connect(iterations=80) as cache:
                 x = solve(as_plain_fista(cache, "wrap", normal), data, cache.next_iteration)
             assert drift(x, solve(normal, data)) < 0.01
 
@@ -457,7 +451,7 @@ def test_fista_with_a_denoiser_ends_on_course_or_in_an_error(steps_aside, monkey
 def test_fista_with_a_denoiser_that_swings_only_late_ends_on_course_or_in_an_error(way):
     p = problem("blur", 9001)
     with suppress(nearhit.NearhitError):
-        with connect() as cache:
+        with connect(iterations=300) as cache:
             apply = as_plain_fista(
                 cache, way, lambda x, _: p.normal(x.ravel()).reshape(x.shape).astype("f")
             )
@@ -465,20 +459,9 @@ def test_fista_with_a_denoiser_that_swings_only_late_ends_on_course_or_in_an_err
         assert drift(x, denoised_fista(p, p.normal)) < 0.01
 
 
-@pytest.mark.usefixtures("no_faint_part")
-def test_a_denoiser_that_keeps_swinging_after_hits_gets_the_error():
-    p, cache = problem("blur", 0), connect(iterations=300)
-    denoised_fista(p, as_plain_fista(cache, "wrap", p.normal))
-    with pytest.raises(nearhit.NearhitError, match="kept swinging"):
-        cache.close()
-
-
-UNTOLD = pytest.mark.xfail(strict=True, raises=nearhit.NearhitError, reason="a restart's calls")
-
-
 @pytest.mark.parametrize("way", WAYS)
 @pytest.mark.parametrize(("marked", "calls"), [(True, 1), (True, 2), (False, 1)])
-@pytest.mark.parametrize("iterations", [80, pytest.param(None, marks=UNTOLD)])
+@pytest.mark.parametrize("iterations", [80, None])
 @pytest.mark.usefixtures("no_faint_part")
 def test_plain_fista_may_evaluate_its_answer_after_the_last_iteration(
     iterations, marked, calls, way
@@ -487,20 +470,8 @@ def test_plain_fista_may_evaluate_its_answer_after_the_last_iteration(
         apply = through(cache, way, "plain-fista")
         x = accelerate(apply, cache.next_iteration if marked else lambda: None)
         for _ in range(calls):
-            assert drift(apply(x), exact(x)) < 0.01 and cache.stats()["hits_local"] > 10
-
-
-@pytest.mark.parametrize("way", WAYS)
-@pytest.mark.parametrize("marks", ["none", "all", "all but the last"])
-@pytest.mark.usefixtures("no_faint_part")
-def test_a_last_input_without_momentum_gets_the_error_unless_the_length_is_known(way, marks):
-    cache = connect()
-    apply = through(cache, way, "plain-fista")
-    apply(accelerate(apply, cache.next_iteration if marks != "none" else lambda: None))
-    if marks == "all":
-        cache.next_iteration()
-    with pytest.raises(nearhit.NearhitError, match=r"restarted and stopped.*`iterations`"):
-        cache.close()
+            assert drift(apply(x), exact(x)) < 0.01
+        assert cache.stats()["hits_local"] > 10 or not iterations
 
 
 @pytest.mark.parametrize("marked", [False, True])
@@ -530,36 +501,6 @@ def test_a_solver_that_restarts_when_its_objective_rises_ends_on_course_or_in_an
             tick = cache.next_iteration if marked else lambda: None
             x = solve(as_plain_fista(cache, "wrap", p.normal), tick)
         assert drift(x, solve(p.normal, lambda: None)) < 0.01
-
-
-def test_a_restart_that_ends_a_solve_makes_the_calls_of_a_last_evaluation():
-    """Why a call after the loop gets the error without `iterations`: a twin of it is harmed.
-
-    The usual gates make a harmed twin too rare for a test to find, so these are wider.
-    """
-
-    def cached(p, iterations, evaluates=False, **how):
-        calls, cache = [], connect(gates=replace(CHECKED, forgets=True))
-        wrapped = as_plain_fista(cache, "wrap", p.normal)
-
-        def apply(x):
-            calls.append(x)
-            return wrapped(x)
-
-        x = restarted_fista(p, Run(lambda *_: apply, lambda: None, iterations), **how)
-        if evaluates:
-            apply(x)
-        with suppress(nearhit.NearhitError):
-            cache.close()
-        return x, calls
-
-    def has_a_harmed_twin(p):
-        x, calls = cached(p, 600)
-        _, plain = cached(p, len(calls) - 1, evaluates=True, restarts=False, limit=0)
-        uncached = restarted_fista(p, Run(lambda _, normal: normal, lambda: None, 600))
-        return np.array_equal(plain, calls) and drift(x, uncached) > 0.01
-
-    assert any(has_a_harmed_twin(problem("blur", seed)) for seed in range(10))
 
 
 @pytest.mark.parametrize(("seed", "told"), [(302, True), (302, False), (20, False)])

@@ -28,8 +28,7 @@ def test_each_solver_ends_where_it_would_without_the_cache(family, way):
 @pytest.mark.parametrize(
     ("family", "least", "told"),
     [
-        ("FISTA, declared", 0.1, True),
-        ("FISTA, declared", 0.02, False),
+        ("FISTA, declared", 0.05, True),
         ("SIRT", 0.3, True),
         ("SIRT", 0.3, False),
     ],
@@ -103,6 +102,7 @@ def test_a_false_declaration_that_may_not_show_on_blur_does_no_harm(family):
     assert outcome.on_course and not outcome.refused, outcome
 
 
+@pytest.mark.usefixtures("no_horizon")
 def test_a_solver_that_stops_as_it_restarts_is_noticed_on_closing():
     ways = [("ramp-weighted", seed) for seed in range(302, 307)] + [
         ("tomography", 5, 0.1, False, False)
@@ -116,16 +116,16 @@ def test_a_solver_that_stops_as_it_restarts_is_noticed_on_closing():
     ("family", "told"),
     [("FISTA with restarts", False), ("FISTA with restarts, never stopping", True)],
 )
-@pytest.mark.usefixtures("no_faint_part")
-def test_a_restart_is_noticed_or_does_no_harm(family, told, caplog):
+def test_a_restart_is_noticed_or_does_no_harm(family, told, caplog, request):
     """Which problems restart after a hit depends on the gates."""
+    request.getfixturevalue("no_faint_part" if told else "no_horizon")
     problems = [
         (kind, seed)
         for kind in ("tomography", "ramp-weighted", "undersampled")
         for seed in range(2, 8)
     ]
     outcomes = [
-        measure(Setting(family, *each, 0.1, told, told), "plain-fista") for each in problems
+        measure(Setting(family, *each, 0.1, True, told), "plain-fista") for each in problems
     ]
     assert all(each.refused or each.on_course for each in outcomes)
     assert "solver restarts" in caplog.text if told else any(each.refused for each in outcomes)

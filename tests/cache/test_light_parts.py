@@ -50,7 +50,7 @@ def test_drawn_solves_keep_their_course(first):
     + [(way, "first") for way in ("locations", "split", "keys", "unwatched")],
 )
 @pytest.mark.parametrize(
-    ("solver", "radius", "least"), [("FISTA", 1, 0.2), ("FISTA", 0.45, 0.04), ("ISTA", 0.45, 0.14)]
+    ("solver", "radius", "least"), [("FISTA", 1, 0.17), ("FISTA", 0.45, 0.03), ("ISTA", 0.45, 0.14)]
 )
 def test_an_ordinary_sample_still_hits(way, layout, solver, radius, least):
     outcome = Solve(Setting(solver=solver, way=way, layout=layout, radius=radius)).outcome()
@@ -86,7 +86,6 @@ def test_a_step_that_amplifies_the_rounding_of_results_keeps_its_course(way):
     assert np.std(found - exact) < 0.01 * np.std(exact)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="so can a last bit of any result")
 def test_a_part_that_rounding_alone_can_move_keeps_its_course():
     for iterations in 300, 301, 302:
         assert Solve(Setting.drawn(500228)._replace(iterations=iterations)).outcome().on_course

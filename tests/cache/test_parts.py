@@ -107,7 +107,8 @@ def test_nodes_find_about_the_same_levels_wherever_their_rows_begin(channels):
     assert 0.2 < ratios.min() <= ratios.max() < 1.5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every run reaches out of it")
-def test_a_narrow_plain_seam_shows():
+@pytest.mark.parametrize("width", [3, 5, 7])
+@pytest.mark.parametrize("layout", [np.asarray, np.ravel, np.fliplr, np.float32])
+def test_a_narrow_plain_seam_shows(width, layout):
     x, (row, column) = 1 + TEXTURE[0], np.indices(SPECKS.shape)
-    assert shown(np.where(abs(row - column) < 4, 1 + x / 1000, x)) < 2e-3
+    assert shown(layout(np.where(abs(row - column) <= width // 2, 1 + x / 1000, x))) < 2e-3

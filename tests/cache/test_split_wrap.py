@@ -156,6 +156,7 @@ def test_a_false_declaration_that_may_not_show_on_blur_does_no_harm(family):
     assert outcome.on_course and not outcome.refused, outcome
 
 
+@pytest.mark.usefixtures("no_horizon")
 def test_a_solver_that_stops_as_it_restarts_is_noticed_on_closing():
     ways = [("ramp-weighted", seed) for seed in range(302, 307)] + [
         ("tomography", 5, 0.1, False, False)
@@ -180,7 +181,7 @@ def test_a_restart_is_noticed_or_does_no_harm(family, told, blend, sign, caplog)
     """Which problems restart after a hit depends on the gates."""
     problems = [(kind, seed) for kind in ("tomography", "ramp-weighted") for seed in range(2, 8)]
     outcomes = [
-        measure(Setting(family, *each, 0.1, told, told), "plain-fista", split=True, blend=blend)
+        measure(Setting(family, *each, 0.1, True, told), "plain-fista", split=True, blend=blend)
         for each in problems
     ]
     assert all(each.refused or each.on_course for each in outcomes)

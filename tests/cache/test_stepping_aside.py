@@ -343,7 +343,7 @@ def test_clients_in_lockstep_renew_their_results_in_the_same_iterations(monkeypa
         return np.longdouble(2) * x  # a type that is never blended
 
     for late in (0, 1):
-        with nearhit.connect(None, job="j", geometry={}, tolerance=0.1) as cache:
+        with nearhit.connect(None, job="j", geometry={}, tolerance=0.1, iterations=40) as cache:
             wrapped = cache.operator("f", linear=True, solver="plain-fista", channels=None).wrap(
                 compute
             )

@@ -14,7 +14,7 @@ MPIRUN = ["mpirun", "-n", "2", sys.executable, "-m", "mpi4py"]
 def test_pyproximal_skips_transforms_within_one_percent_drift():
     pytest.importorskip("pyproximal")
     said = run("pyproximal_fista.py", 128, launcher=[sys.executable, "-c", WITHOUT_THE_CLOCK])
-    assert number("hits #", said) >= 10
+    assert number("hits #", said) >= 4
     assert number("drift #%", said) < 1
 
 

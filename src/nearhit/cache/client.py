@@ -59,8 +59,8 @@ def connect(
         tolerance: a stored result is used only if `‖x − stored‖ ≤ tolerance × scale`.
         node: the node that holds this client's results; by default one on this machine.
         memory: bytes of results that this client may hold, or a size such as "16G".
-        iterations: how many the solver will run, or their range if it resumes. Early errors fade,
-            so knowing this allows more reuse. Without it any iteration may be the last.
+        iterations: how many the solver will run, or their range if it resumes. A "plain-fista"
+            needs this for near hits, and a "fixed-step" solver gets more with it.
         gates, cost_rule, key_folds: for studies of the reuse rule. Without the cost rule, hits
             don't depend on timing. Fewer folds than the default weaken the key's guarantee.
     """
@@ -124,9 +124,10 @@ class Cache:
 
         "plain-fista" also needs `channels`: the axis along which the input holds quantities of
         different scale, their number in a flat vector, "complex" for its real and imaginary parts,
-        or None if it holds one quantity. If that is left out, only identical inputs hit.
+        or None if it holds one quantity. If that or `connect`'s `iterations` is left out, only
+        identical inputs hit.
         """
-        declared = declare(name, linear, per_location, solver, channels, self._context.gates)
+        declared = declare(name, linear, per_location, solver, channels, self._context)
         with self._lock:
             if (operator := self._operators.get(name)) is None:
                 if not self._has_room():
@@ -173,7 +174,7 @@ class Cache:
         if name in self._operators:
             raise NearhitError(f"the operator {name!r} has already been declared")
         solver, channels = options.pop("solver", None), options.pop("channels", NOT_GIVEN)
-        declared = declare(name, True, True, solver, channels, self._context.gates)
+        declared = declare(name, True, True, solver, channels, self._context)
         if is_communicator(group):
             self._groups.append(group := MpiGroup(group))
         group = OneNode() if group is None else group

@@ -18,6 +18,7 @@ from nearhit.cache.local.metadata import Metadata, describes_payload, read_metad
 from nearhit.cache.policy.counts import Counts
 from nearhit.cache.policy.declaration import (
     NO_CHANNELS,
+    NO_ITERATIONS,
     PASSED_UP,
     PLAIN_FISTA,
     UNCHECKED,
@@ -83,12 +84,14 @@ def declare(
     per_location: bool,
     solver: str | None,
     channels: object,
-    fista_gates: Gates | None,
+    context: Context,
 ) -> Declaration:
-    """Check what the user has said. A FISTA that doesn't name its channels counts as undeclared."""
-    gates, why_exact = gates_for(solver, fista_gates), PASSED_UP
+    """Check what the user has said. A FISTA without its channels or length counts as undeclared."""
+    gates, why_exact = gates_for(solver, context.gates), PASSED_UP
     if solver == PLAIN_FISTA and linear and channels is NOT_GIVEN:
         solver, gates, why_exact = None, CAUTIOUS, NO_CHANNELS
+    if solver == PLAIN_FISTA and linear and not context.iterations:
+        solver, gates, why_exact = None, CAUTIOUS, NO_ITERATIONS
     named = None if channels is NOT_GIVEN else checked(channels)
     if not is_gated(solver, linear):
         gates, named = CAUTIOUS, None

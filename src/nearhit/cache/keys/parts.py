@@ -6,7 +6,8 @@ level is the least of any part:
 
 - A *run* is eight neighbours along any axis. Its level is their standard deviation, and the six
   faintest runs count together.
-- In a run of one sign, three small neighbours show a narrower light part, by their size.
+- A *square* is two by two neighbours across any two axes. Its level follows from their range, and
+  it shows a part that is too narrow for a run. Again the six faintest count together.
 - A *slab* is a slice across any axis, or a few small ones. Its level follows from the range of its
   values, so it shows a sparse part too.
 
@@ -20,19 +21,20 @@ The *swinging* level is that of the runs with both signs, where a soft threshold
 
 import math
 from functools import lru_cache
+from itertools import combinations
 
 import numpy as np
 
 from nearhit.cache.keys.channels import Channels, taken_apart
 from nearhit.cache.keys.key import as_floats
-from nearhit.cache.native._runs import scan
+from nearhit.cache.native._runs import scan, scan_squares
 
 _RUN, _KEPT = 8, 6  # as in _runs.c
 _SLAB, _FEWEST_SLABS = 1024, 8  # values in a slab, unless that leaves an axis too few
 _OF_RANGE = 0.1  # the level of a slab
 # If held and free values met in every run: of the standard deviation, and of the shown level.
 _HIDDEN, _OF_SHOWN = 0.018, 4.0
-_HAZY = 3.0  # times their size, for neighbours that may be mere haze above a bound
+_OF_SQUARE = 3.0  # times its range: on even noise that is about the level of the runs
 _SAMPLES = 512  # of a flat vector, to find its axes
 _SHARPNESS = 8  # a sum of such powers is close to its largest term
 _CHANCE = 3 * _RUN, 1e-4  # values, and their share, in runs whose ties may be due to rounding
@@ -61,18 +63,47 @@ def faintest_shares(arrays: list[np.ndarray], channels: Channels) -> Shares:
     return float(shares[0]), float(shares[1]), float(shares[2])
 
 
+@np.errstate(all="ignore")
+def weakest_level(y: np.ndarray) -> float:
+    """The root mean square of a result's weakest runs in memory. Zeros don't count.
+
+    A solver may make up for an operator that is weak there with a step that is as much longer.
+    """
+    numbers = as_floats(y)
+    runs = numbers[len(numbers) % _RUN :].reshape(-1, _RUN)
+    squares = np.einsum("ij,ij->i", runs, runs)
+    if len(squares := squares[squares > 0]) <= _KEPT:
+        return math.inf
+    return math.sqrt(np.partition(squares, _KEPT)[:_KEPT].mean(dtype=float) / _RUN)
+
+
+def weakest_share(arrays: list[np.ndarray]) -> float:
+    """The least such level of the arrays of single precision, as a share of its array's level."""
+    norms = [(y, float(np.linalg.norm(y))) for y in map(as_floats, arrays) if y.itemsize == 4]
+    return min([1.0, *(weakest_level(y) * math.sqrt(y.size) / norm for y, norm in norms if norm)])
+
+
+@np.errstate(all="ignore")
+def as_terms(levels: np.ndarray) -> np.ndarray:
+    """Terms whose sum over the nodes gives the least of their `levels` to `least_of`."""
+    return levels**-_SHARPNESS
+
+
+@np.errstate(all="ignore")
+def least_of(total: np.ndarray) -> np.ndarray:
+    return total ** (-1 / _SHARPNESS)
+
+
 def summable(levels: np.ndarray, share: float) -> np.ndarray:
     """The `faintest_levels` of one node's `share` of the inputs, in a form that adds up."""
-    with np.errstate(all="ignore"):
-        terms: np.ndarray = levels**-_SHARPNESS
+    terms = as_terms(levels)
     terms[1] = share * np.where(np.isinf(levels[1]), 0, levels[1] ** 2)
     return terms
 
 
 def levels_of_whole(total: np.ndarray) -> np.ndarray:
     """From the sum of `summable` over the nodes."""
-    with np.errstate(all="ignore"):
-        levels: np.ndarray = total ** (-1 / _SHARPNESS)
+    levels = least_of(total)
     levels[1] = np.where(total[1], np.sqrt(total[1]), np.inf)
     return levels
 
@@ -80,10 +111,10 @@ def levels_of_whole(total: np.ndarray) -> np.ndarray:
 @np.errstate(all="ignore")
 def _levels(arrays: np.ndarray) -> np.ndarray:
     count, size = len(arrays), arrays[0].size
-    (levels, swinging, dark), tied = np.full((3, count), math.inf), np.zeros(count)
-    for shape in _axes(arrays):
+    (levels, swinging), tied = np.full((2, count), math.inf), np.zeros(count)
+    for shape in (axes := _axes(arrays)):
         thickness = max(min(shape[1] // _FEWEST_SLABS, -(-_SLAB * shape[1] // size)), 1)
-        runs = np.tile([math.inf] * 3 * _KEPT + [0], (count, 1))
+        runs = np.tile([math.inf] * 2 * _KEPT + [0], (count, 1))
         slabs = np.tile([math.inf, -math.inf, 0], (count, -(-shape[1] // thickness), 1))
         scan(arrays, shape, thickness, runs, slabs)
         low, high, nonzero = slabs.transpose(2, 0, 1)
@@ -94,12 +125,13 @@ def _levels(arrays: np.ndarray) -> np.ndarray:
         levels = np.minimum.reduce([levels, of_slabs, np.sqrt(runs[:, :_KEPT].mean(1))])
         tied = np.maximum(tied, runs[:, -1])
         swinging = np.minimum(swinging, np.sqrt(runs[:, _KEPT : 2 * _KEPT].mean(1)))
-        dark = np.minimum(dark, runs[:, 2 * _KEPT : -1].mean(1))
     levels = np.where((whole == 0) & (high[:, 0] != 0), np.abs(high[:, 0]), levels)  # a constant
     is_held = tied > max(_CHANCE[0], _CHANCE[1] * size)
     spread = np.where(is_held, arrays.reshape(count, -1).std(1), 1.0) if is_held.any() else 1.0
     hidden = np.minimum(_HIDDEN * spread, _OF_SHOWN * levels) * tied / size
-    levels = np.minimum(levels, np.where(is_held, _HAZY, 1.0) * dark)
+    for strides in combinations({inner for _, length, inner in axes if length >= _RUN}, 2):
+        scan_squares(arrays, size, strides, squares := np.full((count, _KEPT), math.inf))
+        levels = np.minimum(levels, _OF_SQUARE * squares.mean(1))
     return np.array([levels, np.where(is_held, hidden, np.inf), swinging])
 
 

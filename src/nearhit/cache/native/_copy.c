@@ -23,32 +23,36 @@ static size_t advance(Cursor *cursor, size_t bytes) {
     return cursor->left -= bytes;
 }
 
-/* No version for x86 can fuse a product with its sum, so all give the same bits. */
-#define WEIGH(name, type)                                                                            \
-    ALSO_FOR("avx2") static void name(const char *from, char *to, size_t size, type weight, int adds) { \
-        typedef type Value __attribute__((aligned(1), may_alias));                                   \
-        const Value *source = (const Value *)from;                                                   \
-        Value *target = (Value *)to;                                                                 \
-        if (adds) for (size_t i = 0; i < size / sizeof(type); i++) target[i] += weight * source[i];  \
-        else for (size_t i = 0; i < size / sizeof(type); i++) target[i] = weight * source[i];        \
+/* Sums in double precision, since rounded weights would scale the whole result wrongly.
+   No version for x86 can fuse a product with its sum, so all give the same bits. */
+#define BLEND(name, type)                                                                 \
+    ALSO_FOR("avx2") static void name(const Cursor *target, int depth, size_t size) {     \
+        typedef type Value __attribute__((aligned(1), may_alias));                        \
+        double sums[BLOCK / sizeof(type)];                                                \
+        size_t count = size / sizeof(type);                                               \
+        for (int k = 1; k <= depth; k++) {                                                \
+            const Value *source = (const Value *)target[k].at;                            \
+            double weight = target[k].weight;                                             \
+            if (k > 1) for (size_t i = 0; i < count; i++) sums[i] += weight * source[i];  \
+            else for (size_t i = 0; i < count; i++) sums[i] = weight * source[i];         \
+        }                                                                                 \
+        Value *out = (Value *)target->at;                                                 \
+        for (size_t i = 0; i < count; i++) out[i] = sums[i];                              \
     }
-WEIGH(weigh_singles, float)
-WEIGH(weigh_doubles, double)
+BLEND(blend_singles, float)
+BLEND(blend_doubles, double)
 
 /* Acts on the bytes from `step` up to `stop`. The `depth` sources follow their `target`. */
 static void pass(Action action, Cursor *target, int depth, size_t step, size_t stop) {
     for (size_t done = step; done < stop; done += step) {
-        size_t run = depth > 1 ? Py_MIN(stop - done, BLOCK) : stop - done;
+        size_t run = action == COPY ? stop - done : Py_MIN(stop - done, BLOCK);
         for (int i = 0; i <= depth; i++) {
             size_t contiguous = advance(target + i, step);
             run = Py_MIN(run, contiguous);
         }
-        for (int i = 1; i <= depth; i++) {
-            const Cursor *source = target + i;
-            if (action == SINGLES) weigh_singles(source->at, target->at, run, source->weight, i > 1);
-            else if (action == DOUBLES) weigh_doubles(source->at, target->at, run, source->weight, i > 1);
-            else if (source->at != target->at) memmove(target->at, source->at, run);
-        }
+        if (action == SINGLES) blend_singles(target, depth, run);
+        else if (action == DOUBLES) blend_doubles(target, depth, run);
+        else if (target[1].at != target->at) memmove(target->at, target[1].at, run);
         step = run;
     }
 }

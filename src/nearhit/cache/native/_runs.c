@@ -1,12 +1,11 @@
-/* What `keys/parts.py` measures along one axis of `x[arrays, outer, length, inner]`. */
+/* What `keys/parts.py` measures along one axis of `x[arrays, outer, length, inner]`, or across two. */
 #include "native.h"
 
-enum { RUN = 8, KEPT = 6 };
+enum { RUN = 8, KEPT = 6, BATCH = 256 };
 
 typedef struct {
     double least[KEPT]; /* variances of runs without a tie, in ascending order */
     double swinging[KEPT]; /* the same for those of them that have both signs */
-    double dark[KEPT]; /* `darkest` of the runs of one sign */
     double tied;        /* values in runs that have a tie, but are not constant */
 } Runs;
 
@@ -25,28 +24,14 @@ INLINE void keep(double *least, double variance) {
     least[place] = variance;
 }
 
-/* The least magnitude that three unequal neighbours of a run stay under. Zeros don't count. */
-static double darkest(const char *x, Py_ssize_t stride, int item) {
-    double least = INFINITY;
-    for (int k = 2; k < RUN; k++) {
-        double a = fabs(at(x, (k - 2) * stride, item)), b = fabs(at(x, (k - 1) * stride, item));
-        double c = fabs(at(x, k * stride, item));
-        if (a && b && c && a != b && b != c) least = fmin(least, fmax(fmax(a, b), c));
-    }
-    return least;
-}
-
 INLINE void add_run(Runs *runs, const char *x, Py_ssize_t stride, int item) {
     double sum = 0, squares = 0;
-    double limit = runs->dark[KEPT - 1];
-    int ties = 0, negative = at(x, 0, item) < 0, small = fabs(at(x, 0, item)) < limit;
+    int ties = 0, negative = at(x, 0, item) < 0;
     UNROLLED for (int k = 1; k < RUN; k++) {
         double value = at(x, k * stride, item), offset = value - at(x, 0, item);
         sum += offset, squares += offset * offset;
         ties += value == at(x, (k - 1) * stride, item), negative += value < 0;
-        small += (fabs(value) < limit) & (value != 0);
     }
-    if (small >= 3 && negative % RUN == 0) keep(runs->dark, darkest(x, stride, item));
     runs->tied += RUN * (0 < ties && ties < RUN - 1);
     if (ties) return;
     double variance = (squares - sum * sum / RUN) / RUN;
@@ -101,4 +86,43 @@ static PyObject *scan(PyObject *self, PyObject *args) {
     return Py_NewRef(Py_None);
 }
 
-MODULE(_runs, METHOD(scan))
+/* Keeps the least ranges of the squares of four values that lie so many `apart`, without a tie. */
+#define SQUARES(name, type)                                                                           \
+    ALSO_FOR("avx2") static void name(const type *x, Py_ssize_t size, const Py_ssize_t *apart, double *least) { \
+        for (Py_ssize_t left = size - apart[0] - apart[1]; left > 0; left -= BATCH, x += BATCH) {     \
+            const type *beside = x + apart[0], *below = x + apart[1], *across = beside + apart[1];    \
+            type ranges[BATCH], limit = least[KEPT - 1];                                              \
+            int count = Py_MIN(left, BATCH), has_less = 0;                                            \
+            for (int i = 0; i < count; i++) {                                                         \
+                type a = x[i], b = beside[i], c = across[i], d = below[i];                            \
+                type high = Py_MAX(a, b), low = Py_MIN(a, b), top = Py_MAX(c, d), bottom = Py_MIN(c, d); \
+                type range = Py_MAX(high, top) - Py_MIN(low, bottom);                                 \
+                int is_tied = (a == b) | (b == c) | (c == d) | (d == a) | (a == c) | (b == d);        \
+                ranges[i] = is_tied ? INFINITY : range;                                               \
+                has_less |= ranges[i] < limit;                                                        \
+            }                                                                                         \
+            for (int i = 0; has_less && i < count; i++) keep(least, ranges[i]);                       \
+        }                                                                                             \
+    }
+SQUARES(squares_of_singles, float)
+SQUARES(squares_of_doubles, double)
+
+static PyObject *scan_squares(PyObject *self, PyObject *args) {
+    Py_buffer BORROWED(x), BORROWED(least);
+    Py_ssize_t size, apart[2];
+    if (!PyArg_ParseTuple(args, "y*n(nn)w*", &x, &size, apart, apart + 1, &least)) return NULL;
+    Py_ssize_t arrays = least.len / sizeof(double[KEPT]);
+    if (Py_MIN(apart[0], apart[1]) < 1 || Py_MAX(apart[0], apart[1]) > size ||
+        (x.itemsize != 4 && x.itemsize != 8) || x.len != arrays * size * x.itemsize)
+        return PyErr_Format(PyExc_ValueError, "the values don't have this shape");
+    PyThreadState *thread = x.len > BRIEF ? PyEval_SaveThread() : NULL;
+    for (Py_ssize_t i = 0; i < arrays; i++)
+        if (x.itemsize == 4)
+            squares_of_singles((float *)x.buf + i * size, size, apart, (double *)least.buf + i * KEPT);
+        else
+            squares_of_doubles((double *)x.buf + i * size, size, apart, (double *)least.buf + i * KEPT);
+    if (thread) PyEval_RestoreThread(thread);
+    return Py_NewRef(Py_None);
+}
+
+MODULE(_runs, METHOD(scan), METHOD(scan_squares))

@@ -20,6 +20,7 @@ SHORT_SOLVE = 24
 
 _BANKED = 0.1  # in each round, of the gain that could still be spent
 _FIRST_REST, _LONGEST_REST = 4, 32  # rounds
+_RUN_IN = 8  # rounds in which a FISTA's path and gains become known again
 _FAR_OVER, _LONGEST_WAIT = 8.0, 2.5  # times the cap on errors; times the rounds so far
 # A probe ends after so many calls, once it has also lost so many times a call's compute time.
 _PATIENCE = {"promising": (LONG_TRIAL, 1.5), "hopeless": (2, 0.08)}
@@ -118,13 +119,15 @@ class ProbeSchedule:
             self.resume = (now // self._rest + 1) * self._rest
             self._calls, self.lost, self._rest = 0, 0.0, min(2 * self._rest, _LONGEST_REST)
 
-    def wait_for(self, now: int, excess: float) -> bool:
+    def wait_for(self, now: int, excess: float, opens: int = 0) -> bool:
         """Rest until a blend that has `excess` times the allowed error may fit. True if it does.
 
         Residuals shrink about as the cube of time. To go on until then would spend the budget.
+        Before the round in which reuse `opens`, the rest ends just in time for a trial.
         """
-        if self.paying or not excess > _FAR_OVER:
+        if self.paying or not excess > _FAR_OVER or opens - _RUN_IN <= now < opens:
             return False
-        self.resume = max(self.resume, int(now * min(excess ** (1 / 3), _LONGEST_WAIT)))
+        fits = int(now * min(excess ** (1 / 3), _LONGEST_WAIT))
+        self.resume = max(self.resume, opens - _RUN_IN if now < opens else fits)
         self._calls, self.lost = 0, 0.0
         return True

@@ -32,7 +32,8 @@ PLAIN_FISTA, FIXED_STEP, UNCHECKED = "plain-fista", "fixed-step", "unchecked"
 _CHOICES = (
     f"solver={FIXED_STEP!r} for ISTA, SIRT, primal-dual or ADMM without momentum or a branch on a "
     f"result, {PLAIN_FISTA!r} for FISTA with a fixed step and number of iterations and no "
-    f"restarts (with `channels=`), or {UNCHECKED!r} to make the tolerance the only gate"
+    f"restarts (with `channels=` and `iterations=`), or {UNCHECKED!r} to make the tolerance the "
+    "only gate"
 )
 PASSED_UP = (
     "a nearly equal input was computed again, since only identical inputs hit unless the solver "
@@ -41,12 +42,12 @@ PASSED_UP = (
 NO_CHANNELS = (
     f"only identical inputs hit, since solver={PLAIN_FISTA!r} needs `channels=`: {MEANING}"
 )
+NO_ITERATIONS = (
+    f"only identical inputs hit, since solver={PLAIN_FISTA!r} needs the number of `iterations=` in "
+    "`connect`: a solve that may go on for long can amplify any error"
+)
 HAS_MOMENTUM = "its solver has momentum that was not declared, so only identical inputs hit"
 RUNS_UP = "where its solver gathers speed as under momentum, only identical inputs hit"
-_IF_EVALUATED = (
-    ". A call after the last iteration, as for the misfit, looks the same: if that is all it did, "
-    "give `connect` the number of `iterations`"
-)
 
 _WEAK, _STRONGEST = 0.5, 0.75  # of the operator's norm
 _EXPANDING = 1.5  # a denoiser that lengthened steps this much would diverge
@@ -57,28 +58,14 @@ _ABRUPT, _UNEVEN = 0.4, 3.0  # a fall in one step: of that step, and times the m
 _SHEER = 0.7  # of that step: enough by itself, once the momentum is known to have been dropped
 _NARROW = 0.4  # of the recent steps
 _LATER, _DEEP = 8, 0.2  # a fall that takes this many steps must go this far
-_FINAL = 0.6  # the same, for a solver that stops before its step has finished falling
-_AGAINST = 0.25  # a cosine: at most 0 after a restart, but keys blur it by about 0.09
 _SPAN = 10  # calls over which the momentum's fall is measured, to average out the errors of hits
 _BRAKING = 2.5  # a power of the iteration; at 3, the gradient no longer drives the solver on
 REACTION = _LATER + 2
 """Calls after a stale result in which a search or a restart that it causes can still show."""
-PATIENCE = 3
-"""Further calls for which a restless solver is watched."""
 _CONVERGED = 1e-3  # of the step at a restart: the solve has made up for it
 _WITNESSES, _QUORUM = 9, 3  # the paths last followed; one in so many must show a restart
 _LITTLE_MOMENTUM = 12  # iterations in which that of FISTA is at most 0.8
 _MOTIONS = 3  # that are kept, with the one that led to them
-# Iterations times the change in the step, as a share of the input. Under a convex prior the squares
-# of this have a finite sum, and it is under 0.05 from about iteration 30.
-_UNSETTLED, _RESTLESS = 0.08, 0.03
-_SETTLED_BY, _LONG_UNSETTLED = 30, 40  # the iteration, and calls
-# It also falls on the whole. So many times its lowest mean ends hits, and so many show a false
-# declaration, if it still gets there after these calls without a hit.
-_RISING, _RISEN, _EXACT_CALLS = 1.7, 2.2, 12
-_BEYOND_CONVEX = 0.15  # and gets this far. On undersampled data, a true FISTA's mean reaches 0.12
-_TURNING_MEMORY, _MEASURED_BY = 0.93, 55  # from call to call; the iteration of the first true mean
-_FULL_SIZE = 0.7  # of the largest input
 _OUTWARD, _STILL = 0.5, 0.01  # the growth of the norm: of a step, and of its fastest
 # Results that change by this share of the norm times the step, over the iteration squared, push a
 # FISTA off its line within so many calls, or such a share of its iterations.
@@ -121,8 +108,8 @@ def _has_restarted(recent: list[tuple[float, bool]], within: int, after: int, sh
     return at_once or any(c < _LASTING * a for a, c in zip(falling, falling[2:], strict=False))
 
 
-def _is_abrupt(path: SolverPath, within: int, sheer: float = math.inf) -> bool:
-    """Whether a fall in the last `within` steps is abrupt, and uneven or over this `sheer` share.
+def _is_abrupt(path: SolverPath, within: int) -> bool:
+    """Whether a fall in the last `within` steps is abrupt, and uneven or sheer.
 
     Plain FISTA can come to rest at the end of a swing, but does so evenly. And it can stop dead
     where values meet their bounds, but seldom do many at once.
@@ -131,7 +118,7 @@ def _is_abrupt(path: SolverPath, within: int, sheer: float = math.inf) -> bool:
     floor = min(steps[:_BEFORE])  # a longer step may only have made up for stale results
     fall = max(min(a, floor) - b for a, b in pairwise(steps[_BEFORE - 1 :]))
     slowing = (steps[0] - steps[_BEFORE - 1]) / (_BEFORE - 1)
-    return _is_spread(path) and fall > max(_ABRUPT * floor, min(_UNEVEN * slowing, sheer * floor))
+    return _is_spread(path) and fall > max(_ABRUPT * floor, min(_UNEVEN * slowing, _SHEER * floor))
 
 
 def _is_spread(path: SolverPath) -> bool:
@@ -155,15 +142,6 @@ def nears_a_restart(path: SolverPath, iteration: int) -> bool:
     return bool(path.speeds[-1] < path.speeds[0] * (1 - _SPAN / iteration) ** _BRAKING)
 
 
-def _against_momentum(motion: Motion) -> bool:
-    """Whether a step meets the usual criterion for a restart.
-
-    The first step without momentum is the very gradient step that was found to oppose it. It need
-    not be short, since it holds the error of the result that caused the restart.
-    """
-    return motion.along < _AGAINST * math.sqrt(motion.step * motion.momentum)
-
-
 def _has_just_dropped(path: SolverPath) -> bool:
     """Whether the latest step shows that the solver has dropped its momentum."""
     if len(path.motions) < _MOTIONS:
@@ -177,7 +155,7 @@ def _is_a_restart(path: SolverPath, within: int, size: float) -> bool:
     steps = [step for step, _ in path.recent]
     moves_on = steps[-1] > max(_CONVERGED * max(steps), ROUNDING * size)
     has_dropped = path.since_drop < within and not _has_met_a_ball(path)
-    return has_dropped and moves_on and _is_abrupt(path, within, _SHEER)
+    return has_dropped and moves_on and _is_abrupt(path, within)
 
 
 def _has_met_a_ball(path: SolverPath) -> bool:
@@ -201,22 +179,6 @@ def _has_rejected_a_step(path: SolverPath, size: float) -> bool:
     to_input = _turns_at_speed(path) and undoes(*path.motions[-2:])
     to_iterate = _is_spread(path) and len(path.motions) > _MOTIONS and starts_again(path.motions)
     return (to_input or to_iterate) and _step(path) > ROUNDING * size
-
-
-def _stopped_in_a_restart(path: SolverPath) -> bool:
-    if not _is_spread(path):
-        return False
-    if _MOTIONS <= path.since_reversal <= _LATER < path.since_drop:  # it would have shown by now
-        return False
-    if path.since_reversal <= _LATER:
-        steps, after = [step for step, _ in path.recent], int(path.since_reversal) + 1
-        before = steps[:-after][-_BEFORE:]
-        at_speed = before and before[-1] > _SUDDEN * before[0]  # not at the end of a swing
-        if at_speed and steps[-1] < (before[-1] if after == 1 else _FINAL * min(before)):
-            return True
-    within = _AFTER + 1
-    has_fallen = _after_hit(path, within, 1) and _has_restarted(path.recent, within, 1, _FINAL)
-    return has_fallen and _is_abrupt(path, within)
 
 
 def _follow_coasting(path: SolverPath, norm: float, iteration: int) -> None:
@@ -250,7 +212,7 @@ class DeclarationCheck:
     """What one operator's calls have shown for and against `solver="plain-fista"`."""
 
     def __init__(self, iterations: int) -> None:
-        """`iterations` is how many were announced, or 0."""
+        """`iterations` is how many were announced."""
         self.plausible = False
         self.insensitive = False
         """Whether the solver moved smoothly along the operator's strongest direction. It must then
@@ -259,8 +221,6 @@ class DeclarationCheck:
         """Whether a miss may have travelled with the coarse rounding that FISTA bears."""
         self._iterations = iterations
         self._reused = self._searched = self._called_again = False
-        self._largest = 0.0  # of the inputs' norms
-        self._never_settles = False
         self._retreats: dict[SolverPath, int] = {}  # steps seen of each that is still in doubt
         self._witnesses: deque[SolverPath] = deque(maxlen=_WITNESSES)
 
@@ -292,9 +252,6 @@ class DeclarationCheck:
         speed = math.sqrt(motion.momentum)
         path.speeds = [*path.speeds[-_SPAN:], speed] if path.seen_steps else []
         path.sizes = [*path.sizes[-_LATER - _AFTER :], size] if path.seen_steps else []
-        after_hit = any(hit for _, hit in path.recent[-_BEFORE:])
-        reversal = after_hit and _against_momentum(motion)
-        path.since_reversal = 0 if reversal else path.since_reversal + 1
         # A drop that came before any inexact result is the solver's own.
         path.since_drop = 0 if inexact and _has_just_dropped(path) else path.since_drop + 1
         if inexact and path not in self._witnesses:
@@ -307,39 +264,10 @@ class DeclarationCheck:
                 return True
         return False
 
-    def follow_settling(self, path: SolverPath, size: float, norm: float, iteration: int) -> None:
-        """After `follow`. Under a denoiser, momentum can multiply every error without end.
-
-        Stale results make any path turn, so one that is `unsettled` gets none until that ends.
-        """
-        if path.seen_steps < 2 or not (_step(path) or path.unsettled):  # zero's key is a digest
-            return
-        self._largest = max(self._largest, size)
-        # A solve that sheds a start of noise turns as much, but shrinks as it does.
-        is_due = iteration > _SETTLED_BY and size > _FULL_SIZE * self._largest
-        turning = self._turning(path, iteration)
-        if is_due:
-            path.turning = turning + _TURNING_MEMORY * (path.turning - turning)
-        if is_due and iteration > _MEASURED_BY and _is_spread(path):
-            path.least_turning = min(path.least_turning, path.turning)
-        # One sharp turn, as at a bound, lifts the mean for long, but is no lasting rise.
-        rise = min(path.turning, turning) / max(path.least_turning, _RESTLESS / _RISING)
-        turns = is_due and (turning > _UNSETTLED or rise > _RISING)
-        path.unsettled = path.unsettled + 1 if turns else max(path.unsettled - 1, 0)
-        inexact = path.has_reused or self.rounded
-        needed = _EXACT_CALLS if rise > _RISEN else _LONG_UNSETTLED
-        self._never_settles |= (
-            inexact and path.unsettled >= needed and path.turning > _BEYOND_CONVEX
-        )
-        if inexact:
+    def follow_coasting(self, path: SolverPath, norm: float, iteration: int) -> None:
+        """After `follow`."""
+        if path.seen_steps >= 2 and _step(path) and (path.has_reused or self.rounded):
             _follow_coasting(path, norm, iteration)
-
-    def is_restless(self, path: SolverPath, iteration: int) -> bool:
-        return not self._never_settles and self._turning(path, iteration) > _RESTLESS
-
-    def _turning(self, path: SolverPath, iteration: int) -> float:
-        turn = math.sqrt(path.motions[-1].turn) if path.motions else 0.0
-        return iteration * turn / math.sqrt(path.locations) / max(self._largest, 1e-150)
 
     def _follow_retreat(self, path: SolverPath, begins: bool) -> None:
         """FISTA too takes a step straight back, where values meet a bound. Two more steps tell."""
@@ -354,11 +282,10 @@ class DeclarationCheck:
     def finish(self, name: str, done: int | None, marked: bool) -> None:
         """Raise if a false declaration may have sent the solve off course."""
         if harm := self.harm(done, marked):
-            hint = "" if self._iterations else _IF_EVALUATED
             raise NearhitError(
                 f"the operator {name} is declared with solver={PLAIN_FISTA!r}, but "
                 f"the solver {harm}, which plain FISTA never does. Reused results may have caused "
-                f"that, so its answer may be far off: solve again without `solver=`{hint}"
+                "that, so its answer may be far off: solve again without `solver=`"
             )
 
     def harm(self, done: int | None, marked: bool) -> str | None:
@@ -376,11 +303,6 @@ class DeclarationCheck:
             return "shortened its step to almost nothing, as in a line search"
         if self._reused and done is not None and done + 1 < self._iterations:
             return f"stopped after {done} of {self._iterations} iterations"
-        if self._never_settles:
-            return "kept swinging, as under a denoiser or another prior that is not convex"
-        may_be_early = done is None or not self._iterations
-        if may_be_early and self._shown(_stopped_in_a_restart):
-            return "restarted and stopped"
         return None
 
     def _shown(self, by: Callable[[SolverPath], bool]) -> bool:

@@ -19,6 +19,9 @@ from nearhit.cache.policy.each import Each
 # An entry's input times its own result and those of earlier entries, by their inputs' digests.
 Products = tuple[tuple[bytes, float], ...]
 
+UNDERSIZED = 0.999
+"""A factor on a blend that is to be corrected. Rounding would undo a change under a last bit."""
+
 _CHANCE, _LEAST_COSINE = 4.0, 0.02  # standard deviations; a condition number of 10,000
 _SLACK = 2.0  # for the error of distances between keys
 _ROUNDING = 10  # in units of the result's precision
@@ -41,9 +44,10 @@ def blend_energy(entries: Sequence[tuple[bytes, Products]], weights: Sequence[fl
 
 
 def correct(blend: np.ndarray, x: np.ndarray, energy: float) -> None:
-    """Change `blend` in place, given the `blend_energy`."""
-    numbers, along = as_floats(blend), product(x, blend)
-    share = 1 - energy / along if along else 0.0  # single precision couldn't hold 1 + share
+    """Change `blend` in place, given the `blend_energy`. It was made `UNDERSIZED`."""
+    numbers, along = as_floats(blend), product(x, blend) / UNDERSIZED
+    scale = 2 - energy / along if along else 1.0
+    share = scale / UNDERSIZED - 1  # single precision couldn't hold 1 + share
     for start in range(0, len(numbers), _BLOCK):
         numbers[start : start + _BLOCK] += share * numbers[start : start + _BLOCK]
 

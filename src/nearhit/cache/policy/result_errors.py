@@ -29,8 +29,12 @@ _SHRUNK, _START_FADES = 0.95, 0.05  # of the first norm that was seen; a power o
 _ROUNDED = 3e-7  # of a result, in single precision
 _SLOWEST, _MEASURED_FROM = 6.0, 6  # see `follow`; the iteration
 _STRETCHED = 1.5  # a power: the first iterations, when hits begin, show too little stretch
-_FAINT = 0.05  # of an input's norm
-_LONG_SOLVE = 100  # iterations
+HORIZON = 50
+"""A FISTA gets inexact results only in so many last iterations.
+
+A threshold or a bound catches values that swing past it, or lets them pass. Over more iterations,
+even a change in a last bit can so move a faint part by some percent, and no input shows it in time.
+"""
 
 
 class Faintest(NamedTuple):
@@ -44,17 +48,6 @@ class Faintest(NamedTuple):
 def is_shrinking(path: SolverPath) -> bool:
     """Whether its inputs overstate the answer's size, as after a start from noise."""
     return path.norm < _SHRUNK * path.first_norm
-
-
-def is_fragile(fit: Fit, faintest: Faintest, iterations: int) -> Each:
-    """Where a prior may amplify the least error, in a solve of so many `iterations`, or 0.
-
-    A soft threshold catches faint values that swing through zero, or lets them pass. Over a long
-    solve, a change in the last bit then moves such a part by some percent.
-    """
-    if 0 < iterations <= _LONG_SOLVE:
-        return False
-    return faintest.swinging < _FAINT * fit.norm
 
 
 def follow(path: SolverPath, iteration: int, fit: Fit) -> None:
@@ -102,4 +95,6 @@ def lasting_load(path: SolverPath, fit: Fit, faintest: Faintest, gain: Each) -> 
 
 def rounding_load(path: SolverPath, fit: Fit, faintest: Faintest) -> Each:
     """The same for FISTA's later results, which are all rounded differently after any hit."""
-    return path.each.ratio(_ROUNDED * fit.norm * path.stretch**_STRETCHED, _CAP * faintest.shown)
+    each = path.each
+    size = each.fmin(faintest.shown, path.weakest * fit.norm)
+    return each.ratio(_ROUNDED * fit.norm * path.stretch**_STRETCHED, _CAP * size)

@@ -29,7 +29,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from nearhit.cache.keys.key import ROUNDING
-from nearhit.cache.policy import result_errors
+from nearhit.cache.policy import descent, result_errors
 from nearhit.cache.policy.declaration import DeclarationCheck, nears_a_restart
 from nearhit.cache.policy.each import ONE, Each
 from nearhit.cache.policy.gates import CAUTIOUS, Fit, Gates
@@ -54,7 +54,6 @@ _BESIDE, _SLOW = 0.3, 1e-3
 _FULL_CAP_AT = 20  # the iteration, where errors don't fade
 _USUAL_SOLVE = 150  # iterations; in a longer solve those errors grow for longer
 _SHORT_SOLVE = 60  # a shorter one ends with long steps, before it has made up for its last errors
-_UNTOLD = 3  # times as long as it has run, that a solve of unknown length is taken to last at most
 _DOUBTFUL = 0.1  # of full trust
 
 
@@ -99,6 +98,8 @@ class ReusePolicy:
         self.gates, self._check = gates, check
         self.doubt: str | None = None  # the last reason to think that the declaration is wrong
         self._iterations = iterations or range(0)
+        self.opens = 0 if gates.forgets else len(self._iterations) - result_errors.HORIZON
+        """The iterations that must be done before any result may be inexact."""
         self._norm, self._measures_norm = norm, not norm
         self.trust = 1.0
         self._audit_credit = 0.0
@@ -145,9 +146,10 @@ class ReusePolicy:
         load = gates.load(each, fit, gain, allowance, cap)
         on_faintest = self._load_on_faintest(path, done, fit, gain, faintest)
         load = each.maximum(load, on_faintest)
-        rounding = each.where(
-            each.isfinite(fit.residual) > each.isfinite(on_faintest), 0.0, rounding
-        )
+        if self._check:
+            load = each.maximum(load, descent.load(path, fit, each.sqrt(travel[0])))
+        is_shut = each.isfinite(fit.residual) > each.isfinite(on_faintest)
+        rounding = rounding * (self.is_open(done) and not each.any(is_shut))
         passed = ((load <= 1) & (not searching)) | identical
         audited = self._choose_audits(path, passed, load)
         reuse = passed ^ audited
@@ -201,21 +203,19 @@ class ReusePolicy:
             limit = np.fmin(_AUDIT_ALARM * each.at(decision.allowed_error, p), large)
             self._judge_audit(relative, float(error), float(limit))
 
+    def is_open(self, done: int) -> bool:
+        """Whether a result may be inexact after `done` iterations."""
+        return self.gates.forgets or self.opens <= done < len(self._iterations)
+
     def fading(self, done: int) -> float:
         """How many times the cap on errors is allowed after `done` iterations, as they fade."""
         iteration = self._iterations.start + done + 1
-        shortest = longest = self._iterations.stop
+        length = max(self._iterations.stop, iteration)
         if self.gates.forgets:
-            return max(longest / iteration, 1.0)
-        if iteration > longest:  # it may end now, or go on for long
-            shortest, longest = iteration, _UNTOLD * iteration
-        share = min(shortest / _SHORT_SOLVE, 1.0) ** 2 * min(_USUAL_SOLVE / longest, 1.0)
+            return length / iteration
+        share = min(length / _SHORT_SOLVE, 1.0) ** 2 * min(_USUAL_SOLVE / length, 1.0)
         # Momentum carries an error on for about as long as it has run.
         return share * _FULL_CAP_AT / iteration
-
-    def is_restless(self, path: SolverPath, done: int) -> bool:
-        """Whether a declared FISTA may be about to show that it never settles."""
-        return bool(self._check and self._check.is_restless(path, self._iterations.start + done))
 
     def lessons(self) -> Lessons:
         check = self._check
@@ -249,17 +249,15 @@ class ReusePolicy:
         if self.gates.forgets:
             return result_errors.fading_load(path, fit, faintest) / (self.trust * sharpness**2)
         result_errors.follow(path, iteration, fit)
-        if result_errors.is_shrinking(path) or path.unsettled:
+        if not self.is_open(done) or result_errors.is_shrinking(path):
             return each.full(path.locations, np.inf)
         now = self.trust * self.fading(done) * sharpness**2
-        last = max(done, (len(self._iterations) or _USUAL_SOLVE) - 1)
+        last = len(self._iterations) - 1
         # What shows now may be streaks, which will have faded by the end.
-        at_end = self.fading(last) * (iteration + 1) / (self._iterations.start + last + 1)
+        at_end = self.fading(last) * (iteration + 1) / self._iterations.stop
         is_shut = result_errors.rounding_load(path, fit, faintest) > at_end
-        is_shut |= result_errors.is_fragile(fit, faintest, self._iterations.stop)
-        return each.where(
-            is_shut, np.inf, result_errors.lasting_load(path, fit, faintest, gain) / now
-        )
+        lasting = result_errors.lasting_load(path, fit, faintest, gain)
+        return each.where(is_shut, np.inf, lasting / now)
 
     def _gates_of(self, path: SolverPath) -> Gates:
         unproven = self._check and not self._check.plausible
@@ -273,7 +271,7 @@ class ReusePolicy:
         if self._check:
             size = float(path.each.mean(fit.norm))
             restarted = self._check.follow(path, travel, size, self._norm, searching, again)
-            self._check.follow_settling(path, size, self._norm, self._iterations.start + done)
+            self._check.follow_coasting(path, self._norm, self._iterations.start + done)
             if self._check.insensitive and self.gates.gain < Gates.gain:
                 self.gates = replace(self.gates, gain=Gates.gain)
             path.cautious |= searching

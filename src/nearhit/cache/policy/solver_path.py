@@ -22,7 +22,6 @@ _STRAIGHT_BACK = 0.99  # a cosine
 _LEAST_BACK = 0.02  # a smaller return is no trial, and one nearly in full is another sequence
 # Numbers of a key that carry a step. Each value of an input adds to four, and many give about 170.
 _FEW = 80
-_FIRST_TURNING = 0.05  # about what a convex solve shows when it is first measured
 _NARROW_MEMORY = 0.9  # it must outlast the eight steps that a restart takes to show
 
 
@@ -32,7 +31,7 @@ class PathState(msgspec.Struct, array_like=True):
     last: bytes  # these two are of float32, and empty where they are not known
     vectors: bytes
     counts: tuple[int, int]
-    numbers: Annotated[tuple[float, ...], msgspec.Meta(min_length=17, max_length=17)]
+    numbers: Annotated[tuple[float, ...], msgspec.Meta(min_length=14, max_length=14)]
     flags: tuple[bool, bool, bool, bool]
     recent: list[tuple[float, bool]]
     speeds: list[float]
@@ -45,7 +44,7 @@ class PathState(msgspec.Struct, array_like=True):
 _COUNTS = "seen_steps", "_smooth_steps"
 _NUMBERS = (
     "step",
-    "since_reversal",
+    "weakest",
     "since_drop",
     "narrowness",
     "step_at_restart",
@@ -58,9 +57,6 @@ _NUMBERS = (
     "stretch",
     "first_norm",
     "coasting",
-    "unsettled",
-    "turning",
-    "least_turning",
 )
 _FLAGS = "reused", "has_reused", "cautious", "searching"
 
@@ -82,7 +78,6 @@ class SolverPath:
         self.step = each.full(locations, 0.0)
         self.recent: list[tuple[float, bool]] = []  # steps, and whether each followed a hit
         self._smooth_steps = 0  # in a row
-        self.since_reversal = math.inf  # calls since a step against the momentum followed a hit
         self.since_drop = math.inf  # calls since it lost its momentum as plain FISTA can't
         self.motions: list[Motion] = []  # the latest
         self.narrowness = 0.0  # the fading share of its steps that a few values alone have made
@@ -94,14 +89,12 @@ class SolverPath:
         self.slope = each.full(locations, np.nan)  # change of result over that of input, lately
         self.last_slope = each.full(locations, np.nan)  # at the last miss, even on a straight path
         self.result_size = each.full(locations, 0.0)
+        self.weakest = each.full(locations, 1.0)  # the `weakest_share` of the last computed result
         self.reused = each.full(locations, False)  # whether the last results were approximate
         self.run = each.full(locations, 0.0)  # how many in a row were
         self.norm = self.first_norm = 0.0  # of the last inputs, and of the first, fading
         self.stretch = each.full(locations, 1.0)  # its longest step, over the inverse norm
         self.coasting = 0.0  # calls in a row whose results it has ignored; infinite once too many
-        self.unsettled = 0.0  # calls in which it turned too much, less those since that did not
-        # A fading mean of its turns times the iteration, as a share of the input, and the lowest.
-        self.turning, self.least_turning = _FIRST_TURNING, math.inf
         self.has_reused = False  # under the gates for FISTA
         self.searching = False  # whether its solver has been seen to search along a line
         self.cautious = False  # whether its solver has shown that it is not the one declared

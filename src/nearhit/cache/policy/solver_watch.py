@@ -3,7 +3,7 @@
 import numpy as np
 
 from nearhit.cache.native._vectors import moments
-from nearhit.cache.policy.declaration import PATIENCE, REACTION, DeclarationCheck
+from nearhit.cache.policy.declaration import REACTION, DeclarationCheck
 from nearhit.cache.policy.gates import CAUTIOUS, Gates
 from nearhit.cache.policy.momentum import MomentumWatch
 from nearhit.cache.policy.result_errors import is_shrinking
@@ -70,9 +70,6 @@ class SolverWatch:
     def count_approximate(self) -> None:
         """The latest answer was not exact, and passed the gates for FISTA."""
         self._awaited = REACTION
-
-    def keep_watching(self) -> None:
-        self._awaited = max(self._awaited, PATIENCE)
 
     def next_iteration(self) -> None:
         self._iterations, self._calls = self._iterations + 1, 0

@@ -278,11 +278,11 @@ class Admission:
             self._proven_until = self._proven_until or self.round + TRIAL
             self._proven = self.round < self._proven_until
 
-    def wait_for(self, place: Location, excess: float) -> None:
-        """Rest a location that has yet to hit, while its errors are far over their cap."""
+    def wait_for(self, place: Location, excess: float, opens: int) -> None:
+        """Rest a location that has yet to hit, as `ProbeSchedule.wait_for` says."""
         may_rest = self._cost_rule and not self._proven
         has_scouted = self._declared and place is self._scout
-        if may_rest and place.schedule.wait_for(self.iteration, excess) and has_scouted:
+        if may_rest and place.schedule.wait_for(self.iteration, excess, opens) and has_scouted:
             self._scout = None
 
     def invest(self, seconds: float) -> None:

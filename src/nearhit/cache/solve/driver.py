@@ -16,7 +16,7 @@ from nearhit.cache.keys.key import Encoded
 from nearhit.cache.local.entry import Entry
 from nearhit.cache.local.metadata import Form, Metadata
 from nearhit.cache.operator_entries import OperatorEntries, deadline_for
-from nearhit.cache.policy.declaration import HAS_MOMENTUM, NO_CHANNELS, DeclarationCheck
+from nearhit.cache.policy.declaration import HAS_MOMENTUM, PASSED_UP, DeclarationCheck
 from nearhit.cache.policy.momentum import OPENING
 from nearhit.cache.policy.reuse import ReusePolicy
 from nearhit.cache.policy.slow_drift import SlowDrift
@@ -80,7 +80,7 @@ class Driver:
         self._touching = 0.0, 0.0  # the arena's seconds that have been counted
         self._sees_repeats = False  # of an input within one iteration
         self._warnings: set[str] = set()
-        if self._declared.why_exact == NO_CHANNELS:
+        if self._declared.why_exact != PASSED_UP:
             self.pass_up()
 
     def ask(

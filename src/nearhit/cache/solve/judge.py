@@ -12,7 +12,6 @@ from nearhit.cache.operator_entries import Declaration
 from nearhit.cache.policy.declaration import (
     FIXED_STEP,
     HAS_MOMENTUM,
-    PATIENCE,
     REACTION,
     RUNS_UP,
     rules_out_swings,
@@ -113,25 +112,25 @@ class Judge:
             # FISTA's gates wait for a smooth path. To store before then pays only in a scout.
             is_early = not (place.bears_lag or path.is_smooth or admission.has_many_locations)
             caps = _CAPS if is_early or gates.forgets else _CAPS_OF_RESULTS
+            is_due = admission.iteration >= policy.opens - gates.depth
             short = step <= caps * gates.stride * norm * fading
-            miss.promising = offer.identical or (step <= radius and (short or straight))
+            miss.promising = offer.identical or (is_due and step <= radius and (short or straight))
         plain = len(x.request.arrays) == 1 and not (exact or place.unplaced or admission.moving)
         waits = place.search.seen or (self._declared.solver == FIXED_STEP and place.swings.is_wary)
         if self._declared.solver == FIXED_STEP and place.swings.has_run_up:
             self._warn(RUNS_UP)
         only_watched = place.only_watched == admission.round
         may_drift = straight and plain and not (waits or only_watched)
+        may_drift = may_drift and policy.is_open(admission.iteration)
         faintest = Faintest(*[norm * share for share in place.faintest])
         seen = offer.identical, again, waits, admission.pace
         decision = policy.decide(path, admission.iteration, travel, faintest, offer.fit, *seen)
-        admission.wait_for(place, decision.excess)
+        admission.wait_for(place, decision.excess, policy.opens)
         if decision.reuse and not offer.identical:
             if only_watched or decision.load > admission.bearable_load:
                 decision, path.reused = decision._replace(reuse=False), False
             elif decision.pooled:
                 place.watched_until = admission.round + REACTION
-        if path.has_reused and policy.is_restless(path, admission.iteration):
-            place.watched_until = max(place.watched_until, admission.round + PATIENCE)
         if was_drifting and offer.entries and not decision.reuse:  # it can audit those hits
             decision = decision._replace(audited=True, allowed_error=math.nan)
         if may_drift:

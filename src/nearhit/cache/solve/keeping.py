@@ -8,7 +8,7 @@ import numpy as np
 
 from nearhit.cache import values
 from nearhit.cache.keys.key import as_floats, distance
-from nearhit.cache.keys.parts import faintest_shares
+from nearhit.cache.keys.parts import faintest_shares, weakest_share
 from nearhit.cache.local.entry import Entry
 from nearhit.cache.local.metadata import Form, Metadata
 from nearhit.cache.operator_entries import OperatorEntries, deadline_for
@@ -46,6 +46,8 @@ class Keeper:
         elif decision:
             self._learn(x.request.location, offer, decision, key, x.encoded.exact)
             self.measure(place, x)
+            if self._declared.gates.lag and not x.encoded.exact:
+                decision.path.weakest = weakest_share(arrays)
         if place.unjudged == place.answered >= 0 and self._declared.gated and place.symmetric:
             # It skipped the gates, and is not worth two more passes. No blend will take it.
             products: energy.Products = ((x.digest(), math.nan),)

@@ -162,6 +162,7 @@ class Offers:
             given = values.arranged(x.request.arrays, described.form)
             if not math.isfinite(blend_energy := energy.blend_energy(products, weights)):
                 return None
+            weights = [energy.UNDERSIZED * weight for weight in weights]
         elif weights == [1.0]:
             return self._entries.read(entries[0], deadline, copy)
         out = described.empty()

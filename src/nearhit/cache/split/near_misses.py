@@ -58,6 +58,7 @@ class NearMisses:
         self._held_rows = np.empty(shape, np.uint8)
         self._owned: dict[int, tuple[Table, np.ndarray]] = {}  # the owner's whole `held`
         self._scratch = threading.local()
+        self.values = layout.locations * math.prod(layout.shape)
         self.largest = np.zeros(layout.locations)
         """The largest norm of each location's input since it last travelled whole."""
         self.too_extreme = np.zeros(layout.locations, bool)

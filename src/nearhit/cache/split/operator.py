@@ -18,7 +18,15 @@ import numpy as np
 from nearhit.cache.context import Context
 from nearhit.cache.keys.channels import check_fit
 from nearhit.cache.keys.key import RESOLUTION, accepted_distance, fingerprint
-from nearhit.cache.keys.parts import LEVELS, faintest_levels, levels_of_whole, summable
+from nearhit.cache.keys.parts import (
+    LEVELS,
+    as_terms,
+    faintest_levels,
+    least_of,
+    levels_of_whole,
+    summable,
+    weakest_level,
+)
 from nearhit.cache.local.codes import PIECE
 from nearhit.cache.operator_entries import Declaration
 from nearhit.cache.policy import rounding
@@ -26,7 +34,7 @@ from nearhit.cache.policy.counts import Counts
 from nearhit.cache.policy.declaration import (
     FIXED_STEP,
     HAS_MOMENTUM,
-    NO_CHANNELS,
+    PASSED_UP,
     RUNS_UP,
     rules_out_swings,
 )
@@ -57,6 +65,7 @@ class _Measurements(NamedTuple):
     decision: Decision
     missed: np.ndarray
     squares: np.ndarray  # `compare_results` of the missed locations
+    weakest: np.ndarray  # the `weakest_level` of the results that were computed, `as_terms`
     seconds: np.ndarray  # computing, and in the cache
     hit_share: float
     bits: int | None  # of its misses, if they travelled as differences
@@ -83,8 +92,8 @@ class SplitOperator:
         solver, gates, self._declared = declared.solver, declared.gates, declared
         self._name, self._solver, self._gated = declared.name, solver, declared.gated
         self._warnings: set[str] = set()
-        if declared.why_exact == NO_CHANNELS:
-            self._warn(NO_CHANNELS)
+        if declared.why_exact != PASSED_UP:
+            self._warn(declared.why_exact)
         self._iteration = 0
         shared = self._shared_results() if blend and self._gated else None
         watch &= self._gated
@@ -141,7 +150,7 @@ class SplitOperator:
             gain = np.sqrt(np.square(keys, dtype=float).mean() / before) if before else 1.0
         keys = keys.reshape(self._layout.locations, -1)
         if self._gated:  # the matrix may carry an error at any location to the faintest part
-            keys = _with_levels(keys, faintest_levels(rows[None], None), gain)
+            keys = _with_levels(keys, self._levels(rows[None]), gain)
         if self._solver is None:  # each input is made of all the rows
             common = fingerprint(rows, keys if callable(matrix) else matrix)
             keys = _with_digests(keys, [common] * len(keys))
@@ -160,7 +169,7 @@ class SplitOperator:
             channels, shape = self._declared.channels, (layout.shape[0], *inputs.shape[2:])
             is_flat = inputs.ndim == 2 and channels not in (0, -2)
             check_fit(shape if is_flat else (len(inputs), *shape), inputs.dtype, channels)
-            levels = faintest_levels(inputs, channels)
+            levels = self._levels(inputs)
             if channels in (0, -inputs.ndim):  # the solver may mix them, and their errors
                 levels = levels.min(1, keepdims=True)
             keys = _with_levels(keys, levels)
@@ -215,7 +224,7 @@ class SplitOperator:
             compute(np.arange(count))
             return
 
-        self._payoff.wait_for(decision.excess)
+        self._payoff.wait_for(decision.excess, solve.policy.opens)
         if is_exact:
             solve.path.reused = np.zeros(count, bool)
             decision = decision._replace(reuse=np.zeros(count, bool))
@@ -242,11 +251,14 @@ class SplitOperator:
         self.counts.lookups += count
         self.counts.near += int(decision.fit.used.any(1).sum())
         self.counts.hits_local += int(hit.sum())
+        weakest = np.full(count, np.inf)
+        if self._declared.gates.lag:
+            weakest[~hit] = [weakest_level(out[p]) for p in np.flatnonzero(~hit)]
         spent = self._key_seconds + time.perf_counter() - started - computing
         seconds = np.array([computing, spent])
         bits = solve.bits[-1] if solve.near else None
         self._unsummed = _Measurements(
-            solve, decision, measured, squares, seconds, float(hit.mean()), bits
+            solve, decision, measured, squares, as_terms(weakest), seconds, float(hit.mean()), bits
         )
 
     def next_iteration(self) -> None:
@@ -279,6 +291,15 @@ class SplitOperator:
                 for solve in self._streams
             ],
         }
+
+    def _levels(self, inputs: np.ndarray) -> np.ndarray:
+        """Their `faintest_levels`, which are dear. Zeros while every result must be exact."""
+        if any(solve.policy.is_open(self._done(solve)) for solve in self._streams):
+            return faintest_levels(inputs, self._declared.channels)
+        return np.zeros((LEVELS, len(inputs)))
+
+    def _done(self, solve: Stream) -> int:
+        return max(len(solve.hits), self._iteration)
 
     def _asks_for_keys(self) -> bool:
         may_repeat = any(solve.repeats.has_approximated for solve in self._streams)
@@ -339,13 +360,14 @@ class SplitOperator:
             watch.moments(keys) if watch else np.zeros(0),
             swings.measure(sample, now) if swings else np.zeros(0),
             np.zeros(0) if digests is None else 1.0 * (digests != solve.digests).any(1),
-            *((last.squares, last.seconds) if last else ()),
+            *((last.squares, last.seconds, last.weakest) if last else ()),
             *products,
         )
         if last:
             # The sums are the same bits on every node, so the nodes' policies stay alike.
             last.stream.policy.learn(last.decision, last.missed, measured[0])
             self._account(last, *(measured[1] / self._group.size).tolist())
+            self._note_weakest(last.stream.path, least_of(measured[2]))
         if swings:
             swings.judge(swing)
         squares = gram[:, 0, 0]
@@ -359,8 +381,7 @@ class SplitOperator:
         sizes = levels_of_whole(levels) * math.sqrt(math.prod(self._layout.shape))
         faintest = Faintest(np.minimum(sizes[0], fit.norm), *sizes[1:])
         solve.contrast = contrast(solve.path, fit, faintest)
-        done = max(len(solve.hits), self._iteration)
-        decide = partial(solve.policy.decide, solve.path, done, travel, faintest, fit)
+        decide = partial(solve.policy.decide, solve.path, self._done(solve), travel, faintest, fit)
         if not watch:
             return decide()
         if solve.path.turns_back(travel):
@@ -380,8 +401,6 @@ class SplitOperator:
             decision = decision._replace(fit=fit)
         elif watch.check and isinstance(solve.results, Stored) and len(self._streams) == 1:
             self._bounded = BoundedBlends(solve.results)
-        if solve.path.has_reused and solve.policy.is_restless(solve.path, done):
-            watch.keep_watching()
         if watch.swings.seen:
             self._warn(HAS_MOMENTUM)
         elif is_wary and watch.swings.has_run_up:
@@ -389,6 +408,11 @@ class SplitOperator:
         elif solve.policy.doubt:
             self._warn("less is reused, since %s", solve.policy.doubt)
         return decision
+
+    def _note_weakest(self, path: SolverPath, levels: np.ndarray) -> None:
+        sizes = levels * math.sqrt(math.prod(self._layout.shape))
+        shares = path.each.ratio(sizes, path.result_size)
+        path.weakest = np.where(np.isfinite(shares), shares, path.weakest)
 
     def _without_gates(self, solve: Stream, fit: Fit, changed: np.ndarray) -> Decision:
         """Any entry within the tolerance if unchecked, and else only that of the same input."""

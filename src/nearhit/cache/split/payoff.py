@@ -49,10 +49,10 @@ class Payoff:
         if self._round >= self.warm_up or saved:
             self._schedule.record(self._round, self.recompute, saved - spent, hopeless)
 
-    def wait_for(self, excess: float) -> None:
+    def wait_for(self, excess: float, opens: int) -> None:
         """Rest while errors are far over their cap, unless something has hit."""
         may_rest = self._cost_rule and not self._budget.saved
-        if may_rest and self._schedule.wait_for(self._round, excess):
+        if may_rest and self._schedule.wait_for(self._round, excess, opens):
             self._waits_until = self._schedule.resume
 
     def bypass(self) -> None:

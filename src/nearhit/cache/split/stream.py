@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from nearhit.cache.policy import rounding
+from nearhit.cache.policy import descent, rounding
 from nearhit.cache.policy.reuse import Decision, ReusePolicy
 from nearhit.cache.policy.solver_path import SolverPath
 from nearhit.cache.policy.solver_watch import SolverWatch
@@ -87,6 +87,9 @@ class Stream:
         # Without an entry, the difference is from zero.
         distance = np.where(np.isfinite(fit.distance), fit.distance, fit.norm) * ~reuse
         allowed, ordinary = decision.allowed_rounding, rounding.is_ordinary(1.0, self.contrast)
+        if self.watch and decision.pooled:
+            most = descent.most_rounding(self.path, near.values, decision.iteration)
+            allowed = np.fmin(allowed, most)
         width = rounding.bits_for(distance, allowed, decision.pooled, stages.damped, ordinary)
         shrunk = rounding.has_shrunk(fit.norm, near.largest, decision.pooled)
         shrunk |= near.too_extreme | (fit.norm < _SMALLEST)

@@ -1,0 +1,120 @@
+"""Priors, long steps and tests of the objective can each make much of a FISTA's small errors."""
+
+import numpy as np
+import pytest
+from scipy import fft
+from scipy.ndimage import gaussian_filter
+
+import nearhit
+from benchmarks.reuse.problems import projection
+
+pytestmark = pytest.mark.usefixtures("one_blas_thread")
+each_way = pytest.mark.parametrize("way", ["wrap", "split", "unblended"])
+N = 32
+
+
+@pytest.fixture(autouse=True)
+def patient(monkeypatch):
+    for module in ("operator_entries", "reader", "split.results"):
+        monkeypatch.setattr(f"nearhit.cache.{module}.DEADLINE", 10.0)
+
+
+def fista(normal, data, iterations, prior=lambda x: x, step=1):
+    x = ahead = np.zeros_like(data)
+    for k in range(iterations):
+        last, x = x, prior(ahead - step * (normal(ahead) - data))
+        ahead = x + k / (k + 3) * (x - last)
+    return x
+
+
+def cached(way, normal, data, iterations, told=True, **how):
+    """The answer, and each call's input and result."""
+    options = {"tolerance": 0.1, "iterations": iterations if told else None, "cost_rule": False}
+    declared, calls = {"solver": "plain-fista", "channels": None}, []
+    with nearhit.connect(None, job="j", geometry={}, memory="16M", **options) as cache:
+        if way == "wrap":
+            apply = cache.operator("n", linear=True, **declared).wrap(normal)
+        else:
+            split = cache.split_operator("n", None, blend=way == "split", **declared)
+            apply = split.wrap(lambda x, _: normal(x))
+        return fista(
+            lambda x: calls.append((x, y := apply(x))) or y, data, iterations, **how
+        ), calls
+
+
+def grains(seed, noise=0.0):
+    rng = np.random.default_rng(seed)
+    smooth, rough = rng.normal(size=(2, 1, N, N))
+    return np.float32(1 + (gaussian_filter(smooth, 2) > 0) + noise * rough)
+
+
+def blur(x):
+    return gaussian_filter(x, 1.5)
+
+
+@pytest.mark.parametrize("way", ["wrap", "split"])
+@pytest.mark.parametrize("told", [True, False])
+def test_a_faint_half_keeps_its_course_under_a_threshold_about_a_known_background(way, told):
+    scan = projection(N, np.arange(12) * np.pi / 12, ramp=False)
+
+    def normal(x):
+        return np.float32(scan.rmatvec(scan.matvec(x.ravel())) / (13 * N)).reshape(x.shape)
+
+    def prior(x):
+        return x - np.clip(x - 1, -1e-4, 1e-4)
+
+    for seed in range(6):
+        data = normal(1 + (grains(seed) - 1) * np.repeat([0.01, 1], N // 2))
+        found, _ = cached(way, normal, data, 300, told, prior=prior)
+        exact = fista(normal, data, 300, prior)
+        assert (found - exact)[..., :14].std() < 0.02 * exact[..., :14].std()
+
+
+@each_way
+def test_only_the_last_fifty_results_may_be_inexact(way):
+    _, calls = cached(way, blur, blur(grains(0, 1)), 120)
+    assert min(k for k, (x, y) in enumerate(calls) if not np.array_equal(y, blur(x))) >= 70
+
+
+@each_way
+def test_without_its_length_a_fista_is_exact_and_one_warning_says_why(way, caplog):
+    found, _ = cached(way, blur, data := blur(grains(0, 1)), 80, told=False)
+    np.testing.assert_array_equal(found, fista(blur, data, 80))
+    (warning,) = caplog.messages
+    assert "needs the number of `iterations=`" in warning
+
+
+@pytest.mark.parametrize("way", ["wrap", "split"])
+def test_no_blend_makes_the_objective_seem_to_grow(way):
+    for seed in range(12):
+        _, calls = cached(way, blur, data := blur(grains(seed, 1)), 80)
+        objectives = [np.vdot(x.astype(float), y / 2 - data) for x, y in calls]
+        assert np.diff(objectives)[30:].max() < 0
+
+
+@pytest.mark.parametrize("way", ["wrap", "split"])
+@pytest.mark.parametrize("weakest", [1e-5, 1e-6])
+def test_a_step_that_makes_up_for_weak_pixels_keeps_its_course(way, weakest):
+    response = np.float32(np.exp(-20 * np.hypot(fft.fftfreq(N)[:, None], fft.rfftfreq(N)) ** 2))
+    beam = np.float32(weakest ** (2 * np.square(np.indices((N, N)) / N - 0.5).sum(0)))
+    step = 0.5 / gaussian_filter(beam, 1.5, mode="wrap")
+
+    def spread(x):
+        return fft.irfft2(fft.rfft2(x) * response)
+
+    def normal(x):
+        return spread(beam * spread(x))
+
+    for seed in range(3):
+        found, _ = cached(way, normal, data := normal(grains(seed, 0.3)), 200, step=step)
+        exact = fista(normal, data, 200, step=step)
+        assert (found - exact).std() < 0.02 * exact.std()
+
+
+def test_a_lasso_with_one_dominant_direction_gets_no_closing_error():
+    for rng in map(np.random.default_rng, range(30)):
+        patterns = 1 + rng.normal(size=(80, 256))
+        matrix = patterns.T @ patterns / (1.05 * np.linalg.norm(patterns, 2) ** 2)
+        data = matrix @ (1 + 0.3 * rng.normal(size=256))
+        weight = 0.01 * data.max()
+        cached("wrap", matrix.__matmul__, data, 200, prior=lambda x, w=weight: x - x.clip(-w, w))
