@@ -5,7 +5,7 @@ summary: A title may give the pixels' size, but one that scales the pixels is re
 
 # The scale in a title above shifts was misread
 
-**Found by.** A review of the reader of shifts, which a model ran.
+**Found by.** An independent test of the fixes for scans, and then a review of the reader, both of which a model ran.
 
 **How it showed.** `shifts in 0.65 um pixels` was refused. `in units of 0.1 px` and `in 1/16 pixel` were read as whole pixels, in silence.
 

@@ -8,6 +8,7 @@ from typing import Any
 
 import nearhit
 from nearhit.cache.client import Cache
+from nearhit.cache.remote import publisher
 from nearhit.cache.remote.transport import protocol
 from nearhit.cache.remote.transport.peers import Call
 
@@ -29,7 +30,7 @@ def searching(*place: Any, **options: Any) -> Cache:
     def publish(entries: list) -> None:
         for entry in entries:
             (shard,) = remote.placement.ring.owners([entry.bucket])
-            sealed = remote.publisher._sealed(entry)
+            sealed = publisher.sealed(entry, remote.publisher._own_entries)
             shard.post(Call(shard, protocol.Publish(options["job"], [sealed], [])))
 
     def always(lookups: Any, limit: int, deadline: float, usage: Any, frugal: bool) -> list:

@@ -13,6 +13,7 @@ import pytest
 import nearhit
 from nearhit.cache.local.entry import Entry, Holder
 from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
+from nearhit.cache.remote.publisher import sealed
 from nearhit.cache.remote.shard_ring import ShardRing
 from nearhit.cache.remote.transport import protocol
 from nearhit.cache.store import EntryStore
@@ -111,7 +112,7 @@ def test_a_key_that_reached_the_wrong_shard_is_moved_even_if_a_hand_over_is_lost
     monkeypatch.setattr("nearhit.cache.remote.strays._REST", 0.0, raising=False)
     cluster, join = pair
     fill(writer := join(0, "another"), [0], 10)
-    entry = writer._remote.publisher._sealed(writer._own_entries.policy.entries[0])
+    entry = sealed(writer._own_entries.policy.entries[0], writer._own_entries)
     strays = (reader := join(1))._remote._strays
     eventually(lambda: not hits(reader, [0], 10) and strays._ring and not strays._unasked)
     (wrong,) = {"node0", "node1"} - {shard_of(reader, entry)}
@@ -173,25 +174,18 @@ def test_a_client_with_another_tolerance_sees_the_same_results(pair, monkeypatch
         assert np.array_equal(reader.operator("f", per_location=False).lookup_many(xs), 2 * xs)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="they are published again only when the ring changes"
-)
-def test_a_closed_clients_keys_return_once_their_shard_has_memory_again(pair, monkeypatch):
+@pytest.mark.parametrize("count", [COUNT, 10])
+def test_a_closed_clients_keys_return_once_their_shard_has_memory_again(pair, monkeypatch, count):
     monkeypatch.setattr("nearhit.cache.remote.strays._REST", 0.0)
     cluster, join = pair
-    fill(writer := join(0), range(20))
+    fill(writer := join(0), range(20), count)
     writer.close()
     tell(cluster, "node1", protocol.Claim(MB, MB))
     reader = join(1)
-    eventually(lambda: hits(reader, range(20)) == 20, 3)
+    eventually(lambda: hits(reader, range(20), count) == 20)
 
 
-IN_THE_SHARD = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a closed client's small results are only in shards"
-)
-
-
-@pytest.mark.parametrize("count", [COUNT, pytest.param(10, marks=IN_THE_SHARD)])
+@pytest.mark.parametrize("count", [COUNT, 10])
 def test_a_closed_clients_results_outlast_the_restart_of_another_node(pair, count):
     cluster, join = pair
     fill(writer := join(0), range(20), count)

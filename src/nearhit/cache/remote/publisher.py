@@ -32,6 +32,17 @@ _PAYING_DUTY = 0.04  # the same, while other clients' entries are hitting
 _FADING = 0.8  # of the difference, in each round without such a hit
 
 
+def sealed(entry: Entry, own_entries: OwnEntries) -> Entry:
+    """As it is sent: a small one with its payload, unless it was replaced meanwhile."""
+    entry.published, entry.seal = True, entry.description_sum()
+    if entry.size > INLINE:
+        return entry
+    memory = own_entries.arena.memory
+    parts = [memory[start : start + size] for start, size in spans(entry.extents, entry.size)]
+    whole = msgspec.structs.replace(entry, payload=b"".join(parts))
+    return whole if entry.stored else entry
+
+
 class Publisher:
     """A client's queue of entries to add to the index or remove from it, and its sending thread."""
 
@@ -245,20 +256,10 @@ class Publisher:
             lambda: protocol.Publish(self._job, [], [])
         )
         for entry, owner in zip(added, owners, strict=False):
-            batches[owner].added.append(self._sealed(entry))
+            batches[owner].added.append(sealed(entry, self._own_entries))
         for entry, owner in zip(removed, owners[len(added) :], strict=True):
             batches[owner].removed.append((entry.table, entry.id))
         for owner, since in news.items():
             batches[owner].since = since
         unheard = self._exchange([Call(peer, batch) for peer, batch in batches.items()])
         return [entry for entry, owner in zip(added, owners, strict=False) if owner in unheard]
-
-    def _sealed(self, entry: Entry) -> Entry:
-        """As it is sent: a small one with its payload, unless it was replaced meanwhile."""
-        entry.published, entry.seal = True, entry.description_sum()
-        if entry.size > INLINE:
-            return entry
-        memory = self._own_entries.arena.memory
-        parts = [memory[start : start + size] for start, size in spans(entry.extents, entry.size)]
-        whole = msgspec.structs.replace(entry, payload=b"".join(parts))
-        return whole if entry.stored else entry

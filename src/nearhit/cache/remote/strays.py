@@ -3,12 +3,12 @@
 Cache processes don't know the roster, so a client whose lookups miss tells them which parts of the
 ring are theirs. Each hands over its other keys, the strays, and the client publishes those. Only
 then does the shard drop them. A node also hands over the keys of its departed clients' results,
-since their shard may have gone.
+since their shard may have gone, or have lent its memory to a job for a while.
 """
 
 import random
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 from nearhit.cache.local.entry import Entry
 from nearhit.cache.policy.budget import LossBudget
@@ -33,6 +33,7 @@ class Strays:
         self._unasked: list[Peer] = []
         self._budget, self._share = LossBudget(share=1.0), _LOOKING
         self._paid_at = time.monotonic()
+        self._regrown: Counter[Peer] = Counter()
         self._moved: dict[Peer, list[tuple[bytes, int]]] = {}  # that each has yet to be told of
 
     def move_some(self) -> None:
@@ -57,10 +58,12 @@ class Strays:
     def _move_from(self, peer: Peer, ring: Ring) -> bool:
         """Whether it may have more."""
         done, name = self._moved.pop(peer, []), self._placement.name
-        call = Call(peer, protocol.HandOver(self._job, ring.arcs(peer), done, name))
+        regrown = sum(self._regrown[shard] for shard in ring.peers)
+        call = Call(peer, protocol.HandOver(self._job, ring.arcs(peer), done, name, regrown))
         exchange([call], time.monotonic() + _PATIENCE, patient=True)
         if not isinstance(strays := call.reply, protocol.Changes):
             return False
+        self._regrown |= Counter({peer: strays.regrown})
         moves: dict[Peer, list[Entry]] = defaultdict(list)
         for entry in strays.added:
             moves[ring.owners([entry.bucket])[0]].append(entry)

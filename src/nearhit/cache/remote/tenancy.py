@@ -15,6 +15,7 @@ from collections.abc import Callable, Sequence
 from nearhit.cache.local.entry import Entry, Holder
 from nearhit.cache.local.index import Index
 from nearhit.cache.local.own_entries import OwnEntries
+from nearhit.cache.remote.publisher import sealed
 from nearhit.cache.remote.seats import Seats
 from nearhit.cache.remote.shard_ring import ShardRing
 from nearhit.cache.remote.transport import protocol
@@ -127,7 +128,9 @@ class Tenancy:
             if home is not None and home is self._home and self._served:
                 self._list(home, deadline, leaving)
                 if leaving:
-                    self._send_report(home, deadline, published, True)
+                    patience = deadline - time.monotonic()
+                    self._leave_small_results(home, patience)
+                    self._send_report(home, time.monotonic() + patience, published, True)
             if len(self._unlisted) > 2 * len(self._own_entries.index) + _REVIEWED:
                 waiting = [self._unlisted.popleft() for _ in range(len(self._unlisted))]
                 self._unlisted.extend(entry for entry in waiting if entry.stored)
@@ -186,6 +189,16 @@ class Tenancy:
                 listed.extend(old)
                 return
             listed.extend(entry for entry in old + new if entry.id not in gone)
+
+    def _leave_small_results(self, home: Peer, patience: float) -> None:
+        """Whole, so that the node can give them to a new shard without keeping the arena."""
+        held = self._own_entries.policy.entries[:]
+        small = [entry for entry in held if entry.published and entry.size <= protocol.INLINE]
+        for start in range(0, len(small), protocol.MOST_KEYS):
+            some = [sealed(e, self._own_entries) for e in small[start : start + protocol.MOST_KEYS]]
+            listing = protocol.Listing(self._holder.arena, some, [])
+            if _ask(home, listing, time.monotonic() + patience) is None:
+                return
 
     def _inherit(self, home: Peer, kept: dict[Holder, int], deadline: float) -> None:
         room = self._room(self.quota)

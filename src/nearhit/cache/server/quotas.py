@@ -62,8 +62,9 @@ class _Tenant:
         self.left_at: float | None = None
         self.entries: dict[int, Entry] = {}
         self.listed = 0  # bytes that `entries` take
-        self.estate: list[Entry] = []  # the same once the client has left, in order of their ends
-        self.unindexed: dict[int, Entry] = {}  # those of them that the index may lack
+        self.estate: list[Entry] = []  # those left in the arena, in order of their ends
+        self.unindexed: dict[int, Entry] = {}  # those that the index may lack
+        self.regrown = 0  # as the last `HandOver` for which all were offered said
         self.size = 0  # of the memory that it holds then
         self.file: int | None = None
         with suppress(OSError):
@@ -76,12 +77,14 @@ class _Tenant:
 
     def leave(self) -> None:
         self.left_at = time.monotonic()
-        self.estate = sorted(self.entries.values(), key=end_of)
+        self.estate = sorted((e for e in self.entries.values() if e.payload is None), key=end_of)
         top = end_of(self.estate[-1]) if self.estate else 0
         resident = 0 if self.file is None else 512 * os.fstat(self.file).st_blocks
         self.size = max(self.report.used, top, resident, min(HUGE_PAGE, self.report.wanted))
         if not self.estate:
             self.close()
+            if self.report.leaving:
+                self.size, self.memory = 0, memoryview(b"")
 
     def shrink(self, size: int) -> bool:
         """Free all but the first `size` bytes. False if no entry is left, or it can't be done."""
@@ -188,9 +191,10 @@ class Tenants:
         """Some entries of departed clients, whose keys may have gone with a shard."""
         found: list[Entry] = []
         for tenant in self._arenas.values():
-            if tenant.estate and tenant.report.job == request.job:
-                if tenant.report.ring != request.ring:
-                    tenant.report.ring, tenant.unindexed = request.ring, dict(tenant.entries)
+            if tenant.left_at is not None and tenant.report.job == request.job:
+                if tenant.report.ring != request.ring or tenant.regrown < request.regrown:
+                    tenant.report.ring, tenant.regrown = request.ring, request.regrown
+                    tenant.unindexed = dict(tenant.entries)
                 for _, entry_id in request.moved if tenant.unindexed else ():
                     tenant.unindexed.pop(entry_id, None)
                 found += islice(tenant.unindexed.values(), MOST_KEYS - len(found))
@@ -226,7 +230,7 @@ class Tenants:
             tenant = self._arenas[arena]
             recent = places and time.monotonic() - left_at < LINGER
             may_hold_unlisted = tenant.report.published and not tenant.report.leaving
-            wanted = recent and (may_hold_unlisted or tenant.estate)
+            wanted = recent and (may_hold_unlisted or tenant.entries)
             if wanted and (tenant.size <= budget or tenant.shrink(budget)):
                 budget -= tenant.size
                 places -= 1

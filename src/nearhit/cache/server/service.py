@@ -52,6 +52,7 @@ class CacheService:
         self.subscriptions = 0
         self._changes: dict[Topic, protocol.Changes] = defaultdict(lambda: protocol.Changes([], []))
         self._sweeping = False
+        self._regrown = 0  # keys that had been evicted when its memory last grew
 
     @property
     def arena_budget(self) -> int:
@@ -67,7 +68,9 @@ class CacheService:
             return
         taken = sum(each.size for each in self._claims.values())
         left = [max(each.whole - taken, 0) for each in self._claims.values()]
-        self.memory = min([self._most, *left])
+        before, self.memory = self.memory, min([self._most, *left])
+        if self.memory > before:
+            self._regrown = self.shard.evicted
         self.shard.resize(self.memory // 2)
         self.tenants.sweep(self.arena_budget)
         self._push_changes()
@@ -191,7 +194,7 @@ class CacheService:
         if orphans := self.tenants.unindexed(request):
             reply(protocol.Changes(orphans, []))
             return
-        strays = protocol.Changes([], [])
+        strays = protocol.Changes([], [], regrown=self._regrown)
         for _ in range(_STEPS_A_HAND_OVER):
             more = self.shard.strays(request.job, request.arcs)
             strays.added += more or []

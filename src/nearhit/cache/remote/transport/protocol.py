@@ -89,6 +89,8 @@ class HandOver(Message):
     """Those of its last answer that their new shards now hold, and that it may drop."""
     ring: int = 0
     """`ShardRing.name`. Departed clients' entries come too, if another ring indexed them."""
+    regrown: int = 0
+    """The sum of what the ring's shards have said in `Changes`."""
 
 
 class Subscribe(Message):
@@ -192,6 +194,8 @@ class Changes(Message):
     removed: list[int]
     complete: bool = False
     """Set on the last part of what the scope held at first, or of the answers to `HandOver`."""
+    regrown: int = 0
+    """For a `HandOver`: the keys that the shard had evicted when its memory last grew."""
 
 
 class Payloads(Message):
