@@ -14,4 +14,6 @@ summary: Under load, a test of fetching ahead could wait for one result until it
 
 **A wrong guess.** The background thread might have missed a wake-up. But its queue was empty in the stuck run that recorded it.
 
+**A second search** logged every fetch ahead, in 800 runs on overloaded cores and in 1,800 fetches with six copies to a core. None was lost. The budget for fetching ahead was another wrong guess: 200 hits in a row didn't exhaust it. By the code, a fetch ahead is dropped if it takes over 0.5 s or its node counts as silent, and both are meant to be misses.
+
 **Tests.** `test_a_solve_gets_new_results_in_time_over_a_network_too_slow_to_ask` in `tests/cache/test_news.py`.

@@ -72,6 +72,43 @@ def test_a_compiled_step_can_call_a_split_operator():
             assert torch.equal(step(x), 3 * x)
 
 
+def filling(cache):
+    operator = cache.operator("f", linear=True, solver="fixed-step")
+
+    def call(x):
+        if (y := operator.lookup(x, 0)) is None:
+            with operator.putting(x, (20, 30), np.float32, 0) as y:
+                y[...] = double(x).numpy()
+        return torch.tensor(y)
+
+    return call
+
+
+def split_by_hand(cache):
+    layout = {"locations": 1, "rows": (0, 20), "shape": (20, 30)}
+    operator = cache.split_operator("f", None, solver="fixed-step", **layout)
+    out = np.zeros((1, 20, 30), np.float32)
+
+    def call(x):
+        rows = x.numpy()[None]
+        operator.apply(operator.keys_of(rows), out, lambda _: np.multiply(rows, 2, out=out))
+        return torch.from_numpy(out)[0]
+
+    return call
+
+
+@pytest.mark.parametrize("way", [filling, split_by_hand])
+def test_a_declared_solver_can_compile_its_step(way):
+    torch.compiler.reset()
+    with nearhit.connect(None, job="j", geometry={}, tolerance=0.1, iterations=10) as cache:
+        call, x = way(cache), torch.ones(20, 30)
+        step = torch.compile(lambda x: x - call(x) / 4, backend="eager")
+        for _ in range(10):
+            x = step(x)
+            cache.next_iteration()
+    assert torch.equal(x, torch.full((20, 30), 2.0**-10))
+
+
 def test_a_wrapped_function_can_itself_be_compiled():
     torch.compiler.reset()
     with nearhit.connect(None, job="j", geometry={}, tolerance=0.1) as cache:

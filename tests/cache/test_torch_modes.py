@@ -3,6 +3,7 @@
 from contextlib import contextmanager, nullcontext
 from functools import partial
 
+import numpy as np
 import pytest
 
 import nearhit
@@ -77,3 +78,22 @@ def test_lookup_and_put_keep_the_settings_apart_too(iterations, x, monkeypatch):
         for number, mode in enumerate(MODES):
             with mode():
                 assert operator.lookup_many([x] * 4, [0] * 4) == [number] * 4
+
+
+@pytest.mark.parametrize("marks", [False, True])
+@pytest.mark.parametrize("solver", [None, "unchecked", "fixed-step"])
+def test_a_split_operator_keeps_the_modes_apart(solver, marks):
+    rng = np.random.default_rng(0)
+    matrix = torch.from_numpy(rng.normal(size=(64, 64)).astype(np.float32))
+    x = rng.normal(size=(2, 64, 64)).astype(np.float32)
+
+    def product(image, _=None):
+        return (matrix @ torch.from_numpy(image)).float().numpy()
+
+    with nearhit.connect(None, job="j", geometry={}, tolerance=0.1, cost_rule=False) as cache:
+        call = cache.split_operator("f", None, solver=solver).wrap(product)
+        for rough in [True] * 6 + [False] * 6 + [True, False] * 3:
+            with torch.autocast("cpu", enabled=rough):
+                np.testing.assert_allclose(call(x), [product(each) for each in x], atol=1e-4)
+            if marks and not rough:
+                cache.next_iteration()

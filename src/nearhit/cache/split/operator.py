@@ -51,6 +51,8 @@ from nearhit.cache.split.payoff import Payoff
 from nearhit.cache.split.repeats import Repeats
 from nearhit.cache.split.results import InPlace, SplitLayout, Stored
 from nearhit.cache.split.stream import Stream
+from nearhit.cache.untraced import untraced
+from nearhit.cache.values import torch_modes
 from nearhit.errors import NearhitError
 
 log = logging.getLogger("nearhit.cache")
@@ -123,6 +125,7 @@ class SplitOperator:
         # The seconds that a whole location takes to travel, or 0 if they aren't worth saving.
         self._travelling: float | None = None
 
+    @untraced
     def keys(
         self,
         rows: np.ndarray,
@@ -157,6 +160,7 @@ class SplitOperator:
         self._key_seconds = time.perf_counter() - started
         return keys
 
+    @untraced
     def keys_of(self, inputs: np.ndarray) -> np.ndarray | None:
         """`keys` for inputs that exist: float32 or complex64 `inputs[locations, r, ...]`."""
         if not (self._asks_for_keys() or self._only_watches()):
@@ -178,6 +182,7 @@ class SplitOperator:
         self._key_seconds = time.perf_counter() - started
         return keys
 
+    @untraced
     def apply(
         self,
         keys: np.ndarray | None,
@@ -340,18 +345,22 @@ class SplitOperator:
         levels: np.ndarray,
         inputs: np.ndarray | None,
     ) -> Decision | None:
-        """Sum what the nodes know, and ask the policy. None if the keys are out of range."""
+        """Sum what the nodes know, and ask the policy.
+
+        None if the keys are out of range, or the stored results are of other modes of PyTorch.
+        """
         last, self._unsummed = self._unsummed, None
         watch, sample = solve.watch, keys[:, ::4].flatten()
         now = self._iteration or len(solve.hits)
         iteration = (self._context.iterations or range(0)).start + now
         swings = watch.swings if watch and rules_out_swings(self._solver, iteration) else None
+        earlier_modes, solve.modes = solve.modes, torch_modes()
         products = []
         if inputs is None:
             self._bounded = None
         elif self._bounded:
             products = self._bounded.measure(inputs, keys, now)
-        gram, travel, levels, retreat, moments, swing, changed, *measured = sums(
+        gram, travel, levels, retreat, moments, swing, changed, switched, *measured = sums(
             self._group,
             inner_products(keys, solve.results.keys),
             solve.path.follow(2 * keys[:, ::4]),  # a sample of each key is enough
@@ -360,6 +369,7 @@ class SplitOperator:
             watch.moments(keys) if watch else np.zeros(0),
             swings.measure(sample, now) if swings else np.zeros(0),
             np.zeros(0) if digests is None else 1.0 * (digests != solve.digests).any(1),
+            np.array([float(earlier_modes not in (None, solve.modes))]),
             *((last.squares, last.seconds, last.weakest) if last else ()),
             *products,
         )
@@ -370,6 +380,9 @@ class SplitOperator:
             self._note_weakest(last.stream.path, least_of(measured[2]))
         if swings:
             swings.judge(swing)
+        if switched.any():
+            solve.results.keys[...] = 0
+            return None
         squares = gram[:, 0, 0]
         if not 1e-12 < math.sqrt(squares.max()) < 1e17 or not np.isfinite(gram).all():
             return None

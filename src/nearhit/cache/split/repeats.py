@@ -8,6 +8,7 @@ import xxhash
 from nearhit.cache.local.rows import SealedRows
 from nearhit.cache.split.group import Group, any_node
 from nearhit.cache.store import EntryStore
+from nearhit.cache.values import torch_modes
 
 _LEAST_CHARGE = 1 << 16  # bytes; it bounds the copies, and so the length of a vote
 
@@ -92,4 +93,4 @@ class Repeats:
 
 
 def _name(keys: np.ndarray) -> bytes:
-    return xxhash.xxh3_128_digest(keys.tobytes())
+    return xxhash.xxh3_128_digest(keys.tobytes() + repr(torch_modes()).encode())

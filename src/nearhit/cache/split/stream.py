@@ -49,6 +49,7 @@ class Stream:
     hits: list[np.ndarray] = field(default_factory=list)
     contrast: float = 0.0  # the share of the usual rounding that its last inputs bear
     near: NearMisses | None = None
+    modes: tuple[object, ...] | None = None  # PyTorch's, under which the results were made
     bits: list[int] = field(default_factory=list)  # of the inputs of each call's near misses
 
     def by_computing(
