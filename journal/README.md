@@ -238,18 +238,20 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-channel-that-is-faint-at-one-location-drifted](bug-a-channel-that-is-faint-at-one-location-drifted.md) | A split operator spoiled a channel that was faint at one location alone | The detection, by [channels-are-declared](channels-are-declared.md) |
 | [bug-a-cloned-data-folder-hid-its-twin](bug-a-cloned-data-folder-hid-its-twin.md) | A node on a copy of another's data folder hid its twin's disk, which then filled up |  |
 | [bug-a-closed-arena-kept-a-late-page](bug-a-closed-arena-kept-a-late-page.md) | A closed client's arena could keep a huge page that was brought in just after it had been freed |  |
-| [bug-a-closed-clients-keys-can-be-lost](bug-a-closed-clients-keys-can-be-lost.md) | A closed client's small results go with their shard, and its evicted keys don't return; both are still open |  |
+| [bug-a-closed-clients-keys-can-be-lost](bug-a-closed-clients-keys-can-be-lost.md) | A closed client's node keeps its small results whole, and offers its keys again when a shard regains memory |  |
 | [bug-a-compiled-module-could-not-be-wrapped](bug-a-compiled-module-could-not-be-wrapped.md) | `wrap(torch.compile(module))` raised |  |
 | [bug-a-compiled-step-could-not-call-the-cache](bug-a-compiled-step-could-not-call-the-cache.md) | A step under torch.compile crashed in the cache, whose lookups had patched bytecode |  |
 | [bug-a-copied-work-folder-deleted-the-originals-saves](bug-a-copied-work-folder-deleted-the-originals-saves.md) | Ending a job in a copy of its work folder deleted the original's saves on the local disks |  |
 | [bug-a-copy-claims-an-earlier-releases-local-saves](bug-a-copy-claims-an-earlier-releases-local-saves.md) | The first copy of a 0.2.0 work folder to run claimed the saves in `NEARHIT_DATA_DIR`, and could delete the original's |  |
 | [bug-a-copy-of-a-folder-used-its-originals-disks](bug-a-copy-of-a-folder-used-its-originals-disks.md) | A copy has none of the original's nodes, local folders or drafts |  |
+| [bug-a-crash-just-before-a-load-failed-the-job](bug-a-crash-just-before-a-load-failed-the-job.md) | A call to the disks that the epoch's end cancels never fails the job |  |
 | [bug-a-crash-while-writing-repeated-too-much](bug-a-crash-while-writing-repeated-too-much.md) | A crash while the volume was written repeated the last iterations, and the fault test had been changed to hide that |  |
 | [bug-a-cut-off-initial-volume-was-misplaced](bug-a-cut-off-initial-volume-was-misplaced.md) | A volume with fewer slices than it was written with is refused |  |
 | [bug-a-damaged-entry-rolled-recon-back](bug-a-damaged-entry-rolled-recon-back.md) | A damaged entry sent `recon` back to its last save, although it is promised to be a miss |  |
 | [bug-a-damaged-third-copy-was-never-mended](bug-a-damaged-third-copy-was-never-mended.md) | A damaged third copy of a save was never mended, yet counted as a copy |  |
 | [bug-a-decay-behind-a-board](bug-a-decay-behind-a-board.md) | A slow change of beam is weighed against the broad part of the misfit, and the beam goes before stripes | The decay on half turns and the lean on arcs, by [bug-a-false-cosine-in-the-fitted-beam](bug-a-false-cosine-in-the-fitted-beam.md) |
 | [bug-a-declared-fista-drifted-beside-bright-parts](bug-a-declared-fista-drifted-beside-bright-parts.md) | A truly declared FISTA drifted by 2 to 4% beside dense markers, and by 15% on a bright background | By [capping-the-results-error](capping-the-results-error.md) |
+| [bug-a-declared-tilt-that-changes-was-ignored](bug-a-declared-tilt-that-changes-was-ignored.md) | A second rotation that a NeXus file declares stops the run if it moves the image |  |
 | [bug-a-dense-bead-set-the-error-budget](bug-a-dense-bead-set-the-error-budget.md) | One dense bead let the cache change faint features' contrast by up to 130% | In `recon`, by [one-rule](one-rule.md) |
 | [bug-a-dense-part-spoils-a-wide-untilted-samples-density](bug-a-dense-part-spoils-a-wide-untilted-samples-density.md) | Around a dense pin or core, a light, wide, untilted sample gets a wrong density |  |
 | [bug-a-dense-pin-hid-a-light-samples-reach](bug-a-dense-pin-hid-a-light-samples-reach.md) | Beside a dense pin, an off-centre scan lost the far part of a light sample | Its search for a far part, by [asking-about-arcs](asking-about-arcs.md) |
@@ -282,13 +284,14 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-guarded-fista-ended-off-course-in-silence](bug-a-guarded-fista-ended-off-course-in-silence.md) | A FISTA that guards its objective, falsely declared plain, ended 11 to 14% off without the closing error. |  |
 | [bug-a-half-removed-work-folder-was-unusable](bug-a-half-removed-work-folder-was-unusable.md) | A kill while a private cluster was being removed made its work folder unusable |  |
 | [bug-a-half-turn-listed-as-a-full-one](bug-a-half-turn-listed-as-a-full-one.md) | A half turn listed as a full one, or the reverse, passed every check |  |
-| [bug-a-halved-step-coasted-in-silence](bug-a-halved-step-coasted-in-silence.md) | A falsely declared FISTA whose path ignores its results now gets the closing error; open while results still bend that path |  |
+| [bug-a-halved-step-coasted-in-silence](bug-a-halved-step-coasted-in-silence.md) | A falsely declared FISTA whose path ignores its results gets the closing error, and blends no longer make its objective seem to rise |  |
 | [bug-a-healthy-node-was-dropped](bug-a-healthy-node-was-dropped.md) | Undisturbed jobs dropped a healthy node |  |
 | [bug-a-hit-can-be-late-before-the-first-look](bug-a-hit-can-be-late-before-the-first-look.md) | Hits came after 5 ms by the caller's clock, because of time before the lookup's first look at the clock and after its last |  |
 | [bug-a-hit-returned-another-inputs-result](bug-a-hit-returned-another-inputs-result.md) | The home-made checksums collided on sparse data, so a hit could return another input's result |  |
 | [bug-a-job-chose-the-wrong-nodes](bug-a-job-chose-the-wrong-nodes.md) | A team leaves out nodes that would make it offload, and takes the nodes with the fewest jobs |  |
 | [bug-a-job-failed-in-silence-without-rank-0](bug-a-job-failed-in-silence-without-rank-0.md) | After rank 0's machine was lost, a job that failed or had not begun ended with status 0 and no word |  |
 | [bug-a-job-forgotten-meanwhile-stopped-other-commands](bug-a-job-forgotten-meanwhile-stopped-other-commands.md) | A job that was forgotten just after it was listed stopped other commands |  |
+| [bug-a-job-gave-up-a-save-that-was-out-of-reach](bug-a-job-gave-up-a-save-that-was-out-of-reach.md) | A job never starts again by itself; it waits or stops, and only --restart gives a save up |  |
 | [bug-a-kept-report-can-name-parts-that-are-gone](bug-a-kept-report-can-name-parts-that-are-gone.md) | A command could succeed and name `--out-on-nodes` parts that the user had moved away |  |
 | [bug-a-kill-while-replacing-a-folder-volume](bug-a-kill-while-replacing-a-folder-volume.md) | A kill while `--overwrite` replaced a TIFF or Zarr volume left nothing at `--out` |  |
 | [bug-a-killed-take-over-left-a-draft](bug-a-killed-take-over-left-a-draft.md) | A kill while `--no-checks` took over a refused solve left a hidden draft for good | The take-over, by [doubtful-volumes](doubtful-volumes.md) |
@@ -338,12 +341,14 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-refused-restart-deleted-saves-on-a-full-disk](bug-a-refused-restart-deleted-saves-on-a-full-disk.md) | On a full disk, `--restart` deleted the saves although the command was then refused |  |
 | [bug-a-refused-run-replaced-its-parameter-file](bug-a-refused-run-replaced-its-parameter-file.md) | The file of --write-config is written only once the job is accepted |  |
 | [bug-a-refused-thread-raised-in-the-solver](bug-a-refused-thread-raised-in-the-solver.md) | A client that could start no thread raised `RuntimeError` in the user's solver |  |
+| [bug-a-region-differed-from-the-whole-volume](bug-a-region-differed-from-the-whole-volume.md) | A region is cut from the whole solve, unless an approximation is asked for |  |
 | [bug-a-rejected-step-goes-unseen-after-stepping-aside](bug-a-rejected-step-goes-unseen-after-stepping-aside.md) | A falsely declared FISTA got no closing error if the cache stepped aside just after the hit that harmed it. |  |
 | [bug-a-renewed-certificate-ended-every-node](bug-a-renewed-certificate-ended-every-node.md) | Once a renewed client certificate's predecessor had expired, any new connection to etcd ended the node |  |
 | [bug-a-repeat-got-another-streams-result](bug-a-repeat-got-another-streams-result.md) | Each stream of a split operator has its own checksums, and keeps its answer when another takes its array |  |
 | [bug-a-repeated-blend-freed-memory-twice](bug-a-repeated-blend-freed-memory-twice.md) | Repeating a blend of a client's own result and a neighbour's freed the own one twice, which crashed solves and changed returned results |  |
 | [bug-a-repeated-call-changed-its-answer](bug-a-repeated-call-changed-its-answer.md) | A call that was repeated within an iteration could get another answer, in six ways |  |
 | [bug-a-rerun-dropped-its-copies](bug-a-rerun-dropped-its-copies.md) | The number of copies is part of the job's record, and a running job follows a later command's settings |  |
+| [bug-a-restored-registry-failed-a-finished-job](bug-a-restored-registry-failed-a-finished-job.md) | A job whose save has gone is done if its volumes bear its run's mark |  |
 | [bug-a-restored-registry-named-dead-workers](bug-a-restored-registry-named-dead-workers.md) | A registry that was restored under running nodes named dead workers, and the job stood still |  |
 | [bug-a-restored-registry-went-back-to-a-save-that-was-still-held](bug-a-restored-registry-went-back-to-a-save-that-was-still-held.md) | After a restore, a node that had been down sent the job back to the backup's save |  |
 | [bug-a-restored-run-left-overlapping-parts](bug-a-restored-run-left-overlapping-parts.md) | After a restore, an `--out-on-nodes` job used an epoch's number again, and left overlapping parts |  |
@@ -361,6 +366,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-sample-that-swings-by-taken-for-the-beam](bug-a-sample-that-swings-by-taken-for-the-beam.md) | A large sample far from the axis was "corrected" as a changing beam | Where no air is in view, by [fitting-the-beam](fitting-the-beam.md) |
 | [bug-a-second-launch-took-the-first-ones-ranks](bug-a-second-launch-took-the-first-ones-ranks.md) | A second launch with the same work folder gave its ranks to the first, and both failed |  |
 | [bug-a-series-of-scans-under-mpirun-stalled](bug-a-series-of-scans-under-mpirun-stalled.md) | A series of scans under mpirun, with one work folder, stalled for 120 s and failed |  |
+| [bug-a-shifted-band-of-a-large-scan-did-not-resume](bug-a-shifted-band-of-a-large-scan-did-not-resume.md) | A large scan is compared over the same rows that the nodes read |  |
 | [bug-a-silent-link-to-the-command-or-etcd-hung-the-job](bug-a-silent-link-to-the-command-or-etcd-hung-the-job.md) | One silent link to the command or to etcd hung a job, and a wait that the leader didn't share blocked the queue |  |
 | [bug-a-slight-decay-spoilt-a-faint-sample](bug-a-slight-decay-spoilt-a-faint-sample.md) | A change of the beam is weighed against what the sample absorbs |  |
 | [bug-a-slow-command-was-taken-for-a-lost-one](bug-a-slow-command-was-taken-for-a-lost-one.md) | A paused command failed its job, and a slow disk or link to it cost healthy nodes |  |
@@ -369,6 +375,9 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-small-obstruction-was-solved-as-sample](bug-a-small-obstruction-was-solved-as-sample.md) | Something that covered a few percent of the frame for some views was solved as sample |  |
 | [bug-a-small-sample-got-a-false-roll](bug-a-small-sample-got-a-false-roll.md) | Noise in the air beside a small sample gave a false roll over an untilted half turn | What was still open, by [asking-about-arcs](asking-about-arcs.md) |
 | [bug-a-small-spare-failed-the-job](bug-a-small-spare-failed-the-job.md) | A spare with too little memory was elected, which failed the job and then had its resume refused |  |
+| [bug-a-smaller-team-waited-for-a-recovery](bug-a-smaller-team-waited-for-a-recovery.md) | A running job follows a smaller --nodes at once, from a new save |  |
+| [bug-a-solved-job-kept-an-earlier-commands-outputs](bug-a-solved-job-kept-an-earlier-commands-outputs.md) | A solved job that waits for a command writes what that command asks for |  |
+| [bug-a-split-operator-ignored-torch-modes](bug-a-split-operator-ignored-torch-modes.md) | A split operator drops its results when autocast or another mode changes |  |
 | [bug-a-staggered-start-failed-the-job](bug-a-staggered-start-failed-the-job.md) | A job waits for the nodes that have its memory while a cluster starts |  |
 | [bug-a-stall-started-a-storm-of-logins](bug-a-stall-started-a-storm-of-logins.md) | With an etcd login, one stall started a lasting storm of logins |  |
 | [bug-a-stalled-log-held-up-the-election](bug-a-stalled-log-held-up-the-election.md) | With one node's disk stalled, the crash of another node's worker stopped the job |  |
@@ -379,17 +388,19 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-symmetric-outline-passed-on-its-side](bug-a-symmetric-outline-passed-on-its-side.md) | An untilted sample whose top mirrors its bottom passes on its side |  |
 | [bug-a-team-of-one-drained-without-a-save](bug-a-team-of-one-drained-without-a-save.md) | SIGTERM to all nodes cost a team of one its iterations since the last save, as its spares left at once |  |
 | [bug-a-test-waits-for-a-fetch-that-is-not-repeated](bug-a-test-waits-for-a-fetch-that-is-not-repeated.md) | Under load, a test of fetching ahead could wait for one result until it failed. |  |
+| [bug-a-threshold-amplified-early-hits](bug-a-threshold-amplified-early-hits.md) | A FISTA now gets inexact results only in its last 50 iterations, since a prior can amplify earlier ones; this replaces three detectors |  |
 | [bug-a-tilted-vector-where-z-is-up](bug-a-tilted-vector-where-z-is-up.md) | A tilted rotation `vector` could reverse the angles of a file whose z is up |  |
-| [bug-a-title-in-sized-pixels-is-refused](bug-a-title-in-sized-pixels-is-refused.md) | Open. A sound table of shifts is refused under the comment `shifts in 0.65 um pixels`. |  |
 | [bug-a-true-fista-coasts-into-the-closing-error](bug-a-true-fista-coasts-into-the-closing-error.md) | A bounded FISTA on undersampled data is taken for one whose step has vanished |  |
 | [bug-a-true-fista-was-taken-for-a-denoiser](bug-a-true-fista-was-taken-for-a-denoiser.md) | Swings raise the closing error only beyond those of convex problems; a call after the loop still needs iterations= |  |
 | [bug-a-very-wide-untilted-sample-read-too-dense](bug-a-very-wide-untilted-sample-read-too-dense.md) | An untilted sample of over three detector widths read up to three times too dense, and no run called its density an estimate |  |
 | [bug-a-virtual-scan-crashed-the-commands-exit](bug-a-virtual-scan-crashed-the-commands-exit.md) | With a virtual dataset, `info` and `recon` did their work and then died of a segmentation fault |  |
+| [bug-a-warm-start-took-another-samples-volume](bug-a-warm-start-took-another-samples-volume.md) | An initial volume must show the scan's detail, and under a tilt fill its slab |  |
 | [bug-a-weak-denoiser-went-unnoticed](bug-a-weak-denoiser-went-unnoticed.md) | A FISTA with a denoiser that made it swing only late ended 1.5% off without the closing error |  |
 | [bug-a-weakly-kept-result-changed](bug-a-weakly-kept-result-changed.md) | A result changed afterwards if the wrapped function had kept a weak reference to it. |  |
 | [bug-a-worker-paused-at-the-start-cost-15-s](bug-a-worker-paused-at-the-start-cost-15-s.md) | A worker that was paused when its job was submitted held the job up for 15 s, not 5 |  |
 | [bug-align-failed-on-pillars](bug-align-failed-on-pillars.md) | The volume that views are aligned to goes on through the frame's top and bottom |  |
 | [bug-align-gave-a-steady-mesh-a-wobble](bug-align-gave-a-steady-mesh-a-wobble.md) | --align gave a steady wide mesh a false wobble, because the frame's corners saw sample outside its grid |  |
+| [bug-align-replaced-its-own-shifts-file](bug-align-replaced-its-own-shifts-file.md) | Found shifts never take the place of the run's own --shifts-file |  |
 | [bug-an-assigned-cached-property-was-not-seen](bug-an-assigned-cached-property-was-not-seen.md) | Dataclasses that differed only in an assigned cached_property shared results |  |
 | [bug-an-earlier-commands-machine-split-the-volume](bug-an-earlier-commands-machine-split-the-volume.md) | A job whose command had once run on another node's machine could never write its volume |  |
 | [bug-an-earlier-releases-wrong-work-was-delivered](bug-an-earlier-releases-wrong-work-was-delivered.md) | An earlier release's job stops if its scan now reads materially otherwise |  |
@@ -437,7 +448,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-closing-raises-with-mpi4py-3](bug-closing-raises-with-mpi4py-3.md) | With mpi4py 3.1, closing a cache that had a split operator raised `AttributeError`. |  |
 | [bug-cluster-down-stopped-nothing-on-a-full-disk](bug-cluster-down-stopped-nothing-on-a-full-disk.md) | On a full disk, `cluster down` stopped nothing |  |
 | [bug-cluster-up-mixed-releases](bug-cluster-up-mixed-releases.md) | cluster up checks its nodes as node does |  |
-| [bug-collect-could-not-use-a-confirmed-save](bug-collect-could-not-use-a-confirmed-save.md) | Collecting never starts a job again, finds saves that the record lacks, and a warm start's first save holds its state |  |
+| [bug-collect-could-not-use-a-confirmed-save](bug-collect-could-not-use-a-confirmed-save.md) | Collecting never starts a job again, finds saves that the record lacks, and a warm start's saves hold its initial volume |  |
 | [bug-connect-needs-the-registry](bug-connect-needs-the-registry.md) | `connect` stalled for ten seconds and raised while the registry was down |  |
 | [bug-copies-were-closer-than-promised](bug-copies-were-closer-than-promised.md) | Copies span half the ring and all racks, also after nodes join or are left out, and surplus ones go |  |
 | [bug-damaged-entries-on-disk-dropped-the-node](bug-damaged-entries-on-disk-dropped-the-node.md) | An entry that its disk had damaged rolled `recon` back and cost the node its place |  |
@@ -464,6 +475,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-etcd-refused-a-certificate-with-a-login](bug-etcd-refused-a-certificate-with-a-login.md) | An etcd that wanted both a client certificate and a login refused every request |  |
 | [bug-every-tensor-result-was-copied](bug-every-tensor-result-was-copied.md) | A wrapped PyTorch function took 1.10 to 1.17 times as long where reuse didn't pay |  |
 | [bug-failed-save-not-tried-again](bug-failed-save-not-tried-again.md) | A failed save was not tried again until the next was due, so a crash could repeat twice what the manual promises |  |
+| [bug-failures-that-were-never-explained](bug-failures-that-were-never-explained.md) | Four unexplained failures, tried again under load |  |
 | [bug-faint-contrast-had-no-room](bug-faint-contrast-had-no-room.md) | Faint features' contrast came close to its limit, and passed it in small scans | Its fix, by [one-rule](one-rule.md) |
 | [bug-faint-features-that-no-detector-finds](bug-faint-features-that-no-detector-finds.md) | Reuse changed faint features in plain and light parts by 20 to 90%, and a plain region by 2.7%, so the limit is now low for every scan |  |
 | [bug-fault-checks-that-had-gone-slack](bug-fault-checks-that-had-gone-slack.md) | Five checks of the fault tests had been weakened by changes that they had to follow, and are strict again |  |
@@ -508,6 +520,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-late-kill-says-already-exists](bug-late-kill-says-already-exists.md) | After a kill just as the volume was named, the same command said that it already exists |  |
 | [bug-late-threads-crashed-the-exit](bug-late-threads-crashed-the-exit.md) | The relay's threads could outlive the command, and HDF5 then crashed at exit |  |
 | [bug-light-between-narrow-slits-taken-for-gaps](bug-light-between-narrow-slits-taken-for-gaps.md) | Counts between narrow slits were taken for the marks of detector gaps |  |
+| [bug-links-between-other-nodes-counted-as-saved](bug-links-between-other-nodes-counted-as-saved.md) | Files are shared only if the whole team has one device, and the leader looks for links in every folder |  |
 | [bug-locations-outgrow-memory](bug-locations-outgrow-memory.md) | A client's records of locations were outside `memory` |  |
 | [bug-lookup-waits-while-memory-is-freed](bug-lookup-waits-while-memory-is-freed.md) | A lookup stalled for a second while its client gave memory back |  |
 | [bug-lost-frames-that-screening-missed](bug-lost-frames-that-screening-missed.md) | Screening missed lost frames in interlaced, faint and compressed scans |  |
@@ -546,7 +559,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-out-on-nodes-redirects-a-job](bug-out-on-nodes-redirects-a-job.md) | A second command with `--out-on-nodes` redirected a running job |  |
 | [bug-out-was-a-link-or-a-mount-point](bug-out-was-a-link-or-a-mount-point.md) | An `--out` that was a link was replaced, and one that was a mount point failed after the whole solve |  |
 | [bug-overlapping-solves-left-blas-one-thread](bug-overlapping-solves-left-blas-one-thread.md) | Two overlapping calls of `solve` left the program's BLAS with one thread |  |
-| [bug-paganins-filter-drew-on-cropped-rows](bug-paganins-filter-drew-on-cropped-rows.md) | A band's phase filter stops short of rows that are unlike the band |  |
+| [bug-paganins-filter-drew-on-cropped-rows](bug-paganins-filter-drew-on-cropped-rows.md) | A band's phase filter ends its rows where they leave the least halo |  |
 | [bug-paganins-filter-saw-only-the-chosen-rows](bug-paganins-filter-saw-only-the-chosen-rows.md) | A band is read with the rows that its phase filter reaches |  |
 | [bug-parts-kept-the-old-pixel-size](bug-parts-kept-the-old-pixel-size.md) | A corrected `--pixel-size` was ignored for a finished `--out-on-nodes` job |  |
 | [bug-paused-cache-lifts-the-memory-limit](bug-paused-cache-lifts-the-memory-limit.md) | While a cache process was paused, each new client took all of `--cache-memory` |  |
@@ -571,7 +584,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-restarting-a-warm-start-on-a-full-disk-crashed](bug-restarting-a-warm-start-on-a-full-disk-crashed.md) | The command that makes room knows the initial volume |  |
 | [bug-restored-registry-loses-saves](bug-restored-registry-loses-saves.md) | After a registry was restored, a job that had saved since could not resume |  |
 | [bug-rests-outlast-32-iterations](bug-rests-outlast-32-iterations.md) | A location where reuse has not paid can rest for far longer than 32 iterations. |  |
-| [bug-retired-nodes-counted-against-a-majority](bug-retired-nodes-counted-against-a-majority.md) | Replaced nodes still count against a majority, since leaving them out gave up a save |  |
+| [bug-retired-nodes-counted-against-a-majority](bug-retired-nodes-counted-against-a-majority.md) | No majority is counted, and a command whose save's holders stay away ends and names them |  |
 | [bug-rims-of-starved-shadows](bug-rims-of-starved-shadows.md) | Pixels without light at the rim of a shadow stay dark, and are not repaired from lit neighbours |  |
 | [bug-rot-showed-only-at-a-recovery](bug-rot-showed-only-at-a-recovery.md) | Damage at rest showed only at a recovery, so one rotten copy and one crash lost a save |  |
 | [bug-rows-that-go-dark-are-solved-as-sample](bug-rows-that-go-dark-are-solved-as-sample.md) | Rows, columns or blocks that were dark, bright or frozen in only some frames were solved as part of the sample |  |
@@ -595,11 +608,12 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-small-markers-in-a-narrow-state](bug-small-markers-in-a-narrow-state.md) | Small, dense markers passed for an even sample, and a narrow state spoilt faint features in line with them | Its limit of 20, in part, by [squared-counts](squared-counts.md) |
 | [bug-small-solves-favoured-steeper-tilts](bug-small-solves-favoured-steeper-tilts.md) | The second look stopped sound scans, and named a tilt that was 1 to 4° too steep |  |
 | [bug-solve-copied-its-frames](bug-solve-copied-its-frames.md) | `solve` converts frames as it reads them, and rounds shifts as a job does |  |
+| [bug-some-faults-of-0-4-0-passed-the-upgrade](bug-some-faults-of-0-4-0-passed-the-upgrade.md) | `recon` and `jobs collect` share one review of an earlier release's job, with two more known faults |  |
 | [bug-sound-tiffs-refused](bug-sound-tiffs-refused.md) | Sound TIFF scans were refused |  |
 | [bug-spread-noise-passed-for-little-noise](bug-spread-noise-passed-for-little-noise.md) | Behind a scintillator, a noisy scan passed for a clean one, and a faint feature changed by 14% | Its cap, by [one-rule](one-rule.md) |
 | [bug-steps-that-differ-by-pixel](bug-steps-that-differ-by-pixel.md) | SIRT and FISTA drifted by 6% and more when their fixed step differed by pixel or by frequency |  |
 | [bug-streaks-hid-crowded-markers](bug-streaks-hid-crowded-markers.md) | In a short solve, or without the floor at zero, crowded markers never counted as a dense part | Its fix, by [one-rule](one-rule.md) |
-| [bug-strong-tv-moves-faint-features](bug-strong-tv-moves-faint-features.md) | Under a TV weight of 10, a cached solve of a noisy scan changes faint features by up to 35%, which is still open |  |
+| [bug-strong-tv-moves-faint-features](bug-strong-tv-moves-faint-features.md) | Under TV weights over 1, a cached solve changed faint features by up to 35%, so such jobs are solved exactly |  |
 | [bug-survey-missed-an-outer-part](bug-survey-missed-an-outer-part.md) | An offset scan lost a part that none of 16 views had on the edge |  |
 | [bug-tables-of-shifts-were-guessed](bug-tables-of-shifts-were-guessed.md) | Only known headings choose the columns of a table of shifts, or reorder its lines |  |
 | [bug-tests-had-been-weakened](bug-tests-had-been-weakened.md) | Some tests had been weakened until the product passed them |  |
@@ -620,6 +634,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-the-rim-was-judged-by-the-wrong-noise-and-peak](bug-the-rim-was-judged-by-the-wrong-noise-and-peak.md) | Air passed for a wide sample behind a scintillator, and a light plate passed for air beside dense grains |  |
 | [bug-the-rough-solve-differed-between-jobs](bug-the-rough-solve-differed-between-jobs.md) | The rough solve that refills the data term followed the cache and a sweep's first weight, so it is now exact, at weight 1, with a measured step |  |
 | [bug-the-scale-benchmark-counted-numpy](bug-the-scale-benchmark-counted-numpy.md) | An idle cache node seemed to take 67 MB, because the benchmark forked it with NumPy loaded |  |
+| [bug-the-scale-in-a-title-of-shifts-was-misread](bug-the-scale-in-a-title-of-shifts-was-misread.md) | A title may give the pixels' size, but one that scales the pixels is refused |  |
 | [bug-the-slurm-example-ended-with-a-machine](bug-the-slurm-example-ended-with-a-machine.md) | With `examples/slurm.sh`, Slurm cancelled the whole job when one machine crashed |  |
 | [bug-the-step-depended-on-the-cache](bug-the-step-depended-on-the-cache.md) | With angles in sectors, only the cached solve shortened its step |  |
 | [bug-the-views-agreement-was-too-blunt](bug-the-views-agreement-was-too-blunt.md) | Wrong tilts and axes passed, and sound plain shapes stopped, where a small solve can tell |  |
@@ -630,6 +645,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-tiff-orientation](bug-tiff-orientation.md) | TIFF's Orientation tag was ignored |  |
 | [bug-tiny-frames-lost-their-tv](bug-tiny-frames-lost-their-tv.md) | Frames of 1e-22 and less were solved without TV, or not at all, and are now refused |  |
 | [bug-titles-of-shift-tables-were-misread](bug-titles-of-shift-tables-were-misread.md) | A title's units count whatever its length, and paths, names and pixel sizes stop nothing |  |
+| [bug-torch-compile-traced-the-caches-inner-frames](bug-torch-compile-traced-the-caches-inner-frames.md) | Entry points without a tensor, and a split operator's own methods, now keep the compiler out |  |
 | [bug-two-calls-raised-after-the-fixes](bug-two-calls-raised-after-the-fixes.md) | Two calls that worked in 0.2.0 raised in mid-solve after the fixes to `wrap` |  |
 | [bug-two-equal-halves-lost-their-darks](bug-two-equal-halves-lost-their-darks.md) | The usual exposure was one that no frame had |  |
 | [bug-two-fixes-to-reading-misread-other-files](bug-two-fixes-to-reading-misread-other-files.md) | Two of the fixes to reading misread files that 0.2.0 had read rightly |  |
