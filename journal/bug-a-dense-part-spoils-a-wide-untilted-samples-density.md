@@ -27,7 +27,7 @@ None is better, so none was kept. The worst were 61% off with a pin, and 122% wi
 At 2° of tilt the worst was 47% off, and at 20° it was 16%.
 
 **Parts that leave the view** could still empty the body, since they do cast a shadow in the margin. They now get a coarse solve of their own, confined to the cells
-that nearly always lie in a dense shadow, and that volume is added to the body's. It is used only if it explains those shadows to 30%. On 122 varied scans it left under 22% or over 68%.
+that nearly always lie in a dense shadow, and that volume is added to the body's. It is used only if it explains those shadows to 30%. On 117 varied scans it left under 22% or over 68%.
 
 On 200 fresh scans at 0° to 8° it was used in 95. Of those, 56 had been over 20% off, and 31 under 0.3 of their density. Now 11 and 1 are.
 Three that had been within 20% are no longer. Two of them are about three widths wide and untilted, where [the width is a guess](bug-a-very-wide-untilted-sample-read-too-dense.md), and read 0.55 and 0.13.

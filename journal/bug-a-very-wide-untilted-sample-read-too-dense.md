@@ -39,6 +39,6 @@ And only a known outline ties that curve to the density: an untilted strip of 10
 Grains about the axis make a shadow look like a narrower disc's: such a square of four widths reads 1.47, and that light plate 1.86.
 
 **A fitted outline failed too.** We started the coarse solve from the uniform rectangle or ellipse that best fits every view, with its turn and centre, on the wider cells.
-Of 60 scans at 0° and 1°, half with grains, shading and hardening, 9 had been over 20% off, and 14 then were. Some strips went from 0.84 to 0.98, but others from 0.83 to 0.51.
+Of 60 scans at 0° and 1°, half with grains, shading and hardening, 10 had been over 20% off, and 14 then were. Some strips went from 0.84 to 0.98, but others from 0.83 to 0.51.
 An oval went from 0.95 to 1.76, although that start explained its views to 0.7%. So no misfit tells the right density from the wrong one.
-Doubting all such volumes would stop the other 51 of those scans, and every local tomography, so they keep their notice.
+Doubting all such volumes would stop the other 50 of those scans, and every local tomography, so they keep their notice.
