@@ -25,10 +25,25 @@ taken 44 of the 114 MiB that this job can spend. Paged arrays keep theirs, since
 
 `tests/state/test_banded.py` bounds the bytes for each piece.
 
-## What the plan still leaves out
+## What the plan still left out
 
-- A block's padding to whole pages, the two-row last band, and the first iterations' 16-bit stacks. Here the blocks' buffers were 32 MiB, against about 14 planned.
-- The data term's rows in a cached step that starts afresh.
-- The 8 bytes for each piece: about 4 MiB here.
+Other allowances covered the rest in that job, but not in a tall one, whose bands set its least memory. A trace of the worker's buffers at its peak showed:
 
-The plan's other allowances cover these in this job. Larger jobs near their least memory were not measured.
+- **Padding.** Each plane's part of a one-row block is rounded up to a page. An exchange's two disk buffers were 36 MiB each, for 10.6 MiB of planes. Its groups are now sized with that padding.
+- **The last band's two rows**, which set the size of every block's buffer. The plan now counts them, padded too.
+- **The cache's keys**, 4 KiB for each plane in up to six copies, and the 8 bytes of each checksum. The plan counts both.
+
+The data term's rows in a fresh step were no omission, since that step has fewer bands.
+
+A node's peak and its least `--memory`, in MiB, for cached jobs on two nodes. One run each:
+
+| Volume | Before | Now |
+|---|---|---|
+| 128²×2048 | 267 of 244 | 239 of 291 |
+| 256²×2048 | 338 of 298 | 298 of 360 |
+| 512³ | 223 of 246 | |
+| 1024²×256 | 262 of 292 | |
+
+**Cost.** The least memory of slabs hardly changes. That of cached cubes rises by 10 to 15%, so a stored job of such a cube may ask for a higher `--memory` before it resumes.
+
+**Tests:** `tests/recon/test_planned_buffers.py`.

@@ -3,16 +3,16 @@
 from unittest.mock import patch
 
 import numpy as np
-import pytest
 
 from nearhit.lamino.geometry import make_geometry
 from nearhit.recon.job.memory import MemoryNeeds
 from nearhit.recon.job.offloading import Offloading
 from nearhit.state.offload import banded
 from nearhit.state.offload.pager import Pager
+from tests.recon.jobs import TILT, simulate
+from tests.recon.memory_rig import peak_of_a_node
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it omits their padding to pages")
 def test_the_least_plan_holds_the_buffers_of_the_held_inputs(tmp_path):
     geometry = make_geometry(np.linspace(0, 6, 48), 20, 592, 1024, slices=256)
     plan = Offloading(needs := MemoryNeeds.of(geometry, 2, 4))
@@ -27,3 +27,11 @@ def test_the_least_plan_holds_the_buffers_of_the_held_inputs(tmp_path):
             band[...] = 0
     size, slots = pipeline.call_args.args[3:5]
     assert size * slots <= room
+
+
+def test_a_tall_job_whose_rows_are_far_shorter_than_a_page_keeps_its_least_memory(tmp_path):
+    made = simulate(scan := tmp_path / "scan.h5", size=128, slices=2048, angles=12)
+    geometry = make_geometry(made.angles, TILT, made.height, made.width, slices=2048)
+    limit = MemoryNeeds.of(geometry, 2, 1).least_memory
+    job = {"encrypts": False, "rotation_axis_roll": 0, "iterations": 3, "save_every": 9}
+    assert peak_of_a_node(scan, limit, tmp_path, 2048, 64, **job) <= limit

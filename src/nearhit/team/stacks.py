@@ -34,7 +34,7 @@ class InMemory:
 
 
 class OnDisk:
-    """A stack of which the `share` on disk is about the same on every node. See `Banded`."""
+    """A stack whose `share` on disk, padding included, is alike on every node. See `Banded`."""
 
     def __init__(self, array: Banded, layout: Layout, share: float) -> None:
         self.layout, self.share, self.count, self.cuts = layout, share, array.shape[0], array.cuts

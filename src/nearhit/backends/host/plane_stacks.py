@@ -10,6 +10,7 @@ from numpy.typing import DTypeLike
 
 from nearhit.backends.host.node_rows import NodeRows
 from nearhit.spans import length
+from nearhit.state.packs import whole_pages
 from nearhit.team.exchange import Exchange, Spread, Work, in_groups
 from nearhit.team.groups import MOST_UNGROUPED
 from nearhit.team.routes import Layout
@@ -197,7 +198,15 @@ class PlaneStacks:
     ) -> OnDisk:
         shape, layout = (layers, cuts[-1].stop if cuts else 0, *tail), Layout(spans, tail, dtype)
         share = max(1 - resident * len(spans) / max(layers * layout.nbytes, 1), 0)
+        if cuts is self._local.cuts:
+            share *= self._padding(layers, math.prod(tail) * np.dtype(dtype).itemsize, block)
         return OnDisk(self._pager.banded(name, shape, dtype, cuts, resident, block), layout, share)
+
+    def _padding(self, layers: int, row: int, block: int) -> float:
+        """How many times larger whole pages make a stack of rows. It is alike on every node."""
+        band = max(self._local.store.budget.band_rows, 1)
+        size = max(block // max(layers * row * band, 1), 1) * band * row
+        return whole_pages(size) / size
 
 
 def _from(sources: AtOwners, work: Work, plane: int, _: np.ndarray, target: np.ndarray) -> None:

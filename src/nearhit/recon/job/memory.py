@@ -8,6 +8,7 @@ import numpy as np
 
 from nearhit.alignment.plan import Plan
 from nearhit.backends.host import state
+from nearhit.cache.keys.key import FOLDS, WIDTH
 from nearhit.cache.local.codes import WHOLE, code_bytes, kept_bytes
 from nearhit.cache.split.owed import owed_bytes
 from nearhit.checks.geometry.sampling import Sampling, is_arc
@@ -61,6 +62,8 @@ _CONVOLVING, _GRIDDING = 2.2, 2.2
 
 _CACHED_SLACK = 8 << 20
 """A large cached solve was measured just over the other figures."""
+_KEYS = 3
+"""For each plane of a solve: its entry's, its input's and its step's. Planning takes as many."""
 _USUAL_MISSES, _USUAL_BITS, _FIRST_BITS = 0.8, 12, 16
 _SLACK = 1.025
 """For what the allocator keeps, and for small arrays that grow with the large ones."""
@@ -121,6 +124,8 @@ class MemoryNeeds:
     """The cache's total of the results, which is passed over with the state."""
     held: int
     owed: int
+    keys: int
+    """The cache's keys of every plane, which are never offloaded."""
     kernels: int
     first_misses: int
     """The planes of the first iterations, which all miss."""
@@ -217,6 +222,7 @@ class MemoryNeeds:
             totals=cached * solves * rows * g.nz * kept_bytes(g.n, WHOLE),
             held=cached * solves * g.planes * rows * kept_bytes(width, WHOLE),
             owed=solves * owned * owed,
+            keys=cached * (solves + 1) * (_KEYS * 2 * g.planes + g.nz) * 4 * FOLDS * WIDTH,
             kernels=bool(solves) * owned * kernel,
             first_misses=bool(solves) * g.planes * rows * first,
             usual_misses=int(solves * (_USUAL_MISSES if cached else 1) * g.planes * rows * usual),
@@ -341,6 +347,7 @@ class MemoryNeeds:
     def _iterating(self, cores: int) -> int:
         """With the data term. Even if that is on disk, a step that reads it holds it."""
         arrays = int(_SLACK * (self.changing + self.kernels + self.fill + self.volume))
+        arrays += self.keys
         return self.fixed + arrays + self._stack + cores * (self.row_thread + self.plane_thread)
 
     def _in_memory(self, cores: int) -> int:

@@ -11,6 +11,7 @@ from nearhit.engine.budget import (
     Exchanges,
     Threads,
 )
+from nearhit.state.packs import whole_pages
 
 if TYPE_CHECKING:
     from nearhit.recon.job.memory import MemoryNeeds
@@ -34,6 +35,7 @@ _MOST_POSTPONED = 2
 """A third replay costs more time than its bytes save. See journal/band-pipeline.md."""
 _LONG_TRANSFER, _SHORT_TRANSFER = 96 << 10, 16 << 10
 """A plane's part of a block: of held inputs, and of a stack, whose planes move in groups."""
+_CHECKSUM_BYTES = 8  # in memory, for each such part
 _STACK_CROSSINGS = 3
 """How many more times a byte of a stack goes to or from the disk if it has no memory."""
 _PHASE_SHARE = 0.4
@@ -69,6 +71,11 @@ class Offloading:
         """What a step reads and writes of each row."""
         return (self.needs.solver + self.needs.totals) // self.needs.rows
 
+    def _band(self, planes: int, band_rows: int) -> int:
+        """The buffer for any band of so many bytes of `planes`. The last band has two rows."""
+        layers, rows = self.needs.layers, self.needs.rows
+        return layers * whole_pages(max(band_rows, 2) * planes // rows // layers)
+
     def _pass(
         self,
         band_rows: int,
@@ -94,17 +101,19 @@ class Offloading:
         stack = min(blocks // (1 + needs.cached) // stacks, needs.layers * _LONG_TRANSFER)
         stack = min(stack, needs.layers * _SHORT_TRANSFER) if needs.cached else stack
         solves, longest = max(needs.solves, 1), needs.layers * _LONG_TRANSFER
-        band = band_rows * needs.held // solves // needs.rows
-        ring = needs.cached * max(min(blocks - stacks * stack, 2 * longest), 2 * band)
+        bands = self._band(needs.held // solves, band_rows) * min(band_rows, 2)
+        ring = needs.cached * max(min(blocks - stacks * stack, 2 * longest), bands)
         held, planes = min(ring // 2, longest), ring
         widest = (1 + needs.cached) * needs.first_misses  # but such a stack is not replayed
-        planes += (stacks - 2 * postponed) * max(stack, band_rows * widest // needs.rows)
-        planes += 2 * postponed * max(stack, band_rows * needs.first_misses // needs.rows)
+        planes += (stacks - 2 * postponed) * max(stack, self._band(widest, band_rows))
+        planes += 2 * postponed * max(stack, self._band(needs.first_misses, band_rows))
         planes = max(planes - lanes, ring)
         bands = (slots * band_rows + 2 * (band_rows == 1)) * row  # the last has two rows
         lasting = postponed * _ROWS_OF_A_REPLAY * data * solves
         joined = bool(blocks) * max(min(needs.rows // 8, 2 * _THICK_BAND), _THICK_BAND)
         lasting += int(_RIMS * joined * needs.solver / needs.rows)
+        files = 1 + needs.cached * solves * (2 + postponed)
+        lasting += needs.keys + _CHECKSUM_BYTES * files * needs.layers * needs.rows // band_rows
         return _Pass(
             band_rows, joined, slots, postponed, held, ring, stack, bands + planes, lasting
         )
@@ -158,7 +167,7 @@ class Offloading:
     @property
     def least(self) -> int:
         phase = max(self._least_pass.memory, self.needs.plane_thread + self.needs.paged_plane)
-        return max(self.needs.row_thread + phase, self._setup_on_disk)
+        return max(self.needs.row_thread + phase + self._least_pass.lasting, self._setup_on_disk)
 
     def _streams(self, room: int, rows: int, free: int, planes: int, lanes: int) -> int:
         """Their share of the `free` memory, in place of a stack and the `planes`' `lanes`.
@@ -187,7 +196,7 @@ class Offloading:
             threads(_THREAD_SHARE, needs.plane_thread), threads(_PHASE_SHARE, needs.paged_plane)
         )
         free, each = room - rows * needs.row_thread, needs.plane_thread + needs.paged_plane
-        if free < max(planes * each, self._least_pass.memory):
+        if free < max(planes * each, self._least_pass.memory) + self._least_pass.lasting:
             rows, planes, free = 1, 1, room - needs.row_thread
         convolving, lanes = planes * each, planes * needs.exchanging.planes
         if streams := self._streams(room, rows, free, convolving, lanes):
