@@ -21,3 +21,5 @@ summary: Flats taken amid a scan, or averaged over it, mis-scaled every view
 **What is left.** A lone flat from the scan's end, behind a plain plate that absorbs half of the beam's fall, gives the counts of air and a mean flat. It is now read as that. Behind a wide sample, undated groups at uneven times are misplaced.
 
 **Tests.** `tests/scans/test_flat_dates.py`.
+
+**The dates were not part of a request,** as that test also found: a batch skipped a scan whose flats had been renumbered (0.53 of the density). Putting them in the id would orphan every stored job and batch, so volumes carry them as a label. A batch compares it, and a resumed job is held against a new reading (`tests/recon/test_same_request.py`).

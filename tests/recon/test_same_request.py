@@ -3,6 +3,7 @@
 import os
 import shutil
 from contextlib import ExitStack
+from unittest.mock import Mock
 
 import h5py
 import msgspec
@@ -15,7 +16,7 @@ from nearhit.cluster.handle import Cluster
 from nearhit.engine.problem import Problem
 from nearhit.lamino import geometry
 from nearhit.recon.command.make_job import make_job
-from nearhit.recon.command.same_request import Asked
+from nearhit.recon.command.same_request import Asked, is_volume_of
 from nearhit.recon.job import identity
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.initial import given_initial
@@ -271,6 +272,21 @@ def test_corrected_exposures_of_darks_make_another_job(cluster, command, tmp_pat
     first = with_darks_of(4, 1)
     job = first.store()
     assert first.find() == job != with_darks_of(1, 4).find()
+
+
+def test_flats_that_were_dated_since_have_the_scan_read_again(cluster, command, tmp_path):
+    first = command()
+    first.spec = first.asked.placed(first.spec, first.job)
+    record = Ledger(cluster.registry, first.store()).read()
+    with h5py.File(path := shutil.copy("scan.h5", tmp_path), "a") as file:
+        file["exchange/theta_white"] = np.linspace(0, 700, len(file["exchange/data_white"]))
+        file["exchange/theta"][TURN:] += 360
+    volume = Mock(parameters=first.spec.volumes[0].parameters, pixel_size=None)
+    for later, is_same in (command(), True), (command(path=path), False):
+        assert bool(later.asked.resuming(first.job, record).read_by) == is_same
+        assert (
+            is_volume_of(volume, later.opened, first.options, first.spec.identity, None) == is_same
+        )
 
 
 def test_a_resumed_run_keeps_its_survey_and_its_corrections(cluster, command):

@@ -8,6 +8,7 @@ after the files have been touched or copied.
 """
 
 import os
+from collections.abc import Mapping
 from contextlib import suppress
 
 import msgspec
@@ -25,7 +26,7 @@ from nearhit.recon.job.options import Options
 from nearhit.recon.job.read_frames import LABEL, ReadFrames
 from nearhit.recon.job.records import JobRecords
 from nearhit.recon.job.scan_stamp import ScanStamp, change_times
-from nearhit.recon.job.spec import FORMAT, Identity, Initial, JobSpec
+from nearhit.recon.job.spec import FORMAT, Identity, Initial, JobSpec, digest
 from nearhit.scans.scan import Scan
 from nearhit.scans.volumes.reading import Volume
 from nearhit.scans.volumes.staging import in_place_of_the_present
@@ -34,11 +35,21 @@ from nearhit.state.ledger import Ledger, job_of
 from nearhit.state.records import JobRecord
 
 OTHER = "another scan or other options"
+_DATES = "flat_dates"  # a label, since stored jobs and batches are known by ids that lack it
 
 
 def named(spec: JobSpec, job: str) -> JobSpec:
     volumes = (replace(v, parameters=v.parameters | {"job": job}) for v in spec.volumes)
     return replace(spec, volumes=tuple(volumes))
+
+
+def _flat_dates(scan: Scan) -> str:
+    dates = scan.layout.flats.dates if scan.layout.flats else None
+    return "none" if dates is None else digest(dates.tolist())
+
+
+def _is_redated(labels: Mapping[str, object], scan: Scan) -> bool:
+    return _DATES in labels and labels[_DATES] != _flat_dates(scan)
 
 
 def is_volume_of(
@@ -55,7 +66,7 @@ def is_volume_of(
         return False
     if labels.get("no_checks") and not options.no_checks:  # an upgraded job keeps its id
         return False
-    if labels.get("initial") != identity.options.get("initial"):
+    if labels.get("initial") != identity.options.get("initial") or _is_redated(labels, scan):
         return False
     read = msgspec.convert(labels.get(LABEL), ReadFrames | None)
     return not read or read.change_times == change_times(scan) or bool(read.are_in(scan))
@@ -115,6 +126,8 @@ class Asked:
             self._check_not_rewritten(spec := replace(spec, format=FORMAT), record)
         if not in_use:
             spec = with_shades(spec, self.scan)
+        if _is_redated(spec.volumes[0].parameters, self.scan):
+            spec = replace(spec, read_by="")  # so that it is held against a new reading
         return self.placed(spec, job)
 
     def placed(self, spec: JobSpec, job: str) -> JobSpec:
@@ -123,6 +136,7 @@ class Asked:
         size = {"pixel_size": source.pixel_size} if source.pixel_size else {}
         for volume, (path, kind) in zip(spec.volumes, outputs(self._options), strict=True):
             labels = {name: v for name, v in volume.parameters.items() if name != "pixel_size"}
+            labels[_DATES] = _flat_dates(self.scan)
             volume = replace(volume, pixel_size=self.scan.pixel_size, parameters=labels | size)
             volume = replace(volume, path=path, format=kind, overwrite=self._options.overwrite)
             volumes.append(volume if spec.out_on_nodes else in_place_of_the_present(volume))
