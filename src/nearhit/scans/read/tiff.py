@@ -11,6 +11,7 @@ import numpy as np
 from nearhit.errors import NearhitError
 from nearhit.scans.frames import Frames
 from nearhit.scans.read.layout import NO_DARKS, ZERO_DARKS, Layout
+from nearhit.scans.read.tiff_blocks import is_one_scan
 from nearhit.scans.read.tiff_order import check_pairing, first_missing, in_order_taken, starts_again
 from nearhit.scans.read.tiff_stack import TiffStack, frame_numbers, inspect
 from nearhit.scans.source import ScanSource
@@ -254,6 +255,8 @@ def read_layout(
     if given is not None and source.skip_angles is None and len(projections) == len(numbered):
         check_pairing(numbered, given, listed=source.angle_step is None)
     again = starts_again(numbered) if source.angle_step is not None else None
+    if again and is_one_scan(numbered, projections, numbered.index(again)):
+        again = None
     if len(named) > 1 and abs(source.angle_step or 0) * (len(projections) / len(named) + 1) >= 360:
         again = named[1] if len(projections) > len(named) else again  # each makes a whole turn
     if again:
