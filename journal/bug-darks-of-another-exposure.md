@@ -26,7 +26,7 @@ so only a pattern of single pixels counts where wandering could mimic the curren
 **Still open.** The others pass: their read noise hides the current's, or their gain is too even or smooth. Small frames pass more often.
 
 **A false stop, still open.** An independent retest, by a model, found scans stopped with no current at all: 9 of 400, all with a gain pattern that changes behind the sample, as with beam hardening.
-Read noise is taken for shot noise, and the gain's residue for agreement. `--no-checks` solves them. No fix was tried. `tests/scans/test_sound_darks.py` has the expected failure.
+Read noise is taken for shot noise, and the gain's residue for agreement. `--no-checks` solves them. We tried ignoring a noise that implies over 1.5 times more current than the darks hold. In 3,000 simulated scans the false stops fell from 50 to 30, but the true ones from 1,331 to 1,166, so it was not kept. `tests/scans/test_sound_darks.py` has the expected failure.
 
 **Cost.** Those scans are stopped. Where the darks' declared exposure differs from the frames', up to eight frames of each kind are read again.
 

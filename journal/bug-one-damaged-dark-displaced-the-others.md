@@ -32,7 +32,7 @@ if the beam wanders and the pixels' gain is even.
 
 **Cost.** Three darks and two flats are read again, in such scans alone. Some that were mended rightly are now asked about: 4 of the 200 with lit darks in `benchmarks.screening`.
 
-**A false stop, still open.** An independent retest, by a model, found that darks whose offset settles by about 1% of the beam are asked about too. Of 600 scans with odd darks, 87 were newly stopped, and 27 of those had been right.
-Not asking below 2% of the beam was rejected, because behind a dense sample that is much of the signal. `tests/scans/test_sound_darks.py` has the expected failure.
+**A false stop.** An independent retest, by a model, found that darks whose offset settles by about 1% of the beam are asked about too. Of 600 scans with odd darks, 87 were newly stopped, and 27 of those had been right.
+Not asking below 2% of the beam was rejected, because behind a dense sample that is much of the signal. Darks that rise by three ever smaller steps and then stay now count as settled, since light would come at once (`tests/scans/test_sound_darks.py`). One that settles in a single step is still asked about.
 
 **Tests.** `test_one_damaged_dark_does_not_displace_the_sound_ones`, and the next four.

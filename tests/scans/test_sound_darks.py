@@ -1,4 +1,4 @@
-"""Darks that would do no harm, but stop the run."""
+"""Darks that do no harm, and should not stop the run."""
 
 import numpy as np
 import pytest
@@ -24,11 +24,11 @@ def scan(dose, pattern, hardening, read_noise):
     return Made(*(each.astype("u2") for each in counts), DEGREES, None)
 
 
-@pytest.mark.xfail(strict=True, raises=NearhitError, reason="the first may be the only unlit one")
 def test_the_offset_may_settle_by_a_few_counts(tmp_path):
     made = scan(1000, 0.01, 0, 2)
     made.darks[:4] -= np.array([20, 7, 3, 1], "u2")[:, None, None]
-    corrections_of(write_exchange(tmp_path / "s.h5", made))
+    dropped = corrections_of(write_exchange(tmp_path / "s.h5", made)).dropped("dark")
+    assert {0, 1} <= set(dropped) <= {0, 1, 2, 3}
 
 
 @pytest.mark.xfail(strict=True, raises=NearhitError, reason="both signs of a dark current show")

@@ -35,6 +35,8 @@ def too_dark(
         return False
     at = int(levels.mean(axis=1).argmin())
     damaged = _is_damaged(darks.read(at, at + 1)[0], pair, beam, share)
+    if damaged is None and _settles(levels.mean(axis=1)):
+        return True
     if damaged is None and checks:
         raise NearhitError(
             f"{np.count_nonzero(~brighter)} of the darks in {darks.stack.name} read about "
@@ -42,6 +44,12 @@ def too_dark(
             "or these saw light. Pass the right ones with --dark-file-name"
         )
     return bool(damaged)
+
+
+def _settles(means: np.ndarray) -> bool:
+    """Whether the darks rise by ever smaller steps and then stay. Light would come at once."""
+    first, later = np.split(np.diff(means), [3])
+    return bool(len(later) and (first > 1.5 * np.r_[first[1:], np.abs(later).max()]).all())
 
 
 def _is_damaged(
