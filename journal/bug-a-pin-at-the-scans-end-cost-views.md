@@ -21,7 +21,7 @@ summary: Screening left out sound views in which a dense pin was at the frame's 
 
 - **What failed:** The opposite view's witness for blocked frames alone left 30 of the 150, since the search for outages then took the same views.
 - **Still open:** Three of the six lose two to five views. In the other three, the pin's edge in the only column of air was taken for a beam of 38% to 88%.
-  Such a jump must now show in the rest of the frame, however steady the air is otherwise. That mends two of them; in the third, the pin darkens the rest too.
+  Such a jump must now show in the rest of the frame, however steady the air is otherwise. That mended two of them. In the third the pin darkened the rest's mean too, so the jump must now show in the median patch.
   A foil whose faces lie on the borders of pixels has exactly the frames of dead rows. Asking would stop every detector with a dead row.
 - **Cost:** A brief outage at the frame's side is missed if a dense pin passes there at that time.
 - **Tests:** `tests/scans/test_screening_passers.py`, and the foils in `tests/scans/test_screening_limits.py`.

@@ -38,3 +38,5 @@ Of simulated opaque bars with no blur at all, about 1 in 100 loses a line or a f
 **Cost.** The command reads the whole scan once before a job, also a large or compressed one, though such a job resumes with its stored mends: about 3 ns of one core a pixel, besides decoding. A scan with a suspect part is read twice or thrice.
 
 **Tests.** tests/scans/test_screening_outages.py. Two tests that limited a job's reading to a sample now hold `info` to that limit, and a job to one pass.
+
+**A block on the axis that was briefly out** became a gap in all views if one of the first frames examined showed it, and that gap stopped the run. For a wide block, the search for outages now goes first, and up to a sixth of the projections are left out instead (`tests/scans/test_screening_pixels.py`).

@@ -7,8 +7,11 @@ import pytest
 
 from benchmarks import bar_scans, plain_scans, varied_scans
 from nearhit.checks.screening import screen as screening
+from nearhit.checks.screening.screen import screen
 from nearhit.errors import NearhitError
+from nearhit.scans import open_scan
 from nearhit.scans.corrections import Corrections
+from nearhit.scans.source import ScanSource
 from tests.scans.arcs import TIME, errors, offset, wide_scan
 from tests.scans.beams import COURSES, IN_AIR, plate
 from tests.scans.making import write_exchange
@@ -167,13 +170,34 @@ def test_a_beam_that_is_slightly_brighter_than_the_flats_is_followed(tmp_path, b
     np.testing.assert_allclose(found or 1, beam, atol=0.001)
 
 
+@pytest.mark.parametrize("seed", [20388, 21156])
+def test_a_noisy_bar_on_an_arc_is_not_taken_for_the_beam_unasked(tmp_path, seed):
+    bar_scans.make(seed).write(tmp_path / "s.h5")
+    with pytest.raises(NearhitError, match="--beam steady"):
+        corrections_of(tmp_path / "s.h5")
+    assert corrections_of(tmp_path / "s.h5", beam="steady") == Corrections()
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a steady beam is corrected")
-@pytest.mark.parametrize(
-    "kind, seed", [(bar_scans, 20388), (bar_scans, 21156), (plain_scans, 20899)]
-)
-def test_a_noisy_bar_on_an_arc_or_a_cups_broad_fringe_is_no_beam(tmp_path, kind, seed):
-    kind.make(seed).write(tmp_path / "s.h5")
+def test_a_cups_broad_fringe_is_no_beam(tmp_path):
+    plain_scans.make(20899).write(tmp_path / "s.h5")
     assert corrections_of(tmp_path / "s.h5") == Corrections()
+
+
+@pytest.mark.parametrize("arc, tilt", [(180, 0), (360, 0), (360, 2)])
+def test_a_decay_that_too_little_tilt_leaves_unfitted_is_asked_about(tmp_path, arc, tilt):
+    def screened(fall, **options):
+        across = np.arange(WIDTH) - WIDTH / 2 + 0.5 - 9 * np.sin(np.radians(arc * TIME))[:, None]
+        body = 0.01 * np.sqrt(50**2 - across[:, None] ** 2) + fall * TIME[:, None, None]
+        made = scan_with(np.exp(TRUTH - body))
+        made.degrees = arc * TIME
+        with open_scan(ScanSource(str(write_exchange(tmp_path / "s.h5", made)), **options)) as scan:
+            return screen(scan, tilt=tilt).source.corrections
+
+    assert not screened(0) and not screened(0.04, beam="steady")
+    assert screened(0.04, beam="changing").level_views
+    with pytest.raises(NearhitError, match=r"comes again.* 4%.*--beam changing"):
+        screened(0.04)
 
 
 @pytest.mark.parametrize("lean", [0.008 * TIME, 0.008 + 0 * TIME], ids=["growing", "constant"])

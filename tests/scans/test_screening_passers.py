@@ -48,12 +48,7 @@ def test_a_pin_at_the_frames_side_as_the_scan_begins_or_ends_costs_no_frame(
     assert corrections_for(tmp_path / "s.h5", lines, degrees) == Corrections()
 
 
-IN_STEP = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rest darkens with it")
-
-
-@pytest.mark.parametrize(
-    "pin", [(4.5, 199.5, 10, -80.5), pytest.param((4.89, 259.2, 6, 90.2), marks=IN_STEP)]
-)
+@pytest.mark.parametrize("pin", [(4.5, 199.5, 10, -80.5), (4.89, 259.2, 6, 90.2)])
 def test_a_pins_edge_in_the_only_column_of_air_is_no_beam(tmp_path, pin):
     degrees = np.arange(90) * 4.0
     lines = rod(degrees, 30, 0, 0.5) + rod(degrees, *pin)

@@ -287,11 +287,6 @@ def test_a_large_block_that_is_out_for_a_while_costs_only_those_frames(tmp_path)
     assert (corrections.dropped("projection"), corrections.dead) == (list(range(40, 50)), ())
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a block that is dark in one of the first frames examined becomes a gap in all",
-)
 def test_a_wide_block_on_the_axis_that_is_briefly_out_costs_only_those_frames(tmp_path):
     """As a gap, it would hide a part of the sample from every view, and stop the run."""
     for first in range(40, 46):

@@ -56,6 +56,12 @@ def corrected(
         _check_size(
             scan, shifts, scan.projections.stack.shape[1] if followed else scan.unbinned_height
         )
+        reach = round(np.abs(shifts[:, 1]).max() / scan.source.bin_factor)
+        if reach and not followed and scan.unbinned_height < scan.projections.stack.shape[1]:
+            notes.append(
+                "with stripe removal or detector gaps the chosen rows can't follow the shifts, so "
+                f"the {reach} at each end are partly made up; choose that many more"
+            )
         table = tuple(map(tuple, shifts.round(DECIMALS).tolist()))
         corrections = replace(corrections, shifts=table, followed=followed)
     changed = replace(corrections, phase_length=length, notes=(*corrections.notes, *notes))

@@ -75,12 +75,16 @@ def from_air(
     clear = both_sides or _stays_clearest(air, attenuation, noise)
     proven = bool(steady) or not _may_have_swung_in(air, rest, attenuation, places.columns)
     is_even = steady or _in_step(air, close, attenuation, places.columns)
+    if _jumps_alone(air, np.cumsum(np.median(np.diff(attenuation, axis=0, prepend=0), 1)), error):
+        return None  # most of the frame lacks them, however dark a narrow part gets
     if is_even and not _jumps_alone(air, rest, error):
         return Air(air, proven) if clear else None
     if _is_shared(air, rest, error):
         # The edge of a large sample comes into one column while the rest darkens roughly as much.
         alone = np.ptp(columns) == 0
         is_edge = alone and _slow(rest - air) > max(_ROUGHLY**2 * air.var(), _AIR**2)
+        # A slight change that would take away most of the sample may be a light bar's own.
+        proven &= not (np.ptp(air) < _SLIGHT and air.mean() > _SHARED * rest.mean() > 0)
         return Air(air, proven) if clear and not is_edge else None
     # A sample changes slowly, and repeats. What else both parts share is the beam's.
     both = np.stack([air, rest], axis=1)

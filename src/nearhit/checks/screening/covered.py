@@ -14,6 +14,8 @@ _MOST = 12  # views of known beam
 _PARTS = 8
 _LIGHT, _CLEAR = 0.25, 0.001  # of the mean attenuation, and in attenuation: air shows less
 _SAME = 0.005  # in attenuation
+_CLEARLY = 3  # times its own unevenness, and the steps around it
+_MATTERS = 0.02  # of the mean attenuation
 
 
 def may_fit(source: ScanSource, tilt: float | None) -> bool:
@@ -28,6 +30,26 @@ def always_has_air(attenuation: np.ndarray) -> bool:
     most = max(_LIGHT * float(attenuation.mean()), _CLEAR)
     parts = np.array_split(attenuation, min(_PARTS, len(attenuation)))
     return all(has_air(part, most) for part in parts)
+
+
+def fails_to_close(attenuation: np.ndarray, angles: np.ndarray, tilt: float) -> float:
+    """What the beam has surely changed when the first view comes again, or 0 if that is harmless.
+
+    Half an untilted turn mirrors that view, which leaves the levels of its parts.
+    """
+    order = np.argsort(angles, kind="stable")
+    if len(turned := angles[order] - angles[order[0]]) < 2 * _NEAR:
+        return 0.0
+    step, period = max(turned[1], turned[-1] - turned[-2]), 2 * np.pi if tilt else np.pi
+    again = (turned[-1] + 1.5 * step) // period * period
+    if (last := int(np.searchsorted(turned, again + step / 4))) < 2 * _NEAR:
+        return 0.0
+    views = attenuation[order[np.r_[last - _NEAR : last, :_NEAR]]]
+    steps = np.diff(np.quantile(views, [0.1, 0.3, 0.5, 0.7, 0.9], axis=1))
+    jump, others = steps[:, _NEAR - 1], np.delete(steps, _NEAR - 1, axis=1)
+    chance = _CLEARLY * max(np.ptp(jump), np.abs(others.mean(axis=0)).max())
+    size = abs(float(jump.mean()))
+    return size if size > max(chance, _MATTERS * attenuation.mean(), 2 * _SAME) else 0.0
 
 
 def views_beside(times: np.ndarray, means: np.ndarray, flats_at: np.ndarray) -> tuple[int, ...]:

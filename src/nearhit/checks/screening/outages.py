@@ -32,7 +32,7 @@ _LEAST_VIEWS = 8
 _MOST_MISSES = 32  # hints that come to nothing
 _WIDEST_TURN, _LONG_TURN = np.radians([14, 130])
 _HOLE = 2.8  # times the usual turn, where views were left out
-_MAY_HIDE = 0.07  # of the columns
+MAY_HIDE = 0.07  # of the columns
 _FARTHEST = 2  # detector widths from the axis, for a part of the sample
 _HINTS_AT_ONCE, _LARGE_FRAME = 8, 1 << 19  # hints, and pixels
 
@@ -64,7 +64,7 @@ def what_to_give_up(
         height, width = (side.stop - side.start for side in box)
         share, cost = height * width / pixels.size, (own & ~views).mean()
         gone = ((own | views).sum() + lost) / (count + lost)
-        if height > 1 and width > _MAY_HIDE * shape[1]:  # as a gap, it might stop the run
+        if height > 1 and width > MAY_HIDE * shape[1]:  # as a gap, it might stop the run
             keep = gone > 1 / 3 or (gone > 1 / 6 and share < cost / 4)
         else:
             keep = gone > 1 / 6 or share < cost

@@ -38,6 +38,7 @@ _OUTAGE = "the detector, or a part of it, was dark, bright or frozen"
 _COVERED = "something came into a part of the view"
 _MOST_LEFT_OUT = 1 / 3
 _SPARE = 1 / 6  # of the projections: beyond this, a small block is rather lost in all of them
+_NARROW = 16  # columns, which hide little even of a small detector
 _MOST_DEAD = 1 / 3  # of the pixels
 _TOO_BRIGHT = 1.2  # transmission
 _FRINGE_ROWS = 8  # so few may lie wholly in a bright phase fringe
@@ -66,8 +67,7 @@ def screen(
     with ThreadPoolExecutor(1) as beside, np.errstate(all="ignore"):
         if scan.is_large:  # most scans need no correction, so their mean flat and dark stand
             beside.submit(scan.references)
-        may_fit = covered.may_fit(scan.source, tilt)
-        screening = _Screening(scan, checks, fingerprint, may_fit, small, readers=readers)
+        screening = _Screening(scan, checks, fingerprint, tilt, small, readers=readers)
         failure = None
         try:
             corrected = screening.correct()
@@ -77,13 +77,13 @@ def screen(
             lost = 1 - len(corrected.angles) / len(scan.angles)
             if not (lost > _SPARE and 0 < (died := screening.died_in(scan)).mean() < lost / 4):
                 died = screening.died_in(corrected)
-        died, unusable = screening.with_outages(corrected, died)
+        died, unusable = screening.with_outages(corrected, screening.lasting(corrected, died))
         if failure and not (died.any() or unusable):
             raise failure
         while died.any() or unusable:
             seen, corrected = (
                 corrected.numbers,
-                _Screening(scan, checks, fingerprint, may_fit, small, died, unusable).correct(),
+                _Screening(scan, checks, fingerprint, tilt, small, died, unusable).correct(),
             )
             if np.isin(corrected.numbers, seen).all():
                 break
@@ -120,6 +120,15 @@ class _Screening(BeamJudge):
 
     def died_in(self, scan: Scan) -> np.ndarray:
         return died_in_mid_scan(scan, self._small, self._pixels.frames)
+
+    def lasting(self, scan: Scan, died: np.ndarray) -> np.ndarray:
+        """Wide blocks that are out only briefly cost projections. As gaps they may stop the run."""
+        columns = died.any(axis=0)
+        is_wide = columns.mean() > outages.MAY_HIDE * (1 + (columns.sum() <= _NARROW))
+        brief = self.with_outages(scan, died & False)[1] if is_wide else {}
+        if not 0 < len(brief) <= _SPARE * len(scan.angles):
+            return died
+        return np.asarray(died & self.died_in(_without(scan, np.array(list(brief)))))
 
     def with_outages(self, scan: Scan, died: np.ndarray) -> tuple[np.ndarray, dict[int, str]]:
         """The pixels to give up in all projections, and the projections to leave out instead."""
@@ -173,6 +182,7 @@ class _Screening(BeamJudge):
             self._check_dark_current()
         if self._checks and self._seen.all():
             seams.check_order(scan, self._attenuation(self._beam), self._sound(), self._opaque)
+            self._check_unfitted_beam()
         self._left_out[:0] = [
             LeftOut("projection", int(scan.numbers[at]), reasons[at]) for at in sorted(reasons)
         ]
@@ -191,6 +201,19 @@ class _Screening(BeamJudge):
         means = np.interp(times, seen, self._attenuation(self._beam).mean(axis=1))
         views = covered.views_beside(times, means, self._measured_at)
         return msgspec.structs.replace(corrections, level_views=views)
+
+    def _check_unfitted_beam(self) -> None:
+        """With little tilt the fit is too rough to be made unasked."""
+        source, sound = self._scan.source, self._sound()
+        if self._tilt is None or source.beam or self._may_fit or not self._lacks_air(sound):
+            return
+        attenuation, angles = self._attenuation(self._beam)[sound], self._scan.angles[sound]
+        if added := covered.fails_to_close(attenuation, angles, self._tilt):
+            raise NearhitError(
+                f"the first view of {source.path} comes again with its brightness changed by "
+                f"{-np.expm1(-added):.0%}, and no air shows when the beam changed. Pass --beam "
+                "changing to fit it, or --beam steady to leave the projections as they are"
+            )
 
     def _check_dark_current(self) -> None:
         scan, sound = self._scan.with_corrections(Corrections(tuple(self._left_out))), self._sound()

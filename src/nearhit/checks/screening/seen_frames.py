@@ -41,7 +41,7 @@ class SeenFrames:
         scan: Scan,
         checks: bool,
         for_a_job: bool,
-        may_fit: bool,
+        tilt: float | None,
         small: bool,
         died: np.ndarray | bool = False,
         unusable: dict[int, str] | None = None,
@@ -77,7 +77,7 @@ class SeenFrames:
         # Whether the projections gave the beam, and if so whether flats at both ends bear it out.
         self._level: Literal["recorded", "guessed", "closed"] = "recorded"
         self._doubtful: list[int] = []
-        self._may_fit = may_fit
+        self._tilt, self._may_fit = tilt, covered.may_fit(scan.source, tilt)
         self._measured_at = self._scan.numbers[:1]  # the projections whose beam is known
 
     def _see_every_pixel(self, sums: LineSums) -> None:
@@ -248,7 +248,10 @@ class SeenFrames:
 
     def _is_fitted(self, sound: np.ndarray) -> bool:
         """Whether the beam is left to the nodes' fit, given which seen projections are sound."""
-        if not self._may_fit or not sound.any():
+        return self._may_fit and self._lacks_air(sound)
+
+    def _lacks_air(self, sound: np.ndarray) -> bool:
+        if not sound.any():
             return False
         attenuation = self._attenuation(self._beam)[sound]
         is_phase = np.abs(attenuation).max() > MOST_ATTENUATION
