@@ -1,6 +1,6 @@
 """TIFF files that are numbered in blocks, such as `p_02_005`.
 
-Several scans have such names too, and so have several exposures at each angle. Only the frames tell.
+Several scans, or several exposures at each angle, have such names too. Only the frames tell.
 """
 
 from pathlib import Path
