@@ -35,8 +35,12 @@ with nearhit.connect(None, job="j", geometry={}, tolerance=0.1, cost_rule=False)
 
 def test_the_example_skips_transforms_within_one_percent_drift():
     said = run("mpi_split.py", 128, launcher=[*THREE_RANKS, "-c", WITHOUT_THE_CLOCK])
-    assert number("# hits", said) > 200
+    assert number("# hits", said) > 220
     assert number("drift #%", said) < 1
+
+
+def test_it_keeps_that_limit_with_the_real_deadline_and_cost_rule():
+    assert number("drift #%", run("mpi_split.py", 128, launcher=THREE_RANKS)) < 1
 
 
 def test_near_misses_are_right_with_uneven_and_empty_pieces(tmp_path):

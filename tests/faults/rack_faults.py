@@ -1,5 +1,7 @@
 """Several nodes that fail at one moment."""
 
+import os
+import shutil
 import signal
 import time
 
@@ -44,7 +46,7 @@ def lose_any_two(rig, chance):
 
 
 def lose_every_holder(rig, chance, how):
-    """The job must wait and say so. They then `return` at once, or are `late`."""
+    """The job must wait and say so. They then `return` at once, `late`, or `empty`."""
     rig.advance(6)
     rig.wait_until_idle()
     holders, since = sorted(rig.holders(rig.last_save().tiles["data-0"])), time.time()
@@ -58,5 +60,28 @@ def lose_every_holder(rig, chance, how):
     time.sleep(_LATE if how == "late" else 0)
     if any(event.t > since for event in rig.history.of("iteration")):
         raise Broken("refusal", "the job iterated while every copy of a tile was away")
+    if how == "empty":
+        _refuses_without_their_disks(rig, holders, since)
     rig.start_nodes(*holders)
+    if how == "empty":
+        rig.start_command()
     goes_on(rig)
+
+
+def _refuses_without_their_disks(rig, holders, since):
+    """The disks are found again afterwards, so the job must have kept the rest of its save."""
+    for name in holders:
+        shutil.copytree(rig.data_dir(name), rig.folder / f"found-{name}")
+        rig.replace_disk(name)
+    rig.start_nodes(*holders)
+    code, said = rig.command_ends(), rig.said()
+    if not code or "tile" not in said or any(e.t > since for e in rig.history.of("iteration")):
+        raise Broken("refusal", f"with every holder's disk empty, the command gave {code}: {said}")
+    rig.kill(*holders)
+    for name in holders:
+        rig.replace_disk(name, rig.folder / f"found-{name}")
+        for folder in rig.data_dir(name), rig.data_dir(name) / "state":  # no node made these
+            began, descriptor = time.time(), os.open(folder, os.O_RDONLY)
+            os.fsync(descriptor)
+            os.close(descriptor)
+            rig.note("fsync", path=str(folder), began=began)

@@ -71,6 +71,7 @@ SHORT = {
     "half the ring lost": Scenario((("lose_row",),), nodes=8, clients=0),
     "two of three holders lost": Scenario((("lose_any_two",),), nodes=4, copies=3, clients=0),
     "every holder lost": Scenario((("lose_every_holder", "late"),), nodes=4, clients=0),
+    "every holder emptied": Scenario((("lose_every_holder", "empty"),), nodes=4, clients=0),
     "spare lost": Scenario((("lose_spare", "kill"),), nodes=4, spare=True, clients=0),
     "crash in the exchange": Scenario(
         (("kill_in_exchange",),), sockets=True, groups=True, one_core=True, clients=0

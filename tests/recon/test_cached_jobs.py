@@ -8,6 +8,7 @@ import pytest
 import nearhit
 from benchmarks.reuse.samples import Case, simulator_of
 from benchmarks.reuse.trials import drifts
+from nearhit.engine.payoff import ALWAYS_CACHE_VARIABLE
 from nearhit.errors import NearhitError
 from nearhit.lamino.simulation.scan_file import write_scan
 from nearhit.recon.worker import idleness
@@ -70,7 +71,8 @@ def test_beside_dense_markers_a_job_rounds_finely_and_repeats_nothing(way, tmp_p
     assert_contrasts_are_kept(simulator, run, exact)
 
 
-def test_such_a_job_is_as_strict_after_it_resumes(tmp_path, monkeypatch):
+@pytest.mark.parametrize("cache", ["forced", "as for users"])
+def test_such_a_job_is_as_strict_after_it_resumes(tmp_path, monkeypatch, cache):
     """By then all but the markers has sunk to the level of air, so the state looks even."""
     options = {"bright": 10_000, "markers": 25, "marker_radius": 0.08, "arc": 180, "seed": 167}
     case = Case("tissue", 64, 0, contrast=0.33, dose=1e7, **options)
@@ -78,10 +80,14 @@ def test_such_a_job_is_as_strict_after_it_resumes(tmp_path, monkeypatch):
     job = {"lamino_angle": 0, "rotation_axis": simulator.axis, "iterations": 80, "save_every": 5}
     exact = solve(tmp_path, "exact.h5", no_cache=True, **job)
     hooks.use(monkeypatch, tmp_path, "shared", fail=(6, 45))
+    if cache == "as for users":
+        monkeypatch.delenv(ALWAYS_CACHE_VARIABLE)
     run = solve(tmp_path, "cached.h5", **job)
     assert run.resumed_from
+    if cache == "as for users":
+        assert measure_drift(read(run.volumes[0]), read(exact.volumes[0])).whole < 1e-7
     # A last bit of the data term moves the exact solve by 6e-7, and these contrasts by 1.6%.
-    assert_contrasts_are_kept(simulator, run, exact, within=0.05)
+    assert_contrasts_are_kept(simulator, run, exact, within=0.05 if cache == "forced" else 0.02)
 
 
 @pytest.mark.parametrize("way", ["shared", "streamed", "partly offloaded"])

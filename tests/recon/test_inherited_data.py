@@ -70,6 +70,17 @@ def test_an_upgraded_job_resumes_without_its_registry(tmp_path, monkeypatch, unt
         assert not work.exists()
 
 
+@pytest.mark.xfail(
+    raises=nearhit.NearhitError, strict=True, reason="nothing on the disks says what it solved"
+)
+def test_so_does_one_that_no_later_version_has_run():
+    given = OPTIONS | {"lamino_angle": 0, "no_checks": True, "no_cache": True}
+    with unpacked(ARCHIVE, FOLDER):
+        shutil.rmtree(FOLDER / "level-out.h5.work/registry")
+        report = nearhit.reconstruct(FOLDER / "level.h5", out=FOLDER / "level-out.h5", **given)
+        assert report.resumed_from
+
+
 @pytest.mark.parametrize("remedy", ["restore", "restart"])
 def test_one_that_loses_it_before_the_upgrade_stops_and_keeps_its_save(tmp_path, remedy):
     given = OPTIONS | {"lamino_angle": 0, "no_checks": True, "no_cache": True}

@@ -9,11 +9,11 @@ from benchmarks.reuse.samples import PLAIN_SAMPLES, Case, simulator_of
 from benchmarks.reuse.scan_families import FAMILIES, draw
 from benchmarks.reuse.trials import Trial
 
-LEAST_HITS = dict.fromkeys(FAMILIES, 0.13) | {
+LEAST_HITS = dict.fromkeys(FAMILIES, 0.14) | {
     "grains": 0.05,
     "low-dose": 0.09,
     "high-dose": 0.1,
-    "dense-markers": 0.0,
+    "dense-markers": 0.05,
 }
 """At 128 pixels. Larger scans get more."""
 

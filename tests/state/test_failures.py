@@ -179,8 +179,10 @@ def test_a_damaged_copy_is_passed_over_and_replaced(rig, damage):
     path = rig.store("n0").folder / tile.pack
     if damage == "truncated":
         path.write_bytes(path.read_bytes()[: tile.offset])
+    elif damage == "header":
+        flip(path, 12)
     else:
-        flip(path, 12 if damage == "header" else tile.offset)
+        spoil(path, tile.offset)
     rig.resume()
     rig.wipe("n1")
     rig.resume()
