@@ -497,7 +497,7 @@ def test_a_solver_that_restarts_when_its_objective_rises_ends_on_course_or_in_an
         return x
 
     with suppress(nearhit.NearhitError):
-        with connect() as cache:
+        with connect(iterations=300) as cache:
             tick = cache.next_iteration if marked else lambda: None
             x = solve(as_plain_fista(cache, "wrap", p.normal), tick)
         assert drift(x, solve(p.normal, lambda: None)) < 0.01

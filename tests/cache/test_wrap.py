@@ -175,17 +175,18 @@ def test_a_double_precision_solve_reaches_a_precision_that_keys_cannot_see(solve
                 return count
         return np.inf
 
-    with connect() as cache:
+    steps = descend(lambda x: gains * x)
+    with connect(iterations=steps if solver == "plain-fista" else None) as cache:
         wrapped = cache.operator("n", linear=True, solver=solver, channels=None).wrap(
             lambda x: gains * x
         )
-        assert descend(wrapped) <= 1.2 * descend(lambda x: gains * x)
+        assert descend(wrapped) <= 1.2 * steps
 
 
 @pytest.mark.parametrize("solver", ["fixed-step", "plain-fista"])
 def test_inputs_that_differ_by_less_than_the_keys_rounding_are_not_taken_for_equal(solver):
     rng = np.random.default_rng(5)
-    with connect() as cache:
+    with connect(iterations=60 if solver == "plain-fista" else None) as cache:
         wrapped = cache.operator("d", linear=True, solver=solver, channels=None).wrap(np.diff)
         for background in [1e6] * 30 + [1e10] * 30:
             x = background + rng.random(SIZE)
