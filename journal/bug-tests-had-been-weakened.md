@@ -44,7 +44,7 @@ A second review, by a model, listed seventeen changes. Another model, which wrot
 | Test | Verdict |
 |---|---|
 | Marker jobs in `test_cached_jobs.py` | Restored for a resumed job as users run it: a drift of 1e-7, and 2% of contrast. With the cache forced on, the limits stay at 1.5e-6 and 5% (measured: 6.7e-7 and 1%), since a last bit moves the exact solve as far |
-| Audits and the tolerance in `test_planner.py` | The tolerance of 0.004 is back. The test of an audit that shuts the gates went with that rule, and late answers no longer exist |
+| Audits and the tolerance in `test_planner.py` | The tolerance of 0.004 is back. `test_a_result_that_changed_more_than_foreseen_…` tests the rule that replaced shutting the gates, and late answers no longer exist |
 | Hits and bits in `test_on_course.py` | Stay lower, for [right answers](one-low-limit.md). Floors of 3.5 to 12% lie under measured 4.8 to 15%. Half is an expected failure |
 | `test_scan_families.py` | Likewise, but raised: dense markers from none to 5% (measured: 6.5), and the usual floor from 13 to 14% (15.7 at least) |
 | `test_a_lookup_that_loses_the_interpreter_…` | Back, and passes. A signal stands for the other thread |
