@@ -25,4 +25,10 @@ Each fault costs an iteration without hits.
 rolls back. Going on with a zero there would have been a wrong gradient, and to take the step back
 would need a second copy of the state.
 
+We built the first to measure it: the step goes on with the damaged piece as zeros, and the next
+iteration computes every plane. Damage at iteration 10 of 80 did little harm. At 70 it changed a faint
+feature of a noisy scan by 54%, and at 78 it moved a mean of 3³ voxels by 9,000 millionths, where
+reuse moves one by 30. So the rollback stays. A mirror of the total in memory would avoid it, for
+4 more bytes a voxel in every cached job; that was not built.
+
 **Test.** `test_a_damaged_entry_is_computed_again` and `test_cached_jobs.py` in `tests/recon/`.

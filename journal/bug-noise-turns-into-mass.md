@@ -18,5 +18,8 @@ These are a chip's mean densities over the true one, at 25 photons and 64 pixels
 
 - **What failed:** Leaving the floor out raises the error by 20 to 65%. Taking a uniform volume's shadow from the frames, until the masses agree, needs three more solves,
   and lowers the sample's own density from 0.97 to 0.85 of the truth at an attenuation of 0.2.
-- **Not tried:** Adding half a photon before the logarithm. It needs the detector's gain, which the flats could give.
+- **Half a photon before the logarithm**, with the true gain, makes the frames' mean right to within 5%. But the volume's mean only fell from 1.31 to 1.20, and for a fainter chip from 2.06 to 1.74:
+  once the air is at zero, the floor lifts more of its noise. That was too little to change the frames of every stored noisy job for.
+- **A floor on each slice's local mean**, in a NumPy copy of the solver, with unbiased frames. Over a Gaussian of 1, 2 and 4 voxels, the mean fell from 1.18 to 1.11, 1.06 and 1.03.
+  But a third of the voxels were negative, and the error rose from 0.57 to 0.65, 0.68 and 0.69. So it is no better than `--allow-negative`, with 1.01 and 0.69.
 - **Test:** `tests/lamino/test_haze.py`, with an expected failure.

@@ -84,7 +84,7 @@ Each cell has the share of jobs that dropped a machine, and the mean time over t
 | **And it must repay at half of its likely length** | 0, 1.000 | 0, 1.000 | 25%, 1.001 | 1.00, 0.79 |
 
 Under the old rule, 45 of the 64 jobs of 240 iterations that dropped a machine lost by it. The price of the new one is that such a job now bears a machine at half speed.
-A node that causes over 0.6 of each iteration goes as soon as before. Our first version charged for the dropped node's work only during the spell, and 84% of the longest jobs still dropped one.
+A node that causes over 0.6 of each iteration goes as soon as before; that share was [later lowered](bug-a-node-that-doubled-iterations-was-kept.md). Our first version charged for the dropped node's work only during the spell, and 84% of the longest jobs still dropped one.
 
 ## A slow link behind relays
 

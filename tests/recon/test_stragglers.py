@@ -245,6 +245,13 @@ def test_a_busy_host_costs_its_node_only_if_that_lastingly_repays(
     assert bool(found) == is_dropped
 
 
+@pytest.mark.parametrize("factor", [2.1, 2.4])
+def test_one_that_doubles_an_iteration_goes_within_a_few(factor):
+    usual = USUAL + 0.1
+    dropped = first_dropped(lambda n: (7, (factor - 1) * usual * (n >= 10)))
+    assert dropped and dropped[0] <= 16
+
+
 def is_dropped_at_half_speed(spell, iterations):
     """The others take 0.5 s for their work, and 0.2 s more for an iteration."""
     judge = Stragglers(0)

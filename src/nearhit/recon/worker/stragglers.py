@@ -24,7 +24,7 @@ _PATIENCE = 0.2
 _LASTING = 3.0
 """Seconds. Slowness that has lasted less is a hiccup. Twice this is remembered in any case."""
 _MARGIN = 1.2
-_FAULTY = 0.6
+_FAULTY = 0.47  # a half, less the error of measuring it
 """A node that causes this share of each iteration is faulty, and expected to stay so. One that
 causes less may only share its host with a busy neighbour."""
 _CLEARLY = 2.0
