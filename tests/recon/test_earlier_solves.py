@@ -8,6 +8,8 @@ from msgspec.structs import replace
 
 from benchmarks.changing_beam import SLICES, Plate
 from nearhit.errors import NearhitError
+from nearhit.lamino.simulation.scan import Simulation, Simulator
+from nearhit.lamino.simulation.scan_file import write_scan
 from nearhit.recon.command.earlier_work import for_collecting, reviewed
 from nearhit.recon.command.new_job import Laps, NewJob
 from nearhit.recon.job.options import Options
@@ -131,6 +133,14 @@ def test_an_alignment_left_a_pillars_vertical_jitter(tmp_path):
     assert resume(path, change=having_found((1, 1)), lamino_angle=0, align=True)
     with pytest.raises(NearhitError, match=r"alignment left.*--restart"):
         resume(path, change=having_found((1, 0)), lamino_angle=0, align=True)
+
+
+def test_a_half_turn_that_was_aligned_rightly_resumes(tmp_path):
+    fields = {"phantom": "particles", "tilt": 0.0, "arc": 180.0, "jitter": 2.0}
+    write_scan(simulator := Simulator(Simulation(size=96, **fields)), path := tmp_path / "s.h5")
+    settled = Settled(48, 0, (24, 0), shifts=tuple(map(tuple, simulator.shifts.tolist())))
+    given = {"lamino_angle": 0, "slices": 24, "align": True}
+    assert resume(path, change=lambda stored: stored.settle(settled), **given)
 
 
 def test_a_bands_phase_filter_is_wrong_only_if_the_rows_beside_it_matter(tmp_path):

@@ -75,8 +75,13 @@ def test_the_filter_does_not_draw_on_rows_outside_the_beam(tmp_path):
 
 
 @pytest.mark.parametrize("marked", [["data"], ["data", "data_white"]])
-def test_a_marked_gap_beside_a_band_is_not_taken_for_air(tmp_path, marked):
-    options = PAGANIN | {"start_row": 24, "end_row": 40}
+@pytest.mark.parametrize("shifts", [False, True])
+def test_a_marked_gap_beside_a_band_is_not_taken_for_air(tmp_path, marked, shifts):
+    np.savetxt(table := tmp_path / "shifts.txt", np.outer(np.arange(len(DEGREES)) % 2, [0, 4]))
+    options = ({"shifts_file": str(table)} if shifts else PAGANIN) | {
+        "start_row": 24,
+        "end_row": 40,
+    }
     dead = prepared(write(tmp_path, views(64, 0), abs(np.arange(64)[:, None] - 44) > 4), **options)
     with h5py.File(path := write(tmp_path, views(64, 0)), "a") as file:
         for name in marked:

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from nearhit.alignment.plan import Plan
 from nearhit.checks.geometry.sampling import binned_by
 from nearhit.errors import NearhitError
+from nearhit.lamino.rigid_moves import without_rigid_moves
 from nearhit.lamino.solver.margin import solve_coarse
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.spec import JobSpec
@@ -16,16 +17,17 @@ from nearhit.scans.corrections import Corrections
 from nearhit.scans.frames import thread_count
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.scan import Scan
+from nearhit.stages.chain import Chain
 
 _OTHER_BEAM = 0.02  # of the views' mean attenuation, at the beam's weakest or strongest
-_LEFT_SHAKING = 0.25  # pixels, as the root of a mean square
+_OTHER_SHIFTS = 0.4  # pixels, overall or from view to view; slow wobble is known to 0.3
 
 
 class _Views:
-    """A job's views as its solver gets them."""
+    """A scan's views, placed by this `chain`."""
 
-    def __init__(self, solved: JobSpec, scan: Scan) -> None:
-        self._scan, self._chain = scan, solved.chain
+    def __init__(self, scan: Scan, chain: Chain | None = None) -> None:
+        self._scan, self._chain = scan, chain
         self._preparer = Preparer(scan.source, scan.references())
 
     def __getitem__(self, index: int) -> np.ndarray:
@@ -46,7 +48,7 @@ def _other_beam(solved: JobSpec, findings: Findings, theirs: Scan, ours: Scan) -
     if not (beam := replace(solved, source=today).known_beam):
         return ""
     try:
-        fit = solve_coarse(solved.problem.geometry, _Views(solved, theirs), beam=beam).steady
+        fit = solve_coarse(solved.problem.geometry, _Views(theirs, solved.chain), beam=beam).steady
     except NearhitError as question:
         return f"a new job would stop: {question}"
     if fit is None:
@@ -67,13 +69,17 @@ def _other_shifts(solved: JobSpec, theirs: Scan) -> str:
         return ""
     from nearhit.alignment.search import find_shifts  # SciPy is slow to import
 
-    plan, views = Plan(theirs.angles, theirs.height, theirs.width), _Views(solved, theirs)
+    plan, views = Plan(theirs.angles, theirs.height, theirs.width), _Views(theirs)
     with ThreadPoolExecutor(thread_count(), "align") as pool:
         copies = (
             np.array(list(pool.map(lambda at: binned_by(views[at], plan.factor), batch)), "f4")
             for batch in plan.batches()
         )
         found = find_shifts(plan, solved.problem.geometry, copies, pool)
-    if (left := found.shifts.std(axis=0).max()) <= _LEFT_SHAKING:
+    given = (solved.source.corrections or Corrections()).shifts
+    apart = found.shifts - np.subtract(solved.shifts or 0, given or 0) / solved.source.bin_factor
+    apart = without_rigid_moves(apart, theirs.angles, solved.problem.geometry.tilt)
+    left, jitter = (each.std(axis=0).max() for each in (apart, np.diff(apart, axis=0)))
+    if max(left, jitter) <= _OTHER_SHIFTS:
         return ""
-    return f"its alignment left the views {left:.1f} pixels apart"
+    return f"its alignment left the views {left:.1f} pixels from a new job's"
