@@ -42,7 +42,7 @@ def test_the_mean_of_under_half_a_turn_does_not_move_the_axis(seed):
     assert found(scan).axis == pytest.approx(scan.axis, abs=0.3)
 
 
-@pytest.mark.parametrize("seed", [1063, 1084, *still("a false stop", 1009)])
+@pytest.mark.parametrize("seed", [1063, 1084, 7231, 7466, 7862, *still("a false stop", 1009)])
 def test_an_untilted_arc_with_an_opaque_part_goes_on(seed):
     assert outcome(opaque(seed)) == "right"
 

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from benchmarks import geometry_checks, varied_scans
+from benchmarks import geometry_checks, plain_scans, varied_scans
 from benchmarks.geometry_checks import verdict
 from nearhit.checks.geometry.examine import Given
 from nearhit.lamino.simulation import projector
@@ -105,3 +105,14 @@ def test_a_beam_that_flickers_over_a_round_sample_is_not_taken_for_shuffled_fram
     frames += rng.normal(0, 0.005, frames.shape)
     found = verdict(frames, degrees, Given(0))
     assert (found.finding, found.axis) == (None, pytest.approx(50.3, abs=0.25))
+
+
+@pytest.mark.parametrize(
+    "seed", [500030, 500061, 600013, 600035, *still("a ball hardly shows it", 600012)]
+)
+def test_the_roll_of_a_round_outline_is_found_in_whole_views(seed, monkeypatch):
+    project = varied_scans._project
+    monkeypatch.setattr(varied_scans, "_project", lambda *given: project(*given[:-1], 2.0))
+    scan = plain_scans.make(seed)
+    found = verdict(scan.attenuation(), scan.degrees, Given(scan.tilt))
+    assert (found.axis, found.roll) == pytest.approx((scan.axis, 2), abs=0.4)

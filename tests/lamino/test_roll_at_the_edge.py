@@ -59,6 +59,12 @@ def test_a_roll_that_the_views_leave_open_is_asked_for():
     assert verdict(frames, TURN, Given(0, 8.3, 1.5)).finding is None
 
 
+@pytest.mark.parametrize("axis", [20.3, 40.3])
+def test_an_uneven_beam_does_not_hide_an_axis_that_grains_show(axis):
+    frames = 0.2 * rock(axis, rows=32) + np.linspace(0, 0.4, 160)
+    assert verdict(frames, TURN, Given(0)).axis == pytest.approx(axis, abs=0.1)
+
+
 def test_an_ovals_far_rim_is_not_taken_for_the_axis():
     frames = rock(8.3, noise=0.15, rows=32)
     found = verdict(frames, TURN, Given(0))

@@ -13,6 +13,7 @@ from benchmarks import layered_scans, varied_scans
 from benchmarks.awkward_scans import opaque
 from nearhit import NearhitError
 from nearhit.lamino.simulation.projector import Kind, shapes
+from tests.lamino.open_cases import still
 from tests.lamino.samples import balls
 from tests.recon.jobs import command
 
@@ -98,9 +99,9 @@ def test_an_arc_that_misleads_is_never_solved_with_what_it_shows(tmp_path, make,
         assert found == (pytest.approx(scan.axis, abs=0.6), 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an opaque part misleads it")
-def test_auto_accepts_no_false_axis(tmp_path):
-    axis, _ = used_for(scan := opaque(108), tmp_path, rotation_axis="auto")
+@pytest.mark.parametrize("seed", [108, 7665, *still("a dense base pulls it by 1.4 columns", 7777)])
+def test_auto_accepts_no_false_axis(tmp_path, seed):
+    axis, _ = used_for(scan := opaque(seed), tmp_path, rotation_axis="auto")
     assert axis == pytest.approx(scan.axis, abs=0.6)
 
 

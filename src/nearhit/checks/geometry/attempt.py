@@ -46,6 +46,10 @@ class Attempt(NamedTuple):
         return self.strength > _SOME
 
     @property
+    def is_strong(self) -> bool:
+        return self.strength > _REAL
+
+    @property
     def is_distinct(self) -> bool:
         """Whether one axis stands out from all the others, as none does for a perfect lattice."""
         return self.clarity > _CLEAR
@@ -53,7 +57,7 @@ class Attempt(NamedTuple):
     @property
     def is_real(self) -> bool:
         """Whether the views agree more than they could by chance, under any of the geometries."""
-        return self.strength > _REAL and (self.is_distinct or self.fit.agreement > _HIGH)
+        return self.is_strong and (self.is_distinct or self.fit.agreement > _HIGH)
 
     @property
     def is_fair(self) -> bool:
@@ -62,7 +66,7 @@ class Attempt(NamedTuple):
     @property
     def is_plausible(self) -> bool:
         """Whether the views agree well enough to rely on this geometry, if it is the user's."""
-        return self.is_real or (self.strength > _REAL and self.is_fair)
+        return self.is_real or (self.is_strong and self.is_fair)
 
     @property
     def is_textured(self) -> bool:

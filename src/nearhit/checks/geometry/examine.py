@@ -121,6 +121,10 @@ class _Examination:
         if closer := self._closer_lean(lean, named):
             roll, wrong_roll = self._with_lean(lean := closer, *in_spectra)
             axis, wrong_axis = self._axis(self._under(roll, witness))
+        if not (rival or lean) and (whole := self._in_whole_views(witness, roll, axis)):
+            roll = round(whole.task.roll, 3) if self._moved(whole.task.roll) > 2 * _SAME else 0.0
+            if whole.fit.shows_axis:
+                axis = self._axis(whole)[0] or axis
         findings = [
             span,
             Finding("radians") if spans_radians(sampling) else None,
@@ -156,8 +160,11 @@ class _Examination:
         self._is_clipped = self._is_cut and bool(is_plain or self._seen["rods"])
         if best.task.rival is not None and not self._is_clipped:
             return best, rival
-        if rival and self._is_unmeasured(stated) and not self._search.shows_its_sign(best):
-            return own, None
+        if rival and self._is_unmeasured(stated):
+            is_clear = best.is_distinct and best.fit.agreement > _ENOUGH
+            is_clear |= abs(best.task.tilt) > _SLIGHT
+            if not (is_clear and self._search.shows_its_sign(best)):
+                return own, None
         if not (self._is_short or self._is_clipped):
             return best, rival
         overwhelms = own.is_measured and best.outdoes(own, _CAUTION)
@@ -264,7 +271,7 @@ class _Examination:
         best = self._search.despite_drift(best, given or 0.0)
         [assumed] = self._search.tried([replace(best.task, roll=given or 0.0)])
         found = best.task.roll
-        moved = abs(math.radians(found - assumed.task.roll)) * sampling.width / 2
+        moved = self._moved(found - assumed.task.roll)
         is_better = best.improves_on(assumed, width) and (best.is_real or best.task.mean_view)
         is_better = is_better and self._search.shows_lean(best, assumed)
         is_better = is_better and not self._search.owes_to_the_air(best, assumed)
@@ -273,6 +280,20 @@ class _Examination:
         if is_better and moved > sampling.close and best.overrules(assumed, width):
             return given, Finding("roll", found, best.misfits_against(assumed))
         return given, None
+
+    def _moved(self, roll: float) -> float:
+        """The pixels by which a roll lifts the detector's edge."""
+        return abs(math.radians(roll)) * self._sampling.width / 2
+
+    def _in_whole_views(self, best: Attempt, roll: float, axis: float | None) -> Attempt | None:
+        given, sampling = self._given, self._sampling
+        if given.roll is not None or axis is None or not sampling.is_tall:
+            return None
+        if given.tilt and self._seen["rods"]:  # a roll turns their spectra onto the shared lines
+            return None
+        if self._search.despite_drift(best, 0.0).task.lift:
+            return None
+        return self._search.in_whole_views(Where(given.tilt, roll, sampling.binned(axis)))
 
     def _lean(self) -> Lean | None:
         """Only that of an untilted axis near the edge, of which the spectra show little."""
@@ -337,11 +358,13 @@ class _Examination:
         sampling, given, fit = self._sampling, self._given.axis, best.fit
         misfits = 1 - best.about_assumed, 1 - fit.agreement
         shown = self._shown_axis(best)
-        if self._is_a_rim(shown.axis if shown else fit.axis):
+        column = shown.axis if shown else fit.axis
+        is_plain = not (best.is_textured and abs(column - fit.axis) < _VAGUE)
+        if is_plain and self._is_a_rim(column):
             return given, _no_axis(sampling, self._given)
         if not shown or shown.axis == fit.axis:
-            column = None if given is None else sampling.binned(given)
-            if self._search.refutes_axis(best, column):
+            stated = None if given is None else sampling.binned(given)
+            if self._search.refutes_axis(best, stated):
                 return given, _no_axis(sampling, self._given)
         if not shown:
             is_weak = self._is_clipped or not best.task.tilt  # then a lattice shows in few views
@@ -373,6 +396,7 @@ class _Examination:
             seam = _SEAM * usual_step(self._sampling.scan_angles) * width
             agreed = Estimate(agreed.axis, math.hypot(agreed.error, seam))
             is_shown &= best.is_distinct  # in one pair of views, a lattice's false axis may lead
+            is_shown &= best.task.mean_view or not self._search.whole_ends_differ(best)
         overlap, balance = (
             Estimate(*seen) if (seen := self._seen.get(sign)) else None
             for sign in ("overlap", "balance")

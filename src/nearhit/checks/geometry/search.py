@@ -27,6 +27,9 @@ _ALIKE = 0.01  # agreement of whole views
 _SPANS = "half turn", "full turn"
 _SPAN_CAUTION = 2.0  # under a tilt
 _REFUTED = 0.85  # of a geometry's misfit, in whole views
+_WHOLE_JAGGED = 0.02  # of their misfit
+_ARC_CAUTION = 1.5
+_SAME_AXIS = 2.0  # columns of the copy
 
 
 class Search:
@@ -134,6 +137,30 @@ class Search:
             return best if best.improves_on(lifted, width) else lifted
         is_better = lifted.task.lift and lifted.improves_on(rolled, width)
         return self._climb(lifted) if is_better else rolled
+
+    def in_whole_views(self, where: Where) -> Attempt | None:
+        """Another roll about this axis, if the views with their mean surely agree better under it.
+
+        The mean holds a round outline, and without it an arc's views hold its ghost. It also holds
+        the detector's flaws, so what moves has a veto, unless that ghost may have given it a roll.
+        """
+        moving = Compare(*where)
+        start, upright = self.tried(replace(moving, roll=at, whole=True) for at in (where.roll, 0))
+        best = self._climb(_highest([start, upright]))
+        over_an_arc = is_arc(self._sampling.angles)
+        if not _leads(best, upright, _ARC_CAUTION if over_an_arc else 1.0):
+            best = upright
+        is_same = abs(best.fit.axis - where.axis) < _SAME_AXIS
+        if not (_leads(best, start) and is_same and (best.fit.shows_axis or not where.tilt)):
+            return None
+        before, after = self.tried([moving, replace(moving, roll=best.task.roll)])
+        is_vetoed = before.is_above_noise and after.fit.agreement < before.fit.agreement - _ALIKE
+        return None if is_vetoed and not (where.roll and over_an_arc) else best
+
+    def whole_ends_differ(self, best: Attempt) -> bool:
+        """Whether a half turn's ends show another axis with their mean, as beside a thin foil."""
+        [whole] = self.tried([replace(best.task, axis=best.fit.axis, whole=True)])
+        return whole.fit.shows_axis and abs(whole.fit.axis - best.fit.axis) > _SAME_AXIS
 
     def shows_lean(self, rolled: Attempt, assumed: Attempt) -> bool:
         """Whether the roll's lead is lost if the axis leans the other way.
@@ -307,6 +334,14 @@ class Search:
     def _step(self, attempt: Attempt) -> float:
         """The degrees that part the compared phases by about half a radian."""
         return math.degrees(2 / (max(attempt.fit.steepness, 0.5) * max(self._sampling.shape)))
+
+
+def _leads(best: Attempt, other: Attempt, caution: float = 1.0) -> bool:
+    """Whether whole views surely agree better, and not just as much so about wrong axes."""
+    fit = best.fit
+    bias = _ALIKE + _WHOLE_JAGGED * (1 - fit.agreement)
+    least = max(caution * bias, fit.noise, fit.second - other.fit.second)
+    return best.is_strong and fit.agreement - other.fit.agreement > least
 
 
 def _highest(attempts: list[Attempt]) -> Attempt:
