@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
+import nearhit
 from nearhit import NearhitError
 from nearhit.alignment.plan import Plan
 from nearhit.alignment.search import find_shifts
@@ -15,6 +16,7 @@ from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.simulation.phantoms import volume_phantom
 from nearhit.lamino.simulation.projector import Kind, shapes
 from nearhit.lamino.simulation.scan import Simulation, Simulator
+from nearhit.lamino.simulation.scan_file import write_scan
 from nearhit.lamino.solver.survey import survey
 from nearhit.stages.roll import upright
 from nearhit.stages.shifts import moved
@@ -30,8 +32,12 @@ def found(simulator, frames=None):
         slices=simulator.slices, grid=survey(frames[::8], tilt).grid,
     )  # fmt: skip
     copies = (np.array([binned_by(frames[at], plan.factor) for at in b]) for b in plan.batches())
+
+    def cut(window, views):
+        return np.array([window.of(frames[at]) for at in views])
+
     with ThreadPoolExecutor(1) as pool:
-        result = find_shifts(plan, g, copies, pool, knows_axis=False, knows_roll=False)
+        result = find_shifts(plan, g, copies, pool, cut=cut, knows_axis=False, knows_roll=False)
     return result, plan.memory(g)
 
 
@@ -64,6 +70,13 @@ def test_the_wobble_of_an_untilted_wide_sample_is_found():
     wide = {"phantom": "particles", "tilt": 0.0, "slices": 100, "sample_width": 1.5, "jitter": 2.0}
     simulator = Simulator(Simulation(**BOARD | wide))
     assert np.std(found(simulator)[0].shifts - simulator.shifts) < 0.2
+
+
+@pytest.mark.parametrize(("phantom", "arc"), [("tissue", 360.0), ("board", 180.0)])
+def test_its_rise_and_fall_are(phantom, arc):
+    wide = {"phantom": phantom, "tilt": 0.0, "slices": 100, "sample_width": 1.5, "jitter": 2.0}
+    simulator = Simulator(Simulation(**BOARD | wide, arc=arc))
+    assert np.std(found(simulator)[0].shifts[:, 1] - simulator.shifts[:, 1]) < 0.2
 
 
 def test_shifts_are_those_on_a_rolled_detector():
@@ -111,10 +124,23 @@ def mesh(jitter, pitch=9.0, reach=160, **changes):
     return Simulator(simulation, volume_phantom(np.concatenate(parts)))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="over 256 columns, it is binned")
 def test_a_fine_mesh_in_wide_frames_keeps_no_wobble():
     simulator = mesh(2, 12.0, 600, size=520, angles=128)
     assert np.std(found(simulator)[0].shifts - simulator.shifts) <= 0.1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its rays leave a window's grid")
+def test_nor_does_one_under_a_slight_tilt():
+    simulator = mesh(1, 13.0, 500, size=300, angles=64, tilt=10.0)
+    assert np.std(found(simulator)[0].shifts - simulator.shifts) <= 0.1
+
+
+def test_a_team_aligns_such_a_mesh_too(tmp_path):
+    simulator = mesh(2, 12.0, 400, size=520, angles=96, height=40, tilt=25.0)
+    write_scan(simulator, scan := tmp_path / "scan.h5")
+    job = {"lamino_angle": 25, "slices": 20, "iterations": 1, "nodes": 2, "no_checks": True}
+    nearhit.reconstruct(scan, out=tmp_path / "v.h5", align=True, rotation_axis=260, **job)
+    assert np.std(np.loadtxt(tmp_path / "v.shifts.txt")[:, -2:] - simulator.shifts) <= 0.1
 
 
 @pytest.mark.parametrize("pitch", [10.0, 12.0, 13.0, 15.0])

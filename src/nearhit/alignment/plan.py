@@ -2,9 +2,10 @@
 
 import math
 
+import msgspec
 import numpy as np
 
-from nearhit.checks.geometry.sampling import choose_views
+from nearhit.checks.geometry.sampling import binned_by, choose_views
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import Geometry, fast_length, field_width, make_geometry
 from nearhit.lamino.operators.planes import Planes
@@ -16,6 +17,44 @@ _HALVED = 128  # columns, from which half the resolution is far quicker, and as 
 _FEWEST_COLUMNS, _FEWEST_ROWS = 20, 6  # of the coarsest copy
 _SPARE_SLICES = 2  # binning and smoothing thicken the sample
 _WIDEST = 5 / 3  # detector widths, of a grid that grows to hold all that is in view
+_WINDOW_COLUMNS, _WINDOW_ROWS = 128, (32, 64)
+_MOST_TRAVEL, _WINDOW_SIGHT = 90, 200
+"""A window's pixels: how far a ray may go sideways in the slab, and how far its rows may see."""
+
+
+class Window(msgspec.Struct, frozen=True):
+    """A part of the frames, with less binning than the copies have."""
+
+    factor: int
+    rows: int
+    top: int = 0
+    left: int = 0
+
+    @property
+    def shape(self) -> tuple[int, int]:
+        return self.rows, _WINDOW_COLUMNS
+
+    def of(self, frame: np.ndarray) -> np.ndarray:
+        rows, columns = (self.factor * size for size in self.shape)
+        return binned_by(frame[self.top :, self.left :][:rows, :columns], self.factor)
+
+    def around_axis(self, scan: Geometry) -> "tuple[Window, Geometry] | None":
+        """It and its geometry where the axis crosses the slab, if it fits there."""
+        f, below = self.factor, round(scan.z_offset * math.cos(scan.tilt))
+        axis = scan.axis - below * math.tan(scan.roll)
+        top = scan.height // 2 + below - f * self.rows // 2
+        left = round(axis) - f * _WINDOW_COLUMNS // 2
+        spare = scan.height - top - f * self.rows, scan.width - left - f * _WINDOW_COLUMNS
+        if min(top, left, *spare) < 0:
+            return None
+        return Window(f, self.rows, top, left), self.geometry(scan, (axis - left + 0.5) / f - 0.5)
+
+    def geometry(self, scan: Geometry, axis: float | None = None) -> Geometry:
+        tilt = math.degrees(scan.tilt)
+        return make_geometry(
+            scan.angles, tilt, *self.shape, axis, math.ceil(scan.nz / self.factor),
+            grid=wide_grid(_WINDOW_COLUMNS, tilt), roll_degrees=math.degrees(scan.roll),
+        )  # fmt: skip
 
 
 def can_align(scan: Geometry) -> bool:
@@ -78,9 +117,25 @@ class Plan:
             far_side=True,
         )  # fmt: skip
 
+    def window(self, scan: Geometry) -> Window | None:
+        """One with at most half the copies' binning, whose rays stay within its own grid."""
+        if not scan.tilt:
+            return None
+        travel = scan.nz / abs(math.tan(scan.tilt))
+        factor, (fewest, most) = math.ceil(travel / _MOST_TRAVEL), _WINDOW_ROWS
+        rows = round((_WINDOW_SIGHT - travel / factor) * abs(math.sin(scan.tilt)))
+        rows = min(rows, most, scan.height // factor)
+        fits = rows >= fewest and factor * _WINDOW_COLUMNS <= scan.width
+        return Window(factor, rows) if fits and 2 * factor <= self.factor else None
+
     def memory(self, scan: Geometry, threads: int = 1) -> int:
         """The bytes that finding the shifts takes."""
-        g = self.geometry(scan, 1)
+        copies = [self.geometry(scan, 1)]
+        if window := self.window(scan):
+            copies.append(Plan(self.angles, *window.shape).geometry(window.geometry(scan), 1))
+        return max(self._memory(each, threads) for each in copies)
+
+    def _memory(self, g: Geometry, threads: int) -> int:
         views, plane = len(self.views), 8 * g.n**2
         frames = 4 * views * (7 * g.height * g.width + 2 * g.padded_height * g.padded_width)
         spectra = 5 * 8 * g.planes * views * g.padded_width

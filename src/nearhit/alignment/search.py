@@ -13,14 +13,16 @@ import numpy as np
 from msgspec.structs import replace
 
 from nearhit.alignment.matching import RESOLUTION, Model, is_negligible
-from nearhit.alignment.plan import Plan
+from nearhit.alignment.plan import Plan, Window
 from nearhit.alignment.repeats import is_mostly_lattice
+from nearhit.alignment.rows import levelled
 from nearhit.alignment.strays import cross_checked
 from nearhit.checks.geometry.examine import Given, Verdict, examine
 from nearhit.checks.geometry.examiner import Examiner
 from nearhit.checks.geometry.sampling import Sampling, binned_by
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.rigid_moves import without_rigid_moves
+from nearhit.lamino.solver.misfit import spread
 from nearhit.parallel import parallel_map
 from nearhit.stages.chain import MOST_SHIFT
 from nearhit.stages.shifts import moved
@@ -28,6 +30,10 @@ from nearhit.stages.shifts import moved
 _SETTLED, _ROUGHLY_SETTLED = 0.004, 0.012  # pixels of a copy: the finest, and the others
 _MOST_ROUNDS, _MOST_FITS = 32, 4
 _AXIS_COLUMNS = 40  # on a copy so narrow, jitter doesn't hide the axis
+_SOME_VIEWS = 13
+
+Cut = Callable[[Window, np.ndarray], np.ndarray]
+"""Gives a window of each of these views."""
 
 
 class Found(NamedTuple):
@@ -43,6 +49,7 @@ def find_shifts(
     copies: Iterator[np.ndarray],
     pool: Executor,
     *,
+    cut: Cut | None = None,
     knows_axis: bool = True,
     knows_roll: bool = True,
     check: Callable[[], None] = lambda: None,
@@ -90,12 +97,17 @@ def find_shifts(
             start = cross_checked(frames, found, geometry, pool)
             if not (has_strays := not np.array_equal(start, found)):
                 break
+    means, across = np.empty((len(shifts), plan.shape[0])), np.sqrt(np.hanning(plan.shape[1]))
+    means[plan.views] = finest @ across.astype(np.float32)
     del finest, frames
     for views, copy in zip(plan.batches()[1:], copies, strict=True):
+        means[views] = copy @ across.astype(np.float32)
         for level, model in models.items():
             frames = _binned(copy, level, pool)
             shifts[views] = model.match(frames, plan.angles[views], shifts[views] / level) * level
 
+    if scan.wide and not scan.tilt and not _is_still(shifts / plan.enough):
+        shifts[:, 1] = levelled(means, shifts[:, 1])
     shifts = without_rigid_moves(shifts, plan.angles, scan.tilt, keep_axis=knows_axis)
     doubt = ""
     if plan.enough not in models:
@@ -108,7 +120,33 @@ def find_shifts(
         doubt = "their shifts don't settle"
     elif np.any(np.abs(shifts) > MOST_SHIFT * np.array(plan.shape[::-1])):
         doubt = "some would move by over a quarter of the frame"
-    return Found(_turned(shifts, scan.roll) * plan.factor, doubt)
+    shifts *= plan.factor
+    if cut and shifts.any() and not doubt:
+        del model, models
+        shifts = _in_a_window(plan, scan, cut, shifts, pool, check)
+    return Found(_turned(shifts, scan.roll), doubt)
+
+
+def _in_a_window(
+    plan: Plan, scan: Geometry, cut: Cut, shifts: np.ndarray, pool: Executor,
+    check: Callable[[], None],
+) -> np.ndarray:  # fmt: skip
+    """A mesh's shifts without the wobble that binning has given them. Others stay as they are."""
+    if not ((window := plan.window(scan)) and (placed := window.around_axis(scan))):
+        return shifts
+    window, geometry = placed
+    if not is_mostly_lattice(cut(window, spread(len(shifts), _SOME_VIEWS))):
+        return shifts
+    model = Model(Plan(plan.angles, *window.shape).geometry(geometry, 1), pool)
+    found = shifts / window.factor
+    fitted = model.fit(cut(window, plan.views), found[plan.views], _SETTLED, _MOST_ROUNDS, check)
+    if not fitted or fitted[1] > RESOLUTION:
+        return shifts
+    found[plan.views] = fitted[0]
+    for views in plan.batches()[1:]:
+        found[views] = model.match(cut(window, views), plan.angles[views], found[views])
+    change = without_rigid_moves(found * window.factor - shifts, plan.angles, scan.tilt)
+    return shifts + change if np.abs(change).max() < plan.factor else shifts
 
 
 def _is_still(shifts: np.ndarray) -> bool:

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 from numpy.typing import ArrayLike
 
-from nearhit.alignment.plan import Plan
+from nearhit.alignment.plan import Plan, Window
 from nearhit.arrays.geometry import Geometry
 from nearhit.blas import one_blas_thread
 from nearhit.checking import BadArgument, finite_array, number
@@ -107,7 +107,12 @@ def shifts_left(frames: Frames) -> np.ndarray:
 
     with one_blas_thread(), ThreadPoolExecutor(machine_cores()) as pool:
         copies = (np.array(parallel_map(shrink, views.tolist(), pool)) for views in plan.batches())
-        shifts, doubt = search.find_shifts(plan, scan, copies, pool)
+
+        def cut(window: Window, views: np.ndarray) -> np.ndarray:
+            parts = parallel_map(lambda at: window.of(frames[at]).copy(), views.tolist(), pool)
+            return np.array(parts)
+
+        shifts, doubt = search.find_shifts(plan, scan, copies, pool, cut=cut)
     if doubt:
         raise NearhitError(f"the views can't be aligned: {doubt}. Check the geometry")
     return shifts

@@ -7,16 +7,16 @@ either stops with what is wrong, or goes on with the axis and roll that were set
 """
 
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from itertools import count
-from typing import cast
+from typing import Any, cast
 
 import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from nearhit.alignment.plan import Plan
+from nearhit.alignment.plan import Plan, Window
 from nearhit.checks.geometry.examiner import Examiner, Task
 from nearhit.checks.geometry.sampling import Sampling, binned_by
 from nearhit.cluster.handle import Cluster, Member
@@ -35,6 +35,7 @@ from nearhit.team.mesh import Mesh, Tag
 
 _COPY, _TASKS, _RESULTS = "small copy", "examine", "examined"
 _MOST_EXAMINERS = 8
+_CUT: Any = tuple[Window, list[int]] | None
 
 
 class Examination:
@@ -125,11 +126,23 @@ class Examination:
                 self._mesh.barrier()  # until the leader has room for them
                 yield self._collect(views, mine, range(1))
 
+        def cut_together(asked: tuple[Window, list[int]] | None) -> np.ndarray | None:
+            if not (asked := self._mesh.share(asked, _CUT)):
+                return None
+            window, views = asked[0], np.array(asked[1])
+            mine = self._read(views, window.shape, window.of, files, chain)
+            return self._collect(views, mine, range(1))
+
+        def cut(window: Window, views: np.ndarray) -> np.ndarray:
+            return cast(np.ndarray, cut_together((window, views.tolist())))
+
         if self._mesh.rank:
             deque(copies(), maxlen=0)
         else:
             with ThreadPoolExecutor(self._threads, "examine") as pool:
-                shifts = settling.align(spec, plan, copies(), pool, self._mesh.check)
+                shifts = settling.align(spec, plan, copies(), cut, pool, self._mesh.check)
+        while cut_together(None) is not None:  # until the leader asks for no more
+            pass
         return cast(ShiftTable, self._mesh.share(shifts, ShiftTable))
 
     def _examine(
@@ -167,16 +180,25 @@ class Examination:
 
     def _shrink(self, views: np.ndarray, factor: int, files: Files, chain: Chain) -> np.ndarray:
         """Collective. This node's share of these views, binned."""
-        g, preparer = self._asked.problem.geometry, files.preparer()
+        g = self._asked.problem.geometry
+        shape = g.height // factor, g.width // factor
+        return self._read(views, shape, lambda frame: binned_by(frame, factor), files, chain)
+
+    def _read(
+        self, views: np.ndarray, shape: tuple[int, int], keep: Callable[[np.ndarray], np.ndarray],
+        files: Files, chain: Chain,
+    ) -> np.ndarray:  # fmt: skip
+        """Collective. What to `keep` of each view in this node's share."""
+        preparer = files.preparer()
         mine = views[self._shares(views)[self._mesh.rank]].tolist()
-        small = np.empty((len(mine), g.height // factor, g.width // factor), np.float32)
+        small = np.empty((len(mine), *shape), np.float32)
         if not mine:
             return small
         with files.frames() as frames:
 
             def shrink(at: int) -> None:
                 self._mesh.check()
-                small[at] = binned_by(preparer.view(frames, mine[at], chain), factor)
+                small[at] = keep(preparer.view(frames, mine[at], chain))
 
             parallel_map(shrink, range(len(mine)), self._threads)
         return small

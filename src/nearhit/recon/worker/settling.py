@@ -6,7 +6,7 @@ from concurrent.futures import Executor
 import numpy as np
 from msgspec.structs import replace
 
-from nearhit.alignment.plan import Plan
+from nearhit.alignment.plan import Plan, Window
 from nearhit.checks.geometry.examine import Given, examine
 from nearhit.checks.geometry.examiner import Ask
 from nearhit.checks.geometry.finding import Finding
@@ -31,6 +31,7 @@ def align(
     spec: JobSpec,
     plan: Plan,
     copies: Iterator[np.ndarray],
+    cut: Callable[[Window, np.ndarray], np.ndarray],
     pool: Executor,
     check: Callable[[], None],
 ) -> ShiftTable:
@@ -39,7 +40,9 @@ def align(
 
     asked, g = spec.request, spec.problem.geometry
     axis, roll = asked.axis is not None, asked.roll is not None
-    found = find_shifts(plan, g, copies, pool, knows_axis=axis, knows_roll=roll, check=check)
+    found = find_shifts(
+        plan, g, copies, pool, cut=cut, knows_axis=axis, knows_roll=roll, check=check
+    )
     if found.doubt and asked.checks:
         raise NearhitError(
             f"the views can't be aligned: {found.doubt}. Check --lamino-angle and --slices, give "

@@ -1,0 +1,34 @@
+---
+topic: Bugs
+summary: A thin mesh is aligned again in a window with less binning, and a wide untilted sample's heights by its rows
+---
+
+# `--align` left a slow wobble in large meshes and wide untilted samples
+
+**Found by** [our own measurements](aligning-meshes-and-noise.md), and counted as wrong answers in an independent review, run by a model. Both are partly mended. Errors are in pixels.
+
+## Meshes of over 256 columns
+
+**Cause.** The copies are binned, which folds a lattice's harmonics into false patterns.
+**Fix.** If the middle of the frames is mostly a lattice, its 128 columns are fitted again with at most half the binning, from the shifts that were found.
+
+| A ray's sideways path in the slab | Meshes | Binned copies | Then an unbinned window |
+|---|---|---|---|
+| Up to 55 pixels | 4 | 0.03 to 0.19 | 0.02 to 0.03 |
+| 86 | 2 | 0.21, 0.89 | 0.16, 0.10 |
+| 110 to 210 | 5 | 0.03 to 0.27 | 0.10 to 0.29 |
+
+So the window is binned until that path is 90 of its pixels, and has only the rows whose rays stay near its grid. Thick meshes and slight tilts get none, and stay **open**.
+A whole second search on the moved frames failed: it took the slow rest for a steady stage, or strayed by 3.8.
+**Cost.** 2 to 12 s on one core, and a second reading of the scan, for meshes only.
+
+## Wide untilted samples
+
+**Cause.** Only opposite views share detail, so the volume follows even harmonics of the rise, and odd ones of the sideways shift.
+**Fix.** A row keeps most of its mean, so the heights are fitted to the rows' means, if that halves their misfit. Under 1 or 2 pixels of jitter, 8 fresh scans went from 0.74–1.39 to 0.03–0.24.
+Of 8 with less jitter or 100 photons, 3 gained and 5 were unchanged.
+
+**Open: the sideways wobble.** An odd harmonic only changes phases in each slice's spectrum, so the views are exactly those of another wide sample. Only a prior can tell.
+We matched the views to the shadows of a backprojection's signed square, for 21 rounds. That took 1.2 to 0.15–0.62 in samples of 1.5 widths, but hardly helped at 3 widths, and gave steady scans 0.15 to 0.73. The run still gives its note.
+
+**Tests.** `tests/lamino/test_alignment.py`, with expected failures for what is open.
