@@ -11,5 +11,5 @@ summary: A region is cut from the whole solve, unless an approximation is asked 
   and the whole solve's own exterior 1 to 3%: 80 iterations don't converge in the missing cone, and a small grid takes another path there.
 - **Fix:** `--region` solves the whole volume and crops it. The two small solves are kept for those who pass `--approximate-region`, whose help gives the error.
   A job that began as an approximation resumes as one, and says so.
-- **Cost:** A region takes the whole volume's time and memory, up to five times as much.
-- **Tests:** `test_a_region_is_within_a_hundredth_of_the_whole_volume` and the next, in `tests/recon/test_region.py`.
+- **Cost:** A region takes the whole volume's time and memory, up to five times as much. A job that no longer fits is told of the option.
+- **Tests:** `test_a_region_is_that_part_of_the_whole_volume` and the next, in `tests/recon/test_region.py`.

@@ -210,29 +210,47 @@ def test_a_volume_that_cannot_be_used_is_refused(scan, tmp_path, values, labels,
 
 
 @pytest.mark.parametrize("wrong", ["another sample", "mirrored", "other units"])
-def test_a_volume_that_the_scan_does_not_show_is_refused(scan, first, tmp_path, wrong):
+def test_a_volume_that_the_scan_does_not_show_is_not_used(scan, first, tmp_path, wrong):
     values = {"mirrored": read(first)[:, ::-1], "other units": 1000 * read(first)}
     with h5py.File(start := tmp_path / "start.h5", "w") as file:
         file["exchange/data"] = values.get(wrong, read(first))
     if wrong == "another sample":
         simulate(scan := tmp_path / "other.h5", seed=5)
-    with pytest.raises(nearhit.NearhitError, match="another sample, geometry or unit"):
-        solve(scan, tmp_path / "v.h5", initial=start, nodes=2, **WARM)
-    assert not (tmp_path / "v.h5").exists()
+    volume, report = solve(scan, tmp_path / "v.h5", initial=start, nodes=2, **WARM)
+    assert "another sample" in "".join(report.notices)
+    assert distance(volume, solve(scan, tmp_path / "cold.h5", nodes=1, **WARM)[0]) < 1e-5
+
+
+@pytest.mark.parametrize("step", [0, 2])
+def test_nor_after_a_recovery(first, tmp_path, monkeypatch, step):
+    simulate(scan := tmp_path / "other.h5", seed=5)
+    cold, _ = solve(scan, tmp_path / "cold.h5", nodes=1, **WARM)
+    hooks.use(monkeypatch, tmp_path, "offloaded", fail=[step])
+    volume, report = solve(scan, tmp_path / "v.h5", initial=first, nodes=2, save_every=1, **WARM)
+    assert report.resumed_from and report.initial_dropped and distance(volume, cold) < 1e-5
 
 
 @pytest.mark.parametrize(
-    "made", [{"region": "9:30,20:41"}, {"binning": 1, "slices": 8}, {"reconstruction_type": "fbp"}]
+    "made",
+    [
+        {"region": "9:30,20:41"},
+        {"binning": 1, "slices": 8},
+        {"reconstruction_type": "fbp"},
+        {"rotation_axis": 33, "no_checks": True},
+    ],
 )
 def test_a_part_or_a_rough_volume_of_the_sample_is_accepted(scan, tmp_path, made):
     solve(scan, start := tmp_path / "start.h5", nodes=1, **made)
-    solve(scan, tmp_path / "v.h5", initial=start, nodes=1, **WARM)
+    assert not solve(scan, tmp_path / "v.h5", initial=start, nodes=1, **WARM)[1].initial_dropped
 
 
-def test_a_volume_of_fewer_slices_is_refused_under_a_tilt(scan, first, tmp_path):
-    with pytest.raises(nearhit.NearhitError, match="only 16 of the 24 slices"):
-        solve(scan, tmp_path / "v.h5", initial=first, slices=24, nodes=1, **WARM)
-    solve(scan, tmp_path / "v.h5", initial=first, slices=24, nodes=1, no_checks=True, **WARM)
+@pytest.mark.parametrize("mistake", [{"slices": 8}, {"lamino_angle": 50}])
+def test_a_volume_of_a_mistaken_geometry_leaves_no_false_densities(tmp_path, mistake):
+    simulate(scan := tmp_path / "scan.h5", phantom="tissue", tilt=45)
+    job = {"lamino_angle": 45, "nodes": 1, "iterations": 30}
+    solve(scan, start := tmp_path / "first.h5", no_checks=True, **job | mistake)
+    warm, _ = solve(scan, tmp_path / "warm.h5", initial=start, **job)
+    assert distance(warm, solve(scan, tmp_path / "cold.h5", **job)[0]) < 0.03
 
 
 def test_a_backprojection_refuses_it_and_so_does_its_own_place(scan, first, tmp_path):

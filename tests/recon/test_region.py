@@ -2,7 +2,6 @@
 
 import json
 import subprocess
-from contextlib import suppress
 
 import numpy as np
 import pytest
@@ -107,9 +106,10 @@ def test_a_region_starts_from_the_whole_volume_and_another_from_it(wide, whole, 
     assert distance(volume, whole[PART]) < 0.05
 
 
-def test_a_region_is_within_a_hundredth_of_the_whole_volume(wide, whole, tmp_path):
-    volume, _ = solve(wide, tmp_path / "v.h5", region=REGION, iterations=80, no_cache=True)
-    assert distance(volume, whole[PART]) < 0.01
+def test_a_region_is_that_part_of_the_whole_volume(wide, tmp_path):
+    whole, _ = solve(wide, tmp_path / "whole.h5", iterations=8, no_cache=True)
+    volume, _ = solve(wide, tmp_path / "v.h5", region=REGION, iterations=8, no_cache=True)
+    assert np.array_equal(volume, whole[PART])
 
 
 def test_a_job_that_began_as_an_approximation_resumes_and_says_so(
@@ -128,12 +128,12 @@ def test_a_job_that_began_as_an_approximation_resumes_and_says_so(
     assert "began as an approximation" in "".join(report.notices)
 
 
-def test_an_initial_volume_of_another_sample_is_refused_or_does_no_harm(wide, whole, tmp_path):
+def test_an_initial_volume_of_another_sample_does_no_harm(wide, whole, tmp_path):
     simulate(scan := tmp_path / "scan.h5", **SCAN | {"phantom": "particles", "attenuation": 0.2})
     expected, _ = solve(scan, tmp_path / "cold.h5", iterations=20)
-    with suppress(nearhit.NearhitError):
-        warm, _ = solve(scan, tmp_path / "v.h5", iterations=20, initial=wide.with_name("whole.h5"))
-        assert distance(warm, expected) < 0.1
+    start = wide.with_name("whole.h5")
+    warm, report = solve(scan, tmp_path / "v.h5", iterations=20, initial=start)
+    assert report.initial_dropped and distance(warm, expected) < 1e-5
 
 
 def test_a_standing_cluster_keeps_a_region_in_parts(wide, short, tmp_path):
@@ -217,6 +217,11 @@ def test_a_backprojection_and_a_small_scan_are_cropped_exactly(scan, tmp_path, o
 def test_a_region_that_is_none_is_refused(scan, tmp_path, options, words):
     with pytest.raises(nearhit.NearhitError, match=words):
         solve(scan, tmp_path / "v.h5", **options)
+
+
+def test_a_region_that_does_not_fit_is_told_of_the_approximation(wide, tmp_path):
+    with pytest.raises(nearhit.NearhitError, match="--approximate-region needs far less"):
+        solve(wide, tmp_path / "v.h5", region=REGION, nodes=1, memory="200M")
 
 
 def test_the_plan_of_a_region_is_a_small_part_of_the_whole_one():

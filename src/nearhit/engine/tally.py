@@ -32,6 +32,8 @@ class Tally(msgspec.Struct):
 
     They come on top of those asked for, and are numbered too.
     """
+    initial_dropped: bool = False
+    """Whether it began from zeros, since they fit the scan better than its initial volume."""
     left_cache: bool = False
     """Whether an earlier release solved a part of it without the cache."""
 

@@ -11,6 +11,8 @@ from nearhit.lamino.geometry import Geometry
 Box = tuple[slice, slice, slice]
 """Ranges of a volume's z, y and x."""
 
+_DETAIL = 9  # voxels
+
 
 class Place(msgspec.Struct, frozen=True):
     """Where a volume `[z, y, x]` lies. Lengths are in the solver's voxels."""
@@ -99,14 +101,24 @@ class OnGrid:
         self.read_per_voxel = max(place.voxel**-3, 1)
         self.covered = [_reached(place, grid, axis) for axis in range(3)]
         """The grid's z, y and x that lie within the volume."""
+        self.only_detail = False
+        """Whether to leave out the volume's broad levels."""
         spans = enumerate(written or (geometry.crop, geometry.crop), 1)
         goes_on = all(_covers(place, grid, axis, span) for axis, span in spans)
         z, y, x = (_taps(place, grid, axis, axis > 0 and goes_on) for axis in range(3))
         self._taps = z._replace(weights=z.weights / place.voxel), y, x  # values are per voxel
+
+    def drop(self) -> None:
+        """Give only zeros from now on."""
+        self._taps[0].weights[...] = 0
 
     def __call__(self, rows: slice, slices: slice) -> np.ndarray:
         (z, y, x), columns = self._taps, slice(None)
         values = self._read((z.source(slices), y.source(rows), x.source(columns)))
         for axis, span in enumerate((slices, rows, columns)):
             values = self._taps[axis].apply(values, span, axis)
+        if self.only_detail:
+            from scipy.ndimage import uniform_filter1d  # slow to import
+
+            values = values - uniform_filter1d(values, _DETAIL)
         return values.swapaxes(0, 1)

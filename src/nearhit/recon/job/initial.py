@@ -22,6 +22,8 @@ from nearhit.scans.scan import Scan
 from nearhit.scans.source import ScanSource, absolute
 from nearhit.scans.volumes.reading import Volume, open_volume
 
+_SAME_TILT = 0.5  # degrees
+
 
 class _Labels(msgspec.Struct):
     """Those of a volume's parameters that say where it lies."""
@@ -131,7 +133,9 @@ def given_initial(scan: Scan, options: Options) -> Iterator[tuple[Initial, Given
         place = _place(file, labels, scan, options)
         given = GivenInitial(file)
         content = digest(msgspec.structs.astuple(labels), place.shape, given.slice_digests)
-        yield Initial(file.path, content, file.stamp, place, file.volume.run or ""), given
+        tilt = file.volume.parameters.get("lamino_angle")
+        differs = isinstance(tilt, int | float) and abs(tilt - options.lamino_angle) > _SAME_TILT
+        yield Initial(file.path, content, file.stamp, place, file.volume.run or "", differs), given
 
 
 def _labels(file: InitialFile, scan: Scan, options: Options) -> _Labels:

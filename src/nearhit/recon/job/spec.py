@@ -28,6 +28,7 @@ from nearhit.stages.chain import Chain
 FORMAT = 4
 """A new field needs no new format if its default means what happened before it existed. A job of
 an earlier format waits for its command, so a release that reads scans differently raises it."""
+_NEARLY_ALL = 0.9  # of the slices
 _NEARLY_LEVEL = math.radians(5)
 _UNFITTED_BEAM = "; if the beam changed with no air in view to show it, pass --beam changing"
 _UNASKED_ZOOM = (
@@ -74,6 +75,7 @@ class Initial(msgspec.Struct, frozen=True):
     place: Place
     run: str
     """The one that wrote it, if that is known."""
+    has_other_tilt: bool = False
 
 
 class Request(msgspec.Struct, frozen=True):
@@ -195,10 +197,15 @@ class JobSpec(msgspec.Struct, frozen=True):
 
     def start(self, place: Place, read: Callable[[Box], np.ndarray]) -> OnGrid:
         """A volume that lies at `place`, on the `solved` grid."""
-        if not (zoom := self.zoom):
-            return OnGrid(self.problem.geometry, place, read, self.crop)
-        (z, down, across), (x, y) = place.first, zoom.centre(self.problem.geometry)
-        return OnGrid(zoom.fine, replace(place, first=(z, down + y, across - x)), read, self.crop)
+        if zoom := self.zoom:
+            (z, down, across), (x, y) = place.first, zoom.centre(self.problem.geometry)
+            place = replace(place, first=(z, down + y, across - x))
+        start = OnGrid(g := self.solved.geometry, place, read, self.crop)
+        # A tilted scan hardly moves the mass that too few slices or another tilt have misplaced.
+        is_thinner = len(start.covered[0]) < _NEARLY_ALL * (g.nz - 2 * g.rim) - 1
+        has_other_tilt = bool(self.initial and self.initial.has_other_tilt)
+        start.only_detail = bool(g.tilt) and (is_thinner or has_other_tilt)
+        return start
 
     def _choose_geometry(self, settled: Settled) -> Geometry:
         g, tilt = self.problem.geometry, self.request.tilt
@@ -258,6 +265,14 @@ class JobSpec(msgspec.Struct, frozen=True):
             "the sample is wider than the detector's view, and under 5° of tilt the scan hardly "
             "shows how wide, so the volume's mean density is an estimate"
         ) + _UNFITTED_BEAM * (not self.source.beam and abs(self.request.tilt) < LEAST_FITTED_TILT)
+
+    @property
+    def region_advice(self) -> str:
+        """What to add if it is refused for its size."""
+        g, region = self.problem.geometry, self.request.region
+        if not region or self.request.may_zoom or self.problem.direct or why_whole(g, region):
+            return ""
+        return " --approximate-region needs far less, but is 2 to 14% off."
 
     @property
     def region_notice(self) -> str:

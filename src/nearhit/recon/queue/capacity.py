@@ -283,7 +283,8 @@ def check_nodes(
         is_open = spec.request.roll is None and not spec.settled
         least = needs_of(spec, team, any_roll=is_open).least_memory
         more = f" If the nodes find a roll, it may need {size_text(least)}."
-        raise NearhitError(f"{refusal}{more * (least > needs.least_memory)}") from None
+        more *= least > needs.least_memory
+        raise NearhitError(f"{refusal}{more}{spec.region_advice}") from None
     if not resumes:  # or else its own files take up the space
         _check_disks(cluster, spec, team, limit, copies, others)
     notice = (
@@ -359,6 +360,7 @@ def _check_disks(
     raise NearhitError(
         f"this job needs {size_text(disk.needed)} on {disk.name}, which has {size_text(disk.free)} "
         f"free. {', '.join(ways)}, or raise --binning by 1, which needs about an eighth."
+        + spec.region_advice
     )
 
 

@@ -45,7 +45,7 @@ from nearhit.recon.start import inherited, narrow_saves
 from nearhit.recon.start.coarse_solve import cast_shadows
 from nearhit.recon.start.data_term import compute_data_term
 from nearhit.recon.start.fresh_memory import touch_snapshot, touch_state
-from nearhit.recon.start.initial_check import check_initial
+from nearhit.recon.start.initial_check import is_worse_than_zeros
 from nearhit.recon.start.kept_start import KeptStart
 from nearhit.recon.worker import device_errors, outside, unrecorded
 from nearhit.recon.worker.cache_claim import claiming
@@ -202,10 +202,12 @@ class Epoch:
             read = stack.enter_context(self._files.initial(initial))
             engine.start_from(start := self._spec.start(initial.place, read))
             if not engine.iteration:
+                if self._spec.request.checks and is_worse_than_zeros(engine, backend, start):
+                    start.drop()
+                    engine.start_from(start)
+                    engine.tally.initial_dropped = True
                 self._keep_start().take()
                 self._saving.forget_data_term()
-                if self._spec.request.checks:
-                    check_initial(engine, backend, start, initial.path)
         if self._kept_start:
             engine.start_from(self._kept_start)
 

@@ -35,6 +35,10 @@ from nearhit.team.mesh import Mesh
 _RETRY_SECONDS = 0.5
 _VERDICT_SECONDS = 5.0
 """On top of the time after which a leader that alone lacks the registry is replaced."""
+_INITIAL_DROPPED = (
+    "the solve began from zeros, which fit the scan better than --initial: that volume is of "
+    "another sample, geometry, filter or unit. If you lowered --iterations, solve again with all 80"
+)
 _DOUBTED_BEFORE = "the nodes that wrote it found that it contradicts the scan, and were then lost"
 _Usage = tuple[int, int, dict[str, str]]
 """A worker's peak memory, the bytes that it sent, and the files that it keeps with their doubts."""
@@ -152,7 +156,7 @@ class Finishing:
         with suppress(RegistryUnavailable):
             beam = self.findings.beam.get() if spec.known_beam else None
         notices = [saving.notice, spec.density_notice, beam, notice, self.backend.notice]
-        notices.append(spec.region_notice)
+        notices += [spec.region_notice, _INITIAL_DROPPED * tally.initial_dropped]
         if not self.backend.steps_on_host:
             notices.append(device_errors.notice(self.findings, self.record))
         return RunReport(
