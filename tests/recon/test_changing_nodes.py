@@ -1,6 +1,7 @@
 """Real nodes that are drained, replaced and started one by one, each with a disk of its own."""
 
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -124,6 +125,8 @@ def test_a_command_names_replaced_holders_and_only_restart_gives_up_their_save(
     scan, nodes, gate, monkeypatch, disks
 ):
     def replace_both_holders(progress):
+        if progress.state == "waiting":  # which is no silence, however long it lasts
+            patch.setattr(watching, "SILENCE", 20)
         if progress.saved_iteration and "a" in nodes.running:
             for name in "ac":  # or the second would hand its copies on
                 nodes.running[name].send_signal(signal.SIGSTOP)
@@ -134,7 +137,7 @@ def test_a_command_names_replaced_holders_and_only_restart_gives_up_their_save(
     options |= {"out": nodes.folder / "v.h5", "cluster": nodes.cluster.spec}
     nodes.start("abcd")
     with gate.shut(8), monkeypatch.context() as patch:
-        patch.setattr(watching, "FOR_HOLDERS", 2)
+        patch.setattr(watching, "FOR_HOLDERS", 25 if disks == "found" else 2)
         with pytest.raises(nearhit.NearhitError, match=r"on (a and c|c and a).*--restart"):
             nearhit.reconstruct(scan, progress=replace_both_holders, **options)
     assert (nodes.record().status, nodes.saved()) == ("running", 5)
@@ -200,7 +203,8 @@ def test_late_nodes_bring_the_save_of_a_job_that_the_registry_lost(
             recon.kill()
             recon = nodes.recon(scan, *words)
         wait_for(lambda: nodes.saved() >= 30, "the further save")
-    assert "30" in recon.communicate(timeout=120)[0] and recon.returncode == 0
+    said = " ".join(recon.communicate(timeout=120)[0].split())
+    assert re.search(r"resumed from iteration (\d+, )*30\b", said) and recon.returncode == 0, said
     wait_for(lambda: not nodes.copies(), "both runs' saves to go")
     assert not [*nodes.folder.glob(".*.partial")]
 

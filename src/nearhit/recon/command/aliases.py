@@ -42,20 +42,28 @@ def restore(cluster: Cluster, asked: Asked, lost: Iterable[str]) -> bool:
     return restored
 
 
-def check_none_is_stranded(cluster: Cluster, options: Options, lost: Iterable[str]) -> None:
-    """Don't begin again beside a save for this output that only its lost record could explain."""
-    is_own_folder = not (options.cluster or options.work_dir)
+def stranded(cluster: Cluster, options: Options, lost: Iterable[str]) -> list[str]:
+    """Saved runs for this output that only their lost records could explain.
+
+    Only `--restart` may begin again beside one, and then gives it up.
+    """
+    is_own_folder, found = not (options.cluster or options.work_dir), []
     volumes = [VolumeSpec(path, kind, (0, 0, 0)) for path, kind in outputs(options)]
     for job in sorted(lost):
         disks = Recall(cluster, job, solving_nodes(cluster))
         for run in disks.runs:
             saved = disks.furthest_unexplained(run)
-            if saved and (is_own_folder or any(staging.was_begun(v, run) for v in volumes)):
+            if not (saved and (is_own_folder or any(staging.was_begun(v, run) for v in volumes))):
+                continue
+            if not options.restart:
                 raise NearhitError(
                     f"an earlier release saved iteration {saved} of job {job} for {options.out}, "
                     f"but the registry of {cluster.spec} has lost what it solves. Restore the "
-                    "registry from any backup that lists the job, or pass --restart to begin again"
+                    "registry from any backup that lists the job, or pass --restart to delete "
+                    "that save and begin again"
                 )
+            found.append(run)
+    return found
 
 
 def restore_spec(cluster: Cluster, asked: Asked, disks: Recall, run: str) -> None:

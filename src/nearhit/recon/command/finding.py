@@ -1,5 +1,6 @@
 """What the registry and the nodes' disks hold of the job that a command asks for."""
 
+from collections.abc import Sequence
 from contextlib import suppress
 from importlib.metadata import version
 from typing import NamedTuple
@@ -39,6 +40,8 @@ class Found(NamedTuple):
     """An earlier command's volumes, whose drafts this one has no use for."""
     report: RunReport | None = None
     """If the step is to report."""
+    stranded: Sequence[str] = ()
+    """Runs without a record, which `--restart` gives up."""
 
     @property
     def resumed(self) -> JobRecord | None:
@@ -46,7 +49,9 @@ class Found(NamedTuple):
 
 
 def find_run(cluster: Cluster, asked: Asked, new: NewJob, options: Options) -> Found:
-    job, record, disks = _read(cluster, asked, options)
+    job, record, disks = _read(cluster, asked)
+    lost = () if record else disks.other_jobs - list_jobs(cluster.registry).keys()
+    stranded = aliases.stranded(cluster, options, lost)
     job_records, earlier, stored = JobRecords(cluster.registry, job), list[VolumeSpec](), None
     is_collected = bool(record and record.status == "done" and job_records.collected(record).peek())
     step = decisions.next_step(record, options.restart, is_collected)
@@ -73,10 +78,11 @@ def find_run(cluster: Cluster, asked: Asked, new: NewJob, options: Options) -> F
             return found._replace(report=report)
     spec = asked.placed(new.spec_for(solving_nodes(cluster)), job)
     step = Step.BEGIN if step is Step.REPORT else step
-    return Found(job, spec, disks, record, step, decisions.superseded(earlier, spec.volumes))
+    superseded = decisions.superseded(earlier, spec.volumes)
+    return Found(job, spec, disks, record, step, superseded, stranded=stranded)
 
 
-def _read(cluster: Cluster, asked: Asked, options: Options) -> tuple[str, JobRecord | None, Recall]:
+def _read(cluster: Cluster, asked: Asked) -> tuple[str, JobRecord | None, Recall]:
     """The job's record is brought up to the save that the disks hold, if the registry lost that."""
     job = asked.find(records := list_jobs(cluster.registry))
     disks = Recall(cluster, job, solving_nodes(cluster))
@@ -88,8 +94,6 @@ def _read(cluster: Cluster, asked: Asked, options: Options) -> tuple[str, JobRec
     if run:
         aliases.restore_spec(cluster, asked, disks, run)
         record = disks.adopt(run, record)
-    elif not (record or options.restart):
-        aliases.check_none_is_stranded(cluster, options, disks.other_jobs - records.keys())
     return job, record and note_if_finished(cluster, record), disks
 
 

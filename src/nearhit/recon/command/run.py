@@ -54,6 +54,7 @@ class Run:
         most = self.spec.most_nodes
         self._most_nodes = min(options.nodes or most, most)
         self._run, self._has_prepared = "", False
+        self._stranded = found.stranded
         self._late_disks = LateDisks(cluster, self.job, found.disks)
 
     def nodes(self) -> list[Member]:
@@ -147,6 +148,10 @@ class Run:
             conflicts.check_none_will_replace(self._cluster, self._options, but=self.job)
         if seen and self._options.restart:
             endings.cancel(self._cluster, self.job, seen.run)
+        for run in self._stranded:
+            delete_saves(self._cluster, run, finished=True)
+            for volume in self.spec.gathered:
+                staging.abandon_all(target_of(volume).parent, run)
         migration.hold(self._cluster.registry, self.job)
         self._job_records.ended.post(None)
         self._job_records.progress.post(Progress(self.job, self.spec.problem.iterations))

@@ -70,7 +70,7 @@ def discard(cluster: Cluster, job: str, run: str | None = None) -> None:
 
 
 def delete_saves(cluster: Cluster, run: str, finished: bool = False) -> None:
-    """Of a run whose record allows it, or that the caller has seen to be `finished`."""
+    """Of a run whose record allows it, or that the caller knows to be `finished` or given up."""
     peers = Peers(cluster.secret, run, None)
     peers.broadcast(protocol.Sweep(finished), live_disks(cluster.members()))
     delete_in_folder(cluster, run)
