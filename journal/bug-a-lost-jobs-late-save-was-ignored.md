@@ -9,7 +9,8 @@ summary: A command takes the further save of a run that the registry lost, thoug
 - **How it showed:** The registry was restored from a backup older than the job, and the command was run again before the save's holders were up. A new run began, and no later command took the save of iteration 5200.
 - **Cause:** A command took an unknown run only if its epoch was later than the record's, and the new run's epoch is soon as late.
 - **Fix:** It also takes a whole save that is ahead of the job's first run, unless the registry has forgotten a job of that epoch on purpose.
-- **Without a new command:** A waiting command asks each node that comes for its runs of the job. If one is whole and ahead, it looks for its job again, as a new command would. That also holds for a job that had finished once before, but not after `--restart` or a cancel. When the job finishes, the other runs' packs and drafts are deleted.
+- **Without a new command:** A waiting command asks each node that comes for its runs of the job. If one is whole, ahead and has the same specification, one swap makes it the running job's. That also holds for a job that had finished once before, but not after `--restart` or a cancel. When the job finishes or is cancelled, the other runs' packs and drafts are deleted.
+- **A first version** looked for the job again, as a new command would. A model's retest showed that this revived a job that was cancelled meanwhile, failed a second command, and needed the scan.
 - **What can't be done:** To wait instead of beginning. While all holders are down, the job looks like any new one, which must start beside dead nodes. And a worker can't change the run, whose specification and drafts a command makes. So with no command attached, the lesser run goes on, and the further save stays for the next command.
 - **A moved work folder** whose registry was lost too began again, since its job's id had changed. An independent test, which a model ran, found the same of a large scan that was copied. Receipts are now matched by the scan and the options as well.
 - **Cost:** A waiting command reads the roster every 2 s.

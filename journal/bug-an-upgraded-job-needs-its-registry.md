@@ -13,6 +13,8 @@ summary: A job that an earlier release began started again if its registry was l
 - **No resume is safe** with a registry that is lost before this release has run the job once. Earlier releases wrote no receipts. The data term could prove the frames and the geometry,
   but only the lost specification held the noise that set the strength of TV, which this release measures differently. Going on could give a volume that neither release would.
   So the command stops, names the save, and asks for the registry or `--restart`. It knows that the save is for its output by the work folder, or by the run's folder of drafts.
+  At first `--restart` left that save, so it stopped every later job too, as a model's retest found. It now deletes it.
+  To see whether the specification could be made again, we compared today's with 0.3.0's for five scans. Two agreed, and two had other corrections. One, with solder, had the same geometry and corrections but 6.7% stronger TV, which the job's id doesn't cover.
 - **Cost:** Such a job's receipts grow by its specification, about 35 bytes for each angle.
 - **Tests:** `test_an_upgraded_job_resumes_without_its_registry`, `test_one_that_loses_it_before_the_upgrade_stops_and_keeps_its_save` and `test_so_it_does_if_it_then_loses_its_registry`.
 

@@ -1,11 +1,15 @@
 """A job whose save is out of reach waits or stops, and never gives the save up."""
 
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
+from nearhit.cluster.handle import Cluster
 from nearhit.cluster.membership.member import Member
+from nearhit.recon.agent import stuck_jobs
+from nearhit.recon.job.records import AWAITING_HOLDERS, JobRecords, Progress
 from nearhit.recon.worker import absent_save
 from nearhit.recon.worker.election import LOST_AFTER, LastResort
 from tests.recon.simulated_elections import World
@@ -66,3 +70,16 @@ def test_it_waits_however_late_the_holder_is():
         assert (len(world.raised_at), world.record.status) == (1, "running"), seed
         world.start(holder, 1)
         assert world.run(20, world.works) and world.record.saved == saved, seed
+
+
+@pytest.mark.parametrize("notice", [AWAITING_HOLDERS, "too little memory"])
+def test_it_soon_gives_its_room_to_a_queued_job(tmp_path, monkeypatch, notice):
+    cluster, queue = Cluster.open(tmp_path / "cluster", create=True), Mock()
+    queue.advance.return_value = [SimpleNamespace(job="job", reservation=True)]
+    monkeypatch.setattr(stuck_jobs, "Queue", lambda _: queue)
+    stuck, progress = stuck_jobs.StuckJobs(cluster), JobRecords(cluster.registry, "job").progress
+    for now in 1, 35:
+        monkeypatch.setattr(stuck_jobs, "awake", lambda now=now: now)
+        progress.post(Progress("job", 9, "waiting", notice=notice, seconds_waited=now))
+        stuck.send_back()
+    assert queue.send_back.called == (notice == AWAITING_HOLDERS)

@@ -181,10 +181,8 @@ def test_a_team_that_began_again_goes_over_to_the_save_that_late_nodes_bring(sca
         wait_for(lambda: nodes.progress().iteration == 100, "the further save", 60)
 
 
-@pytest.mark.parametrize("runs_it_again", [True, False])
-def test_late_nodes_bring_the_save_of_a_job_that_the_registry_lost(
-    scan, nodes, gate, runs_it_again
-):
+@pytest.mark.parametrize("then", ["rerun", "wait", "cancel"])
+def test_late_nodes_bring_the_save_of_a_job_that_the_registry_lost(scan, nodes, gate, then):
     words = "--save-every", 10, "--nodes", 2, "--iterations", 60
     nodes.start("ab")
     with gate.shut(35):
@@ -199,12 +197,15 @@ def test_late_nodes_bring_the_save_of_a_job_that_the_registry_lost(
         recon = nodes.recon(scan, *words)
         wait_for(lambda: nodes.saved() == 10, "the others to begin again")
         nodes.start("ab")
-        if runs_it_again:
+        if then == "rerun":
             recon.kill()
             recon = nodes.recon(scan, *words)
         wait_for(lambda: nodes.saved() >= 30, "the further save")
+        if then == "cancel":
+            endings.cancel(nodes.cluster, job_of(nodes.record().run))
     said = " ".join(recon.communicate(timeout=120)[0].split())
-    assert re.search(r"resumed from iteration (\d+, )*30\b", said) and recon.returncode == 0, said
+    assert recon.returncode == (then == "cancel"), said
+    assert recon.returncode or re.search(r"resumed from iteration (\d+, )*30\b", said), said
     wait_for(lambda: not nodes.copies(), "both runs' saves to go")
     assert not [*nodes.folder.glob(".*.partial")]
 

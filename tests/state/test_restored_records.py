@@ -309,3 +309,15 @@ def test_another_copys_receipts_explain_its_save_too(rig, has_alias):
     for receipt in [*rig.folder.parent.glob("disks/*/state/*/*.receipt")]:
         receipt.rename(receipt.with_suffix(".hint"))
     assert recall(rig).furthest_unexplained(run) == (0 if has_alias else 3)
+
+
+@pytest.mark.parametrize("status", ["running", "cancelled"])
+def test_going_over_to_a_lost_run_neither_stops_a_job_nor_revives_it(rig, status):
+    lost = rig.ledger.read().run
+    rig.save(rig.new_epoch(), 50)
+    rig.ledger.delete()
+    seen = rig.ledger.create(b"spec")
+    if status == "cancelled":
+        rig.ledger.mark_discarded()
+    record = recall(rig).adopt(lost, seen, goes_on=True)
+    assert (record.status, record.run) == (status, lost if status == "running" else seen.run)

@@ -197,7 +197,6 @@ def run(
                 if ready:
                     # Imported only now, so that the workers import NumPy at the same time.
                     with uncollected():
-                        from nearhit.recon.command import lost_runs
                         from nearhit.recon.driver import drive
 
                     step = partial(
@@ -206,7 +205,7 @@ def run(
                         await_turn=await_turn, report_place=report_place,
                     )  # fmt: skip
                     with stop.interrupting():
-                        if report := do(partial(lost_runs.following, step), watcher):
+                        if report := do(step, watcher):
                             return cast(RunReport, report)
             options = msgspec.structs.replace(options, restart=False)
             group.regroup()

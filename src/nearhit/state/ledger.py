@@ -135,20 +135,23 @@ class Ledger:
         return {name: found.value for name, found in stored.items() if found}
 
     def adopt(
-        self, run: str, receipt: Receipt, epoch: int, seen: JobRecord | None, why: str = _LOST
+        self, run: str, receipt: Receipt, epoch: int, seen: JobRecord | None, goes_on: bool = False
     ) -> JobRecord:
         """Take back a save that the registry has lost. `epoch` is the last that a disk has seen.
 
-        `run` is `seen`'s own, or a later one, which then waits for its command.
+        `run` is `seen`'s own, or a later one, which then waits for its command. But a job that
+        `goes_on` stays running, and is left alone if it has stopped.
         """
 
         def catch_up(record: JobRecord) -> JobRecord:
+            if goes_on and record.status != "running":
+                return record
             if record.run == run:
                 if not (record.needs_state and receipt.is_newer_than(record.saved)):
                     return record
             elif seen and record.run == seen.run:
                 ended = record.ended if record.needs_state else _with_its_run(record)
-                record = replace(found, epoch=record.epoch, ended=ended)
+                record = replace(found, epoch=record.epoch, ended=ended, copies=record.copies)
             else:
                 return record
             later = max(record.epoch, receipt.saved.epoch, epoch) + 1
@@ -158,7 +161,7 @@ class Ledger:
             )
             return replace(record.without_team(later), saved=receipt.saved, saves=receipt.saves)
 
-        found = JobRecord(run, status="failed", message=why)
+        found = JobRecord(run) if goes_on else JobRecord(run, status="failed", message=_LOST)
         self._restore_findings(run, receipt)
         return self._change(catch_up, absent=None if seen else found)
 
@@ -291,10 +294,10 @@ class Ledger:
         return self._change(give_up)
 
     def end_rivals(self, run: str, rivals: Set[str]) -> JobRecord:
-        """Once `run` has finished, runs of its job that the registry has lost are of no use."""
+        """Once `run` has ended, runs of its job that the registry has lost are of no use."""
 
         def end(record: JobRecord) -> JobRecord:
-            if (record.run, record.status) != (run, "done"):
+            if record.run != run or record.needs_state:
                 return record
             return replace(record, ended=[*record.ended, *sorted(rivals - {run, *record.ended})])
 

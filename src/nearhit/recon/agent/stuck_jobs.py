@@ -3,11 +3,13 @@
 from nearhit.clock import awake
 from nearhit.cluster.handle import Cluster
 from nearhit.recon.job.commands import WAITING
-from nearhit.recon.job.records import JobRecords, Progress
+from nearhit.recon.job.records import AWAITING_HOLDERS, JobRecords, Progress
 from nearhit.recon.queue.admission import Queue
 
 SILENCE = 120.0
 """How long a job may show no sign of life while another waits."""
+_FOR_HOLDERS = 30.0
+"""The same for one whose save is out of reach, since it may wait without end."""
 
 
 class StuckJobs:
@@ -24,8 +26,9 @@ class StuckJobs:
         for job, (last, since) in list(self._signs.items()):
             progress = JobRecords(self._registry, job).progress.peek()
             only_waits = progress and (progress.notice == WAITING or progress.seconds_waited)
+            is_away = progress and progress.notice.endswith(AWAITING_HOLDERS)
             if progress and progress != last and not only_waits:
                 self._signs[job] = progress, now
-            elif now - since > SILENCE:
+            elif now - since > (_FOR_HOLDERS if is_away else SILENCE):
                 self._queue.send_back(job)
                 del self._signs[job]

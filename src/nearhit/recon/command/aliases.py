@@ -76,6 +76,17 @@ def restore_spec(cluster: Cluster, asked: Asked, disks: Recall, run: str) -> Non
         Ledger(cluster.registry, job_of(run)).store_spec(encoded)
 
 
+def solves(disks: Recall, run: str, spec: JobSpec) -> bool:
+    """Whether workers that have read `spec` can go on from one of the disks' `later_runs`."""
+
+    def solved(each: JobSpec) -> tuple[object, ...]:
+        problem, corrections = _with_angles(each, ()).problem, each.source.corrections
+        return each.release, problem, corrections, each.survey, each.request, each.settled
+
+    alias = _alias(disks, run)
+    return bool(alias and solved(read_spec(alias.spec)) == solved(spec))
+
+
 def _alias(disks: Recall, run: str) -> Alias | None:
     stored = disks.finding(run, ALIAS)
     return msgspec.msgpack.decode(stored, type=Alias) if stored else None

@@ -1,28 +1,15 @@
 """Runs of a job that only the disks know, since the registry was lost or restored."""
 
 from collections.abc import Callable
-from contextlib import suppress
 
 from nearhit.cluster.handle import Cluster
-from nearhit.recon.command import decisions
-from nearhit.recon.command.background_call import Watcher
-from nearhit.recon.job.run_report import RunReport
+from nearhit.recon.command import aliases, decisions
+from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.queue.capacity import solving_nodes
 from nearhit.state.ledger import Ledger
 from nearhit.state.records import JobRecord
 from nearhit.state.saves.recall import Recall
 from nearhit.state.saves.upkeep import available
-
-
-class Overtaken(Exception):
-    """Late nodes have brought a further save. The command must look for its job again."""
-
-
-def following(drive: Callable[[Watcher], RunReport | None], watcher: Watcher) -> RunReport | None:
-    """Drive a job, and again whenever its run is overtaken."""
-    while True:
-        with suppress(Overtaken):
-            return drive(watcher)
 
 
 def choose(
@@ -49,15 +36,22 @@ class LateDisks:
         self.runs = disks.runs
         """All those of the job that some disk has held."""
 
-    def overtake(self, iteration: int) -> bool:
-        """Whether another run's save beyond that iteration has become whole."""
+    def go_over(self, spec: JobSpec, iteration: int, prepare: Callable[[str], None]) -> str | None:
+        """Have the running job take another run's save beyond that iteration, if one has come.
+
+        A run that solves anything else than `spec` is left to a new command, which reviews it.
+        """
         cluster, job, nodes = self._cluster, self._job, solving_nodes(self._cluster)
         if not (new := [node for node in nodes if node.life not in self._asked]):
-            return False
+            return None
         late, record = Recall(cluster, job, new), Ledger(cluster.registry, job).read()
         self._asked.update(node.life for node in new if node.name in late.by_node)
         self.runs |= late.runs
         if not (record and late.runs - {record.run, *record.ended}):
-            return False
-        run, _ = choose(cluster, job, disks := Recall(cluster, job, nodes), record)
-        return bool(run and disks.furthest(run) > iteration)
+            return None
+        run, record = choose(cluster, job, disks := Recall(cluster, job, nodes), record)
+        if not (run and disks.furthest(run) > iteration and aliases.solves(disks, run, spec)):
+            return None
+        prepare(run)
+        self.runs |= disks.runs
+        return run if disks.adopt(run, record, goes_on=True).run == run else None

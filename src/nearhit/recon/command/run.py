@@ -37,7 +37,7 @@ from nearhit.scans.volumes import staging
 from nearhit.scans.volumes.target import target_of
 from nearhit.state.errors import UnknownJob
 from nearhit.state.ledger import Ledger
-from nearhit.state.records import JobRecord, copies_to_keep
+from nearhit.state.records import copies_to_keep
 from nearhit.state.saves.recall import Recall
 from nearhit.state.saves.upkeep import delete_in_folder, delete_saves
 
@@ -71,7 +71,7 @@ class Run:
             settings = Settings(options.save_every, options.nodes, copies, options.device)
             orders = Orders(settings, (server.address,), has_scan=relay.has_scan)
             may_go_over = options.cluster and relay.has_scan and not options.restart
-            late = self._late_disks if may_go_over else None
+            late = self._ask_late_disks if may_go_over else None
             yield Watch(
                 cluster, self.job, self._ticket(), orders, relay, watcher, not self._resumed, late
             )
@@ -166,10 +166,11 @@ class Run:
             Findings(self._cluster.registry, record.run).alias.renew(alias)
         if seen and seen.run != record.run:
             self._job_records.delete_report(seen.run)
-        for volume in self.spec.gathered:
-            staging.prepare(volume, record.run)
-            last_user.note(staging.folder_of(volume, record.run), self._cluster.folder)
-            if seen and seen.status == "done":
+        self._prepare(record.run)
+        for rival in self._late_disks.runs - {record.run}:  # its team may still be at work
+            endings.abandon_drafts(self._cluster, self.spec.gathered, rival)
+        if seen and seen.status == "done":
+            for volume in self.spec.gathered:
                 staging.abandon(volume, seen.run)
         self._has_prepared = True
         watch.give_orders()  # at which the leader reads the specification again
@@ -181,6 +182,17 @@ class Run:
                 endings.cancel_if_unsaved(self._cluster, self.job, record.run, is_new=True)
             raise conflicts.output_taken(self._cluster, taken.job, taken.path, None) from None
         endings.abandon_drafts(self._cluster, self._superseded, seen.run if seen else record.run)
+
+    def _prepare(self, run: str) -> None:
+        for volume in self.spec.gathered:
+            staging.prepare(volume, run)
+            last_user.note(staging.folder_of(volume, run), self._cluster.folder)
+
+    def _ask_late_disks(self, iteration: int) -> None:
+        """The team learns of another run only at its next save, and must not publish before."""
+        if run := self._late_disks.go_over(self.spec, iteration, self._prepare):
+            endings.abandon_drafts(self._cluster, self.spec.gathered, self._run)
+            self._run = run
 
     def put_back(self, stored: JobSpec, orders: Orders) -> None:
         """Give an unfinished job the outputs again that it had before, if they are still free."""
@@ -278,13 +290,8 @@ class Run:
             record = self._ledger.read()
             if done := record if record and record.status == "done" else None:
                 endings.release(self._cluster, self.job, done.run)
-                self._end_rivals(done)
+                held = self._late_disks.runs - set(done.ended)
+                endings.end_rivals(self._cluster, self.spec.gathered, done.run, held)
             endings.forget_old_jobs(self._cluster)
             if done and self._options.cluster:
                 self._job_records.collected(done).post(True)
-
-    def _end_rivals(self, done: JobRecord) -> None:
-        if rivals := self._late_disks.runs - {done.run, *done.ended}:
-            for run in rivals.intersection(self._ledger.end_rivals(done.run, rivals).ended):
-                delete_saves(self._cluster, run)
-                endings.abandon_drafts(self._cluster, self.spec.gathered, run)

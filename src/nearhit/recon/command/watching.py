@@ -16,7 +16,6 @@ from nearhit.cluster.membership import control
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
 from nearhit.recon.command.background_call import Watcher
-from nearhit.recon.command.lost_runs import LateDisks, Overtaken
 from nearhit.recon.command.serving import Relay
 from nearhit.recon.command.stopping import hand_off_failed, order_stop, stop_job
 from nearhit.recon.job import file_waits
@@ -56,9 +55,9 @@ class Watch:
         server: Relay,
         watcher: Watcher,
         is_new: bool = False,
-        late_disks: LateDisks | None = None,
+        ask_late_disks: Callable[[int], None] | None = None,
     ) -> None:
-        self._late_disks, self._disks_asked_at = late_disks, awake()
+        self._ask_late_disks, self._disks_asked_at = ask_late_disks, awake()
         self._cluster, self._job, self._ticket = cluster, job, ticket
         self._is_new = is_new
         """Whether this command began the run, and has heard of no save."""
@@ -200,10 +199,9 @@ class Watch:
         if record.status == "interrupted":  # by a rank that took this one for lost
             raise stop_job(self._cluster, self._job) or NearhitError("the job was stopped")
         self._end_if_holders_stay_away(progress.notice if progress else "")
-        if self._late_disks and progress and awake() - self._disks_asked_at > _CHECK_AFTER:
+        if self._ask_late_disks and progress and awake() - self._disks_asked_at > _CHECK_AFTER:
             self._disks_asked_at = awake()
-            if self._late_disks.overtake(progress.iteration):
-                raise Overtaken
+            self._ask_late_disks(progress.iteration)
         return None
 
     def _end_if_holders_stay_away(self, notice: str) -> None:

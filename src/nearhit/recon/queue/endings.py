@@ -1,7 +1,7 @@
 """Ending a job, and deleting what ended jobs leave in the registry."""
 
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence, Set
 from contextlib import suppress
 from pathlib import Path
 
@@ -19,9 +19,9 @@ from nearhit.scans.volumes import staging
 from nearhit.scans.volumes.spec import VolumeSpec
 from nearhit.state.disks.store import PackStore, shared_stores
 from nearhit.state.errors import UnknownJob
-from nearhit.state.ledger import Ledger, list_jobs, may_delete
+from nearhit.state.ledger import Ledger, job_of, list_jobs, may_delete
 from nearhit.state.saves.recall import Recall
-from nearhit.state.saves.upkeep import delete_in_folder, discard
+from nearhit.state.saves.upkeep import delete_in_folder, delete_saves, discard
 
 KEPT = 10
 """How many ended jobs stay, for `jobs list` and for other commands that were attached to them."""
@@ -42,7 +42,7 @@ def cancel(cluster: Cluster, job: str, run: str | None = None) -> None:
     spec = read_spec(ledger.spec())
     if not (record := ledger.read()):
         return
-    run = run or record.run
+    is_whole_job, run = run is None, run or record.run
     in_a_copy = is_a_copy(cluster, spec, run)
     if in_a_copy and not has_own_nodes(cluster):
         for store in shared_stores(cluster.folder, run):
@@ -57,6 +57,17 @@ def cancel(cluster: Cluster, job: str, run: str | None = None) -> None:
     release(cluster, job, run)
     if not in_a_copy:
         abandon_drafts(cluster, spec.gathered, run)
+    if is_whole_job and not in_a_copy:
+        end_rivals(cluster, spec.gathered, run, Recall(cluster, job, solving_nodes(cluster)).runs)
+
+
+def end_rivals(cluster: Cluster, volumes: Sequence[VolumeSpec], run: str, held: Set[str]) -> None:
+    """Once `run` has ended, delete the job's other runs that are `held` by some disk."""
+    if rivals := held - {run}:
+        record = Ledger(cluster.registry, job_of(run)).end_rivals(run, rivals)
+        for each in rivals & set(record.ended):
+            delete_saves(cluster, each)
+            abandon_drafts(cluster, volumes, each)
 
 
 def abandon_drafts(cluster: Cluster, volumes: Iterable[VolumeSpec], run: str) -> None:

@@ -151,20 +151,22 @@ class Recall:
         receipt = self._newest(run)
         return receipt.findings.get(name) if receipt else None
 
-    def adopt(self, run: str, record: JobRecord | None) -> JobRecord:
+    def adopt(self, run: str, record: JobRecord | None, goes_on: bool = False) -> JobRecord:
         """Make one of the `later_runs` the job's, in place of `record`'s."""
         receipt = self._newest(run)
         assert receipt
-        return self._adopt(run, receipt, record)
+        return self._adopt(run, receipt, record, goes_on)
 
-    def _adopt(self, run: str, receipt: Receipt, record: JobRecord | None) -> JobRecord:
+    def _adopt(
+        self, run: str, receipt: Receipt, record: JobRecord | None, goes_on: bool = False
+    ) -> JobRecord:
         """The registry may have gone back past one more commit, whose receipts were never sent."""
         last = JobRecord(run, saved=receipt.saved, saves=receipt.saves)
         later = [each for each in self._uncommitted(last) if each.is_newer_than(last.saved)]
         later = [each for each in later if each.saved.iteration > receipt.saved.iteration]
         if (found := self._furthest_whole(last, later)) and self._ledger.read() == record:
             receipt = _like(found, receipt.saved, receipt.findings)
-        return self._ledger.adopt(run, receipt, self._last_epoch, record)
+        return self._ledger.adopt(run, receipt, self._last_epoch, record, goes_on)
 
     def _best(self, record: JobRecord, receipts: list[Receipt]) -> Receipt | None:
         """The save to go over to, if any. If none is whole, the job is to wait for the newest."""
