@@ -10,7 +10,7 @@ summary: A command takes the further save of a run that the registry lost, thoug
 - **Cause:** A command took an unknown run only if its epoch was later than the record's, and the new run's epoch is soon as late.
 - **Fix:** It also takes a whole save that is ahead of the job's first run, unless the registry has forgotten a job of that epoch on purpose.
 - **Without a new command:** A waiting command asks each node that comes for its runs of the job. If one is whole, ahead and has the same specification, one swap makes it the running job's. That also holds for a job that had finished once before, but not after `--restart` or a cancel. When the job finishes or is cancelled, the other runs' packs and drafts are deleted.
-- **A first version** looked for the job again, as a new command would. A model's retest showed that this revived a job that was cancelled meanwhile, failed a second command, and needed the scan.
+- **A first version** looked for the job again, as a new command would. A model's retest showed that this revived a job that was cancelled meanwhile, failed a second command, and needed the scan. It also let an earlier release's run displace a sound one, and then be refused. Such a run now replaces only one without a whole save (`test_lost_runs.py`).
 - **What can't be done:** To wait instead of beginning. While all holders are down, the job looks like any new one, which must start beside dead nodes. And a worker can't change the run, whose specification and drafts a command makes. So with no command attached, the lesser run goes on, and the further save stays for the next command.
 - **A moved work folder** whose registry was lost too began again, since its job's id had changed. An independent test, which a model ran, found the same of a large scan that was copied. Receipts are now matched by the scan and the options as well.
 - **Cost:** A waiting command reads the roster every 2 s.

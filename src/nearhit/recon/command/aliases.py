@@ -1,6 +1,7 @@
 """Finding a job that the registry has lost, from the `Alias` in its saves' receipts."""
 
 from collections.abc import Iterable
+from importlib.metadata import version
 
 import msgspec
 from msgspec.structs import replace
@@ -85,6 +86,12 @@ def solves(disks: Recall, run: str, spec: JobSpec) -> bool:
 
     alias = _alias(disks, run)
     return bool(alias and solved(read_spec(alias.spec)) == solved(spec))
+
+
+def is_reviewed(disks: Recall, run: str) -> bool:
+    """Whether this release began one of the disks' `later_runs`, or has found no fault in it."""
+    alias = _alias(disks, run)
+    return bool(alias and read_spec(alias.spec).read_by == version("nearhit"))
 
 
 def _alias(disks: Recall, run: str) -> Alias | None:

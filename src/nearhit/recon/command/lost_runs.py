@@ -24,6 +24,8 @@ def choose(
     whole = list(filter(is_whole, later))
     now = record and disks.catch_up(record)
     own = now if whole and now and now.needs_state and is_whole(now) else None
+    if own and own.saved:  # a sound run must not give way to one that may then be refused
+        whole = [each for each in whole if aliases.is_reviewed(disks, each.run)]
     return decisions.run_to_adopt(now, own, later, whole), now
 
 

@@ -1,0 +1,26 @@
+"""A run that only the disks know replaces a saved one only if it can't be refused afterwards."""
+
+from contextlib import closing
+from importlib.metadata import version
+from types import SimpleNamespace
+
+import pytest
+
+from nearhit.recon.command import aliases, lost_runs
+from nearhit.recon.job.findings import Alias, Findings
+from tests.state.rig import JOB, Rig, recall
+
+
+@pytest.mark.parametrize("read_by", ["", version("nearhit")])
+def test_an_earlier_releases_run_does_not_displace_a_saved_one(tmp_path, monkeypatch, read_by):
+    monkeypatch.setattr(aliases, "read_spec", lambda _: SimpleNamespace(read_by=read_by))
+    monkeypatch.setattr(lost_runs, "solving_nodes", Rig.members)
+    with closing(Rig(tmp_path, "ab")) as rig:
+        Findings(rig.registry, lost := rig.ledger.read().run).alias.keep(Alias(JOB, b""))
+        rig.save(rig.new_epoch(), 50)
+        rig.ledger.delete()
+        assert lost_runs.choose(rig, JOB, recall(rig), None)[0] == lost
+        rig.ledger.create(b"spec")
+        rig.save(rig.new_epoch(), 5)
+        chosen, _ = lost_runs.choose(rig, JOB, recall(rig), rig.ledger.read())
+    assert chosen == (lost if read_by else None)
