@@ -40,6 +40,9 @@ def per_frame(values):
     [
         (np.linspace(0, 2, VIEWS), [0, 0, 1], "deg", "sample"),
         (per_frame(np.linspace(300, 340, VIEWS)), [-1, 0, 0], "mrad", "sample"),
+        (np.linspace(-1, 1, VIEWS) % 360, [1, 0, 0], "deg", "sample"),
+        (np.linspace(0, 2, VIEWS), [1, 0, 0], "", "sample"),
+        (np.linspace(0, 7200, VIEWS), [1, 0, 0], "arcsec", "sample"),
         ([0.0, 0.05], [0, 0, 1], "radians", "instrument/detector"),
     ],
 )
@@ -69,3 +72,8 @@ def test_a_still_stage_and_the_scans_own_turn_stop_nothing(tmp_path, values, vec
 def test_a_nanometre_of_noise_from_a_still_stage_stops_nothing(tmp_path, pixel_size):
     readings = np.random.default_rng(0).normal(0, 0.001, VIEWS)
     assert not corrections_of(nxtomo(tmp_path, 0, pixel_size, x_translation=readings)).shifts
+
+
+@pytest.mark.parametrize("step", [3.75, np.pi / 48, -np.pi / 48])
+def test_the_scans_own_turn_needs_no_units(tmp_path, step):
+    assert not corrections_of(turning(tmp_path, 1 + step * np.arange(VIEWS), [0, 0, 1], "")).shifts

@@ -6,21 +6,31 @@ from nearhit.errors import NearhitError
 from nearhit.scans.scan import Scan
 
 _HARMLESS = 0.4  # pixels that the frame's edge may move, as for translations
+_LAG = 0.1  # radians by which readings of the scan's own turn may stray from its angles
 
 
 def check_declared_turns(scan: Scan) -> None:
-    arc = min(np.ptp(scan.angles), 2 * np.pi)
     reach = max(scan.layout.projections.stack.shape[1:]) / 2
     for field in scan.layout.instrument.rotations:
         fits = len(field.values) == len(scan.layout.projections)
         values = field.values[scan.numbers] if fits else field.values
-        if field.unit is None or not len(known := values[np.isfinite(values)]):
+        if not len(known := values[np.isfinite(values)]):
             continue
-        span = np.ptp(known) * field.unit
-        # A wider one is the scan's own turn, or a still stage whose readings straddle 360°.
-        if span * reach > _HARMLESS and span < arc / 2:
+        span = _span(known * (field.unit or np.pi / 180))
+        is_own_turn = span >= _span(scan.angles) / 2
+        if not field.unit:  # they may be radians
+            is_own_turn |= not fits or _span(np.nan_to_num(values - scan.angles)) < _LAG
+            is_own_turn |= fits and _span(np.nan_to_num(values + scan.angles)) < _LAG
+        if span * reach > _HARMLESS and not is_own_turn:
             raise NearhitError(
-                f"{field.origin} turns by {np.degrees(span):.3g}° during the scan, but a solve "
+                f"{field.origin} turns by {np.degrees(span):.3g}"
+                f"{'°' if field.unit else ', in no known units,'} during the scan, but a solve "
                 "has one tilt and one roll. Choose projections in which it is still with "
                 "--start-proj and --end-proj, or pass --no-checks to ignore it"
             )
+
+
+def _span(radians: np.ndarray) -> float:
+    """The shortest arc that holds them all."""
+    places = np.sort(radians % (2 * np.pi))
+    return float(2 * np.pi - np.diff(places, append=places[0] + 2 * np.pi).max())

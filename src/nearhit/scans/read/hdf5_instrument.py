@@ -23,6 +23,7 @@ _UP, _BEAM = [0, 1, 0], [0, 0, 1]
 _KEV = {"kev": 1.0, "kiloelectron_volt": 1.0, "ev": 1e-3, "electron_volt": 1e-3}
 _RADIANS = {"rad": 1.0, "radian": 1.0, "mrad": 1e-3, "urad": 1e-6, "µrad": 1e-6, "μrad": 1e-6}
 _RADIANS |= dict.fromkeys(("deg", "degree", "°"), math.pi / 180)
+_RADIANS |= {"arcmin": math.pi / 180 / 60, "arcsec": math.pi / 180 / 3600}
 _ENERGIES = (
     "beam/incident_energy",
     "instrument/beam/incident_energy",
@@ -81,7 +82,7 @@ def _translations(file: h5py.File, component: str, projections: Frames) -> Itera
         node, found = hdf5.child(file, path), _read(file, path, MICROMETRES, projections)
         if node is not None and _is_along(node, _BEAM) and not component.endswith("/sample"):
             continue  # a detector's distance; a sample's z may be up, or turn with its stage
-        kind = "" if node is None else hdf5.text(node.attrs.get("transformation_type", "")).lower()
+        kind = "" if node is None else _kind(node)
         if found and (node is None or found.unit or "translation" in (kind or path)):
             yield found
         elif node is None and path in chain and component.endswith("/sample"):
@@ -95,8 +96,13 @@ def _rotations(file: h5py.File, component: str, projections: Frames) -> Iterator
         node = hdf5.child(file, path)
         if node is None or _is_along(node, _UP) or path.endswith("/rotation_angle"):
             continue
-        if "vector" in node.attrs and (found := _read(file, path, _RADIANS, projections)):
+        found = _read(file, path, _RADIANS, projections) if "vector" in node.attrs else None
+        if found and (found.unit or _kind(node) == "rotation"):
             yield found
+
+
+def _kind(node: h5py.HLObject) -> str:
+    return hdf5.text(node.attrs.get("transformation_type", "")).lower()
 
 
 def _is_along(node: h5py.HLObject, axis: list[int]) -> bool:
