@@ -26,3 +26,4 @@ by 3% at a lean of 1°, and 10% at 2°. The offsets don't tell the two apart. Ke
 but left the volume under a sag of 10% and of that shape off by 24% of its contrast. That only swaps one wrong density for another, so it was taken back, and the bug stays open.
 
 **Stripes were removed first.** `vo-all` sorts each column's views, so refills of 20% left the structure 12% off. The beam is now taken out before the filter, which leaves 4.5%.
+Fitting on twice as many views was tried later, and took 4.1% only to 3.8%.

@@ -78,15 +78,15 @@ def test_the_filter_does_not_draw_on_rows_outside_the_beam(tmp_path):
 @pytest.mark.parametrize("shifts", [False, True])
 def test_a_marked_gap_beside_a_band_is_not_taken_for_air(tmp_path, marked, shifts):
     np.savetxt(table := tmp_path / "shifts.txt", np.outer(np.arange(len(DEGREES)) % 2, [0, 4]))
-    options = ({"shifts_file": str(table)} if shifts else PAGANIN) | {
-        "start_row": 24,
-        "end_row": 40,
-    }
-    dead = prepared(write(tmp_path, views(64, 0), abs(np.arange(64)[:, None] - 44) > 4), **options)
-    with h5py.File(path := write(tmp_path, views(64, 0)), "a") as file:
-        for name in marked:
-            file[f"exchange/{name}"][:, 40:49] = 65535
-    assert distance(prepared(path, **options), dead) < 0.005
+    options = {"shifts_file": str(table)} if shifts else PAGANIN
+
+    def with_gap(value, names):
+        with h5py.File(path := write(tmp_path, views(64, 0)), "a") as file:
+            for name in names:
+                file[f"exchange/{name}"][:, 40:49] = value
+        return prepared(path, start_row=24, end_row=40, **options)
+
+    assert distance(with_gap(65535, marked), with_gap(0, ["data", "data_white"])) < 0.005
 
 
 def test_the_beams_edge_does_not_move_a_bands_bins(tmp_path):
