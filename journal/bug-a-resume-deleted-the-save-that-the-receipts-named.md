@@ -22,3 +22,4 @@ summary: A disk deletes a save only once it holds the next one's receipt, and ke
 If all nodes stopped before a commit's receipts, a backup that named the save before cost the later one. A crash just before the commit leaves the same disks and record, so both must be treated alike.
 An election in which no node of the last team has survived now finishes that commit, if every pack is on two disks that answer. So after a power loss a job may resume from one save later than was listed.
 A command doesn't do it, since it would take a running team's save in flight. Tests: `test_a_backup_from_just_before_the_last_commit_does_not_cost_it`, and one in `tests/state/test_restored_records.py`.
+At first the new receipt went out before that commit, and a second power loss in between broke the campaign's rule on epochs (seed 44). The folders are now synced with the old receipt.

@@ -321,3 +321,13 @@ def test_going_over_to_a_lost_run_neither_stops_a_job_nor_revives_it(rig, status
         rig.ledger.mark_discarded()
     record = recall(rig).adopt(lost, seen, goes_on=True)
     assert (record.status, record.run) == (status, lost if status == "running" else seen.run)
+
+
+def test_no_receipt_goes_before_a_commit_that_an_election_finishes(rig, hooks, monkeypatch):
+    rig.save(savers := rig.new_epoch(), 1)
+    restore = back_up(rig)
+    commit_without_receipts(rig, hooks, savers, 2)
+    restore()
+    monkeypatch.setattr(type(rig.ledger), "commit", lambda *_: None)
+    recall(rig).finish_commit(record := rig.ledger.read())
+    assert recall(rig).furthest(record.run) == 1

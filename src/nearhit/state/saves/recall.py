@@ -107,7 +107,7 @@ class Recall:
         receipt = max(found, key=lambda each: each.saved.iteration)
         if receipt.saved.epoch > record.epoch:
             return self._ledger.adopt(record.run, receipt, self._last_epoch, record)
-        self._send_receipt(replace(record, saves=receipt.saves), receipt.saved)  # syncs its names
+        self._send_receipt(record, last)  # which syncs the folders, with the new packs' names
         with suppress(Fenced, SaveDelayed):  # another worker was quicker
             return self._ledger.commit(record.run, receipt.saved)
         return record
