@@ -135,3 +135,10 @@ def test_an_earlier_releases_pack_has_no_parity_and_its_rot_is_refused(saved):
     flip(path, PAGE)
     with pytest.raises(StateLost):
         rig.resume(repair=False)
+
+
+@pytest.mark.xfail(strict=True, raises=StateLost, reason="its parity mends only one stripe")
+def test_rot_in_two_places_and_a_crash_lose_nothing(saved):
+    rig, _, data, _ = saved
+    rig.wipe(rot(rig, data[0].pack))
+    rig.resume(repair=False)
