@@ -26,9 +26,14 @@ A whole second search on the moved frames failed: it took the slow rest for a st
 
 **Cause.** Only opposite views share detail, so the volume follows even harmonics of the rise, and odd ones of the sideways shift.
 **Fix.** A row keeps most of its mean, so the heights are fitted to the rows' means, if that halves their misfit. Under 1 or 2 pixels of jitter, 8 fresh scans went from 0.74–1.39 to 0.03–0.24.
-Of 8 with less jitter or 100 photons, 3 gained and 5 were unchanged.
+Of 8 with less jitter or 100 photons, 3 gained and 5 were unchanged. Of 4 faint offset scans, 2 went from 0.8 and 1.0 to under 0.2.
 
 **Open: the sideways wobble.** An odd harmonic only changes phases in each slice's spectrum, so the views are exactly those of another wide sample. Only a prior can tell.
 We matched the views to the shadows of a backprojection's signed square, for 21 rounds. That took 1.2 to 0.15–0.62 in samples of 1.5 widths, but hardly helped at 3 widths, and gave steady scans 0.15 to 0.73. The run still gives its note.
+
+## Faint untilted samples
+
+**Open.** An independent test, run by a model, suspected this. Of 18 scans that absorb 3 or 10%, under a pixel of jitter, 10 stopped as unsettled or too far. Five more, all phase-filtered, kept 0.6 to 2.2.
+The likely cause is that the volume holds each view's own noise, which the filter makes look like detail. Fitting their heights to the rows' means, with a lower limit, changed none of the 8 that finished.
 
 **Tests.** `tests/lamino/test_alignment.py`, with expected failures for what is open.

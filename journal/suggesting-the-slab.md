@@ -61,6 +61,19 @@ and 25 layered scans are unchanged. The boards that we looked at and that still 
 
 Two thin layers' side lobes had added up to 9e-4, and passed for a layer 13 rows away. A shoulder must now exceed 1.5e-3 of the energy there. That changed no verdict of 74.
 
+## What a fit within the hint leaves
+
+Faint layers lie under the strong ones' tails. So a prototype fitted a volume in the hinted slices, by 12 steps of conjugate gradients, and looked at the residual. It had 59 fresh scans of 160 columns, 12 of them wide boards. Good means within 12% here.
+
+| Hint | Good | Too thin | Too thick |
+|---|---|---|---|
+| As it is | 37 | 19 | 3 |
+| Widened by the residual's profile | 30 | 12 | 17 |
+| Widened by peaks of 6.5 standard deviations in its backprojection | 40 | 15 | 4 |
+
+The profile mended 5 of 6 thin boards, but put a false layer about 6 rows beyond each face that was already right. It was rejected.
+The peaks found the single grains in 4 of 5 scans, and spoilt a lattice. That is worth a trial on other seeds, and is not built yet. Neither found faint tissue, or layers at 25 photons.
+
 ## Each view's residual
 
 The misfit's probe has 13 views, since each of its pixels needs every plane. Projecting every plane into every view would cost as much as the data term, and comparing on the

@@ -18,6 +18,7 @@ from nearhit.lamino.simulation.projector import Kind, shapes
 from nearhit.lamino.simulation.scan import Simulation, Simulator
 from nearhit.lamino.simulation.scan_file import write_scan
 from nearhit.lamino.solver.survey import survey
+from nearhit.stages.phase import Paganin
 from nearhit.stages.roll import upright
 from nearhit.stages.shifts import moved
 
@@ -77,6 +78,23 @@ def test_its_rise_and_fall_are(phantom, arc):
     wide = {"phantom": phantom, "tilt": 0.0, "slices": 100, "sample_width": 1.5, "jitter": 2.0}
     simulator = Simulator(Simulation(**BOARD | wide, arc=arc))
     assert np.std(found(simulator)[0].shifts[:, 1] - simulator.shifts[:, 1]) < 0.2
+
+
+def test_so_are_those_of_an_offset_scan():
+    fields = {"phantom": "particles", "slices": 24, "height": 32, "sample_width": 1.3}
+    simulator = Simulator(Simulation(**fields, tilt=0.0, axis=34.0, jitter=1.0))
+    g = nearhit.Geometry(np.degrees(simulator.angles), 0, (32, 128), 32, rotation_axis=34)
+    assert np.std((nearhit.find_shifts(simulator.attenuation(), g) - simulator.shifts)[:, 1]) < 0.2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="smooth noise passes for detail")
+def test_faint_untilted_views_are_aligned_behind_a_phase_filter():
+    faint = {"phantom": "particles", "sample_width": 0.7, "dose": 1000, "attenuation": 0.03}
+    simulator = Simulator(Simulation(**faint, slices=24, tilt=0.0, jitter=1.0))
+    (shifts, doubt), _ = found(
+        simulator, -np.log(Paganin(6).apply(np.exp(-simulator.attenuation())))
+    )
+    assert not doubt and np.std(shifts - simulator.shifts) < 0.5
 
 
 def test_shifts_are_those_on_a_rolled_detector():

@@ -249,8 +249,16 @@ def test_a_volume_of_a_mistaken_geometry_leaves_no_false_densities(tmp_path, mis
     simulate(scan := tmp_path / "scan.h5", phantom="tissue", tilt=45)
     job = {"lamino_angle": 45, "nodes": 1, "iterations": 30}
     solve(scan, start := tmp_path / "first.h5", no_checks=True, **job | mistake)
-    warm, _ = solve(scan, tmp_path / "warm.h5", initial=start, **job)
+    warm, report = solve(scan, tmp_path / "warm.h5", initial=start, **job)
+    assert "only its detail" in "".join(report.notices)
     assert distance(warm, solve(scan, tmp_path / "cold.h5", **job)[0]) < 0.03
+
+
+@pytest.mark.parametrize("other", [{"slices": 24}, {"lamino_angle": 21, "no_checks": True}])
+def test_it_is_used_whole_if_it_ends_in_air_or_nothing_is_checked(scan, first, tmp_path, other):
+    volume, report = solve(scan, tmp_path / "v.h5", initial=first, nodes=1, iterations=1, **other)
+    assert "only its detail" not in "".join(report.notices)
+    assert distance(volume[len(volume) // 2 - 8 :][:16], read(first)) < 0.1
 
 
 def test_a_backprojection_refuses_it_and_so_does_its_own_place(scan, first, tmp_path):

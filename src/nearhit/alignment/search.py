@@ -106,7 +106,7 @@ def find_shifts(
             frames = _binned(copy, level, pool)
             shifts[views] = model.match(frames, plan.angles[views], shifts[views] / level) * level
 
-    if scan.wide and not scan.tilt and not _is_still(shifts / plan.enough):
+    if (scan.wide or scan.offset_scan) and not scan.tilt and not _is_still(shifts / plan.enough):
         shifts[:, 1] = levelled(means, shifts[:, 1])
     shifts = without_rigid_moves(shifts, plan.angles, scan.tilt, keep_axis=knows_axis)
     doubt = ""

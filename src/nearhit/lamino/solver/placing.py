@@ -96,12 +96,13 @@ class OnGrid:
         place: Place,
         read: Callable[[Box], np.ndarray],
         written: tuple[slice, slice] | None = None,
+        only_detail: bool = False,
     ) -> None:
         grid, self._read = Place.of_grid(geometry), read
         self.read_per_voxel = max(place.voxel**-3, 1)
         self.covered = [_reached(place, grid, axis) for axis in range(3)]
         """The grid's z, y and x that lie within the volume."""
-        self.only_detail = False
+        self.only_detail = only_detail
         """Whether to leave out the volume's broad levels."""
         spans = enumerate(written or (geometry.crop, geometry.crop), 1)
         goes_on = all(_covers(place, grid, axis, span) for axis, span in spans)

@@ -23,6 +23,7 @@ from nearhit.scans.source import ScanSource, absolute
 from nearhit.scans.volumes.reading import Volume, open_volume
 
 _SAME_TILT = 0.5  # degrees
+_FILLED, _FEW_SLICES = 0.7, 0.1  # of the densest slice's mean, and of the slab
 
 
 class _Labels(msgspec.Struct):
@@ -72,6 +73,7 @@ class GivenInitial:
 
     def __init__(self, file: InitialFile) -> None:
         self._file, self._rows = file, np.empty(file.volume.shape[:2], "<u8")
+        self.means = np.zeros(len(self._rows))
         self.slice_digests = in_threads(self._read_slice, list(range(len(self._rows))))
         if not all(self.slice_digests):
             raise NearhitError(
@@ -92,7 +94,7 @@ class GivenInitial:
         values = self._file.rows(slice(z, z + 1), slice(None))
         if not np.isfinite(values).all():
             return b""
-        self._rows[z] = _row_digests(values)
+        self._rows[z], self.means[z] = _row_digests(values), values.mean(dtype=float)
         return xxhash.xxh3_128_digest(np.ascontiguousarray(values).data)
 
 
@@ -133,9 +135,22 @@ def given_initial(scan: Scan, options: Options) -> Iterator[tuple[Initial, Given
         place = _place(file, labels, scan, options)
         given = GivenInitial(file)
         content = digest(msgspec.structs.astuple(labels), place.shape, given.slice_digests)
-        tilt = file.volume.parameters.get("lamino_angle")
-        differs = isinstance(tilt, int | float) and abs(tilt - options.lamino_angle) > _SAME_TILT
-        yield Initial(file.path, content, file.stamp, place, file.volume.run or "", differs), given
+        why = _misplaced(file, given, place, scan, options) if options.lamino_angle else ""
+        yield Initial(file.path, content, file.stamp, place, file.volume.run or "", why), given
+
+
+def _misplaced(
+    file: InitialFile, given: GivenInitial, place: Place, scan: Scan, options: Options
+) -> str:
+    tilt = file.volume.parameters.get("lamino_angle")
+    if isinstance(tilt, int | float) and abs(tilt - options.lamino_angle) > _SAME_TILT:
+        return "was solved under another tilt"
+    depth, z_offset = written_slab(scan, options)
+    (low, high), (bottom, top) = place.ends(0), Place.centred(depth, 0, z_offset).ends(0)
+    is_filled = given.means[[0, -1]] > _FILLED * np.abs(given.means).max()
+    lacking = np.maximum([low - bottom, top - high], 0) @ is_filled
+    is_cut = lacking > _FEW_SLICES * depth + place.voxel
+    return "has fewer slices, and no air at their end" if is_cut else ""
 
 
 def _labels(file: InitialFile, scan: Scan, options: Options) -> _Labels:

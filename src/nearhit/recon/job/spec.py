@@ -28,7 +28,6 @@ from nearhit.stages.chain import Chain
 FORMAT = 4
 """A new field needs no new format if its default means what happened before it existed. A job of
 an earlier format waits for its command, so a release that reads scans differently raises it."""
-_NEARLY_ALL = 0.9  # of the slices
 _NEARLY_LEVEL = math.radians(5)
 _UNFITTED_BEAM = "; if the beam changed with no air in view to show it, pass --beam changing"
 _UNASKED_ZOOM = (
@@ -75,7 +74,8 @@ class Initial(msgspec.Struct, frozen=True):
     place: Place
     run: str
     """The one that wrote it, if that is known."""
-    has_other_tilt: bool = False
+    misplaced: str = ""
+    """Why its mass may lie in the wrong slices, from which a tilted scan hardly moves it."""
 
 
 class Request(msgspec.Struct, frozen=True):
@@ -200,12 +200,16 @@ class JobSpec(msgspec.Struct, frozen=True):
         if zoom := self.zoom:
             (z, down, across), (x, y) = place.first, zoom.centre(self.problem.geometry)
             place = replace(place, first=(z, down + y, across - x))
-        start = OnGrid(g := self.solved.geometry, place, read, self.crop)
-        # A tilted scan hardly moves the mass that too few slices or another tilt have misplaced.
-        is_thinner = len(start.covered[0]) < _NEARLY_ALL * (g.nz - 2 * g.rim) - 1
-        has_other_tilt = bool(self.initial and self.initial.has_other_tilt)
-        start.only_detail = bool(g.tilt) and (is_thinner or has_other_tilt)
-        return start
+        return OnGrid(self.solved.geometry, place, read, self.crop, bool(self.initial_notice))
+
+    @property
+    def initial_notice(self) -> str:
+        if not (self.initial and self.initial.misplaced and self.request.checks):
+            return ""
+        return (
+            f"--initial {self.initial.misplaced}, so only its detail was used, and not its "
+            "densities. If you lowered --iterations, solve again with all 80"
+        )
 
     def _choose_geometry(self, settled: Settled) -> Geometry:
         g, tilt = self.problem.geometry, self.request.tilt

@@ -156,7 +156,11 @@ class Finishing:
         with suppress(RegistryUnavailable):
             beam = self.findings.beam.get() if spec.known_beam else None
         notices = [saving.notice, spec.density_notice, beam, notice, self.backend.notice]
-        notices += [spec.region_notice, _INITIAL_DROPPED * tally.initial_dropped]
+        notices += [
+            spec.region_notice,
+            spec.initial_notice,
+            _INITIAL_DROPPED * tally.initial_dropped,
+        ]
         if not self.backend.steps_on_host:
             notices.append(device_errors.notice(self.findings, self.record))
         return RunReport(
