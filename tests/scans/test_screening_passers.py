@@ -48,6 +48,13 @@ def test_a_pin_at_the_frames_side_as_the_scan_begins_or_ends_costs_no_frame(
     assert corrections_for(tmp_path / "s.h5", lines, degrees) == Corrections()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is seen as briefly as a rig")
+def test_nor_does_one_that_crosses_in_two_views(tmp_path):
+    degrees = np.arange(90) * 4.0
+    lines = rod(degrees, 30, 0, 0.5) + rod(degrees, 3.3, 292, 12, 83.5)
+    assert corrections_for(tmp_path / "s.h5", lines, degrees) == Corrections()
+
+
 @pytest.mark.parametrize("pin", [(4.5, 199.5, 10, -80.5), (4.89, 259.2, 6, 90.2)])
 def test_a_pins_edge_in_the_only_column_of_air_is_no_beam(tmp_path, pin):
     degrees = np.arange(90) * 4.0

@@ -237,6 +237,12 @@ def test_a_pillars_drift_is_left_alone_only_along_the_beam(tmp_path, way, arc):
             corrections_of(scan, tilt=0)
 
 
+@pytest.mark.xfail(strict=True, raises=NearhitError, reason="a cut shadow has no centre")
+def test_a_wide_untilted_samples_drift_along_the_beam_is_left_alone(tmp_path):
+    views = pillar_views(ANGLES, 0 * MOVES, 64, 0.2, radius=70)
+    assert not corrections_of(showing(nxtomo(tmp_path, z_translation=DRIFT), views), tilt=0).shifts
+
+
 def test_a_chain_without_its_first_slash_is_followed(tmp_path):
     with h5py.File(scan := nxtomo(tmp_path, 0), "a") as file:
         file["entry/sample/depends_on"] = "entry/sample/rotation_angle"
