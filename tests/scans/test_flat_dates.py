@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 import tifffile
 
-from nearhit.scans.read.flat_dates import by_angle, by_counter
+from nearhit.scans.read.flat_dates import by_angle, by_counter, by_words
 from tests.scans.beams import IN_AIR
 from tests.scans.making import write_exchange
 from tests.scans.screened import COUNT, DARK, DEGREES, corrections_of, scan_with
@@ -135,6 +135,11 @@ def test_words_in_their_names_date_the_flats(tmp_path, words, form):
         (named := tmp_path / form.format(words[at // 3], at % 3)).parent.mkdir(exist_ok=True)
         flat.rename(named)
     assert_beam(tmp_path, beam)
+
+
+@pytest.mark.parametrize("flat", ["rock_after_heating/flat_1.tif", "clay_post_test/flat_1.tif"])
+def test_a_samples_name_dates_no_flat(flat):
+    assert by_words(["/d/rock_after_heating/projections/proj_1.tif"], [f"/d/{flat}"]) is None
 
 
 def test_a_flat_at_each_views_angle_gives_that_views_beam(tmp_path):

@@ -14,6 +14,7 @@ from nearhit.scans.read.tiff_order import whole_numbers
 
 _ROUNDING = 0.6  # of the step between two angles
 _SPINNING = 1 / 3  # of the scan
+_FLAT = re.compile("flat|field|white|bright|ref|ff$|ob$")
 _SHARES = {
     "before": 0,
     "pre": 0,
@@ -54,12 +55,18 @@ def _fills_the_holes(counter: np.ndarray, numbers: np.ndarray) -> bool:
 
 
 def by_words(projections: Sequence[str], flats: Sequence[str]) -> np.ndarray | None:
-    """If each flat's name, or its folder's, has one word such as `before` that the scan's lack."""
+    """If each flat's name, or its folder's, adds to the scan's only a word such as `before`."""
 
-    def words(path: str) -> set[str]:
-        return set(re.findall("[a-z]+", " ".join(Path(path).parts[-2:]).lower())) & _SHARES.keys()
+    def words(text: str) -> set[str]:
+        return set(re.findall("[a-z]+", text.lower()))
 
-    shares = [{_SHARES[word] for word in words(flat) - words(projections[0])} for flat in flats]
+    def shares_of(flat: Path) -> set[float]:
+        added = (words(name) - words(projections[0]) for name in (flat.stem, flat.parent.name))
+        # With any other word, it may tell of a sample's treatment.
+        plain = (each for each in added if all(map(_FLAT.match, each - _SHARES.keys())))
+        return {_SHARES[word] for each in plain for word in each & _SHARES.keys()}
+
+    shares = [shares_of(Path(flat)) for flat in flats]
     if any(len(each) != 1 for each in shares):
         return None
     return np.array([round(each.pop() * len(projections)) for each in shares])
