@@ -80,7 +80,9 @@ def test_an_untilted_scan_is_fitted_only_if_the_user_says_that_the_beam_changed(
     )
     scan = replace(scan, data=data, flats=flats, darks=darks, tilt=0)
     wanted, decayed = solve(tmp_path, scan)[0], lit(scan, 1 - scan.degrees / 1800)
-    left_in, notices = solve(tmp_path, decayed)
+    with pytest.raises(nearhit.NearhitError, match=r"comes again.*--beam changing"):
+        solve(tmp_path, decayed)
+    left_in, notices = solve(tmp_path, decayed, no_checks=True)
     assert FITTED not in notices and "--beam changing" in notices
     assert harm(solve(tmp_path, decayed, beam="changing")[0], wanted) < harm(left_in, wanted) / 2
 
