@@ -14,4 +14,4 @@ summary: TIFF darks among or beside the flats were neither used nor named
 
 **Tests.** `tests/scans/test_unused_darks.py`.
 
-**Later.** An independent test, which a model ran, found that `dark_current.tif` or `AVG_dark.tif` beside `proj.tif` was passed over (0.81 of the density), since every word had to name darks. Words for averages and exposures are now ignored, and beside a scan with a name like `proj` one word for darks is enough.
+**Later.** An independent test, which a model ran, found that `dark_current.tif` or `AVG_dark.tif` beside `proj.tif` was passed over (0.81 of the density), since every word had to name darks. Words for averages and exposures are now ignored. Letting one word for darks suffice was undone: a retest by a model found that another sample, or the run's own output, then stopped a scan.

@@ -18,7 +18,7 @@ Names that hold only a time with a pause are those of a series that lost files, 
 **What failed.** Three or more equal, gapless blocks of up to 60° were taken for one scan. An independent retest, by a model, found that a half turn with two exposures at each angle has
 the same names, and was then solved as a full turn, 40% off. That was undone.
 
-**Result.** Of 790 varied scans in blocks of ten, 261 are now read. In the others noise or symmetry hides a step, and they still need `--angles-file`. None of 3,950 with repeated exposures, scans or turns, or interlaced, is read.
+**Result.** Of 790 varied scans in blocks of ten, 261 are now read. In the others noise or symmetry hides a step, and they still need `--angles-file`. None of 3,950 with repeated exposures, scans or turns, or interlaced, is read. A retest by a model then found that scans taken back and forth were merged (41% off), so both double steps across a block's end must now move. The counts are from before that.
 
 **Cost.** Up to 40 frames are read, only for such names.
 

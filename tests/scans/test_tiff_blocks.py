@@ -24,6 +24,7 @@ SPOILT = {
     "a lost file in each block": lambda at: f"{at // 6:02d}_{at % 6 + (at % 6 > 3):03d}",
     "three scans": lambda at: f"{at // 12}_{at % 12:03d}",
     "four whole turns": lambda at: f"{at // 9}_{at % 9:03d}",
+    "back and forth": lambda at: f"{at // 12}_{at % 12:03d}",
     "a lost angle": lambda at: f"{at:04d}_{0.5 + 10 * (at + (at > 9)):.1f}",
 }
 
@@ -32,6 +33,7 @@ SHOWN = {
     "two exposures at each angle": np.arange(36) // 2,
     "six exposures at each angle": np.arange(36) // 6,
     "three scans": np.arange(36) % 12,
+    "back and forth": 12 + np.r_[:12, 12:0:-1, :12],
     "four whole turns": np.arange(36) % 9 * 10,
 }
 

@@ -76,12 +76,9 @@ def _beside(path: Path, used: list[Path]) -> Path | None:
     if not os.access(path.parent, os.R_OK):
         return None
     own = tiff.name_words(path)
-    enough = (
-        any if own and own <= tiff.WORDS["projection"] else all
-    )  # `proj.tif` is the one scan there
     for other in sorted(set(path.parent.iterdir()) - {path, *used}):
         words = tiff.name_words(other) - own - _FILLERS
-        if words and enough(map(tiff.names_darks, words)) and tiff.may_hold_frames(other):
+        if words and all(map(tiff.names_darks, words)) and tiff.may_hold_frames(other):
             return other
     return None
 

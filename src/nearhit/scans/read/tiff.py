@@ -18,7 +18,7 @@ from nearhit.scans.source import ScanSource
 
 SUFFIXES = (".tif", ".tiff")
 _HDF5_SUFFIXES = (".h5", ".hdf", ".hdf5", ".nx", ".nxs")
-WORDS = {
+_WORDS = {
     "flat": {"flat", "flatfield", "white", "whitefield", "bright", "ref", "refhst", "ff", "ob"},
     "dark": {"dark", "darkfield", "darkend", "df", "dk", "dc", "darkcurrent"},
     "projection": {"proj", "projection", "tomo", "data", "radio", "sample", "raw"},
@@ -56,11 +56,11 @@ def name_words(path: Path) -> frozenset[str]:
 
 def _by_role(files: list[Path]) -> dict[str, list[Path]]:
     """Sort files by the words that set their names apart: `white_rock_0001` is no flat."""
-    roles: dict[str, list[Path]] = {role: [] for role in WORDS}
+    roles: dict[str, list[Path]] = {role: [] for role in _WORDS}
     words = [name_words(file) for file in files]
     shared = frozenset.intersection(*words) if words else frozenset()
     for file, own in zip(files, words, strict=True):
-        named = (role for role in ("dark", "flat") if (own - shared) & WORDS[role])
+        named = (role for role in ("dark", "flat") if (own - shared) & _WORDS[role])
         roles[next(named, "projection")].append(file)
     return roles
 
@@ -106,7 +106,7 @@ def _folders_in(path: Path) -> list[Path]:
     """The sub-folders. One that has no word for a role and holds only folders stands for those."""
     found = []
     for folder in _sub_folders(path):
-        named = name_words(folder) & (WORDS["flat"] | WORDS["dark"] | _VOLUME_WORDS)
+        named = name_words(folder) & (_WORDS["flat"] | _WORDS["dark"] | _VOLUME_WORDS)
         inner = [] if named or files_in(folder) else _sub_folders(folder)
         found += inner or [folder]
     return found
@@ -115,19 +115,19 @@ def _folders_in(path: Path) -> list[Path]:
 def _add_sub_folders(path: Path, roles: dict[str, list[Path]]) -> None:
     """Fill the roles that no file in `path` has from the folders in it."""
     folders = _folders_in(path)
-    for_both = {f for f in folders if all(name_words(f) & WORDS[r] for r in ("dark", "flat"))}
+    for_both = {f for f in folders if all(name_words(f) & _WORDS[r] for r in ("dark", "flat"))}
     for role in ("dark", "flat"):
-        named = [folder for folder in folders if name_words(folder) & WORDS[role]]
+        named = [folder for folder in folders if name_words(folder) & _WORDS[role]]
         folders = [folder for folder in folders if folder not in named]
         roles[role] = roles[role] or [file for folder in named for file in files_in(folder)]
     _part_references(roles, for_both)
     own = roles["projection"]
     # Files that all have one word, such as `flat`, are references if projections lie below.
     shared = frozenset.intersection(*map(name_words, own)) if own else frozenset()
-    loose = next((role for role in ("dark", "flat") if shared & WORDS[role]), None)
+    loose = next((role for role in ("dark", "flat") if shared & _WORDS[role]), None)
     if own and not loose and (len(_series(own)) < len(own) or inspect(own[0]).count > 1):
         return  # a series or a multi-page file, unlike a lone preview
-    named = [folder for folder in folders if name_words(folder) & WORDS["projection"]]
+    named = [folder for folder in folders if name_words(folder) & _WORDS["projection"]]
     if not any(map(files_in, named)):
         # Any other folder may hold them, unless a series here outnumbers its files.
         most = max(map(len, _series(files_in(path))), default=1)
@@ -159,7 +159,7 @@ def _part_references(roles: dict[str, list[Path]], for_both: set[Path]) -> None:
 
 
 def names_darks(word: str) -> bool:
-    return "dark" in word or word in WORDS["dark"]
+    return "dark" in word or word in _WORDS["dark"]
 
 
 def may_hold_frames(path: Path) -> bool:
@@ -178,7 +178,7 @@ def unused_darks(folder: Path, used: list[Path]) -> Path | None:
 
     def is_dark(name: str) -> bool:
         words = {word.removesuffix("s") for word in re.findall("[a-z]+", name.lower())}
-        words -= own if words - WORDS["dark"] else set()
+        words -= own if words - _WORDS["dark"] else set()
         return any(map(names_darks, words))
 
     def search(folder: Path, named: bool, depth: int) -> Path | None:

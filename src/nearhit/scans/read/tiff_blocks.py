@@ -30,7 +30,8 @@ def is_one_scan(files: list[Path], frames: Frames, size: int) -> bool:
             for each in (start - size, *range(start - 2, start + 2))
         )
         ab, cd, ac, bd, bc, far = map(np.var, (a - b, c - d, a - c, b - d, b - c, earlier - c))
-        return [float(each) for each in ((ab + cd) / 2, bc, (ac + bd) / 2, far)]
+        # Where the stage turns back, one of the double steps leads nowhere.
+        return [float(each) for each in ((ab + cd) / 2, bc, min(ac, bd), far)]
 
     starts = range(size, len(files) - 1, size)
     within, across, twice, far = np.mean([*map(changes, starts[:: 1 + len(starts) // _SEAMS])], 0)
