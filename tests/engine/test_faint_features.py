@@ -64,6 +64,36 @@ def test_they_keep_it_in_a_noisy_scan_under_any_usual_weight(
     assert outcome.local < 30e-6, outcome  # rounding decides whether it lands on a feature
 
 
+SHARP = {"contrast": 0.0003, "angles": 96, "slices": 24}
+
+
+@pytest.mark.parametrize(
+    ("case", "most"),
+    [
+        (
+            Case(
+                "beads", tilt=8, dose=766232.6504, bright=5.3, nonnegative=False, seed=8156, **SHARP
+            ),
+            18,
+        ),
+        (Case("beads", tv=0, dose=2174021.4638, bright=5.2, seed=9347, **SHARP), 100),
+    ],
+    ids=str,
+)
+def test_they_keep_it_under_a_slight_tilt_or_without_tv(case, most):
+    outcome, _ = Trial(case).in_recon()
+    assert outcome.contrast < CONTRAST_LIMIT and 1e6 * outcome.local < most, outcome
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="streaks all but cancel one")
+def test_they_keep_it_among_the_streaks_of_beads():
+    assert (
+        Trial(Case("beads", dose=7531655.4385, bright=15, seed=9185, **SHARP))
+        .in_recon()[0]
+        .on_course
+    )
+
+
 def test_a_plain_crop_of_a_sample_with_dense_grains_keeps_the_limit_by_itself():
     trial = Trial(Case("matrix", 256, 7, dose=1e3, tv=3, plate=1.25, **THIN | {"slices": 16}))
     volume = trial.output(on_team(trial, "streamed").volumes[0])

@@ -26,7 +26,9 @@ _USUAL_ITERATIONS = 80
 and its default tolerance with the cube."""
 _EVEN_RANGE = 20.0
 """The most that the densest shade is over the faintest in ordinary samples, such as chips."""
-_IF_LEVEL = 0.3  # of the detail, since without a tilt every plane is stiff
+_SLIGHT_TILT, _WEAK_TV, _IF_UNDAMPED = math.radians(10), 0.3, 0.3
+"""Under that tilt every plane is stiff, and under that weight errors hardly fade. Either leaves
+that share of the detail."""
 _LIGHT_PARTS, _IN_LIGHT_PARTS = (0.005, 0.04), (0.3, 1.0)
 """A part's shade over the bulk's, and the share of the detail for it. The bulk's errors spread into
 it: see `journal/bug-a-light-part-beside-a-dense-one.md`."""
@@ -65,9 +67,8 @@ def allowance(problem: Problem, survey: Survey, tv_weight: float) -> Allowance:
     """For the planes of one solve. No tolerance makes it larger."""
     g, is_tilted = problem.geometry, not is_level(problem.geometry)
     fineness = min(max((problem.tolerance or 0.0) / _FINE_TOLERANCE, _FINEST_ROUNDING), 1.0)
-    shade = (
-        _DETAIL * fineness * share_of_detail(g, survey, problem.iterations) * survey.shades.densest
-    )
+    share = share_of_detail(g, survey, problem.iterations, tv_weight)
+    shade = _DETAIL * fineness * share * survey.shades.densest
     return Allowance(
         shade / _longest_ray(g) * math.sqrt(g.n**2 * g.nz * math.cos(g.tilt) / g.planes),
         damping=min(tv_weight / DEFAULT_TV_WEIGHT, 1.0),
@@ -78,13 +79,14 @@ def allowance(problem: Problem, survey: Survey, tv_weight: float) -> Allowance:
     )
 
 
-def share_of_detail(geometry: Geometry, survey: Survey, iterations: int) -> float:
+def share_of_detail(geometry: Geometry, survey: Survey, iterations: int, tv_weight: float) -> float:
     """Under 1 in a short solve, or if the views show or may hide a part that is far lighter."""
     shades = survey.shades
     if not shades.densest:
         return 0.0
     may_hide_a_body = shades.hidden > _LIGHTEST_BODY * shades.densest
-    share = _length(iterations) ** 2 * (_IF_LEVEL if is_level(geometry) else 1.0)
+    is_undamped = abs(geometry.tilt) < _SLIGHT_TILT or tv_weight < _WEAK_TV
+    share = _length(iterations) ** 2 * (_IF_UNDAMPED if is_undamped else 1.0)
     return share * min(
         _EVEN_RANGE * shades.faintest / shades.densest,
         float(np.interp(shades.lightest_part, _LIGHT_PARTS, _IN_LIGHT_PARTS)),

@@ -11,7 +11,6 @@ ALWAYS_CACHE_VARIABLE = "NEARHIT_ALWAYS_CACHE"
 _LEAST_WIDTH, _LEAST_WIDTH_OVER_SOCKETS, _USUAL_SLICES = 320, 256, 64
 """On a narrower grid with fewer voxels, planning an iteration takes longer than its hits save."""
 _LEAST_SHARE = 0.5  # of the usual allowance
-_LEAST_TV_WEIGHT = 0.3  # under it, the steps stay too long for hits
 _THINNEST = 1 / 16  # of the grid's width: a thinner slab gets about a tenth of hits, or fewer
 
 
@@ -41,6 +40,7 @@ def _reuse_pays(problem: Problem, survey: Survey, over_sockets: bool) -> bool:
     voxels = geometry.n**2 * geometry.nz
     if geometry.n < width and voxels < width**2 * _USUAL_SLICES:
         return False
-    share = error_limits.share_of_detail(geometry, survey, problem.iterations)
-    has_few_hits = share < _LEAST_SHARE or max(problem.tv_weights) < _LEAST_TV_WEIGHT
-    return over_sockets or not (has_few_hits or geometry.nz < _THINNEST * geometry.n)
+    weight = max(problem.tv_weights)
+    share = error_limits.share_of_detail(geometry, survey, problem.iterations, weight)
+    has_few_hits = share < _LEAST_SHARE or geometry.nz < _THINNEST * geometry.n
+    return over_sockets or not has_few_hits

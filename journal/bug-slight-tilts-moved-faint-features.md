@@ -1,0 +1,17 @@
+---
+topic: Bugs
+summary: At tilts of 5 to 9°, or without TV, hits changed features of 300 millionths by up to 29%
+---
+
+# Slight tilts and weak TV moved faint features
+
+- **Found by:** a model, in 218 scans with varied options, after it had mended [strong TV](bug-strong-tv-moves-faint-features.md).
+- **How it showed:** Three plates with beads had a feature that changed by 10 to 28%. All had a tilt of 5 to 8°, and two had no TV.
+- **Cause:** The limit had been measured at 15 to 40° and weights from 1. Errors fade more slowly below those, but it was lowered only under 5°.
+- **Fix:** That lower limit now holds under 10°, and under a weight of 0.3. On 108 other such plates at 5 to 9°, the worst change fell from 29% to 8%, and with TV from 9.7% to 4.4%.
+- **Cost:** Their hits fell from 21% to 10%, and without TV from 15% to 3%. On one machine, such jobs are solved exactly. One test's floor on hits at 8° fell from 14% to 9%.
+- **Test:** `test_they_keep_it_under_a_slight_tilt_or_without_tv`.
+
+**Still open.** Of 150 such plates at 20°, each with 132 features, two with the default weight changed by 17 and 33%, where the usual worst is 1%. Their errors were no larger than the others'.
+For the second, 0.3 of the limit left 25%, no hits in the last 10 iterations 25%, and hits in only the top 30% of planes 17%. None in the last 20 left 7%, for 14% of hits in place of 19%,
+but lowered the usual error by only a third, so it would just move the exception to another scan. `test_they_keep_it_among_the_streaks_of_beads` is expected to fail.
