@@ -44,6 +44,10 @@ A node's peak and its least `--memory`, in MiB, for cached jobs on two nodes. On
 | 512³ | 223 of 246 | |
 | 1024²×256 | 262 of 292 | |
 
-**Cost.** The least memory of slabs hardly changes. That of cached cubes rises by 10 to 15%, so a stored job of such a cube may ask for a higher `--memory` before it resumes.
+**Cost.** The least memory of slabs hardly changes. That of cached cubes rises by 10 to 15%: by 141 MiB for 2048³ on 64 nodes.
+So that an earlier release's cube still resumes at its old least, its leeway is now a fifth of the least memory, if that is over 64 MiB. That release used the same kinds of buffers without counting them.
+
+**The examination** had also crept up to its allowance, with a worker's peak of 131.5 MiB where its test allows 130. Under `--memory` the heaps are now trimmed before each of its rounds,
+and the outline's rings are made in place.
 
 **Tests:** `tests/recon/test_planned_buffers.py`.

@@ -1,12 +1,13 @@
 """An offloaded job's buffers, against its memory plan."""
 
-from unittest.mock import patch
+from unittest.mock import Mock, patch
 
 import numpy as np
 
 from nearhit.lamino.geometry import make_geometry
 from nearhit.recon.job.memory import MemoryNeeds
 from nearhit.recon.job.offloading import Offloading
+from nearhit.recon.queue import capacity
 from nearhit.state.offload import banded
 from nearhit.state.offload.pager import Pager
 from tests.recon.jobs import TILT, simulate
@@ -35,3 +36,9 @@ def test_a_tall_job_whose_rows_are_far_shorter_than_a_page_keeps_its_least_memor
     limit = MemoryNeeds.of(geometry, 2, 1).least_memory
     job = {"encrypts": False, "rotation_axis_roll": 0, "iterations": 3, "save_every": 9}
     assert peak_of_a_node(scan, limit, tmp_path, 2048, 64, **job) <= limit
+
+
+def test_an_earlier_releases_cube_resumes_at_that_releases_least_memory():
+    geometry = make_geometry(np.linspace(0, 6, 48), 20, 2600, 2048, slices=2048)
+    needs = MemoryNeeds.of(geometry, 64, 4)
+    assert capacity._with_leeway(Mock(release="0.4.0"), needs, 1044 << 20) >= needs.least_memory

@@ -128,9 +128,9 @@ class Shadow:
         radii = _RADII * abs(self._u).max()
         along = np.linspace(-radii[-1], radii[-1], _STEPS)
         place = np.interp(np.hypot.outer(self._u, along), radii, range(len(radii))).astype("f4")
-        rings = np.concatenate(
-            [self._across @ np.maximum(1 - abs(place - ring), 0) for ring in range(count)]
-        )
+        rings = np.empty((count * len(self._across), _STEPS), np.result_type(self._across, place))
+        for ring, part in enumerate(np.split(rings, count)):
+            part[:] = self._across @ np.maximum(1 - abs(place - ring), 0)
         layers = zip((faces[1:] + faces[:-1]) / 2, np.diff(faces), strict=True)
         rays = (self._rows.overlap(middle + along * self._sin, rows) for middle, rows in layers)
         shadows = np.empty((len(faces) - 1, count, len(self._view)), np.float32)

@@ -111,9 +111,13 @@ class Examination:
             settled = self._examine(spec, sampling, files, chain_for(spec.source, shifts))
         else:
             settled = None if self._mesh.rank else settling.settle(spec, sampling, lambda _: [])
+        self._give_back_memory()
+        return settled and replace(settled, shifts=shifts)
+
+    def _give_back_memory(self) -> None:
+        """The heaps keep what small arrays have freed, which later large ones can't use."""
         if self._node.memory:
             trim_heaps()
-        return settled and replace(settled, shifts=shifts)
 
     def _align(self, spec: JobSpec, files: Files) -> ShiftTable:
         """Collective. Every view's shift, which the leader finds from copies of a few at a time."""
@@ -214,6 +218,7 @@ class Examination:
         for rank in self._examiners[1:]:
             self._send(rank, (_TASKS, turn, 0), tasks[rank::step])
         results: list[list[float]] = [[] for _ in tasks]
+        self._give_back_memory()
         results[::step] = examiner.do(tasks[::step])
         for rank in self._examiners[1 : len(tasks)]:
             answer = self._mesh.receive(rank, (_RESULTS, turn, 0))
@@ -226,6 +231,7 @@ class Examination:
             if (tasks := msgspec.msgpack.decode(message.data, type=list[Task] | None)) is None:
                 return
             if tasks:
+                self._give_back_memory()
                 self._send(0, (_RESULTS, turn, 0), examiner.do(tasks))
 
     def _send(self, rank: int, tag: Tag, value: object) -> None:
