@@ -102,7 +102,7 @@ def test_a_harmless_title_stops_nothing(tmp_path, title, headings):
         "all shifts are in um", "all shifts in um", "shifts in um", "Shifts in microns",
         "units: 1 um", "in units of 10 nm", "pixel size 0.65 um, shifts in um", "x/mm,y/mm",
         "in units of 0.1 px", "shifts in 1/16 pixel", "unit = 2 pixels", "in 100ths of a pixel",
-        "shifts [1e-3 mm]", "offsets / 10 nm", "binning 2", "in Å",
+        "shifts [1e-3 mm]", "offsets / 10 nm", "binning 2", "in 4 binned px", "in Å",
     ],
 )  # fmt: skip
 def test_a_titles_units_count_however_many_words_it_has(tmp_path, title, headings):

@@ -23,7 +23,8 @@ _OTHER_UNITS = re.compile(
 _SCALE = re.compile(  # but not the pixels' own size, as in `in 0.65 um pixels`
     r"\b((in|units?|multiples|steps)( of| are| is)?[ :=]+|(shifts?|offsets?|values) ?[(\[/] ?)"
     r"(?P<size>[0-9][0-9.,/^e-]*+)"
-    r"(?! ?[^\W\d_]+[ -](px|pixels?)\b)(?P<of_pixels>(ths?)? ?(of a )?(px|pixels?)\b)?",
+    r"(?! ?([nuμm]m|micro\w+)[ -](px|pixels?)\b)"
+    r"(?P<of_pixels>(ths?)? ?(of a )?(px|pixels?)\b)?",
     re.I,
 )
 _ASIDE = re.compile(
