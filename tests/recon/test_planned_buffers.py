@@ -3,6 +3,7 @@
 from unittest.mock import Mock, patch
 
 import numpy as np
+import pytest
 
 from nearhit.lamino.geometry import make_geometry
 from nearhit.recon.job.memory import MemoryNeeds
@@ -38,7 +39,19 @@ def test_a_tall_job_whose_rows_are_far_shorter_than_a_page_keeps_its_least_memor
     assert peak_of_a_node(scan, limit, tmp_path, 2048, 64, **job) <= limit
 
 
-def test_an_earlier_releases_cube_resumes_at_that_releases_least_memory():
+OLD_LEAST = 1044 << 20  # as 0.4.0 planned this cube
+
+
+def needs_of_a_cube():
     geometry = make_geometry(np.linspace(0, 6, 48), 20, 2600, 2048, slices=2048)
-    needs = MemoryNeeds.of(geometry, 64, 4)
-    assert capacity._with_leeway(Mock(release="0.4.0"), needs, 1044 << 20) >= needs.least_memory
+    return MemoryNeeds.of(geometry, 64, 4)
+
+
+def test_an_earlier_releases_cube_resumes_at_that_releases_least_memory():
+    needs = needs_of_a_cube()
+    assert capacity._with_leeway(Mock(release="0.4.0"), needs, OLD_LEAST) >= needs.least_memory
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that plan left out more buffers")
+def test_it_exceeds_that_limit_by_at_most_64_mib():
+    assert needs_of_a_cube().least_memory <= OLD_LEAST + (64 << 20)
