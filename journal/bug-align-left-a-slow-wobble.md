@@ -1,11 +1,11 @@
 ---
 topic: Bugs
-summary: A thin mesh is aligned again in a window with less binning, and a wide untilted sample's heights by its rows
+summary: A thin mesh is aligned again in a window with less binning; two cures for wide untilted samples failed
 ---
 
 # `--align` left a slow wobble in large meshes and wide untilted samples
 
-**Found by** [our own measurements](aligning-meshes-and-noise.md), and counted as wrong answers in an independent review, run by a model. Both are partly mended. Errors are in pixels.
+**Found by** [our own measurements](aligning-meshes-and-noise.md), and counted as wrong answers in an independent review, run by a model. The first is partly mended, and the second open. Errors are in pixels.
 
 ## Meshes of over 256 columns
 
@@ -19,14 +19,18 @@ summary: A thin mesh is aligned again in a window with less binning, and a wide 
 | 110 to 210 | 5 | 0.03 to 0.27 | 0.10 to 0.29 |
 
 So the window is binned until that path is 90 of its pixels, and has only the rows whose rays stay near its grid. Thick meshes and slight tilts get none, and stay **open**.
+Of 20 fresh meshes, 12 gained and none lost. At 500 photons, one had already stopped, and one was left 4.8 off in silence by the binned copies, which is **open** too.
 A whole second search on the moved frames failed: it took the slow rest for a steady stage, or strayed by 3.8.
 **Cost.** 2 to 12 s on one core, and a second reading of the scan, for meshes only.
 
 ## Wide untilted samples
 
 **Cause.** Only opposite views share detail, so the volume follows even harmonics of the rise, and odd ones of the sideways shift.
-**Fix.** A row keeps most of its mean, so the heights are fitted to the rows' means, if that halves their misfit. Under 1 or 2 pixels of jitter, 8 fresh scans went from 0.74–1.39 to 0.03–0.24.
+**Tried and undone.** A row keeps most of its mean, so the heights were fitted to the rows' means, if that halved their misfit. Under 1 or 2 pixels of jitter, 8 fresh scans went from 0.74–1.39 to 0.03–0.24.
 Of 8 with less jitter or 100 photons, 3 gained and 5 were unchanged. Of 4 faint offset scans, 2 went from 0.8 and 1.0 to under 0.2.
+
+An independent retest by a model found that dipping beds and still stripes then spoilt right heights (0.08 to 0.37). Taking only the part that opposite views share,
+and only if it was three times the part in which they differ, cured the stripes but not the beds. A sound sample can move its rows' means just as a wobble does, so the fit was removed.
 
 **Open: the sideways wobble.** An odd harmonic only changes phases in each slice's spectrum, so the views are exactly those of another wide sample. Only a prior can tell.
 We matched the views to the shadows of a backprojection's signed square, for 21 rounds. That took 1.2 to 0.15–0.62 in samples of 1.5 widths, but hardly helped at 3 widths, and gave steady scans 0.15 to 0.73. The run still gives its note.

@@ -15,7 +15,6 @@ from msgspec.structs import replace
 from nearhit.alignment.matching import RESOLUTION, Model, is_negligible
 from nearhit.alignment.plan import Plan, Window
 from nearhit.alignment.repeats import is_mostly_lattice
-from nearhit.alignment.rows import levelled
 from nearhit.alignment.strays import cross_checked
 from nearhit.checks.geometry.examine import Given, Verdict, examine
 from nearhit.checks.geometry.examiner import Examiner
@@ -97,17 +96,12 @@ def find_shifts(
             start = cross_checked(frames, found, geometry, pool)
             if not (has_strays := not np.array_equal(start, found)):
                 break
-    means, across = np.empty((len(shifts), plan.shape[0])), np.sqrt(np.hanning(plan.shape[1]))
-    means[plan.views] = finest @ across.astype(np.float32)
     del finest, frames
     for views, copy in zip(plan.batches()[1:], copies, strict=True):
-        means[views] = copy @ across.astype(np.float32)
         for level, model in models.items():
             frames = _binned(copy, level, pool)
             shifts[views] = model.match(frames, plan.angles[views], shifts[views] / level) * level
 
-    if (scan.wide or scan.offset_scan) and not scan.tilt and not _is_still(shifts / plan.enough):
-        shifts[:, 1] = levelled(means, shifts[:, 1])
     shifts = without_rigid_moves(shifts, plan.angles, scan.tilt, keep_axis=knows_axis)
     doubt = ""
     if plan.enough not in models:

@@ -142,20 +142,19 @@ class Search:
         """Another roll about this axis, if the views with their mean surely agree better under it.
 
         The mean holds a round outline, and without it an arc's views hold its ghost. It also holds
-        the detector's flaws, so what moves has a veto, unless that ghost may have given it a roll.
+        the detector's flaws, so what moves has a veto.
         """
         moving = Compare(*where)
         start, upright = self.tried(replace(moving, roll=at, whole=True) for at in (where.roll, 0))
         best = self._climb(_highest([start, upright]))
-        over_an_arc = is_arc(self._sampling.angles)
-        if not _leads(best, upright, _ARC_CAUTION if over_an_arc else 1.0):
+        if not _leads(best, upright, _ARC_CAUTION if is_arc(self._sampling.angles) else 1.0):
             best = upright
         is_same = abs(best.fit.axis - where.axis) < _SAME_AXIS
         if not (_leads(best, start) and is_same and (best.fit.shows_axis or not where.tilt)):
             return None
         before, after = self.tried([moving, replace(moving, roll=best.task.roll)])
         is_vetoed = before.is_above_noise and after.fit.agreement < before.fit.agreement - _ALIKE
-        return None if is_vetoed and not (where.roll and over_an_arc) else best
+        return None if is_vetoed else best
 
     def whole_ends_differ(self, best: Attempt) -> bool:
         """Whether a half turn's ends show another axis with their mean, as beside a thin foil."""
