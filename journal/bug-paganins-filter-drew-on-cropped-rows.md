@@ -13,20 +13,20 @@ summary: A band's phase filter ends its rows where they leave the least halo
 
 **The first fix** ended the rows halfway to the first whose mean was far outside the band's range. It missed light holders and pins (43 and 75% off). It also cut through the fringes of a dense part of the sample itself, which left a light band beside it 97% off.
 
-**Fix.** In eight views, the filter is tried with up to eleven ends on each side. Each is scored by the filtered slope in the band's last rows, over the unfiltered slope at the same place. A sample's own slope is steeper before the filter, and a halo's is absent there. All rows are kept unless an end lowers the score by 30%. The rows begin at a whole bin.
+**Fix.** In eight views, the filter is tried with up to eleven ends on each side. Each is scored by the filtered slope in the band's last rows, over the unfiltered slope at the same place. A sample's own slope is steeper before the filter, and a halo's is absent there. All rows are kept unless an end lowers the score: by 30% at the band's edge, and by 3% far from it. The rows begin at a whole bin.
 
-Of 1,056 propagated scans with fresh seeds, these are over 10 points worse than the better of all rows and the band alone:
+Of 1,056 propagated scans, these are over 10 points worse than the better of all rows and the band alone:
 
 | Beside the band | Of | Band alone (0.4.0) | All rows | First fix | Now |
 |---|---|---|---|---|---|
-| The sample's own material, bands of 16 or 30 rows | 377 | 232 | 0 | 40 | 9 |
-| The same, 1 or 4 rows | 391 | 326 | 0 | 61 | 28 |
-| A twentieth of its δ/β, 16 or 30 rows | 140 | 40 | 46 | 22 | 18 |
-| The same, 1 or 4 rows | 148 | 66 | 52 | 14 | 21 |
+| The sample's own material, bands of 16 or 30 rows | 377 | 232 | 0 | 40 | 10 |
+| The same, 1 or 4 rows | 391 | 326 | 0 | 61 | 37 |
+| A twentieth of its δ/β, 16 or 30 rows | 140 | 40 | 46 | 22 | 11 |
+| The same, 1 or 4 rows | 148 | 66 | 52 | 14 | 17 |
 
 A second independent test, which a model ran, found that a gap marked with 65535 just beyond the band passed for air, so that the last slice had 0.57 of its density. Screening sees only the chosen rows, so the others are now searched for such marks. It also found that unequal exposures switched the first fix off; slopes don't depend on them.
 
-**What failed.** Ending at the quietest row before one that is level only without the filter kept the first fix's faults. The vertical slope alone cut a sixth of plain cones. A limit of 10 or 20% cut spheres.
+**What failed.** Ending at the quietest row before one that is level only without the filter kept the first fix's faults. The vertical slope alone cut a sixth of plain cones. A limit of 10 or 20% cut spheres. With 30% for far ends too, noise hid a distant pin's halo (47% off), as a retest by a model found.
 
 **Still open.** A holder that touches the sample, or holders on both sides of a thin band, can still cast a halo, as they do in the whole frame. A level layer with graded faces can be cut. A fault that lies between the eight views is missed.
 

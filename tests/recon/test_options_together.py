@@ -129,6 +129,13 @@ def test_nor_on_a_light_holder_that_touches_the_sample(tmp_path):
     assert distance(prepared(write(tmp_path, seen), 100, **options), clean) < 0.2
 
 
+def test_noise_hides_no_halo_of_a_distant_pin(tmp_path):
+    options = PAGANIN | {"retrieve_phase_delta_beta": 640.0, "start_row": 20, "end_row": 28}
+    clean = prepared(write(tmp_path, seen := views(96, 0) / 100, 0.04), **options)
+    seen[:, 52:, 36:60] += 1
+    assert prepared(write(tmp_path, seen, 0.04), **options).mean() < 1.3 * clean.mean()
+
+
 def test_a_light_band_keeps_both_fringes_of_a_dense_part_beside_it(tmp_path):
     sample = gaussian_filter(views(64, 0.1, radius=0), (0, 1, 1))
     sample += gaussian_filter(0.3 * (np.arange(64) >= 44), 1.5)[:, None]

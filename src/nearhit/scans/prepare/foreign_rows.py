@@ -13,7 +13,7 @@ from nearhit.scans.prepare.references import LIT, References
 from nearhit.stages.phase import Paganin
 from nearhit.stages.pixels import binned
 
-_SMOOTHER = 0.7  # of the slope with all rows; any end takes a little of the sample's own
+_SMOOTHER = 0.97, 0.7  # of the slope with all rows; a near end takes some of the sample's own
 _LENGTH = 4  # pixels; a filter that is twice as long is tried on binned views
 _WINDOW = 16  # of those rows before an edge, in which the slope is measured
 _ENDS = 10  # that are tried on each side
@@ -77,7 +77,9 @@ def _best(
         for at, (start, stop) in enumerate(pairs):
             filtered = phase.apply(frame[None, start:stop].copy())[0]
             halos[at] += np.mean(_slopes(filtered[top - start : bottom - start]) / own)
-    return pairs[halos.argmin() if halos.min() < _SMOOTHER * halos[-1] else -1]
+    nearness = np.exp(-np.abs(np.subtract(pairs[:-1], pairs[0])).max(axis=1) / phase.length)
+    halos[:-1] /= np.interp(nearness, (0, 1), _SMOOTHER)
+    return pairs[halos.argmin() if halos.min() < halos[-1] else -1]
 
 
 def _slopes(frame: np.ndarray) -> np.ndarray:
