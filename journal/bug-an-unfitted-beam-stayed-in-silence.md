@@ -19,6 +19,6 @@ Of 204 scans with little tilt and no air, none is asked about under a steady bea
 
 For tilted plates we tried asking wherever a forced fit would change the density by 3%. Of 1,080 scans under beams that changed by 3 to 10%, 167 are asked about already, and four end over 3% off. That rule would have caught one of those and stopped two right ones, so it was not kept.
 
-**Still open.** A beam that returns to its level, a shorter arc, and a sample that changes quickly at the scan's ends.
+**Still open.** A beam that returns to its level, a shorter arc, and a sample that changes quickly at the scan's ends. Nor is a scan with given shifts asked about: a retest by a model found that a tapered sample that rose was stopped.
 
 **Tests.** `tests/scans/test_screening_beam_evidence.py`, with an expected failure for the cup.

@@ -16,7 +16,7 @@ summary: Flats taken amid a scan, or averaged over it, mis-scaled every view
 
 **Two regressions,** which an independent retest by a model found. Fifty flats taken in one go under a decay were spread over the scan (119% to 174% of the density). Now only leaps of 0.5% part them, and such a group's nearer end gives the beam. And newly dated flats overruled the air after a top-up (80%). Air now keeps its level with dated flats too, and is never left brighter than the beam.
 
-**Three more,** from a later independent test and a review, which models ran. `flat_before`, `flat_mid` and `flat_after` were spread over the scan in the order of their names, so a wide plate's beam was 6% off. Such words now date the flats, unless they are part of a sample's name (a retest by a model got 1.47 times the density from `rock_after_heating`); sorting the files otherwise would have changed the digest by which saved jobs are known. And a flat at every view's angle was taken for a writer's copy of the angles, which left the beam 10% off. Flats from just before the scan, on a stage that already spun, were dated at its end (1.29 times the density), so one short arc of angles now dates nothing.
+**Three more,** from a later independent test and a review, which models ran. `flat_before`, `flat_mid` and `flat_after` were spread over the scan in the order of their names, so a wide plate's beam was 6% off. Such words now date the flats, also in files of many frames, unless they are part of a sample's name (a retest by a model got 1.47 times the density from `rock_after_heating`); sorting the files otherwise would have changed the digest by which saved jobs are known. And a flat at every view's angle was taken for a writer's copy of the angles, which left the beam 10% off. Flats from just before the scan, on a stage that already spun, were dated at its end (1.29 times the density), so one short arc of angles now dates nothing.
 
 **What is left.** A lone flat from the scan's end, behind a plain plate that absorbs half of the beam's fall, gives the counts of air and a mean flat. It is now read as that. Behind a wide sample, undated groups at uneven times are misplaced.
 

@@ -142,6 +142,14 @@ def test_a_samples_name_dates_no_flat(flat):
     assert by_words(["/d/rock_after_heating/projections/proj_1.tif"], [f"/d/{flat}"]) is None
 
 
+def test_words_also_date_files_of_many_frames(tmp_path):
+    made, _, beam = made_with([0, 45, 90], 0.1, PLATE)
+    names = "proj", "dark", "flat_before", "flat_mid", "flat_after"
+    for name, part in zip(names, (made.frames, made.darks, *np.split(made.flats, 3)), strict=True):
+        tifffile.imwrite(tmp_path / f"{name}.tif", part, photometric="minisblack")
+    assert_beam(tmp_path, beam, angle_step=4.0)
+
+
 def test_a_flat_at_each_views_angle_gives_that_views_beam(tmp_path):
     made, _, beam = made_with(np.arange(COUNT), 0.1, PLATE, each=1)
     with h5py.File(path := write_exchange(tmp_path / "s.h5", made), "a") as file:

@@ -195,6 +195,8 @@ def test_a_decay_that_too_little_tilt_leaves_unfitted_is_asked_about(tmp_path, a
             return screen(scan, tilt=tilt).source.corrections
 
     assert not screened(0) and not screened(0.04, beam="steady")
+    np.savetxt(table := tmp_path / "shifts.txt", np.outer(TIME, [0, 4]))
+    assert not screened(0.04, shifts_file=str(table)), "a taper that rises looks the same"
     assert screened(0.04, beam="changing").level_views
     with pytest.raises(NearhitError, match=r"comes again.* 4%.*--beam changing"):
         screened(0.04)

@@ -141,8 +141,11 @@ def _with_flats_dated(layout: Layout) -> Layout:
         darks = layout.darks.stack.paths if layout.darks else ()
         if layout.format == "TIFF":
             dates = flat_dates.by_counter(own.stack.paths, flats.stack.paths, darks)
-            if dates is None:
-                dates = flat_dates.by_words(own.stack.paths, flats.stack.paths)
+    if dates is None and layout.format == "TIFF":
+        from nearhit.scans.read.tiff_stack import TiffStack
+
+        if isinstance(own.stack, TiffStack) and isinstance(flats.stack, TiffStack):
+            dates = flat_dates.by_words(own.stack.frame_paths, flats.stack.frame_paths)
     return replace(layout, flats=replace(flats, dates=dates))
 
 

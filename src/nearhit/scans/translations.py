@@ -86,17 +86,21 @@ def _is_copy(one: np.ndarray, other: np.ndarray) -> bool:
     return bool(min(np.std(one - other), np.std(one + other)) <= min(_HARMLESS, one.std() / 4))
 
 
-def moves_between(scan: Scan, one: int, other: int) -> bool:
-    """Whether the user or the file has the stage jump between two of the views in use."""
+def known_moves(scan: Scan) -> list[np.ndarray]:
+    """Those that the user or the file gives, in pixels for each view in use."""
     try:
         listed = given_shifts(scan)
-        fields = list(moving(scan).values() if listed is None else listed.T)
+        return list(moving(scan).values() if listed is None else listed.T)
     except Unsettled:
-        return False
+        return []
+
+
+def moves_between(scan: Scan, one: int, other: int) -> bool:
+    """Whether the user or the file has the stage jump between two of the views in use."""
     return any(
         abs(values[one] - values[other])
         > max(2 * _HARMLESS, _JUMP * np.median(abs(np.diff(values))))
-        for values in fields
+        for values in known_moves(scan)
     )
 
 

@@ -30,6 +30,7 @@ from nearhit.checks.screening.sweep import Readers, read_here
 from nearhit.errors import NearhitError
 from nearhit.scans.corrections import Corrections, LeftOut, numbered
 from nearhit.scans.scan import Scan
+from nearhit.scans.translations import known_moves
 
 SMALL_SCAN = 16 << 20
 """Bytes of projections that are cheap enough to read in any case."""
@@ -208,7 +209,8 @@ class _Screening(BeamJudge):
         if self._tilt is None or source.beam or self._may_fit or not self._lacks_air(sound):
             return
         attenuation, angles = self._attenuation(self._beam)[sound], self._scan.angles[sound]
-        if added := covered.fails_to_close(attenuation, angles, self._tilt):
+        added = covered.fails_to_close(attenuation, angles, self._tilt)
+        if added and not any(map(np.ptp, known_moves(self._scan))):  # those bring in other parts
             raise NearhitError(
                 f"the first view of {source.path} comes again with its brightness changed by "
                 f"{-np.expm1(-added):.0%}, and no air shows when the beam changed. Pass --beam "

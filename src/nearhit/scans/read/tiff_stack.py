@@ -65,6 +65,10 @@ class TiffStack(Stack):
         ]
         self.shape, self.dtype = (len(self._pages), *first.shape), first.stored.newbyteorder("=")
 
+    @property
+    def frame_paths(self) -> list[str]:
+        return [str(file) for file, _ in self._pages]
+
     def read_into(self, out: np.ndarray, first: int, first_row: int) -> None:
         for frame, (file, page) in zip(out, self._pages[first:], strict=False):
             self._read(frame, file, page, range(first_row, first_row + len(frame)))
