@@ -1,5 +1,7 @@
 """Truly declared solvers keep a light part on course. See `benchmarks/reuse/light_parts.py`."""
 
+from contextlib import ExitStack
+
 import numpy as np
 import pytest
 from scipy import fft
@@ -91,8 +93,8 @@ def test_a_part_that_rounding_alone_can_move_keeps_its_course():
         assert Solve(Setting.drawn(500228)._replace(iterations=iterations)).outcome().on_course
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no input shows that part")
-def test_a_light_slice_keeps_its_course_if_the_cache_sees_only_mixtures_of_slices(monkeypatch):
+@pytest.mark.parametrize("way", ["wrap", "locations", "split"])
+def test_a_light_slice_keeps_its_course_if_the_cache_sees_only_mixtures(monkeypatch, way):
     through, turn = Solve._through, np.float32([[0.6, 0.8], [0.8, -0.6]])
 
     def mixed(solve, cache):
@@ -101,5 +103,19 @@ def test_a_light_slice_keeps_its_course_if_the_cache_sees_only_mixtures_of_slice
 
     monkeypatch.setattr(Solve, "_through", mixed)
     for seed in range(6):
-        setting = Setting("image", 3000, way="locations", seed=seed, **FILLED)
+        setting = Setting("image", 3000, way=way, seed=seed, **FILLED)
         assert Solve(setting).outcome().on_course
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no client sees both mixtures")
+def test_so_does_one_whose_mixtures_go_through_different_clients(monkeypatch):
+    def through(solve, cache):
+        other = clients.enter_context(nearhit.connect(None, job="j", geometry={}, **options))
+        operators = [c.operator("n", True, solver="plain-fista", channels=None) for c in (cache, other)]
+        first, second = (each.wrap(solve._on_image) for each in operators)
+        return lambda x: np.array([first(x[0]), second(x[1])])
+
+    options = {"tolerance": 0.1, "iterations": 80, "cost_rule": False, "memory": "16M"}
+    monkeypatch.setattr(Solve, "_through", through)
+    with ExitStack() as clients:
+        test_a_light_slice_keeps_its_course_if_the_cache_sees_only_mixtures(monkeypatch, "wrap")

@@ -4,6 +4,7 @@ from itertools import pairwise, permutations
 
 import numpy as np
 import pytest
+from scipy import fft
 
 from nearhit.cache.keys.parts import faintest_levels, faintest_shares, levels_of_whole, summable
 
@@ -52,6 +53,20 @@ def test_the_level_of_one_complex_quantity_does_not_depend_on_its_phase(phase, o
     assert shown(phase * x) > 0.05
     x[2] *= of_the_part / 1000
     assert shown(phase * x) == pytest.approx(shown(x)) and shown(x) < 1e-3
+
+
+@pytest.mark.parametrize("transform", [fft.fft, fft.dct])
+@pytest.mark.parametrize("axis", [0, 1, 2])
+def test_a_light_slice_shows_after_a_transform_across_the_slices(transform, axis):
+    def planes(x):
+        return np.moveaxis(transform(x, axis=0), 0, axis)
+
+    x = TEXTURE.astype("f")
+    assert shown(planes(x)) > 0.02
+    x[1] = 0
+    assert shown(planes(x)) > 0.02
+    x[2] /= 1000
+    assert shown(planes(x)) < 1e-3
 
 
 def test_one_bright_value_leaves_the_rest_faint():

@@ -10,6 +10,7 @@ level is the least of any part:
   it shows a part that is too narrow for a run. Again the six faintest count together.
 - A *slab* is a slice across any axis, or a few small ones. Its level follows from the range of its
   values, so it shows a sparse part too.
+- A *mixture* of slices or of locations shows a light slice after a transform: see `mixtures`.
 
 Equal neighbours mean that a bound or a prior holds them. It may be holding down a light part, which
 nothing shows until later. So such an input also has a *hidden* level, a small share of its whole
@@ -27,6 +28,7 @@ import numpy as np
 
 from nearhit.cache.keys.channels import Channels, taken_apart
 from nearhit.cache.keys.key import as_floats
+from nearhit.cache.keys.mixtures import level_across
 from nearhit.cache.native._runs import scan, scan_squares
 
 _RUN, _KEPT = 8, 6  # as in _runs.c
@@ -35,6 +37,7 @@ _OF_RANGE = 0.1  # the level of a slab
 # If held and free values met in every run: of the standard deviation, and of the shown level.
 _HIDDEN, _OF_SHOWN = 0.018, 4.0
 _OF_SQUARE = 3.0  # times its range: on even noise that is about the level of the runs
+_SLICE = 4  # times the length of its axis: a slice with fewer values is a mere line
 _SAMPLES = 512  # of a flat vector, to find its axes
 _SHARPNESS = 8  # a sum of such powers is close to its largest term
 _CHANCE = 3 * _RUN, 1e-4  # values, and their share, in runs whose ties may be due to rounding
@@ -49,6 +52,8 @@ def faintest_levels(x: np.ndarray, channels: Channels) -> np.ndarray:
     for apart in taken_apart(x, channels) if x.size else ():
         each = _levels(as_floats(apart).reshape(-1, *apart.shape[2:]))
         levels = np.minimum(levels, each.reshape(LEVELS, len(x), -1).min(2))
+    if x.size:
+        levels[0] = np.minimum(levels[0], _mixed_levels(x))
     return levels
 
 
@@ -133,6 +138,12 @@ def _levels(arrays: np.ndarray) -> np.ndarray:
         scan_squares(arrays, size, strides, squares := np.full((count, _KEPT), math.inf))
         levels = np.minimum(levels, _OF_SQUARE * squares.mean(1))
     return np.array([levels, np.where(is_held, hidden, np.inf), swinging])
+
+
+def _mixed_levels(x: np.ndarray) -> list[float]:
+    across = level_across(x.reshape(1, len(x), -1))
+    axes = [shape for shape in _axes(x) if _SLICE * shape[1] ** 2 <= x[0].size]
+    return [min([across, *(level_across(each.reshape(shape)) for shape in axes)]) for each in x]
 
 
 def _axes(arrays: np.ndarray) -> set[tuple[int, int, int]]:

@@ -224,8 +224,9 @@ class Driver:
 
     def end(self, miss: Miss, seconds: float, spent: float) -> None:
         """Charge a miss, which has cost `spent` seconds since its lookup."""
-        if self._handover.active and miss.decision:
+        if miss.decision:
             started = time.perf_counter()
+            self._judge.mixtures.measure()  # here, where no lookup waits for it
             self._handover.leave(miss.place, miss.x, miss.place.streak)
             spent += time.perf_counter() - started
         work = self._usage.recompute if not miss.place.seconds else seconds

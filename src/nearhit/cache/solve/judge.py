@@ -7,6 +7,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from nearhit.cache.keys.channels import check_fit
+from nearhit.cache.keys.mixtures import AcrossLocations
 from nearhit.cache.native._vectors import moments
 from nearhit.cache.operator_entries import Declaration
 from nearhit.cache.policy.declaration import (
@@ -66,6 +67,7 @@ class Judge:
     ) -> None:
         self._declared, self._policy, self._admission = declared, policy, admission
         self._warn, self._first_iteration = warn, first_iteration
+        self.mixtures = AcrossLocations()
         self.exact_only = declared.checked and not declared.gated
         """Whether only identical inputs hit: for want of a declaration, or since it is false."""
 
@@ -123,6 +125,10 @@ class Judge:
         may_drift = straight and plain and not (waits or only_watched)
         may_drift = may_drift and policy.is_open(admission.iteration)
         faintest = Faintest(*[norm * share for share in place.faintest])
+        if len(arrays := x.request.arrays) == 1 and not exact:
+            self.mixtures.add(id(path), arrays[0], admission.round)
+            shown = min(faintest.shown, self.mixtures.norm_for(arrays[0]))
+            faintest = faintest._replace(shown=shown)
         seen = offer.identical, again, waits, admission.pace
         decision = policy.decide(path, admission.iteration, travel, faintest, offer.fit, *seen)
         admission.wait_for(place, decision.excess, policy.opens)
