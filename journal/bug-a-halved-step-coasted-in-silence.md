@@ -36,5 +36,6 @@ A step that is halved late looks like a short fixed one. On noisy data, 12 of 21
 
 Before, 3 of 160 drawn solves that halve on the objective ended off course in silence, and 9 of 160 that halve on the gradient. Now none of 200 does for either.
 
+- **Not ruled out:** a blend can still raise the gradient's norm now and then, and a hit with `blend=False` the objective. Each such solve that we saw end off course got the error.
 - **Wrong guess:** a gate on the second-order term changed nothing, even when it was seven times tighter.
 - **Tests:** `test_fista_that_halves_its_step_on_noisy_data_…`, which was an expected failure, and `test_no_blend_makes_…` in `tests/cache/test_amplified_errors.py`.

@@ -48,3 +48,6 @@ In the fault campaign at 749d70d5, with eleven runs side by side, seeds 162, 178
 Waits for a core before the first look explain 0, 11.3 and 32.1 ms of those, which is not enough. All three came within 34 s, at a load of about 80.
 A stall of the virtual machine, which a thread's CPU clock can count as work, would look like that, but nothing recorded one. They stand as failures.
 The other 482 seeds passed, with 167 late hits that waits for a core explain, in about 470,000. No hit was wrong.
+
+On a quiet machine of 32 cores, six runs of `benchmarks.cache.deadline --clients 8 --seconds 20` with paused and killed nodes had no late hit in about 81,000 lookups. A hit spent at most 0.87 ms outside its looks at the clock.
+Of 18 late misses, 6 had lost their core, and 12 were late by their own work or page faults.

@@ -39,6 +39,9 @@ The detectors of faint swinging values, of denoisers and of a restart at the end
 | Noisy discs in air | 4% | 1% |
 | The PyProximal example | 10 hits | 4 |
 
+The measured hits are 11% for the chip, 23% for the diagonal operator, 13 to 15% with dim chunks, and under 2% for the discs.
+Where chunks take turns without locations or marks, the guessed iterations run ahead, so those get no near hits either.
+
 ## What failed
 
 | Attempt | Off course, of the 500 |

@@ -128,9 +128,7 @@ The rule for an L1 prior has given way to [a horizon](bug-a-threshold-amplified-
 
 ## Still open
 
-- **A light part of an unknown that is transformed before the call**, as into planes along z: up to 13%. Any input is some transform of an unknown with a light part, so no measure of inputs can rule that out in general.
-  The smallest singular value of the locations' keys would show mixtures of slices, but only for far fewer locations than a key has numbers, and only if one client sees them all. It was not built.
-  `test_a_light_slice_keeps_its_course_if_the_cache_sees_only_mixtures_of_slices` is expected to fail.
+- [A light slice whose planes no client sees together](bug-planes-hid-a-light-slice.md).
 - A light part that the bound holds at zero gives the same calls as air. The cap for it is measured, not proved.
 - A part shows for certain only if it holds six runs or squares. A flat vector's axes are inferred.
 

@@ -16,4 +16,5 @@ summary: Without the patched bytecode, a wait for another thread as a lookup was
 | With the fix | 0 of 604,334 |
 
 - **Cost:** 0.3 µs a call. It relies on CPython looking the default up at each call, which the language doesn't promise. On 3.11, 3.12, 3.13 and 3.14 the time was noted before a pending signal ran in 5,000 of 5,000 calls. Where it is not noted, the first line's reading counts.
+- **Why it stays:** plain code can read the clock only in its first line, which is the first row of the table.
 - **Test:** `test_a_lookup_that_loses_the_interpreter_as_it_is_entered_is_a_miss` in `tests/cache/test_deadline.py`, as in 0.4.0.

@@ -15,4 +15,9 @@ summary: A location where reuse has not paid can rest for far longer than 32 ite
 
 **Since then** trials go to the locations that have waited longest, so none is left out for good: [exact-repeats](exact-repeats.md).
 
+**A second cause is fixed.** A location whose errors were far over their cap rested for up to 1.5 times the iterations so far, whatever the budget. That rest now ends after 32 (`test_a_location_rests_while_its_errors_are_far_over_their_cap`).
+
+**`"fixed-step"` solves that step aside for good** have the first cause. We traced 128 solves of two chunks, with calls of 3 ms, on an overloaded machine. In the worst, a miss cost 1.2 to 4.4 ms, so three to five iterations spent the 20 ms that such a short solve may lose.
+Hits begin after about 35, and a further trial takes 50 to over 140 iterations to earn. The loss was real, and already about 3% of the solve.
+
 **Test.** `test_every_resting_location_is_tried_again_within_32_iterations`, an expected failure.

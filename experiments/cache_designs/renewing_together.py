@@ -25,7 +25,8 @@ def client(options, load_borne, rank):
     admission._REFRESH_LOAD, operator_entries.DEADLINE = load_borne, 10.0
     load = workload.Workload(argparse.Namespace(**vars(options) | {"recompute": 0}), rank)
     time.perf_counter = clock = lambda: time.thread_time() + load.computed * options.recompute
-    with nearhit.connect(None, job="j", geometry={}, tolerance=workload.TOLERANCE) as cache:
+    solve = {"tolerance": workload.TOLERANCE, "iterations": options.iterations}
+    with nearhit.connect(None, job="j", geometry={}, **solve) as cache:
         call, marks = (
             cache.operator("double", linear=True, solver="plain-fista", channels=None).wrap(
                 load.compute

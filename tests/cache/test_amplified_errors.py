@@ -118,3 +118,12 @@ def test_a_lasso_with_one_dominant_direction_gets_no_closing_error():
         data = matrix @ (1 + 0.3 * rng.normal(size=256))
         weight = 0.01 * data.max()
         cached("wrap", matrix.__matmul__, data, 200, prior=lambda x, w=weight: x - x.clip(-w, w))
+
+
+def test_chunks_without_locations_or_marks_do_not_bring_the_last_iterations_forward():
+    data = np.array([blur(grains(seed, 1)) * (-2) ** seed for seed in range(3)])
+    options = {"tolerance": 0.1, "iterations": 150, "cost_rule": False}
+    with nearhit.connect(None, job="j", geometry={}, **options) as cache:
+        apply = cache.operator("n", True, solver="plain-fista", channels=None).wrap(blur)
+        found = fista(lambda xs: np.array([*map(apply, xs)]), data, 99)
+    np.testing.assert_array_equal(found, fista(lambda xs: np.array([*map(blur, xs)]), data, 99))

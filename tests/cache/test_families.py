@@ -94,13 +94,6 @@ def test_a_false_declaration_is_noticed(family, kind, reason, caplog):
     assert reason in caplog.text
 
 
-@pytest.mark.usefixtures("no_faint_part")
-def test_so_is_a_restart_after_hits_that_did_harm(caplog):
-    setting = Setting("FISTA with restarts, never stopping", "tomography", 3)
-    assert measure(setting, misdeclare="plain-fista").refused
-    assert "restarts" in caplog.text
-
-
 @pytest.mark.parametrize(
     "family", ["ADMM, inner gradient steps", "FISTA with restarts, never stopping"]
 )

@@ -111,7 +111,9 @@ def test_a_light_slice_keeps_its_course_if_the_cache_sees_only_mixtures(monkeypa
 def test_so_does_one_whose_mixtures_go_through_different_clients(monkeypatch):
     def through(solve, cache):
         other = clients.enter_context(nearhit.connect(None, job="j", geometry={}, **options))
-        operators = [c.operator("n", True, solver="plain-fista", channels=None) for c in (cache, other)]
+        operators = [
+            c.operator("n", True, solver="plain-fista", channels=None) for c in (cache, other)
+        ]
         first, second = (each.wrap(solve._on_image) for each in operators)
         return lambda x: np.array([first(x[0]), second(x[1])])
 

@@ -433,6 +433,6 @@ def test_a_location_rests_while_its_errors_are_far_over_their_cap():
     schedule = ProbeSchedule()
     assert not schedule.wait_for(10, 3) and schedule.resume == 0
     assert schedule.wait_for(10, 10) and 20 <= schedule.resume < 25
-    assert schedule.wait_for(30, np.inf) and schedule.resume == 75
+    assert schedule.wait_for(30, np.inf) and schedule.resume == 30 + 32
     schedule.record(75, work=1, gain=0.9)
     assert not schedule.wait_for(76, 100)

@@ -289,11 +289,12 @@ def test_an_error_in_a_declared_solver_is_not_hidden():
 
 
 def test_two_declared_solves_may_share_a_client():
-    with connect() as cache:
+    with connect(iterations=120) as cache:
         wrapped = cache.operator("n", True, solver="plain-fista", channels=None).wrap(normal)
         for chunks in (2, 3):
             x = fista(wrapped, cache.next_iteration, chunks)
             assert drift(x, fista(normal, chunks=chunks)) < 0.01
+        assert cache.stats()["hits_local"] > 30
 
 
 @pytest.mark.parametrize("solver", ["fixed-step", "plain-fista"])
@@ -366,7 +367,7 @@ def test_in_fista_a_chunk_that_hardly_moves_beside_the_rest_keeps_its_result_for
                 [],
             )
             for i in range(40):
-                wrapped(start + others * i * heading, location="rest")
+                wrapped(start[::-1] + others * i * heading, location="rest")
                 x = start + 1e-4 * i * heading
                 found.append(drift(wrapped(x, location="slow"), 2 * x))
                 cache.next_iteration()

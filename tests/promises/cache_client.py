@@ -112,7 +112,8 @@ def descend(data, apply, momentum):
         yield x
 
 
-def solves(cache, me, chance, workload):
+def solves(marked, for_fista, me, chance, workload):
+    """A FISTA's client has no marks, so that each of its operators counts its own iterations."""
     gains = 1 / (1 + np.arange(LENGTH) / 4)
 
     def costly(x):
@@ -134,15 +135,16 @@ def solves(cache, me, chance, workload):
     for number in count():
         name, data = f"normal {me} {number}", gains**1.75 * chance.random((2, LENGTH))
         solver, momentum, wraps = workload.kinds[(number + me) % len(workload.kinds)]
+        cache = for_fista if solver == "plain-fista" else marked
         operator = declared(cache, name, solver, linear=True)
         wrapped = operator.wrap(costly)
         for x in descend(data, by_wrap if wraps else by_lookup, momentum):
-            cache.next_iteration()
+            marked.next_iteration()
             yield x
         *_, exact = descend(data, lambda x, _: gains * x, momentum)
         drift = np.linalg.norm(x - exact) / np.linalg.norm(exact)
         hits = cache.stats()["operators"][name]["hits_local"]
-        say("solve", drift=drift, hits=hits, workload=workload.name)
+        say("solve", drift=drift, hits=hits, workload=workload.name, solver=solver)
 
 
 def main():
@@ -155,14 +157,20 @@ def main():
         (job, tilt): nearhit.connect(cluster, job=job, geometry={"tilt": tilt}, **options)
         for job, tilt in dict.fromkeys(scope[:2] for scope in SCOPES)
     }
-    for_forced = nearhit.connect(cluster, job="solves", geometry={}, cost_rule=False, **options)
-    # One client does without the cost rule here too, so that gated lookups have hits.
-    for_usual = nearhit.connect(cluster, job="usual", geometry={}, cost_rule=me > 0, **options)
+
+    def both(job, cost_rule):
+        return [
+            nearhit.connect(cluster, job=job, geometry={}, cost_rule=cost_rule, **options, **told)
+            for told in ({}, {"iterations": 80})
+        ]
+
+    # One client does without the cost rule in both, so that gated lookups have hits.
+    for_forced, for_usual = both("solves", False), both("usual", me > 0)
     forced, plain = (
-        solves(for_forced, me, chance, FORCED),
+        solves(*for_forced, me, chance, FORCED),
         puts_and_lookups(caches, me, clients, chance),
     )
-    usual = solves(for_usual, me, np.random.default_rng([seed, me, 1]), USUAL)
+    usual = solves(*for_usual, me, np.random.default_rng([seed, me, 1]), USUAL)
     say("connected")
     while not ending:
         for work in (plain, plain, forced):
@@ -171,8 +179,13 @@ def main():
             if work is forced:  # within the pause, so that the others keep their pace
                 next(usual)
             time.sleep(max(0, began + 0.01 - time.monotonic()))
-    for cache in (*caches.values(), for_forced, for_usual):
+    for cache in (*caches.values(), for_forced[0], for_usual[0]):
         cache.close()
+    for cache in for_forced[1], for_usual[1]:
+        try:
+            cache.close()
+        except nearhit.NearhitError as error:  # the signal has cut its last solve short
+            assert "stopped after" in str(error)
 
 
 if __name__ == "__main__":

@@ -121,11 +121,16 @@ def check_cache(calls, figures):
             kind = "wrapped" if call["workload"] == "forced" else "usual"
             figures[f"{kind} solves"] += 1
             figures[f"{kind} hits"] += call["hits"]
+            if (kind, call.get("solver")) == ("wrapped", "plain-fista"):
+                figures["FISTA solves"] += 1
+                figures["FISTA hits"] += call["hits"]
             if not call["drift"] <= DRIFT:
                 yield Broken("on course", f"a wrapped solve drifted by {call['drift']:.2%}")
         elif call["kind"] == "lookup":
             figures["lookups"] += 1
             figures["hits"] += "label" in call
             figures["remote hits"] += "label" in call and not call["own"]
+    if figures["FISTA solves"] and not figures["FISTA hits"]:
+        yield Broken("harness", "no FISTA hit, so its gates went untested")
     if not (figures["hits"] and figures["wrapped hits"] and figures["usual hits"]):
         yield Broken("harness", "lookups or wrapped calls never hit, so they went untested")

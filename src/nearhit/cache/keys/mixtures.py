@@ -1,8 +1,8 @@
 """The level of the faintest mixture of some slices.
 
 After a transform along z, every plane holds some of each slice, so none of them shows a light one.
-But some mixture of the planes is that slice again. Their smallest singular value bounds the level
-of every mixture, whatever the transform.
+But some mixture of the planes is that slice again. Whatever the transform, their singular values
+then fall in one step to its level. Those of slices that are merely alike fall evenly.
 """
 
 import math
@@ -14,7 +14,8 @@ import numpy as np
 MOST_SLICES = 128  # more cost too much. Fewer planes still show it, if they outnumber dense slices
 _VALUES = 4 * MOST_SLICES  # of each slice
 _WIDE = 4  # values for each slice, at which chance leaves no mixture under half the usual level
-_STRUCTURE = 0.1  # of a mixture's root mean square: about the level of its faintest runs
+_STRUCTURE = 0.2  # of a mixture's root mean square: about the level of its faintest runs
+_STEP = 3.0  # times from one singular value to the next
 _ROUNDING = 3e-7  # of the strongest mixture; a fainter one only says that slices are redundant
 
 
@@ -42,7 +43,10 @@ def level_of(samples: np.ndarray) -> float:
         return math.inf
     rows = samples.astype(complex if samples.dtype.kind == "c" else float) / largest
     squares = np.linalg.eigvalsh(rows @ rows.conj().T)
-    least = squares[squares > _ROUNDING**2 * squares[-1]][0]
+    squares = squares[squares > _ROUNDING**2 * squares[-1]]
+    if not len(steps := np.flatnonzero(squares[1:] > _STEP**2 * squares[:-1])):
+        return math.inf
+    least = squares[max(steps[0] - 1, 0)]  # the first after a step may be the mean of many slices
     return _STRUCTURE * largest * math.sqrt(least / values)
 
 

@@ -127,7 +127,7 @@ class ProbeSchedule:
         """
         if self.paying or not excess > _FAR_OVER or opens - _RUN_IN <= now < opens:
             return False
-        fits = int(now * min(excess ** (1 / 3), _LONGEST_WAIT))
+        fits = min(int(now * min(excess ** (1 / 3), _LONGEST_WAIT)), now + _LONGEST_REST)
         self.resume = max(self.resume, opens - _RUN_IN if now < opens else fits)
         self._calls, self.lost = 0, 0.0
         return True

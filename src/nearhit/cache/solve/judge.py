@@ -122,6 +122,8 @@ class Judge:
         if self._declared.solver == FIXED_STEP and place.swings.has_run_up:
             self._warn(RUNS_UP)
         only_watched = place.only_watched == admission.round
+        # Chunks that take turns at one location would make the guessed iterations run ahead.
+        only_watched |= self._declared.gates.lag and not (admission.told or path.seen_steps)
         may_drift = straight and plain and not (waits or only_watched)
         may_drift = may_drift and policy.is_open(admission.iteration)
         faintest = Faintest(*[norm * share for share in place.faintest])

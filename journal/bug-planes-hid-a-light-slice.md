@@ -1,0 +1,30 @@
+---
+topic: Bugs
+summary: A step in the singular values of an input's slices, or of its locations, shows a light slice after a transform; open where no client sees them together
+---
+
+# Planes hid a light slice (partly open)
+
+- **Found by:** an independent test, which a model ran. It was a known issue.
+- **How it showed:** a truly declared solver gave the cache the planes of a transform along z. A slice that is 400 to 10,000 times lighter than the rest ended up to 30% off.
+- **Cause:** every plane holds some of each slice, so none shows a faint part. Each has its own hits and weights, which carries the dense slices' errors into the light one.
+- **Fix:** some mixture of the planes is that slice again, so their singular values fall in one step to its level (`cache/keys/mixtures.py`). It is taken on 512 values of up to 128 slices: along each short axis of an input, and across an operator's locations.
+
+| Drawn FISTAs and ISTAs: cosine or Fourier planes, or two mixed images; whole, as locations, or split | Over 2% off |
+|---|---|
+| Before | 40 of 420 |
+| With the smallest singular value as the level | 5 of 420 |
+| With a fifth of it | 0 of 420 fresh ones, all under 0.5%. But smooth volumes lost all hits, since their values fall evenly as far |
+| **With a fifth of the value after the last threefold step** | 0 of the same 420, at worst 0.7% |
+
+A spectrum, cosine or Haar transform within each image needed nothing: none of 180 such solves was off course.
+
+- **Cost:** a faint location now caps the errors of all others of its shape, even if the solver never mixes them. A test's floor of 10% of hits for that case is gone, and that of a flat vector whose chunks move fell from 15% to 12%.
+  With the squares, measuring a volume takes about 1.7 times as long.
+- **Tests:** `test_a_light_slice_keeps_its_course_if_the_cache_sees_only_mixtures`, which was an expected failure, and `test_a_light_slice_shows_after_a_transform_across_the_slices`.
+
+## Still open
+
+The planes that a client sees in one iteration must outnumber the dense slices. They don't if ranks each wrap a few, while only a few are on trial, or with over 128 dense slices. A slice that is a million times lighter passes for rounding.
+A client's own calls are then those of a sample without a light slice, so only an end to all near hits, or an exchange between the clients, could keep it.
+`test_so_does_one_whose_mixtures_go_through_different_clients` is expected to fail.
