@@ -122,6 +122,7 @@ A second independent test, which a model ran, found these after the measurements
 - **Weak contrast in a bright seam** ended 2.2% off, since every run of eight reaches out of it. Squares of two by two values now count too, at any offset. They also show a light seam, so the rule of three small neighbours is gone.
   None of 600 drawn solves with a slanted or curved seam is off course. Squares with equal corners had to be left out, or haze above a bound ended all hits. The test is `test_a_narrow_plain_seam_shows`.
 - **A step that makes up for weights of 1e-5** amplified rounding to 9%, as an independent test by a model found. The inputs are even, but the results show the weak pixels. Their weakest runs now count in the limit on rounding, so such a solve in single precision gets no near hits.
+  A retest by a model found that the first near miss still passed, and left 5%: results that travelled whole had no known size to compare with. They have now.
   The test is `test_a_step_that_makes_up_for_weak_pixels_keeps_its_course`.
 
 The rule for an L1 prior has given way to [a horizon](bug-a-threshold-amplified-early-hits.md), which also keeps parts that are over 10,000 times lighter.

@@ -92,9 +92,10 @@ def test_no_blend_makes_the_objective_seem_to_grow(way):
         assert np.diff(objectives)[30:].max() < 0
 
 
-@pytest.mark.parametrize("way", ["wrap", "split"])
+@each_way
+@pytest.mark.parametrize("iterations", [60, 200])
 @pytest.mark.parametrize("weakest", [1e-5, 1e-6])
-def test_a_step_that_makes_up_for_weak_pixels_keeps_its_course(way, weakest):
+def test_a_step_that_makes_up_for_weak_pixels_keeps_its_course(way, weakest, iterations):
     response = np.float32(np.exp(-20 * np.hypot(fft.fftfreq(N)[:, None], fft.rfftfreq(N)) ** 2))
     beam = np.float32(weakest ** (2 * np.square(np.indices((N, N)) / N - 0.5).sum(0)))
     step = 0.5 / gaussian_filter(beam, 1.5, mode="wrap")
@@ -106,8 +107,8 @@ def test_a_step_that_makes_up_for_weak_pixels_keeps_its_course(way, weakest):
         return spread(beam * spread(x))
 
     for seed in range(3):
-        found, _ = cached(way, normal, data := normal(grains(seed, 0.3)), 200, step=step)
-        exact = fista(normal, data, 200, step=step)
+        found, _ = cached(way, normal, data := normal(grains(seed, 0.3)), iterations, step=step)
+        exact = fista(normal, data, iterations, step=step)
         assert (found - exact).std() < 0.02 * exact.std()
 
 
@@ -127,3 +128,13 @@ def test_chunks_without_locations_or_marks_do_not_bring_the_last_iterations_forw
         apply = cache.operator("n", True, solver="plain-fista", channels=None).wrap(blur)
         found = fista(lambda xs: np.array([*map(apply, xs)]), data, 99)
     np.testing.assert_array_equal(found, fista(lambda xs: np.array([*map(blur, xs)]), data, 99))
+
+
+def test_not_even_a_first_near_miss_passes_where_results_are_very_weak():
+    weights = np.float32(np.repeat([1, 1e-6], N // 2))
+
+    def normal(x):
+        return weights * blur(x)
+
+    _, calls = cached("unblended", normal, normal(grains(0, 1)), 50, step=1 / weights)
+    assert all(np.array_equal(y, normal(x)) for x, y in calls)

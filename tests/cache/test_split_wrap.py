@@ -62,7 +62,7 @@ def test_a_wrapped_function_is_reused_over_nodes(truth, options):
     pieces, stats = zip(*on_nodes(node), strict=True)
     exact = solve(lambda v: np.array(OPERATORS) @ v, data)
     assert distance(np.concatenate(pieces, 1), exact) < 0.01
-    assert (stats[0]["hits_local"] > 0.03 * stats[0]["lookups"]) == (options != STEADY)
+    assert (stats[0]["hits_local"] > 0.01 * stats[0]["lookups"]) == (options != STEADY)
     assert bool(stats[0]["near_misses"]) != options.get("blend", options == FISTA)
 
 

@@ -29,7 +29,7 @@ from nearhit.cache.keys.parts import (
 )
 from nearhit.cache.local.codes import PIECE
 from nearhit.cache.operator_entries import Declaration
-from nearhit.cache.policy import rounding
+from nearhit.cache.policy import energy, rounding
 from nearhit.cache.policy.counts import Counts
 from nearhit.cache.policy.declaration import (
     FIXED_STEP,
@@ -67,7 +67,7 @@ class _Measurements(NamedTuple):
     decision: Decision
     missed: np.ndarray
     squares: np.ndarray  # `compare_results` of the missed locations
-    weakest: np.ndarray  # the `weakest_level` of the results that were computed, `as_terms`
+    weakest: np.ndarray  # of the computed results: `weakest_level` `as_terms`, and squared norms
     seconds: np.ndarray  # computing, and in the cache
     hit_share: float
     bits: int | None  # of its misses, if they travelled as differences
@@ -256,14 +256,15 @@ class SplitOperator:
         self.counts.lookups += count
         self.counts.near += int(decision.fit.used.any(1).sum())
         self.counts.hits_local += int(hit.sum())
-        weakest = np.full(count, np.inf)
-        if self._declared.gates.lag:
-            weakest[~hit] = [weakest_level(out[p]) for p in np.flatnonzero(~hit)]
+        weakest = np.zeros((2, count))
+        for p in np.flatnonzero(~hit) if self._declared.gates.lag else ():
+            level = np.array(weakest_level(out[p]))
+            weakest[:, p] = as_terms(level), energy.product(out[p], out[p]) if out[p].size else 0
         spent = self._key_seconds + time.perf_counter() - started - computing
         seconds = np.array([computing, spent])
         bits = solve.bits[-1] if solve.near else None
         self._unsummed = _Measurements(
-            solve, decision, measured, squares, as_terms(weakest), seconds, float(hit.mean()), bits
+            solve, decision, measured, squares, weakest, seconds, float(hit.mean()), bits
         )
 
     def next_iteration(self) -> None:
@@ -377,7 +378,7 @@ class SplitOperator:
             # The sums are the same bits on every node, so the nodes' policies stay alike.
             last.stream.policy.learn(last.decision, last.missed, measured[0])
             self._account(last, *(measured[1] / self._group.size).tolist())
-            self._note_weakest(last.stream.path, least_of(measured[2]))
+            self._note_weakest(last.stream.path, *measured[2])
         if swings:
             swings.judge(swing)
         if switched.any():
@@ -422,9 +423,9 @@ class SplitOperator:
             self._warn("less is reused, since %s", solve.policy.doubt)
         return decision
 
-    def _note_weakest(self, path: SolverPath, levels: np.ndarray) -> None:
-        sizes = levels * math.sqrt(math.prod(self._layout.shape))
-        shares = path.each.ratio(sizes, path.result_size)
+    def _note_weakest(self, path: SolverPath, terms: np.ndarray, squares: np.ndarray) -> None:
+        sizes = least_of(terms) * math.sqrt(math.prod(self._layout.shape))
+        shares = path.each.ratio(sizes, np.sqrt(squares))
         path.weakest = np.where(np.isfinite(shares), shares, path.weakest)
 
     def _without_gates(self, solve: Stream, fit: Fit, changed: np.ndarray) -> Decision:
