@@ -36,6 +36,7 @@ A step that is halved late looks like a short fixed one. On noisy data, 12 of 21
 
 Before, 3 of 160 drawn solves that halve on the objective ended off course in silence, and 9 of 160 that halve on the gradient. Now none of 200 does for either.
 
+- **A false error:** a retest by a model found a true FISTA, 1 in 4,800, that got the error while it coasted in a null space. Results must now change twice as much to count (`test_coasting_is_blamed_…`). Without the rule, 2 of the 400 halving solves ended off course in silence, and both still get the error.
 - **Not ruled out:** a blend can still raise the gradient's norm now and then, and a hit with `blend=False` the objective. Each such solve that we saw end off course got the error.
 - **Wrong guess:** a gate on the second-order term changed nothing, even when it was seven times tighter.
 - **Tests:** `test_fista_that_halves_its_step_on_noisy_data_…`, which was an expected failure, and `test_no_blend_makes_…` in `tests/cache/test_amplified_errors.py`.

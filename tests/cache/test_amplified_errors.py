@@ -7,6 +7,9 @@ from scipy.ndimage import gaussian_filter
 
 import nearhit
 from benchmarks.reuse.problems import projection
+from nearhit.cache.policy.declaration import DeclarationCheck
+from nearhit.cache.policy.motion import Motion
+from nearhit.cache.policy.solver_path import SolverPath
 
 pytestmark = pytest.mark.usefixtures("one_blas_thread")
 each_way = pytest.mark.parametrize("way", ["wrap", "split", "unblended"])
@@ -138,3 +141,16 @@ def test_not_even_a_first_near_miss_passes_where_results_are_very_weak():
 
     _, calls = cached("unblended", normal, normal(grains(0, 1)), 50, step=1 / weights)
     assert all(np.array_equal(y, normal(x)) for x, y in calls)
+
+
+@pytest.mark.parametrize(("change", "blamed"), [(4, False), (12, True)])
+def test_coasting_is_blamed_only_where_a_full_step_would_feel_the_results(change, blamed):
+    """The results change by so many norms for each step, over the iteration squared."""
+    check, path = DeclarationCheck(80), SolverPath()
+    path.seen_steps, path.step, path.has_reused = 2, 1.0, True
+    for t in range(40, 80):
+        kept = 1 - 3 / (t + 1.5)
+        path.motions = [Motion(1, 0, 0, 0, 0), Motion(kept**2, 0, (1 - kept) ** 2, 0, 0)]
+        path.last_slope = change / t**2
+        check.follow_coasting(path, 1.0, t)
+    assert (path.coasting == np.inf) == blamed

@@ -69,7 +69,7 @@ _MOTIONS = 3  # that are kept, with the one that led to them
 _OUTWARD, _STILL = 0.5, 0.01  # the growth of the norm: of a step, and of its fastest
 # Results that change by this share of the norm times the step, over the iteration squared, push a
 # FISTA off its line within so many calls, or such a share of its iterations.
-_FELT, _COASTING, _COASTING_SHARE = 3.0, 8, 0.15
+_FELT, _COASTING, _COASTING_SHARE = 6.0, 8, 0.15
 _SLOWING = 0.6  # of the last step; FISTA slows down before it turns back, and a search does not
 
 
