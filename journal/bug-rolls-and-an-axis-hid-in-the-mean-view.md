@@ -25,6 +25,7 @@ summary: The roll is also sought in views that keep their mean, which can refute
 - An error from leaving out bands of frequencies. The agreement is jagged, so false rolls of 2° lay ten such errors from zero.
 - The first limit asked about a false roll in 15 of those arcs. The gain must now be half as large again over an arc, and rods and drifting plates are left as they were. Those three changes were made on the seeds above.
 - Waiving the veto where an arc already had a roll. An independent retest by a model found that still stripes then turned a right 1.5° into 0.82°.
+- A mere veto on a full turn. In the same retest, nearly upright stripes gave 2 of 170 scans a false roll in silence. What moves must now gain there too. The table is from before these two changes.
 
 **Still open.** A ball, 25 photons, a tilted axis near the edge, or an untilted arc of under 180° can hide a roll. A dense base or pin can pull an arc's axis by 1.5 columns.
 

@@ -9,6 +9,8 @@ from nearhit.checks.geometry.examine import Given
 from nearhit.lamino.simulation import projector
 from nearhit.lamino.simulation.projector import Kind, shapes
 from tests.lamino.open_cases import asked_for, still
+from tests.lamino.samples import balls
+from tests.lamino.views import TURN, seen
 
 
 def examined(seed, roll=0):
@@ -116,3 +118,12 @@ def test_the_roll_of_a_round_outline_is_found_in_whole_views(seed, monkeypatch):
     scan = plain_scans.make(seed)
     found = verdict(scan.attenuation(), scan.degrees, Given(scan.tilt))
     assert (found.axis, found.roll) == pytest.approx((scan.axis, 2), abs=0.4)
+
+
+@pytest.mark.parametrize("seed", [0, 1])
+def test_still_stripes_that_lean_give_a_full_turn_no_roll(seed):
+    rows, columns = np.indices((72, 96))
+    profile = np.convolve(np.random.default_rng(seed).normal(size=104), np.hanning(7), "same")
+    stripes = 0.015 * np.interp(columns + 0.04 * rows, np.arange(104), profile)
+    frames = seen(balls(22, -20, 20, 3, 0.003, seed), tilt=0) + stripes
+    assert verdict(frames, TURN, Given(0, 50.3)).roll == 0

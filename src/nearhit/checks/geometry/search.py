@@ -14,6 +14,7 @@ from nearhit.checks.geometry.order import rival_angles
 from nearhit.checks.geometry.sampling import Sampling, is_arc
 from nearhit.checks.geometry.second_look import SecondLook, Where
 from nearhit.checks.geometry.span import Likeness
+from nearhit.lamino.geometry import is_full_turn
 
 LEAST_TILT, _MOST_TILT, _MOST_ROLL = 4.0, 80.0, 12.0  # degrees, of those that are tried far off
 _STRIDE = 2.5  # steps between the candidates that are tried far off
@@ -142,7 +143,8 @@ class Search:
         """Another roll about this axis, if the views with their mean surely agree better under it.
 
         The mean holds a round outline, and without it an arc's views hold its ghost. It also holds
-        the detector's flaws, so what moves has a veto.
+        the detector's flaws, so what moves has a veto. A full turn's roll is used unasked, so
+        there what moves must gain too.
         """
         moving = Compare(*where)
         start, upright = self.tried(replace(moving, roll=at, whole=True) for at in (where.roll, 0))
@@ -153,8 +155,10 @@ class Search:
         if not (_leads(best, start) and is_same and (best.fit.shows_axis or not where.tilt)):
             return None
         before, after = self.tried([moving, replace(moving, roll=best.task.roll)])
-        is_vetoed = before.is_above_noise and after.fit.agreement < before.fit.agreement - _ALIKE
-        return None if is_vetoed else best
+        gain = after.fit.agreement - before.fit.agreement
+        if is_full_turn(self._sampling.scan_angles):
+            return best if after.is_above_noise and gain > _ALIKE else None
+        return None if before.is_above_noise and gain < 0 else best
 
     def whole_ends_differ(self, best: Attempt) -> bool:
         """Whether a half turn's ends show another axis with their mean, as beside a thin foil."""
