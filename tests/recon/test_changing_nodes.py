@@ -5,6 +5,7 @@ import re
 import shutil
 import signal
 import subprocess
+import time
 from collections import Counter
 from contextlib import ExitStack
 
@@ -23,14 +24,20 @@ from nearhit.recon.job.records import JobRecords, Progress
 from nearhit.recon.queue import endings
 from nearhit.recon.queue.admission import Queue, Ticket
 from nearhit.recon.queue.capacity import needs_of, team_for
+from nearhit.recon.queue.lost_finish import note_if_finished
 from nearhit.recon.queue.team_choice import best_team
 from nearhit.recon.worker.team import Team
 from nearhit.state.ledger import Ledger, job_of, list_jobs
+from nearhit.state.records import Receipt
 from tests.cluster.rig import up_names
 from tests.recon.jobs import TILT, command, start_recon, wait_for
 
 SMALL = "--memory", "128M"
 ENDLESS = "--no-cache", "--iterations", 10000
+
+
+class Overlooked(Exception):
+    """The disks hold work that the job does not use."""
 
 
 class Nodes:
@@ -181,8 +188,8 @@ def test_a_team_that_began_again_goes_over_to_the_save_that_late_nodes_bring(sca
         wait_for(lambda: nodes.progress().iteration == 100, "the further save", 60)
 
 
-@pytest.mark.parametrize("then", ["rerun", "wait", "cancel"])
-def test_late_nodes_bring_the_save_of_a_job_that_the_registry_lost(scan, nodes, gate, then):
+def lose_a_job_that_has_saved_30(scan, nodes, gate):
+    """Its holders, a and b, are left down. Returns the command's options."""
     words = "--save-every", 10, "--nodes", 2, "--iterations", 60
     nodes.start("ab")
     with gate.shut(35):
@@ -192,6 +199,12 @@ def test_late_nodes_bring_the_save_of_a_job_that_the_registry_lost(scan, nodes, 
         nodes.stop("ab", signal.SIGINT)
     shutil.rmtree(records := nodes.cluster.folder / "registry/records")
     records.mkdir()
+    return words
+
+
+@pytest.mark.parametrize("then", ["rerun", "wait", "cancel"])
+def test_late_nodes_bring_the_save_of_a_job_that_the_registry_lost(scan, nodes, gate, then):
+    words = lose_a_job_that_has_saved_30(scan, nodes, gate)
     with gate.shut(15):
         nodes.start("cd")
         recon = nodes.recon(scan, *words)
@@ -210,10 +223,43 @@ def test_late_nodes_bring_the_save_of_a_job_that_the_registry_lost(scan, nodes, 
     assert not [*nodes.folder.glob(".*.partial")]
 
 
-@pytest.mark.parametrize("first", ["nodes", "command"])
-def test_a_job_that_has_finished_since_the_backup_is_done(scan, nodes, gate, first):
+@pytest.mark.xfail(strict=True, raises=Overlooked, reason="only a command can change the run")
+def test_late_nodes_bring_a_lost_jobs_save_after_its_command_has_left(scan, nodes, gate):
+    words = lose_a_job_that_has_saved_30(scan, nodes, gate)
+    with gate.shut(15):
+        nodes.start("cd")
+        recon = nodes.recon(scan, *words)
+        wait_for(lambda: nodes.saved() == 10, "the others to begin again")
+        recon.kill()
+        nodes.start("ab")
+        time.sleep(3)  # a waiting command looks every 2 s
+    wait_for(lambda: nodes.record().status == "done", "the end")
+    record = nodes.record()
+    report = JobRecords(nodes.cluster.registry, job_of(record.run)).report(record).peek()
+    if 30 not in report.resumed_from:
+        raise Overlooked
+
+
+def test_a_cancel_ends_a_job_that_changes_its_run_meanwhile(scan, nodes, gate, monkeypatch):
+    def go_over(*_):
+        receipt = Receipt(seen.saved, seen.saves, {})
+        assert ledger.adopt(lost, receipt, 0, seen, goes_on=True).run == lost
+        return False
+
+    nodes.start("ab")
+    with gate.shut(7):
+        nodes.recon(scan, "--save-every", 5)
+        wait_for(nodes.saved, "a save")
+        job = job_of((seen := nodes.record()).run)
+        ledger, lost = Ledger(nodes.cluster.registry, job), f"{job}.{'0' * 12}"
+        monkeypatch.setattr(endings, "is_a_copy", go_over)  # asked after the record is read
+        endings.cancel(nodes.cluster, job)
+        assert (nodes.record().run, nodes.record().status) == (lost, "cancelled")
+
+
+def restore_a_backup_from_before_the_end(scan, nodes, gate, words):
+    """The job's nodes, a and b, are left down."""
     registry, backup = nodes.cluster.folder / "registry", nodes.folder / "backup"
-    words = "--save-every", 5, "--iterations", 10
     nodes.start("ab")
     with gate.shut(7):
         recon = nodes.recon(scan, *words)
@@ -224,6 +270,27 @@ def test_a_job_that_has_finished_since_the_backup_is_done(scan, nodes, gate, fir
     JobRecords(nodes.cluster.registry, job_of(run := nodes.record().run)).delete_report(run)
     shutil.rmtree(registry / "records")
     backup.rename(registry / "records")
+
+
+@pytest.mark.xfail(strict=True, raises=Overlooked, reason="nothing says that the parts are all")
+def test_a_job_that_has_left_its_parts_since_the_backup_is_done(scan, nodes, gate):
+    def parts():
+        return {part: part.read_bytes() for part in nodes.folder.glob("disks/*/volumes/*/*.h5")}
+
+    words = "--save-every", 5, "--iterations", 10, "--out-on-nodes"
+    restore_a_backup_from_before_the_end(scan, nodes, gate, words)
+    written = parts()
+    nodes.start("ab")
+    record = note_if_finished(nodes.cluster, nodes.record())
+    assert len(written) == 2 and parts() == written
+    if record.status != "done":
+        raise Overlooked
+
+
+@pytest.mark.parametrize("first", ["nodes", "command"])
+def test_a_job_that_has_finished_since_the_backup_is_done(scan, nodes, gate, first):
+    words = "--save-every", 5, "--iterations", 10
+    restore_a_backup_from_before_the_end(scan, nodes, gate, words)
     volume = (nodes.folder / "v.h5").read_bytes()
     if first == "command":  # as if the nodes could not see the volume
         Ledger(nodes.cluster.registry, job_of(nodes.record().run)).set_status(None, "failed")

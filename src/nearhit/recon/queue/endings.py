@@ -51,7 +51,11 @@ def cancel(cluster: Cluster, job: str, run: str | None = None) -> None:
         _forget(cluster, job)  # a record that said "cancelled" would condemn shared disks
         return
     try:
-        Ledger(cluster.registry, job, patience=_FULL_SECONDS).mark_discarded(run)
+        hurried = Ledger(cluster.registry, job, patience=_FULL_SECONDS)
+        if is_whole_job:  # it may have gone over to another run since it was read
+            run = hurried.mark_discarded().run
+        else:
+            hurried.mark_discarded(run)
     except RegistryUnavailable:
         delete_in_folder(cluster, run)  # the saves may be what fills the registry's disk
     release(cluster, job, run)
