@@ -19,6 +19,7 @@ from nearhit.cluster.handle import Cluster
 from nearhit.cluster.membership.member import Member
 from nearhit.lamino.geometry import make_geometry
 from nearhit.recon.command import watching
+from nearhit.recon.command.lost_runs import LateDisks
 from nearhit.recon.job.migration import read_spec
 from nearhit.recon.job.records import JobRecords, Progress
 from nearhit.recon.queue import endings
@@ -29,6 +30,7 @@ from nearhit.recon.queue.team_choice import best_team
 from nearhit.recon.worker.team import Team
 from nearhit.state.ledger import Ledger, job_of, list_jobs
 from nearhit.state.records import Receipt
+from nearhit.state.saves.recall import Recall
 from tests.cluster.rig import up_names
 from tests.recon.jobs import TILT, command, start_recon, wait_for
 
@@ -240,6 +242,25 @@ def test_late_nodes_bring_a_lost_jobs_save_after_its_command_has_left(scan, node
         raise Overlooked
 
 
+@pytest.mark.xfail(strict=True, raises=Overlooked, reason="workers keep the tolerance they read")
+def test_a_late_save_is_taken_though_the_new_run_chose_another_tolerance(scan, nodes, gate):
+    def goes_over(spec):
+        late = LateDisks(nodes.cluster, job, Recall(nodes.cluster, job, []))
+        return late.go_over(spec, 15, lambda _: None)
+
+    words = lose_a_job_that_has_saved_30(scan, nodes, gate)
+    with gate.shut(15):
+        nodes.start("cd")
+        recon = nodes.recon(scan, *words)
+        wait_for(lambda: nodes.saved() == 10, "the others to begin again")
+        recon.kill()
+        nodes.start("ab")
+        spec = read_spec(Ledger(nodes.cluster.registry, job := job_of(nodes.record().run)).spec())
+        if not goes_over(replace(spec, problem=replace(spec.problem, tolerance=0.1))):
+            assert goes_over(spec)
+            raise Overlooked
+
+
 def test_a_cancel_ends_a_job_that_changes_its_run_meanwhile(scan, nodes, gate, monkeypatch):
     def go_over(*_):
         receipt = Receipt(seen.saved, seen.saves, {})
@@ -284,6 +305,16 @@ def test_a_job_that_has_left_its_parts_since_the_backup_is_done(scan, nodes, gat
     record = note_if_finished(nodes.cluster, nodes.record())
     assert len(written) == 2 and parts() == written
     if record.status != "done":
+        raise Overlooked
+
+
+@pytest.mark.xfail(strict=True, raises=Overlooked, reason="only a missing save shows a restore")
+def test_a_finished_job_is_done_though_the_backup_predates_its_first_save(scan, nodes, gate):
+    restore_a_backup_from_before_the_end(scan, nodes, gate, ("--save-every", 5, "--iterations", 10))
+    record = nodes.record()
+    older = msgspec.json.encode(replace(record, saved=None, saves=[]))
+    assert nodes.cluster.registry.swap(f"ledger/{job_of(record.run)}", record.version, older)
+    if note_if_finished(nodes.cluster, nodes.record()).status != "done":
         raise Overlooked
 
 
