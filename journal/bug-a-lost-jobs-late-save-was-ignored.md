@@ -13,6 +13,7 @@ summary: A command takes the further save of a run that the registry lost, thoug
 - **A first version** looked for the job again, as a new command would. A model's retest showed that this revived a job that was cancelled meanwhile, failed a second command, and needed the scan. It also let an earlier release's run displace a sound one, and then be refused. Such a run now replaces only one without a whole save (`test_lost_runs.py`).
 - **What can't be done:** To wait instead of beginning. While all holders are down, the job looks like any new one, which must start beside dead nodes. And a worker can't change the run, whose specification and drafts a command makes. So with no command attached, the lesser run goes on, and the further save stays for the next command.
 - **Still open:** So the save ends unused if the lesser run finishes with no command attached, or passes it before the holders return. A waiting command also leaves it after an earlier cancel or `--restart`, or if the specifications differ. The volume is right, but saved iterations are solved again. No cure was built: workers would need the command's review of a run, and its drafts. `test_late_nodes_bring_a_lost_jobs_save_after_its_command_has_left` is expected to fail.
+- **Also open, with default options:** An independent test, which a model ran, began the new run on one machine, where the cache didn't pay. The late save of iteration 240 had used the cache, so the specifications differed and the waiting command left it. Dropping the tolerance from the comparison is no cure, since the workers go by the one that they have read. `test_a_late_save_is_taken_though_the_new_run_chose_another_tolerance` is expected to fail. A second command does take that save, but the job counts as failed until it has submitted, so the first command ended with an error. No test shows that yet.
 - **A moved work folder** whose registry was lost too began again, since its job's id had changed. An independent test, which a model ran, found the same of a large scan that was copied. Receipts are now matched by the scan and the options as well.
 - **Cost:** A waiting command reads the roster every 2 s.
 - **Tests:** `test_late_nodes_bring_the_save_of_a_job_that_the_registry_lost`, `test_a_lost_run_is_ahead_of_a_new_one_unless_the_user_began_again`, `test_a_job_resumes_in_a_folder_that_has_moved`.
