@@ -120,7 +120,7 @@ def test_the_roll_of_a_round_outline_is_found_in_whole_views(seed, monkeypatch):
     assert (found.axis, found.roll) == pytest.approx((scan.axis, 2), abs=0.4)
 
 
-@pytest.mark.parametrize("seed", [0, 1])
+@pytest.mark.parametrize("seed", [53, 55, 91])
 def test_still_stripes_that_lean_give_a_full_turn_no_roll(seed):
     rows, columns = np.indices((72, 96))
     profile = np.convolve(np.random.default_rng(seed).normal(size=104), np.hanning(7), "same")
