@@ -19,7 +19,7 @@ summary: A step in the singular values of an input's slices, or of its locations
 
 A spectrum, cosine or Haar transform within each image needed nothing: none of 180 such solves was off course.
 
-- **Cost:** a faint location now caps the errors of all others of its shape, even if the solver never mixes them. A test's floor of 10% of hits for that case is gone, and that of a flat vector whose chunks move fell from 15% to 12%. That of unblended hits over nodes fell from 3% to 1%.
+- **Cost:** a faint location now caps the errors of all others of its shape, even if the solver never mixes them. A test's floor of 10% of hits for that case is gone, and that of a flat vector whose chunks move fell from 15% to 12%. That of unblended hits over nodes fell from 3% to 1%, and that of the families of FISTA from 5% to 4%.
   With the squares, measuring a volume takes about 1.7 times as long.
 - **Tests:** `test_a_light_slice_keeps_its_course_if_the_cache_sees_only_mixtures`, which was an expected failure, and `test_a_light_slice_shows_after_a_transform_across_the_slices`.
 

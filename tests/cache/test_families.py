@@ -28,7 +28,7 @@ def test_each_solver_ends_where_it_would_without_the_cache(family, way):
 @pytest.mark.parametrize(
     ("family", "least", "told"),
     [
-        ("FISTA, declared", 0.05, True),
+        ("FISTA, declared", 0.04, True),
         ("SIRT", 0.3, True),
         ("SIRT", 0.3, False),
     ],
@@ -103,7 +103,8 @@ def test_a_false_declaration_that_may_not_show_on_blur_does_no_harm(family):
 
 
 @pytest.mark.usefixtures("no_horizon")
-def test_a_solver_that_stops_as_it_restarts_is_noticed_on_closing():
+def test_a_solver_that_stops_as_it_restarts_is_noticed_on_closing(monkeypatch):
+    monkeypatch.setattr("nearhit.cache.keys.mixtures._WIDE", np.inf)  # or none of these hits
     ways = [("ramp-weighted", seed) for seed in range(302, 307)] + [
         ("tomography", 5, 0.1, False, False)
     ]
