@@ -81,6 +81,14 @@ def test_its_rise_and_fall_are(phantom, arc):
     assert np.std(found(simulator)[0].shifts[:, 1] - simulator.shifts[:, 1]) < 0.2
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="dipping beds look alike")
+def test_so_are_those_of_an_offset_scan():
+    fields = {"phantom": "particles", "slices": 24, "height": 32, "sample_width": 1.3}
+    simulator = Simulator(Simulation(**fields, tilt=0.0, axis=34.0, jitter=1.0))
+    g = nearhit.Geometry(np.degrees(simulator.angles), 0, (32, 128), 32, rotation_axis=34)
+    assert np.std((nearhit.find_shifts(simulator.attenuation(), g) - simulator.shifts)[:, 1]) < 0.2
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="smooth noise passes for detail")
 def test_faint_untilted_views_are_aligned_behind_a_phase_filter():
     faint = {"phantom": "particles", "sample_width": 0.7, "dose": 1000, "attenuation": 0.03}

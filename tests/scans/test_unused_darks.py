@@ -93,7 +93,12 @@ def test_darks_of_an_unknown_name_among_the_flats(tmp_path, made):
         screened(tmp_path / "scan", angle_step=30.0)
 
 
-@pytest.mark.parametrize("name", ["darks", "mean_darks"])
+ODD = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a sample's name too")
+
+
+@pytest.mark.parametrize(
+    "name", ["darks", "mean_darks", pytest.param("overnight_darks", marks=ODD)]
+)
 def test_a_folder_of_darks_beside_the_folders_that_were_named(tmp_path, made, name):
     scan = write_tiffs(tmp_path / "proj", made.frames, "proj_{:04}.tif")
     flats = write_tiffs(tmp_path / "flats", made.flats, "flat_{:04}.tif")
