@@ -67,3 +67,11 @@ A second review, by a model, listed seventeen changes. Another model, which wrot
 - No fault test emptied the disks of all holders any more. "Every holder emptied" does: the job must refuse, and resume once the disks are found.
 - A job of 0.3.0 that has lost its registry now stops. It still doesn't resume, so that is an expected failure again.
 - Three tests of a FISTA gave no `iterations=`, and so had stopped reaching its gates.
+- A folder named `overnight_darks` and the alignment of an offset scan left their tests when those fixes were undone. Both are back, as expected failures.
+- The floor on hits in `test_handover.py` is 15% again (measured: 15.8). That in `test_split_wrap.py` is 3% again with blends (9.8 at least).
+
+## Changed by later fixes, with reason
+
+- Floors on hits: 9% for markers at 8° (measured: 10), 1% without blends over nodes (1.8), and none beside [a faint location](bug-planes-hid-a-light-slice.md).
+- A wrong initial volume is no longer refused, so its tests compare the volume with a solve from zero.
+- An untilted scan's decay now gets a question, and its test keeps its limit.

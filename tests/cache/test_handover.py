@@ -77,7 +77,7 @@ def test_a_new_owner_gets_the_hits_that_the_last_would_have(solve, monkeypatch, 
     assert (
         own + remote
         > 0.75 * staying
-        > (0.1 if solver == "plain-fista" else 0.12) * CHUNKS * ITERATIONS
+        > (0.1 if solver == "plain-fista" else 0.15) * CHUNKS * ITERATIONS
     )
 
 

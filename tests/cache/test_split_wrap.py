@@ -62,8 +62,10 @@ def test_a_wrapped_function_is_reused_over_nodes(truth, options):
     pieces, stats = zip(*on_nodes(node), strict=True)
     exact = solve(lambda v: np.array(OPERATORS) @ v, data)
     assert distance(np.concatenate(pieces, 1), exact) < 0.01
-    assert (stats[0]["hits_local"] > 0.01 * stats[0]["lookups"]) == (options != STEADY)
-    assert bool(stats[0]["near_misses"]) != options.get("blend", options == FISTA)
+    blends = options.get("blend", options == FISTA)
+    least = 0.03 if blends else 0.01
+    assert (stats[0]["hits_local"] > least * stats[0]["lookups"]) == (options != STEADY)
+    assert bool(stats[0]["near_misses"]) != blends
 
 
 def test_repeats_are_told_apart_although_a_node_has_the_same_rows_in_each():
