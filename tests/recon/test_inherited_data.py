@@ -96,4 +96,3 @@ def test_one_that_loses_it_before_the_upgrade_stops_and_keeps_its_save(tmp_path,
             shutil.move(tmp_path / "registry", work)
         assert bool(solve(restart=remedy == "restart").resumed_from) == (remedy == "restore")
         assert not (work.exists() or [*FOLDER.glob(".level-out*")])
-        assert not (work.exists() or [*FOLDER.glob(".level-out*")])

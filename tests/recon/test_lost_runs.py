@@ -3,10 +3,12 @@
 from contextlib import closing
 from importlib.metadata import version
 from types import SimpleNamespace
+from unittest.mock import MagicMock
 
 import pytest
 
-from nearhit.recon.command import aliases, lost_runs
+from nearhit import NearhitError
+from nearhit.recon.command import aliases, lost_runs, watching
 from nearhit.recon.job.findings import Alias, Findings
 from tests.state.rig import JOB, Rig, recall
 
@@ -24,3 +26,14 @@ def test_an_earlier_releases_run_does_not_displace_a_saved_one(tmp_path, monkeyp
         rig.save(rig.new_epoch(), 5)
         chosen, _ = lost_runs.choose(rig, JOB, recall(rig), rig.ledger.read())
     assert chosen == (lost if read_by else None)
+
+
+def test_turns_in_the_queue_do_not_renew_the_wait_for_holders(monkeypatch):
+    minute = 0
+    monkeypatch.setattr(watching, "awake", lambda: 60.0 * minute)
+    watch = watching.Watch(MagicMock(), JOB, *[MagicMock()] * 4)
+    with pytest.raises(NearhitError, match="--restart"):
+        for minute in range(60):
+            watch._queued = minute % 2 == 0
+            watch._end_if_holders_stay_away(watching.AWAITING_HOLDERS)
+    assert minute == 21

@@ -69,7 +69,8 @@ class Watch:
         self._queue = Queue(cluster)
         self._posted: Progress | None = None
         self._relayed: Progress | None = None
-        self._heard_at = self._checked_at = self._in_reach_at = awake()
+        self._heard_at = self._checked_at = self._looked_at = awake()
+        self._without_holders = 0.0  # seconds
         self.started_at: float | None = None
         """When a leader was first heard from, on the monotonic clock."""
         self._queued = False
@@ -206,9 +207,12 @@ class Watch:
 
     def _end_if_holders_stay_away(self, notice: str) -> None:
         """They may have been replaced, and a script or a batch must not wait without end."""
-        if not notice.endswith(AWAITING_HOLDERS) or self._queued:
-            self._in_reach_at = awake()
-        elif awake() - self._in_reach_at > FOR_HOLDERS:
+        before, self._looked_at = self._looked_at, awake()
+        if self._queued:  # where its notice may be out of date
+            return
+        waited = self._without_holders + self._looked_at - before
+        self._without_holders = waited if notice.endswith(AWAITING_HOLDERS) else 0.0
+        if self._without_holders > FOR_HOLDERS:
             raise NearhitError(
                 f"{notice.removesuffix(AWAITING_HOLDERS)}job {self._job} keeps the rest and waits. "
                 "Start those nodes, or others with their data folders, and run the command again. "
