@@ -235,6 +235,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-cached-page-was-not-verified](bug-a-cached-page-was-not-verified.md) | Damage to offloaded state was accepted if another reader had brought its page into the page cache |  |
 | [bug-a-cached-property-changed-in-place](bug-a-cached-property-changed-in-place.md) | An argument's cached sparse matrix or plan gave stale results once it was changed in place |  |
 | [bug-a-cached-property-refers-back-to-its-record](bug-a-cached-property-refers-back-to-its-record.md) | A cycle through a cached property hangs connect and crashes calls |  |
+| [bug-a-cancel-missed-a-job-that-changed-its-run](bug-a-cancel-missed-a-job-that-changed-its-run.md) | A user's cancel ends whichever run the job has at the moment of the swap |  |
 | [bug-a-channel-that-is-faint-at-one-location-drifted](bug-a-channel-that-is-faint-at-one-location-drifted.md) | A split operator spoiled a channel that was faint at one location alone | The detection, by [channels-are-declared](channels-are-declared.md) |
 | [bug-a-cloned-data-folder-hid-its-twin](bug-a-cloned-data-folder-hid-its-twin.md) | A node on a copy of another's data folder hid its twin's disk, which then filled up |  |
 | [bug-a-closed-arena-kept-a-late-page](bug-a-closed-arena-kept-a-late-page.md) | A closed client's arena could keep a huge page that was brought in just after it had been freed |  |
@@ -285,6 +286,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-half-removed-work-folder-was-unusable](bug-a-half-removed-work-folder-was-unusable.md) | A kill while a private cluster was being removed made its work folder unusable |  |
 | [bug-a-half-turn-listed-as-a-full-one](bug-a-half-turn-listed-as-a-full-one.md) | A half turn listed as a full one, or the reverse, passed every check |  |
 | [bug-a-halved-step-coasted-in-silence](bug-a-halved-step-coasted-in-silence.md) | A falsely declared FISTA whose path ignores its results gets the closing error, and blends no longer make its objective seem to rise |  |
+| [bug-a-hard-threshold-amplifies-a-fixed-steps-errors](bug-a-hard-threshold-amplifies-a-fixed-steps-errors.md) | Open. ISTA with a hard threshold can end 3% off |  |
 | [bug-a-healthy-node-was-dropped](bug-a-healthy-node-was-dropped.md) | Undisturbed jobs dropped a healthy node |  |
 | [bug-a-hit-can-be-late-before-the-first-look](bug-a-hit-can-be-late-before-the-first-look.md) | Hits came after 5 ms by the caller's clock, because of time before the lookup's first look at the clock and after its last |  |
 | [bug-a-hit-returned-another-inputs-result](bug-a-hit-returned-another-inputs-result.md) | The home-made checksums collided on sparse data, so a hit could return another input's result |  |
@@ -320,6 +322,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-moving-plate-or-an-opaque-part-gave-a-false-roll](bug-a-moving-plate-or-an-opaque-part-gave-a-false-roll.md) | A plate that drifts or bobs got a false roll, and an opaque part a false axis |  |
 | [bug-a-node-never-rejoined-a-restored-registry](bug-a-node-never-rejoined-a-restored-registry.md) | A node never rejoined a registry that was restored from a backup |  |
 | [bug-a-node-of-another-release-hung-the-job](bug-a-node-of-another-release-hung-the-job.md) | One node of an earlier release took a job alone, and never delivered the volume |  |
+| [bug-a-node-that-doubled-iterations-was-kept](bug-a-node-that-doubled-iterations-was-kept.md) | A node that doubled every iteration stayed in the team, though it is promised to go within a few |  |
 | [bug-a-node-that-may-not-write-failed-the-job](bug-a-node-that-may-not-write-failed-the-job.md) | A node that saw the output but could not write there failed the job after its last iteration |  |
 | [bug-a-noisy-band-round-its-sample-was-stopped](bug-a-noisy-band-round-its-sample-was-stopped.md) | A rightly centred band of rows on a noisy plate was stopped |  |
 | [bug-a-numpy-integer-crashed-nodes-without-shared-files](bug-a-numpy-integer-crashed-nodes-without-shared-files.md) | Messages take NumPy's scalars |  |
@@ -394,12 +397,13 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-true-fista-was-taken-for-a-denoiser](bug-a-true-fista-was-taken-for-a-denoiser.md) | Swings raise the closing error only beyond those of convex problems; a call after the loop still needs iterations= |  |
 | [bug-a-very-wide-untilted-sample-read-too-dense](bug-a-very-wide-untilted-sample-read-too-dense.md) | An untilted sample of over three detector widths read up to three times too dense, and no run called its density an estimate |  |
 | [bug-a-virtual-scan-crashed-the-commands-exit](bug-a-virtual-scan-crashed-the-commands-exit.md) | With a virtual dataset, `info` and `recon` did their work and then died of a segmentation fault |  |
-| [bug-a-warm-start-took-another-samples-volume](bug-a-warm-start-took-another-samples-volume.md) | An initial volume must show the scan's detail, and under a tilt fill its slab |  |
+| [bug-a-warm-start-took-another-samples-volume](bug-a-warm-start-took-another-samples-volume.md) | An initial volume that fits worse than zeros is dropped, and one of a mistaken slab or tilt gives only its detail |  |
 | [bug-a-weak-denoiser-went-unnoticed](bug-a-weak-denoiser-went-unnoticed.md) | A FISTA with a denoiser that made it swing only late ended 1.5% off without the closing error |  |
 | [bug-a-weakly-kept-result-changed](bug-a-weakly-kept-result-changed.md) | A result changed afterwards if the wrapped function had kept a weak reference to it. |  |
 | [bug-a-worker-paused-at-the-start-cost-15-s](bug-a-worker-paused-at-the-start-cost-15-s.md) | A worker that was paused when its job was submitted held the job up for 15 s, not 5 |  |
 | [bug-align-failed-on-pillars](bug-align-failed-on-pillars.md) | The volume that views are aligned to goes on through the frame's top and bottom |  |
 | [bug-align-gave-a-steady-mesh-a-wobble](bug-align-gave-a-steady-mesh-a-wobble.md) | --align gave a steady wide mesh a false wobble, because the frame's corners saw sample outside its grid |  |
+| [bug-align-left-a-slow-wobble](bug-align-left-a-slow-wobble.md) | A thin mesh is aligned again in a window with less binning; two cures for wide untilted samples failed |  |
 | [bug-align-replaced-its-own-shifts-file](bug-align-replaced-its-own-shifts-file.md) | Found shifts never take the place of the run's own --shifts-file |  |
 | [bug-an-assigned-cached-property-was-not-seen](bug-an-assigned-cached-property-was-not-seen.md) | Dataclasses that differed only in an assigned cached_property shared results |  |
 | [bug-an-earlier-commands-machine-split-the-volume](bug-an-earlier-commands-machine-split-the-volume.md) | A job whose command had once run on another node's machine could never write its volume |  |
@@ -419,6 +423,8 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-an-opaque-rods-edge-taken-for-a-blocked-beam](bug-an-opaque-rods-edge-taken-for-a-blocked-beam.md) | On a few dozen columns, views in which an opaque rod covered one more column were left out as blocked |  |
 | [bug-an-open-volume-was-called-foreign](bug-an-open-volume-was-called-foreign.md) | A volume that a notebook had open in h5py was called another program's file |  |
 | [bug-an-ordered-dict-hides-its-members-types](bug-an-ordered-dict-hides-its-members-types.md) | Arguments that differ only by a tuple or a list inside an OrderedDict or defaultdict share results |  |
+| [bug-an-uneven-beam-hid-an-offset-axis](bug-an-uneven-beam-hid-an-offset-axis.md) | An axis that texture shows is no longer refused for a lopsided mean view |  |
+| [bug-an-unfitted-beam-stayed-in-silence](bug-an-unfitted-beam-stayed-in-silence.md) | The run asks about a beam that changed behind a wide sample with little tilt, and about a light bar that passes for one |  |
 | [bug-an-unreachable-node-gave-a-traceback](bug-an-unreachable-node-gave-a-traceback.md) | `recon --cluster` ended in a traceback if the last node's name or network was out of reach |  |
 | [bug-an-untilted-span-a-tenth-off-passed](bug-an-untilted-span-a-tenth-off-passed.md) | An untilted scan passed with a span that was a tenth off |  |
 | [bug-an-upgraded-job-needs-its-registry](bug-an-upgraded-job-needs-its-registry.md) | A job that an earlier release began started again if its registry was lost |  |
@@ -485,6 +491,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-features-under-the-noise](bug-features-under-the-noise.md) | Features far under the noise changed by over 10%, through ringing, early hits and the narrow state; such scans now get lower limits |  |
 | [bug-fewer-nodes-filled-the-disk](bug-fewer-nodes-filled-the-disk.md) | Resuming on fewer nodes kept the others' copies, and could fill a disk that had held the job | The others' copies now go with the first save, by [copies-across-failure-domains](copies-across-failure-domains.md) |
 | [bug-fewer-ranks-could-not-reach-their-machines-saves](bug-fewer-ranks-could-not-reach-their-machines-saves.md) | Fewer ranks could not reach the saves on their own machine |  |
+| [bug-filtered-noise-passed-for-a-wide-sample](bug-filtered-noise-passed-for-a-wide-sample.md) | Noisy phase-filtered air passes for a wide sample, but mending that left the densities as they were |  |
 | [bug-finished-job-begins-again](bug-finished-job-begins-again.md) | A job that finished as its command came back began again from nothing |  |
 | [bug-finished-parts-deleted](bug-finished-parts-deleted.md) | A finished `--out-on-nodes` volume was deleted by a rerun, or by restoring the registry |  |
 | [bug-fixed-step-refuses-channels-that-it-ignored](bug-fixed-step-refuses-channels-that-it-ignored.md) | A fixed-step program of 0.4.0 raises if its channels don't fit the input |  |
@@ -566,6 +573,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-pixel-size-of-the-camera](bug-pixel-size-of-the-camera.md) | A sample's pixel size in an unlisted unit was replaced by the camera's |  |
 | [bug-plain-fista-gets-the-closing-error](bug-plain-fista-gets-the-closing-error.md) | A true plain FISTA was told on closing that it had restarted or stopped early. |  |
 | [bug-plan-refused-its-own-figure](bug-plan-refused-its-own-figure.md) | `plan` refused a small job for a `--memory` that nobody had given |  |
+| [bug-planes-hid-a-light-slice](bug-planes-hid-a-light-slice.md) | A step in the singular values of an input's slices, or of its locations, shows a light slice after a transform; open where no client sees them together |  |
 | [bug-plans-least-memory-was-refused](bug-plans-least-memory-was-refused.md) | `recon` refused the least `--memory` that `plan` had printed |  |
 | [bug-positional-only-location-raised](bug-positional-only-location-raised.md) | `location=` raised `TypeError` for a function whose `location` is positional only |  |
 | [bug-projections-that-arrived-late-were-never-used](bug-projections-that-arrived-late-were-never-used.md) | The projections that a large scan's job leaves out count in its content |  |
@@ -586,6 +594,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-rests-outlast-32-iterations](bug-rests-outlast-32-iterations.md) | A location where reuse has not paid can rest for far longer than 32 iterations. |  |
 | [bug-retired-nodes-counted-against-a-majority](bug-retired-nodes-counted-against-a-majority.md) | No majority is counted, and a command whose save's holders stay away ends and names them |  |
 | [bug-rims-of-starved-shadows](bug-rims-of-starved-shadows.md) | Pixels without light at the rim of a shadow stay dark, and are not repaired from lit neighbours |  |
+| [bug-rolls-and-an-axis-hid-in-the-mean-view](bug-rolls-and-an-axis-hid-in-the-mean-view.md) | The roll is also sought in views that keep their mean, which can refute a half turn's false axis too |  |
 | [bug-rot-showed-only-at-a-recovery](bug-rot-showed-only-at-a-recovery.md) | Damage at rest showed only at a recovery, so one rotten copy and one crash lost a save |  |
 | [bug-rows-that-go-dark-are-solved-as-sample](bug-rows-that-go-dark-are-solved-as-sample.md) | Rows, columns or blocks that were dark, bright or frozen in only some frames were solved as part of the sample |  |
 | [bug-saturated-air-taken-for-gaps](bug-saturated-air-taken-for-gaps.md) | Saturated air was taken for a detector gap, and one overexposed frame or pixel misled screening |  |
@@ -603,6 +612,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-sigpipe-ended-the-solver](bug-sigpipe-ended-the-solver.md) | A crash of etcd or of a cache node ended every solver in which SIGPIPE had its default action. |  |
 | [bug-sigterm-was-held-while-the-scan-hung](bug-sigterm-was-held-while-the-scan-hung.md) | `recon` ignored SIGTERM if the scan's mount hung as it started |  |
 | [bug-slab-rows-under-binning](bug-slab-rows-under-binning.md) | Under binning, `--lamino-start-row` and `--lamino-end-row` chose other slices |  |
+| [bug-slight-tilts-moved-faint-features](bug-slight-tilts-moved-faint-features.md) | At tilts of 5 to 9°, or without TV, hits changed features of 300 millionths by up to 29% |  |
 | [bug-slightly-bright-air-stayed](bug-slightly-bright-air-stayed.md) | Air that was 1 to 3% brighter than the flats lowered the density |  |
 | [bug-small-jobs-paid-for-the-cache](bug-small-jobs-paid-for-the-cache.md) | Small or very noisy jobs took up to 1.14 times as long as with `--no-cache` |  |
 | [bug-small-markers-in-a-narrow-state](bug-small-markers-in-a-narrow-state.md) | Small, dense markers passed for an even sample, and a narrow state spoilt faint features in line with them | Its limit of 20, in part, by [squared-counts](squared-counts.md) |
@@ -646,6 +656,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-tiny-frames-lost-their-tv](bug-tiny-frames-lost-their-tv.md) | Frames of 1e-22 and less were solved without TV, or not at all, and are now refused |  |
 | [bug-titles-of-shift-tables-were-misread](bug-titles-of-shift-tables-were-misread.md) | A title's units count whatever its length, and paths, names and pixel sizes stop nothing |  |
 | [bug-torch-compile-traced-the-caches-inner-frames](bug-torch-compile-traced-the-caches-inner-frames.md) | Entry points without a tensor, and a split operator's own methods, now keep the compiler out |  |
+| [bug-turns-in-the-queue-renewed-the-wait-for-holders](bug-turns-in-the-queue-renewed-the-wait-for-holders.md) | A command's wait for a save's holders pauses in the queue, and no longer starts again |  |
 | [bug-two-calls-raised-after-the-fixes](bug-two-calls-raised-after-the-fixes.md) | Two calls that worked in 0.2.0 raised in mid-solve after the fixes to `wrap` |  |
 | [bug-two-equal-halves-lost-their-darks](bug-two-equal-halves-lost-their-darks.md) | The usual exposure was one that no frame had |  |
 | [bug-two-fixes-to-reading-misread-other-files](bug-two-fixes-to-reading-misread-other-files.md) | Two of the fixes to reading misread files that 0.2.0 had read rightly |  |

@@ -17,3 +17,5 @@ summary: A command takes the further save of a run that the registry lost, thoug
 - **A moved work folder** whose registry was lost too began again, since its job's id had changed. An independent test, which a model ran, found the same of a large scan that was copied. Receipts are now matched by the scan and the options as well.
 - **Cost:** A waiting command reads the roster every 2 s.
 - **Tests:** `test_late_nodes_bring_the_save_of_a_job_that_the_registry_lost`, `test_a_lost_run_is_ahead_of_a_new_one_unless_the_user_began_again`, `test_a_job_resumes_in_a_folder_that_has_moved`.
+
+**Also open, without a test of its own:** an independent test, which a model ran, found that an earlier release's late save is passed over even if it is sound. `choose` would have to review it first. That costs iterations, and the volume is right.

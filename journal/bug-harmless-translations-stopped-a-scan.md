@@ -22,3 +22,5 @@ summary: Copies of a translation count once, and a mesh's periods no longer hide
 **Still open.** The run still asks about a wide sample's drift, unless it is tilted and makes a full turn, and about some faint pillars'. A grid that is wider than the frame is refused, as in 0.4.0.
 
 **Test.** `tests/scans/test_translations.py`, with expected failures for the grid and the wide sample. The test of a helix had still frames, which are now rightly accepted, so its frames now rise.
+
+**Open, without a test:** in a model's sweep of declared moves, a single step that turns with the stage was undone as a fixed shift. No cure has been tried.

@@ -154,3 +154,29 @@ def test_coasting_is_blamed_only_where_a_full_step_would_feel_the_results(change
         path.last_slope = change / t**2
         check.follow_coasting(path, 1.0, t)
     assert (path.coasting == np.inf) == blamed
+
+
+def drift_under_a_hard_threshold(seed):
+    rng, place = np.random.default_rng(seed), np.linspace(-0.5, 0.5, N)
+    beam = np.exp(-10 * np.add.outer(place**2, place**2))
+    truth = 1.0 + (gaussian_filter(rng.normal(size=(N, N)), 3, mode="wrap") > 0)
+
+    def normal(x):
+        return gaussian_filter(beam * gaussian_filter(x, 1, mode="wrap"), 1, mode="wrap")
+
+    def ista(apply):
+        x, data = np.zeros((N, N)), normal(truth)
+        for _ in range(120):
+            terms = fft.dctn(x - apply(x) + data, norm="ortho")
+            x = fft.idctn(np.where(abs(terms) > 0.01, terms, 0), norm="ortho")
+        return x
+
+    options = {"tolerance": 0.1, "iterations": 120, "cost_rule": False, "memory": "16M"}
+    with nearhit.connect(None, job="j", geometry={}, **options) as cache:
+        answer = ista(cache.operator("n", linear=True, solver="fixed-step").wrap(normal))
+    return np.std(answer - (exact := ista(normal))) / np.std(exact)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any error may decide a term's fate")
+def test_a_fixed_step_keeps_its_course_under_a_hard_threshold():
+    assert max(map(drift_under_a_hard_threshold, (175, 189, 220, 232))) < 0.02
