@@ -177,7 +177,7 @@ def lose_spare(rig, chance, how):
         raise Broken("the rig itself", "no spare holds a copy")
     name, save = chance.choice(sorted(spares)), rig.last_save()
     partners = {n for p in save.packs if name in rig.holders(p) for n in rig.holders(p)} - {name}
-    with no_rollback(rig, f"the loss of the spare {name}"):
+    with no_rollback(rig, f"the loss of the spare {name}", spare=name):
         if how == "pause":
             rig.signal(rig.family(name), signal.SIGSTOP)
         elif how == "kill":

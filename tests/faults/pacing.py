@@ -38,11 +38,12 @@ def with_a_save(rig):
 
 
 @contextmanager
-def no_rollback(rig, what, drains=False):
+def no_rollback(rig, what, drains=False, spare=None):
     """No epoch begins, but for a planned one that takes on nodes, or lets go of one that `drains`.
 
     `check_saves` verifies that those repeat no iteration. With `wide_planes` the rig itself slows
-    node1, which the team may rightly leave behind.
+    node1, which the team may rightly leave behind. The first job's lost `spare` can be a member of
+    another job, which then needs one epoch to go on without it.
     """
 
     def epochs():
@@ -53,9 +54,11 @@ def no_rollback(rig, what, drains=False):
         shed = {(e.job, e.epoch) for e in slow if "node1 was left behind" in e.reason}
         return teams.keys() - shed - (planned if drains else planned & grown)
 
+    latest = {e.job: e for e in sorted(rig.history.of("epoch"), key=lambda e: e.epoch)}
+    needed = {(job, e.epoch + 1) for job, e in latest.items() if spare in e.team}
     before = epochs()
     yield
-    if new := epochs() - before:
+    if new := epochs() - before - needed:
         raise Broken("no needless rollback", f"{what} led to the epochs {new}")
 
 
