@@ -1,6 +1,7 @@
 """Darks that nothing named stop the run, and without any the run says so."""
 
 import re
+from dataclasses import replace
 
 import h5py
 import numpy as np
@@ -93,12 +94,7 @@ def test_darks_of_an_unknown_name_among_the_flats(tmp_path, made):
         screened(tmp_path / "scan", angle_step=30.0)
 
 
-ODD = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a sample's name too")
-
-
-@pytest.mark.parametrize(
-    "name", ["darks", "mean_darks", pytest.param("overnight_darks", marks=ODD)]
-)
+@pytest.mark.parametrize("name", ["darks", "mean_darks", "overnight_darks"])
 def test_a_folder_of_darks_beside_the_folders_that_were_named(tmp_path, made, name):
     scan = write_tiffs(tmp_path / "proj", made.frames, "proj_{:04}.tif")
     flats = write_tiffs(tmp_path / "flats", made.flats, "flat_{:04}.tif")
@@ -106,3 +102,38 @@ def test_a_folder_of_darks_beside_the_folders_that_were_named(tmp_path, made, na
     with pytest.raises(NearhitError, match="darks is named or marked like them"):
         screened(scan, flat_file_name=flats, angle_step=30.0)
     assert_takes_zero(scan, flat_file_name=flats, angle_step=30.0, dark_path="none")
+
+
+@pytest.mark.parametrize(
+    "name",
+    ["monday_darks.tif", "0.5s_dark_run/Pos0/a.tif", "calibration/dark_0.tif", "offset.tif"],
+)
+@pytest.mark.parametrize("sample", ["rock", "dark_chocolate"])
+def test_frames_show_that_an_odd_name_is_that_of_darks(tmp_path, scan, made, sample, name):
+    scan = scan.rename(tmp_path / f"{sample}.h5")
+    (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+    tifffile.imwrite(tmp_path / name, made.darks, photometric="minisblack")
+    with pytest.raises(NearhitError, match=f"{name.split('/')[0]} is named or marked like them"):
+        screened(scan)
+
+
+@pytest.mark.parametrize("as_a_scan", [False, True])
+def test_so_do_those_of_an_hdf5_file(tmp_path, scan, made, as_a_scan):
+    without = ["data_white", "data_dark"] if as_a_scan else ["data"]
+    darks = write_exchange(tmp_path / "cold_dark.h5", replace(made, frames=made.darks), "", without)
+    with pytest.raises(NearhitError, match=f"{darks.name} is named or marked like them"):
+        screened(scan)
+
+
+@pytest.mark.parametrize("exposure", [1, 0.1])
+def test_another_samples_projections_and_a_volume_are_no_darks(tmp_path, scan, made, exposure):
+    turn, rows, columns = np.ogrid[:12, :10, :18]
+    ball = np.exp(-((rows - 5) ** 2 + (columns - 9 - 5 * np.cos(turn / 2)) ** 2) / 9)
+    frames = (exposure * made.flats[0] * np.exp(-ball)).astype(np.uint16)
+    write_tiffs(tmp_path / "dark_chocolate", frames, "dark_chocolate_{}.tif")
+    write_exchange(tmp_path / "dark_shale.h5", replace(made, frames=frames))
+    write_tiffs(tmp_path / "recon_no_darks", ball[:1].astype("f4"), "recon_{}.tif")
+    for name, stack in {"dark": made.darks, "flat": made.flats, "proj/p": frames}.items():
+        write_tiffs((tmp_path / "clay" / name).parent, stack, f"{name.split('/')[-1]}_{{}}.tif")
+    (tmp_path / "dark_ale.h5").write_text("cut off")
+    assert_takes_zero(scan)

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import h5py
 
+from nearhit.checks.screening.unlit_files import holds_darks
 from nearhit.errors import NearhitError
 from nearhit.scans.read import hdf5, hdf5_layout, tiff
 from nearhit.scans.read.angles import words_in
@@ -37,7 +38,7 @@ def check(layout: Layout, source: ScanSource) -> None:
             if path.suffix.lower() not in tiff.SUFFIXES and not holds_the_zeros:
                 _check_datasets(path, layout.projections.stack.shape[1:], source)
             found = _beside(path, used)
-        if found := found or _among(layout.flats.stack.paths):
+        if found := found or _among(layout.flats.stack.paths) or _unlit(path, used, layout):
             raise _error(
                 source, found, "--dark-file-name with their TIFF or HDF5 file or TIFF folder"
             )
@@ -81,6 +82,14 @@ def _beside(path: Path, used: list[Path]) -> Path | None:
         if words and all(map(tiff.names_darks, words)) and tiff.may_hold_frames(other):
             return other
     return None
+
+
+def _unlit(path: Path, used: list[Path], layout: Layout) -> Path | None:
+    """Something in or beside `path` whose name only hints at darks, but whose frames are such."""
+    folders = [each for each in (path, path.parent) if each.is_dir() and os.access(each, os.R_OK)]
+    others = {other for folder in folders for other in folder.iterdir()} - {path, *used}
+    others -= {file.parent for file in used}
+    return next((other for other in sorted(others) if holds_darks(other, layout.projections)), None)
 
 
 def _error(source: ScanSource, found: object, options: str) -> NearhitError:

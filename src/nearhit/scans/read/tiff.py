@@ -50,8 +50,12 @@ def files_in(path: Path) -> list[Path]:
     ]
 
 
+def singular_words(name: str) -> frozenset[str]:
+    return frozenset(word.removesuffix("s") for word in re.findall("[a-z]+", name.lower()))
+
+
 def name_words(path: Path) -> frozenset[str]:
-    return frozenset(word.removesuffix("s") for word in re.findall("[a-z]+", path.stem.lower()))
+    return singular_words(path.stem)
 
 
 def _by_role(files: list[Path]) -> dict[str, list[Path]]:
@@ -162,6 +166,16 @@ def names_darks(word: str) -> bool:
     return "dark" in word or word in _WORDS["dark"]
 
 
+def names_flats(word: str) -> bool:
+    return "flat" in word or word in _WORDS["flat"]
+
+
+def series_under(path: Path) -> list[list[Path]]:
+    """Those of a file, or of a folder and its sub-folders."""
+    places = [path, *_sub_folders(path)] if path.is_dir() else [path]
+    return _series([file for place in places for file in files_in(place)])
+
+
 def may_hold_frames(path: Path) -> bool:
     """Whether this is an image file, or a folder of TIFF files."""
     if path.name.startswith("."):
@@ -177,7 +191,7 @@ def unused_darks(folder: Path, used: list[Path]) -> Path | None:
     own |= name_words(used[0].parent) if used[0].parent != folder else set()
 
     def is_dark(name: str) -> bool:
-        words = {word.removesuffix("s") for word in re.findall("[a-z]+", name.lower())}
+        words = singular_words(name)
         words -= own if words - _WORDS["dark"] else set()
         return any(map(names_darks, words))
 
