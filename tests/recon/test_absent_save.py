@@ -52,7 +52,7 @@ def test_the_last_resort(monkeypatch, nodes, venue, wanted):
     now = [replace(node, **changes[state]) for node, state in zip(team, nodes, strict=True)]
     queue = SimpleNamespace(holds=lambda _: "private" not in venue)
     monkeypatch.setattr(absent_save, "Queue", lambda _: queue)
-    monkeypatch.setattr(absent_save, "_has_a_command", lambda *_: venue != "no command")
+    monkeypatch.setattr(absent_save, "is_attended", lambda *_: venue != "no command")
     assert absent_save.last_resort(SimpleNamespace(members=lambda: now), "job", team) is wanted
 
 

@@ -5,7 +5,6 @@ import re
 import shutil
 import signal
 import subprocess
-import time
 from collections import Counter
 from contextlib import ExitStack
 
@@ -17,9 +16,9 @@ from msgspec.structs import replace
 import nearhit
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.membership.member import Member
+from nearhit.engine.payoff import ALWAYS_CACHE_VARIABLE
 from nearhit.lamino.geometry import make_geometry
-from nearhit.recon.command import watching
-from nearhit.recon.command.lost_runs import LateDisks
+from nearhit.recon.command import earlier_work, late_disks, watching
 from nearhit.recon.job.migration import read_spec
 from nearhit.recon.job.records import JobRecords, Progress
 from nearhit.recon.queue import endings
@@ -28,9 +27,9 @@ from nearhit.recon.queue.capacity import needs_of, team_for
 from nearhit.recon.queue.lost_finish import note_if_finished
 from nearhit.recon.queue.team_choice import best_team
 from nearhit.recon.worker.team import Team
+from nearhit.scans.volumes import staging
 from nearhit.state.ledger import Ledger, job_of, list_jobs
 from nearhit.state.records import Receipt
-from nearhit.state.saves.recall import Recall
 from tests.cluster.rig import up_names
 from tests.recon.jobs import TILT, command, start_recon, wait_for
 
@@ -43,6 +42,8 @@ class Overlooked(Exception):
 
 
 class Nodes:
+    usual = ENDLESS
+
     def __init__(self, folder, stack):
         self.folder, self.stack, self.running = folder, stack, {}
         self.cluster = Cluster.open(folder / "cluster", create=True)
@@ -64,7 +65,7 @@ class Nodes:
 
     def recon(self, scan, *words, out="v.h5"):
         out, spec = self.folder / out, self.cluster.spec
-        return self.keep(start_recon(scan, out, "--cluster", spec, *ENDLESS, *words))
+        return self.keep(start_recon(scan, out, "--cluster", spec, *self.usual, *words))
 
     def stop(self, names, how=signal.SIGTERM):
         for name in names:
@@ -225,40 +226,81 @@ def test_late_nodes_bring_the_save_of_a_job_that_the_registry_lost(scan, nodes, 
     assert not [*nodes.folder.glob(".*.partial")]
 
 
-@pytest.mark.xfail(strict=True, raises=Overlooked, reason="only a command can change the run")
-def test_late_nodes_bring_a_lost_jobs_save_after_its_command_has_left(scan, nodes, gate):
+@pytest.mark.parametrize("taker", ["a node", "the command"])
+def test_a_late_save_is_taken_though_only_its_run_used_the_cache(
+    scan, nodes, gate, monkeypatch, taker
+):
+    nodes.usual = ()
+    monkeypatch.setenv(ALWAYS_CACHE_VARIABLE, "1")
     words = lose_a_job_that_has_saved_30(scan, nodes, gate)
+    monkeypatch.delenv(ALWAYS_CACHE_VARIABLE)
     with gate.shut(15):
         nodes.start("cd")
-        recon = nodes.recon(scan, *words)
+        commands = [nodes.recon(scan, *words)]
         wait_for(lambda: nodes.saved() == 10, "the others to begin again")
-        recon.kill()
+        if taker == "a node":
+            commands.pop().kill()
         nodes.start("ab")
-        time.sleep(3)  # a waiting command looks every 2 s
+        wait_for(lambda: nodes.saved() == 30, "the further save", 40)
+    for each in commands:
+        said = each.communicate(timeout=120)[0]
+        assert each.returncode == 0, said
     wait_for(lambda: nodes.record().status == "done", "the end")
     record = nodes.record()
     report = JobRecords(nodes.cluster.registry, job_of(record.run)).report(record).peek()
-    if 30 not in report.resumed_from:
-        raise Overlooked
+    assert report.cache and 30 in report.resumed_from
+    wait_for(lambda: not nodes.copies(), "both runs' saves to go", 40)
+    assert not [*nodes.folder.glob(".*.partial")]
 
 
-@pytest.mark.xfail(strict=True, raises=Overlooked, reason="workers keep the tolerance they read")
-def test_a_late_save_is_taken_though_the_new_run_chose_another_tolerance(scan, nodes, gate):
-    def goes_over(spec):
-        late = LateDisks(nodes.cluster, job, Recall(nodes.cluster, job, []))
-        return late.go_over(spec, 15, lambda _: None)
-
+def test_a_command_that_finds_a_further_save_does_not_stop_a_waiting_one(scan, nodes, gate):
     words = lose_a_job_that_has_saved_30(scan, nodes, gate)
     with gate.shut(15):
         nodes.start("cd")
-        recon = nodes.recon(scan, *words)
+        first = nodes.recon(scan, *words, "--restart")  # so it leaves that save alone
         wait_for(lambda: nodes.saved() == 10, "the others to begin again")
-        recon.kill()
         nodes.start("ab")
-        spec = read_spec(Ledger(nodes.cluster.registry, job := job_of(nodes.record().run)).spec())
-        if not goes_over(replace(spec, problem=replace(spec.problem, tolerance=0.1))):
-            assert goes_over(spec)
-            raise Overlooked
+        second = nodes.recon(scan, *words)
+        wait_for(lambda: nodes.saved() == 30, "the further save", 40)
+        assert nodes.record().status == "running"
+    for each in first, second:
+        said = each.communicate(timeout=120)[0]
+        assert each.returncode == 0, said
+
+
+@pytest.mark.parametrize("fault", ["", "it read the scan wrongly"])
+def test_an_earlier_releases_late_save_is_taken_if_sound(scan, nodes, gate, monkeypatch, fault):
+    def bring_the_save(progress):
+        if progress.saved_iteration == 10 and "a" not in nodes.running:
+            nodes.start("ab")
+        if progress.iteration >= 30 or "not used" in progress.notice:
+            gate.open()
+
+    lose_a_job_that_has_saved_30(scan, nodes, gate)
+    monkeypatch.setattr(late_disks, "version", lambda _: "a later one")
+    if fault:
+        monkeypatch.setattr(earlier_work, "_fault", lambda *_: fault)
+    options = {"lamino_angle": TILT, "slices": 16, "iterations": 60, "save_every": 10, "nodes": 2}
+    options |= {"out": nodes.folder / "v.h5", "cluster": nodes.cluster.spec, "no_cache": True}
+    with gate.shut(15):
+        nodes.start("cd")
+        report = nearhit.reconstruct(scan, progress=bring_the_save, **options)
+    assert (30 in report.resumed_from) == (not fault)
+    assert fault in "".join(report.notices)
+
+
+@pytest.mark.parametrize("fails", [False, True])
+def test_a_cancel_while_the_drafts_folder_is_made_is_named(scan, nodes, monkeypatch, fails):
+    def cancel_first(folder, make=staging.make_folder):
+        endings.cancel(nodes.cluster, job_of(folder.name))
+        return folder.mkdir() if fails else make(folder)
+
+    nodes.start("a")
+    monkeypatch.setattr(staging, "make_folder", cancel_first)
+    place = {"out": nodes.folder / "v.h5", "cluster": nodes.cluster.spec}
+    with pytest.raises(nearhit.NearhitError, match="was cancelled"):
+        nearhit.reconstruct(scan, lamino_angle=TILT, slices=16, **place)
+    assert not [*nodes.folder.glob(".*.partial")]
 
 
 def test_a_cancel_ends_a_job_that_changes_its_run_meanwhile(scan, nodes, gate, monkeypatch):

@@ -8,24 +8,25 @@ from unittest.mock import MagicMock
 import pytest
 
 from nearhit import NearhitError
-from nearhit.recon.command import aliases, lost_runs, watching
+from nearhit.recon.command import finding, watching
 from nearhit.recon.job.findings import Alias, Findings
+from nearhit.recon.queue import lost_runs
 from tests.state.rig import JOB, Rig, recall
 
 
 @pytest.mark.parametrize("read_by", ["", version("nearhit")])
 def test_an_earlier_releases_run_does_not_displace_a_saved_one(tmp_path, monkeypatch, read_by):
-    monkeypatch.setattr(aliases, "read_spec", lambda _: SimpleNamespace(read_by=read_by))
+    monkeypatch.setattr(lost_runs, "read_spec", lambda _: SimpleNamespace(read_by=read_by))
     monkeypatch.setattr(lost_runs, "solving_nodes", Rig.members)
     with closing(Rig(tmp_path, "ab")) as rig:
         Findings(rig.registry, lost := rig.ledger.read().run).alias.keep(Alias(JOB, b""))
         rig.save(rig.new_epoch(), 50)
         rig.ledger.delete()
-        assert lost_runs.choose(rig, JOB, recall(rig), None)[0] == lost
+        assert finding.choose_run(rig, recall(rig), None)[0].run == lost
         rig.ledger.create(b"spec")
         rig.save(rig.new_epoch(), 5)
-        chosen, _ = lost_runs.choose(rig, JOB, recall(rig), rig.ledger.read())
-    assert chosen == (lost if read_by else None)
+        chosen, _ = finding.choose_run(rig, recall(rig), rig.ledger.read())
+    assert (chosen and chosen.run) == (lost if read_by else None)
 
 
 def test_turns_in_the_queue_do_not_renew_the_wait_for_holders(monkeypatch):

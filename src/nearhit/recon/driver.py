@@ -16,6 +16,7 @@ from nearhit.recon.command import aliases, conflicts, exact_choice, found_shifts
 from nearhit.recon.command.background_call import Watcher
 from nearhit.recon.command.early_reading import EarlyReading
 from nearhit.recon.command.finding import Found, find_run
+from nearhit.recon.command.late_disks import LateDisks
 from nearhit.recon.command.new_job import Laps, NewJob
 from nearhit.recon.command.report_place import check_report
 from nearhit.recon.command.run import Run
@@ -80,32 +81,43 @@ def drive(
                 while await_turn(cluster, found):
                     began += laps.skip()
                     found = find_run(cluster, asked, new, options)
-        job, spec, run = found.job, found.spec, Run(cluster, found, options)
-        corrections = spec.source.corrections or Corrections()
-        scan = new.scan_with(corrections)
+        job, spec = found.job, found.spec
+        notices: list[str] = []
+
+        def show(notice: str) -> None:
+            watcher(Progress(job, options.iterations, notice=notice))
+
+        def tell(notice: str) -> None:
+            notices.append(notice)
+            show(notice)
+
+        run = Run(cluster, found, options, LateDisks(cluster, job, found.disks, asked, new, tell))
+        scan = new.scan_with(_corrections(spec))
         stop.defer()
         if (report := found.report) is None:
             nodes = run.nodes()
             run.check_thickness_is_known(scan, asked.faulty_jobs())
             run.check_tv_weights()
             run.check_outputs(source.files)
-            notices = run.check_room(nodes)  # first, since the next may cancel a job
+            notices += run.check_room(nodes)  # first, since the next may cancel a job
             notices += conflicts.check_conflicts(cluster, asked, spec, job, options.restart)
-            notices += [*spec.notices, *exact_choice.notices(spec, options)]
             given = start[1] if start and initial == spec.initial else None
             relay = Relay(job, spec, ServedScan(scan, stamp, given))
+            run.on_other_run = lambda: relay.serve_instead(new.scan_with(_corrections(run.spec)))
             stalls.follow(watch := stack.enter_context(run.serving(relay, watcher)))
             run.submit(watch, aliases.alias_of(asked, spec))
             trim_heaps()  # the screening's arrays, which the nodes here have more use for
             laps.end("submit")
-            for notice in filter(None, [*corrections.describe(), *notices, spec.region_notice]):
-                watcher(Progress(job, options.iterations, notice=notice))
+            first = [*_corrections(run.spec).describe(), *notices, *_notices(run.spec, options)]
+            for notice in filter(None, [*first, run.spec.region_notice]):
+                show(notice)
             if not (report := watch.until_done(stop, has_latecomers)):
                 return None
             run.conclude(report, relay)
-            report.notices += notices + _repeated(spec, report)
+            report.notices += notices + _notices(run.spec, options) + _repeated(run.spec, report)
             laps.end("team", watch.started_at)
             report.phases = laps.seconds | report.phases
+        spec, corrections = run.spec, _corrections(run.spec)
         report.notices += [notice for notice in spec.notices if notice not in report.notices]
         report.left_out = list(corrections.left_out)
         report.notices += corrections.describe() + run.saves_out_of_reach()
@@ -115,6 +127,14 @@ def drive(
             _write_report(report_place(report) if report_place else Path(options.report), report)
         run.clean_up()
     return report
+
+
+def _corrections(spec: JobSpec) -> Corrections:
+    return spec.source.corrections or Corrections()
+
+
+def _notices(spec: JobSpec, options: Options) -> list[str]:
+    return [*spec.notices, *exact_choice.notices(spec, options)]
 
 
 def _repeated(spec: JobSpec, report: RunReport) -> list[str]:

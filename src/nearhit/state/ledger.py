@@ -46,7 +46,9 @@ def may_delete(run: str, record: JobRecord | None) -> bool:
     """Whether a run's saves may go."""
     if record is None:
         return False
-    return run in record.ended or (record.run == run and not record.needs_state)
+    return run in record.ended or (
+        run in (record.run, *record.displaced) and not record.needs_state
+    )
 
 
 def may_delete_drafts(run: str, epoch: int, record: JobRecord | None) -> bool:
@@ -86,20 +88,24 @@ class Ledger:
         record = records.decode(stored.value, JobRecord, f"The record of job {self._job}")
         return replace(record, version=stored.version)
 
-    def spec(self) -> bytes:
-        stored = self._registry.get(_SPECS + self._job)
+    def spec(self, record: JobRecord | None = None) -> bytes:
+        """That of `record`'s run, or else of the present one."""
+        stored = self._registry.get(self._spec_key(record or self.read()))
         if stored is None:
             raise self._unknown()
         return stored.value
 
-    def store_spec(self, spec: bytes) -> None:
+    def store_spec(self, spec: bytes, record: JobRecord | None = None) -> None:
         def attempt() -> bool:
-            stored = self._registry.get(_SPECS + self._job)
+            stored = self._registry.get(key := self._spec_key(record or self.read()))
             if stored and stored.value == spec:
                 return True
-            return self._registry.swap(_SPECS + self._job, stored.version if stored else 0, spec)
+            return self._registry.swap(key, stored.version if stored else 0, spec)
 
         self._persist(attempt)
+
+    def _spec_key(self, record: JobRecord | None) -> str:
+        return _SPECS + (record.run if record and record.has_own_spec else self._job)
 
     def create(
         self,
@@ -107,11 +113,12 @@ class Ledger:
         after: str | None = None,
         overwrites: Sequence[str] = (),
         copies: int | None = None,
+        resumed: JobRecord | None = None,
     ) -> JobRecord:
         """Store `spec` and mark the job running. An unfinished job keeps its epoch and its save.
 
         With `after`, a finished job starts afresh only if that is its run. Any other has finished
-        since the caller looked, and is returned as it is.
+        since the caller looked, and is returned as it is. `spec` is that of the `resumed` run.
         """
 
         def start(record: JobRecord) -> JobRecord:
@@ -125,7 +132,9 @@ class Ledger:
             return replace(record, status="running", message="", overwrites=replaced)
 
         run = f"{self._job}.{os.urandom(6).hex()}"
-        self.store_spec(spec)
+        self.store_spec(spec, JobRecord(run))
+        if resumed and resumed.has_own_spec:
+            self.store_spec(spec, resumed)
         return self._change(start, absent=JobRecord(run, self.forgotten_epoch()))
 
     def findings(self, run: str, only_alias: bool = False) -> dict[str, bytes]:
@@ -140,7 +149,8 @@ class Ledger:
         """Take back a save that the registry has lost. `epoch` is the last that a disk has seen.
 
         `run` is `seen`'s own, or a later one, which then waits for its command. But a job that
-        `goes_on` stays running, and is left alone if it has stopped.
+        `goes_on` stays running, and is left alone if it has stopped. A specification that was
+        stored for `run` becomes the job's.
         """
 
         def catch_up(record: JobRecord) -> JobRecord:
@@ -151,7 +161,9 @@ class Ledger:
                     return record
             elif seen and record.run == seen.run:
                 ended = record.ended if record.needs_state else _with_its_run(record)
+                displaced = sorted({record.run, *record.displaced} - {run, *ended})
                 record = replace(found, epoch=record.epoch, ended=ended, copies=record.copies)
+                record = replace(record, displaced=displaced)
             else:
                 return record
             later = max(record.epoch, receipt.saved.epoch, epoch) + 1
@@ -162,7 +174,8 @@ class Ledger:
             return replace(record.without_team(later), saved=receipt.saved, saves=receipt.saves)
 
         found = JobRecord(run) if goes_on else JobRecord(run, status="failed", message=_LOST)
-        self._restore_findings(run, receipt)
+        found = replace(found, has_own_spec=bool(self._registry.get(_SPECS + run)))
+        self.restore_findings(run, receipt)
         return self._change(catch_up, absent=None if seen else found)
 
     def take_back(self, seen: JobRecord, receipt: Receipt, epoch: int) -> JobRecord:
@@ -185,10 +198,10 @@ class Ledger:
                 record = replace(record, set_aside=None, set_aside_epochs=0)
             return replace(record.without_team(saved.epoch), saved=saved, saves=receipt.saves)
 
-        self._restore_findings(seen.run, receipt)
+        self.restore_findings(seen.run, receipt)
         return self._change(go_back)
 
-    def _restore_findings(self, run: str, receipt: Receipt) -> None:
+    def restore_findings(self, run: str, receipt: Receipt) -> None:
         for name, value in receipt.findings.items():
             self._registry.swap(finding_key(run, name), 0, value)
 
@@ -320,7 +333,7 @@ class Ledger:
     def delete(self) -> None:
         """Remove an ended job from the registry."""
         self._registry.delete(_RECORDS + self._job)
-        self._registry.delete(_SPECS + self._job)
+        self._registry.delete(_SPECS + self._job)  # with those of its runs
 
     def _require(self, record: JobRecord, epoch: int) -> None:
         if record.epoch != epoch:
@@ -368,4 +381,4 @@ class Ledger:
 
 
 def _with_its_run(record: JobRecord) -> list[str]:
-    return [*record.ended, record.run][-_ENDED_RUNS:]
+    return [*dict.fromkeys([*record.ended, *record.displaced, record.run])][-_ENDED_RUNS:]

@@ -113,6 +113,10 @@ class JobRecord(msgspec.Struct, frozen=True):
     """The number that a command last asked for."""
     follows_a_finish: bool = False
     """Whether the run before this one finished, and so was not given up."""
+    has_own_spec: bool = False
+    """Whether its specification is stored under the run's name, as that of a lost run is."""
+    displaced: list[str] = []
+    """The unfinished runs whose place it has taken. Their saves stay until it ends."""
 
     def without_team(self, epoch: int) -> "JobRecord":
         former = self.team or self.former_team

@@ -6,7 +6,7 @@ from importlib.metadata import version
 from typing import NamedTuple
 
 from nearhit.cluster.handle import Cluster
-from nearhit.recon.command import aliases, decisions, earlier_work, lost_runs
+from nearhit.recon.command import aliases, conflicts, decisions, earlier_work
 from nearhit.recon.command.decisions import Step
 from nearhit.recon.command.new_job import NewJob
 from nearhit.recon.command.same_request import Asked
@@ -20,6 +20,7 @@ from nearhit.recon.queue.capacity import (
     solving_nodes,
 )
 from nearhit.recon.queue.lost_finish import note_if_finished
+from nearhit.recon.queue.lost_runs import is_whole, saved_spec
 from nearhit.scans.volumes import staging
 from nearhit.scans.volumes.spec import VolumeSpec
 from nearhit.state.errors import UnknownJob
@@ -49,7 +50,7 @@ class Found(NamedTuple):
 
 
 def find_run(cluster: Cluster, asked: Asked, new: NewJob, options: Options) -> Found:
-    job, record, disks = _read(cluster, asked)
+    job, record, disks = _read(cluster, asked, options.restart)
     lost = () if record else disks.other_jobs - list_jobs(cluster.registry).keys()
     stranded = aliases.stranded(cluster, options, lost)
     job_records, earlier, stored = JobRecords(cluster.registry, job), list[VolumeSpec](), None
@@ -57,7 +58,7 @@ def find_run(cluster: Cluster, asked: Asked, new: NewJob, options: Options) -> F
     step = decisions.next_step(record, options.restart, is_collected)
     if record:
         with suppress(UnknownJob):  # another command may have forgotten it by now
-            earlier += migration.read_spec(job_records.ledger.spec()).volumes
+            earlier += migration.read_spec(job_records.ledger.spec(record)).volumes
             stored = None if step is Step.BEGIN else asked.resuming(job, record)
     if not (stored and stored.read_by == version("nearhit")):
         if not new.is_made:  # a large scan takes long, in which the job may change
@@ -82,7 +83,7 @@ def find_run(cluster: Cluster, asked: Asked, new: NewJob, options: Options) -> F
     return Found(job, spec, disks, record, step, superseded, stranded=stranded)
 
 
-def _read(cluster: Cluster, asked: Asked) -> tuple[str, JobRecord | None, Recall]:
+def _read(cluster: Cluster, asked: Asked, restart: bool) -> tuple[str, JobRecord | None, Recall]:
     """The job's record is brought up to the save that the disks hold, if the registry lost that."""
     job = asked.find(records := list_jobs(cluster.registry))
     disks = Recall(cluster, job, solving_nodes(cluster))
@@ -90,11 +91,28 @@ def _read(cluster: Cluster, asked: Asked) -> tuple[str, JobRecord | None, Recall
     if is_unknown and aliases.restore(cluster, asked, disks.other_jobs - records.keys()):
         job = asked.find(records := list_jobs(cluster.registry))
         disks = Recall(cluster, job, solving_nodes(cluster))
-    run, record = lost_runs.choose(cluster, job, disks, records.get(job))
-    if run:
-        aliases.restore_spec(cluster, asked, disks, run)
-        record = disks.adopt(run, record)
+    lost, record = choose_run(cluster, disks, records.get(job))
+    # Adopting stops a job. One that has a command goes over as it runs, once this has joined it.
+    is_running = record and record.status == "running" and not restart
+    if lost and not (is_running and conflicts.has_a_command(cluster, job)):
+        aliases.restore_spec(cluster, asked, disks, lost)
+        record = disks.adopt(lost.run, record)
     return job, record and note_if_finished(cluster, record), disks
+
+
+def choose_run(
+    cluster: Cluster, disks: Recall, record: JobRecord | None
+) -> tuple[JobRecord | None, JobRecord | None]:
+    """The lost run that is to replace the recorded one, if any, and the record as it now is."""
+    later = disks.later_runs(record)
+    whole = [each for each in later if is_whole(cluster, each)]
+    now = record and disks.catch_up(record)
+    own = now if whole and now and now.needs_state and is_whole(cluster, now) else None
+    if own and own.saved:  # an earlier release's run may be refused, so `LateDisks` reviews it
+        specs = ((each, saved_spec(disks, each.run)) for each in whole)
+        whole = [each for each, spec in specs if spec and spec.read_by == version("nearhit")]
+    run = decisions.run_to_adopt(now, own, later, whole)
+    return next((each for each in later if each.run == run), None), now
 
 
 def _report_of(found: Found, job_records: JobRecords) -> RunReport | None:

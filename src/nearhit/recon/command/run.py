@@ -1,11 +1,11 @@
 """A command's steps before and after the wait for its job."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 
 import msgspec
 
-from nearhit.cluster import last_user
+from nearhit.clock import awake
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local_disks
 from nearhit.cluster.membership.member import Member
@@ -15,7 +15,7 @@ from nearhit.errors import NearhitError
 from nearhit.recon.command import conflicts, reaching
 from nearhit.recon.command.background_call import Watcher
 from nearhit.recon.command.finding import Found
-from nearhit.recon.command.lost_runs import LateDisks
+from nearhit.recon.command.late_disks import LateDisks
 from nearhit.recon.command.serving import Relay
 from nearhit.recon.command.watching import Watch
 from nearhit.recon.job import migration
@@ -32,20 +32,25 @@ from nearhit.recon.queue.capacity import (
     check_nodes,
     solving_nodes,
 )
+from nearhit.recon.queue.lost_runs import prepare_drafts
 from nearhit.scans.scan import Scan
 from nearhit.scans.volumes import staging
 from nearhit.scans.volumes.target import target_of
 from nearhit.state.errors import UnknownJob
 from nearhit.state.ledger import Ledger
-from nearhit.state.records import copies_to_keep
+from nearhit.state.records import JobRecord, copies_to_keep
 from nearhit.state.saves.recall import Recall
 from nearhit.state.saves.upkeep import delete_in_folder, delete_saves
+
+_LATE_DISKS_SECONDS = 2.0
 
 
 class Run:
     """Checks that the job can run, submits it, and tidies up after it."""
 
-    def __init__(self, cluster: Cluster, found: Found, options: Options) -> None:
+    def __init__(
+        self, cluster: Cluster, found: Found, options: Options, late: LateDisks | None = None
+    ) -> None:
         self._cluster, self._options, self._superseded = cluster, options, found.superseded
         self.job, self.spec, self._disks = found.job, found.spec, found.disks
         self._seen, self._resumed = found.record, found.resumed
@@ -55,7 +60,9 @@ class Run:
         self._most_nodes = min(options.nodes or most, most)
         self._run, self._has_prepared = "", False
         self._stranded = found.stranded
-        self._late_disks = LateDisks(cluster, self.job, found.disks)
+        self._late, self._late_asked_at = late, awake()
+        self.on_other_run: Callable[[], None] = lambda: None
+        """Called once the job has gone over to a lost run, and `spec` is that run's."""
 
     def nodes(self) -> list[Member]:
         if not (nodes := solving_nodes(cluster := self._cluster)):
@@ -70,14 +77,16 @@ class Run:
             copies = options.copies or (self._resumed.copies if self._resumed else None)
             settings = Settings(options.save_every, options.nodes, copies, options.device)
             orders = Orders(settings, (server.address,), has_scan=relay.has_scan)
-            may_go_over = options.cluster and relay.has_scan and not options.restart
-            late = self._ask_late_disks if may_go_over else None
+            is_new = not self._resumed
             yield Watch(
-                cluster, self.job, self._ticket(), orders, relay, watcher, not self._resumed, late
+                cluster, self.job, self._ticket(), orders, relay, watcher, is_new, self._on_record
             )
 
     def conclude(self, report: RunReport, relay: Relay) -> None:
         """Raise unless the volumes are here, and record the end if the leader could not."""
+        if not relay.report:  # which comes only if the registry is down
+            with suppress(RegistryUnavailable, UnknownJob):
+                self._follow(self._ledger.read())
         self._check_delivered()
         self._check_parts(report)
         if relay.report:
@@ -157,25 +166,31 @@ class Run:
         self._job_records.progress.post(Progress(self.job, self.spec.problem.iterations))
         after = seen.run if seen and not self._resumed else ""
         record = self._ledger.create(
-            msgspec.json.encode(self.spec), after, self._overwritten(), self._options.copies
+            msgspec.json.encode(self.spec),
+            after,
+            self._overwritten(),
+            self._options.copies,
+            self._resumed,
         )
+        self._run = self._resumed.run if self._resumed else ""
+        has_gone_over = self._follow(record)
         self._run = record.run
         if record.status == "done":
             return
-        if alias:
+        if alias and not has_gone_over:
             Findings(self._cluster.registry, record.run).alias.renew(alias)
         if seen and seen.run != record.run:
             self._job_records.delete_report(seen.run)
-        self._prepare(record.run)
-        for rival in self._late_disks.runs - {record.run}:  # its team may still be at work
+        self._prepare()
+        for rival in self._held_runs - {record.run}:  # its team may still be at work
             endings.abandon_drafts(self._cluster, self.spec.gathered, rival)
         if seen and seen.status == "done":
             for volume in self.spec.gathered:
                 staging.abandon(volume, seen.run)
-        self._has_prepared = True
         watch.give_orders()  # at which the leader reads the specification again
         try:
             with suppress(RegistryUnavailable):  # the wait tries again
+                self._ask_late_disks(record, -1)
                 watch.start()
         except OutputTaken as taken:
             if not self._resumed:
@@ -183,16 +198,49 @@ class Run:
             raise conflicts.output_taken(self._cluster, taken.job, taken.path, None) from None
         endings.abandon_drafts(self._cluster, self._superseded, seen.run if seen else record.run)
 
-    def _prepare(self, run: str) -> None:
-        for volume in self.spec.gathered:
-            staging.prepare(volume, run)
-            last_user.note(staging.folder_of(volume, run), self._cluster.folder)
+    @property
+    def _held_runs(self) -> set[str]:
+        return (self._late or self._disks).runs
 
-    def _ask_late_disks(self, iteration: int) -> None:
-        """The team learns of another run only at its next save, and must not publish before."""
-        if run := self._late_disks.go_over(self.spec, iteration, self._prepare):
+    def _on_record(self, record: JobRecord, progress: Progress | None) -> None:
+        self._follow(record)
+        is_due = self._options.cluster and awake() - self._late_asked_at > _LATE_DISKS_SECONDS
+        if is_due and progress:
+            self._ask_late_disks(record, progress.iteration)
+
+    def _ask_late_disks(self, record: JobRecord, iteration: int) -> None:
+        self._late_asked_at = awake()
+        if self._late and not self._options.restart and self._late.go_over(record, iteration):
+            self._follow(self._ledger.read())
+
+    def _follow(self, record: JobRecord | None) -> bool:
+        """Whether a command or a node has given the job a lost run, which this now goes by."""
+        if not (record and record.has_own_spec and record.run != self._run):
+            return False
+        if self._run:
             endings.abandon_drafts(self._cluster, self.spec.gathered, self._run)
-            self._run = run
+        self.spec = migration.read_spec(self._ledger.spec(record))
+        self.on_other_run()
+        self._run, self._has_prepared = record.run, False
+        if record.needs_state:
+            self._prepare()
+        return True
+
+    def _prepare(self) -> None:
+        """A cancel removes the drafts' folders, perhaps while or before they are made."""
+        try:
+            prepare_drafts(self._cluster, self.spec, self._run)
+        except NearhitError:
+            if not self._is_cancelled():
+                raise
+        if self._is_cancelled():
+            endings.abandon_drafts(self._cluster, self.spec.gathered, self._run)
+        self._has_prepared = True
+
+    def _is_cancelled(self) -> bool:
+        with suppress(RegistryUnavailable):
+            return bool((record := self._ledger.read()) and record.discarded)
+        return False
 
     def put_back(self, stored: JobSpec, orders: Orders) -> None:
         """Give an unfinished job the outputs again that it had before, if they are still free."""
@@ -201,7 +249,7 @@ class Run:
                 moved, self.spec = self.spec, stored
                 if ticket := self._ticket():
                     Queue(self._cluster).advance(ticket)
-                self._ledger.store_spec(msgspec.json.encode(stored))
+                self._ledger.store_spec(msgspec.json.encode(stored), record)
                 self._job_records.orders.post(orders)
                 if migration.hold(self._cluster.registry, self.job):
                     Queue(self._cluster).advance()
@@ -290,7 +338,7 @@ class Run:
             record = self._ledger.read()
             if done := record if record and record.status == "done" else None:
                 endings.release(self._cluster, self.job, done.run)
-                held = self._late_disks.runs - set(done.ended)
+                held = self._held_runs.union(done.displaced) - set(done.ended)
                 endings.end_rivals(self._cluster, self.spec.gathered, done.run, held)
             endings.forget_old_jobs(self._cluster)
             if done and self._options.cluster:

@@ -115,7 +115,7 @@ class Asked:
 
         None if the run stopped before it had a geometry, so that a new one loses nothing.
         """
-        spec = read_spec(encoded := Ledger(self._registry, job).spec())
+        spec = read_spec(encoded := Ledger(self._registry, job).spec(record))
         is_old = spec.format < FORMAT
         in_use = record.status == "done" or (record.status == "running" and not is_old)
         if not (in_use or record.saved or Findings(self._registry, record.run).settled.get()):

@@ -60,6 +60,10 @@ class Relay:
         self.is_stalled = False
         self.has_scan = served is not None
 
+    def serve_instead(self, scan: Scan) -> None:
+        """The same files, with the corrections of a run that the job has gone over to."""
+        self._served = self._files._replace(scan=scan)
+
     def answer(self, link: Connection) -> None:
         if link.receive(str)[0] != self._job:
             return

@@ -29,6 +29,7 @@ from nearhit.recon.queue.admission import Queue, Ticket
 from nearhit.recon.queue.capacity import solving_nodes
 from nearhit.state.errors import Fenced
 from nearhit.state.ledger import Ledger
+from nearhit.state.records import JobRecord
 
 _POLL = 0.01
 _SLOWEST_POLL = 0.5
@@ -55,9 +56,9 @@ class Watch:
         server: Relay,
         watcher: Watcher,
         is_new: bool = False,
-        ask_late_disks: Callable[[int], None] | None = None,
+        on_record: Callable[[JobRecord, Progress | None], None] = lambda *_: None,
     ) -> None:
-        self._ask_late_disks, self._disks_asked_at = ask_late_disks, awake()
+        self._on_record = on_record
         self._cluster, self._job, self._ticket = cluster, job, ticket
         self._is_new = is_new
         """Whether this command began the run, and has heard of no save."""
@@ -200,9 +201,9 @@ class Watch:
         if record.status == "interrupted":  # by a rank that took this one for lost
             raise stop_job(self._cluster, self._job) or NearhitError("the job was stopped")
         self._end_if_holders_stay_away(progress.notice if progress else "")
-        if self._ask_late_disks and progress and awake() - self._disks_asked_at > _CHECK_AFTER:
-            self._disks_asked_at = awake()
-            self._ask_late_disks(progress.iteration)
+        began = awake()
+        self._on_record(record, progress)
+        self._heard_at += awake() - began  # the review of another run may read the whole scan
         return None
 
     def _end_if_holders_stay_away(self, notice: str) -> None:

@@ -3,15 +3,11 @@
 It never gives the save up: nothing here can tell a lost disk from a late one.
 """
 
-from contextlib import suppress
-
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.membership.member import Member
-from nearhit.recon.job.records import JobRecords
 from nearhit.recon.queue.admission import Queue
+from nearhit.recon.queue.attendance import is_attended
 from nearhit.recon.worker.election_steps import LastResort
-from nearhit.recon.worker.listener import PROBE_SECONDS
-from nearhit.wire.connection import Connection
 
 
 def last_resort(cluster: Cluster, job: str, team: list[Member]) -> LastResort:
@@ -23,12 +19,4 @@ def last_resort(cluster: Cluster, job: str, team: list[Member]) -> LastResort:
         return LastResort.WAIT
     has_survivors = not {node.life for node in nodes}.isdisjoint(node.life for node in team)
     # A cluster that is starting may yet get nodes that its roster lacks.
-    return LastResort.STOP if has_survivors or _has_a_command(cluster, job) else LastResort.WAIT
-
-
-def _has_a_command(cluster: Cluster, job: str) -> bool:
-    orders = JobRecords(cluster.registry, job).orders.peek()
-    for address in orders.relays if orders else ():
-        with suppress(OSError), Connection.open(address, cluster.secret, PROBE_SECONDS):
-            return True
-    return False
+    return LastResort.STOP if has_survivors or is_attended(cluster, job) else LastResort.WAIT

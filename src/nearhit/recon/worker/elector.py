@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable
 from concurrent.futures import Future
 from contextlib import suppress
+from functools import partial
 
 import msgspec
 from msgspec.structs import replace
@@ -15,10 +16,12 @@ from nearhit.cluster.handle import Cluster
 from nearhit.cluster.membership.member import Member
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.recon.job.findings import as_solved
+from nearhit.recon.job.migration import read_spec
 from nearhit.recon.job.records import JobRecords, Progress
 from nearhit.recon.job.spec import JobSpec
-from nearhit.recon.queue import capacity
+from nearhit.recon.queue import capacity, lost_runs
 from nearhit.recon.queue.admission import Queue
+from nearhit.recon.queue.attendance import is_attended
 from nearhit.recon.queue.lost_finish import note_if_finished
 from nearhit.recon.queue.team_choice import best_team, least_busy_first
 from nearhit.recon.worker import election_steps as steps
@@ -55,12 +58,12 @@ class Elector:
     """Takes one worker through the elections of its job."""
 
     def __init__(
-        self, cluster: Cluster, job: str, name: str, listener: Listener, spec: JobSpec
+        self, cluster: Cluster, job: str, name: str, listener: Listener, spec: JobSpec, run: str
     ) -> None:
         self._cluster, self._job, self._listener = cluster, job, listener
         self._name, self._iterations = name, spec.problem.iterations
         self._most = spec.most_nodes
-        self._spec, self._ledger = spec, Ledger(cluster.registry, job)
+        self.spec, self._run, self._ledger = spec, run, Ledger(cluster.registry, job)
         self._job_records = JobRecords(cluster.registry, job)
         self._canvasser = Canvasser(listener, self._job_records, cluster.secret, job)
         self._joined: Join | None = None
@@ -192,7 +195,17 @@ class Elector:
                 progress = self._job_records.progress.peek()
                 if not progress or furthest > progress.iteration:
                     Recall(self._cluster, self._job, nodes).catch_up(record)
+            if own.runs - {record.run, *record.ended}:
+                self._offer_lost_run()
         self._lives = lives
+
+    def _offer_lost_run(self) -> None:
+        """A command that waits does this itself, and has the scan to judge by."""
+        if not is_attended(self._cluster, self._job):
+            progress = self._job_records.progress.peek()
+            review = partial(lost_runs.review_without_scan, read_spec(self._ledger.spec()))
+            reached = progress.iteration if progress else 0
+            lost_runs.go_over(self._cluster, self._job, reached, review)
 
     def _check_save(self, record: JobRecord, reachable: list[Member]) -> steps.SaveChecked:
         """A node without a worker may still serve its disk."""
@@ -208,6 +221,10 @@ class Elector:
         """With its whole team."""
         if (record := self._ledger.read()) is None:
             return None
+        if record.run != self._run:
+            self.spec, self._run = read_spec(self._ledger.spec(record)), record.run
+            if self.spec.most_nodes != self._most:
+                raise Unseated("the job has gone over to a run with another grid")
         team = Team.of(record)
         if team.key:
             whole = self._team if self._team.key == team.key else self._large_team(team.key)
@@ -269,8 +286,8 @@ class Elector:
     def _as_solved(self) -> JobSpec:
         with suppress(RegistryUnavailable):  # the proposal will then fail as well
             if record := self._ledger.read():
-                return as_solved(self._cluster.registry, self._spec, record)
-        return self._spec
+                return as_solved(self._cluster.registry, self.spec, record)
+        return self.spec
 
     def _fail(self, epoch: int, message: str) -> None:
         with suppress(Fenced):

@@ -64,17 +64,18 @@ def serve(assignment: jobs.Assignment, early: EarlyReading | None = None) -> Non
         Queue(cluster).advance()
         jobs.switch(cluster, off=[job])  # even if it is off: this node's agent has not heard so
         return
-    spec = read_spec(ledger.spec())
+    spec = read_spec(ledger.spec(found))
     if early and not early.is_for(spec):
         _end_reading(early)
     frames = early.frames if early else None
     listener = Listener(assignment.host, node.agent[0], cluster.secret)
     job_records = JobRecords(cluster.registry, job)
-    elector = Elector(cluster, job, node.name, listener, spec)
+    elector = Elector(cluster, job, node.name, listener, spec, found.run)
     lost, led, watch = None, False, BetweenEpochs()
     lost_errors = LostErrors(_start_afresh)
     while elected := elector.next_epoch(watch.note_step):
         record, team = elected.record, elected.team
+        frames = frames if elector.spec is spec else None
         lost_errors.begin_epoch()
         mesh = _mesh_of(cluster, job, record.epoch, team, listener)
         lost_errors.mesh, led = mesh, mesh.rank == 0
@@ -86,7 +87,7 @@ def serve(assignment: jobs.Assignment, early: EarlyReading | None = None) -> Non
                 listener.open_mesh(record.epoch, mesh, team.endpoints)
                 if team.recoveries:
                     _free_last_epoch()  # again, as some of its threads may have ended only now
-                Epoch(cluster, job, spec, record, team, mesh, changes, frames).run()
+                Epoch(cluster, job, elector.spec, record, team, mesh, changes, frames).run()
         except (*RECOVERABLE, NearhitError) as error:
             if isinstance(error, StateLost) and lost == record.saved:
                 # Every node was reachable twice running, so the copies themselves are damaged.

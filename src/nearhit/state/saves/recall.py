@@ -132,7 +132,8 @@ class Recall:
             is_known = record and (run == record.run or may_delete(run, record))
             receipt = None if is_known else self._newest(run)
             if receipt and (not record or self._was_lost(run, receipt.saved, record)):
-                found.append(JobRecord(run, receipt.saved.epoch, saved=receipt.saved))
+                saved = receipt.saved
+                found.append(JobRecord(run, saved.epoch, saved=saved, has_own_spec=True))
         return sorted(found, key=lambda each: -each.epoch)
 
     def _was_lost(self, run: str, saved: Saved, record: JobRecord) -> bool:
@@ -150,6 +151,11 @@ class Recall:
         """As one of the `later_runs` had stored it."""
         receipt = self._newest(run)
         return receipt.findings.get(name) if receipt else None
+
+    def restore_findings(self, run: str) -> None:
+        """So that one of the `later_runs` can be judged before it is adopted."""
+        if receipt := self._newest(run):
+            self._ledger.restore_findings(run, receipt)
 
     def adopt(self, run: str, record: JobRecord | None, goes_on: bool = False) -> JobRecord:
         """Make one of the `later_runs` the job's, in place of `record`'s."""
