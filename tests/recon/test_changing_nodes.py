@@ -335,27 +335,45 @@ def restore_a_backup_from_before_the_end(scan, nodes, gate, words):
     backup.rename(registry / "records")
 
 
-@pytest.mark.xfail(strict=True, raises=Overlooked, reason="nothing says that the parts are all")
-def test_a_job_that_has_left_its_parts_since_the_backup_is_done(scan, nodes, gate):
+def restore_a_backup_from_before_the_first_save(scan, nodes, gate, *words):
+    """The scan has been archived since."""
+    words += "--save-every", 5, "--iterations", 10
+    restore_a_backup_from_before_the_end(own := shutil.copy(scan, nodes.folder), nodes, gate, words)
+    os.remove(own)
+    record = nodes.record()
+    JobRecords(nodes.cluster.registry, job := job_of(record.run)).progress.post(Progress(job, 10))
+    older = msgspec.json.encode(replace(record, saved=None, saves=[], epoch=0, team=b""))
+    assert nodes.cluster.registry.swap(f"ledger/{job_of(record.run)}", record.version, older)
+
+
+def test_a_job_that_has_left_all_its_parts_since_the_backup_is_done(scan, nodes, gate):
     def parts():
         return {part: part.read_bytes() for part in nodes.folder.glob("disks/*/volumes/*/*.h5")}
 
     words = "--save-every", 5, "--iterations", 10, "--out-on-nodes"
     restore_a_backup_from_before_the_end(scan, nodes, gate, words)
     written = parts()
-    nodes.start("ab")
-    record = note_if_finished(nodes.cluster, nodes.record())
+    nodes.start("a")
+    assert note_if_finished(nodes.cluster, nodes.record()).status == "running"
+    nodes.start("b")
+    wait_for(lambda: nodes.record().status == "done", "the nodes to notice", 60)
+    said = (recon := nodes.recon(scan, *words)).communicate(timeout=120)[0]
+    assert recon.returncode == 0, said
     assert len(written) == 2 and parts() == written
-    if record.status != "done":
-        raise Overlooked
 
 
-@pytest.mark.xfail(strict=True, raises=Overlooked, reason="only a missing save shows a restore")
 def test_a_finished_job_is_done_though_the_backup_predates_its_first_save(scan, nodes, gate):
-    restore_a_backup_from_before_the_end(scan, nodes, gate, ("--save-every", 5, "--iterations", 10))
-    record = nodes.record()
-    older = msgspec.json.encode(replace(record, saved=None, saves=[]))
-    assert nodes.cluster.registry.swap(f"ledger/{job_of(record.run)}", record.version, older)
+    restore_a_backup_from_before_the_first_save(scan, nodes, gate)
+    nodes.start("a")
+    wait_for(lambda: nodes.record().status == "done", "the node to notice", 60)
+
+
+@pytest.mark.xfail(strict=True, raises=Overlooked, reason="the new team may be replacing them")
+def test_and_though_it_has_begun_again_before_the_last_of_its_parts_comes(scan, nodes, gate):
+    restore_a_backup_from_before_the_first_save(scan, nodes, gate, "--out-on-nodes")
+    nodes.start("a")
+    wait_for(lambda: nodes.record().team, "a team")
+    nodes.start("b")
     if note_if_finished(nodes.cluster, nodes.record()).status != "done":
         raise Overlooked
 

@@ -281,6 +281,15 @@ class Ledger:
 
         return self._change(update)
 
+    def note_finished(self, run: str, epoch: int) -> JobRecord:
+        """That epoch has made the volumes. But a later one may be replacing them by now."""
+
+        def update(record: JobRecord) -> JobRecord:
+            is_due = record.run == run and record.needs_state and record.epoch <= epoch
+            return replace(record, epoch=epoch, status="done", message="") if is_due else record
+
+        return self._change(update)
+
     def interrupt(self, spec: bytes, message: str) -> None:
         """Stop a running job, unless its specification is no longer `spec`."""
 

@@ -107,6 +107,12 @@ def report_without_figures(job: str, spec: JobSpec, record: JobRecord) -> RunRep
     doubted = set(paths) - {volume.path for volume in spec.volumes}
     with open_volume(paths[0]) as volume:
         parameters = dict(volume.parameters)
+    return replace(report_of_paths(job, spec, record, paths, doubted), parameters=parameters)
+
+
+def report_of_paths(
+    job: str, spec: JobSpec, record: JobRecord, paths: list[str], doubted: set[str]
+) -> RunReport:
     return RunReport(
         job=job,
         scan=spec.source.path,
@@ -115,7 +121,7 @@ def report_without_figures(job: str, spec: JobSpec, record: JobRecord) -> RunRep
         iterations=spec.problem.iterations,
         saved=record.saves,
         cache=spec.problem.tolerance is not None,
-        parameters=parameters,
+        parameters=dict(spec.solved_volumes[0].parameters),
         notices=["the job had finished, but the figures of its run were lost"],
     )
 

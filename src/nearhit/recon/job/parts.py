@@ -21,6 +21,7 @@ from nearhit.clock import awake
 from nearhit.cluster.disk.files import create_once, draft, make_folder, sync_folder
 from nearhit.cluster.registry.base import Registry
 from nearhit.state.disks.holdings import PART_NOTES, VOLUMES
+from nearhit.state.disks.protocol import Holdings
 from nearhit.state.errors import DiskFailed, Fenced
 from nearhit.state.ledger import Ledger, job_of, may_delete_drafts, may_delete_parts
 
@@ -37,6 +38,21 @@ class _Note(msgspec.Struct, frozen=True):
     """Whether the user may have been told of them without the registry."""
     report: bytes = b""
     """Their epoch's, once all of its nodes keep their parts."""
+    rows: tuple[int, int] = (0, 0)
+    """How many they hold, and how many the volume has. Noted once they have their names."""
+
+
+def of_whole_volume(disks: dict[str, Holdings], run: str, epoch: int) -> list[str]:
+    """The `NODE:PATH` of each part that this epoch has named, if they hold all the rows."""
+    paths, counts = [], []
+    for node, held in disks.items():
+        for note in (msgspec.json.decode(each, type=_Note) for each in held.part_notes):
+            present = [f"{node}:{path}" for path in held.parts if Path(path).name in note.names]
+            if (note.run, note.epoch, len(note.names)) == (run, epoch, len(present)):
+                paths += present
+                counts.append(note.rows)
+    is_whole = 0 < sum(own for own, _ in counts) == max(total for _, total in counts)
+    return sorted(paths, key=lambda path: Path(path).name) if is_whole else []
 
 
 @waits.on(waits.PEER)
@@ -61,12 +77,16 @@ class Parts:
             create_once(self._draft_note(run, epoch), content)
 
     @contextmanager
-    def naming(self, run: str, epoch: int, names: list[str]) -> Iterator[None]:
+    def naming(
+        self, run: str, epoch: int, names: list[str], rows: tuple[int, int] = (0, 0)
+    ) -> Iterator[None]:
         """For the block in which this epoch's drafts take these names."""
         with self._locked():
-            content = msgspec.json.encode(_Note(run, epoch, names))
-            create_once(self._notes / f"{run}.{epoch}.json", content)
+            path, note = self._notes / f"{run}.{epoch}.json", _Note(run, epoch, names)
+            create_once(path, msgspec.json.encode(note))
             yield
+            with suppress(OSError):  # only a restored registry needs it
+                self._rewrite(path, replace(note, rows=rows))
             self._delete(self._draft_note(run, epoch))
 
     def keep(self, run: str, epoch: int, report: bytes) -> None:
@@ -74,10 +94,12 @@ class Parts:
         with self._locked():
             if not (note := self._read().get(path := self._notes / f"{run}.{epoch}.json")):
                 raise Fenced(f"The parts of epoch {epoch} have been replaced")
-            content = msgspec.json.encode(replace(note, kept=True, report=report))
-            with draft(self._notes, content, durable=True) as source:
-                source.replace(path)
-            sync_folder(self._notes)
+            self._rewrite(path, replace(note, kept=True, report=report))
+
+    def _rewrite(self, path: Path, note: _Note) -> None:
+        with draft(self._notes, msgspec.json.encode(note), durable=True) as source:
+            source.replace(path)
+        sync_folder(self._notes)
 
     def reports(self, run: str) -> dict[int, bytes]:
         """By epoch."""

@@ -171,10 +171,12 @@ class Elector:
         self._wanted = orders.settings.nodes if orders else None
 
     def _catches_up(self, record: JobRecord) -> bool:
-        """Whether the disks knew of a later save, as they do after a registry is restored."""
+        """Whether the disks knew of a later save or of the end, as after a registry is restored."""
         nodes = [worker.node for worker in self._free if worker.state is State.FREE]
         disks = Recall(self._cluster, self._job, nodes)
         if disks.catch_up(record) != record:
+            return True
+        if not record.saved and note_if_finished(self._cluster, record) != record:
             return True
         lives = {node.life for node in self._team.members}
         all_stopped = lives.isdisjoint(node.life for node in nodes)

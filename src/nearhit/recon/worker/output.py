@@ -89,7 +89,7 @@ def write_and_measure(
     ]
     parts = _write_parts(node, volumes, mine, drafts[0])
     mesh.barrier()  # no part replaces an earlier one until all are whole
-    _name_parts(node, parts)
+    _name_parts(node, parts, volumes[0].shape[1])
     names = [f"{node.name}:{part.spec.path}" for part in parts]
     return dict(zip(names, doubts, strict=False)), measured
 
@@ -185,10 +185,11 @@ def _on_own_disk() -> Iterator[None]:
         raise
 
 
-def _name_parts(node: Member, drafts: list[Draft]) -> None:
+def _name_parts(node: Member, drafts: list[Draft], all_rows: int) -> None:
     if drafts:
         first, names = drafts[0], [Path(draft.spec.path).name for draft in drafts]
-        naming = Parts(node.data_dir).naming(first.run, first.epoch, names)
+        rows = first.spec.shape[1], all_rows
+        naming = Parts(node.data_dir).naming(first.run, first.epoch, names, rows)
         with staging.explained(first.spec), naming:
             for draft in drafts:
                 staging.publish(draft)

@@ -2,6 +2,7 @@
 
 import os
 import re
+from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 
@@ -21,8 +22,8 @@ _MANIFEST_START = b'{"iteration":'
 def holdings(data_dir: Path, job: str) -> Holdings:
     runs = runs_in(data_dir)
     stores = {run: PackStore(data_dir, run) for run in runs if job_of(run) == job}
-    notes = (re.match(rf"({job}\.[^.]+)\.(\d+)", name) for name in names_in(data_dir / PART_NOTES))
-    folder = data_dir / VOLUMES / job
+    found = (re.match(rf"({job}\.[^.]+)\.(\d+)", name) for name in names_in(data_dir / PART_NOTES))
+    notes, folder = [*filter(None, found)], data_dir / VOLUMES / job
     receipts = {run: store.receipts() for run, store in stores.items()}
     return Holdings(
         receipts=receipts,
@@ -30,9 +31,18 @@ def holdings(data_dir: Path, job: str) -> Holdings:
         hints={run: store.hints() for run, store in stores.items()},
         epoch=max((store.last_epoch() for store in stores.values()), default=0),
         parts=[str(folder / name) for name in names_in(folder) if re.fullmatch(_PART, name)],
-        part_runs=dict(sorted((note[1], int(note[2])) for note in notes if note)),
+        part_runs=dict(sorted((note[1], int(note[2])) for note in notes)),
         other_jobs=sorted({*map(job_of, runs)} - {job}),
+        part_notes=_contents(data_dir / PART_NOTES / note.string for note in notes),
     )
+
+
+def _contents(paths: Iterable[Path]) -> list[bytes]:
+    found = []
+    for path in paths:
+        with suppress(OSError):
+            found.append(path.read_bytes())
+    return found
 
 
 def _manifests(store: PackStore) -> list[Saved]:

@@ -157,6 +157,8 @@ class Holdings(msgspec.Struct, frozen=True):
     """By run, the receipts that came with the packs of another copy of the work folder."""
     other_jobs: list[str] = []
     """Those of which it holds state too."""
+    part_notes: list[bytes] = []
+    """What each epoch has noted of its parts."""
 
 
 class Space(msgspec.Struct, frozen=True):
