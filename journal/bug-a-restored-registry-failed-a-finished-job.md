@@ -10,6 +10,7 @@ summary: A job whose save has gone is done if its volumes bear its run's mark
 - **Cause:** Only the registry was asked whether a job had finished.
 - **Fix:** Each volume names the run that made it. If the save is missing and all volumes name this run, an election or a command records the job as done.
 - **Limits:** The report has no figures. Nodes that can't see the volumes still fail the job, until its command is run.
-- **Still open:** Parts of `--out-on-nodes` are not recognised. They stay on the disks, and after 30 s the command stops and advises `--restart`. Nodes name their parts one by one, and the backup's team need not be the last, so some parts don't prove all. The disks would have to tell each part's rows and epoch, which changes their protocol. The record would also have to go back to that epoch, since agents delete a done job's parts from earlier ones. A mistake there would delete the volume, so no short cut was built. `test_a_job_that_has_left_its_parts_since_the_backup_is_done` is expected to fail.
-- **Also open:** An independent test, which a model ran, restored a backup from before the first save. No save is missing then, so the job is solved again, or waits for its scan. The volume's mark alone won't do: a live job without a save looks the same between naming its volume and recording its end, and would lose its report. No cure was built. `test_a_finished_job_is_done_though_the_backup_predates_its_first_save` is expected to fail.
-- **Test:** `test_a_job_that_has_finished_since_the_backup_is_done`.
+- **Parts of `--out-on-nodes`:** Nodes name them one by one, and the backup's team need not be the last, so some parts don't prove all. Once a node has named its parts, it now notes how many of the volume's rows they hold. If those of the last epoch that wrote any add up, one swap records that epoch and the end, so no agent takes the parts for an earlier epoch's. It costs one more synced note a node.
+- **A backup from before the first save:** An independent test, which a model ran, found that the job was solved again, or waited for its scan. The volumes are now looked at before an epoch without a save too. A live job looks the same between naming its volume and recording its end, and would lose its report. But it has posted that it is finishing, or has a command waiting, and is left alone.
+- **Still open:** Both together, if the nodes return one by one. The first ones begin a new epoch, which may be replacing their parts by the time that the last comes. The cure above refuses to record the end then, since a volume of two epochs' parts could lack rows. The job is solved again. `test_and_though_it_has_begun_again_before_the_last_of_its_parts_comes` is expected to fail.
+- **Tests:** `test_a_job_that_has_finished_since_the_backup_is_done`, `test_a_job_that_has_left_all_its_parts_since_the_backup_is_done`, `test_a_finished_job_is_done_though_the_backup_predates_its_first_save`.

@@ -200,6 +200,7 @@ def test_nor_does_one_that_is_interrupted(scan, tmp_path, gate):
                 collecting.collect(cluster.spec, job, str(tmp_path / "b.h5"), False, interrupt)
         wait_for(lambda: list_jobs(cluster.registry)[job].status == "done", "the job's end")
         assert own.exists() and not (tmp_path / "b.h5").exists()
+        assert not [*tmp_path.glob(".b.h5.*")]
 
 
 def test_collecting_in_a_copy_leaves_the_originals_draft(scan, tmp_path, gate):

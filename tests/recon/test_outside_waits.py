@@ -152,7 +152,7 @@ def test_with_one_disk_the_solver_does_not_wait_for_a_silent_registry(tmp_path):
         rig.close()
 
 
-@pytest.mark.parametrize("team", ["stays", "is replaced"])
+@pytest.mark.parametrize("team", ["stays", "is replaced", "has a node without rows"])
 def test_a_job_that_keeps_its_parts_on_the_nodes_finishes_while_etcd_is_down(
     scan, tmp_path, monkeypatch, team, gate
 ):
@@ -175,6 +175,7 @@ def test_a_job_that_keeps_its_parts_on_the_nodes_finishes_while_etcd_is_down(
 
     with running_etcd(tmp_path, 1) as etcd, nodes_on(etcd.url, tmp_path) as cluster, gate.shut(750):
         words = "--iterations", 1500, "--cluster", etcd.url, "--out-on-nodes"
+        words += ("--region", "0:16,0:16") if team == "has a node without rows" else ()
         recon = start_recon(scan, tmp_path / "v.h5", *words, "--report", tmp_path / "run.json")
         wait_for(lambda: any(r.saved for r in list_jobs(cluster.registry).values()), "a save")
         [job], nodes = list_jobs(cluster.registry), cluster.members()

@@ -6,6 +6,7 @@ from contextlib import contextmanager, suppress
 import msgspec
 
 from nearhit.clock import awake
+from nearhit.cluster import last_user
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local_disks
 from nearhit.cluster.membership.member import Member
@@ -253,10 +254,13 @@ class Run:
                 self._job_records.orders.post(orders)
                 if migration.hold(self._cluster.registry, self.job):
                     Queue(self._cluster).advance()
-                if not ticket or record.status != "running":  # or its nodes may be writing there
-                    kept = {volume.path for volume in stored.gathered}
-                    new = [volume for volume in moved.gathered if volume.path not in kept]
-                    endings.abandon_drafts(self._cluster, new, record.run)
+                kept = {volume.path for volume in stored.gathered}
+                for volume in (each for each in moved.gathered if each.path not in kept):
+                    if ticket and record.status == "running":  # its nodes may be writing there
+                        last_user.forget(staging.folder_of(volume, record.run))
+                        staging.unprepare(volume, record.run)
+                    else:
+                        endings.abandon_drafts(self._cluster, [volume], record.run)
 
     def _overwritten(self) -> list[str]:
         """The earlier runs that may have left parts, also on nodes that are down."""

@@ -96,7 +96,7 @@ class Finishing:
         while not mesh.share(report and self._record_done(spec, report), bool | None):
             is_lost = files.registry_is_down and awake() > patience
             if spec.out_on_nodes and mesh.share(is_lost and not self._kept, bool):
-                unrecorded.keep(mesh, self.record, self.team, report)
+                unrecorded.keep(mesh, self.record, self.team, report, bool(parts))
                 self._kept = True
             mesh.ended.wait(_RETRY_SECONDS)
         mesh.barrier()

@@ -19,11 +19,14 @@ from nearhit.state.records import JobRecord
 from nearhit.team.mesh import Mesh
 
 
-def keep(mesh: Mesh, record: JobRecord, team: Team, report: RunReport | None) -> None:
+def keep(
+    mesh: Mesh, record: JobRecord, team: Team, report: RunReport | None, has_parts: bool
+) -> None:
     """Collective, with the leader's `report`. Afterwards no epoch replaces or deletes the parts."""
     parts = Parts(team.members[mesh.rank].data_dir)
     for content in (b"", mesh.share(msgspec.json.encode(report), bytes)):
-        parts.keep(record.run, record.epoch, content)
+        if has_parts:  # a node's rows may all lie outside the volume
+            parts.keep(record.run, record.epoch, content)
         mesh.barrier()
 
 
