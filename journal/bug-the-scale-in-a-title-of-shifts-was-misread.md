@@ -19,3 +19,9 @@ summary: A title may give the pixels' size, but one that scales the pixels is re
 
 An independent test of scans, which a model ran, found that any number with a word after it turned the refusals off: `sy sx (pixel size 0.65 um)` was read swapped (45% off), and `shifts [1e-3 mm]` and `x (0.25 px), y (0.25 px)` as pixels (71 and 82%).
 A line now also counts as possible headings without its remark, a number in a heading's brackets is an error, and so are a binning and words of order. The guess that two words with one capital are a title is gone, since `Axial lateral` passed by it. So an unknown title of two words over a table without headings stops the run.
+
+## Free titles were refused
+
+That fix refused `# tomopy align_seq, 10 iterations`, as an independent review by a model found: without its remark it has a word for each column.
+A comment with words to spare, or with a word of origin such as `tomopy`, now counts as headings only if it looks like them. A cell names a direction, or two are short symbols or variants of one name. A version such as `v1.14` is no longer the heading `v`.
+Two bare unknown words still stop the run.

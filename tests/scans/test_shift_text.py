@@ -61,6 +61,10 @@ def test_a_saved_file_reads_like_a_clean_one(tmp_path, form):
         (lines("{} {}", "sy sx\n"), "which shift is which"),
         (lines("{} {}", "# sy sx (pixel size 0.65 um)\n"), "which shift is which"),
         (lines("{} {}", "# b a, taken at 20 keV\n"), "which shift is which"),
+        (lines("{} {}", "# axial lateral, 10 iterations\n"), "which shift is which"),
+        (lines("{} {}", "# align_b align_a\n"), "which shift is which"),
+        (lines("{} {}", "# second motor, first motor\n"), "which shift is which"),
+        (lines("{} {}", "# tomopy sy, sx\n"), "which shift is which"),
         (lines("{} {}", "Axial lateral\n"), "which shift is which"),
         (lines("{} {}", "# order: yx\n"), "which shift is which"),
         (lines("{} {}", "# x (0.25 px), y (0.25 px)\n"), "in pixels"),
@@ -88,6 +92,9 @@ def test_a_bad_file_is_refused_with_its_fault(tmp_path, text, words):
         "Measured shifts", "Stage log", "stage log", "shifts in 0.65 um pixels",
         "in units of 650nm px", "units: 1 px", "searched in steps of 0.1 px", "binning: 1",
         "Rock sample", "no binning", "shifts (20 keV)", "shifts (200 views)",
+        "tomopy align_seq, 10 iterations", "tomopy align_joint", "Sandstone core (20 keV)",
+        "aligned with tomopy, second attempt", "made with tomopy v1.14", "phase correlation",
+        "battery cathode - 3 May 2024", "skimage phase_cross_correlation, upsampled 100 times",
     ],
 )  # fmt: skip
 def test_a_harmless_title_stops_nothing(tmp_path, title, headings):

@@ -1,6 +1,8 @@
 """What the text above a table of shifts says about its columns. Unknown headings are errors."""
 
 import re
+from difflib import SequenceMatcher
+from itertools import combinations
 from pathlib import Path
 
 from nearhit.errors import NearhitError
@@ -33,6 +35,7 @@ _ASIDE = re.compile(
     | \b (two|three|four|five|six|several) \ steps
     | (size|distance|length|thickness|pitch) [\W_]+ (in\ )? [^\W\d]+ [\])\ :=]+ [0-9.,]+
     | (?<!\w) ([a-z]:)? [/\\] [\w.-]+ [/\\] [^\s,;]*                 # a path
+    | \b v [0-9]+ \. [0-9.]+                                         # a version
     | (?-i: \b M\.\ ?[A-Z]\w+ )                                      # a name
     """,
     re.I | re.X,
@@ -43,8 +46,16 @@ _TITLE = re.compile(  # no heading ends so
     re.I,
 )
 _OF_ORDER = _ACROSS | _DOWN | {"order", "yx", "vu", "vert", "horiz", "swapped", "reversed"}
+_OF_ORIGIN = re.compile(  # words that say where a table comes from
+    r"tomo\w+|align\w*|regist\w+|\w*correlation|output|results?|scan|sample|beamline|run|by|from"
+)
+_OF_DIRECTION = re.compile(
+    r"\w?[xyz]|(ax[ie]|later|vert|hor|tang|radial|transv|longit|parall|perp|side|elev|dim)\w*"
+    r"|up(wards?)?|left|right|height|width|lift|rise|sway|heave|slow|fast|lines?"
+)
 _UNBINNED = re.compile(r"\bbin(ning)?\W*(0|1(x1)?|none|off)\b|\b(no|without) binning", re.I)
 _BRACKETS = re.compile(r"[(\[][^)\]]*[0-9][^)\]]*[)\]]")  # that hold a number
+_SYMBOL = 3  # letters
 _MARKS = ";", "\t", r"\|", ",", r"\s{2,}", r"\s+"
 
 
@@ -93,12 +104,30 @@ def shift_headings(
 
 
 def _may_be_headings(line: str, width: int) -> bool:
-    """As it stands, or without a remark in brackets or at its end."""
+    """As it stands, or without a remark in brackets or at its end.
+
+    A comment that has words to spare, or tells the table's origin, must also look like headings.
+    """
+    words = _words(line)
+    is_prose = line.lstrip().startswith(("#", "%")) and (
+        len(words) > width or any(map(_OF_ORIGIN.fullmatch, words))
+    )
     line = _UNBINNED.sub("", line)
     ways = line, _BRACKETS.sub("", line), re.split(r"[,;] | -+ ", line)[0]
     return any(
-        _divisions(way.strip(), width) and not (_TITLE.fullmatch(way) or _ASIDE.search(way))
+        not is_prose or _look_like_headings(cells)
         for way in ways
+        if not (_TITLE.fullmatch(way) or _ASIDE.search(way))
+        for cells in _divisions(way.strip(), width)
+    )
+
+
+def _look_like_headings(cells: list[str]) -> bool:
+    """One names a direction, or two are symbols or variants of one name."""
+    return any(map(_OF_DIRECTION.fullmatch, _words(" ".join(cells)))) or any(
+        max(len("".join(_words(cell))) for cell in (one, other)) <= _SYMBOL
+        or SequenceMatcher(None, one, other).ratio() >= 1 / 2
+        for one, other in combinations(cells, 2)
     )
 
 
