@@ -6,6 +6,7 @@ import pytest
 from scipy.ndimage import gaussian_filter, laplace
 
 import nearhit
+from nearhit import NearhitError
 from nearhit.checks.instrument import corrected
 from nearhit.lamino.simulation.scan import Simulation, Simulator
 from nearhit.lamino.simulation.scan_file import write_scan
@@ -226,7 +227,7 @@ def bobbing(folder):
     return path, int(shifts[:, 1].argmax()), {"shifts_file": str(table)}
 
 
-REPEATS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its edge is repeated")
+REPEATS = pytest.mark.xfail(strict=True, raises=NearhitError, reason="its edge would repeat")
 
 
 @pytest.mark.parametrize(
@@ -243,6 +244,12 @@ def test_a_bands_vertical_shifts_bring_in_the_rows_beside_it(tmp_path, rows, opt
     path, view, table = bobbing(tmp_path)
     band = prepared(path, view, start_row=rows[0], end_row=rows[1], **options, **table)
     assert distance(band, prepared(path, view, **options, **table)[among]) < 0.01
+
+
+def test_a_band_whose_outer_rows_would_be_made_up_stops(tmp_path):
+    path, view, table = bobbing(tmp_path)
+    with pytest.raises(NearhitError, match=r"partly made up.*all rows"):
+        prepared(path, view, start_row=12, end_row=36, remove_stripe_method="ti", **table)
 
 
 def test_a_band_that_bobs_gives_the_whole_frames_slices(tmp_path):
