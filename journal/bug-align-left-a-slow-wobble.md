@@ -41,3 +41,16 @@ We matched the views to the shadows of a backprojection's signed square, for 21 
 The likely cause is that the volume holds each view's own noise, which the filter makes look like detail. Fitting their heights to the rows' means, with a lower limit, changed none of the 8 that finished.
 
 **Tests.** `tests/lamino/test_alignment.py`, with expected failures for what is open.
+
+## Confirming the shifts
+
+**Open.** We built three measures of whether the data confirm the found shifts, and ran them on 22 scans with a pixel of jitter. Three of those already stop. Each figure is for the worse direction.
+
+| Measure | 2 scans that got worse (1.4 and 2.5 off) | 17 that gained (up to 0.9 off) |
+|---|---|---|
+| Between a view's chequerboard halves | 0.15, 0.12 | up to 0.16 |
+| Odd views against a volume of the even ones | 0.29, 0.95 | up to 0.18 |
+| A new fit of the even views, from zero | 1.35, 2.18 | up to 0.51 |
+
+The first tells nothing, and the second has little margin. The third parts these scans, but gives 0.04 to one whose heights are 0.89 off, since both fits share that error.
+It was not tried under large jitter, where a fit from zero may fail on sound scans, so none is in use. It is the one to try next, from coarse to fine.

@@ -99,6 +99,15 @@ def test_faint_untilted_views_are_aligned_behind_a_phase_filter():
     assert not doubt and np.std(shifts - simulator.shifts) < 0.5
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="smooth noise passes for detail")
+def test_or_else_they_are_doubted_or_no_worse():
+    faint = {"phantom": "particles", "sample_width": 0.7, "dose": 1000, "attenuation": 0.03}
+    simulator = Simulator(Simulation(**faint, slices=24, tilt=0.0, jitter=1.0, seed=4))
+    frames = -np.log(Paganin(3).apply(np.exp(-simulator.attenuation())))
+    (shifts, doubt), _ = found(simulator, frames)
+    assert doubt or np.std(shifts - simulator.shifts) < np.std(simulator.shifts)
+
+
 def test_shifts_are_those_on_a_rolled_detector():
     steady, shaky = (Simulator(Simulation(**BOARD, jitter=jitter)) for jitter in (0, 2))
     frames = moved(upright(steady.attenuation(), 64, -math.radians(4)), shaky.shifts)
