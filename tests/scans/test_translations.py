@@ -273,3 +273,41 @@ def test_a_meshs_moves_are_undone(tmp_path, reach):
 def test_but_not_if_its_stage_stuck_for_part_of_the_scan(tmp_path):
     with pytest.raises(NearhitError, match="_translation"):
         corrections_of(mesh_scan(tmp_path, MOVES * (np.arange(VIEWS) < 76)[:, None]))
+
+
+def stepped(folder, turns, arc, radius, path="sample/x_translation"):
+    """A step of 5 pixels in the scan's middle, which lies across the beam there."""
+    angles, step = arc * ANGLES, 5.0 * (np.arange(VIEWS) >= VIEWS // 2)
+    moves = np.c_[step * np.cos(turns * (angles - angles[VIEWS // 2])), 0 * step]
+    scan = showing(nxtomo(folder), pillar_views(angles, moves, 64, 0.2, radius=radius))
+    with h5py.File(with_field(scan, path, 2 * step), "a") as file:
+        file["entry/sample/rotation_angle"][...] *= arc
+    return scan, moves
+
+
+@pytest.mark.parametrize("radius", [36, 70])
+@pytest.mark.parametrize("arc", [1, 0.5])
+def test_a_step_that_turns_with_the_stage_stops_the_run(tmp_path, arc, radius):
+    with pytest.raises(NearhitError, match=r"x_translation.*turn with the stage"):
+        corrections_of(stepped(tmp_path, True, arc, radius)[0], tilt=0)
+
+
+CUT = pytest.mark.xfail(strict=True, raises=NearhitError, reason="a cut shadow has no centre")
+
+
+@pytest.mark.parametrize(
+    ("arc", "radius"), [(1, 36), (0.5, 36), *(pytest.param(arc, 70, marks=CUT) for arc in (1, 0.5))]
+)
+def test_one_that_does_not_is_undone(tmp_path, arc, radius):
+    scan, moves = stepped(tmp_path, False, arc, radius)
+    np.testing.assert_allclose(corrections_of(scan, tilt=0).shifts, moves, atol=1e-3)
+
+
+@pytest.mark.parametrize("part", ["sample", "instrument/detector"])
+def test_so_is_one_that_the_file_puts_off_the_stage(tmp_path, part):
+    scan, moves = stepped(tmp_path, False, 0.5, 70, f"{part}/x_translation")
+    if part == "sample":
+        with h5py.File(scan, "a") as file:
+            file["entry/sample/depends_on"] = "rotation_angle"
+            file["entry/sample/rotation_angle"].attrs["depends_on"] = "x_translation"
+    np.testing.assert_allclose(corrections_of(scan, tilt=0).shifts, moves, atol=1e-3)

@@ -25,13 +25,11 @@ def stays_in_place(view: View, angles: np.ndarray, tilt: float | None, drift: np
 
     It is in their pixels. Without a `tilt`, in degrees, any that settles it is assumed.
     """
-    order = np.argsort(angles, kind="stable")
-    spread = order[:: max(len(order) // _VIEWS, 1)].tolist()
+    order, spread = _in_order(angles)
     across, down = _centres_are_steady(view, spread, angles[spread], drift[spread])
     if across and down:
         return True
-    fixed = sum(map(view, spread)) / len(spread)
-    looks = view, lambda index: view(index) - fixed  # a pattern on the detector never moves
+    looks = _looks(view, spread)
     if ends := _ends(order, angles, 2 * math.pi, drift):
         # What turns with the stage may lie along the beam there. A tilt still shows it.
         is_shown = tilt is None or np.ptp(drift) * abs(math.sin(math.radians(tilt))) > 2 * _CLOSE
@@ -39,6 +37,38 @@ def stays_in_place(view: View, angles: np.ndarray, tilt: float | None, drift: np
     if across and not tilt and (ends := _ends(order, angles, math.pi, drift)):
         return all(_mirror_is_level(look, ends) for look in looks)
     return False
+
+
+def stays_sideways(
+    view: View, angles: np.ndarray, tilt: float | None, steps: np.ndarray, seen_at: float
+) -> bool:
+    """Whether `steps` that lay across the beam at one angle do so at all, where that matters.
+
+    They are undone in the views. Had they turned with the stage, the image would still move.
+    """
+    radians, turned = math.radians(tilt or 0), angles - seen_at
+    ways = np.c_[np.cos(turned) - 1, -np.sin(turned) * math.sin(radians)]
+    if np.abs((steps - np.median(steps))[:, None] * ways).max() < _CLOSE:
+        return True
+    order, spread = _in_order(angles)
+    if _centres_are_steady(view, spread, angles[spread], steps[spread])[0]:
+        return True
+    if not (ends := _ends(order, angles, 2 * math.pi, steps)):
+        return False
+    is_shown = np.abs((steps[ends[1]] - steps[ends[2]]) * ways[ends[2]]).max() > 2 * _CLOSE
+    return bool(is_shown) and all(_turn_closes(look, angles, ends) for look in _looks(view, spread))
+
+
+def _in_order(angles: np.ndarray) -> tuple[np.ndarray, list[int]]:
+    """All views by their angle, and some that are spread among them."""
+    order = np.argsort(angles, kind="stable")
+    return order, order[:: max(len(order) // _VIEWS, 1)].tolist()
+
+
+def _looks(view: View, spread: list[int]) -> tuple[View, View]:
+    """The views as they are, and less their mean, since a pattern on the detector never moves."""
+    fixed = sum(map(view, spread)) / len(spread)
+    return view, lambda index: view(index) - fixed
 
 
 def _centres_are_steady(

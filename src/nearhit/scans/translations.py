@@ -7,6 +7,7 @@ and left alone only if the frames refute all of it, its slow course too. Anythin
 user to settle.
 """
 
+from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from itertools import product
@@ -29,6 +30,7 @@ _JUMP = 5  # times the usual step
 _ENOUGH_ROWS = 64  # in which moves are measured
 _MOST_MAGNIFIED = 100  # by the optics before a camera
 _MOST_TRIPLES = 24  # of neighbouring views
+_ONE_SIDE = 0.7  # mean cosine, above which moves were all made at about one angle
 _IN_STEP = ", in step with "  # joins the names of two axes that make a diagonal move
 
 
@@ -139,6 +141,12 @@ def _confirmed(scan: Scan, tilt: float | None) -> tuple[np.ndarray | None, list[
     for values, why in doubts:
         if not (_has_a_course(values) and _is_refuted(scan, tilt, places @ directions, values)):
             raise why
+    for (name, values), (across, _) in zip(fields.items(), directions, strict=True):
+        if across and _may_turn(scan, tilt, places @ directions, name, values):
+            raise Unsettled(
+                f"{name} moves the sample by {np.ptp(values):.3g} pixels, but may turn with the "
+                "stage: the frames don't show that it stays across the beam"
+            )
     notes = [
         f"undid the sample's moves in {name}"
         if direction.any()
@@ -152,10 +160,31 @@ def _is_refuted(scan: Scan, tilt: float | None, shifts: np.ndarray, drift: np.nd
     """Whether the image stays in place once these `shifts` are undone."""
     from nearhit.scans.stillness import stays_in_place  # SciPy is slow to import
 
+    return stays_in_place(_views_without(scan, shifts), scan.angles, tilt, drift)
+
+
+def _may_turn(
+    scan: Scan, tilt: float | None, shifts: np.ndarray, name: str, values: np.ndarray
+) -> bool:
+    """At one angle, a slide on top of the rotation stage moves the image like one beneath it."""
+    from nearhit.scans.stillness import stays_sideways  # SciPy is slow to import
+
+    fields, origins = scan.layout.instrument.translations, name.split(_IN_STEP)
+    if not any(field.may_turn for field in fields if field.origin in origins):
+        return False
+    order = np.argsort(scan.angles, kind="stable")
+    weights = np.diff(values[order], 2) ** 2
+    seen = np.argsort(-weights)[:_MOST_TRIPLES]
+    side = np.average(np.exp(1j * scan.angles[order[seen + 1]]), weights=weights[seen])
+    return bool(abs(side) > _ONE_SIDE) and not stays_sideways(
+        _views_without(scan, shifts), scan.angles, tilt, values, float(np.angle(side))
+    )
+
+
+def _views_without(scan: Scan, shifts: np.ndarray) -> Callable[[int], np.ndarray]:
     unbinned = Scan(replace(scan.source, binning=0), scan.layout)
     preparer = Preparer(unbinned.source, unbinned.references())
-    view = partial(preparer.view, unbinned, chain=preparer.chain.shifted(shifts))
-    return stays_in_place(view, scan.angles, tilt, drift)
+    return partial(preparer.view, unbinned, chain=preparer.chain.shifted(shifts))
 
 
 def _check_slight(scan: Scan) -> None:

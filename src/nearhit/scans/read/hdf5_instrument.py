@@ -2,6 +2,8 @@
 
 import math
 from collections.abc import Iterator
+from dataclasses import replace
+from itertools import dropwhile
 
 import h5py
 import numpy as np
@@ -78,13 +80,14 @@ def _translations(file: h5py.File, component: str, projections: Frames) -> Itera
     named = [f"{component}/{axis}_translation" for axis in "xyz"]
     named += [f"{component}/transformations", f"{component}/depends_on"]  # their links may break
     chain = on_chain(file, component)
+    under_stage = list(dropwhile(lambda path: not path.endswith("/rotation_angle"), chain))
     for path in dict.fromkeys([*named, *chain, *in_groups(file, component)]):
         node, found = hdf5.child(file, path), _read(file, path, MICROMETRES, projections)
         if node is not None and _is_along(node, _BEAM) and not component.endswith("/sample"):
             continue  # a detector's distance; a sample's z may be up, or turn with its stage
         kind = "" if node is None else _kind(node)
         if found and (node is None or found.unit or "translation" in (kind or path)):
-            yield found
+            yield replace(found, may_turn=component.endswith("/sample") and path not in under_stage)
         elif node is None and path in chain and component.endswith("/sample"):
             fault = f"{file.filename}:{component} depends on {path}, which is missing"
             yield Quantity(np.empty(0), None, path, fault)

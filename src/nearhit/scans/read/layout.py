@@ -45,6 +45,8 @@ class Quantity:
     origin: str
     fault: str = ""
     """Why it can't be read. That stops only a run that needs it."""
+    may_turn: bool = False
+    """Whether a translation may ride on the rotation stage."""
 
 
 @dataclass(frozen=True)
