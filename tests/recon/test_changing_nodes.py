@@ -1,5 +1,6 @@
 """Real nodes that are drained, replaced and started one by one, each with a disk of its own."""
 
+import glob
 import os
 import re
 import shutil
@@ -87,7 +88,9 @@ class Nodes:
 
     def copies(self):
         folders = (self.folder / "disks" / name for name in self.running)
-        return Counter(pack.name for each in folders for pack in each.glob("state/*/*.pack"))
+        # Unlike `Path.glob`, this passes over a folder that an agent deletes meanwhile.
+        packs = (pack for each in folders for pack in glob.glob("state/*/*.pack", root_dir=each))
+        return Counter(map(os.path.basename, packs))
 
 
 @pytest.fixture

@@ -10,7 +10,9 @@ import pytest
 from nearhit import NearhitError
 from nearhit.recon.command import finding, watching
 from nearhit.recon.job.findings import Alias, Findings
+from nearhit.recon.job.records import JobRecords, Progress
 from nearhit.recon.queue import lost_runs
+from nearhit.scans.volumes import staging
 from tests.state.rig import JOB, Rig, recall
 
 
@@ -27,6 +29,27 @@ def test_an_earlier_releases_run_does_not_displace_a_saved_one(tmp_path, monkeyp
         rig.save(rig.new_epoch(), 5)
         chosen, _ = finding.choose_run(rig, recall(rig), rig.ledger.read())
     assert (chosen and chosen.run) == (lost if read_by else None)
+
+
+@pytest.mark.parametrize("meanwhile", ["has passed it", "has named its volume"])
+def test_a_run_is_judged_again_after_its_review(tmp_path, monkeypatch, meanwhile):
+    def review(*_):
+        reviewed.append(meanwhile)
+        if meanwhile == "has passed it":
+            JobRecords(rig.registry, JOB).progress.post(Progress(JOB, 80, iteration=60))
+        return spec
+
+    reviewed, spec = [], SimpleNamespace(gathered=["v.h5"])
+    monkeypatch.setattr(lost_runs, "read_spec", lambda _: spec)
+    monkeypatch.setattr(lost_runs, "solving_nodes", Rig.members)
+    monkeypatch.setattr(staging, "is_published", lambda *_: "has named its volume" in reviewed)
+    with closing(Rig(tmp_path, "ab")) as rig:
+        rig.save(rig.new_epoch(), 50)
+        rig.ledger.delete()
+        own = rig.ledger.create(b"spec").run
+        rig.save(rig.new_epoch(), 5)
+        lost_runs.go_over(rig, JOB, review)
+        assert reviewed and rig.ledger.read().run == own
 
 
 def test_turns_in_the_queue_do_not_renew_the_wait_for_holders(monkeypatch):

@@ -34,15 +34,15 @@ class LateDisks:
         """All those of the job that some disk has held."""
         self._untried, self._refused = disks.runs, set[str]()
 
-    def go_over(self, record: JobRecord, iteration: int) -> bool:
-        """Have the job take another run's save beyond that iteration. False if none has come."""
+    def go_over(self, record: JobRecord) -> bool:
+        """Have the job take another run's further save. False if none has come."""
         if new := [node for node in solving_nodes(self._cluster) if node.life not in self._lives]:
             late = Recall(self._cluster, self._job, new)
             self._lives.update(node.life for node in new if node.name in late.by_node)
             self.runs |= late.runs
             self._untried |= late.runs
         if has_come := bool(self._untried - {record.run, *record.ended}):
-            lost_runs.go_over(self._cluster, self._job, iteration, self._review)
+            lost_runs.go_over(self._cluster, self._job, self._review)
         self._untried = set()
         return has_come
 

@@ -191,7 +191,7 @@ class Run:
         watch.give_orders()  # at which the leader reads the specification again
         try:
             with suppress(RegistryUnavailable):  # the wait tries again
-                self._ask_late_disks(record, -1)
+                self._ask_late_disks(record)
                 watch.start()
         except OutputTaken as taken:
             if not self._resumed:
@@ -203,15 +203,14 @@ class Run:
     def _held_runs(self) -> set[str]:
         return (self._late or self._disks).runs
 
-    def _on_record(self, record: JobRecord, progress: Progress | None) -> None:
+    def _on_record(self, record: JobRecord) -> None:
         self._follow(record)
-        is_due = self._options.cluster and awake() - self._late_asked_at > _LATE_DISKS_SECONDS
-        if is_due and progress:
-            self._ask_late_disks(record, progress.iteration)
+        if self._options.cluster and awake() - self._late_asked_at > _LATE_DISKS_SECONDS:
+            self._ask_late_disks(record)
 
-    def _ask_late_disks(self, record: JobRecord, iteration: int) -> None:
+    def _ask_late_disks(self, record: JobRecord) -> None:
         self._late_asked_at = awake()
-        if self._late and not self._options.restart and self._late.go_over(record, iteration):
+        if self._late and not self._options.restart and self._late.go_over(record):
             self._follow(self._ledger.read())
 
     def _follow(self, record: JobRecord | None) -> bool:

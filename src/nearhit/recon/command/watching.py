@@ -56,7 +56,7 @@ class Watch:
         server: Relay,
         watcher: Watcher,
         is_new: bool = False,
-        on_record: Callable[[JobRecord, Progress | None], None] = lambda *_: None,
+        on_record: Callable[[JobRecord], None] = lambda _: None,
     ) -> None:
         self._on_record = on_record
         self._cluster, self._job, self._ticket = cluster, job, ticket
@@ -202,7 +202,7 @@ class Watch:
             raise stop_job(self._cluster, self._job) or NearhitError("the job was stopped")
         self._end_if_holders_stay_away(progress.notice if progress else "")
         began = awake()
-        self._on_record(record, progress)
+        self._on_record(record)
         self._heard_at += awake() - began  # the review of another run may read the whole scan
         return None
 

@@ -51,8 +51,8 @@ def prepare_drafts(cluster: Cluster, spec: JobSpec, run: str) -> None:
         last_user.note(staging.folder_of(volume, run), cluster.folder)
 
 
-def go_over(cluster: Cluster, job: str, iteration: int, review: Review) -> None:
-    """Have a running job take the furthest whole save beyond that iteration that passes `review`.
+def go_over(cluster: Cluster, job: str, review: Review) -> None:
+    """Have a running job take the furthest whole save that is ahead of it and passes `review`.
 
     One swap of the record changes the run, its save and its specification.
     """
@@ -60,11 +60,9 @@ def go_over(cluster: Cluster, job: str, iteration: int, review: Review) -> None:
     if not ((record := ledger.read()) and record.status == "running"):
         return
     record = disks.catch_up(record)
-    if record.saved and is_whole(cluster, record):
-        iteration = max(iteration, record.saved.iteration)
     for lost in sorted(disks.later_runs(record), key=lambda each: -disks.furthest(each.run)):
-        is_ahead = lost.saved and lost.saved.iteration > iteration and is_whole(cluster, lost)
-        if not (spec := review(disks, lost) if is_ahead else None):
+        spec = review(disks, lost) if _is_ahead(cluster, lost) else None
+        if not (spec and _is_ahead(cluster, lost)):  # a review can take long
             continue
         if not _fits(cluster, as_solved(cluster.registry, spec, record), record):
             continue
@@ -79,6 +77,19 @@ def go_over(cluster: Cluster, job: str, iteration: int, review: Review) -> None:
             if not (run == now.run and now.needs_state):
                 endings.abandon_drafts(cluster, drafts, run)
         return
+
+
+def _is_ahead(cluster: Cluster, lost: JobRecord) -> bool:
+    """Whether its save is whole, and further than the job has got by now."""
+    job_records = JobRecords(cluster.registry, job_of(lost.run))
+    record, progress = job_records.ledger.read(), job_records.progress.peek()
+    if not (record and lost.saved and is_whole(cluster, lost)):
+        return False
+    saved = record.saved.iteration if record.saved and is_whole(cluster, record) else -1
+    if lost.saved.iteration <= max(saved, progress.iteration if progress else 0):
+        return False
+    volumes = read_spec(job_records.ledger.spec(record)).gathered
+    return not any(staging.is_published(volume, record.run) for volume in volumes)
 
 
 def _fits(cluster: Cluster, spec: JobSpec, record: JobRecord) -> bool:

@@ -204,10 +204,8 @@ class Elector:
     def _offer_lost_run(self) -> None:
         """A command that waits does this itself, and has the scan to judge by."""
         if not is_attended(self._cluster, self._job):
-            progress = self._job_records.progress.peek()
             review = partial(lost_runs.review_without_scan, read_spec(self._ledger.spec()))
-            reached = progress.iteration if progress else 0
-            lost_runs.go_over(self._cluster, self._job, reached, review)
+            lost_runs.go_over(self._cluster, self._job, review)
 
     def _check_save(self, record: JobRecord, reachable: list[Member]) -> steps.SaveChecked:
         """A node without a worker may still serve its disk."""
