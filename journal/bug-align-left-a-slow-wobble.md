@@ -53,4 +53,5 @@ The likely cause is that the volume holds each view's own noise, which the filte
 | A new fit of the even views, from zero | 1.35, 2.18 | up to 0.51 |
 
 The first tells nothing, and the second has little margin. The third parts these scans, but gives 0.04 to one whose heights are 0.89 off, since both fits share that error.
-It was not tried under large jitter, where a fit from zero may fail on sound scans, so none is in use. It is the one to try next, from coarse to fine.
+On 13 meshes, the first two miss the one that is 4.8 off (0.01 and 0.09). The third gives it 4.5, but also 1.2 to 1.9 to six that are right within 0.13, since a fit from zero on fine copies strays.
+So none is in use. The third is the one to try next, from coarse to fine.
