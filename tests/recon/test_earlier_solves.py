@@ -151,3 +151,18 @@ def test_a_bands_phase_filter_is_wrong_only_if_the_rows_beside_it_matter(tmp_pat
     assert resume(path, source | {"end_row": 44})
     with pytest.raises(NearhitError, match=r"corrected frames differ.*--restart"):
         resume(path, source | {"end_row": 28})
+
+
+@pytest.mark.parametrize("tilt", [0.0, 3.0])
+def test_a_blur_that_joined_the_slabs_ends_is_harmless_in_air(tmp_path, tilt):
+    def without_a_rim(stored):
+        g = stored.problem.geometry
+        g = replace(g, nz=g.nz - 2 * g.rim, rim=0)
+        return replace(stored, problem=replace(stored.problem, geometry=g))
+
+    fields = {"phantom": "particles", "tilt": tilt, "height": 40, "detector_blur": 1.0}
+    write_scan(Simulator(Simulation(size=64, **fields)), path := tmp_path / "s.h5")
+    given = {"change": without_a_rim, "lamino_angle": tilt, "detector_blur": 1}
+    assert resume(path, **given)
+    with pytest.raises(NearhitError, match=r"joins the top.*--restart"):
+        resume(path, {"end_row": 20}, **given)

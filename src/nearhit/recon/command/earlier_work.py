@@ -1,6 +1,5 @@
 """Holding what an earlier release made of a scan against what this one makes of it."""
 
-import math
 from contextlib import suppress
 from importlib.metadata import version
 
@@ -13,6 +12,7 @@ from nearhit.errors import NearhitError
 from nearhit.lamino.operators.fbp import angle_weights, view_weights
 from nearhit.lamino.solver.margin import Effort, solve_coarse
 from nearhit.lamino.solver.survey import DEFAULT_TV_WEIGHT, Survey, choose_grid, views_to_survey
+from nearhit.recon.command.earlier_blur import joins_ends, joins_unlike_ends
 from nearhit.recon.command.earlier_fits import other_fit
 from nearhit.recon.command.few_views import few_views, look_at_views
 from nearhit.recon.command.new_job import NewJob
@@ -25,11 +25,11 @@ from nearhit.scans.corrections import Corrections, numbered
 from nearhit.scans.prepare.preparer import Preparer, is_averaged
 from nearhit.scans.scan import Scan
 
-_BLUR_REACH = 4  # sigmas
 _LOOSER_CACHE = (
     "an earlier release's cache began this job, and may have changed faint features in plain or "
     "light parts; --restart avoids that"
 )
+_JOINED = "its detector blur joins the top of the frames to their bottom"
 _VIEWS = 32
 _MATERIAL = 0.01
 """The relative L2 distance between two readings, or the share of views that only one of them uses,
@@ -73,6 +73,8 @@ def for_collecting(stored: JobSpec, findings: Findings) -> JobSpec:
     has_filter = (stored.source.corrections or Corrections()).phase_length
     if why is None and has_filter and stored.cropped and _is_up_to_0_4(stored):
         why = "its phase filter saw only the chosen rows"
+    if why is None and _is_up_to_0_4(stored) and joins_ends(solved.problem.geometry):
+        why = _JOINED
     if why is None:
         notice = f"{began}, and without its scan it can't be checked for that release's faults"
         return replace(stored, notices=(*stored.notices, notice))
@@ -99,10 +101,12 @@ def _read_again(stored: JobSpec, findings: Findings) -> str | None:
 def _fault(stored: JobSpec, findings: Findings, theirs: Scan, ours: Scan, today: Survey) -> str:
     """All that the scan, as the job read it and as a new one would, shows to be wrong."""
     solved = stored.settle(findings.settled.get())
+    geometry = solved.problem.geometry
     return (
         _difference(theirs, ours, not _is_up_to_0_4(stored))
         or _too_narrow(stored, today)
         or _known_fault(solved, findings)
+        or (_JOINED if _is_up_to_0_4(solved) and joins_unlike_ends(geometry, ours) else "")
         or _misled_margin(solved, ours)
         or other_fit(solved, findings, theirs, ours)
     )
@@ -146,8 +150,6 @@ def _known_fault(solved: JobSpec, findings: Findings) -> str:
         old, now = angle_weights(angles := np.array(g.angles)), view_weights(angles, g.tilt)
         if np.abs(old - now).sum() > _MATERIAL * now.sum():
             return "it counts some directions twice as much as others"
-    if g.blur and not g.rim and g.width * abs(math.tan(g.tilt)) / 2 < _BLUR_REACH * g.blur:
-        return "its detector blur joins the top of the frames to their bottom"
     if findings.beam.get() and solved.gaps:
         return "it filled the detector's gaps before it corrected the beam"
     first, *later = solved.problem.tv_weights
