@@ -23,6 +23,10 @@ summary: The views' spectrum decides on declared fringes, however few flats ther
 
 A limit of 10% left only 26 false doubts, but passed 47 and 15. Taking the noise out of the lightest tenth, or comparing other octaves, divided nothing.
 
+**Dark fringes hid the bright ones.** That rule let three more harmful scans pass, because a logarithm deepens dark fringes and flattens bright ones. It is now judged in transmission, at 11%.
+Of 771 harmful scans it excuses 3, where it excused 7. The price is 13 more false doubts among 1,200 scans in contact; it still spares 165. The limit was chosen on these scans.
+Holding the lightest tenth against the noise divided nothing.
+
 **Still open.** Pores, and grains that overlap everywhere or lie in noise, are still doubted; the volume is kept. Normalised frames that have fringes everywhere can pass for noise.
 
 **Test.** `tests/recon/test_fringes_or_noise.py`, with an expected failure for each.

@@ -26,6 +26,18 @@ give up to 0.56, but their views disagree, which no fringed scan's did. The chec
 
 Asking whether a phase filter makes the coarse solve fit better was not built: the binned copy of a large scan has no fringes, and any smoothing makes noise fit better too.
 
+**A trial phase filter failed.** Paganin's filter of 1, 2 and 4 pixels was tried on the views of 480 harmfully fringed scans and 796 in contact, most of them of fine grains, fibres or pores.
+Each measure's limit was put just above that of every sound scan:
+
+| What the filter changes | Harmful scans found |
+|---|---|
+| The dark tail over the bright one | 87 |
+| The detail's skew | 5 |
+| The gradient's sparsity, the variance, or the height over a floor | 0 |
+
+With a level spectrum as a second condition, the first found 19 of the 175 that a whole run passes when nothing is declared. A limit that found 50 doubted 19 of 400 sound scans.
+Overlapping fringes are nearly Gaussian, as overlapping grains are, and a filter then changes both alike. A ninth of the cases was not worth another threshold.
+
 **What still passes**
 
 - Eight of the 21 are wide, tilted plates. On the first seeds, their residuals' mean was mostly 0.06 to 0.23 of the scatter, and that of sound fine grains up to 0.42. No limit divides them.

@@ -71,8 +71,9 @@ def test_so_are_fringes_in_a_wide_plate_that_absorbs(solve):
         {"edit": one_flat},
         {"detector_blur": 0.7, "propagation_distance": 150.0, "delta_beta": 30.0},
         {"phantom": "chip", "propagation_distance": 20.0},
+        {"phantom": "board", "tilt": 0.0, "delta_beta": 10.0, "dose": 1e4, "seed": 1222},
     ],
-    ids=["a wide plate", "one flat", "a scintillator", "a short distance"],
+    ids=["a wide plate", "one flat", "a scintillator", "a short distance", "deep dark fringes"],
 )
 def test_fringes_are_doubted_where_the_file_declares_their_distance(solve, fields):
     [why] = solve(**PLATE | fields).doubts.values()

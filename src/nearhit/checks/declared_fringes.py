@@ -18,7 +18,7 @@ _LEAST_AREA = 0.15  # square pixels; below it, fringes need a δ/β of several h
 _COARSE, _FINE = 0.4, 1.6  # radians a pixel, from each of which an octave is measured
 _STEEP = 0.045  # the power of the one over that of the other; level, sharp faces give up to 0.04
 _NOISE_ROOM = 1.2  # times the noise's power, which is only estimated
-_LEVEL = 0.05  # of the strongest fine detail; harmful fringes give about 0.4, and grains 0.02
+_LEVEL = 0.11  # of the strongest fine detail; harmful fringes nearly always give more
 _PATCH = 8  # pixels a side
 _UNEVEN = 4  # how much more variance the noise may have in other patches, under an uneven beam
 _MOST_PIXELS = 512  # along each side of a piece that is transformed
@@ -58,14 +58,17 @@ def check_declared_fringes(
 
 
 def _only_darkens(views: np.ndarray) -> bool:
-    """Whether the lightest tenth of each view is level, beside the size of its fine detail."""
+    """Whether the lightest tenth of each view is level, beside the size of its fine detail.
+
+    It is judged in transmission, since a logarithm shrinks bright fringes and enlarges dark ones.
+    """
     from scipy import ndimage  # slow to import
 
     def is_level(view: np.ndarray) -> bool:
         detail = np.quantile(np.abs(view - ndimage.gaussian_filter(view, 1)), 0.995)
         return bool(np.ptp(np.quantile(view, [0.002, 0.1])) < _LEVEL * detail)
 
-    return sum(map(is_level, views)) > len(views) / 2
+    return sum(is_level(-np.exp(-view)) for view in views) > len(views) / 2
 
 
 def _noise_in_plain_parts(views: np.ndarray) -> float:
