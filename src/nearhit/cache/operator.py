@@ -65,24 +65,19 @@ class Operator:
 
         When the block ends without an error the result is stored, and the array is read-only.
         """
-        return UntracedBlock(self._putting(x, shape, dtype, location, scale))
-
-    @contextmanager
-    def _putting(
-        self,
-        x: Any,
-        shape: int | Sequence[int],
-        dtype: DTypeLike,
-        location: Hashable,
-        scale: float | None,
-    ) -> Iterator[np.ndarray]:
-        request = RawInput.of(x, location, scale)
         try:
             like = np.broadcast_to(np.empty((), dtype), shape)
         except (TypeError, ValueError) as error:
             raise NearhitError(f"no result has the shape {shape} and type {dtype}") from error
         metadata = Metadata(as_array(like, "the result").dtype.str, like.shape)
-        with (self._pending if self._gated else self._direct).putting(request, metadata) as y:
+        return UntracedBlock(self._putting(x, metadata, location, scale))
+
+    @contextmanager
+    def _putting(
+        self, x: Any, like: Metadata, location: Hashable, scale: float | None
+    ) -> Iterator[np.ndarray]:
+        request = RawInput.of(x, location, scale)
+        with (self._pending if self._gated else self._direct).putting(request, like) as y:
             yield y
         y.flags.writeable = False
 

@@ -6,9 +6,9 @@ from contextlib import contextmanager
 from typing import Any
 
 import numpy as np
-from numpy.typing import DTypeLike
 
 from nearhit.cache.context import Context
+from nearhit.cache.local.metadata import Metadata
 from nearhit.cache.operator import Operator
 from nearhit.cache.operator_entries import Declaration
 from nearhit.cache.untraced import untraced
@@ -41,14 +41,9 @@ class UncachedOperator(Operator):
 
     @contextmanager
     def _putting(
-        self,
-        x: Any,
-        shape: int | Sequence[int],
-        dtype: DTypeLike,
-        location: Hashable,
-        scale: float | None,
+        self, x: Any, like: Metadata, location: Hashable, scale: float | None
     ) -> Iterator[np.ndarray]:
-        yield (y := np.empty(shape, dtype))
+        yield (y := like.empty())
         y.flags.writeable = False
 
     def lookup(
