@@ -13,10 +13,12 @@ import numpy as np
 import psutil
 import pytest
 
-from nearhit.cache.local.entry import Entry, Holder, StoreUsage
+from nearhit.cache.local.arena import Arena
+from nearhit.cache.local.entry import EXTENT, Entry, Holder, StoreUsage
 from nearhit.cache.remote import membership, publisher
 from nearhit.cache.remote.transport import protocol
-from nearhit.cache.server.quotas import fair_shares
+from nearhit.cache.remote.transport.protocol import Listing, Report
+from nearhit.cache.server.quotas import Tenants, fair_shares
 from nearhit.cache.server.shard import Shard
 from nearhit.cache.store import EntryStore
 from nearhit.cluster.launch import local
@@ -263,3 +265,16 @@ def test_flush_notices_a_restarted_cache_process_without_the_registry(pair, monk
     maker.close()
     heir = join(0)
     eventually(lambda: len(heir._remote.tenancy.inherited) == 40)
+
+
+def test_listings_that_are_dropped_make_room_for_the_newest_results():
+    tenants, arenas = Tenants(), [Arena("node", 4 * MB) for _ in range(3)]
+    for arena in arenas:
+        entry = Entry(1, b"", bytes(MB), b"", 8, arena.holder, 0, extents=EXTENT.pack(0, 64))
+        entry.seal = entry.description_sum()
+        for leaving in False, True:
+            tenants.update(Report("j", arena.holder, 4 * MB, 0, True, leaving, {}), 64 * MB)
+            tenants.note(Listing(arena.holder.arena, [entry], []))
+    tenants.sweep(4 * MB - tenants.listed)
+    holders = [arena.holder for arena in arenas]
+    assert [*tenants.absent(holders)] == [each.arena for each in holders[:2]]

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 import nearhit
-from nearhit.cache import operator_entries
+from nearhit.cache import operator_entries, reader
 from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
 from nearhit.cache.solve.batch_clock import BatchClock
 from nearhit.cache.solve.offers import Offers
@@ -232,13 +232,8 @@ def test_a_repeat_stops_at_its_batchs_cutoff_and_keeps_its_answer(cache, monkeyp
     assert np.array_equal(operator.lookup(x, 0), first)
 
 
-SHRINKS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="memory that a node takes back is freed at once"
-)
-
-
 @each_way
-@pytest.mark.parametrize("pressure", ["puts", pytest.param("a smaller share", marks=SHRINKS)])
+@pytest.mark.parametrize("pressure", ["puts", "a smaller share"])
 def test_an_answer_is_not_evicted(way, pressure):
     with nearhit.connect(None, job="j", memory=2 * MB, **JOB) as cache:
         operator, other = (cache.operator(name, solver="unchecked") for name in "fg")
@@ -254,3 +249,20 @@ def test_an_answer_is_not_evicted(way, pressure):
             operator.context.store._own_entries.resize(MB)
         assert np.array_equal(first, 2 * X)
         assert np.array_equal(call(1.02 * X), first)
+
+
+def test_an_answer_outlasts_a_shrink_during_its_repeat_and_stays_within_the_share(monkeypatch):
+    with nearhit.connect(None, job="j", memory=2 * MB, **JOB) as cache:
+        operator = cache.operator("f", solver="unchecked")
+        call, own = operator.wrap(double), operator.context.store._own_entries
+        for location in range(40):
+            operator.put(X, 2 * X, location)
+        cache.next_iteration()
+        assert np.array_equal(call(1.02 * X, location=39), 2 * X)
+        read = reader.read_payload
+        monkeypatch.setattr(reader, "read_payload", lambda *each: own.resize(MB) or read(*each))
+        assert np.array_equal(call(1.02 * X, location=39), 2 * X)
+        assert own.moved and own._space.top + own.records <= MB
+        records = own.records
+        cache.next_iteration()
+        assert not own.moved and own.records == records - X.nbytes

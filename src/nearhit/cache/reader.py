@@ -74,7 +74,7 @@ class Reader:
             memory = self.remote.fetcher.arena(entry.holder) if self.remote and from_board else None
         if memory is None:
             return self.read(sets, [None], [out], None, deadline, usage)[0]
-        outcome = read_payload([(entry, memory, entry.extents)], None, out, deadline)
+        outcome = self._read_payload([(entry, memory, entry.extents)], None, out, deadline)
         return self._settle(sets, [outcome])[0]
 
     def confirm(self, entry: Entry, copy: Any, deadline: float) -> bool:
@@ -129,9 +129,22 @@ class Reader:
 
         def read_part(part: slice) -> list[Outcome]:
             tasks = zip(sources[part], weights[part], outs[part], strict=True)
-            return [read_payload(*task, deadline or time.monotonic() + DEADLINE) for task in tasks]
+            read = self._read_payload
+            return [read(*task, deadline or time.monotonic() + DEADLINE) for task in tasks]
 
         return in_tasks(read_part, len(outs), memoryview(outs[0]).nbytes, pool)
+
+    def _read_payload(
+        self, sources: list[Source], weights: Any, out: Any, deadline: float
+    ) -> Outcome:
+        """`read_payload`, following any that a shrinking arena moves out, even meanwhile."""
+        moved = self._own_entries.moved
+        while True:
+            if count := len(moved):
+                sources = [(s[0], at, None) if (at := moved.get(s[0].id)) else s for s in sources]
+            outcome = read_payload(sources, weights, out, deadline)
+            if not outcome.spoilt or len(moved) == count:
+                return outcome
 
     def _gather(
         self, sets: list[list[Entry]], weights: list[Any], outs: list[Any], deadline: float

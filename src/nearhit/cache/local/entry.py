@@ -129,6 +129,11 @@ def spans(extents: bytes, size: int) -> Iterator[tuple[int, int]]:
         size -= min(length, size)
 
 
+def end_of(entry: Entry) -> int:
+    """The offset in its arena below which all of an entry lies."""
+    return max(map(sum, EXTENT.iter_unpack(entry.extents)), default=0)
+
+
 def stamp_place(extents: bytes) -> slice:
     """Where in its arena an entry's stamp lies."""
     end = sum(EXTENT.unpack(extents[-EXTENT.size :])) if extents else 0

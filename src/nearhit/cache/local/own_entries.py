@@ -12,7 +12,7 @@ from typing import Any
 import numpy as np
 
 from nearhit.cache.local.arena import GRANULE, Arena, Space, footprint
-from nearhit.cache.local.entry import EXTENT, Entry
+from nearhit.cache.local.entry import EXTENT, Entry, end_of, spans
 from nearhit.cache.local.eviction import CROWD, CyclePolicy
 from nearhit.cache.local.index import Index
 from nearhit.cluster import limits
@@ -39,6 +39,7 @@ class OwnEntries:
         self.records = 0  # the part of `used` that has been charged for other things than entries
         self.ids = itertools.count(self.arena.holder.arena)
         self.held: set[int] = set()  # the ids of those that no put may evict
+        self.moved: dict[int, bytes] = {}  # by id, the payloads of those that the arena has lost
         self._overhead = self._touched = 0
         self._space = Space(capacity)
         self.dropped: Callable[[Entry], None] = lambda _: None
@@ -146,6 +147,13 @@ class OwnEntries:
             pins = [*self._pins.values(), *self._dropped_pins.values()]
             return [(start := self.arena.offset_of(pin), start + pin.nbytes) for pin in pins]
 
+    def release_held(self) -> None:
+        """Let any entry be evicted again, and free the payloads that were moved out."""
+        with self._lock:
+            self.held.clear()
+            self._charge(-sum(map(len, self.moved.values())))
+            self.moved.clear()
+
     def note_hits(self, sets: Sequence[list[Entry]]) -> None:
         self._soon(self._note_hits, sets)
 
@@ -166,6 +174,7 @@ class OwnEntries:
         with self._lock:
             self.capacity = self.used = self.records = 0
             self._put_off.clear()
+            self.moved.clear()
             self._trimming, self._unpinned = None, deque()
             pins = [*self._pins.values(), *self._dropped_pins.values()]
             self.arena.close(pins)
@@ -206,20 +215,32 @@ class OwnEntries:
 
     def _trim(self) -> Iterator[bool]:
         """Evict and free from the top of the arena until it and the keys fit, in short steps."""
-        keys = self._overhead * min(self.capacity / (self.used + 1), 1)
-        self._space.set_limit(int(self.capacity - keys))
+        outside = self._overhead * min(self.capacity / (self.used + 1), 1)
+        held = [each for each in self.policy.entries if each.id in self.held] if self.held else []
+        if any(end_of(entry) > self.capacity - outside for entry in held):
+            outside += min(sum(entry.size for entry in held), max(self.room_for_records, 0))
+        self._space.set_limit(int(self.capacity - outside))
         limit = self._space.limit
-        for too_high in (True, False):
+        for too_high, spared in ((True, set()), (False, self.held), (False, set())):
             needed = self._space.top > limit if too_high else self.used > self.capacity
             for count, entry in enumerate(self.policy.entries[:] if needed else ()):
-                end = max(map(sum, EXTENT.iter_unpack(entry.extents)))
-                if entry.stored and (end > limit if too_high else self.used > self.capacity):
+                must_go = end_of(entry) > limit if too_high else self.used > self.capacity
+                if entry.stored and must_go and entry.id not in spared:
+                    if too_high and entry.id in self.held:
+                        self._move_out(entry)
                     self._drop(entry)
                 if count % 64 == 63:
                     yield True
         self._touched = min(self._touched, max(self._space.top, limit))
         while self.arena.release_above(max(self._space.top, self._space.limit)):
             yield True
+
+    def _move_out(self, entry: Entry) -> None:
+        """Keep the payload among the records for a repeated call, if there is room."""
+        if self.room_for_records >= entry.size:
+            memory, stretches = self.arena.memory, spans(entry.extents, entry.size)
+            self.moved[entry.id] = b"".join([memory[at : at + size] for at, size in stretches])
+            self._charge(entry.size)
 
     def _admit(self, entry: Entry) -> bool:
         siblings = self.index.items(entry.bucket, CROWD + 1)

@@ -57,7 +57,7 @@ class Repeatable:
             self._own_entries.drop(entry)
 
     def next_iteration(self) -> None:
-        self._held.clear()
+        self._own_entries.release_held()
         while self._superseded:
             self._own_entries.drop(self._superseded.pop())
         while self._copies:

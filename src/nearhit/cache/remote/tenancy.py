@@ -12,7 +12,7 @@ import time
 from collections import deque
 from collections.abc import Callable, Sequence
 
-from nearhit.cache.local.entry import Entry, Holder
+from nearhit.cache.local.entry import Entry, Holder, end_of
 from nearhit.cache.local.index import Index
 from nearhit.cache.local.own_entries import OwnEntries
 from nearhit.cache.remote.publisher import sealed
@@ -20,7 +20,6 @@ from nearhit.cache.remote.seats import Seats
 from nearhit.cache.remote.shard_ring import ShardRing
 from nearhit.cache.remote.transport import protocol
 from nearhit.cache.remote.transport.peers import Call, Peer, exchange
-from nearhit.cache.remote.transport.protocol import end_of
 from nearhit.cluster.handle import Member
 
 log = logging.getLogger("nearhit.cache")

@@ -12,7 +12,7 @@ from contextlib import suppress
 from itertools import islice
 
 from nearhit.cache.local.arena import is_open_here, view_arena
-from nearhit.cache.local.entry import EXTENT, STAMP, Entry, Holder, spans, stamp_place
+from nearhit.cache.local.entry import EXTENT, STAMP, Entry, Holder, end_of, spans, stamp_place
 from nearhit.cache.local.remains import pages_between
 from nearhit.cache.remote.transport.protocol import (
     LINGER,
@@ -22,7 +22,6 @@ from nearhit.cache.remote.transport.protocol import (
     Listing,
     Quota,
     Report,
-    end_of,
     provisional_quota,
 )
 from nearhit.libc import HUGE_PAGE
@@ -218,21 +217,26 @@ class Tenants:
         return int(fair_shares(of_job, needs[0], wants[0])[0])
 
     def _make_room(self, budget: int) -> None:
-        """Keep as much of the arenas left behind as lets those in use double."""
+        """Keep as much of the arenas left behind as lets those in use double.
+
+        The `budget` is what all listings leave, but only those that are kept take memory.
+        """
         left = []
         for arena, tenant in self._arenas.items():
             if tenant.left_at is None:
                 budget -= min(2 * tenant.report.used, tenant.report.wanted)
             else:
                 left.append((tenant.left_at, arena))
+                budget += tenant.listed
         places = min(_MOST_LEFT, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // _LEFT_SHARE)
         for left_at, arena in sorted(left, reverse=True):
             tenant = self._arenas[arena]
             recent = places and time.monotonic() - left_at < LINGER
             may_hold_unlisted = tenant.report.published and not tenant.report.leaving
             wanted = recent and (may_hold_unlisted or tenant.entries)
-            if wanted and (tenant.size <= budget or tenant.shrink(budget)):
-                budget -= tenant.size
+            room = budget - tenant.listed
+            if wanted and (tenant.size <= room or tenant.shrink(room)):
+                budget -= tenant.size + tenant.listed
                 places -= 1
             else:
                 self._arenas.pop(arena).close()

@@ -4,7 +4,7 @@ from typing import Annotated
 
 import msgspec
 
-from nearhit.cache.local.entry import EXTENT, Entry, Holder, Unreachable
+from nearhit.cache.local.entry import Entry, Holder, Unreachable
 from nearhit.cache.local.index import MAX_LIMIT
 
 MOST_KEYS = 256
@@ -27,11 +27,6 @@ _Size = Annotated[int, msgspec.Meta(ge=0)]
 def provisional_quota(memory: int) -> int:
     """What a client may fill of its node's `memory` while the node is not counting it."""
     return memory // PROVISIONAL_CLIENTS
-
-
-def end_of(entry: Entry) -> int:
-    """The offset in its arena below which all of an entry lies."""
-    return max(map(sum, EXTENT.iter_unpack(entry.extents)), default=0)
 
 
 class Message(msgspec.Struct, array_like=True, tag=True):
