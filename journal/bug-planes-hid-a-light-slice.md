@@ -23,8 +23,22 @@ A spectrum, cosine or Haar transform within each image needed nothing: none of 1
   With the squares, measuring a volume takes about 1.7 times as long.
 - **Tests:** `test_a_light_slice_keeps_its_course_if_the_cache_sees_only_mixtures`, which was an expected failure, and `test_a_light_slice_shows_after_a_transform_across_the_slices`.
 
+## Planes that bypass the cache
+
+Those figures were taken without stepping aside. With it, only a few planes are on trial, and they showed nothing: of 48 FISTAs on 8 to 32 planes, 22 ended over 2% off in the light slice, by up to 24%.
+
+While any location uses the gates, every eighth round now samples all inputs, also those that bypass. The fullest round is kept until a miss measures it.
+None of 180 such solves then ended over 0.4% off. Samples without a light slice kept their 6% of hits. The test is `test_so_does_one_while_most_planes_bypass_the_cache`.
+
 ## Still open
 
-The planes that a client sees in one iteration must outnumber the dense slices. They don't if ranks each wrap a few, while only a few are on trial, or with over 128 dense slices. A slice that is a million times lighter passes for rounding.
+| Two clients with half of the planes each | Over 2% off, of 48 | Worst | Hits without a light slice |
+|---|---|---|---|
+| As it is | 48 | 39% | 7% |
+| No near hits in a client whose locations don't begin at 0 | 46 | 36% | 3% |
+
+That refusal fails since the first client's few hits are enough, and its locations look complete.
+
+The planes that a client sees in one iteration must outnumber the dense slices. They don't if ranks each wrap a few, or with over 128 dense slices. A slice that is a million times lighter passes for rounding.
 A client's own calls are then those of a sample without a light slice, so only an end to all near hits, or an exchange between the clients, could keep it.
 `test_so_does_one_whose_mixtures_go_through_different_clients` is expected to fail.

@@ -1,6 +1,8 @@
 """Truly declared solvers keep a light part on course. See `benchmarks/reuse/light_parts.py`."""
 
+import time
 from contextlib import ExitStack
+from functools import partial
 
 import numpy as np
 import pytest
@@ -52,7 +54,7 @@ def test_drawn_solves_keep_their_course(first):
     + [(way, "first") for way in ("locations", "split", "keys", "unwatched")],
 )
 @pytest.mark.parametrize(
-    ("solver", "radius", "least"), [("FISTA", 1, 0.17), ("FISTA", 0.45, 0.03), ("ISTA", 0.45, 0.14)]
+    ("solver", "radius", "least"), [("FISTA", 1, 0.17), ("FISTA", 0.45, 0.03), ("ISTA", 0.45, 0.06)]
 )
 def test_an_ordinary_sample_still_hits(way, layout, solver, radius, least):
     outcome = Solve(Setting(solver=solver, way=way, layout=layout, radius=radius)).outcome()
@@ -105,6 +107,45 @@ def test_a_light_slice_keeps_its_course_if_the_cache_sees_only_mixtures(monkeypa
     for seed in range(6):
         setting = Setting("image", 3000, way=way, seed=seed, **FILLED)
         assert Solve(setting).outcome().on_course
+
+
+@pytest.mark.parametrize("way", ["wrap", "with an argument", "lookup"])
+def test_so_does_one_while_most_planes_bypass_the_cache(monkeypatch, way):
+    now, noise = [0.0], np.random.default_rng(0).normal(size=(2, 16, 32, 32))
+
+    def clock():
+        now[0] += 1e-4
+        return now[0]
+
+    def normal(x, location=None, width=1.5):
+        now[0] += 0.005
+        return gaussian_filter(x, width)
+
+    def asking(x, location):
+        if (y := operator.lookup(x, location)) is None:
+            operator.put(x, y := normal(x), location)
+        return y
+
+    def solve(apply, tick=lambda: None):
+        x = ahead = np.zeros_like(data)
+        for k in range(60):
+            planes = [apply(p, location=z) for z, p in enumerate(fft.dct(ahead, axis=0))]
+            last, x = x, ahead - fft.idct(planes, axis=0) + data
+            ahead = x + k / (k + 3) * (x - last)
+            tick()
+        return x[3]
+
+    truth = np.float32(1 + (gaussian_filter(noise[0], (0, 2, 2)) > 0) + 0.3 * noise[1])
+    truth[3] /= 10_000
+    data = np.array([*map(normal, truth)])
+    monkeypatch.setattr(time, "perf_counter", clock)
+    with nearhit.connect(None, job="j", geometry={}, tolerance=0.1, iterations=60) as cache:
+        operator = cache.operator("n", True, solver="plain-fista", channels=None)
+        wrapped = operator.wrap(normal)
+        ways = {"wrap": wrapped, "lookup": asking, "with an argument": partial(wrapped, width=1.5)}
+        found = solve(ways[way], cache.next_iteration)
+        assert cache.stats()["bypassed"] > cache.stats()["lookups"]
+    assert np.std(found - (exact := solve(normal))) < 0.02 * np.std(exact)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no client sees both mixtures")

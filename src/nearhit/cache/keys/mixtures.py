@@ -56,12 +56,14 @@ class AcrossLocations:
     def __init__(self) -> None:
         self._round = -1
         self._samples: dict[Hashable, dict[Hashable, np.ndarray]] = {}  # by shape and location
-        self._last: dict[Hashable, dict[Hashable, np.ndarray]] = {}  # the round before
+        self._last: dict[Hashable, dict[Hashable, np.ndarray]] = {}  # the fullest round of late
         self._levels: dict[Hashable, tuple[int, float]] = {}  # and how many locations showed each
 
     def add(self, site: Hashable, x: np.ndarray, now: int) -> None:
         if now != self._round:
-            self._round, self._last, self._samples = now, self._samples, {}
+            for shape, samples in self._samples.items():
+                self._last[shape] = max(samples, self._last.get(shape, {}), key=len)
+            self._round, self._samples = now, {}
         if sum(map(len, self._samples.values())) < MOST_SLICES:
             self._samples.setdefault(x.shape, {})[site] = sample_of(x)
 

@@ -57,6 +57,7 @@ _REFRESH_EVERY, _REFRESH_LOAD = 4, 0.3  # see `bearable_load`
 _SCOUT_LOSS = 0.5  # times the advance, by which the scout may overdraw it
 _OVERDRAFT = 0.5  # of a round's work
 _ROUNDS_TO_A_WARNING = 24
+_SURVEY_EVERY = 8  # rounds, while any location uses the gates
 
 Site = tuple[Hashable, ...]
 """A location, and the identity of any further arguments."""
@@ -94,6 +95,7 @@ class Admission:
         self.moving = False  # whether a location may arrive in a trial that another client began
         self.iteration = 0
         self.round = 0  # counts only the iterations that had a call
+        self.surveyed = -_SURVEY_EVERY  # the round in which even bypassing inputs are sampled
         self.pace = 0.0  # the root-mean-square step of the last round's calls
 
         # Of this round:
@@ -284,6 +286,11 @@ class Admission:
         has_scouted = self._declared and place is self._scout
         if may_rest and place.schedule.wait_for(self.iteration, excess, opens) and has_scouted:
             self._scout = None
+
+    def plan_survey(self) -> None:
+        """The gates are in use, and the few locations on trial may not show a light slice."""
+        if self.round + 1 >= self.surveyed + _SURVEY_EVERY:
+            self.surveyed = self.round + 1
 
     def invest(self, seconds: float) -> None:
         """Count a cost that is paid once, and so says nothing of the calls to come."""

@@ -122,6 +122,19 @@ class Driver:
         outcome.spent = time.perf_counter() - started
         return outcome
 
+    def admit(self, request: RawInput, unplaced: bool) -> Location | None:
+        """`Admission.admit`, followed by `survey`."""
+        place = self.admission.admit(request.site, unplaced)
+        self.survey(request, unplaced)
+        return place
+
+    def survey(self, request: RawInput, unplaced: bool) -> None:
+        """If this round is surveyed, sample an input whether or not the gates will see it."""
+        now = self.admission.round
+        if self.admission.surveyed == now and len(request.arrays) == 1 and not unplaced:
+            with self._lock:
+                self._judge.mixtures.add(request.site, request.arrays[0], now)
+
     def pass_by(self, place: Location) -> None:
         """Count an admitted call that was not looked up after all."""
         with self._lock:

@@ -128,7 +128,9 @@ class Judge:
         may_drift = may_drift and policy.is_open(admission.iteration)
         faintest = Faintest(*[norm * share for share in place.faintest])
         if len(arrays := x.request.arrays) == 1 and not exact:
-            self.mixtures.add(id(path), arrays[0], admission.round)
+            site = id(path) if place.unplaced else x.request.site
+            self.mixtures.add(site, arrays[0], admission.round)
+            admission.plan_survey()
             shown = min(faintest.shown, self.mixtures.norm_for(arrays[0]))
             faintest = faintest._replace(shown=shown)
         seen = offer.identical, again, waits, admission.pace

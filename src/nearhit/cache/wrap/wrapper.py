@@ -54,7 +54,10 @@ class Wrapper:
             ):
                 location = kwargs.get("location")
                 name = location if type(location) in OWN_NAMES else name_of(location)
-                if (place := admit((name,), location is None)) is None:
+                place = admit((name,), location is None)
+                if admission.surveyed == admission.round:
+                    driver.survey(RawInput([x], location), location is None)
+                if place is None:
                     began = clock()
                     returned = [function(x) if alone else function(x, **kwargs)]
                     admission.bypassed_seconds += clock() - began
@@ -64,7 +67,7 @@ class Wrapper:
                 request, copying = RawInput([x], location), copy
             else:
                 call = Arguments(described, args, kwargs.copy())
-                place, request = admit(call.request.site, call.unplaced), call.request
+                place, request = driver.admit(call.request, call.unplaced), call.request
                 if call.incomparable:
                     driver.warn(_INCOMPARABLE, call.incomparable)
                 copying = copy and call.out is None  # what goes on to `out` is not copied twice
