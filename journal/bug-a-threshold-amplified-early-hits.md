@@ -42,6 +42,8 @@ The detectors of faint swinging values, of denoisers and of a restart at the end
 The measured hits are 11% for the chip, 23% for the diagonal operator, 13 to 15% with dim chunks, and under 2% for the discs.
 Where chunks take turns without locations or marks, the guessed iterations run ahead, so those get no near hits either.
 
+A review by a model then found that a second solve on one client got no near hits, in silence. A warning now says why (`test_a_second_solve_on_one_client_is_told_why_it_is_exact`).
+
 ## What failed
 
 | Attempt | Off course, of the 500 |

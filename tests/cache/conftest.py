@@ -9,7 +9,13 @@ def no_horizon(monkeypatch):
 
 
 @pytest.fixture
-def no_faint_part(monkeypatch, no_horizon):
+def convex_prior(monkeypatch):
+    """Lifts the cap on errors that guards hard thresholds."""
+    monkeypatch.setattr("nearhit.cache.policy.result_errors._TIPPING", 1.0)
+
+
+@pytest.fixture
+def no_faint_part(monkeypatch, no_horizon, convex_prior):
     """Lifts the cap on errors, for tests of what happens after many hits, or after harmful ones."""
     monkeypatch.setattr("nearhit.cache.keys.parts._levels", lambda x: np.full((3, len(x)), np.inf))
     monkeypatch.setattr("nearhit.cache.keys.mixtures._WIDE", np.inf)

@@ -1,5 +1,7 @@
 """Priors, long steps and tests of the objective can each make much of a FISTA's small errors."""
 
+from contextlib import contextmanager
+
 import numpy as np
 import pytest
 from scipy import fft
@@ -30,16 +32,22 @@ def fista(normal, data, iterations, prior=lambda x: x, step=1):
     return x
 
 
-def cached(way, normal, data, iterations, told=True, **how):
-    """The answer, and each call's input and result."""
-    options = {"tolerance": 0.1, "iterations": iterations if told else None, "cost_rule": False}
-    declared, calls = {"solver": "plain-fista", "channels": None}, []
+@contextmanager
+def client(way, normal, iterations, solver="plain-fista"):
+    options = {"tolerance": 0.1, "iterations": iterations, "cost_rule": False}
+    declared = {"solver": solver, "channels": None}
     with nearhit.connect(None, job="j", geometry={}, memory="16M", **options) as cache:
         if way == "wrap":
-            apply = cache.operator("n", linear=True, **declared).wrap(normal)
+            yield cache.operator("n", linear=True, **declared).wrap(normal)
         else:
             split = cache.split_operator("n", None, blend=way == "split", **declared)
-            apply = split.wrap(lambda x, _: normal(x))
+            yield split.wrap(lambda x, _: normal(x))
+
+
+def cached(way, normal, data, iterations, told=True, **how):
+    """The answer, and each call's input and result."""
+    calls = []
+    with client(way, normal, iterations if told else None) as apply:
         return fista(
             lambda x: calls.append((x, y := apply(x))) or y, data, iterations, **how
         ), calls
@@ -85,6 +93,16 @@ def test_without_its_length_a_fista_is_exact_and_one_warning_says_why(way, caplo
     np.testing.assert_array_equal(found, fista(blur, data, 80))
     (warning,) = caplog.messages
     assert "needs the number of `iterations=`" in warning
+
+
+@pytest.mark.parametrize("way", ["wrap", "split"])
+@pytest.mark.parametrize(("more", "warnings"), [(1, 0), (20, 1)])
+def test_a_second_solve_on_one_client_is_told_why_it_is_exact(way, more, warnings, caplog):
+    data = blur(grains(0, 1))
+    with client(way, blur, 40) as apply:
+        fista(apply, data, 40)
+        np.testing.assert_array_equal(fista(apply, data, more), fista(blur, data, more))
+    assert sum("a client of its own" in each for each in caplog.messages) == warnings
 
 
 @pytest.mark.parametrize("way", ["wrap", "split"])
@@ -177,6 +195,5 @@ def drift_under_a_hard_threshold(seed):
     return np.std(answer - (exact := ista(normal))) / np.std(exact)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any error may decide a term's fate")
 def test_a_fixed_step_keeps_its_course_under_a_hard_threshold():
     assert max(map(drift_under_a_hard_threshold, (175, 189, 220, 232))) < 0.02

@@ -29,8 +29,8 @@ def test_each_solver_ends_where_it_would_without_the_cache(family, way):
     ("family", "least", "told"),
     [
         ("FISTA, declared", 0.04, True),
-        ("SIRT", 0.3, True),
-        ("SIRT", 0.3, False),
+        ("SIRT", 0.18, True),
+        ("SIRT", 0.18, False),
     ],
 )
 def test_solvers_that_move_steadily_still_hit(family, least, told):

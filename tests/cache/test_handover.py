@@ -70,6 +70,7 @@ def solve(cluster, monkeypatch, request):
 
 @pytest.mark.parametrize("sockets", ["", "1"])
 @pytest.mark.parametrize("solver", ["fixed-step", "plain-fista"])
+@pytest.mark.usefixtures("convex_prior")
 def test_a_new_owner_gets_the_hits_that_the_last_would_have(solve, monkeypatch, sockets, solver):
     monkeypatch.setenv(SOCKETS_ONLY_VARIABLE, sockets)
     (staying, none), (own, remote) = solve(0, solver), solve(1, solver)

@@ -1,6 +1,7 @@
 """The cap on the error that a hit may leave: a share of the input's faintest part.
 
 A solver without momentum partly forgets errors, so its cap is high, and on a blend's residual.
+Its prior need not be convex, though, so that has a second cap, which follows the whole input.
 FISTA may have no regulariser, and then its momentum keeps every error in a result.
 
 Hits that alternate with misses are stable. Two in a row make FISTA's strongest directions ring, and
@@ -18,7 +19,8 @@ from nearhit.cache.policy.solver_path import SolverPath
 
 FADING_CAP = 0.05
 """The largest residual without momentum, as a share of the faintest part."""
-_CAP = 0.008  # the same for the error in FISTA's result
+_TIPPING = 3e-5  # the same as a share of the input; more can tip a value over a hard threshold
+_CAP = 0.008  # of the faintest part, for the error in FISTA's result
 _CLIPPED = 0.25  # of a swinging part: ADMM's answer is its input with a bound applied
 _UNBLENDED = 0.4  # of the cap: one entry always lags the same way, so its errors add up
 _LEAST_GAIN = 0.03  # one miss can show far less than the next hit has
@@ -80,7 +82,7 @@ def fading_load(path: SolverPath, fit: Fit, faintest: Faintest) -> Each:
     each = path.each
     residual = each.maximum(fit.residual, ROUNDING * fit.norm)
     size = each.fmin(each.fmin(*faintest[:2]), _CLIPPED * faintest.swinging)
-    return each.ratio(residual, FADING_CAP * size)
+    return each.ratio(residual, each.fmin(FADING_CAP * size, _TIPPING * fit.norm))
 
 
 def lasting_load(path: SolverPath, fit: Fit, faintest: Faintest, gain: Each) -> Each:

@@ -55,6 +55,10 @@ _FULL_CAP_AT = 20  # the iteration, where errors don't fade
 _USUAL_SOLVE = 150  # iterations; in a longer solve those errors grow for longer
 _SHORT_SOLVE = 60  # a shorter one ends with long steps, before it has made up for its last errors
 _DOUBTFUL = 0.1  # of full trust
+_OVERRUN = (
+    "it is past the `iterations=` given to `connect`, so only identical inputs hit. Give each "
+    "solve a client of its own, and announce its whole length"
+)
 
 
 class Decision(NamedTuple):
@@ -133,6 +137,8 @@ class ReusePolicy:
         restarted = self._check_declaration(path, done, travel, fit, again, searching)
         if self._gates_of(path).lag and (path.has_reused or (again and done >= _OPENING)):
             self._doubt_if(path, again, restarted and done >= _OPENING)
+        if done > len(self._iterations) and not self.gates.forgets:
+            self.doubt = _OVERRUN
         each, gates = path.each, self._gates_of(path)
         contrast = result_errors.contrast(path, fit, faintest)
         single, blend, cap, rounding = self._allowances(
