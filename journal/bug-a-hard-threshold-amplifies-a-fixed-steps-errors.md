@@ -38,6 +38,6 @@ The unblended hits of a chunk that hardly moves beside the others keep their own
 | SIRT | 30% | 18% | 21% |
 | A diagonal operator; with threads; with dim chunks | 30%, 25%, 10% | 17%, 13%, 7% | 19%, 16%, 9% |
 
-Two tests that compare ways of deciding, in `test_handover.py` and `test_each.py`, lift the new cap so that they still have hits to compare.
+The test of a new owner's hits in `test_handover.py` lifts the new cap, so that it still has hits to compare.
 
 **Test.** `test_a_fixed_step_keeps_its_course_under_a_hard_threshold`, which was an expected failure.

@@ -63,9 +63,8 @@ def blur(x):
     return gaussian_filter(x, 1.5)
 
 
-@pytest.mark.parametrize("way", ["wrap", "split"])
-@pytest.mark.parametrize("told", [True, False])
-def test_a_faint_half_keeps_its_course_under_a_threshold_about_a_known_background(way, told):
+def drift_of_a_faint_half(solve):
+    """Under a threshold about a known background. `solve` takes the arguments of `fista`."""
     scan = projection(N, np.arange(12) * np.pi / 12, ramp=False)
 
     def normal(x):
@@ -76,9 +75,24 @@ def test_a_faint_half_keeps_its_course_under_a_threshold_about_a_known_backgroun
 
     for seed in range(6):
         data = normal(1 + (grains(seed) - 1) * np.repeat([0.01, 1], N // 2))
-        found, _ = cached(way, normal, data, 300, told, prior=prior)
-        exact = fista(normal, data, 300, prior)
-        assert (found - exact)[..., :14].std() < 0.02 * exact[..., :14].std()
+        found, exact = (each(normal, data, 300, prior=prior)[..., :14] for each in (solve, fista))
+        yield (found - exact).std() / exact.std()
+
+
+@pytest.mark.parametrize("way", ["wrap", "split"])
+@pytest.mark.parametrize("told", [True, False])
+def test_a_faint_half_keeps_its_course_under_a_threshold_about_a_known_background(way, told):
+    assert max(drift_of_a_faint_half(lambda *of, **how: cached(way, *of, told, **how)[0])) < 0.02
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a first leg looks like a solve")
+def test_so_does_one_whose_solve_announces_each_leg_by_itself():
+    def in_legs(normal, data, iterations, prior):
+        with client("wrap", normal, 50) as first, client("wrap", normal, range(50, 300)) as rest:
+            each = iter([first] * 50 + [rest] * 250)
+            return fista(lambda x: next(each)(x), data, iterations, prior)
+
+    assert all(drift < 0.02 for drift in drift_of_a_faint_half(in_legs))
 
 
 @each_way

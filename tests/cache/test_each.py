@@ -44,7 +44,6 @@ def decisions(gates, linear, locations):
 
 
 @pytest.mark.parametrize(("gates", "linear"), [(Gates(), False), (Gates(), True), (CAUTIOUS, True)])
-@pytest.mark.usefixtures("convex_prior")
 def test_one_location_is_decided_as_an_array_of_one(gates, linear):
     made = decisions(gates, linear, None)
     assert made == decisions(gates, linear, 1)

@@ -77,12 +77,13 @@ def contrast(path: SolverPath, fit: Fit, faintest: Faintest) -> float:
     return float(each.least(each.fmin(each.ratio(size, _AMPLE * fit.norm), 1.0)))
 
 
-def fading_load(path: SolverPath, fit: Fit, faintest: Faintest) -> Each:
-    """How much of the cap each blend would use, in a solver without momentum."""
+def fading_load(path: SolverPath, fit: Fit, faintest: Faintest, may_jump: bool) -> Each:
+    """How much of the cap each blend would use where errors fade, and the prior `may_jump`."""
     each = path.each
     residual = each.maximum(fit.residual, ROUNDING * fit.norm)
     size = each.fmin(each.fmin(*faintest[:2]), _CLIPPED * faintest.swinging)
-    return each.ratio(residual, each.fmin(FADING_CAP * size, _TIPPING * fit.norm))
+    tipping = _TIPPING * fit.norm if may_jump else math.inf
+    return each.ratio(residual, each.fmin(FADING_CAP * size, tipping))
 
 
 def lasting_load(path: SolverPath, fit: Fit, faintest: Faintest, gain: Each) -> Each:

@@ -253,7 +253,8 @@ class ReusePolicy:
         each, iteration = path.each, self._iterations.start + done
         sharpness = min((iteration + 1) / _FULL_CAP_AT, 1.0)  # at first, blur fills a light part
         if self.gates.forgets:
-            return result_errors.fading_load(path, fit, faintest) / (self.trust * sharpness**2)
+            load = result_errors.fading_load(path, fit, faintest, may_jump=not self.gates.lag)
+            return load / (self.trust * sharpness**2)
         result_errors.follow(path, iteration, fit)
         if not self.is_open(done) or result_errors.is_shrinking(path):
             return each.full(path.locations, np.inf)
