@@ -13,13 +13,14 @@ import numpy as np
 
 from nearhit.cache import values
 from nearhit.cache.keys.key import fingerprint
-from nearhit.cache.keys.scope import cached_values, digest, record_state, unless_reading
+from nearhit.cache.keys.scope import cached_values, class_name, digest, record_state, unless_reading
 from nearhit.cache.local.metadata import Form
 from nearhit.errors import NearhitError
 
 Read = Callable[[np.ndarray], bytes]
 Choose = Callable[[Collection[Any]], Collection[Any]]
 _NUMBERS = frozenset({int, float, complex, bool, *(np.dtype(code).type for code in "?ilfdFD")})
+_SCALAR_TYPES = _NUMBERS | {*np.sctypeDict.values()}
 
 OWN_NAMES = frozenset({type(None), int, str})
 """The types of location that `name_of` leaves as they are."""
@@ -85,11 +86,11 @@ def described(value: Any, what: str, read: Read, choose: Choose = lambda every: 
         return type(value).__name__, value, described(dict(value), what, read, choose)
     if (state := record_state(value)) is not None:
         fields = {name: described(each, what, read, choose) for name, each in state.items()}
-        return type(value).__qualname__, fields, _of_cached(value, what, read, choose)
-    if isinstance(value, np.dtype) or (
-        isinstance(value, type) and issubclass(value, (np.generic, float, complex, int))
-    ):
-        return "dtype", str(np.dtype(value).descr)
+        return class_name(type(value)), fields, _of_cached(value, what, read, choose)
+    if isinstance(value, np.dtype):
+        return "dtype", repr(value), str(value.descr)
+    if type(value) is type and value in _SCALAR_TYPES:
+        return "type", class_name(value)
     return type(value).__name__, value
 
 

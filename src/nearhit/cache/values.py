@@ -86,6 +86,8 @@ def fill(out: Any, value: Any) -> None:
     if is_tensor(out):
         torch = sys.modules["torch"]
         with torch.inference_mode() if out.is_inference() else nullcontext():
+            if out.shape != numbers.shape:
+                out.resize_(numbers.shape)  # as the call did that gave this result
             out.copy_(torch.from_numpy(np.require(numbers, requirements="W")))
     else:
         np.copyto(out, numbers)

@@ -63,6 +63,12 @@ def digest(*parts: object, cached: Cached = _content_or_unique) -> bytes:
     return hashlib.blake2b(encoded, digest_size=16).digest()
 
 
+def class_name(kind: type) -> str:
+    """With its module's. A spawned process has another name for its parent's main module."""
+    module = "__main__" if kind.__module__ == "__mp_main__" else kind.__module__
+    return f"{module}.{kind.__qualname__}"
+
+
 def _plain(value: Any, cached: Cached) -> Any:
     """All that `value` holds, in types that MessagePack keeps whole.
 
@@ -92,9 +98,9 @@ def _plain(value: Any, cached: Cached) -> Any:
     if kind in (np.ndarray, np.memmap) or (isinstance(value, np.generic) and module == "numpy"):
         return _plain_array(value, cached)
     if isinstance(value, enum.Enum):
-        return kind.__qualname__, value.name, _plain(value.value, cached)
+        return class_name(kind), value.name, _plain(value.value, cached)
     if (state := record_state(value)) is not None:
-        return kind.__qualname__, _plain(state | cached(value), cached)
+        return class_name(kind), _plain(state | cached(value), cached)
     if module in ("builtins", "datetime", "decimal", "uuid"):
         return value  # the encoder takes it whole, or refuses it
     raise TypeError(
