@@ -278,3 +278,26 @@ def test_a_volume_that_has_lost_slices_is_refused(scan, tmp_path):
 def test_a_warm_start_saves_before_it_writes_any_volume(scan, first, tmp_path):
     _, report = solve(scan, tmp_path / "v.h5", initial=first, nodes=2, save_every=20, **WARM)
     assert report.saved == [WARM["iterations"]]
+
+
+def test_a_crop_of_the_whole_depth_gives_only_its_detail(scan, tmp_path):
+    """All slices are solved, and the rest of the sample would start from nothing."""
+    with h5py.File(path := tmp_path / "crop.h5", "w") as file:
+        file["exchange/data"] = np.ones((6, 64, 64), np.float32)
+    given = {"lamino_start_row": 18, "lamino_end_row": 24, "initial": str(path)}
+    for slices, is_cut in ("all", True), (6, False):
+        options = Options(lamino_angle=TILT, out="v.h5", slices=slices, **given)
+        with open_scan(ScanSource(str(scan))) as opened, given_initial(opened, options) as start:
+            assert ("has fewer slices" in str(start[0])) == is_cut
+
+
+def test_another_programs_volume_may_be_as_wide_as_an_offset_scans(scan, tmp_path):
+    with h5py.File(path := tmp_path / "wide.h5", "w") as file:
+        file["exchange/data"] = np.ones((16, 102, 102), np.float32)
+    given = {"lamino_angle": TILT, "out": "v.h5", "slices": 16, "initial": str(path)}
+    with open_scan(ScanSource(str(scan))) as opened:
+        with given_initial(opened, Options(**given, rotation_axis=12)) as (initial, _):
+            assert initial.place == Place.centred(16, 102, 0)
+        refused = pytest.raises(nearhit.NearhitError, match="needs its --rotation-axis")
+        with refused, given_initial(opened, Options(**given)):
+            pass

@@ -12,8 +12,9 @@ import xxhash
 
 from nearhit import waits
 from nearhit.errors import NearhitError
+from nearhit.lamino.geometry import default_slices, field_width
 from nearhit.lamino.solver.placing import Box, Place
-from nearhit.recon.job.options import Options
+from nearhit.recon.job.options import Options, given_column
 from nearhit.recon.job.scan_stamp import file_status
 from nearhit.recon.job.slab_rows import written_slab
 from nearhit.recon.job.spec import Initial, digest
@@ -145,7 +146,8 @@ def _misplaced(
     tilt = file.volume.parameters.get("lamino_angle")
     if isinstance(tilt, int | float) and abs(tilt - options.lamino_angle) > _SAME_TILT:
         return "was solved under another tilt"
-    depth, z_offset = written_slab(scan, options)
+    whole = default_slices(scan.height, options.lamino_angle), 0  # solved, whatever is written
+    depth, z_offset = whole if options.slices == "all" else written_slab(scan, options)
     (low, high), (bottom, top) = place.ends(0), Place.centred(depth, 0, z_offset).ends(0)
     is_filled = given.means[[0, -1]] > _FILLED * np.abs(given.means).max()
     lacking = np.maximum([low - bottom, top - high], 0) @ is_filled
@@ -161,10 +163,13 @@ def _labels(file: InitialFile, scan: Scan, options: Options) -> _Labels:
         except msgspec.ValidationError as error:
             raise NearhitError(f"--initial {file.path} has damaged parameters: {error}") from None
     (nz, z_offset), n, source = written_slab(scan, options), scan.width // 2 * 2, scan.source
-    if tuple(file.volume.shape) != (nz, n, n):
+    wide = field_width(scan.width, scan.axis(given_column(options.rotation_axis)), True)
+    if tuple(file.volume.shape) not in ((nz, n, n), (nz, wide, wide)):
+        offset = f"is {wide} wide" if wide > n else "needs its --rotation-axis"
         raise NearhitError(
             f"--initial {file.path} does not say where it lies, so it must have this volume's "
-            f"{nz}×{n}×{n} voxels (z, y, x), not {'×'.join(map(str, file.volume.shape))}"
+            f"{nz}×{n}×{n} voxels (z, y, x), not {'×'.join(map(str, file.volume.shape))}. "
+            f"An offset scan's wider volume {offset}"
         )
     return _Labels(z_offset, source.binning, source.start_row, source.end_row)
 
