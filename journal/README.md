@@ -230,6 +230,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-band-of-rows-skipped-the-checks](bug-a-band-of-rows-skipped-the-checks.md) | A tilted band of rows passed with its slices in the air, or with a wrong tilt |  |
 | [bug-a-batch-dropped-a-scan-named-like-an-output](bug-a-batch-dropped-a-scan-named-like-an-output.md) | A path is passed over only if its name and its content are those of an output |  |
 | [bug-a-batch-skipped-a-volume-that-was-not-the-requests](bug-a-batch-skipped-a-volume-that-was-not-the-requests.md) | One function compares a volume with a request, labels and a large scan's content included |  |
+| [bug-a-batch-skipped-an-approximated-region](bug-a-batch-skipped-an-approximated-region.md) | A region that 0.4.0 had approximated passed for the exact one. |  |
 | [bug-a-batchs-leftover-changed-its-answer](bug-a-batchs-leftover-changed-its-answer.md) | An input that a batch had no time for was computed, and its repeat then got a near hit |  |
 | [bug-a-bounded-fista-drifted-over-a-faint-sample](bug-a-bounded-fista-drifted-over-a-faint-sample.md) | A true FISTA under an upper bound ended 2 to 4% off over a faint sample. |  |
 | [bug-a-cached-page-was-not-verified](bug-a-cached-page-was-not-verified.md) | Damage to offloaded state was accepted if another reader had brought its page into the page cache |  |
@@ -247,6 +248,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-copy-of-a-folder-used-its-originals-disks](bug-a-copy-of-a-folder-used-its-originals-disks.md) | A copy has none of the original's nodes, local folders or drafts |  |
 | [bug-a-crash-just-before-a-load-failed-the-job](bug-a-crash-just-before-a-load-failed-the-job.md) | A call to the disks that the epoch's end cancels never fails the job |  |
 | [bug-a-crash-while-writing-repeated-too-much](bug-a-crash-while-writing-repeated-too-much.md) | A crash while the volume was written repeated the last iterations, and the fault test had been changed to hide that |  |
+| [bug-a-cropped-start-made-a-sample-too-dense](bug-a-cropped-start-made-a-sample-too-dense.md) | A warm start from a crop of the whole depth was judged by the written slices, not the solved ones. |  |
 | [bug-a-cut-off-initial-volume-was-misplaced](bug-a-cut-off-initial-volume-was-misplaced.md) | A volume with fewer slices than it was written with is refused |  |
 | [bug-a-damaged-entry-rolled-recon-back](bug-a-damaged-entry-rolled-recon-back.md) | A damaged entry sent `recon` back to its last save, although it is promised to be a miss |  |
 | [bug-a-damaged-third-copy-was-never-mended](bug-a-damaged-third-copy-was-never-mended.md) | A damaged third copy of a save was never mended, yet counted as a copy |  |
@@ -271,6 +273,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-false-cosine-in-the-fitted-beam](bug-a-false-cosine-in-the-fitted-beam.md) | The views' lightest parts settle the cosine that their overlap leaves open, and a straight drift is taken out as a line | How a lean is told from a beam, by [asking where both fit](bug-a-lean-read-as-a-changing-beam.md) |
 | [bug-a-false-monitor-is-believed](bug-a-false-monitor-is-believed.md) | A beam monitor's false flicker was put into the projections, and so was a false step in noisy air |  |
 | [bug-a-fista-from-a-random-start-drifts](bug-a-fista-from-a-random-start-drifts.md) | A true L1 FISTA from a random start can end several percent off (open) | By [capping-the-results-error](capping-the-results-error.md) |
+| [bug-a-fista-in-legs-amplifies-its-first-hits](bug-a-fista-in-legs-amplifies-its-first-hits.md) | Open. A FISTA that goes on beyond the length that it announced can end 13% off in a faint part |  |
 | [bug-a-fista-that-halves-its-step-coasts-to-a-halt](bug-a-fista-that-halves-its-step-coasts-to-a-halt.md) | A FISTA that halves its step but keeps its momentum, falsely declared plain, ends up to 34% off without the closing error. |  |
 | [bug-a-fista-with-a-denoiser-drifts](bug-a-fista-with-a-denoiser-drifts.md) | A FISTA whose prior is a denoiser or a hard threshold ends up to 8% off without the closing error. | By [capping-the-results-error](capping-the-results-error.md) |
 | [bug-a-flicker-was-missed-beside-passing-air](bug-a-flicker-was-missed-beside-passing-air.md) | A flicker behind a wide sample was left in if a tenth of the views showed air | By [fitting-the-beam](fitting-the-beam.md) |
@@ -286,9 +289,11 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-half-removed-work-folder-was-unusable](bug-a-half-removed-work-folder-was-unusable.md) | A kill while a private cluster was being removed made its work folder unusable |  |
 | [bug-a-half-turn-listed-as-a-full-one](bug-a-half-turn-listed-as-a-full-one.md) | A half turn listed as a full one, or the reverse, passed every check |  |
 | [bug-a-halved-step-coasted-in-silence](bug-a-halved-step-coasted-in-silence.md) | A falsely declared FISTA whose path ignores its results gets the closing error, and blends no longer make its objective seem to rise |  |
-| [bug-a-hard-threshold-amplifies-a-fixed-steps-errors](bug-a-hard-threshold-amplifies-a-fixed-steps-errors.md) | Open. ISTA with a hard threshold can end 3% off |  |
+| [bug-a-hard-threshold-amplifies-a-fixed-steps-errors](bug-a-hard-threshold-amplifies-a-fixed-steps-errors.md) | ISTA with a hard threshold ended up to 9% off; a blend's residual is now also capped at 3e-5 of the input |  |
+| [bug-a-harmless-blur-stopped-an-upgrade](bug-a-harmless-blur-stopped-an-upgrade.md) | An earlier release's job with a detector blur stops only if the ends that its blur joined differ |  |
 | [bug-a-healthy-node-was-dropped](bug-a-healthy-node-was-dropped.md) | Undisturbed jobs dropped a healthy node |  |
 | [bug-a-hit-can-be-late-before-the-first-look](bug-a-hit-can-be-late-before-the-first-look.md) | Hits came after 5 ms by the caller's clock, because of time before the lookup's first look at the clock and after its last |  |
+| [bug-a-hit-did-not-resize-a-tensor](bug-a-hit-did-not-resize-a-tensor.md) | A hit broadcast its result into an `out=` that PyTorch would have resized. |  |
 | [bug-a-hit-returned-another-inputs-result](bug-a-hit-returned-another-inputs-result.md) | The home-made checksums collided on sparse data, so a hit could return another input's result |  |
 | [bug-a-job-chose-the-wrong-nodes](bug-a-job-chose-the-wrong-nodes.md) | A team leaves out nodes that would make it offload, and takes the nodes with the fewest jobs |  |
 | [bug-a-job-failed-in-silence-without-rank-0](bug-a-job-failed-in-silence-without-rank-0.md) | After rank 0's machine was lost, a job that failed or had not begun ended with status 0 and no word |  |
@@ -324,6 +329,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-node-of-another-release-hung-the-job](bug-a-node-of-another-release-hung-the-job.md) | One node of an earlier release took a job alone, and never delivered the volume |  |
 | [bug-a-node-that-doubled-iterations-was-kept](bug-a-node-that-doubled-iterations-was-kept.md) | A node that doubled every iteration stayed in the team, though it is promised to go within a few |  |
 | [bug-a-node-that-may-not-write-failed-the-job](bug-a-node-that-may-not-write-failed-the-job.md) | A node that saw the output but could not write there failed the job after its last iteration |  |
+| [bug-a-node-without-rows-failed-the-end](bug-a-node-without-rows-failed-the-end.md) | With the registry down, an `--out-on-nodes` job failed at its end if a node had no part |  |
 | [bug-a-noisy-band-round-its-sample-was-stopped](bug-a-noisy-band-round-its-sample-was-stopped.md) | A rightly centred band of rows on a noisy plate was stopped |  |
 | [bug-a-numpy-integer-crashed-nodes-without-shared-files](bug-a-numpy-integer-crashed-nodes-without-shared-files.md) | Messages take NumPy's scalars |  |
 | [bug-a-page-showed-another-runs-volume](bug-a-page-showed-another-runs-volume.md) | `report` showed another run's slices as this run's |  |
@@ -370,6 +376,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-second-launch-took-the-first-ones-ranks](bug-a-second-launch-took-the-first-ones-ranks.md) | A second launch with the same work folder gave its ranks to the first, and both failed |  |
 | [bug-a-series-of-scans-under-mpirun-stalled](bug-a-series-of-scans-under-mpirun-stalled.md) | A series of scans under mpirun, with one work folder, stalled for 120 s and failed |  |
 | [bug-a-shifted-band-of-a-large-scan-did-not-resume](bug-a-shifted-band-of-a-large-scan-did-not-resume.md) | A large scan is compared over the same rows that the nodes read |  |
+| [bug-a-shifted-bands-outer-rows-were-made-up](bug-a-shifted-bands-outer-rows-were-made-up.md) | A band that can't follow its vertical shifts stops the run, if the rows beside it matter |  |
 | [bug-a-silent-link-to-the-command-or-etcd-hung-the-job](bug-a-silent-link-to-the-command-or-etcd-hung-the-job.md) | One silent link to the command or to etcd hung a job, and a wait that the leader didn't share blocked the queue |  |
 | [bug-a-slight-decay-spoilt-a-faint-sample](bug-a-slight-decay-spoilt-a-faint-sample.md) | A change of the beam is weighed against what the sample absorbs |  |
 | [bug-a-slow-command-was-taken-for-a-lost-one](bug-a-slow-command-was-taken-for-a-lost-one.md) | A paused command failed its job, and a slow disk or link to it cost healthy nodes |  |
@@ -384,10 +391,12 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-staggered-start-failed-the-job](bug-a-staggered-start-failed-the-job.md) | A job waits for the nodes that have its memory while a cluster starts |  |
 | [bug-a-stall-started-a-storm-of-logins](bug-a-stall-started-a-storm-of-logins.md) | With an etcd login, one stall started a lasting storm of logins |  |
 | [bug-a-stalled-log-held-up-the-election](bug-a-stalled-log-held-up-the-election.md) | With one node's disk stalled, the crash of another node's worker stopped the job |  |
+| [bug-a-step-that-turns-was-undone-as-fixed](bug-a-step-that-turns-was-undone-as-fixed.md) | A sideways move that was seen at only one angle is undone only if the other views confirm it |  |
 | [bug-a-stopped-job-could-not-resume-elsewhere](bug-a-stopped-job-could-not-resume-elsewhere.md) | After SIGTERM or SIGUSR1 the work folder often lacked the save that the record named |  |
 | [bug-a-stranger-got-a-proof](bug-a-stranger-got-a-proof.md) | A stranger got the server's proof before proving anything, and could guess a short secret offline |  |
 | [bug-a-suspension-ended-every-rank-but-the-first](bug-a-suspension-ended-every-rank-but-the-first.md) | Suspending a launcher's job for over 10 s ended every rank but the first |  |
 | [bug-a-sweep-killed-between-its-renames](bug-a-sweep-killed-between-its-renames.md) | A resumed sweep neither starts from its own result nor keeps an old pixel size |  |
+| [bug-a-sweep-split-a-dotted-name](bug-a-sweep-split-a-dotted-name.md) | Weights and rows were put before a name's last dot, even if no format followed it. |  |
 | [bug-a-symmetric-outline-passed-on-its-side](bug-a-symmetric-outline-passed-on-its-side.md) | An untilted sample whose top mirrors its bottom passes on its side |  |
 | [bug-a-team-of-one-drained-without-a-save](bug-a-team-of-one-drained-without-a-save.md) | SIGTERM to all nodes cost a team of one its iterations since the last save, as its spares left at once |  |
 | [bug-a-test-waits-for-a-fetch-that-is-not-repeated](bug-a-test-waits-for-a-fetch-that-is-not-repeated.md) | Under load, a test of fetching ahead could wait for one result until it failed. |  |
@@ -417,6 +426,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-an-off-centre-half-turn-cut-the-sample-off](bug-an-off-centre-half-turn-cut-the-sample-off.md) | A half turn about an off-centre axis lost the part of a sample that lay far from the axis | Its search for a far part, by [asking-about-arcs](asking-about-arcs.md) |
 | [bug-an-offloading-job-queued-beside-idle-nodes](bug-an-offloading-job-queued-beside-idle-nodes.md) | A job that offloads in any case starts on idle nodes |  |
 | [bug-an-offset-scan-lost-its-roll](bug-an-offset-scan-lost-its-roll.md) | An untilted scan with its axis near the edge lost its roll, or was said to lie on its side |  |
+| [bug-an-offset-scans-foreign-start-was-refused](bug-an-offset-scans-foreign-start-was-refused.md) | Another program's volume had to be as wide as the detector, though the output is wider. |  |
 | [bug-an-old-disk-brought-back-a-cancelled-run](bug-an-old-disk-brought-back-a-cancelled-run.md) | A node that returned with an old disk sent a job back to a cancelled run's save |  |
 | [bug-an-old-overwrite-replaced-a-later-volume](bug-an-old-overwrite-replaced-a-later-volume.md) | --overwrite is for the volume that was there when it was given |  |
 | [bug-an-opaque-edge-taken-for-a-seam](bug-an-opaque-edge-taken-for-a-seam.md) | A sound scan with an opaque stub or pin was stopped for the order of its frames |  |
@@ -448,6 +458,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-changed-scan-blocks-its-command](bug-changed-scan-blocks-its-command.md) | A scan that changed under a job without its command blocked that command |  |
 | [bug-checked-command-gets-an-unchecked-job](bug-checked-command-gets-an-unchecked-job.md) | A command with the checks on resumed, joined or collected a `--no-checks` job |  |
 | [bug-checksums-past-the-memory-limit](bug-checksums-past-the-memory-limit.md) | Checksums of thin bands took a job 12% past --memory, so they now lie in an array |  |
+| [bug-classes-as-arguments-shared-results](bug-classes-as-arguments-shared-results.md) | Every subclass of a number counted as its dtype. |  |
 | [bug-client-of-a-dead-node-kept-a-sixteenth](bug-client-of-a-dead-node-kept-a-sixteenth.md) | A client that connected just after its node had died kept a sixteenth of its memory for good |  |
 | [bug-closed-clients-results-were-dropped](bug-closed-clients-results-were-dropped.md) | A node dropped closed clients' results although it had the memory, and their heirs exceeded theirs |  |
 | [bug-closing-after-mpi-ended-aborted](bug-closing-after-mpi-ended-aborted.md) | Closing a cache with a split operator after `MPI.Finalize()` aborted the program |  |
@@ -460,6 +471,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-damaged-entries-on-disk-dropped-the-node](bug-damaged-entries-on-disk-dropped-the-node.md) | An entry that its disk had damaged rolled `recon` back and cost the node its place |  |
 | [bug-damaged-total-on-disk](bug-damaged-total-on-disk.md) | The offloaded total of the results has a mirror on disk, so its damage costs no iteration and no node |  |
 | [bug-darks-in-sub-folders](bug-darks-in-sub-folders.md) | Darks in a TIFF scan's folder were silently taken as zero |  |
+| [bug-darks-of-an-odd-name-were-passed-over](bug-darks-of-an-odd-name-were-passed-over.md) | Where a name could be that of darks or of a sample, its frames decide |  |
 | [bug-darks-of-another-exposure](bug-darks-of-another-exposure.md) | Darks of another exposure were subtracted in silence | Its short exposures, by [bug-what-the-files-recorded-was-ignored](bug-what-the-files-recorded-was-ignored.md) |
 | [bug-darks-read-as-flats](bug-darks-read-as-flats.md) | TIFF darks among or beside the flats were neither used nor named |  |
 | [bug-dead-blocks-taken-for-sample](bug-dead-blocks-taken-for-sample.md) | Dead or masked pixels that no flat showed were solved as sample, and gaps that hid the sample passed |  |
@@ -471,10 +483,12 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-dots-after-a-link-named-another-file](bug-dots-after-a-link-named-another-file.md) | LINK/.. in an input's path starts where the link leads |  |
 | [bug-down-on-a-copy-killed-the-original](bug-down-on-a-copy-killed-the-original.md) | `cluster down` on a copy of a cluster's folder killed the original's nodes |  |
 | [bug-dropped-leader-replaces-report](bug-dropped-leader-replaces-report.md) | A dropped leader replaced a finished job's report with parts that don't exist |  |
+| [bug-dropped-listings-made-no-room](bug-dropped-listings-made-no-room.md) | A node dropped closed clients' results to make room for listings that it dropped too |  |
 | [bug-dropped-nexus-declarations](bug-dropped-nexus-declarations.md) | Declared exposures, flips, image keys and the sense of rotation were dropped |  |
 | [bug-earlier-machines-kept-saves-unnamed](bug-earlier-machines-kept-saves-unnamed.md) | A job that finished on other machines left a save on the earlier ones, and nothing named it |  |
 | [bug-earlier-releases-jobs-were-misjudged](bug-earlier-releases-jobs-were-misjudged.md) | The command resumed two kinds of spoilt job, and gave up two others for a false reason | Starting afresh for other corrections, by [knowing-a-job-by-its-request](knowing-a-job-by-its-request.md) |
 | [bug-early-batches-of-rows-were-lost](bug-early-batches-of-rows-were-lost.md) | Rows that reached an owner before it had opened its exchange could be lost, and the team then stood still |  |
+| [bug-empty-folders-of-drafts-stayed](bug-empty-folders-of-drafts-stayed.md) | An interrupted collect, or a cancel during a submission, left an empty folder of drafts |  |
 | [bug-empty-frames-of-a-compact-sample](bug-empty-frames-of-a-compact-sample.md) | Empty projections were kept if the sample covered under a fifth of the frame |  |
 | [bug-equal-locations-of-two-types](bug-equal-locations-of-two-types.md) | The locations 2 and 2.0 shared results, although a function can tell them apart |  |
 | [bug-errors-were-capped-by-the-bright-parts](bug-errors-were-capped-by-the-bright-parts.md) | One cap, from the faintest part of each input, replaces the detectors of dim parts in users' solvers; it costs a bounded FISTA most of its hits |  |
@@ -584,6 +598,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-recon-missed-a-batchs-save](bug-recon-missed-a-batchs-save.md) | Under --work-dir, each command looks in the other's folder |  |
 | [bug-recon-took-a-job-from-its-collect](bug-recon-took-a-job-from-its-collect.md) | The first command is refused while jobs collect waits for its job |  |
 | [bug-records-hide-attributes-from-scopes](bug-records-hide-attributes-from-scopes.md) | Two geometries shared results if a dataclass held more than its declared fields. |  |
+| [bug-records-of-two-modules-shared-results](bug-records-of-two-modules-shared-results.md) | A record or enum counted by its class's name, without the module. |  |
 | [bug-remembered-answers-outgrew-memory](bug-remembered-answers-outgrew-memory.md) | The answers kept for repeated calls took 101 MiB under `memory=` of 16 MiB |  |
 | [bug-repeated-calls-differ](bug-repeated-calls-differ.md) | A call that was repeated within an iteration got another answer. |  |
 | [bug-repeated-damage-stopped-a-job](bug-repeated-damage-stopped-a-job.md) | Repeated damage to offloaded state stopped some jobs and not others, and named no node |  |
@@ -623,12 +638,14 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-spread-noise-passed-for-little-noise](bug-spread-noise-passed-for-little-noise.md) | Behind a scintillator, a noisy scan passed for a clean one, and a faint feature changed by 14% | Its cap, by [one-rule](one-rule.md) |
 | [bug-steps-that-differ-by-pixel](bug-steps-that-differ-by-pixel.md) | SIRT and FISTA drifted by 6% and more when their fixed step differed by pixel or by frequency |  |
 | [bug-streaks-hid-crowded-markers](bug-streaks-hid-crowded-markers.md) | In a short solve, or without the floor at zero, crowded markers never counted as a dense part | Its fix, by [one-rule](one-rule.md) |
+| [bug-stripe-removal-enlarges-the-beam-fits-error](bug-stripe-removal-enlarges-the-beam-fits-error.md) | A sorting stripe filter turns a fitted beam's tiny errors into another volume, which is no further from the truth |  |
 | [bug-strong-tv-moves-faint-features](bug-strong-tv-moves-faint-features.md) | Under TV weights over 1, a cached solve changed faint features by up to 35%, so such jobs are solved exactly |  |
 | [bug-survey-missed-an-outer-part](bug-survey-missed-an-outer-part.md) | An offset scan lost a part that none of 16 views had on the edge |  |
 | [bug-tables-of-shifts-were-guessed](bug-tables-of-shifts-were-guessed.md) | Only known headings choose the columns of a table of shifts, or reorder its lines |  |
 | [bug-tests-had-been-weakened](bug-tests-had-been-weakened.md) | Some tests had been weakened until the product passed them |  |
 | [bug-tests-that-raced-a-clock](bug-tests-that-raced-a-clock.md) | Some tests passed only if they won a race |  |
 | [bug-the-blurs-rim-was-added-twice](bug-the-blurs-rim-was-added-twice.md) | A job adds the blur's extra slices once, and its checks don't count them |  |
+| [bug-the-checker-blamed-a-needed-recovery](bug-the-checker-blamed-a-needed-recovery.md) | One job's spare can be another job's member, whose recovery the fault rig called needless. |  |
 | [bug-the-checker-missed-a-drain-of-all-nodes](bug-the-checker-missed-a-drain-of-all-nodes.md) | The fault tests never checked that a drain of all nodes saves its last iteration |  |
 | [bug-the-command-crashed-after-its-summary](bug-the-command-crashed-after-its-summary.md) | The command crashed or hung after its summary, in three runs of one fault campaign |  |
 | [bug-the-command-listened-on-loopback](bug-the-command-listened-on-loopback.md) | The command faces a node on another machine, or goes by its own node's name |  |

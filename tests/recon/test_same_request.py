@@ -339,3 +339,19 @@ def test_a_job_never_takes_its_own_result_for_its_start(command):
     first, later = command(initial="ones.h5"), command(initial="zeros.h5")
     stored = first.asked.placed(first.spec, first.job)
     assert later.asked.placed(stored, first.job).initial == first.initial
+
+
+def test_a_sweep_keeps_a_dotted_name_whole_and_finds_a_job_that_split_it(cluster, command):
+    first, later = (command(out="cell_3.2V", tv_weight=(0.5, 1.0)) for _ in range(2))
+    assert [path.name for path in later.options.outputs] == ["cell_3.2V_tv0.5", "cell_3.2V_tv1.0"]
+    split = (replace(v, path=v.path.replace(".2V", "") + ".2V") for v in first.spec.volumes)
+    first.job, first.spec = "0" * 16, replace(first.spec, volumes=tuple(split))
+    assert first.store() == later.find()
+
+
+def test_a_region_that_was_approximated_in_silence_is_not_the_exact_one(command):
+    asked = command(region="0:8,0:8")
+    for coarse_voxel, is_same in (None, True), (4, False):
+        volume = Mock(parameters={"job": asked.job, "coarse_voxel": coarse_voxel}, pixel_size=None)
+        found = is_volume_of(volume, asked.opened, asked.options, asked.spec.identity, None)
+        assert found == is_same

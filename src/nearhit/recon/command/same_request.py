@@ -66,6 +66,8 @@ def is_volume_of(
         return False
     if labels.get("no_checks") and not options.no_checks:  # an upgraded job keeps its id
         return False
+    if labels.get("coarse_voxel") and not (options.approximate_region or "release" in labels):
+        return False  # 0.4.0 approximated a region unasked, and without a notice
     if labels.get("initial") != identity.options.get("initial") or _is_redated(labels, scan):
         return False
     read = msgspec.convert(labels.get(LABEL), ReadFrames | None)
@@ -164,7 +166,7 @@ class Asked:
         theirs, ours = stored.identity, self._identity
         if theirs.options != ours.options or theirs.scan.items() - ours.scan.items():
             return False
-        places = [(volume.path, volume.format) for volume in stored.volumes]
+        places = migration.stored_outputs(stored, self._options)
         return not self._options.cluster or places == outputs(self._options)
 
     def faulty_jobs(self) -> dict[str, str]:
@@ -192,7 +194,7 @@ class Asked:
 
     def _has_same_outputs(self, stored: JobSpec, record: JobRecord) -> bool:
         """They may have moved with the work folder, or be mounted elsewhere on this machine."""
-        theirs, ours = [(v.path, v.format) for v in stored.volumes], outputs(self._options)
+        theirs, ours = migration.stored_outputs(stored, self._options), outputs(self._options)
         if theirs == ours or self._options.cluster or not stored.home:
             return theirs == ours
         theirs = [(os.path.relpath(path, stored.home), kind) for path, kind in theirs]

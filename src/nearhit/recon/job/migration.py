@@ -15,6 +15,7 @@ The rules below are frozen copies of 0.3.0's. They must not follow changes elsew
 
 import math
 import re
+from pathlib import Path
 from typing import Any
 
 import msgspec
@@ -41,6 +42,7 @@ from nearhit.scans.scan import Scan
 from nearhit.scans.slab import choose_slab
 from nearhit.scans.volumes import staging
 from nearhit.scans.volumes.reading import open_volume
+from nearhit.scans.volumes.spec import SaveFormat
 from nearhit.state.ledger import Ledger, finding_key
 from nearhit.state.records import JobRecord
 
@@ -61,6 +63,15 @@ _OPTIONS = {
 _WEIGHTING, _TOLERANCE = 0.5, 0.1
 _Json = dict[str, Any]
 _Slab = tuple[int, int]
+
+
+def stored_outputs(stored: JobSpec, options: Options) -> list[tuple[str, SaveFormat]]:
+    """As today's commands name them. Up to 0.4.0, a sweep of `cell_3.2V` had `cell_3_tv1.0.2V`."""
+    out, pairs = Path(options.out), zip(options.tv_weight, options.outputs, strict=True)
+    names = {f"{out.stem}_tv{weight!r}{out.suffix}": now.name for weight, now in pairs}
+    names = names if len(names) > 1 else {}
+    paths = ((Path(volume.path), volume.format) for volume in stored.volumes)
+    return [(str(path.parent / names.get(path.name, path.name)), kind) for path, kind in paths]
 
 
 def read_spec(stored: bytes) -> JobSpec:

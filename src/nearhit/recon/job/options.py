@@ -9,6 +9,7 @@ import msgspec
 
 from nearhit.errors import NearhitError
 from nearhit.scans.slab import Slices
+from nearhit.scans.volumes.spec import tagged
 
 MOST_WEIGHTS = 16
 MOST_ITERATIONS = 10_000
@@ -145,4 +146,4 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
         out = out.parent.resolve() / out.name
         if len(self.tv_weight) == 1:
             return [out]
-        return [out.with_stem(f"{out.stem}_tv{weight!r}") for weight in self.tv_weight]
+        return [tagged(out, f"_tv{weight!r}") for weight in self.tv_weight]

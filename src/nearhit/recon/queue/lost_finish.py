@@ -13,6 +13,7 @@ from nearhit.recon.queue.attendance import is_attended
 from nearhit.recon.queue.capacity import solving_nodes
 from nearhit.recon.queue.lost_runs import is_whole
 from nearhit.scans.volumes import staging
+from nearhit.scans.volumes.spec import bare_name
 from nearhit.state.ledger import job_of
 from nearhit.state.records import JobRecord
 from nearhit.state.saves.recall import Recall
@@ -54,6 +55,6 @@ def _from_parts(cluster: Cluster, spec: JobSpec, record: JobRecord) -> tuple[int
     epoch = max([record.epoch, *(held.part_runs.get(record.run, 0) for held in disks.values())])
     if not (paths := parts.of_whole_volume(disks, record.run, epoch)):
         return epoch, None
-    stems = {Path(volume.path).stem for volume in spec.volumes}
-    doubted = {path for path in paths if Path(path).stem.rpartition("_y")[0] not in stems}
+    stems = {bare_name(Path(volume.path)) for volume in spec.volumes}
+    doubted = {path for path in paths if bare_name(Path(path)).rpartition("_y")[0] not in stems}
     return epoch, report_of_paths(job, spec, record, paths, doubted)

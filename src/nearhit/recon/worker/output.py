@@ -22,7 +22,7 @@ from nearhit.recon.job.relay import Files, RelayedWriter, VolumeSink
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.worker.misfit import Measured, measure_volumes
 from nearhit.scans.volumes import staging, writing
-from nearhit.scans.volumes.spec import VolumeSpec
+from nearhit.scans.volumes.spec import VolumeSpec, tagged
 from nearhit.scans.volumes.staging import Draft
 from nearhit.scans.volumes.target import doubtful_name
 from nearhit.spans import length, shifted
@@ -199,7 +199,7 @@ def _part(volume: VolumeSpec, rows: slice, folder: Path, run: str) -> VolumeSpec
     name, first = Path(volume.path), volume.parameters.get("first_y", 0)
     part = msgspec.structs.replace(
         volume,
-        path=str(folder / name.with_stem(f"{name.stem}_y{rows.start:05d}").name),
+        path=str(folder / tagged(name, f"_y{rows.start:05d}").name),
         shape=(volume.shape[0], length(rows), volume.shape[2]),
         parameters=volume.parameters | {"first_y": first + rows.start},
     )

@@ -37,6 +37,12 @@ def bare_name(path: Path) -> str:
     return path.stem if named_format(path.name) else path.name
 
 
+def tagged(path: Path, tag: str) -> Path:
+    """With `tag` at the end of its bare name."""
+    name = bare_name(path)
+    return path.with_name(name + tag + path.name.removeprefix(name))
+
+
 def format_for(path: str, asked: SaveFormat | None = None) -> SaveFormat:
     """The format that was asked for, or else the one that the path's suffix names, or HDF5."""
     named = named_format(path)
