@@ -12,5 +12,6 @@ summary: Where a name could be that of darks or of a sample, its frames decide
 - **Fix:** If a scan has no darks, four frames are read of each neighbour whose name hints at them, and of folders that hold only darks and flats. The run stops if they have the projections' shape, are
   dimmer, and show nothing that moves. Another scan, a volume and an unreadable file pass.
 - **Flats** need no such search: without any, the run always stops.
-- **Limit:** A format that nearhit can't read, such as EDF, is still judged by its name alone.
+- **Undone:** Taking `background`, `offset` and the like as hints. A retest by a model found that a mask or a test radiograph then stopped a sound scan.
+- **Limits:** A lone dim frame with `dark` in its name stops the run, whatever it shows. A format that nearhit can't read, such as EDF, is still judged by its name alone.
 - **Tests:** `tests/scans/test_unused_darks.py`.

@@ -106,7 +106,7 @@ def test_a_folder_of_darks_beside_the_folders_that_were_named(tmp_path, made, na
 
 @pytest.mark.parametrize(
     "name",
-    ["monday_darks.tif", "0.5s_dark_run/Pos0/a.tif", "calibration/dark_0.tif", "offset.tif"],
+    ["monday_darks.tif", "0.5s_dark_run/Pos0/a.tif", "calibration/dark_0.tif"],
 )
 @pytest.mark.parametrize("sample", ["rock", "dark_chocolate"])
 def test_frames_show_that_an_odd_name_is_that_of_darks(tmp_path, scan, made, sample, name):
@@ -135,5 +135,7 @@ def test_another_samples_projections_and_a_volume_are_no_darks(tmp_path, scan, m
     write_tiffs(tmp_path / "recon_no_darks", ball[:1].astype("f4"), "recon_{}.tif")
     for name, stack in {"dark": made.darks, "flat": made.flats, "proj/p": frames}.items():
         write_tiffs((tmp_path / "clay" / name).parent, stack, f"{name.split('/')[-1]}_{{}}.tif")
+    tifffile.imwrite(tmp_path / "background_mask.tif", 255 * (ball[0] < 0.5).astype("u1"))
+    tifffile.imwrite(tmp_path / "axis_offset_test.tif", frames[0])
     (tmp_path / "dark_ale.h5").write_text("cut off")
     assert_takes_zero(scan)

@@ -18,7 +18,6 @@ from nearhit.scans.read import hdf5, tiff
 from nearhit.scans.read.hdf5_stack import Hdf5Stack
 from nearhit.scans.read.tiff_stack import TiffStack
 
-_OTHER_WORDS = {"drk", "black", "offset", "bia", "background", "bg", "bkg", "nobeam", "beamoff"}
 _DIMMER = 0.001, 0.9  # of the projections' bright parts; a lower dark does no harm
 _MOVING = 0.3  # the correlation of neighbouring pixels' changes; noise has none
 
@@ -39,8 +38,7 @@ def holds_darks(path: Path, projections: Frames) -> bool:
 
 
 def _hints_at_darks(name: str) -> bool:
-    words = tiff.singular_words(name)
-    return bool(words & _OTHER_WORDS) or any(map(tiff.names_darks, words))
+    return any(map(tiff.names_darks, tiff.singular_words(name)))
 
 
 def _names_flats(name: str) -> bool:
