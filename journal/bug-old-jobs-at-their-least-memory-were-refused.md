@@ -16,3 +16,12 @@ summary: An earlier release's job at its least `--memory` did not resume under i
 **Cost.** Where the limit is also the kernel's, such a job may be killed in place of being refused. Its save stays.
 
 **Test.** `test_a_job_goes_on_under_a_limit_that_is_now_a_little_too_low`.
+
+## A leeway of a fifth broke the promised 64 MiB
+
+- **Found by:** a review of the changes, run by a model.
+- **How it showed:** A 2048³ job that 0.4.0 had begun at its least `--memory` resumed with a plan 141 MiB over it.
+- **Cause:** When the plan came to [count more buffers](bug-checksums-past-the-memory-limit.md), the leeway was raised to a fifth of the least memory, so that such a job would resume.
+- **Fix:** The leeway is 64 MiB again. A job that lacks more is refused with the memory that it needs, and its save stays. It can't offload more, since its least plan already has bands of one row.
+- **Cost:** Such a job's own command no longer resumes it until `--memory` is raised.
+- **Test:** `test_an_earlier_releases_cube_exceeds_no_limit_by_over_64_mib`.

@@ -5,6 +5,7 @@ from unittest.mock import Mock, patch
 import numpy as np
 import pytest
 
+from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import make_geometry
 from nearhit.recon.job.memory import MemoryNeeds
 from nearhit.recon.job.offloading import Offloading
@@ -47,11 +48,10 @@ def needs_of_a_cube():
     return MemoryNeeds.of(geometry, 64, 4)
 
 
-def test_an_earlier_releases_cube_resumes_at_that_releases_least_memory():
-    needs = needs_of_a_cube()
-    assert capacity._with_leeway(Mock(release="0.4.0"), needs, OLD_LEAST) >= needs.least_memory
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that plan left out more buffers")
-def test_it_exceeds_that_limit_by_at_most_64_mib():
-    assert needs_of_a_cube().least_memory <= OLD_LEAST + (64 << 20)
+def test_an_earlier_releases_cube_exceeds_no_limit_by_over_64_mib():
+    needs, old = needs_of_a_cube(), Mock(release="0.4.0")
+    lowest = needs.least_memory - (64 << 20)
+    assert capacity.budget_within(old, needs, lowest, Mock(memory=lowest))
+    for limit in OLD_LEAST, lowest - 1:
+        with pytest.raises(NearhitError, match=r"needs at least .+ on each node, and --memory is"):
+            capacity.budget_within(old, needs, limit, Mock(memory=limit))

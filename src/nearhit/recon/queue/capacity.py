@@ -29,9 +29,8 @@ _OF_THE_MACHINE = 0.9
 """The share of a machine's memory that the jobs on its nodes may have between them."""
 _SPARE_WORKER = 64 << 20
 """A job also has a waiting worker on each node that is not in its team."""
-_LEEWAY, _LEEWAY_SHARE = 64 << 20, 0.2
-"""What releases have added to the least memory: the cipher, the checks and a wide state's slack.
-For a large, tall job it is up to that share, since earlier plans left out buffers that it used."""
+_LEEWAY = 64 << 20
+"""What releases have added to the least memory: the cipher, the checks and a wide state's slack."""
 _OUTPUT_DISK = "the disk of --out"
 _MOST_UNSEEN = 4
 """A slab may be this many times as thick as all that the detector can see."""
@@ -103,8 +102,8 @@ def fits(spec: JobSpec, team: list[Member]) -> bool:
 
 
 def _with_leeway(spec: JobSpec, needs: MemoryNeeds, limit: int) -> int:
-    """An earlier release's job goes on under the limit that sufficed for that release."""
-    if not limit < needs.least_memory <= limit + max(_LEEWAY, _LEEWAY_SHARE * needs.least_memory):
+    """An earlier release's job goes on a little over its limit. Beyond that, it is refused."""
+    if not limit < needs.least_memory <= limit + _LEEWAY:
         return limit
     from importlib.metadata import version  # it would delay every worker's start
 
