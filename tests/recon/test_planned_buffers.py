@@ -55,3 +55,9 @@ def test_an_earlier_releases_cube_exceeds_no_limit_by_over_64_mib():
     for limit in OLD_LEAST, lowest - 1:
         with pytest.raises(NearhitError, match=r"needs at least .+ on each node, and --memory is"):
             capacity.budget_within(old, needs, limit, Mock(memory=limit))
+
+
+@pytest.mark.xfail(strict=True, raises=NearhitError, reason="that plan left out more buffers")
+def test_an_earlier_releases_cube_resumes_at_that_releases_least_memory():
+    node = Mock(memory=OLD_LEAST)
+    assert capacity.budget_within(Mock(release="0.4.0"), needs_of_a_cube(), OLD_LEAST, node)
