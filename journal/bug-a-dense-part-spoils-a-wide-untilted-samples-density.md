@@ -42,6 +42,19 @@ Three that had been within 20% are no longer. Two of them are about three widths
 
 Looking again for parts of 1.6 or 1.2 times the body's shade mended five more scans and spoilt five, so it was not kept.
 
+**The scans that this spoils** get too wide a first disc: a radius of 336 pixels for the one that reads 0.13, whose body has 99. We guess that grains which are too faint to be bridged flatten the mean view.
+We tried other choices on 20 untilted scans, picked to include the worst:
+
+| The body's width | That scan | Over 20% off | Range |
+|---|---|---|---|
+| **From the bridged views' mean** | 0.13 | 9 | 0.13–1.13 |
+| From their median | 0.33 | 9 | 0.30–1.03 |
+| From their lower quartile | 0.33 | 9 | 0.28–1.08 |
+| Wider cells only if the unbridged views ask for them too | 1.20 | 10 | 0.40–2.29 |
+
+Each mends some scans and spoils others, so none was kept. Without the separate solve, far more scans are emptied, so it stays.
+`test_crowded_grains_leave_a_wide_body_its_density` is expected to fail.
+
 **Still open.** Crowded grains, tracks, wires and tubes have no separate shadows, and can still put the body far off, or empty it.
 At 20°, a pin costs 25% for another reason, and as much in a sample that fits the view: [the floor lifts its streaks](bug-noise-turns-into-mass.md). Without the floor the body is within 6%.
 

@@ -15,3 +15,4 @@ summary: At tilts of 5 to 9°, or without TV, hits changed features of 300 milli
 **Still open.** Of 150 such plates at 20°, each with 132 features, two with the default weight changed by 17 and 33%, where the usual worst is 1%. Their errors were no larger than the others'.
 For the second, 0.3 of the limit left 25%, no hits in the last 10 iterations 25%, and hits in only the top 30% of planes 17%. None in the last 20 left 7%, for 14% of hits in place of 19%,
 but lowered the usual error by only a third, so it would just move the exception to another scan. `test_they_keep_it_among_the_streaks_of_beads` is expected to fail.
+A tenth of the limit leaves that scan 0.4% off, but no hits, and takes an ordinary scan of 192 pixels from 20% of hits to none. So it was not kept.

@@ -49,3 +49,6 @@ A slab under a sixteenth of its grid's width gets hardly any hits, so on one mac
 For the others the attempt failed. No width, thickness or number of planes gave under 1.05. Nor did they tell the jobs apart on a quiet machine with 32 cores,
 where medians of six gave 1.07 for 384²×96, 1.05 for 512²×128, 1.04 for 640²×160 and 1.05 for 1024²×32.
 The only rule that would hold is to turn reuse off on one machine altogether.
+
+At 512²×128, 23% of hits gave 1.24. Even if a hit cost nothing and misses were all of the time, 1.05 would take 35% of hits.
+`test_a_job_on_one_machine_is_exact_or_has_enough_hits_to_pay` asks for that, and is expected to fail.
