@@ -277,6 +277,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-fista-that-halves-its-step-coasts-to-a-halt](bug-a-fista-that-halves-its-step-coasts-to-a-halt.md) | A FISTA that halves its step but keeps its momentum, falsely declared plain, ends up to 34% off without the closing error. |  |
 | [bug-a-fista-with-a-denoiser-drifts](bug-a-fista-with-a-denoiser-drifts.md) | A FISTA whose prior is a denoiser or a hard threshold ends up to 8% off without the closing error. | By [capping-the-results-error](capping-the-results-error.md) |
 | [bug-a-flicker-was-missed-beside-passing-air](bug-a-flicker-was-missed-beside-passing-air.md) | A flicker behind a wide sample was left in if a tenth of the views showed air | By [fitting-the-beam](fitting-the-beam.md) |
+| [bug-a-floor-on-hits-hung-on-one-seed](bug-a-floor-on-hits-hung-on-one-seed.md) | A test's floor lay at the median over the keys' seeds |  |
 | [bug-a-folder-volume-replaced-an-hdf5-volume](bug-a-folder-volume-replaced-an-hdf5-volume.md) | `--save-format tiff` or `zarr` with `--overwrite` deleted an HDF5 volume that had no suffix |  |
 | [bug-a-found-roll-raised-the-least-memory](bug-a-found-roll-raised-the-least-memory.md) | A roll that the nodes found could raise the least `--memory` that `plan` gave |  |
 | [bug-a-full-disk-destroyed-the-report](bug-a-full-disk-destroyed-the-report.md) | A full disk destroyed the earlier report, and the stump blocked the command |  |
@@ -657,6 +658,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-the-plan-left-out-the-cipher](bug-the-plan-left-out-the-cipher.md) | Between machines a node could exceed `--memory` by the cipher's library |  |
 | [bug-the-portable-wheel-aborts-on-python-3-11](bug-the-portable-wheel-aborts-on-python-3-11.md) | Native functions built with Python 3.12's headers returned `True` and `None` without counting the reference. |  |
 | [bug-the-projector-aliased-at-steep-tilts](bug-the-projector-aliased-at-steep-tilts.md) | At steep tilts the projector read frequencies beyond the grid's band |  |
+| [bug-the-reason-for-stepping-aside-flickered](bug-the-reason-for-stepping-aside-flickered.md) | `stepped_aside` stands until a trial hits |  |
 | [bug-the-registry-gave-a-short-secret-away](bug-the-registry-gave-a-short-secret-away.md) | The registry's checksums and the data folders' names use the stretched secret |  |
 | [bug-the-rim-was-judged-by-the-wrong-noise-and-peak](bug-the-rim-was-judged-by-the-wrong-noise-and-peak.md) | Air passed for a wide sample behind a scintillator, and a light plate passed for air beside dense grains |  |
 | [bug-the-rough-solve-differed-between-jobs](bug-the-rough-solve-differed-between-jobs.md) | The rough solve that refills the data term followed the cache and a sweep's first weight, so it is now exact, at weight 1, with a measured step |  |
@@ -678,6 +680,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-two-equal-halves-lost-their-darks](bug-two-equal-halves-lost-their-darks.md) | The usual exposure was one that no frame had |  |
 | [bug-two-fixes-to-reading-misread-other-files](bug-two-fixes-to-reading-misread-other-files.md) | Two of the fixes to reading misread files that 0.2.0 had read rightly |  |
 | [bug-two-plates-taken-for-a-decay](bug-two-plates-taken-for-a-decay.md) | Two plates on a short arc were "corrected" as a decay, and a curved decay behind a plate was followed wrongly | By [fitting-the-beam](fitting-the-beam.md) |
+| [bug-two-ranks-stopped-one-job](bug-two-ranks-stopped-one-job.md) | A rank takes over only once the beat of the one in charge is missed |  |
 | [bug-two-scans-merged](bug-two-scans-merged.md) | Two scans in one folder were merged |  |
 | [bug-two-trials-shared-one-draft](bug-two-trials-shared-one-draft.md) | A second trial deleted a running one's slices, or mixed its own with them |  |
 | [bug-two-waits-that-are-still-open](bug-two-waits-that-are-still-open.md) | With etcd down an `--out-on-nodes` job never ended, and `reconstruct` waited as long as a disk stalled |  |

@@ -160,9 +160,16 @@ def test_a_long_solve_that_does_not_announce_its_length_keeps_its_course(monkeyp
     assert Solve(setting).through(way).on_course
 
 
-def test_without_a_bright_part_it_still_hits():
-    outcome = Solve(Setting("plain", 0, 48)).through("wrap")
-    assert outcome.on_course and outcome.hits > 0.08, outcome
+def test_without_a_bright_part_it_still_hits(monkeypatch):
+    """The geometry seeds the keys, and one solve's hits go from 5 to 10% with that seed."""
+    solve, connect, outcomes = Solve(Setting("plain", 0, 48)), nearhit.connect, []
+    monkeypatch.setattr(
+        nearhit, "connect", lambda *a, **k: connect(*a, **k | {"geometry": {"n": len(outcomes)}})
+    )
+    for _ in range(16):
+        outcomes.append(solve.through("wrap"))
+    assert all(outcome.on_course and outcome.hits > 0.04 for outcome in outcomes), outcomes
+    assert np.mean([outcome.hits for outcome in outcomes]) > 0.07, outcomes
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the guards for light parts shut it")

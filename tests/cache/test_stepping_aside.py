@@ -70,6 +70,19 @@ def test_reuse_that_does_not_pay_costs_at_most_three_percent(
     assert run(locations, overhead, lambda i: overhead * share_of_break_even) <= 1.03
 
 
+def test_the_reason_stands_through_trials_until_one_hits():
+    client, reasons = Client(200, told=False), []
+    for _ in range(200):
+        client.call(0, 0.02)
+        client.admission.next_iteration()
+        reasons.append(bool(client.admission.report()["stepped_aside"]))
+    assert reasons == sorted(reasons) and reasons[-1]
+    for _ in range(100):
+        client.admission.counts.hits_local += client.call(0, 0.02, 0.02) < 1
+        client.admission.next_iteration()
+    assert not client.admission.report()["stepped_aside"]
+
+
 @pytest.mark.parametrize("locations", [1, 8, 200])
 def test_reuse_is_found_when_it_starts_to_pay_and_dropped_when_it_stops(locations):
     assert run(locations, 0.1, lambda i: 0.8 * (i >= 100)) < 0.6

@@ -110,7 +110,8 @@ class Admission:
         self._turn = 0  # iterations that a location must have waited for a trial to start
 
         self._last_unknown: dict[Site, int] = {}
-        self._last_calls = self._last_lookups = self._lookups_before = 0
+        self._last_calls = self._lookups_before = self._hits_before = 0
+        self._is_aside = False
         self._costs: deque[float] = deque(maxlen=_COSTS_KEPT)  # of the latest calls on trial
         self._tried = [0.0, 0.0, 0.0]  # fading calls, hits and gain, at warm locations
         self._trial_loss = 0.0  # seconds until a location's first hit: the most of late
@@ -400,8 +401,8 @@ class Admission:
         return not self.budget.saved and self.budget.balance + self._invested < -overdraft
 
     def _why_aside(self) -> str | None:
-        """Why most calls of the last round bypassed the cache, if they did."""
-        is_aside = 2 * self._last_lookups < self._last_calls and not self._repeats.sites
+        """Why most calls of a round bypassed the cache, if no trial since then has had a hit."""
+        is_aside = self._is_aside and not self._repeats.sites
         return self.budget.why_aside(self.counts) if is_aside else None
 
     def _next_round(self) -> None:
@@ -412,8 +413,9 @@ class Admission:
         excess = -self._store.room_for_records // _LOCATION  # as the client's quota has shrunk
         for _ in range(min(excess, self._charged)):
             self._forget(next(reversed(self.places)))
-        self._last_lookups = self.counts.lookups - self._lookups_before
-        self._lookups_before = self.counts.lookups
+        most_bypassed = 2 * (self.counts.lookups - self._lookups_before) < self._last_calls
+        self._is_aside = most_bypassed or (self._is_aside and self.counts.hits == self._hits_before)
+        self._lookups_before, self._hits_before = self.counts.lookups, self.counts.hits
         self._count_bypassed()
         self.budget.next_round()
         if self.told and self.iteration == 1:
