@@ -37,6 +37,7 @@ _ORPHANED = 10.0  # seconds that ranks stay on with neither rank 0's node nor a 
 _LEAVING = 5.0
 _BEAT = 1.0
 _SILENT = 5.0  # seconds for which each lower rank is given the chance to stop the job
+_MISSED = 3 * _BEAT  # the least wait: a rank whose node seems down may still be in charge
 _EVERYWHERE = "0.0.0.0"
 T = TypeVar("T")
 
@@ -238,7 +239,7 @@ class _Meeting:
             view = self._cluster.roster.view
             self.jobs |= view.jobs
             ahead = sum(view.members[name].up for name in lower)
-            if self._stop.received and awake() - heard_at >= _SILENT * ahead:
+            if self._stop.received and awake() - heard_at >= max(_SILENT * ahead, _MISSED):
                 return False
             if self._stop.received or view.jobs or view.members[_name(0)].up:
                 needed = awake()
