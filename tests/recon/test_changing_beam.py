@@ -114,6 +114,15 @@ def test_a_board_under_a_decay_gives_the_steady_volume(tmp_path, seed, arc, lost
     assert distance(volume, wanted) < limit
 
 
+def test_a_beam_that_falls_in_an_s_on_half_a_turn_is_asked_about(tmp_path):
+    scan, _ = Plate(7, "board", False, "steady").scan()
+    falling = lit(scan, np.exp(-0.06 * (np.tanh(4 * TIME - 2) + np.tanh(2))))
+    with pytest.raises(nearhit.NearhitError, match=ASKS):
+        solve(tmp_path, falling)
+    assert distance(solve(tmp_path, falling, beam="changing")[0], solve(tmp_path, scan)[0]) < 0.03
+    assert FITTED in solve(tmp_path, falling, no_checks=True)[1]
+
+
 def test_a_board_whose_lean_may_be_a_beam_is_asked_about_and_keeps_its_density(tmp_path):
     scan, _ = Plate(7, "board", False, "steady").scan()
     leaning = lit(scan, np.exp(0.07 * np.cos(np.radians(scan.degrees))))

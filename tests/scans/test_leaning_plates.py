@@ -34,29 +34,48 @@ def sheet_under_a_decay(folder, arc, azimuth, **options):
     return errors(write_exchange(folder / "s.h5", made), truth, **options) + lean, lean
 
 
+ASKS = r"--beam steady .* --beam changing"
+ALIKE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a beam alone gives the same")
+
+
 @pytest.mark.parametrize(
-    "arc, azimuth, beam",
+    "arc, azimuth",
     [
-        *((360, azimuth, None) for azimuth in (0, 90, 180, 270)),
-        (180, 0, "changing"),
-        pytest.param(
-            *(180, 0, None),
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the two look like one steeper lean"
-            ),
-        ),
+        *((360, azimuth) for azimuth in (60, 90, 140, 180, 270)),
+        pytest.param(360, 0, marks=ALIKE),
+        pytest.param(180, 130, marks=ALIKE),
     ],
 )
-def test_a_decay_and_a_lean_are_taken_out_together(tmp_path, arc, azimuth, beam):
-    sheet, lean = sheet_under_a_decay(tmp_path, arc, azimuth, beam=beam)
+def test_a_decay_and_a_lean_are_taken_out_together(tmp_path, arc, azimuth):
+    np.testing.assert_allclose(sheet_under_a_decay(tmp_path, arc, azimuth)[0], 1, atol=0.005)
+
+
+@pytest.mark.parametrize("arc, beam", [(360, None), (180, "changing")])
+def test_where_they_pass_for_a_beam_the_view_beside_the_flats_counts(tmp_path, arc, beam):
+    sheet, lean = sheet_under_a_decay(tmp_path, arc, 0, beam=beam)
     np.testing.assert_allclose(sheet, lean[0], atol=0.005)
 
 
-def test_on_half_a_turn_they_give_the_plate_whose_lean_alone_would_look_so(tmp_path):
-    sheet, lean = sheet_under_a_decay(tmp_path, 180, 0)
-    waves = np.c_[np.ones(len(TIME)), np.cos(np.pi * TIME), np.sin(np.pi * TIME)]
-    level = 1 / np.linalg.lstsq(waves, 1 / (lean + 0.1 * TIME))[0][0]
-    np.testing.assert_allclose(sheet, level, atol=0.005)
+def test_where_they_pass_for_one_steeper_lean_the_run_asks(tmp_path):
+    with pytest.raises(NearhitError, match=ASKS):
+        sheet_under_a_decay(tmp_path, 180, 0)
+
+
+@pytest.mark.parametrize(
+    "arc, lost",
+    [
+        (180, np.tanh(4 * TIME - 2) + np.tanh(2)),
+        (180, -np.tanh(5 * TIME - 2.5) - np.tanh(2.5)),
+        (270, 2 * np.sin(np.pi * TIME) ** 2),
+    ],
+    ids=["S", "rising S", "sag"],
+)
+def test_on_an_arc_a_beam_that_settles_is_not_taken_for_a_lean(tmp_path, arc, lost):
+    made, truth = wide_scan(arc, np.exp(-0.05 * lost), base=0.5)
+    path = write_exchange(tmp_path / "s.h5", made)
+    with pytest.raises(NearhitError, match=ASKS):
+        errors(path, truth)
+    assert offset(path, truth, beam="changing") < 0.005
 
 
 def assert_keeps_its_density(folder, arc, azimuth):
@@ -71,18 +90,19 @@ def test_a_lean_alone_keeps_the_plates_density(tmp_path, azimuth):
     assert_keeps_its_density(tmp_path, 360, azimuth)
 
 
-@pytest.mark.parametrize("azimuth", [0, 50, 130, 180])
-@pytest.mark.parametrize("arc", [180, 270])
+@pytest.mark.parametrize("arc, azimuth", [(180, 50), (180, 130), (270, 0), (270, 50), (270, 180)])
 def test_so_does_a_lean_on_an_arc(tmp_path, arc, azimuth):
     assert_keeps_its_density(tmp_path, arc, azimuth)
 
 
-@pytest.mark.parametrize("arc, start", [(360, 0), (360, -20), (70, 0), (70, 90)])
+@pytest.mark.parametrize(
+    "arc, start", [(360, 0), (360, -20), (70, 0), (70, 90), (180, 0), (180, 180), (270, -130)]
+)
 def test_a_lean_that_darkens_like_a_beam_is_asked_about(tmp_path, arc, start):
     lean = 1 / (1 + 0.05 * np.cos(np.radians(arc * TIME + start)))
     made, truth = wide_scan(arc, base=lean)
     path = write_exchange(tmp_path / "s.h5", made)
-    with pytest.raises(NearhitError, match=r"--beam steady .* --beam changing"):
+    with pytest.raises(NearhitError, match=ASKS):
         errors(path, truth)
     assert offset(path, truth, beam="steady") < 0.005
     np.testing.assert_allclose(errors(path, truth, beam="changing") + lean, lean[0], atol=0.005)

@@ -43,7 +43,10 @@ class KnownBeam(NamedTuple):
     views: tuple[int, ...]
     changes: bool = False
     asks: bool = True
-    """Whether to stop if a lean explains the views as well as a beam, or to leave them alone."""
+    """Whether to stop if a lean explains the views as well as a beam, or to go on.
+
+    The views are then left alone, unless they look most like a lean's.
+    """
 
 
 class Drift(NamedTuple):
@@ -119,9 +122,9 @@ def fit_means(
     if not (share > 0 or is_drift > 0):
         return None
     level = find_level(offsets, angles, known, errors, float(views.mean()), tilt, beam.changes)
-    if level.doubt:
-        if not beam.asks:
-            return None
+    if level.doubt and not (beam.asks or level.leans):
+        return None
+    if level.doubt and beam.asks:
         raise NearhitError(
             f"the projections' brightness changes by {-np.expm1(-np.ptp(offsets)):.0%}, and no air "
             "shows whether the beam changed or the plate leans. The volume's density differs by "

@@ -21,6 +21,7 @@ _WITHIN_ERRORS = 1.5, 2.0
 """Times the offsets' error: the most that a lean leaves of them, and the least that refutes it."""
 _CLEARLY_BETTER = 1.5  # times: how much less a lean or a smooth beam leaves than the other
 _THINNEST = 0.9  # of the way from a cosine's middle to its least: a sag could start from here
+_END = 0.1  # of the offsets' range, within which a scan's end is at their least or their most
 
 
 class Errors(NamedTuple):
@@ -68,25 +69,68 @@ def find_level(
     zero = _zero_without_a_lean(change, angles, known, errors)
     swing = 2 * math.sin(min(np.ptp(angles), math.pi) / 2)  # a cosine's largest over these angles
     slope = np.ptp(cosine) / max(swing, _ROUNDING) / attenuation
-    is_slight = slope * abs(math.tan(tilt)) < math.tan(_STEEPEST_LEAN)
     # The path is 1 / (1 + slope cos), which is not quite a cosine.
     left = (off_cosine - slope / 2 * cosine.std()) / errors.rest
-    may_lean = is_slight * float(np.interp(left, _WITHIN_ERRORS, (1, 0)))
+    may_lean = _is_slight(slope, tilt) * float(np.interp(left, _WITHIN_ERRORS, (1, 0)))
     leans = max(may_lean, _closes(change, angles, [0, 1]))
+    mixed, settles = zero + leans * (middle - zero), _ends_at_extremes(change, angles)
 
     if is_full_turn(angles):
+        if leans < 1 and not settles:
+            found = _middle_beside_a_drift(change, angles, known, errors, attenuation, tilt)
+            if found is not None and abs(found - mixed) > _MATTERS * attenuation:
+                return Level(mean + found, 1.0)
         may_be_beam = cosine[known].mean() < _THINNEST * cosine.min()
     else:
         off_parabola = _beside(change, np.vander(angles - angles.mean(), 3)).std()
         may_be_beam = beam_changes or off_parabola < _CLEARLY_BETTER * off_cosine
         may_lean *= off_cosine < _CLEARLY_BETTER * off_parabola
     # Views that had the same beam can differ only by the sample.
-    if not may_be_beam or np.ptp(cosine[known]) > np.ptp(cosine) / 2:
-        return Level(mean + zero + leans * (middle - zero), leans)
+    is_sample = np.ptp(cosine[known]) > np.ptp(cosine) / 2
+    if is_sample or not may_be_beam:
+        doubt = abs(mixed - zero) / attenuation
+        is_open = settles and doubt > _MATTERS and not (is_sample or is_full_turn(angles))
+        return Level(mean + mixed, leans, doubt * is_open)
     # Under half a turn the middle is poorly known, and may as well be the mean.
     doubt = max(abs(middle - zero), abs(zero) * (not is_full_turn(2 * angles))) / attenuation
     is_open = may_lean > 0 and doubt > _MATTERS and not beam_changes
     return Level(mean + zero, doubt=doubt * is_open)
+
+
+def _is_slight(slope: float, tilt: float) -> bool:
+    """Whether the path 1 / (1 + slope cos) is that of a plate that passes for level."""
+    return slope * abs(math.tan(tilt)) < math.tan(_STEEPEST_LEAN)
+
+
+def _ends_at_extremes(change: np.ndarray, angles: np.ndarray) -> bool:
+    """As a beam does that settles at another level, or that sags and recovers."""
+    ends = change[[angles.argmin(), angles.argmax()]]
+    return bool(np.minimum(ends - change.min(), change.max() - ends).max() < _END * np.ptp(change))
+
+
+def _middle_beside_a_drift(
+    change: np.ndarray,
+    angles: np.ndarray,
+    known: slice,
+    errors: Errors,
+    attenuation: float,
+    tilt: float,
+) -> float | None:
+    """A lean's middle, if it and a straight drift explain a full turn better than a smooth beam.
+
+    Not if the cosine may be a sag. On part of a turn, the two together follow any smooth beam.
+    """
+    turned = angles - angles[known].mean()
+    shapes = np.c_[np.ones(len(angles)), turned, np.cos(angles), np.sin(angles)]
+    fit = np.zeros(4)
+    for _ in range(3):  # the path is not quite a cosine
+        plain = change - (shapes[:, 2:] @ fit[2:]) ** 2 / attenuation
+        fit = np.linalg.lstsq(shapes, plain, rcond=1e-6)[0]
+    cosine, off_cubic = shapes[:, 2:] @ fit[2:], _beside(change, np.vander(turned, 4)).std()
+    most = min(_WITHIN_ERRORS[0] * errors.rest, off_cubic / _CLEARLY_BETTER)
+    if (plain - shapes @ fit).std() > most or cosine[known].mean() < _THINNEST * cosine.min():
+        return None
+    return float(fit[0]) if _is_slight(math.hypot(*fit[2:]) / attenuation, tilt) else None
 
 
 def _level_plate(paths: np.ndarray, angles: np.ndarray) -> float:
