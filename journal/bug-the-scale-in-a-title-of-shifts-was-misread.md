@@ -25,3 +25,9 @@ A line now also counts as possible headings without its remark, a number in a he
 That fix refused `# tomopy align_seq, 10 iterations`, as an independent review by a model found: without its remark it has a word for each column.
 A comment with words to spare, or with a word of origin such as `tomopy`, now counts as headings only if it looks like them. A cell names a direction, or two are short symbols or variants of one name. A version such as `v1.14` is no longer the heading `v`.
 Two bare unknown words still stop the run.
+
+## Headings then passed for titles
+
+An independent test by a model found tables under `# samy, samx (from encoder)` or `# tomopy v1.14: sy, sx` read swapped, 57% off. The remark counted as words to spare, and the version excused its whole line.
+Now a remark without a number doesn't count, a version is only dropped, and single words between commas are always headings. Two words in a row that differ only in x, y or z name an order, wherever they stand.
+Two unknown words beside a remark with a number, as in `# Sandstone core (20 keV)`, are still a title.

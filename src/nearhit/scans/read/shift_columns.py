@@ -2,7 +2,7 @@
 
 import re
 from difflib import SequenceMatcher
-from itertools import combinations
+from itertools import combinations, pairwise
 from pathlib import Path
 
 from nearhit.errors import NearhitError
@@ -35,7 +35,6 @@ _ASIDE = re.compile(
     | \b (two|three|four|five|six|several) \ steps
     | (size|distance|length|thickness|pitch) [\W_]+ (in\ )? [^\W\d]+ [\])\ :=]+ [0-9.,]+
     | (?<!\w) ([a-z]:)? [/\\] [\w.-]+ [/\\] [^\s,;]*                 # a path
-    | \b v [0-9]+ \. [0-9.]+                                         # a version
     | (?-i: \b M\.\ ?[A-Z]\w+ )                                      # a name
     """,
     re.I | re.X,
@@ -55,6 +54,8 @@ _OF_DIRECTION = re.compile(
 )
 _UNBINNED = re.compile(r"\bbin(ning)?\W*(0|1(x1)?|none|off)\b|\b(no|without) binning", re.I)
 _BRACKETS = re.compile(r"[(\[][^)\]]*[0-9][^)\]]*[)\]]")  # that hold a number
+_REMARK = re.compile(r"[(\[][^)\]0-9]*[)\]]")  # that holds none
+_VERSION = re.compile(r"\bv[0-9]+\.[0-9.]+", re.I)
 _SYMBOL = 3  # letters
 _MARKS = ";", "\t", r"\|", ",", r"\s{2,}", r"\s+"
 
@@ -83,9 +84,10 @@ def shift_headings(
             raise NearhitError(f"{path} has other headings beside {quote(line)}; {REMEDY}")
     if own and any(_BRACKETS.search(cells[at] + ")") for _, cells, _ in found for at in pair):
         raise NearhitError(f"{path} has the heading {quote(own)}, but {FORM}")
-    for line in above:
-        if line == own:
+    for given in above:
+        if given == own:
             continue
+        line = _VERSION.sub("", given)
         divisions = [] if _TITLE.fullmatch(line) else _divisions(line, width)
         if pair and any(
             _pair(cells, numeric) or all(_PIXELS.fullmatch(cells[at]) for at in pair)
@@ -94,13 +96,21 @@ def shift_headings(
             continue  # any other units are those of other columns
         words = _words(_ASIDE.sub(" ", _SCALE.sub(" ", _UNBINNED.sub(" ", line))))
         if any(map(_OTHER_UNITS.fullmatch, words)) or _scales_pixels(line):
-            raise NearhitError(f"{path} has the heading {quote(line)}, but {FORM}")
-        names_an_order = _OF_ORDER.intersection(_words(_ASIDE.sub(" ", line)))
-        if words and not pair and (names_an_order or _may_be_headings(line, width)):
+            raise NearhitError(f"{path} has the heading {quote(given)}, but {FORM}")
+        if words and not pair and (_names_an_order(line) or _may_be_headings(line, width)):
             raise NearhitError(
-                f"cannot tell from {quote(line)} which shift is which in {path}; {REMEDY}"
+                f"cannot tell from {quote(given)} which shift is which in {path}; {REMEDY}"
             )
     return headings, pair
+
+
+def _names_an_order(line: str) -> bool:
+    """By a known word, or by two in a row that differ only in their axis, as `samy, samx` do."""
+    words = _words(_ASIDE.sub(" ", line))
+    return not _OF_ORDER.isdisjoint(words) or any(
+        one != other and re.sub("[yz]", "x", one) == re.sub("[yz]", "x", other)
+        for one, other in pairwise(words)
+    )
 
 
 def _may_be_headings(line: str, width: int) -> bool:
@@ -108,14 +118,16 @@ def _may_be_headings(line: str, width: int) -> bool:
 
     A comment that has words to spare, or tells the table's origin, must also look like headings.
     """
-    words = _words(line)
+    words = _words(_REMARK.sub("", line))
     is_prose = line.lstrip().startswith(("#", "%")) and (
         len(words) > width or any(map(_OF_ORIGIN.fullmatch, words))
     )
     line = _UNBINNED.sub("", line)
-    ways = line, _BRACKETS.sub("", line), re.split(r"[,;] | -+ ", line)[0]
+    ways = line, _BRACKETS.sub("", line), _REMARK.sub("", line), re.split(r"[,;] | -+ ", line)[0]
     return any(
-        not is_prose or _look_like_headings(cells)
+        not is_prose
+        or len(_words(way)) == len(re.split("[,;|\t]", way))
+        or _look_like_headings(cells)
         for way in ways
         if not (_TITLE.fullmatch(way) or _ASIDE.search(way))
         for cells in _divisions(way.strip(), width)
