@@ -12,6 +12,9 @@ summary: Where a name could be that of darks or of a sample, its frames decide
 - **Fix:** If a scan has no darks, four frames are read of each neighbour whose name hints at them, and of folders that hold only darks and flats. The run stops if they have the projections' shape, are
   dimmer, and show nothing that moves. Another scan, a volume and an unreadable file pass.
 - **Flats** need no such search: without any, the run always stops.
-- **Undone:** Taking `background`, `offset` and the like as hints. A retest by a model found that a mask or a test radiograph then stopped a sound scan.
-- **Limits:** A lone dim frame with `dark` in its name stops the run, whatever it shows. A format that nearhit can't read, such as EDF, is still judged by its name alone.
+- **Vaguer names.** `drk` and `beam off` count like `dark`; an independent test by a model found such a scan 9% off. `offset`, `bias`, `background` and the like once did too, but a mask or a test radiograph then
+  stopped a sound scan. Under those, a frame must also have over two values, be as rough as its own shuffled pixels, lack the flats' pattern, and lie under the projections' shadows.
+  All of 32 darks do, two of them measured, and none of those scans' own radiographs. Judging only by neighbours' correlation passed 13 of 32 that were exposed half as long.
+- **Neighbours that aren't plain files.** A pipe called `live.tif` in such a folder held the run for ever; only regular files are opened now. Locked and half-written files, and 970 cut-off ones, did no harm.
+- **Limits:** A lone dim frame with `dark` in its name stops the run, whatever it shows. So can a vaguely named radiograph that was exposed less: 8 of 32 did at a tenth. A format that nearhit can't read, such as EDF, is still judged by its name alone.
 - **Tests:** `tests/scans/test_unused_darks.py`.

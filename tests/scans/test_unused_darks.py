@@ -1,6 +1,9 @@
 """Darks that nothing named stop the run, and without any the run says so."""
 
+import os
 import re
+import subprocess
+import sys
 from dataclasses import replace
 
 import h5py
@@ -106,8 +109,11 @@ def test_a_folder_of_darks_beside_the_folders_that_were_named(tmp_path, made, na
 
 @pytest.mark.parametrize(
     "name",
-    ["monday_darks.tif", "0.5s_dark_run/Pos0/a.tif", "calibration/dark_0.tif"],
-)
+    [
+        "monday_darks.tif", "0.5s_dark_run/Pos0/a.tif", "calibration/dark_0.tif", "offset.tif",
+        "bias/a.tif", "drk/drk_0.tif", "beam_off.tif", "references/bg_0.tif",
+    ],
+)  # fmt: skip
 @pytest.mark.parametrize("sample", ["rock", "dark_chocolate"])
 def test_frames_show_that_an_odd_name_is_that_of_darks(tmp_path, scan, made, sample, name):
     scan = scan.rename(tmp_path / f"{sample}.h5")
@@ -137,5 +143,27 @@ def test_another_samples_projections_and_a_volume_are_no_darks(tmp_path, scan, m
         write_tiffs((tmp_path / "clay" / name).parent, stack, f"{name.split('/')[-1]}_{{}}.tif")
     tifffile.imwrite(tmp_path / "background_mask.tif", 255 * (ball[0] < 0.5).astype("u1"))
     tifffile.imwrite(tmp_path / "axis_offset_test.tif", frames[0])
+    tifffile.imwrite(tmp_path / "beam_offset.tif", frames[0])
     (tmp_path / "dark_ale.h5").write_text("cut off")
     assert_takes_zero(scan)
+
+
+def test_the_search_opens_no_pipe(tmp_path, scan):
+    (tmp_path / "dark_beer").mkdir()
+    os.mkfifo(tmp_path / "dark_beer" / "live.tif")
+    done = subprocess.run([sys.executable, "-m", "nearhit", "info", scan], timeout=60, check=False)
+    assert not done.returncode
+
+
+@pytest.mark.parametrize("locking", [True, False])
+def test_nor_does_it_trip_on_a_scan_that_is_being_written(tmp_path, scan, made, locking):
+    writer = f"""import h5py
+file = h5py.File("dark_beer.h5", "w", locking={locking})
+file.create_dataset("exchange/data", {made.frames.shape}, "u2", chunks=True)[0] = 9
+print(flush=True)
+input()"""
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "cwd": tmp_path}
+    with subprocess.Popen([sys.executable, "-c", writer], **pipes) as other:
+        other.stdout.readline()
+        assert_takes_zero(scan)
+        other.communicate(b"\n")

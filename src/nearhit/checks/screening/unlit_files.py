@@ -1,10 +1,12 @@
 """Whether a file or folder holds darks, where its name could also be a sample's.
 
 `overnight_darks` and `dark_chocolate` differ only in their frames. Darks have the shape of the
-scan's projections and are dimmer, and nothing in them moves.
+scan's projections and are dimmer, and nothing in them moves. Under a name such as `offset` or
+`background`, which masks and test radiographs have too, they must also show nothing but noise.
 """
 
 import os
+import re
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
@@ -18,11 +20,18 @@ from nearhit.scans.read import hdf5, tiff
 from nearhit.scans.read.hdf5_stack import Hdf5Stack
 from nearhit.scans.read.tiff_stack import TiffStack
 
+_UNLIT = re.compile(
+    r"(?<![a-z])(drks?|no[\W_]?beam|beam[\W_]?off|shutter[\W_]?closed)(?![a-z])", re.I
+)
+_VAGUE = {"black", "offset", "bia", "background", "bg", "bkg"}  # without a last s
 _DIMMER = 0.001, 0.9  # of the projections' bright parts; a lower dark does no harm
 _MOVING = 0.3  # the correlation of neighbouring pixels' changes; noise has none
+_ROUGH = 0.8  # how much a dark's neighbouring pixels differ at least, over any two
+_LIKE_A_FLAT = 0.3  # a correlation
+_SHADOWS = 0.25  # a quantile of the projections, which a dark lies under
 
 
-def holds_darks(path: Path, projections: Frames) -> bool:
+def holds_darks(path: Path, projections: Frames, flats: Frames) -> bool:
     """Not if it is another scan, whose darks are its own, or if it can't be read."""
     with suppress(NearhitError, OSError), np.errstate(all="ignore"):
         if path.name.startswith(".") or not (_hints_at_darks(path.name) or _only_references(path)):
@@ -31,14 +40,21 @@ def holds_darks(path: Path, projections: Frames) -> bool:
         if all(_hints_at_darks(name) or _names_flats(name) for name in stacks):
             only_flats = {name for name in stacks if not _hints_at_darks(name)}
             stacks = {name: stacks[name] for name in stacks.keys() - only_flats}
-        if stacks:
-            share = max(map(_brightness, stacks.values())) / _brightness(few_of(projections, 3))
-            return bool(_DIMMER[0] < share < _DIMMER[1]) and not any(map(_moves, stacks.values()))
+        if not stacks:
+            return False
+        views, is_named = few_of(projections, 3), any(map(_names_darks, [path.name, *stacks]))
+        share = max(map(_brightness, stacks.values())) / _brightness(views)
+        if _DIMMER[0] < share < _DIMMER[1] and not any(map(_moves, stacks.values())):
+            return is_named or all(_is_unlit(each[0], views, flats) for each in stacks.values())
     return False
 
 
 def _hints_at_darks(name: str) -> bool:
-    return any(map(tiff.names_darks, tiff.singular_words(name)))
+    return _names_darks(name) or not _VAGUE.isdisjoint(tiff.singular_words(name))
+
+
+def _names_darks(name: str) -> bool:
+    return any(map(tiff.names_darks, tiff.singular_words(name))) or bool(_UNLIT.search(name))
 
 
 def _names_flats(name: str) -> bool:
@@ -82,3 +98,17 @@ def _moves(frames: np.ndarray) -> bool:
     for axis in (0, 1):
         change -= change.mean(axis=axis, keepdims=True)
     return bool((change[1:, 1:] * change[:-1, :-1]).sum() > _MOVING * np.square(change).sum())
+
+
+def _is_unlit(frame: np.ndarray, views: np.ndarray, flats: Frames) -> bool:
+    """A mask has two values, a shadow is smooth, and a lit frame has the flats' pattern."""
+    frame, flat = frame.astype(np.float32), flats.read(0, 1)[0]
+    if flat.shape != frame.shape or len(np.unique(frame)) <= 2:
+        return False
+    shuffled = np.random.default_rng(0).permutation(frame.ravel())
+    near = max(np.abs(np.diff(frame, axis=axis)).mean() for axis in (0, 1) if frame.shape[axis] > 1)
+    return bool(
+        near > _ROUGH * np.abs(np.diff(shuffled)).mean()
+        and not np.corrcoef(frame.flat, flat.flat)[0, 1] > _LIKE_A_FLAT
+        and np.median(frame) < np.quantile(views, _SHADOWS)
+    )

@@ -11,6 +11,7 @@ import h5py
 
 from nearhit.checks.screening.unlit_files import holds_darks
 from nearhit.errors import NearhitError
+from nearhit.scans.frames import Frames
 from nearhit.scans.read import hdf5, hdf5_layout, tiff
 from nearhit.scans.read.angles import words_in
 from nearhit.scans.read.layout import NO_DARKS, Layout
@@ -30,6 +31,7 @@ def check(layout: Layout, source: ScanSource) -> None:
     named = [Path(name) for name in (source.path, source.flat_file_name) if name]
     stacks = [each.stack for each in (layout.projections, layout.flats, layout.darks) if each]
     used = [Path(name) for stack in stacks for name in stack.paths]
+    frames = layout.projections, layout.flats
     for path in named:
         if path.is_dir():
             found = tiff.unused_darks(path, used) or _beside(path, used)
@@ -38,7 +40,7 @@ def check(layout: Layout, source: ScanSource) -> None:
             if path.suffix.lower() not in tiff.SUFFIXES and not holds_the_zeros:
                 _check_datasets(path, layout.projections.stack.shape[1:], source)
             found = _beside(path, used)
-        if found := found or _among(layout.flats.stack.paths) or _unlit(path, used, layout):
+        if found := found or _among(layout.flats.stack.paths) or _unlit(path, used, *frames):
             raise _error(
                 source, found, "--dark-file-name with their TIFF or HDF5 file or TIFF folder"
             )
@@ -84,12 +86,12 @@ def _beside(path: Path, used: list[Path]) -> Path | None:
     return None
 
 
-def _unlit(path: Path, used: list[Path], layout: Layout) -> Path | None:
+def _unlit(path: Path, used: list[Path], projections: Frames, flats: Frames) -> Path | None:
     """Something in or beside `path` whose name only hints at darks, but whose frames are such."""
     folders = [each for each in (path, path.parent) if each.is_dir() and os.access(each, os.R_OK)]
     others = {other for folder in folders for other in folder.iterdir()} - {path, *used}
     others -= {file.parent for file in used}
-    return next((other for other in sorted(others) if holds_darks(other, layout.projections)), None)
+    return next((other for other in sorted(others) if holds_darks(other, projections, flats)), None)
 
 
 def _error(source: ScanSource, found: object, options: str) -> NearhitError:

@@ -171,9 +171,9 @@ def names_flats(word: str) -> bool:
 
 
 def series_under(path: Path) -> list[list[Path]]:
-    """Those of a file, or of a folder and its sub-folders."""
+    """Those of a file, or of a folder and its sub-folders. Opening a pipe would wait for ever."""
     places = [path, *_sub_folders(path)] if path.is_dir() else [path]
-    return _series([file for place in places for file in files_in(place)])
+    return _series([file for place in places for file in files_in(place) if file.is_file()])
 
 
 def may_hold_frames(path: Path) -> bool:
