@@ -1,6 +1,6 @@
 ---
 topic: Bugs
-summary: A band that can't follow its vertical shifts stops the run, if the rows beside it matter
+summary: A band keeps the rows beside it until its stripes, gaps and shifts have been dealt with
 ---
 
 # A shifted band's outer rows were made up
@@ -11,6 +11,20 @@ summary: A band that can't follow its vertical shifts stops the run, if the rows
 
 **Cause.** Stripes and gaps belong to the detector's rows, so such a band can't follow its image, and its edge is repeated.
 
-**Fix.** Nine views are read both ways. If the repeated rows change them by over 2%, beyond their noise, the run stops and names the remedies. Reading a margin through those corrections would avoid the stop, and was not built.
+**Fix.** Prepared frames keep as many spare rows on each side as the largest shift. Stripes and gaps are treated in those, and the last move drops the spare rows.
+A view's gaps are filled only in the rows that show the band, since the small solve knows no others. Drawing on the others doubled one error, to 11%.
+The check for gaps that hide the sample sees them where the shifts put them.
 
-**Test.** `test_a_band_whose_outer_rows_would_be_made_up_stops` in `tests/recon/test_options_together.py`.
+| 14 scans of 96 columns, against a steady, flawless one | Before | Now |
+|---|---|---|
+| Untilted, with stripes or a dead row | 3 refused, and one 5.2% off | 4 to 7% off |
+| Tilted, across a gap of three rows | 11.6% | 7.1% |
+| The other nine | 4 to 11% | the same, or up to 0.8 points less |
+
+Flawless scans are 4 to 5% off there, since the simulated pixels alias. A shift by part of a pixel now draws on the spare rows too, which a single row could not do.
+
+**What failed.** A stop where the repeated rows changed the views by over 2%. An independent review, run by a model, held it against the promise that all corrections combine.
+
+**Cost.** Stripe removal holds the spare rows in memory, and `plan` counts them.
+
+**Test.** `test_a_band_that_bobs_gives_the_whole_frames_slices` and its neighbours in `tests/recon/test_options_together.py`.

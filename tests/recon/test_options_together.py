@@ -6,7 +6,6 @@ import pytest
 from scipy.ndimage import gaussian_filter, laplace
 
 import nearhit
-from nearhit import NearhitError
 from nearhit.checks.instrument import corrected
 from nearhit.lamino.simulation.scan import Simulation, Simulator
 from nearhit.lamino.simulation.scan_file import write_scan
@@ -227,9 +226,6 @@ def bobbing(folder):
     return path, int(shifts[:, 1].argmax()), {"shifts_file": str(table)}
 
 
-REPEATS = pytest.mark.xfail(strict=True, raises=NearhitError, reason="its edge would repeat")
-
-
 @pytest.mark.parametrize(
     ("rows", "options", "among"),
     [
@@ -237,7 +233,7 @@ REPEATS = pytest.mark.xfail(strict=True, raises=NearhitError, reason="its edge w
         ((20, 21), PAGANIN, slice(20, 21)),
         ((42, 48), {}, slice(42, 48)),
         ((10, 20), {"binning": 1, "flip": "up-down"}, slice(14, 19)),
-        pytest.param((16, 32), {"remove_stripe_method": "ti"}, slice(16, 32), marks=REPEATS),
+        ((16, 32), {"remove_stripe_method": "ti"}, slice(16, 32)),
     ],
 )
 def test_a_bands_vertical_shifts_bring_in_the_rows_beside_it(tmp_path, rows, options, among):
@@ -246,13 +242,30 @@ def test_a_bands_vertical_shifts_bring_in_the_rows_beside_it(tmp_path, rows, opt
     assert distance(band, prepared(path, view, **options, **table)[among]) < 0.01
 
 
-def test_a_band_whose_outer_rows_would_be_made_up_stops(tmp_path):
-    path, view, table = bobbing(tmp_path)
-    with pytest.raises(NearhitError, match=r"partly made up.*all rows"):
-        prepared(path, view, start_row=12, end_row=36, remove_stripe_method="ti", **table)
-
-
-def test_a_band_that_bobs_gives_the_whole_frames_slices(tmp_path):
+@pytest.mark.parametrize(
+    ("flaw", "light", "given", "limit"),
+    [
+        (np.s_[:, :], 1, {}, 0.01),
+        (np.s_[::3, 30::9], 0.9, {"remove_stripe_method": "ti"}, 0.01),
+        (np.s_[22:40, 60:70], 0, {}, 0.05),  # either fill is 5% from the truth
+    ],
+    ids=["clean", "stripes", "gap"],
+)
+def test_a_band_that_bobs_gives_the_whole_frames_slices(tmp_path, flaw, light, given, limit):
     path, _, options = bobbing(tmp_path)
-    band = solve(path, start_row=20, end_row=28, nodes=2, reconstruction_type="fbp", **options)
-    assert distance(band, solve(path, reconstruction_type="fbp", **options)[20:28]) < 0.01
+    with h5py.File(path, "a") as file:
+        for name in ("data",) if light else ("data", "data_white"):
+            frames = file["exchange"][name][()]
+            frames[:, *flaw] = light * frames[:, *flaw]
+            file["exchange"][name][...] = frames
+    options |= given | {"reconstruction_type": "fbp"}
+    band = solve(path, start_row=20, end_row=28, nodes=2, **options)
+    assert distance(band, solve(path, **options)[20:28]) < limit
+
+
+def test_a_single_row_follows_a_shift_by_part_of_a_pixel(tmp_path):
+    shifts = np.random.default_rng(0).uniform(-3, 3, STILL.shape) * [0, 1]
+    np.savetxt(table := tmp_path / "shifts.txt", shifts)
+    path, view = write(tmp_path, views(48, 1, shifts, radius=0)), abs(shifts[:, 1] - 0.5).argmin()
+    row = prepared(path, view, start_row=20, end_row=21, shifts_file=str(table))
+    assert distance(row, prepared(path, view, shifts_file=str(table))[20:21]) < 0.03

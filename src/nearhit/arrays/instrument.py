@@ -29,7 +29,7 @@ class Frames:
     def __init__(self, frames: ArrayLike, geometry: Geometry, chain: Chain | None = None) -> None:
         self._frames = finite_array("frames", frames, geometry.frames_shape, "[angle, row, col]")
         self.geometry, self.chain = geometry, chain or Chain()
-        self.raw_pixels = math.prod(geometry.detector)
+        self.detector, self.raw_pixels = geometry.detector, math.prod(geometry.detector)
 
     def read(self, batch: slice) -> np.ndarray:
         frames = np.require(self._frames[batch], np.float32, ["C", "A"])

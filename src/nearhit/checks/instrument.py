@@ -1,7 +1,5 @@
 """What the options and the files say about the instrument: its shifts, and phase retrieval."""
 
-from functools import partial
-
 import numpy as np
 from msgspec.structs import replace
 
@@ -12,17 +10,11 @@ from nearhit.errors import NearhitError
 from nearhit.scans.corrections import Corrections
 from nearhit.scans.listed_shifts import flip_signs, given_shifts
 from nearhit.scans.phase_filter import phase_filter
-from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.scan import Scan
 from nearhit.scans.source import ScanSource
 from nearhit.scans.translations import Unsettled, declared_shifts
 from nearhit.stages.chain import MOST_SHIFT
 from nearhit.stages.shifts import DECIMALS
-
-_SOME_VIEWS = 9
-_HARMLESS = 0.02  # of the views
-_SURE = 4  # standard errors
-_FEW = 0.01  # of the pixels: so few dead ones are only interpolated, wherever they fall
 
 
 def corrected(
@@ -61,18 +53,6 @@ def corrected(
         _check_size(
             scan, shifts, scan.projections.stack.shape[1] if followed else scan.unbinned_height
         )
-        reach = round(np.abs(shifts[:, 1]).max() / scan.source.bin_factor)
-        if reach and not followed and scan.unbinned_height < scan.projections.stack.shape[1]:
-            fault = (
-                "with stripe removal or detector gaps the chosen rows can't follow the shifts, so "
-                f"the {reach} at each end are partly made up"
-            )
-            if checks and _needs_rows_beside(scan, shifts):
-                raise NearhitError(
-                    f"{fault}. Solve all rows, or choose that many more, pass --no-checks and "
-                    "discard their slices"
-                )
-            notes.append(f"{fault}; choose that many more")
         table = tuple(map(tuple, shifts.round(DECIMALS).tolist()))
         corrections = replace(corrections, shifts=table, followed=followed)
     changed = replace(corrections, phase_length=length, notes=(*corrections.notes, *notes))
@@ -94,35 +74,9 @@ def as_listed(source: ScanSource, flips: tuple[bool, bool], shifts: np.ndarray) 
 
 
 def _rows_to_follow(scan: Scan, shifts: np.ndarray) -> tuple[int, ...]:
-    """A band follows its image, unless stripes or gaps must stay in their own rows."""
-    rows = _whole_rows(scan, shifts)
+    rows = np.rint(shifts[:, 1] / scan.source.bin_factor).clip(-1e6, 1e6).astype(int)
     is_band = scan.unbinned_height < scan.projections.stack.shape[1]
-    if not (is_band and rows.any()) or scan.source.remove_stripe_method != "none":
-        return ()
-    missing = Preparer(scan.source, scan.references()).missing(scan.read_raw(0, 1)[0])
-    return () if (missing & ~missing.all(axis=0)).mean() > _FEW else tuple(rows.tolist())
-
-
-def _whole_rows(scan: Scan, shifts: np.ndarray) -> np.ndarray:
-    return np.asarray(np.rint(shifts[:, 1] / scan.source.bin_factor).clip(-1e6, 1e6), int)
-
-
-def _needs_rows_beside(scan: Scan, shifts: np.ndarray) -> bool:
-    """Whether repeating a band's outer rows in their place changes its views beyond their noise."""
-    rows, corrections = _whole_rows(scan, shifts), scan.source.corrections or Corrections()
-    following = scan.with_corrections(replace(corrections, followed=tuple(rows.tolist())))
-    table = tuple((0.0, float(row * scan.source.bin_factor)) for row in rows)
-    readers = []
-    for each in scan, following:
-        moved = each.with_corrections(replace(each.source.corrections or corrections, shifts=table))
-        readers.append(partial(Preparer(moved.source, moved.references()).view, moved))
-    harm = chance = whole = 0.0
-    for view in np.argsort(rows)[np.linspace(0, len(rows) - 1, _SOME_VIEWS).astype(int)].tolist():
-        made_up, true = (read(view) for read in readers)
-        error = made_up - true
-        shared = (error[:, 2:] * error[:, :-2]).sum(axis=0)  # columns don't share their noise
-        harm, chance, whole = harm + shared.sum(), chance + shared @ shared, whole + (true**2).sum()
-    return bool(harm - _SURE * np.sqrt(chance) > _HARMLESS**2 * whole)
+    return tuple(rows.tolist()) if is_band and rows.any() else ()
 
 
 def _check_size(scan: Scan, shifts: np.ndarray, rows: int) -> None:

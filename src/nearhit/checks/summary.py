@@ -31,7 +31,7 @@ def summarise(scan: Scan) -> dict[str, Any]:
     preparer = Preparer(scan.source, scan.references())
     picks = np.unique(np.linspace(0, len(scan.angles) - 1, _SAMPLED_PROJECTIONS).astype(int))
     prepared = [preparer.prepare(scan.read_raw(at, at + 1), at) for at in picks.tolist()]
-    frames = np.concatenate([frame for frame, _ in prepared])
+    frames = np.concatenate([preparer.in_band(frame) for frame, _ in prepared])
     stack = scan.projections.stack
     return {
         "format": scan.layout.format,

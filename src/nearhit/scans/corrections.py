@@ -47,6 +47,11 @@ class Corrections(msgspec.Struct, frozen=True):
     followed: tuple[int, ...] = ()
     """If a band of rows follows the image: by how many binned rows of each of the `shifts`."""
 
+    @property
+    def spare_rows(self) -> int:
+        """The binned rows that prepared frames keep on each side of a band, for its shifts."""
+        return max(map(abs, self.followed), default=0)
+
     def dropped(self, kind: Kind) -> list[int]:
         return [frame.index for frame in self.left_out if frame.kind == kind]
 

@@ -75,7 +75,7 @@ def two_flats(scan: Scan, preparer: Preparer) -> list[np.ndarray] | None:
         flipped = tuple(axis for axis, flip in enumerate(scan.layout.flips, 1) if flip)
         with suppress(NearhitError):  # a flat that screening has let pass may still be blank
             raw = np.flip(replace(scan.flats, rows=scan.rows_read).read(0, 2), flipped)
-            return [preparer.prepare(flat[None], 0)[0] for flat in raw]
+            return [preparer.in_band(preparer.prepare(flat[None], 0)[0]) for flat in raw]
     return None
 
 

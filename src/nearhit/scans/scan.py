@@ -91,7 +91,7 @@ class Scan:
         """The chosen rows, and the whole bins beside them that a filter or a shift draws on."""
         rows, factor = self._rows, self.source.bin_factor
         bins = Paganin(self._phase_length() / factor).reach
-        bins += max(map(abs, self._corrections.followed), default=0)
+        bins += self._corrections.spare_rows
         spare = rows.start, self.projections.stack.shape[1] - rows.stop
         before, after = (factor * min(bins, count // factor) for count in spare)
         return range(rows.start - before, rows.stop + after)

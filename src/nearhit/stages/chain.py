@@ -13,7 +13,7 @@ from numpy.typing import ArrayLike
 
 from nearhit.stages.phase import Paganin
 from nearhit.stages.roll import Roll
-from nearhit.stages.shifts import Shifts
+from nearhit.stages.shifts import Shifts, Trim
 
 MOST_SHIFT = 1 / 4
 """Of the frame. Beyond this, too much of a placed view would be made up."""
@@ -72,6 +72,10 @@ class Chain:
         if not np.any(shifts):
             return replace(self, moves=())
         return replace(self, moves=(Shifts(np.asarray(shifts, np.float64)),))
+
+    def trimmed(self, rows: int) -> "Chain":
+        """The same chain, which then drops so many rows at each end."""
+        return replace(self, moves=(*self.moves, Trim(rows))) if rows else self
 
     def rolled(self, axis: float, roll: float) -> "Chain":
         """The same chain, ending with the turn that undoes a roll in radians."""

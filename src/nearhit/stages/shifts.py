@@ -33,6 +33,22 @@ class Shifts:
         return 4 * rows * columns + 16 * strip_size(_period(rows), _period(columns))
 
 
+@dataclass(frozen=True)
+class Trim:
+    """Drops the rows at both ends that were read only for shifts to draw on."""
+
+    rows: int
+
+    def apply(self, frames: np.ndarray, first: int = 0) -> np.ndarray:
+        return frames[:, self.rows : frames.shape[1] - self.rows].copy()
+
+    def revert(self, frames: np.ndarray, first: int = 0) -> np.ndarray:
+        return np.pad(frames, ((0, 0), (self.rows, self.rows), (0, 0)), "edge")
+
+    def memory(self, rows: int, columns: int) -> int:
+        return 8 * rows * columns
+
+
 def moved(frames: np.ndarray, shifts: np.ndarray) -> np.ndarray:
     """Each frame moved by its shift. What enters at an edge repeats the nearest pixel.
 

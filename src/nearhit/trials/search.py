@@ -189,7 +189,7 @@ class _Projections:
         self._held: np.ndarray | None = None
         if (method := scan.source.remove_stripe_method) == "none":
             return
-        shape = (len(scan.angles), scan.height, scan.width)
+        shape = (len(scan.angles), scan.height + 2 * self._preparer.spare_rows, scan.width)
         if 4 * math.prod(shape) > memory:
             raise NearhitError(
                 f"removing stripes for a trial needs {4e-9 * math.prod(shape):.3g} GB of memory; "
@@ -197,7 +197,7 @@ class _Projections:
             )
         held = np.empty(shape, np.float32)
         parallel_map(lambda i: np.copyto(held[i], self._frame(i)), range(len(held)), pool)
-        rows = [held[:, row : row + 1] for row in range(scan.height)]
+        rows = [held[:, row : row + 1] for row in range(shape[1])]
         parallel_map(lambda row: remove_stripes(method, row, scan.angles), rows, pool)
         self._held = held
 

@@ -36,7 +36,7 @@ class _Views:
     def __init__(self) -> None:
         shape = len(_GEOMETRY.angles), _GEOMETRY.height, _GEOMETRY.width
         self._frames = np.random.default_rng(0).random(shape, np.float32)
-        self.raw_pixels = self._frames[0].size
+        self.detector, self.raw_pixels = shape[1:], self._frames[0].size
 
     def read(self, batch: slice) -> np.ndarray:
         return self._frames[batch]

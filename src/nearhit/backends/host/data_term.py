@@ -31,6 +31,10 @@ class Views(Protocol):
     def raw_pixels(self) -> int:
         """How many pixels it reads to make one frame."""
 
+    @property
+    def detector(self) -> tuple[int, int]:
+        """The rows and columns of a frame as it is read."""
+
     def read(self, batch: slice) -> np.ndarray:
         """These frames `[angle, row, col]`, as the detector lies. Each is read so only once."""
 
@@ -54,7 +58,6 @@ class DataTerm:
         self._backend, self._distrusted, self._fbp = backend, distrusted, None
         self.fitted_beam: ViewMeans | None = None
         self._margin: margin.Coarse | None = None
-        self._detector = backend.geometry.height, backend.geometry.width  # of frames as read
         if direct:
             from nearhit.lamino.operators.fbp import Fbp  # SciPy is slow to import
 
@@ -80,7 +83,7 @@ class DataTerm:
                 )
             self.fitted_beam = self._margin.steady
 
-        each = 8 * g.planes * g.padded_width + bool(clean) * 4 * math.prod(self._detector)
+        each = 8 * g.planes * g.padded_width + bool(clean) * 4 * math.prod(views.detector)
         cuts = backend.store.windows(length(mine), each)
         cleaned = self._cleaned(views, clean, cuts).bands(read=True, write=False) if clean else None
         self._route = route = self._choose_route(cuts)
@@ -150,7 +153,7 @@ class DataTerm:
     ) -> Stack:
         """This node's projections as `[row, angle, column]`, after `clean`."""
         g, stacks = self._backend.geometry, self._backend.planes.stacks
-        angles, (height, width) = self._backend.local.partition.angles, self._detector
+        angles, (height, width) = self._backend.local.partition.angles, views.detector
         held = stacks.new("projections", height, angles, cuts, (width,), np.float32)
 
         def store(batch: slice, out: np.ndarray) -> None:

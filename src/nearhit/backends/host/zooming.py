@@ -38,7 +38,7 @@ class _Changed:
 
     def __init__(self, views: Views, first: int, change: Callable[[np.ndarray, int], np.ndarray]):
         self._views, self._first, self._change = views, first, change
-        self.raw_pixels, self.read = views.raw_pixels, views.read
+        self.raw_pixels, self.detector, self.read = views.raw_pixels, views.detector, views.read
 
     def upright(self, frames: np.ndarray, span: slice) -> np.ndarray:
         numbered = enumerate(self._views.upright(frames, span), span.start)
@@ -68,7 +68,6 @@ class CoarseTerm(DataTerm):
         self._shadows, exterior = shadows, shadows.exterior
         self.views = _Changed(whole, shadows.angles.start, lambda frame, _: exterior.shrink(frame))
         super().__init__(backend, distrusted=self.views.distrust(backend.geometry, distrusted))
-        self._detector = exterior.whole.height, exterior.whole.width
 
     def cast(self) -> None:
         """Collective."""
@@ -137,7 +136,6 @@ class FineTerm(DataTerm):
 
             self.views.read = read
         super().__init__(backend, distrusted=self.views.distrust(backend.geometry, distrusted))
-        self._detector = exterior.whole.height, exterior.whole.width
 
     def _pad(self, frames: np.ndarray, span: slice) -> np.ndarray:
         shadows, exterior, out = self._shadows, self._shadows.exterior, np.empty_like(frames)

@@ -19,6 +19,7 @@ _ITERATIONS, _TV_WEIGHT = 40, 1.0
 class _Views:
     def __init__(self, frames: np.ndarray) -> None:
         self._frames, self.raw_pixels = frames, math.prod(frames.shape[1:])
+        self.detector = frames.shape[1], frames.shape[2]
 
     def read(self, batch: slice) -> np.ndarray:
         return self._frames[batch]

@@ -227,7 +227,7 @@ class MemoryNeeds:
             first_misses=bool(solves) * g.planes * rows * first,
             usual_misses=int(solves * (_USUAL_MISSES if cached else 1) * g.planes * rows * usual),
             spectra=spectra,
-            frames=stripes * angles * 4 * g.height * g.width,
+            frames=stripes * angles * 4 * (g.height + instrument.more_rows) * g.width,
             fill=bool(solves) * (g.refilled * 4 * rows * g.nz * g.n + in_gaps),
             saves=nodes > 1 and solves > 0,
             cached=cached,

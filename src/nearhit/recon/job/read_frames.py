@@ -34,7 +34,7 @@ class ReadFrames(msgspec.Struct, frozen=True, omit_defaults=True):
             return None
         corrections = spec.source.corrections or Corrections()
         left_out = tuple(corrections.dropped("projection"))
-        reach = max(map(abs, corrections.followed), default=0)
+        reach = corrections.spare_rows
         return cls(used.hex(), left_out, spec.left_out_content, spec.change_times, reach)
 
     def are_in(self, scan: Scan) -> bool:

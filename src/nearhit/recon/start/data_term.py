@@ -35,6 +35,7 @@ class _Projections:
         self.angles = backend.local.angles
         self._spec, self._geometry = spec, (g := spec.problem.geometry)
         self.raw_pixels = preparer.raw_pixels or g.height * g.width * spec.source.bin_factor**2
+        self.detector = g.height + 2 * preparer.spare_rows, g.width
         self._chain = spec.chain
         self.repaired: dict[int, int] = {}
         self.content: list[np.ndarray] = []
@@ -57,21 +58,23 @@ class _Projections:
     def solve_for_gaps(self) -> None:
         """Collective. From now on, wide gaps are filled from what other views saw."""
         backend, g = self._backend, self._geometry
-        corners = corners_to_fill(g)
-        gaps = Gaps(self._missing([0]), corners)
+        corners, followed = corners_to_fill(g), self._preparer.followed
+        gaps = Gaps(self._missing([0]), corners, followed)
         if gaps.has_blocks:  # the shadow of something opaque may be one, until it moves
-            gaps = Gaps(self._missing(spread_views(g)) | gaps.lines, corners)
+            gaps = Gaps(self._missing(spread_views(g)) | gaps.lines, corners, followed)
         if gaps.wide or corners is not None:
             with backend.timer.timed("margin"):
                 pool, beam = backend.planes.pool, self._spec.known_beam
                 self._gaps = gaps, gaps.solve(g, self, self.angles, backend.team, pool, beam)
         if gaps.thick and self._spec.request.checks:
-            gaps.check(g, self._sample(), self._spec.source.path)
+            sample = self._sample()
+            for each in gaps.in_band():
+                if each.thick:
+                    each.check(g, sample, self._spec.source.path)
 
     def _missing(self, views: Iterable[int]) -> np.ndarray:
         """Collective. The pixels that measured nothing in any of these views."""
-        g = self._geometry
-        measured = np.zeros((g.height, g.width), np.uint8)
+        measured = np.zeros(self.detector, np.uint8)
         for view in views:
             if self.angles.start <= view < self.angles.stop:
                 measured |= ~self._preparer.missing(self._frames.read_raw(view, view + 1)[0])
@@ -85,11 +88,11 @@ class _Projections:
         backend, g = self._backend, self._geometry
         if self._gaps:
             return sample_in_solve(g, self._gaps[1])
-        total = np.zeros((g.height, g.width), np.float32)
+        total = np.zeros(self.detector, np.float32)
         for view in np.subtract(spread_views(g), self.angles.start).tolist():
             if 0 <= view < length(self.angles):
                 total += self._prepare(slice(view, view + 1))[0][0]
-        return sample_in_views(backend.team.allreduce(total))
+        return sample_in_views(self._preparer.in_band(backend.team.allreduce(total)))
 
     def __getitem__(self, index: int) -> np.ndarray:
         frames, _ = self._prepare(slice(index, index + 1))

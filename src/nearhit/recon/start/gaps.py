@@ -14,7 +14,7 @@ from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.solver import margin
 from nearhit.lamino.solver.beam_fit import KnownBeam
-from nearhit.scans.corrections import numbered
+from nearhit.scans.corrections import Corrections, numbered
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.prepare.repair import fill_across
 from nearhit.scans.scan import Scan
@@ -25,6 +25,7 @@ _EFFORT = margin.Effort(columns=96, most_layers=32, views=47, iterations=60, rea
 _WIDE_EFFORT = _EFFORT._replace(columns=64)
 _FINE = 128  # columns
 _WHOLE_LINE = 0.9
+_MOST_VIEWS = np.linspace(0.05, 0.95, 19)  # quantiles
 _THICK = 3  # pixels
 _AIR, _SURE = 0.1, 6  # of the peak, and standard errors
 _MOST_UNSEEN = 0.07  # of the columns
@@ -35,9 +36,15 @@ _SMALL_DISC, _SMALL_SHARE = 16, 0.16  # pixels, and widths: this much does no ha
 class Gaps:
     """The rows, columns and blocks of the prepared frames that measured (almost) nothing."""
 
-    def __init__(self, missing: np.ndarray, corners: np.ndarray | None = None) -> None:
-        """`corners` are those of `corners_to_fill`, in the upright frame."""
-        self.corners = corners
+    def __init__(
+        self, missing: np.ndarray, corners: np.ndarray | None = None, followed: tuple[int, ...] = ()
+    ) -> None:
+        """`corners` are those of `corners_to_fill`, in the upright frame.
+
+        The frames of a band that has `followed` its shifts have spare rows.
+        """
+        self.corners, self._missing, self._followed = corners, missing, followed
+        self._spare = Corrections(followed=followed).spare_rows
         self.rows, self.columns = (missing.mean(axis=axis) > _WHOLE_LINE for axis in (1, 0))
         self.lines = self.rows[:, None] | self.columns
         self._blocks = _thick(missing & ~self.lines)
@@ -46,6 +53,15 @@ class Gaps:
         inner = self.has_blocks and _between(~missing) | _between(~missing.T).T
         self._filled = self._blocks & inner
         self.mask = self.lines | self._filled
+
+    def in_band(self) -> list["Gaps"]:
+        """As they lie in the chosen rows, in all but the few views that have moved furthest."""
+        moves = np.unique(np.quantile(self._followed or 0, _MOST_VIEWS, method="nearest"))
+        return [Gaps(self._missing[self._band(move)]) for move in moves.tolist()]
+
+    def _band(self, move: int) -> slice:
+        """The rows that show the chosen ones, once their image has moved so far."""
+        return slice(self._spare + move, len(self.rows) - self._spare + move)
 
     @cached_property
     def wide(self) -> bool:
@@ -74,7 +90,7 @@ class Gaps:
     ) -> margin.Coarse:
         """Collective, like `margin.solve_coarse`."""
         effort = _WIDE_EFFORT if geometry.wide else _EFFORT._replace(reach=0)
-        missing = self.placed_mask(Chain().rolled(geometry.axis, geometry.roll))  # on average
+        missing = self._on_average(geometry)
         beam = beam and beam._replace(asks=False)  # the fit to the filled views does
         return margin.solve_coarse(
             geometry, projections, angles, group, pool, effort, missing, beam
@@ -86,9 +102,14 @@ class Gaps:
         missing = chain.place(filled, view)[0]
         return missing if self.corners is None else np.where(self.corners, np.float32(1), missing)
 
+    def _on_average(self, geometry: Geometry) -> np.ndarray:
+        return self.placed_mask(Chain().trimmed(self._spare).rolled(geometry.axis, geometry.roll))
+
     def ever_filled(self, geometry: Geometry, shifts: np.ndarray) -> np.ndarray:
         """The pixels of a placed frame that may be filled, under any of these shifts."""
-        mask = self.placed_mask(Chain().rolled(geometry.axis, geometry.roll)) > 0.5
+        mask = self._on_average(geometry) > 0.5
+        if self._spare:  # a gap beside the band may reach any of its rows
+            return np.ones_like(mask)
         if not shifts.any():
             return mask
         from scipy.ndimage import maximum_filter  # slow to import, and seldom needed
@@ -124,13 +145,15 @@ class Gaps:
             return
         for view, frame in enumerate(frames, angles.start):
             [shadow] = chain.on_detector(margin.shadow(coarse, geometry.angles[view])[None], view)
-            misfit = frame - shadow
-            if self._filled.any():
-                misfit[self._filled] = np.nan
-                fill_across(misfit, *np.nonzero(self._filled))
-            _bridge(misfit, self.rows)
+            band = self._band(self._followed[view] if self._followed else 0)
+            band = slice(None) if self.rows[band].all() else band  # only there is the shadow known
+            misfit = frame[band] - shadow[band]
+            if (filled := self._filled[band]).any():
+                misfit[filled] = np.nan
+                fill_across(misfit, *np.nonzero(filled))
+            _bridge(misfit, self.rows[band])
             _bridge(misfit.T, self.columns)
-            np.copyto(frame, shadow + misfit, where=self.mask)
+            np.copyto(frame[band], shadow[band] + misfit, where=self.mask[band])
 
     def check(self, geometry: Geometry, sample: np.ndarray, path: str) -> None:
         """Stop if a gap hides a part of the `sample`'s pixels that no other view makes up for."""
@@ -172,7 +195,7 @@ class Gaps:
 
 def wide_share(scan: Scan, preparer: Preparer) -> float:
     """How much of the detector the nodes may fill. They also look at other views than the first."""
-    gaps = Gaps(preparer.missing(scan.read_raw(0, 1)[0]))
+    gaps = Gaps(preparer.missing(scan.read_raw(0, 1)[0]), None, preparer.followed)
     return float(gaps.mask.mean()) if gaps.wide else 0.0
 
 

@@ -43,10 +43,8 @@ def chain_for(source: ScanSource, shifts: ShiftTable = ()) -> Chain:
             area = Paganin(corrections.phase_length / source.bin_factor).area * source.bin_factor**2
             filters = [HalfCount(area), *filters, AboveZero()]
         filters.append(MinusLog())
-    left = np.divide(shifts or corrections.shifts, source.bin_factor)
-    if corrections.followed:
-        left[:, 1] -= corrections.followed
-    return Chain(tuple(filters)).shifted(left)
+    moves = np.divide(shifts or corrections.shifts, source.bin_factor)
+    return Chain(tuple(filters)).shifted(moves).trimmed(corrections.spare_rows)
 
 
 def is_averaged(source: ScanSource) -> bool:
@@ -59,7 +57,7 @@ def rows_beside(source: ScanSource) -> int:
     if (source.start_row, source.end_row) == (0, -1) or not (corrections := source.corrections):
         return 0
     reach = Paganin(corrections.phase_length / source.bin_factor).reach
-    return 2 * (reach + max(map(abs, corrections.followed), default=0))
+    return 2 * (reach + corrections.spare_rows)
 
 
 def rows_mixed(source: ScanSource) -> int:
@@ -85,6 +83,7 @@ class Preparer:
         self._factor = source.bin_factor
         self._take_log = source.normalised != "attenuation"
         self._corrections = source.corrections or Corrections()
+        self.followed, self.spare_rows = self._corrections.followed, self._corrections.spare_rows
         self._beam = np.array(self._corrections.beam, np.float32)
         self._lit, (start, stop) = slice(*references.lit), references.chosen
         ends = (row and (row - self._lit.start) // self._factor for row in (start, stop))
@@ -118,17 +117,18 @@ class Preparer:
     def prepare(self, raw: np.ndarray, first: int | None = None) -> tuple[np.ndarray, int]:
         """Attenuation as float32 `[angle, row, col]`, and how many raw pixels were repaired.
 
-        The pixels are still the detector's own: `chain.place` moves them.
+        The pixels are still the detector's own: `chain.place` moves them, and drops `spare_rows`.
         `first` is the number of `raw[0]` among the scan's projections. Only a scan whose beam
         changes needs it, and error messages.
         """
         if len(self._beam) and first is None:
             raise ValueError("this scan's beam changes, so `first` is needed")
         count, rows, columns = (raw := raw[:, self._lit]).shape
-        height = len(range(rows // self._factor)[self._chosen])
-        out = np.empty((count, height, columns // self._factor), np.float32)
+        kept = self._kept(rows // self._factor)
+        out = np.empty((count, len(kept), columns // self._factor), np.float32)
         step = max(1, _PIXELS_AT_ONCE // (rows * columns))
-        scratch = np.empty((step, rows, columns), np.float32) if height < rows else None
+        is_whole = len(kept) == rows and not self.spare_rows
+        scratch = None if is_whole else np.empty((step, rows, columns), np.float32)
         repaired = 0
         for start in range(0, count, step):
             batch, target = raw[start : start + step], out[start : start + step]
@@ -139,14 +139,17 @@ class Preparer:
             except BlankFrame as blank:
                 raise self._blank(None if first is None else first + start + blank.index) from None
             if (frames := self.chain.attenuation(frames, (first or 0) + start)) is not target:
-                self._cut(frames, (first or 0) + start, target)
+                frames.take(kept, 1, target, "clip")
         return out, repaired
 
-    def _cut(self, frames: np.ndarray, first: int, out: np.ndarray) -> None:
-        """The chosen rows of each frame, or those to which their image has moved."""
-        rows, followed = np.arange(frames.shape[1])[self._chosen], self._corrections.followed
-        for view, (frame, target) in enumerate(zip(frames, out, strict=True), first):
-            frame.take(rows + (followed[view] if followed else 0), 0, target, "clip")
+    def _kept(self, rows: int) -> np.ndarray:
+        """Among so many binned rows, the chosen and the spare ones. The outermost may repeat."""
+        chosen, spare = range(rows)[self._chosen], self.spare_rows
+        return np.arange(chosen.start - spare, chosen.stop + spare).clip(0, rows - 1)
+
+    def in_band(self, prepared: np.ndarray) -> np.ndarray:
+        """Frames or a frame without the `spare_rows`, and still unshifted."""
+        return prepared[..., self.spare_rows : prepared.shape[-2] - self.spare_rows, :]
 
     def view(self, frames: RawFrames, index: int, chain: Chain | None = None) -> np.ndarray:
         """One projection, read and passed through the whole chain, or placed by another."""
@@ -160,7 +163,8 @@ class Preparer:
             marked |= equal_to(raw, value)
         if self._dead is not None:
             marked |= self._dead
-        return binned(marked[None].astype(np.float32), self._factor)[0, self._chosen] > 0.5
+        shares = binned(marked[None].astype(np.float32), self._factor)[0]
+        return np.asarray(shares[self._kept(len(shares))] > 0.5)
 
     def _correct(self, raw: np.ndarray, out: np.ndarray, first: int) -> None:
         with np.errstate(all="ignore"):
