@@ -1,5 +1,6 @@
 """One BLAS thread while nearhit's own threads use the cores, as in a worker."""
 
+import os
 import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -8,6 +9,10 @@ from contextlib import ExitStack, contextmanager
 from threadpoolctl import threadpool_limits
 
 _lock, _limit, _users = threading.Lock(), ExitStack(), 0
+# A child keeps the count of threads that it lacks, and so the limit, which only they could lift.
+os.register_at_fork(
+    before=_lock.acquire, after_in_parent=_lock.release, after_in_child=_lock.release
+)
 
 
 @contextmanager

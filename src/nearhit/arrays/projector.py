@@ -4,7 +4,7 @@ import math
 from collections.abc import Callable, Iterator
 from concurrent.futures import Executor
 from contextlib import contextmanager
-from functools import cached_property, partial
+from functools import partial
 from types import EllipsisType
 from typing import Any
 
@@ -22,6 +22,7 @@ from nearhit.lamino.operators import spectra
 from nearhit.lamino.operators.planes import Planes
 from nearhit.lamino.operators.ztransform import ZTransform
 from nearhit.lamino.scratch import scratch
+from nearhit.once import cached_property
 from nearhit.parallel import parallel_map, split, threads_of
 from nearhit.spans import length
 

@@ -1,7 +1,6 @@
 """The engine's `Backend` on one node's cores."""
 
 from concurrent.futures import ThreadPoolExecutor
-from functools import cached_property
 from weakref import WeakSet
 
 import numpy as np
@@ -12,6 +11,7 @@ from nearhit.backends.cpu.misses import Misses
 from nearhit.backends.cpu.passes import Cached, Exact, Stepper
 from nearhit.backends.host.backend import HostBackend
 from nearhit.engine.backend import Step
+from nearhit.once import cached_property
 from nearhit.team.stacks import Stack
 
 

@@ -26,7 +26,6 @@ opposite, weighting the data alone joins each pair into one whole view, and the 
 
 import math
 from concurrent.futures import Executor
-from functools import cached_property
 from typing import Any
 
 import numpy as np
@@ -45,6 +44,7 @@ from nearhit.lamino.operators.spectra import (
     row_frequencies,
 )
 from nearhit.lamino.scratch import release, scratch
+from nearhit.once import cached_property
 from nearhit.parallel import with_help
 
 _SYMMETRY_PIXELS = 2e-3  # how far a point n pixels from the axis may be from its mirror image

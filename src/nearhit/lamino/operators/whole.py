@@ -2,7 +2,6 @@
 
 from collections.abc import Callable, Iterable
 from concurrent.futures import Executor
-from functools import cached_property
 
 import numpy as np
 
@@ -10,6 +9,7 @@ from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.operators.planes import Planes
 from nearhit.lamino.operators.spectra import from_spectra, to_spectra
 from nearhit.lamino.operators.ztransform import ZTransform
+from nearhit.once import cached_property
 from nearhit.parallel import parallel_map
 
 _ROWS_PER_TASK = 8

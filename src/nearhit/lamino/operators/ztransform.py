@@ -6,13 +6,13 @@ The geometry spaces the frequencies `kv` so that this is a plain FFT.
 """
 
 import math
-from functools import cached_property
 
 import numpy as np
 
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.operators.realdft import RealDft
 from nearhit.lamino.operators.spectra import plane_scales, row_frequencies
+from nearhit.once import cached_property
 
 
 def z_matrix(geometry: Geometry, planes: int) -> np.ndarray:

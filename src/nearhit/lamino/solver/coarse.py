@@ -11,13 +11,14 @@ import math
 import operator
 from concurrent.futures import Executor
 from dataclasses import dataclass
-from functools import cached_property, reduce
+from functools import reduce
 
 import numpy as np
 
 from nearhit.errors import NearhitError
 from nearhit.lamino.solver import _coarse
 from nearhit.lamino.solver.momentum import momentum
+from nearhit.once import cached_property
 from nearhit.parallel import parallel_map
 
 _LANES = 16  # layers in a vector
