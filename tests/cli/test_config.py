@@ -107,6 +107,7 @@ def test_the_command_line_wins(asked):
         ("cluster = 'c'\nout-on-nodes = true", "--memory 1G"),
         ("flat-file-name = 'f.h5'\nbright-ratio = 2", "--normalised transmission"),
         ("normalised = 'transmission'", "--flat-file-name f.h5"),
+        ("angle-units = 'radians'", "--angle-step 1"),
         ("flat-path = 'a/b'", "--flat-file-name f.tif"),
         ("angles-file = 'a.txt'\nangle-units = 'radians'", "--angle-step 1"),
         ("angles-file = 'a.txt'\nangle-units = 'radians'\nskip-angles = 3", "--angles-path a/b"),

@@ -35,6 +35,8 @@ def displaced(typed: Given, file: Given) -> set[str]:
             names.add(name)
     if "angles" in typed or names & file.keys() & set(_ANGLES) - typed.keys():
         names |= {"angle_units", "skip_angles"}  # they describe the angles that have given way
+    if "angle_step" in typed.keys() - file.keys():
+        names.add("angle_units")  # a step is in degrees, whatever the scan's own angles are in
     if named_format(str(typed.get("out", ""))):
         names.add("save_format")
     kept = {name: value for name, value in file.items() if name not in names}
