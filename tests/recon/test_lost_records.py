@@ -161,6 +161,28 @@ def test_so_it_does_if_it_then_loses_its_registry(solve, wanted, tmp_path):
     assert os.listdir(after) == ["v.h5"]
 
 
+def test_a_job_resumes_in_a_copy_of_its_whole_project_and_in_the_original(solve, wanted, tmp_path):
+    (original := tmp_path / "original").mkdir()
+    saved = stop_after(solve, 10, out=original / "v.h5")
+    copy = shutil.copytree(original, tmp_path / "copy")
+    for project in copy, original:
+        assert list(project.glob(".*.partial/*"))
+        assert solve(out=project / "v.h5").resumed_from[-1] >= saved
+        assert distance(read(project / "v.h5"), wanted) < 1e-5
+        assert os.listdir(project) == ["v.h5"]
+
+
+@pytest.mark.parametrize("verb", ["cancel", "collect"])
+def test_ending_a_job_in_a_moved_project_leaves_no_draft(solve, tmp_path, verb):
+    (before := tmp_path / "before").mkdir()
+    stop_after(solve, 10, out=before / "v.h5", iterations=220)
+    work = before.rename(tmp_path / "after") / "v.h5.work"
+    [job] = list_jobs(Cluster.open(work).registry)
+    out = ("--out", tmp_path / "w.h5") if verb == "collect" else ()
+    subprocess.run(command("jobs", verb, work, job, *out), check=True)
+    assert not list(work.parent.glob(".*.partial"))
+
+
 def test_cancelling_in_a_copy_leaves_the_original_whole(solve, tmp_path):
     stop_after(solve, 10)
     copy = shutil.copytree(work := tmp_path / "v.h5.work", tmp_path / "copy")

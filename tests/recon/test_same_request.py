@@ -2,7 +2,7 @@
 
 import os
 import shutil
-from contextlib import ExitStack
+from contextlib import ExitStack, nullcontext
 from unittest.mock import Mock
 
 import h5py
@@ -14,13 +14,17 @@ from msgspec.structs import replace
 from nearhit.checks.screening.screen import screen
 from nearhit.cluster.handle import Cluster
 from nearhit.engine.problem import Problem
+from nearhit.errors import NearhitError
 from nearhit.lamino import geometry
+from nearhit.recon.command import decisions
 from nearhit.recon.command.make_job import make_job
-from nearhit.recon.command.same_request import Asked, is_volume_of
+from nearhit.recon.command.new_job import Laps, NewJob
+from nearhit.recon.command.same_request import Asked, is_volume_of, named
 from nearhit.recon.job import identity
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.initial import given_initial
 from nearhit.recon.job.options import Options
+from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.job.spec import JobSpec, Settled
 from nearhit.scans import open_scan
 from nearhit.scans import scan as scans
@@ -287,6 +291,32 @@ def test_flats_that_were_dated_since_have_the_scan_read_again(cluster, command, 
         assert (
             is_volume_of(volume, later.opened, first.options, first.spec.identity, None) == is_same
         )
+
+
+def test_a_finished_volume_whose_flats_were_never_dated_is_still_asked_for(cluster, command):
+    first = command()
+    first.spec = named(first.spec, first.job)
+    (ledger := Ledger(cluster.registry, first.store())).set_status(None, "done")
+    wanted = command().asked.resuming(first.job, ledger.read())
+    assert not decisions.superseded(first.spec.volumes, wanted.volumes)
+
+
+@pytest.mark.parametrize("cluster", ["small"], indirect=True)
+@pytest.mark.parametrize("kind", ["data", "data_white"])
+def test_rows_that_only_the_phase_filter_reads_count(cluster, command, tmp_path, kind):
+    first = command(**(band := PHASE | {"start_row": 8, "end_row": 16}))
+    new = NewJob(first.opened, ScanStamp(first.opened), first.options, Laps(0), None)
+    new.begin()
+    first.spec = first.asked.placed(new.outcome(), first.job)
+    record = Ledger(cluster.registry, first.store()).read()
+    with h5py.File(path := shutil.copy("scan.h5", tmp_path), "a") as file:
+        file["exchange"][kind][:, 7] //= 2
+    volume = Mock(parameters=first.spec.volumes[0].parameters, pixel_size=first.opened.pixel_size)
+    for later, is_same in (command(**band), True), (command(**band, path=path), False):
+        found = is_volume_of(volume, later.opened, first.options, first.spec.identity, None)
+        assert found == is_same
+        with nullcontext() if is_same else pytest.raises(NearhitError, match="rows beside"):
+            later.asked.resuming(first.job, record)
 
 
 def test_a_resumed_run_keeps_its_survey_and_its_corrections(cluster, command):

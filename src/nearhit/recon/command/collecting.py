@@ -27,7 +27,7 @@ from nearhit.recon.command.run import Run
 from nearhit.recon.command.serving import Relay
 from nearhit.recon.job import identity, migration
 from nearhit.recon.job.findings import Findings
-from nearhit.recon.job.home import is_a_copy
+from nearhit.recon.job.home import is_a_copy, moved_along
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.records import JobRecords, Orders, Settings
 from nearhit.recon.job.run_report import RunReport
@@ -181,7 +181,8 @@ def _finish(
         assert report
         run.conclude(report, relay)
     if not is_a_copy(cluster, stored, record.run):
-        endings.abandon_drafts(cluster, stored.volumes, record.run)
+        drafts = [*stored.volumes, *moved_along(cluster, stored)]
+        endings.abandon_drafts(cluster, drafts, record.run)
     report.notices += [*spec.notices, *(spec.source.corrections or Corrections()).describe()]
     report.notices += run.saves_out_of_reach()
     found_shifts.deliver(report, spec, options)

@@ -12,6 +12,7 @@ from nearhit.cluster.membership.member import Member
 from nearhit.errors import NearhitError
 from nearhit.recon.command import (
     exact_choice,
+    rows_beside,
 )
 from nearhit.recon.command.early_reading import EarlyReading
 from nearhit.recon.command.make_job import make_job
@@ -117,6 +118,7 @@ class NewJob:
             )
             self._laps.end("screen")
             _, spec = make_job(scan.source, scan, self._options, self.identity)
+            spec = rows_beside.labelled(spec, scan)
             self._laps.end("survey")
         if self._options.slices:
             check_thickness(spec.problem.geometry)

@@ -16,10 +16,10 @@ from msgspec.structs import replace
 
 from nearhit.cluster.handle import Cluster
 from nearhit.errors import NearhitError
+from nearhit.recon.command import rows_beside
 from nearhit.recon.command.few_views import with_shades
 from nearhit.recon.job import migration
 from nearhit.recon.job.findings import Findings
-from nearhit.recon.job.home import is_a_copy
 from nearhit.recon.job.identity import job_id, outputs, request_digest
 from nearhit.recon.job.migration import OldJob, read_spec
 from nearhit.recon.job.options import Options
@@ -69,6 +69,8 @@ def is_volume_of(
     if labels.get("coarse_voxel") and not (options.approximate_region or "release" in labels):
         return False  # 0.4.0 approximated a region unasked, and without a notice
     if labels.get("initial") != identity.options.get("initial") or _is_redated(labels, scan):
+        return False
+    if rows_beside.differ(labels, scan):
         return False
     read = msgspec.convert(labels.get(LABEL), ReadFrames | None)
     return not read or read.change_times == change_times(scan) or bool(read.are_in(scan))
@@ -130,15 +132,17 @@ class Asked:
             spec = with_shades(spec, self.scan)
         if _is_redated(spec.volumes[0].parameters, self.scan):
             spec = replace(spec, read_by="")  # so that it is held against a new reading
-        return self.placed(spec, job)
+        # The finished volumes of a release that dated no flats are still the ones asked for.
+        is_dated = record.status != "done" or _DATES in spec.volumes[0].parameters
+        return self.placed(spec, job, is_dated)
 
-    def placed(self, spec: JobSpec, job: str) -> JobSpec:
+    def placed(self, spec: JobSpec, job: str, is_dated: bool = True) -> JobSpec:
         """With all that a later command may change: where the files lie, and the pixel size."""
         source, volumes = replace(self.scan.source, corrections=spec.source.corrections), []
         size = {"pixel_size": source.pixel_size} if source.pixel_size else {}
         for volume, (path, kind) in zip(spec.volumes, outputs(self._options), strict=True):
             labels = {name: v for name, v in volume.parameters.items() if name != "pixel_size"}
-            labels[_DATES] = _flat_dates(self.scan)
+            labels |= {_DATES: _flat_dates(self.scan)} if is_dated else {}
             volume = replace(volume, pixel_size=self.scan.pixel_size, parameters=labels | size)
             volume = replace(volume, path=path, format=kind, overwrite=self._options.overwrite)
             volumes.append(volume if spec.out_on_nodes else in_place_of_the_present(volume))
@@ -156,7 +160,7 @@ class Asked:
         return (
             stored.identity.options == self._identity.options
             and replace(stored.source, corrections=None) == self.scan.source
-            and self._has_same_outputs(stored, record)
+            and self._has_same_outputs(stored)
             and stored.scan_stamp != self._stamp
             and not Findings(self._registry, record.run).samples.get()
         )
@@ -177,7 +181,7 @@ class Asked:
     def _compare(self, job: str, record: JobRecord) -> str | None:
         stored = read_spec(encoded := Ledger(self._registry, job).spec())
         old = self._old_job(encoded, record) if stored.format < migration.WITH_IDENTITY else None
-        if not self._has_same_outputs(stored, record):
+        if not self._has_same_outputs(stored):
             return OTHER
         if not (old.is_this_commands(job, record) if old else self._is_alike(stored, record)):
             return OTHER
@@ -192,14 +196,14 @@ class Asked:
     def _old_job(self, encoded: bytes, record: JobRecord) -> OldJob:
         return OldJob(encoded, self._registry, record.run, self.scan, self._options, self._identity)
 
-    def _has_same_outputs(self, stored: JobSpec, record: JobRecord) -> bool:
-        """They may have moved with the work folder, or be mounted elsewhere on this machine."""
+    def _has_same_outputs(self, stored: JobSpec) -> bool:
+        """They may have been moved, copied or mounted elsewhere, with the work folder."""
         theirs, ours = migration.stored_outputs(stored, self._options), outputs(self._options)
         if theirs == ours or self._options.cluster or not stored.home:
             return theirs == ours
         theirs = [(os.path.relpath(path, stored.home), kind) for path, kind in theirs]
         ours = [(os.path.relpath(path, self._home), kind) for path, kind in ours]
-        return theirs == ours and not is_a_copy(self._cluster, stored, record.run)
+        return theirs == ours
 
     def _is_alike(self, stored: JobSpec, record: JobRecord) -> bool:
         """Apart from the two options that `_compare` names to the user."""
@@ -216,6 +220,11 @@ class Asked:
 
     def _check_not_rewritten(self, stored: JobSpec, record: JobRecord) -> None:
         """A large scan counts by its files' sizes and dates, which can be put back."""
+        if rows_beside.differ(stored.volumes[0].parameters, self.scan):
+            raise NearhitError(
+                f"{self.scan.source.path} has other rows beside the chosen ones than when this job "
+                "began to draw on them; give the earlier scan, or pass --restart to begin again"
+            )
         goes_by_dates = self.scan.is_large and stored.identity.files == self._identity.files
         may_differ = goes_by_dates and stored.change_times != self._change_times
         if may_differ and self._has_frames_of(stored, record) is False:

@@ -1,11 +1,15 @@
 """Telling a cluster's folder that was copied from one that was moved."""
 
+import os
 from pathlib import Path
+
+from msgspec.structs import replace
 
 from nearhit.cluster import cluster_folder, last_user
 from nearhit.cluster.handle import Cluster, Member
 from nearhit.errors import NearhitError
 from nearhit.recon.job.spec import JobSpec
+from nearhit.scans.volumes.spec import VolumeSpec
 from nearhit.state.ledger import Ledger, job_of
 
 
@@ -20,6 +24,15 @@ def is_a_copy(cluster: Cluster, spec: JobSpec, run: str) -> bool:
     homes = {Path(node.data_dir).parent.parent for node in cluster.members()}
     homes = {Path(spec.home)} if spec.home else homes
     return any(_another_needs(cluster, home, run) for home in homes)
+
+
+def moved_along(cluster: Cluster, spec: JobSpec) -> list[VolumeSpec]:
+    """The gathered volumes, where they lie if they were moved or copied with the folder."""
+    if not (spec.home and cluster.folder) or Path(spec.home) == cluster.folder:
+        return []
+    ways = (os.path.relpath(volume.path, spec.home) for volume in spec.gathered)
+    paths = (os.path.normpath(cluster.folder / way) for way in ways)
+    return [replace(volume, path=path) for volume, path in zip(spec.gathered, paths, strict=True)]
 
 
 def taken_over(cluster: Cluster, place: Path, run: str) -> bool:

@@ -10,7 +10,13 @@ from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local_disks
 from nearhit.cluster.membership import control
 from nearhit.cluster.registry.base import RegistryUnavailable
-from nearhit.recon.job.home import has_own_nodes, is_a_copy, served_another, taken_over
+from nearhit.recon.job.home import (
+    has_own_nodes,
+    is_a_copy,
+    moved_along,
+    served_another,
+    taken_over,
+)
 from nearhit.recon.job.migration import read_spec
 from nearhit.recon.job.records import JobRecords
 from nearhit.recon.queue.admission import Queue
@@ -60,7 +66,7 @@ def cancel(cluster: Cluster, job: str, run: str | None = None) -> None:
         delete_in_folder(cluster, run)  # the saves may be what fills the registry's disk
     release(cluster, job, run)
     if not in_a_copy:
-        abandon_drafts(cluster, spec.gathered, run)
+        abandon_drafts(cluster, [*spec.gathered, *moved_along(cluster, spec)], run)
     if is_whole_job and not in_a_copy:
         end_rivals(cluster, spec.gathered, run, Recall(cluster, job, solving_nodes(cluster)).runs)
 
