@@ -8,6 +8,8 @@ import signal
 import subprocess
 from collections import Counter
 from contextlib import ExitStack
+from functools import partial
+from unittest import mock
 
 import msgspec
 import numpy as np
@@ -22,7 +24,7 @@ from nearhit.lamino.geometry import make_geometry
 from nearhit.recon.command import earlier_work, late_disks, watching
 from nearhit.recon.job.migration import read_spec
 from nearhit.recon.job.records import JobRecords, Progress
-from nearhit.recon.queue import endings
+from nearhit.recon.queue import endings, lost_runs
 from nearhit.recon.queue.admission import Queue, Ticket
 from nearhit.recon.queue.capacity import needs_of, team_for
 from nearhit.recon.queue.lost_finish import note_if_finished
@@ -31,6 +33,7 @@ from nearhit.recon.worker.team import Team
 from nearhit.scans.volumes import staging
 from nearhit.state.ledger import Ledger, job_of, list_jobs
 from nearhit.state.records import Receipt
+from nearhit.state.saves.recall import Recall
 from tests.cluster.rig import up_names
 from tests.recon.jobs import TILT, command, start_recon, wait_for
 
@@ -208,6 +211,11 @@ def lose_a_job_that_has_saved_30(scan, nodes, gate):
     return words
 
 
+def same_as_lost(nodes):
+    options = {"lamino_angle": TILT, "slices": 16, "iterations": 60, "save_every": 10, "nodes": 2}
+    return options | {"out": nodes.folder / "v.h5", "cluster": nodes.cluster.spec, "no_cache": True}
+
+
 @pytest.mark.parametrize("then", ["rerun", "wait", "cancel"])
 def test_late_nodes_bring_the_save_of_a_job_that_the_registry_lost(scan, nodes, gate, then):
     words = lose_a_job_that_has_saved_30(scan, nodes, gate)
@@ -256,19 +264,61 @@ def test_a_late_save_is_taken_though_only_its_run_used_the_cache(
     assert not [*nodes.folder.glob(".*.partial")]
 
 
-def test_a_command_that_finds_a_further_save_does_not_stop_a_waiting_one(scan, nodes, gate):
+def test_a_command_that_finds_a_further_save_does_not_stop_a_waiting_one(
+    scan, nodes, gate, monkeypatch
+):
+    def bring_the_save_and_a_command(progress):
+        if progress.saved_iteration == 10 and not second:
+            nodes.start("ab")
+            second.append(nodes.recon(scan, *words))
+            wait_for(lambda: nodes.saved() == 30, "the further save", 40)
+            assert nodes.record().status == "running"
+            gate.open()
+
+    words, second = lose_a_job_that_has_saved_30(scan, nodes, gate), []
+    monkeypatch.setattr(late_disks.LateDisks, "go_over", lambda *_: False)
+    with gate.shut(15):
+        nodes.start("cd")
+        nearhit.reconstruct(scan, progress=bring_the_save_and_a_command, **same_as_lost(nodes))
+    said = second[0].communicate(timeout=120)[0]
+    assert second[0].returncode == 0, said
+
+
+def test_a_restart_is_not_undone_once_its_command_has_left(scan, nodes, gate):
     words = lose_a_job_that_has_saved_30(scan, nodes, gate)
     with gate.shut(15):
         nodes.start("cd")
-        first = nodes.recon(scan, *words, "--restart")  # so it leaves that save alone
+        first = nodes.recon(scan, *words, "--restart")
         wait_for(lambda: nodes.saved() == 10, "the others to begin again")
+        first.kill()
+        run = nodes.record().run
         nodes.start("ab")
-        second = nodes.recon(scan, *words)
-        wait_for(lambda: nodes.saved() == 30, "the further save", 40)
-        assert nodes.record().status == "running"
-    for each in first, second:
-        said = each.communicate(timeout=120)[0]
-        assert each.returncode == 0, said
+        spec = read_spec(Ledger(nodes.cluster.registry, job := job_of(run)).spec())
+        lost_runs.go_over(nodes.cluster, job, partial(lost_runs.review_without_scan, spec))
+        assert nodes.record().run == run
+        nearhit.reconstruct(scan, progress=lambda _: gate.open(), **same_as_lost(nodes))
+    assert nodes.record().run == run
+    wait_for(lambda: not nodes.copies(), "both runs' saves to go", 40)
+
+
+def test_a_job_outlasts_the_lone_holder_of_the_save_that_it_has_gone_over_to(scan, nodes, gate):
+    def bring_one_holder(progress):
+        if progress.saved_iteration == 10 and not brought:
+            brought.append(nodes.start("a"))
+
+    def adopt_and_crash(*words, adopt=Recall.adopt, **more):
+        nodes.stop("a", signal.SIGKILL)
+        record = adopt(*words, **more)
+        assert record.saved.iteration == 30 and lost_runs.is_whole(nodes.cluster, record)
+        gate.open()
+        return record
+
+    lose_a_job_that_has_saved_30(scan, nodes, gate)
+    brought = []
+    with gate.shut(15), mock.patch.object(Recall, "adopt", adopt_and_crash):
+        nodes.start("cd")
+        report = nearhit.reconstruct(scan, progress=bring_one_holder, **same_as_lost(nodes))
+    assert 30 in report.resumed_from
 
 
 @pytest.mark.parametrize("fault", ["", "it read the scan wrongly"])
@@ -283,11 +333,9 @@ def test_an_earlier_releases_late_save_is_taken_if_sound(scan, nodes, gate, monk
     monkeypatch.setattr(late_disks, "version", lambda _: "a later one")
     if fault:
         monkeypatch.setattr(earlier_work, "_fault", lambda *_: fault)
-    options = {"lamino_angle": TILT, "slices": 16, "iterations": 60, "save_every": 10, "nodes": 2}
-    options |= {"out": nodes.folder / "v.h5", "cluster": nodes.cluster.spec, "no_cache": True}
     with gate.shut(15):
         nodes.start("cd")
-        report = nearhit.reconstruct(scan, progress=bring_the_save, **options)
+        report = nearhit.reconstruct(scan, progress=bring_the_save, **same_as_lost(nodes))
     assert (30 in report.resumed_from) == (not fault)
     assert fault in "".join(report.notices)
 
@@ -363,6 +411,23 @@ def test_a_job_that_has_left_all_its_parts_since_the_backup_is_done(scan, nodes,
     said = (recon := nodes.recon(scan, *words)).communicate(timeout=120)[0]
     assert recon.returncode == 0, said
     assert len(written) == 2 and parts() == written
+
+
+def test_a_finished_jobs_parts_are_reported_where_their_folder_has_moved(scan, nodes, gate):
+    words = "--iterations", 10, "--out-on-nodes"
+    nodes.start("a")
+    with gate.shut(5):
+        recon = nodes.recon(scan, *words)
+        wait_for(lambda: nodes.record() and nodes.progress().iteration, "an iteration")
+        recon.kill()
+    wait_for(lambda: nodes.record().status == "done", "the end")
+    nodes.stop("a")
+    moved = (nodes.folder / "disks/a").rename(nodes.folder / "moved")
+    nodes.start("a", "--data-dir", moved)
+    said = (recon := nodes.recon(scan, *words)).communicate(timeout=120)[0]
+    assert recon.returncode == 0 and f"a:{moved}/volumes" in said, said
+    cancel = command("jobs", "cancel", nodes.cluster.spec, job_of(nodes.record().run))
+    assert "had finished" in subprocess.check_output(cancel, text=True)
 
 
 def test_a_finished_job_is_done_though_the_backup_predates_its_first_save(scan, nodes, gate):

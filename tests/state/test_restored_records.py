@@ -301,6 +301,20 @@ def test_a_lost_run_is_ahead_of_a_new_one_unless_the_user_began_again(rig, end):
     assert [each.run for each in later] == [lost] * (end == "done")
 
 
+def test_a_restart_gives_up_an_unseen_run_of_any_epoch_but_not_one_that_follows_it(rig):
+    for _ in range(3):
+        savers = rig.new_epoch()
+    rig.save(savers, 50)
+    rig.ledger.delete()
+    assert not recall(rig).later_runs(rig.ledger.create(b"spec", restart=True))
+    restore = back_up(rig)
+    discard(rig, JOB)
+    following = rig.ledger.create(b"spec", restart=True).run
+    rig.save(rig.new_epoch(), 5)
+    restore()
+    assert [each.run for each in recall(rig).later_runs(rig.ledger.read())] == [following]
+
+
 @pytest.mark.parametrize("has_alias", [True, False])
 def test_another_copys_receipts_explain_its_save_too(rig, has_alias):
     if (run := rig.ledger.read().run) and has_alias:

@@ -114,9 +114,12 @@ def cancel(cluster: _Place, job: _Job) -> None:
     """End a job and delete its saved state."""
     from nearhit.cluster.handle import Cluster
     from nearhit.recon.queue import endings
+    from nearhit.state.ledger import Ledger
 
     endings.cancel(handle := Cluster.open(cluster), job)
-    print(f"cancelled {job}")
+    record = Ledger(handle.registry, job).read()
+    has_finished = record and record.status == "done"
+    print(f"job {job} had finished, and its volume stays" if has_finished else f"cancelled {job}")
     if left := endings.delete_saves_of_down_nodes(handle, job):
         print("These nodes are down. Unless they return, delete their saves yourself:")
         print(*left, sep="\n")

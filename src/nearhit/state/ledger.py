@@ -30,7 +30,10 @@ _RETRY_SECONDS = 0.1
 _ENDED_RUNS = 100
 _LOST = "the registry had lost this job's save"
 ALIAS = "alias"
-_FINDINGS = ("settled", "examined", "content", "exact", ALIAS)
+FOLLOWS = "follows"
+"""The job's last few runs that had ended when this one began."""
+_FOLLOWED_RUNS = 10
+_FINDINGS = ("settled", "examined", "content", "exact", ALIAS, FOLLOWS)
 """The findings without which a save can't be found or used."""
 
 
@@ -114,6 +117,7 @@ class Ledger:
         overwrites: Sequence[str] = (),
         copies: int | None = None,
         resumed: JobRecord | None = None,
+        restart: bool = False,
     ) -> JobRecord:
         """Store `spec` and mark the job running. An unfinished job keeps its epoch and its save.
 
@@ -127,6 +131,10 @@ class Ledger:
             if not record.needs_state:  # the next epoch fences the earlier run's workers
                 new = JobRecord(run, epoch=record.epoch + 1, ended=_with_its_run(record))
                 record = replace(new, follows_a_finish=record.status == "done")
+            if record.run == run:
+                record = replace(record, is_restarted=restart)
+                if followed := " ".join(record.ended[-_FOLLOWED_RUNS:]):
+                    self._registry.swap(finding_key(run, FOLLOWS), 0, followed.encode())
             replaced = sorted({*record.overwrites, *overwrites} - {record.run})
             record = replace(record, copies=copies or record.copies)
             return replace(record, status="running", message="", overwrites=replaced)

@@ -113,6 +113,8 @@ class JobRecord(msgspec.Struct, frozen=True):
     """The number that a command last asked for."""
     follows_a_finish: bool = False
     """Whether the run before this one finished, and so was not given up."""
+    is_restarted: bool = False
+    """Whether the run began with `--restart`, which also gave up those that only disks know."""
     has_own_spec: bool = False
     """Whether its specification is stored under the run's name, as that of a lost run is."""
     displaced: list[str] = []

@@ -124,4 +124,7 @@ def _report_of(found: Found, job_records: JobRecords) -> RunReport | None:
     report = job_records.report(record).peek()
     if not spec.out_on_nodes:
         return report or migration.report_without_figures(found.job, spec, record)
+    if report:
+        report.volumes = list(map(found.disks.locate, report.volumes))
+        report.doubts = {found.disks.locate(part): why for part, why in report.doubts.items()}
     return None if report and found.disks.missing_parts(report.volumes) else report

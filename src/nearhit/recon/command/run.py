@@ -172,6 +172,7 @@ class Run:
             self._overwritten(),
             self._options.copies,
             self._resumed,
+            self._options.restart,
         )
         self._run = self._resumed.run if self._resumed else ""
         has_gone_over = self._follow(record)
@@ -210,7 +211,7 @@ class Run:
 
     def _ask_late_disks(self, record: JobRecord) -> None:
         self._late_asked_at = awake()
-        if self._late and not self._options.restart and self._late.go_over(record):
+        if self._late and self._late.go_over(record):
             self._follow(self._ledger.read())
 
     def _follow(self, record: JobRecord | None) -> bool:

@@ -62,7 +62,9 @@ def go_over(cluster: Cluster, job: str, review: Review) -> None:
     record = disks.catch_up(record)
     for lost in sorted(disks.later_runs(record), key=lambda each: -disks.furthest(each.run)):
         spec = review(disks, lost) if _is_ahead(cluster, lost) else None
-        if not (spec and _is_ahead(cluster, lost)):  # a review can take long
+        if spec:  # or the crash of a lone holder would stop the job
+            disks.restore_copies(lost)
+        if not (spec and _is_ahead(cluster, lost)):  # both can take long
             continue
         if not _fits(cluster, as_solved(cluster.registry, spec, record), record):
             continue

@@ -8,11 +8,13 @@ A job that goes on while some disks are away can leave several saves. The furthe
 
 from collections import Counter
 from contextlib import suppress
+from pathlib import Path
 
 from msgspec.structs import replace
 
 from nearhit import waits
 from nearhit.cluster.handle import Cluster, Member
+from nearhit.errors import NearhitError
 from nearhit.parallel import parallel_map
 from nearhit.state.disks import protocol
 from nearhit.state.disks.holdings import holdings
@@ -20,9 +22,10 @@ from nearhit.state.disks.peers import CONNECT_SECONDS, FAN_OUT, Peers
 from nearhit.state.disks.protocol import Holdings
 from nearhit.state.disks.store import handoff_store
 from nearhit.state.errors import Fenced, SaveDelayed
-from nearhit.state.ledger import ALIAS, Ledger, job_of, may_delete
-from nearhit.state.records import JobRecord, Receipt, Saved
-from nearhit.state.saves.placement import disk_of
+from nearhit.state.ledger import ALIAS, FOLLOWS, Ledger, job_of, may_delete
+from nearhit.state.records import JobRecord, Receipt, Saved, by_pack
+from nearhit.state.saves.copies import Copies
+from nearhit.state.saves.placement import Placement, disk_of
 from nearhit.state.saves.receipts import opened, sealed
 from nearhit.state.saves.upkeep import available, is_on_two_disks
 
@@ -51,6 +54,14 @@ class Recall:
     @property
     def other_jobs(self) -> set[str]:
         return {job for held in self._held for job in held.other_jobs}
+
+    def locate(self, part: str) -> str:
+        """A `NODE:PATH` as it is now, since that node's data folder may have been moved."""
+        node, _, path = part.partition(":")
+        there = held.parts if (held := self.by_node.get(node)) else []
+        return next(
+            (f"{node}:{each}" for each in there if Path(each).name == Path(path).name), part
+        )
 
     def missing_parts(self, parts: list[str]) -> list[str]:
         """Those of the `NODE:PATH`s whose node answered without them."""
@@ -131,14 +142,16 @@ class Recall:
         for run in self.runs:
             is_known = record and (run == record.run or may_delete(run, record))
             receipt = None if is_known else self._newest(run)
-            if receipt and (not record or self._was_lost(run, receipt.saved, record)):
+            if receipt and (not record or self._was_lost(run, receipt, record)):
                 saved = receipt.saved
                 found.append(JobRecord(run, saved.epoch, saved=saved, has_own_spec=True))
         return sorted(found, key=lambda each: -each.epoch)
 
-    def _was_lost(self, run: str, saved: Saved, record: JobRecord) -> bool:
+    def _was_lost(self, run: str, receipt: Receipt, record: JobRecord) -> bool:
         """It began after `record` was written, or is ahead of a run that began without it."""
-        if saved.epoch > record.epoch:
+        if record.is_restarted:  # the epochs of a run that it gave up unseen may be the later
+            return record.run.encode() in receipt.findings.get(FOLLOWS, b"").split()
+        if (saved := receipt.saved).epoch > record.epoch:
             return True
         is_after_a_cancel = bool(record.ended) and not record.follows_a_finish
         is_forgotten = saved.epoch <= self._ledger.forgotten_epoch()
@@ -156,6 +169,16 @@ class Recall:
         """So that one of the `later_runs` can be judged before it is adopted."""
         if receipt := self._newest(run):
             self._ledger.restore_findings(run, receipt)
+
+    def restore_copies(self, lost: JobRecord) -> None:
+        """Give the save of one of the `later_runs` those that it lacks, if the disks can."""
+        saved = lost.saved
+        assert saved
+        peers = Peers(self._cluster.secret, lost.run, max(saved.epoch, self._last_epoch))
+        placement = Placement(map(disk_of, self._members), saved.copies)
+        copies = Copies(peers, placement, self._cluster.folder)
+        with suppress(OSError, NearhitError):
+            copies.ensure(by_pack([*copies.manifest(saved).tiles, saved.manifest]), verify=False)
 
     def adopt(self, run: str, record: JobRecord | None, goes_on: bool = False) -> JobRecord:
         """Make one of the `later_runs` the job's, in place of `record`'s."""
