@@ -23,7 +23,7 @@ from nearhit.engine.payoff import ALWAYS_CACHE_VARIABLE
 from nearhit.lamino.geometry import make_geometry
 from nearhit.recon.command import earlier_work, late_disks, watching
 from nearhit.recon.job.migration import read_spec
-from nearhit.recon.job.records import JobRecords, Progress
+from nearhit.recon.job.records import JobRecords, Orders, Progress, Settings
 from nearhit.recon.queue import endings, lost_runs
 from nearhit.recon.queue.admission import Queue, Ticket
 from nearhit.recon.queue.capacity import needs_of, team_for
@@ -39,10 +39,6 @@ from tests.recon.jobs import TILT, command, start_recon, wait_for
 
 SMALL = "--memory", "128M"
 ENDLESS = "--no-cache", "--iterations", 10000
-
-
-class Overlooked(Exception):
-    """The disks hold work that the job does not use."""
 
 
 class Nodes:
@@ -386,31 +382,32 @@ def restore_a_backup_from_before_the_end(scan, nodes, gate, words):
     backup.rename(registry / "records")
 
 
-def restore_a_backup_from_before_the_first_save(scan, nodes, gate, *words):
-    """The scan has been archived since."""
+def restore_a_backup_from_before_the_first_save(scan, nodes, gate, *words, its_scan="archived"):
     words += "--save-every", 5, "--iterations", 10
     restore_a_backup_from_before_the_end(own := shutil.copy(scan, nodes.folder), nodes, gate, words)
-    os.remove(own)
+    if its_scan == "archived":
+        os.remove(own)
     record = nodes.record()
     JobRecords(nodes.cluster.registry, job := job_of(record.run)).progress.post(Progress(job, 10))
     older = msgspec.json.encode(replace(record, saved=None, saves=[], epoch=0, team=b""))
     assert nodes.cluster.registry.swap(f"ledger/{job_of(record.run)}", record.version, older)
 
 
-def test_a_job_that_has_left_all_its_parts_since_the_backup_is_done(scan, nodes, gate):
-    def parts():
-        return {part: part.read_bytes() for part in nodes.folder.glob("disks/*/volumes/*/*.h5")}
+def parts_on(nodes):
+    return {part: part.read_bytes() for part in nodes.folder.glob("disks/*/volumes/*/*.h5")}
 
+
+def test_a_job_that_has_left_all_its_parts_since_the_backup_is_done(scan, nodes, gate):
     words = "--save-every", 5, "--iterations", 10, "--out-on-nodes"
     restore_a_backup_from_before_the_end(scan, nodes, gate, words)
-    written = parts()
+    written = parts_on(nodes)
     nodes.start("a")
     assert note_if_finished(nodes.cluster, nodes.record()).status == "running"
     nodes.start("b")
     wait_for(lambda: nodes.record().status == "done", "the nodes to notice", 60)
     said = (recon := nodes.recon(scan, *words)).communicate(timeout=120)[0]
     assert recon.returncode == 0, said
-    assert len(written) == 2 and parts() == written
+    assert len(written) == 2 and parts_on(nodes) == written
 
 
 def test_a_finished_jobs_parts_are_reported_where_their_folder_has_moved(scan, nodes, gate):
@@ -436,14 +433,23 @@ def test_a_finished_job_is_done_though_the_backup_predates_its_first_save(scan, 
     wait_for(lambda: nodes.record().status == "done", "the node to notice", 60)
 
 
-@pytest.mark.xfail(strict=True, raises=Overlooked, reason="the new team may be replacing them")
-def test_and_though_it_has_begun_again_before_the_last_of_its_parts_comes(scan, nodes, gate):
-    restore_a_backup_from_before_the_first_save(scan, nodes, gate, "--out-on-nodes")
-    nodes.start("a")
-    wait_for(lambda: nodes.record().team, "a team")
-    nodes.start("b")
-    if note_if_finished(nodes.cluster, nodes.record()).status != "done":
-        raise Overlooked
+@pytest.mark.parametrize("its_scan", ["archived", "there"])
+def test_and_though_it_has_begun_again_before_the_last_of_its_parts_comes(
+    scan, nodes, gate, its_scan
+):
+    restore_a_backup_from_before_the_first_save(
+        scan, nodes, gate, "--out-on-nodes", its_scan=its_scan
+    )
+    written = parts_on(nodes)
+    job_records = JobRecords(nodes.cluster.registry, job_of(nodes.record().run))
+    job_records.orders.post(Orders(Settings(save_every=5)))
+    with gate.shut(7):
+        nodes.start("a" if its_scan == "archived" else "ac")
+        wait_for(lambda: nodes.record().team if its_scan == "archived" else nodes.saved(), "it")
+        nodes.start("b")
+        wait_for(lambda: nodes.record().status == "done", "the nodes to notice", 60)
+    report = job_records.report(nodes.record()).peek()
+    assert len(report.volumes) == 2 and parts_on(nodes) == written
 
 
 @pytest.mark.parametrize("first", ["nodes", "command"])

@@ -289,11 +289,11 @@ class Ledger:
 
         return self._change(update)
 
-    def note_finished(self, run: str, epoch: int) -> JobRecord:
-        """That epoch has made the volumes. But a later one may be replacing them by now."""
+    def note_finished(self, run: str, epoch: int, last: int) -> JobRecord:
+        """That epoch has made the volumes. But one after the `last` may be replacing them."""
 
         def update(record: JobRecord) -> JobRecord:
-            is_due = record.run == run and record.needs_state and record.epoch <= epoch
+            is_due = record.run == run and record.needs_state and record.epoch <= last
             return replace(record, epoch=epoch, status="done", message="") if is_due else record
 
         return self._change(update)

@@ -40,6 +40,14 @@ class _Note(msgspec.Struct, frozen=True):
     """Their epoch's, once all of its nodes keep their parts."""
     rows: tuple[int, int] = (0, 0)
     """How many they hold, and how many the volume has. Noted once they have their names."""
+    pixel_size: float | None = None
+    """As they have it. A later command may ask for another."""
+
+
+def pixel_sizes(disks: dict[str, Holdings], run: str, epoch: int) -> set[float | None]:
+    stored = (each for held in disks.values() for each in held.part_notes)
+    notes = (msgspec.json.decode(each, type=_Note) for each in stored)
+    return {note.pixel_size for note in notes if (note.run, note.epoch) == (run, epoch)}
 
 
 def of_whole_volume(disks: dict[str, Holdings], run: str, epoch: int) -> list[str]:
@@ -78,7 +86,12 @@ class Parts:
 
     @contextmanager
     def naming(
-        self, run: str, epoch: int, names: list[str], rows: tuple[int, int] = (0, 0)
+        self,
+        run: str,
+        epoch: int,
+        names: list[str],
+        rows: tuple[int, int] = (0, 0),
+        pixel_size: float | None = None,
     ) -> Iterator[None]:
         """For the block in which this epoch's drafts take these names."""
         with self._locked():
@@ -86,7 +99,7 @@ class Parts:
             create_once(path, msgspec.json.encode(note))
             yield
             with suppress(OSError):  # only a restored registry needs it
-                self._rewrite(path, replace(note, rows=rows))
+                self._rewrite(path, replace(note, rows=rows, pixel_size=pixel_size))
             self._delete(self._draft_note(run, epoch))
 
     def keep(self, run: str, epoch: int, report: bytes) -> None:

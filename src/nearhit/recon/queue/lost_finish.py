@@ -26,18 +26,44 @@ def note_if_finished(cluster: Cluster, record: JobRecord) -> JobRecord:
         return record
     spec = as_solved(cluster.registry, read_spec(job_records.ledger.spec(record)), record)
     if spec.out_on_nodes:
-        epoch, report = _from_parts(cluster, spec, record)
+        disks = Recall(cluster, job, solving_nodes(cluster))
+        epoch = max(record.epoch, _last_to_write(disks, record.run))
+        report = _from_parts(spec, record, disks, epoch)
     elif all(staging.is_published(volume, record.run) for volume in spec.gathered):
         epoch, report = record.epoch, report_without_figures(job, spec, record)
     else:
         return record
-    if not report:
+    return _note(job_records, spec, record, epoch, report) if report else record
+
+
+def was_finished_before(spec: JobSpec, record: JobRecord, disks: Recall) -> bool:
+    """Whether the run has begun again, though an earlier epoch's parts are all on these disks."""
+    epoch = _last_to_write(disks, record.run)
+    if not 0 < epoch < record.epoch or (record.saved and record.saved.epoch <= epoch):
+        return False
+    sizes = parts.pixel_sizes(disks.by_node, record.run, epoch)
+    is_whole_volume = bool(parts.of_whole_volume(disks.by_node, record.run, epoch))
+    return is_whole_volume and sizes == {spec.volumes[0].pixel_size}
+
+
+def note_if_finished_before(cluster: Cluster, record: JobRecord, disks: Recall) -> JobRecord:
+    """The `disks` must be of nodes that have left `record`'s epoch, which could replace parts."""
+    if not (epoch := _last_to_write(disks, record.run)):
         return record
+    job_records = JobRecords(cluster.registry, job_of(record.run))
+    spec = as_solved(cluster.registry, read_spec(job_records.ledger.spec(record)), record)
+    report = was_finished_before(spec, record, disks) and _from_parts(spec, record, disks, epoch)
+    return _note(job_records, spec, record, epoch, report) if report else record
+
+
+def _note(
+    job_records: JobRecords, spec: JobSpec, record: JobRecord, epoch: int, report: RunReport
+) -> JobRecord:
     report.shifts = list(spec.shifts) if spec.settled else []
     posted = job_records.report(record.without_team(epoch))
     if not posted.peek():
         posted.post(report)
-    return job_records.ledger.note_finished(record.run, epoch)
+    return job_records.ledger.note_finished(record.run, epoch, max(epoch, record.epoch))
 
 
 def _may_be_finishing(cluster: Cluster, job_records: JobRecords, record: JobRecord) -> bool:
@@ -49,12 +75,15 @@ def _may_be_finishing(cluster: Cluster, job_records: JobRecords, record: JobReco
     return bool(is_at_its_end) or is_attended(cluster, job_records.job)
 
 
-def _from_parts(cluster: Cluster, spec: JobSpec, record: JobRecord) -> tuple[int, RunReport | None]:
-    """The last epoch that wrote any, and a report if it named them all."""
-    disks = Recall(cluster, job := job_of(record.run), solving_nodes(cluster)).by_node
-    epoch = max([record.epoch, *(held.part_runs.get(record.run, 0) for held in disks.values())])
-    if not (paths := parts.of_whole_volume(disks, record.run, epoch)):
-        return epoch, None
+def _last_to_write(disks: Recall, run: str) -> int:
+    """The last epoch that has begun any of the run's parts, or 0."""
+    return max((held.part_runs.get(run, 0) for held in disks.by_node.values()), default=0)
+
+
+def _from_parts(spec: JobSpec, record: JobRecord, disks: Recall, epoch: int) -> RunReport | None:
+    """If that epoch has named them all."""
+    if not (paths := parts.of_whole_volume(disks.by_node, record.run, epoch)):
+        return None
     stems = {bare_name(Path(volume.path)) for volume in spec.volumes}
     doubted = {path for path in paths if bare_name(Path(path)).rpartition("_y")[0] not in stems}
-    return epoch, report_of_paths(job, spec, record, paths, doubted)
+    return report_of_paths(job_of(record.run), spec, record, paths, doubted)

@@ -22,7 +22,11 @@ from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.queue import capacity, lost_runs
 from nearhit.recon.queue.admission import Queue
 from nearhit.recon.queue.attendance import is_attended
-from nearhit.recon.queue.lost_finish import note_if_finished
+from nearhit.recon.queue.lost_finish import (
+    note_if_finished,
+    note_if_finished_before,
+    was_finished_before,
+)
 from nearhit.recon.queue.team_choice import best_team, least_busy_first
 from nearhit.recon.worker import election_steps as steps
 from nearhit.recon.worker.absent_save import last_resort
@@ -178,12 +182,15 @@ class Elector:
             return True
         if not record.saved and note_if_finished(self._cluster, record) != record:
             return True
+        if note_if_finished_before(self._cluster, record, disks) != record:
+            return True
         lives = {node.life for node in self._team.members}
         all_stopped = lives.isdisjoint(node.life for node in nodes)
         return all_stopped and disks.finish_commit(record) != record
 
     def _offer_own_save(self) -> None:
-        """A spare's disk may hold part of a save that is further than the team has got.
+        """A spare's disk may hold part of a save that is further than the team has got, or of
+        the finished volume.
 
         That can only have become whole when a node has come.
         """
@@ -199,7 +206,14 @@ class Elector:
                     Recall(self._cluster, self._job, nodes).catch_up(record)
             if own.runs - {record.run, *record.ended}:
                 self._offer_lost_run()
+            if any(held.parts for held in own.by_node.values()):
+                self._offer_parts(record, Recall(self._cluster, self._job, nodes))
         self._lives = lives
+
+    def _offer_parts(self, record: JobRecord, disks: Recall) -> None:
+        """The team could replace some, so its epoch ends first. The election then finds them."""
+        if was_finished_before(read_spec(self._ledger.spec(record)), record, disks):
+            self._ledger.skip_to_epoch(record.run, record.epoch + 1)
 
     def _offer_lost_run(self) -> None:
         """A command that waits does this itself, and has the scan to judge by."""

@@ -189,7 +189,8 @@ def _name_parts(node: Member, drafts: list[Draft], all_rows: int) -> None:
     if drafts:
         first, names = drafts[0], [Path(draft.spec.path).name for draft in drafts]
         rows = first.spec.shape[1], all_rows
-        naming = Parts(node.data_dir).naming(first.run, first.epoch, names, rows)
+        here = Parts(node.data_dir)
+        naming = here.naming(first.run, first.epoch, names, rows, first.spec.pixel_size)
         with staging.explained(first.spec), naming:
             for draft in drafts:
                 staging.publish(draft)
