@@ -15,3 +15,5 @@ summary: A file's options give way to a call's arrays, and to every typed option
 **Tests.** `tests/cli/test_config.py`.
 
 **A second independent test** objected that a file's `angle-units` no longer applies to a call's `angles=`. That stays: those are documented as degrees, and the call can pass `angle_units` itself.
+
+**A third** found that a file's `angle-units = "radians"`, meant for the scan's own angles, turned a typed `--angle-step DEG` into radians. The checks stopped that run. The units now give way, unless the file has a step of its own.

@@ -376,6 +376,8 @@ def restore_a_backup_from_before_the_end(scan, nodes, gate, words):
         wait_for(lambda: nodes.saved() and nodes.progress().saved_iteration, "a save")
         shutil.copytree(registry / "records", backup, ignore=shutil.ignore_patterns(".draft-*"))
     assert recon.wait(120) == 0
+    for note in nodes.folder.glob("disks/a/parts/*.json"):
+        wait_for(lambda note=note: '"was_done":true' in note.read_text(), "the agent to note that")
     nodes.stop("ab", signal.SIGINT)
     JobRecords(nodes.cluster.registry, job_of(run := nodes.record().run)).delete_report(run)
     shutil.rmtree(registry / "records")

@@ -24,6 +24,7 @@ from nearhit.state.disks.holdings import PART_NOTES, VOLUMES
 from nearhit.state.disks.protocol import Holdings
 from nearhit.state.errors import DiskFailed, Fenced
 from nearhit.state.ledger import Ledger, job_of, may_delete_drafts, may_delete_parts
+from nearhit.state.records import JobRecord
 
 LOCK_SECONDS = 60.0
 
@@ -42,12 +43,16 @@ class _Note(msgspec.Struct, frozen=True):
     """How many they hold, and how many the volume has. Noted once they have their names."""
     pixel_size: float | None = None
     """As they have it. A later command may ask for another."""
+    was_done: bool = False
+    """Whether the registry has said that their epoch finished the job."""
 
 
-def pixel_sizes(disks: dict[str, Holdings], run: str, epoch: int) -> set[float | None]:
+def were_done(disks: dict[str, Holdings], run: str, epoch: int, pixel_size: float | None) -> bool:
     stored = (each for held in disks.values() for each in held.part_notes)
     notes = (msgspec.json.decode(each, type=_Note) for each in stored)
-    return {note.pixel_size for note in notes if (note.run, note.epoch) == (run, epoch)}
+    return any(
+        n.was_done and (n.run, n.epoch, n.pixel_size) == (run, epoch, pixel_size) for n in notes
+    )
 
 
 def of_whole_volume(disks: dict[str, Holdings], run: str, epoch: int) -> list[str]:
@@ -139,6 +144,14 @@ class Parts:
                 path.unlink(missing_ok=True)  # the user has taken the parts away
             elif not record or record.status != "running":
                 self._judged.add(path)
+                if record and record.status == "done":
+                    self._note_done(path, note, record)
+
+    def _note_done(self, path: Path, note: _Note, record: JobRecord) -> None:
+        if (note.run, note.epoch) == (record.run, record.epoch) and not note.was_done:
+            with suppress(OSError), self._locked():  # only a restored registry needs it
+                if self._read().get(path) == note:
+                    self._rewrite(path, replace(note, was_done=True))
 
     def _draft_note(self, run: str, epoch: int) -> Path:
         return self._notes / f"{run}.{epoch}.drafts.json"

@@ -37,13 +37,10 @@ def note_if_finished(cluster: Cluster, record: JobRecord) -> JobRecord:
 
 
 def was_finished_before(spec: JobSpec, record: JobRecord, disks: Recall) -> bool:
-    """Whether the run has begun again, though an earlier epoch's parts are all on these disks."""
-    epoch = _last_to_write(disks, record.run)
-    if not 0 < epoch < record.epoch or (record.saved and record.saved.epoch <= epoch):
-        return False
-    sizes = parts.pixel_sizes(disks.by_node, record.run, epoch)
-    is_whole_volume = bool(parts.of_whole_volume(disks.by_node, record.run, epoch))
-    return is_whole_volume and sizes == {spec.volumes[0].pixel_size}
+    """Whether a registry has seen the run end, and all those parts are still on these disks."""
+    epoch, size = _last_to_write(disks, record.run), spec.volumes[0].pixel_size
+    were_done = parts.were_done(disks.by_node, record.run, epoch, size)
+    return were_done and bool(parts.of_whole_volume(disks.by_node, record.run, epoch))
 
 
 def note_if_finished_before(cluster: Cluster, record: JobRecord, disks: Recall) -> JobRecord:
