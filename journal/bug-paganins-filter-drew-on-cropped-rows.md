@@ -28,6 +28,22 @@ A second independent test, which a model ran, found that a gap marked with 65535
 
 **What failed.** Ending at the quietest row before one that is level only without the filter kept the first fix's faults. The vertical slope alone cut a sixth of plain cones. A limit of 10 or 20% cut spheres. With 30% for far ends too, noise hid a distant pin's halo (47% off), as a retest by a model found.
 
+**Thin bands** beside foreign material were the one row in which the first fix did better, so we tried to win them back, on two further sets. These are the poor ones among bands of 1 or 4 rows:
+
+| Ends | Foreign, of 278 | Own material, of 768 |
+|---|---|---|
+| The first fix | 24 | 99 |
+| **As it is** | **25** | **57** |
+| The nearer of those two | 19 | 130 |
+| The first fix's, where it alone finds something on both sides | 20 | 94 |
+| A limit of 20 or 40% at the band's edge | 25 or 31 | 80 or 41 |
+| Scored on the mean view, or as a band of 8 rows | 26, 32 | 74, 56 |
+| Both ends may close in to 8 unbinned rows, not 8 binned ones | 19 | 73 |
+| The same only for a gain of 40% | 22 | 67 |
+
+The first fix's lead is within the sets' scatter, and its mean error is a quarter larger. Closing in further mends a band between two holders under a long filter, which is otherwise 4 to 40 times off.
+But it cuts the fringes of the sample's own layers at the same distance, which left 16 bands 1 to 21 times off, most of which had been right. So nothing was changed.
+
 **Still open.** A holder that touches the sample, or holders on both sides of a thin band, can still cast a halo, as they do in the whole frame. A level layer with graded faces can be cut. A fault that lies between the eight views is missed.
 
-**Test.** `tests/recon/test_options_together.py`, with an expected failure for a holder that touches the sample.
+**Test.** `tests/recon/test_options_together.py`, with expected failures for a holder that touches the sample, and for two around a thin band.

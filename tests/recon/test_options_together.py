@@ -129,6 +129,14 @@ def test_nor_on_a_light_holder_that_touches_the_sample(tmp_path):
     assert distance(prepared(write(tmp_path, seen), 100, **options), clean) < 0.2
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="their halos' slopes cancel")
+def test_nor_on_holders_at_both_sides_of_a_thin_band(tmp_path):
+    options = PAGANIN | {"retrieve_phase_delta_beta": 2000.0, "start_row": 28, "end_row": 32}
+    clean = prepared(write(tmp_path, seen := views(64, 0.1, radius=0)), 100, **options)
+    seen[:, abs(np.arange(64) - 30) > 7] += seen.max()
+    assert distance(prepared(write(tmp_path, seen), 100, **options), clean) < 0.2
+
+
 def test_noise_hides_no_halo_of_a_distant_pin(tmp_path):
     options = PAGANIN | {"retrieve_phase_delta_beta": 640.0, "start_row": 20, "end_row": 28}
     clean = prepared(write(tmp_path, seen := views(96, 0) / 100, 0.04), **options)
