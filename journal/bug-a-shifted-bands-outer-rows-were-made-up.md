@@ -23,8 +23,12 @@ The check for gaps that hide the sample sees them where the shifts put them.
 
 Flawless scans are 4 to 5% off there, since the simulated pixels alias. A shift by part of a pixel now draws on the spare rows too, which a single row could not do.
 
+**Under `--align`.** An independent test, run by a model, found a band's end slices 28 and 36% off in silence, since only given shifts were followed.
+The found ones are not known when the rows are chosen. So such a band keeps a quarter of its height on each side, which is as far as they may reach. Those slices are now 2 and 3% off.
+An earlier release's job is held against a new reading under the shifts that it found.
+
 **What failed.** A stop where the repeated rows changed the views by over 2%. An independent review, run by a model, held it against the promise that all corrections combine.
 
-**Cost.** Stripe removal holds the spare rows in memory, and `plan` counts them.
+**Cost.** Stripe removal holds the spare rows in memory, and `plan` counts them. `--align` reads up to half as many rows again for a band.
 
 **Test.** `test_a_band_that_bobs_gives_the_whole_frames_slices` and its neighbours in `tests/recon/test_options_together.py`.

@@ -69,6 +69,25 @@ def test_compare(folder, tmp_path):
     assert "nothing.h5 does not exist" in run("compare", tmp_path / "nothing.h5", exact, code=1)
 
 
+@pytest.mark.parametrize(
+    ("ours", "theirs", "words"),
+    [
+        ({"z_offset": 3}, {}, "different slices"),
+        ({"start_row": 8, "end_row": 40}, {"start_row": 12, "end_row": 44}, "different detector"),
+        ({"first_x": 8, "full_width": 150}, {"full_width": 150}, "different regions"),
+        ({"z_offset": 3}, {"z_offset": 3}, "centred"),
+    ],
+)
+def test_compare_refuses_volumes_that_lie_elsewhere(folder, tmp_path, ours, theirs, words):
+    for name, labels in ("a.h5", ours), ("b.h5", theirs):
+        with h5py.File(shutil.copy(folder / "exact.h5", tmp_path / name), "a") as file:
+            labels = json.loads(file["process/parameters"][()]) | labels
+            del file["process/parameters"]
+            file["process/parameters"] = json.dumps(labels)
+    both = tmp_path / "a.h5", tmp_path / "b.h5"
+    assert words in run("compare", *both, "--simulation", folder / "scan.h5", code=1)
+
+
 class Page(HTMLParser):
     def __init__(self, html):
         super().__init__()

@@ -1,5 +1,6 @@
 """An earlier release's job may be wrong though its corrections are today's."""
 
+from contextlib import nullcontext
 from unittest.mock import Mock
 
 import numpy as np
@@ -10,11 +11,12 @@ from benchmarks.changing_beam import SLICES, Plate
 from nearhit.errors import NearhitError
 from nearhit.lamino.simulation.scan import Simulation, Simulator
 from nearhit.lamino.simulation.scan_file import write_scan
+from nearhit.lamino.solver.placing import Place
 from nearhit.recon.command.earlier_work import for_collecting, reviewed
 from nearhit.recon.command.new_job import Laps, NewJob
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.scan_stamp import ScanStamp
-from nearhit.recon.job.spec import Settled
+from nearhit.recon.job.spec import Initial, Settled
 from nearhit.scans import open_scan
 from nearhit.scans.source import ScanSource
 from tests.lamino.pillars import pillar_views
@@ -90,6 +92,18 @@ def test_a_dense_pin_misled_the_margin_of_a_wide_body(tmp_path, reach):
         resume(write(0.3), lamino_angle=0)
 
 
+@pytest.mark.parametrize("why", ["", "was solved under another tilt"])
+def test_a_warm_start_kept_its_misplaced_densities(tmp_path, why):
+    def started(stored):
+        stored = replace(stored, initial=Initial("i.h5", "", "", Place.centred(8, 48), "", why))
+        assert not stored.initial_notice
+        return stored
+
+    simulate(path := tmp_path / "s.h5", size=48, slices=8, angles=60)
+    with pytest.raises(NearhitError, match=r"another tilt.*--restart") if why else nullcontext():
+        resume(path, change=started)
+
+
 def test_a_sweeps_first_weight_filled_in_the_data(tmp_path):
     simulate(path := tmp_path / "s.h5", size=48, slices=8, angles=60)
     assert resume(path, tv_weight=(10.0, 1.0))
@@ -133,6 +147,32 @@ def test_an_alignment_left_a_pillars_vertical_jitter(tmp_path):
     assert resume(path, change=having_found((1, 1)), lamino_angle=0, align=True)
     with pytest.raises(NearhitError, match=r"alignment left.*--restart"):
         resume(path, change=having_found((1, 0)), lamino_angle=0, align=True)
+
+
+@pytest.mark.parametrize("jitter", [0, 1.5])
+def test_an_aligned_bands_outer_rows_were_made_up(tmp_path, jitter):
+    def aligned(stored):
+        source = replace(stored.source, corrections=None)
+        return replace(stored, source=source).settle(Settled(48, 0, (24, 0), shifts=table))
+
+    fields = {"phantom": "particles", "tilt": 0.0, "slices": 48, "jitter": jitter}
+    write_scan(simulator := Simulator(Simulation(size=96, **fields)), path := tmp_path / "s.h5")
+    table, band = tuple(map(tuple, simulator.shifts.tolist())), {"start_row": 12, "end_row": 36}
+    with pytest.raises(NearhitError, match="frames differ") if jitter else nullcontext():
+        resume(path, band, change=aligned, lamino_angle=0, align=True)
+
+
+def test_a_resumed_approximation_is_labelled_for_the_next_batch(tmp_path):
+    def unlabelled(stored):
+        stored = stored.settle(Settled(128, 0, (32, 0)))
+        [volume] = replace(
+            stored, volumes=(replace(*stored.volumes, parameters={}),)
+        ).solved_volumes
+        assert volume.parameters["coarse_voxel"] and volume.parameters["release"] == "0.4.0"
+        return stored
+
+    simulate(path := tmp_path / "s.h5", size=256, slices=32, angles=256)
+    resume(path, change=unlabelled, slices=32, region="100:140,100:140", approximate_region=True)
 
 
 def test_a_half_turn_that_was_aligned_rightly_resumes(tmp_path):

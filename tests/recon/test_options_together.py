@@ -271,6 +271,13 @@ def test_a_band_that_bobs_gives_the_whole_frames_slices(tmp_path, flaw, light, g
     assert distance(band, solve(path, **options)[20:28]) < limit
 
 
+def test_so_does_one_that_is_aligned(tmp_path):
+    path, options = bobbing(tmp_path)[0], {"reconstruction_type": "fbp"}
+    band = solve(path, start_row=12, end_row=36, nodes=2, align=True, **options)
+    whole = solve(path, shifts_file=str(tmp_path / "v.shifts.txt"), **options)
+    assert max(map(distance, band, whole[12:36])) < 0.05
+
+
 def test_a_single_row_follows_a_shift_by_part_of_a_pixel(tmp_path):
     shifts = np.random.default_rng(0).uniform(-3, 3, STILL.shape) * [0, 1]
     np.savetxt(table := tmp_path / "shifts.txt", shifts)

@@ -1,5 +1,7 @@
 """What the options and the files say about the instrument: its shifts, and phase retrieval."""
 
+import math
+
 import numpy as np
 from msgspec.structs import replace
 
@@ -55,7 +57,8 @@ def corrected(
         )
         table = tuple(map(tuple, shifts.round(DECIMALS).tolist()))
         corrections = replace(corrections, shifts=table, followed=followed)
-    changed = replace(corrections, phase_length=length, notes=(*corrections.notes, *notes))
+    room, notes = _room_to_align(scan) if aligns else 0, [*corrections.notes, *notes]
+    changed = replace(corrections, phase_length=length, notes=tuple(notes), room_to_align=room)
     return (
         scan
         if changed == (scan.source.corrections or Corrections())
@@ -77,6 +80,13 @@ def _rows_to_follow(scan: Scan, shifts: np.ndarray) -> tuple[int, ...]:
     rows = np.rint(shifts[:, 1] / scan.source.bin_factor).clip(-1e6, 1e6).astype(int)
     is_band = scan.unbinned_height < scan.projections.stack.shape[1]
     return tuple(rows.tolist()) if is_band and rows.any() else ()
+
+
+def _room_to_align(scan: Scan) -> int:
+    """As far as a found shift may reach, or else as the frame does."""
+    rows, height = scan.projections.rows, scan.projections.stack.shape[1]
+    beside = max(rows.start, height - rows.stop) // scan.source.bin_factor
+    return min(math.ceil(MOST_SHIFT * scan.height), beside)
 
 
 def _check_size(scan: Scan, shifts: np.ndarray, rows: int) -> None:

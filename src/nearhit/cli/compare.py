@@ -29,11 +29,17 @@ def compare(
 ) -> None:
     """Print how far volume A is from volume B."""
     from nearhit.scans.volumes import drift
+    from nearhit.scans.volumes.labels import labels_of, what_differs
     from nearhit.scans.volumes.reading import open_volume
 
     with open_volume(volume) as first, open_volume(reference) as second:
         for each in first, second:
             each.check_slices()
+        one, other = labels_of(first, str(volume)), labels_of(second, str(reference))
+        if one and other and first.shape == second.shape and (what := what_differs(one, other)):
+            raise NearhitError(
+                f"the volumes were solved with different {what}, so their voxels don't correspond"
+            )
         found = drift.measure_drift(first, second)
         faint = _faint_change(simulation, first, second) if simulation else None
     if as_json:
@@ -58,6 +64,7 @@ def _faint_change(scan: Path, volume: "Volume", reference: "Volume") -> float:
     from nearhit.lamino.simulation.scan import Simulator
     from nearhit.lamino.simulation.scan_file import read_simulation
     from nearhit.scans.volumes.drift import contrast_change
+    from nearhit.scans.volumes.labels import Labels, labels_of
 
     try:
         simulator = Simulator(read_simulation(scan))
@@ -66,5 +73,10 @@ def _faint_change(scan: Path, volume: "Volume", reference: "Volume") -> float:
     nz, _, n = volume.shape
     if n != simulator.width - simulator.width % 2 or nz < simulator.slices:
         raise NearhitError(f"faint features need unbinned volumes that hold all of {scan}'s slices")
+    for each in volume, reference:
+        at = labels_of(each, "a volume") or Labels(0)
+        end = simulator.height if at.end_row == -1 else at.end_row
+        if at.z_offset or (at.start_row + end) // 2 != simulator.height // 2:
+            raise NearhitError(f"faint features need volumes that are centred on {scan}'s slices")
     both = (simulator.phantom.contrasts(each) for each in (volume, reference))  # type: ignore[arg-type]
     return contrast_change(*map(np.asarray, both))

@@ -74,7 +74,7 @@ def plan(
 ) -> None:
     """Say how much memory and disk each node needs. `recon` makes the same check."""
     column = given_column(parse_axis(rotation_axis))
-    angles, height, width, axis, gaps, decoding, source = _views(source, shape, column)
+    angles, height, width, axis, gaps, decoding, source = _views(source, shape, column, align)
     thickness = None if (given := parse_slices(slices)) == "all" else given
     if thickness is not None and not 1 <= thickness <= _MOST:
         raise NearhitError(f"--slices must be 1 to {_MOST} or all, not {slices}")
@@ -187,7 +187,7 @@ def plan(
 
 
 def _views(
-    source: ScanSource | None, shape: tuple[int, int, int] | None, axis: float | None
+    source: ScanSource | None, shape: tuple[int, int, int] | None, axis: float | None, aligns: bool
 ) -> tuple["np.ndarray", int, int, float | None, float, int, ScanSource | None]:
     """The angles, a prepared frame's rows, columns, axis and share of gaps, and `decoding_bytes`.
 
@@ -200,7 +200,7 @@ def _views(
         from nearhit.scans.prepare.preparer import Preparer
 
         with open_any(source) as opened:
-            scan = corrected(opened, checks=False)
+            scan = corrected(opened, checks=False, aligns=aligns)
             gaps = wide_share(scan, Preparer(scan.source, scan.references()))
             column = None if axis is None else scan.axis(axis)
             return (

@@ -46,11 +46,13 @@ class Corrections(msgspec.Struct, frozen=True):
     """If the nodes are to fit a wide sample's beam: some used projections whose beam is known."""
     followed: tuple[int, ...] = ()
     """If a band of rows follows the image: by how many binned rows of each of the `shifts`."""
+    room_to_align: int = 0
+    """By how many more binned rows the shifts that the nodes find may move that band."""
 
     @property
     def spare_rows(self) -> int:
         """The binned rows that prepared frames keep on each side of a band, for its shifts."""
-        return max(map(abs, self.followed), default=0)
+        return max(map(abs, self.followed), default=0) + self.room_to_align
 
     def dropped(self, kind: Kind) -> list[int]:
         return [frame.index for frame in self.left_out if frame.kind == kind]

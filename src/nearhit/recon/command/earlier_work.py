@@ -21,8 +21,8 @@ from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.job.synthetic import open_any
 from nearhit.scans.content import left_out_content
-from nearhit.scans.corrections import Corrections, numbered
-from nearhit.scans.prepare.preparer import Preparer, is_averaged
+from nearhit.scans.corrections import Corrections, ShiftTable, numbered
+from nearhit.scans.prepare.preparer import Preparer, chain_for, is_averaged
 from nearhit.scans.scan import Scan
 
 _LOOSER_CACHE = (
@@ -71,9 +71,9 @@ def for_collecting(stored: JobSpec, findings: Findings) -> JobSpec:
     why = findings.misread.get() or _known_fault(solved, findings) or _read_again(stored, findings)
     began = f"nearhit {stored.release} began this job"
     has_filter = (stored.source.corrections or Corrections()).phase_length
-    if why is None and has_filter and stored.cropped and _is_up_to_0_4(stored):
+    if why is None and has_filter and stored.cropped and stored.is_up_to_0_4:
         why = "its phase filter saw only the chosen rows"
-    if why is None and _is_up_to_0_4(stored) and joins_ends(solved.problem.geometry):
+    if why is None and stored.is_up_to_0_4 and joins_ends(solved.problem.geometry):
         why = _JOINED
     if why is None:
         notice = f"{began}, and without its scan it can't be checked for that release's faults"
@@ -102,28 +102,25 @@ def _fault(stored: JobSpec, findings: Findings, theirs: Scan, ours: Scan, today:
     """All that the scan, as the job read it and as a new one would, shows to be wrong."""
     solved = stored.settle(findings.settled.get())
     geometry = solved.problem.geometry
+    found = solved.settled.shifts if solved.settled and solved.cropped else ()
     return (
-        _difference(theirs, ours, not _is_up_to_0_4(stored))
+        _difference(theirs, ours, not stored.is_up_to_0_4, found)
         or _too_narrow(stored, today)
         or _known_fault(solved, findings)
-        or (_JOINED if _is_up_to_0_4(solved) and joins_unlike_ends(geometry, ours) else "")
+        or (_JOINED if solved.is_up_to_0_4 and joins_unlike_ends(geometry, ours) else "")
         or _misled_margin(solved, ours)
         or other_fit(solved, findings, theirs, ours)
     )
 
 
 def _with_cache_notice(stored: JobSpec) -> JobSpec:
-    if stored.problem.tolerance and _is_up_to_0_4(stored) and _LOOSER_CACHE not in stored.notices:
+    if stored.problem.tolerance and stored.is_up_to_0_4 and _LOOSER_CACHE not in stored.notices:
         return replace(stored, notices=(*stored.notices, _LOOSER_CACHE))
     return stored
 
 
-def _is_up_to_0_4(stored: JobSpec) -> bool:
-    return stored.release.startswith(("0.1.", "0.2.", "0.3.", "0.4."))
-
-
 def _misled_margin(solved: JobSpec, ours: Scan) -> str:
-    if not (_is_up_to_0_4(solved) and solved.density_notice):
+    if not (solved.is_up_to_0_4 and solved.density_notice):
         return ""
     views = few_views(ours, Preparer(ours.source, ours.references()))
     g = replace(solved.problem.geometry, angles=tuple(ours.angles[views_to_survey(ours.angles)]))
@@ -144,8 +141,10 @@ def _too_narrow(stored: JobSpec, today: Survey) -> str:
 def _known_fault(solved: JobSpec, findings: Findings) -> str:
     """What its release did wrongly with the same frames."""
     g = solved.problem.geometry
-    if not _is_up_to_0_4(solved):
+    if not solved.is_up_to_0_4:
         return ""
+    if solved.misplaced_start:
+        return f"it began from the densities of --initial, which {solved.misplaced_start}"
     if solved.problem.direct and g.tilt:
         old, now = angle_weights(angles := np.array(g.angles)), view_weights(angles, g.tilt)
         if np.abs(old - now).sum() > _MATERIAL * now.sum():
@@ -159,20 +158,20 @@ def _known_fault(solved: JobSpec, findings: Findings) -> str:
     return ""
 
 
-def _difference(theirs: Scan, ours: Scan, is_recent: bool) -> str:
-    """In words for the user. Empty if it doesn't matter."""
+def _difference(theirs: Scan, ours: Scan, is_recent: bool, found: ShiftTable) -> str:
+    """In words for the user. Empty if it doesn't matter. Any `found` shifts apply to both."""
     if len(bad := np.setdiff1d(theirs.numbers, ours.numbers)):
         return f"it uses {numbered('projection', bad.tolist())}, which a new job leaves out"
     if len(lacking := np.setdiff1d(ours.numbers, theirs.numbers)) > _MATERIAL * len(ours.numbers):
         return f"it leaves out {numbered('projection', lacking.tolist())}, which a new job uses"
-    if (distance := _distance(theirs, ours, is_recent)) <= _MATERIAL:
+    if (distance := _distance(theirs, ours, is_recent, found)) <= _MATERIAL:
         return ""
     old, now = ((each.source.corrections or Corrections()).describe() for each in (theirs, ours))
     notes = "".join(f" ({note})" for note in now if note not in old)
     return f"its corrected frames differ by {distance:.1%} from a new job's{notes}"
 
 
-def _distance(theirs: Scan, ours: Scan, is_recent: bool) -> float:
+def _distance(theirs: Scan, ours: Scan, is_recent: bool, found: ShiftTable) -> float:
     """Over some views that both use, as the solver gets them."""
     if theirs is ours and (is_recent or not is_averaged(ours.source)):
         return 0.0
@@ -184,12 +183,13 @@ def _distance(theirs: Scan, ours: Scan, is_recent: bool) -> float:
         (ours, Preparer(ours.source, ours.references())),
     ]
     sums, choice = np.zeros(2), np.random.default_rng(0)  # even steps could miss a periodic fault
-    for number in choice.permutation(theirs.numbers)[:_VIEWS]:
-        old, now = (_view(scan, preparer, number) for scan, preparer in readings)
+    for at in choice.permutation(len(theirs.numbers))[:_VIEWS]:
+        old, now = (_view(*each, theirs.numbers[at], found[at : at + 1]) for each in readings)
         sums += [np.square(each, dtype="f8").sum() for each in (old - now, now)]
     return float(np.sqrt(sums[0] / max(sums[1], np.finfo("f8").tiny)))
 
 
-def _view(scan: Scan, preparer: Preparer, number: int) -> np.ndarray:
+def _view(scan: Scan, preparer: Preparer, number: int, shift: ShiftTable) -> np.ndarray:
     at = int(np.searchsorted(scan.numbers, number))
-    return preparer.chain.place(preparer.prepare(scan.read_raw(at, at + 1), at)[0], at)
+    frames, _ = preparer.prepare(scan.read_raw(at, at + 1), at)
+    return chain_for(scan.source, shift).place(frames, 0 if shift else at)

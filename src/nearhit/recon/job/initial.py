@@ -4,7 +4,6 @@ import math
 import os
 from collections.abc import Iterator
 from contextlib import contextmanager
-from typing import Annotated
 
 import msgspec
 import numpy as np
@@ -21,22 +20,11 @@ from nearhit.recon.job.spec import Initial, digest
 from nearhit.scans.frames import in_threads
 from nearhit.scans.scan import Scan
 from nearhit.scans.source import ScanSource, absolute
+from nearhit.scans.volumes.labels import Labels, labels_of
 from nearhit.scans.volumes.reading import Volume, open_volume
 
 _SAME_TILT = 0.5  # degrees
 _FILLED, _FEW_SLICES = 0.7, 0.1  # of the densest slice's mean, and of the slab
-
-
-class _Labels(msgspec.Struct):
-    """Those of a volume's parameters that say where it lies."""
-
-    z_offset: int
-    binning: Annotated[int, msgspec.Meta(ge=0, le=16)] = 0
-    start_row: int = 0
-    end_row: int = -1
-    first_y: int = 0
-    first_x: int = 0
-    full_width: int | None = None
 
 
 @waits.on(waits.VOLUME)
@@ -155,13 +143,10 @@ def _misplaced(
     return "has fewer slices, and no air at their end" if is_cut else ""
 
 
-def _labels(file: InitialFile, scan: Scan, options: Options) -> _Labels:
+def _labels(file: InitialFile, scan: Scan, options: Options) -> Labels:
     """A volume that has none, such as another program's, must have the output's shape."""
-    if "z_offset" in file.volume.parameters:
-        try:
-            return msgspec.convert(file.volume.parameters, _Labels)
-        except msgspec.ValidationError as error:
-            raise NearhitError(f"--initial {file.path} has damaged parameters: {error}") from None
+    if labels := labels_of(file.volume, f"--initial {file.path}"):
+        return labels
     (nz, z_offset), n, source = written_slab(scan, options), scan.width // 2 * 2, scan.source
     wide = field_width(scan.width, scan.axis(given_column(options.rotation_axis)), True)
     if tuple(file.volume.shape) not in ((nz, n, n), (nz, wide, wide)):
@@ -171,10 +156,10 @@ def _labels(file: InitialFile, scan: Scan, options: Options) -> _Labels:
             f"{nz}×{n}×{n} voxels (z, y, x), not {'×'.join(map(str, file.volume.shape))}. "
             f"An offset scan's wider volume {offset}"
         )
-    return _Labels(z_offset, source.binning, source.start_row, source.end_row)
+    return Labels(z_offset, source.binning, source.start_row, source.end_row)
 
 
-def _place(file: InitialFile, labels: _Labels, scan: Scan, options: Options) -> Place:
+def _place(file: InitialFile, labels: Labels, scan: Scan, options: Options) -> Place:
     (nz, ny, nx), factor = file.volume.shape, 2**labels.binning
     width, columns = labels.full_width or nx, scan.raw_width // factor
     if not (nz and ny and columns - 1 <= width < 2 * columns):
@@ -197,7 +182,7 @@ def _place(file: InitialFile, labels: _Labels, scan: Scan, options: Options) -> 
     return place
 
 
-def _middle(scan: Scan, chosen: _Labels | ScanSource) -> float:
+def _middle(scan: Scan, chosen: Labels | ScanSource) -> float:
     """The row on which Z = 0 falls with this binning and these rows, in upright, unbinned rows."""
     end = scan.layout.projections.stack.shape[1] if chosen.end_row == -1 else chosen.end_row
     factor = 1 << chosen.binning

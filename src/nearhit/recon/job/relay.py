@@ -221,7 +221,7 @@ class Files:
         pixels = g.height * g.width * self._spec.source.bin_factor**2
         cuts = [mine[each] for each in batches(len(mine), _FETCHED_PIXELS // pixels)]
         early = self._early.take(self._spec.source, stamp) if self._early else None
-        if self._spec.source.corrections and self._spec.source.corrections.followed:
+        if self._spec.source.corrections and self._spec.source.corrections.spare_rows:
             early = None  # they were sent before the shifts were known, and lack rows
         room = room_for_frames(self._node)
         return FetchedFrames(self._commands, stamp, cuts, room, self._connections, early)

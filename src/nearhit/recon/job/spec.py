@@ -203,11 +203,20 @@ class JobSpec(msgspec.Struct, frozen=True):
         return OnGrid(self.solved.geometry, place, read, self.crop, bool(self.initial_notice))
 
     @property
+    def is_up_to_0_4(self) -> bool:
+        return self.release.startswith(("0.1.", "0.2.", "0.3.", "0.4."))
+
+    @property
+    def misplaced_start(self) -> str:
+        """Why the initial volume's densities should not be used."""
+        return self.initial.misplaced if self.initial and self.request.checks else ""
+
+    @property
     def initial_notice(self) -> str:
-        if not (self.initial and self.initial.misplaced and self.request.checks):
-            return ""
+        if self.is_up_to_0_4 or not self.misplaced_start:
+            return ""  # those releases began from all of it
         return (
-            f"--initial {self.initial.misplaced}, so only its detail was used, and not its "
+            f"--initial {self.misplaced_start}, so only its detail was used, and not its "
             "densities. If you lowered --iterations, solve again with all 80"
         )
 
@@ -318,6 +327,8 @@ class JobSpec(msgspec.Struct, frozen=True):
         if region := self.request.region:
             used |= {"first_x": region.x0, "first_y": region.y0, "full_width": length(g.crop)}
             used |= {"region": str(region), "coarse_voxel": self.zoom and self.zoom.factor}
+        if self.zoom:  # it has said so, which a volume without this label has not
+            used["release"] = self.release
         if self.settled.axis_assumed:
             used["rotation_axis_assumed"] = True
         if self.density_notice:

@@ -58,10 +58,11 @@ class _Projections:
     def solve_for_gaps(self) -> None:
         """Collective. From now on, wide gaps are filled from what other views saw."""
         backend, g = self._backend, self._geometry
-        corners, followed = corners_to_fill(g), self._preparer.followed
-        gaps = Gaps(self._missing([0]), corners, followed)
+        corners, factor = corners_to_fill(g), self._spec.source.bin_factor
+        band = self._preparer.spare_rows, [down / factor for _, down in self._spec.shifts]
+        gaps = Gaps(self._missing([0]), corners, *band)
         if gaps.has_blocks:  # the shadow of something opaque may be one, until it moves
-            gaps = Gaps(self._missing(spread_views(g)) | gaps.lines, corners, followed)
+            gaps = Gaps(self._missing(spread_views(g)) | gaps.lines, corners, *band)
         if gaps.wide or corners is not None:
             with backend.timer.timed("margin"):
                 pool, beam = backend.planes.pool, self._spec.known_beam

@@ -9,12 +9,13 @@ from concurrent.futures import Executor
 from functools import cached_property
 
 import numpy as np
+from numpy.typing import ArrayLike
 
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.solver import margin
 from nearhit.lamino.solver.beam_fit import KnownBeam
-from nearhit.scans.corrections import Corrections, numbered
+from nearhit.scans.corrections import numbered
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.prepare.repair import fill_across
 from nearhit.scans.scan import Scan
@@ -37,14 +38,18 @@ class Gaps:
     """The rows, columns and blocks of the prepared frames that measured (almost) nothing."""
 
     def __init__(
-        self, missing: np.ndarray, corners: np.ndarray | None = None, followed: tuple[int, ...] = ()
+        self,
+        missing: np.ndarray,
+        corners: np.ndarray | None = None,
+        spare_rows: int = 0,
+        downs: ArrayLike = (),
     ) -> None:
         """`corners` are those of `corners_to_fill`, in the upright frame.
 
-        The frames of a band that has `followed` its shifts have spare rows.
+        A band has `spare_rows` on each side, into which each view has moved by its `downs`.
         """
-        self.corners, self._missing, self._followed = corners, missing, followed
-        self._spare = Corrections(followed=followed).spare_rows
+        self.corners, self._missing, self._spare = corners, missing, spare_rows
+        self._downs = np.rint(downs).clip(-spare_rows, spare_rows).astype(int).tolist()
         self.rows, self.columns = (missing.mean(axis=axis) > _WHOLE_LINE for axis in (1, 0))
         self.lines = self.rows[:, None] | self.columns
         self._blocks = _thick(missing & ~self.lines)
@@ -56,7 +61,7 @@ class Gaps:
 
     def in_band(self) -> list["Gaps"]:
         """As they lie in the chosen rows, in all but the few views that have moved furthest."""
-        moves = np.unique(np.quantile(self._followed or 0, _MOST_VIEWS, method="nearest"))
+        moves = np.unique(np.quantile(self._downs or 0, _MOST_VIEWS, method="nearest"))
         return [Gaps(self._missing[self._band(move)]) for move in moves.tolist()]
 
     def _band(self, move: int) -> slice:
@@ -145,7 +150,7 @@ class Gaps:
             return
         for view, frame in enumerate(frames, angles.start):
             [shadow] = chain.on_detector(margin.shadow(coarse, geometry.angles[view])[None], view)
-            band = self._band(self._followed[view] if self._followed else 0)
+            band = self._band(self._downs[view] if self._downs else 0)
             band = slice(None) if self.rows[band].all() else band  # only there is the shadow known
             misfit = frame[band] - shadow[band]
             if (filled := self._filled[band]).any():
@@ -195,7 +200,7 @@ class Gaps:
 
 def wide_share(scan: Scan, preparer: Preparer) -> float:
     """How much of the detector the nodes may fill. They also look at other views than the first."""
-    gaps = Gaps(preparer.missing(scan.read_raw(0, 1)[0]), None, preparer.followed)
+    gaps = Gaps(preparer.missing(scan.read_raw(0, 1)[0]))
     return float(gaps.mask.mean()) if gaps.wide else 0.0
 
 

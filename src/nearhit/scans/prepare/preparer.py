@@ -83,7 +83,7 @@ class Preparer:
         self._factor = source.bin_factor
         self._take_log = source.normalised != "attenuation"
         self._corrections = source.corrections or Corrections()
-        self.followed, self.spare_rows = self._corrections.followed, self._corrections.spare_rows
+        self.spare_rows = self._corrections.spare_rows
         self._beam = np.array(self._corrections.beam, np.float32)
         self._lit, (start, stop) = slice(*references.lit), references.chosen
         ends = (row and (row - self._lit.start) // self._factor for row in (start, stop))
