@@ -291,6 +291,18 @@ def test_a_crop_of_the_whole_depth_gives_only_its_detail(scan, tmp_path):
             assert ("has fewer slices" in str(start[0])) == is_cut
 
 
+@pytest.mark.parametrize(("solved", "is_cut"), [([-18, 25], True), ([0, 6], False)])
+def test_so_does_one_whose_ends_are_a_light_substrate(scan, tmp_path, solved, is_cut):
+    with h5py.File(path := tmp_path / "crop.h5", "w") as file:
+        file["exchange/data"] = np.float32([0.4, 1, 1, 1, 1, 0.4])[:, None, None] * np.ones(
+            (64, 64)
+        )
+        file["process/parameters"] = json.dumps({"z_offset": 0, "solved_slices": solved})
+    options = Options(lamino_angle=TILT, out="v.h5", slices="all", initial=str(path))
+    with open_scan(ScanSource(str(scan))) as opened, given_initial(opened, options) as start:
+        assert ("has fewer slices" in str(start[0])) == is_cut
+
+
 def test_another_programs_volume_may_be_as_wide_as_an_offset_scans(scan, tmp_path):
     with h5py.File(path := tmp_path / "wide.h5", "w") as file:
         file["exchange/data"] = np.ones((16, 102, 102), np.float32)

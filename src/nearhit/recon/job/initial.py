@@ -5,13 +5,13 @@ import os
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-import msgspec
 import numpy as np
 import xxhash
 
 from nearhit import waits
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import default_slices, field_width
+from nearhit.lamino.solver.grid import blur_rim
 from nearhit.lamino.solver.placing import Box, Place
 from nearhit.recon.job.options import Options, given_column
 from nearhit.recon.job.scan_stamp import file_status
@@ -25,6 +25,7 @@ from nearhit.scans.volumes.reading import Volume, open_volume
 
 _SAME_TILT = 0.5  # degrees
 _FILLED, _FEW_SLICES = 0.7, 0.1  # of the densest slice's mean, and of the slab
+_FILLED_CROP = 0.1  # a solve gathers what lies beyond its slab at the ends, but a crop drops it
 
 
 @waits.on(waits.VOLUME)
@@ -123,13 +124,18 @@ def given_initial(scan: Scan, options: Options) -> Iterator[tuple[Initial, Given
         labels = _labels(file, scan, options)
         place = _place(file, labels, scan, options)
         given = GivenInitial(file)
-        content = digest(msgspec.structs.astuple(labels), place.shape, given.slice_digests)
-        why = _misplaced(file, given, place, scan, options) if options.lamino_angle else ""
+        content = digest(labels.position, place.shape, given.slice_digests)
+        why = _misplaced(file, given, labels, place, scan, options) if options.lamino_angle else ""
         yield Initial(file.path, content, file.stamp, place, file.volume.run or "", why), given
 
 
 def _misplaced(
-    file: InitialFile, given: GivenInitial, place: Place, scan: Scan, options: Options
+    file: InitialFile,
+    given: GivenInitial,
+    labels: Labels,
+    place: Place,
+    scan: Scan,
+    options: Options,
 ) -> str:
     tilt = file.volume.parameters.get("lamino_angle")
     if isinstance(tilt, int | float) and abs(tilt - options.lamino_angle) > _SAME_TILT:
@@ -137,10 +143,18 @@ def _misplaced(
     whole = default_slices(scan.height, options.lamino_angle), 0  # solved, whatever is written
     depth, z_offset = whole if options.slices == "all" else written_slab(scan, options)
     (low, high), (bottom, top) = place.ends(0), Place.centred(depth, 0, z_offset).ends(0)
-    is_filled = given.means[[0, -1]] > _FILLED * np.abs(given.means).max()
+    least = np.where(_is_cropped(labels, place, options), _FILLED_CROP, _FILLED)
+    is_filled = given.means[[0, -1]] > least * np.abs(given.means).max()
     lacking = np.maximum([low - bottom, top - high], 0) @ is_filled
     is_cut = lacking > _FEW_SLICES * depth + place.voxel
     return "has fewer slices, and no air at their end" if is_cut else ""
+
+
+def _is_cropped(labels: Labels, place: Place, options: Options) -> np.ndarray:
+    """At which ends its job solved more slices than it wrote, apart from a blur's rim."""
+    first, stop = labels.solved_slices or (0, 0)
+    rim = blur_rim(labels.detector_blur / 2**labels.binning, options.lamino_angle, place.shape[2])
+    return np.array([-first, stop - place.shape[0]]) > rim
 
 
 def _labels(file: InitialFile, scan: Scan, options: Options) -> Labels:

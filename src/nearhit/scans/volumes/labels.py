@@ -18,6 +18,14 @@ class Labels(msgspec.Struct):
     first_y: int = 0
     first_x: int = 0
     full_width: int | None = None
+    solved_slices: tuple[int, int] | None = None
+    detector_blur: float = 0.0
+
+    @property
+    def position(self) -> tuple[int | None, ...]:
+        """Of the written voxels. Saved jobs are known by it."""
+        rows, corner = (self.start_row, self.end_row), (self.first_y, self.first_x)
+        return self.z_offset, self.binning, *rows, *corner, self.full_width
 
 
 def labels_of(volume: Volume, name: str) -> Labels | None:
