@@ -45,7 +45,7 @@ A node's peak and its least `--memory`, in MiB, for cached jobs on two nodes. On
 | 1024²×256 | 262 of 292 | |
 
 **Cost.** The least memory of slabs hardly changes. That of cached cubes rises by 10 to 15%: by 141 MiB for 2048³ on 64 nodes.
-An earlier release's cube may therefore [need a higher `--memory` to resume](bug-old-jobs-at-their-least-memory-were-refused.md).
+An earlier release's cube therefore [resumes without spare buffers](bug-old-jobs-at-their-least-memory-were-refused.md).
 
 **The examination** had also crept up to its allowance, with a worker's peak of 131.5 MiB where its test allows 130. Under `--memory` the heaps are now trimmed before each of its rounds,
 and the outline's rings are made in place.

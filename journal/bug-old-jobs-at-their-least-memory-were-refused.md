@@ -22,6 +22,22 @@ summary: An earlier release's job at its least `--memory` did not resume under i
 - **Found by:** a review of the changes, run by a model.
 - **How it showed:** A 2048³ job that 0.4.0 had begun at its least `--memory` resumed with a plan 141 MiB over it.
 - **Cause:** When the plan came to [count more buffers](bug-checksums-past-the-memory-limit.md), the leeway was raised to a fifth of the least memory, so that such a job would resume.
-- **Fix:** The leeway is 64 MiB again. A job that lacks more is refused with the memory that it needs, and its save stays. It can't offload more, since its least plan already has bands of one row.
-- **Cost:** Such a job's own command no longer resumes it until `--memory` is raised.
-- **Test:** `test_an_earlier_releases_cube_exceeds_no_limit_by_over_64_mib`.
+- **Fix:** The leeway is 64 MiB again.
+
+## Such a job was then refused
+
+- **Found by:** a review of the changes, run by a model.
+- **How it showed:** That job's own command no longer resumed it, and asked for more memory.
+- **Cause:** We had taken its least plan to be the smallest possible, since its bands have one row. But that plan keeps spare buffers, so that the disk works beside the cores.
+- **Fix:** Where nothing else fits, an earlier release's job goes without them: three bands of the state in place of five, and one block of each stack in place of two. The bits are the same. New jobs keep their plan.
+- **Cost:** The cores and the disk then take turns.
+- **Tests:** `test_an_earlier_releases_cube_resumes_at_that_releases_least_memory` and `test_without_spare_buffers_a_step_keeps_its_plan_and_its_bits`.
+
+| Least `--memory` in MiB, cached | 0.4.0 | A new job | An earlier release's job |
+|---|---|---|---|
+| 256²×2048 on 2 nodes | 271 | 334 | 310 |
+| 1024³ on 2 | 384 | 442 | 401 |
+| 2048³ on 64 | 1044 | 1185 | 1032 |
+| 4096³ on 256 | 3685 | 4122 | 3530 |
+
+Those are plans. A job of 128²×2048 that 0.4.0 had begun under 244 MiB, with a peak of 308, resumed under 192 with a plan of 253 and a peak of 208.

@@ -1,17 +1,27 @@
 """An offloaded job's buffers, against its memory plan."""
 
+from dataclasses import replace
+from importlib.metadata import version
 from unittest.mock import Mock, patch
+from weakref import WeakSet
 
 import numpy as np
 import pytest
 
+from benchmarks.reuse.one_node import one_node
+from benchmarks.reuse.trials import Case, Trial
+from nearhit.backends.cpu.fista import Fista
+from nearhit.engine.problem import Problem
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import make_geometry
 from nearhit.recon.job.memory import MemoryNeeds
 from nearhit.recon.job.offloading import Offloading
 from nearhit.recon.queue import capacity
-from nearhit.state.offload import banded
+from nearhit.scans.source import ScanSource
+from nearhit.stages.chain import Chain
+from nearhit.state.offload import banded, pipeline
 from nearhit.state.offload.pager import Pager
+from nearhit.state.packs import aligned_buffer
 from tests.recon.jobs import TILT, simulate
 from tests.recon.memory_rig import peak_of_a_node
 
@@ -23,12 +33,12 @@ def test_the_least_plan_holds_the_buffers_of_the_held_inputs(tmp_path):
     last_bands = [slice(0, 1), slice(1, 3)]
     with (
         Pager(tmp_path, 0) as pager,
-        patch.object(banded, "Pipeline", wraps=banded.Pipeline) as pipeline,
+        patch.object(banded, "Pipeline", wraps=banded.Pipeline) as opened,
     ):
         held = pager.banded("held", (needs.layers, 3, row), np.uint8, last_bands)
         for band, _ in held.update(np.arange(needs.layers), False, room):
             band[...] = 0
-    size, slots = pipeline.call_args.args[3:5]
+    size, slots = opened.call_args.args[3:5]
     assert size * slots <= room
 
 
@@ -40,24 +50,63 @@ def test_a_tall_job_whose_rows_are_far_shorter_than_a_page_keeps_its_least_memor
     assert peak_of_a_node(scan, limit, tmp_path, 2048, 64, **job) <= limit
 
 
-OLD_LEAST = 1044 << 20  # as 0.4.0 planned this cube
+def spec_of(release, geometry, tolerance):
+    spec = Mock(release=release, zoom=None, shifts=None, initial=None, gaps=0, decoding=0)
+    spec.problem, spec.chain = Problem(geometry, (1.0,), 80, True, tolerance), Chain()
+    spec.source = ScanSource("scan.h5")
+    spec.request = Mock(aligns=False, weighs_rays=False)
+    return spec
 
 
-def needs_of_a_cube():
-    geometry = make_geometry(np.linspace(0, 6, 48), 20, 2600, 2048, slices=2048)
-    return MemoryNeeds.of(geometry, 64, 4)
+@pytest.mark.parametrize(
+    ("size", "rows", "nodes", "tolerance", "mib"),
+    [(2048, 2600, 64, 0.1, 1044), (2048, 2600, 64, None, 995), (4096, 5200, 256, 0.1, 3685)],
+)
+def test_an_earlier_releases_cube_resumes_at_that_releases_least_memory(
+    size, rows, nodes, tolerance, mib
+):
+    """The figures are from the plans of 0.4.0."""
+    geometry = make_geometry(np.linspace(0, 6, 48), 20, rows, size, slices=size)
+    old, new = (spec_of(each, geometry, tolerance) for each in ("0.4.0", version("nearhit")))
+    team = [Mock(cores=4, encrypts=False)] * nodes
 
+    def budget(spec, limit):
+        return capacity.budget_within(spec, capacity.needs_of(spec, team), limit, team[0])
 
-def test_an_earlier_releases_cube_exceeds_no_limit_by_over_64_mib():
-    needs, old = needs_of_a_cube(), Mock(release="0.4.0")
-    lowest = needs.least_memory - (64 << 20)
-    assert capacity.budget_within(old, needs, lowest, Mock(memory=lowest))
-    for limit in OLD_LEAST, lowest - 1:
+    lowest = capacity.needs_of(old, team).least_memory - (64 << 20)
+    assert not budget(old, mib << 20).overlaps and budget(old, lowest)
+    assert budget(old, 2 * mib << 20).overlaps
+    for spec, limit in (old, lowest - 1), (new, mib << 20):
         with pytest.raises(NearhitError, match=r"needs at least .+ on each node, and --memory is"):
-            capacity.budget_within(old, needs, limit, Mock(memory=limit))
+            budget(spec, limit)
 
 
-@pytest.mark.xfail(strict=True, raises=NearhitError, reason="that plan left out more buffers")
-def test_an_earlier_releases_cube_resumes_at_that_releases_least_memory():
-    node = Mock(memory=OLD_LEAST)
-    assert capacity.budget_within(Mock(release="0.4.0"), needs_of_a_cube(), OLD_LEAST, node)
+@pytest.mark.parametrize("tolerance", [0.1, None])
+def test_without_spare_buffers_a_step_keeps_its_plan_and_its_bits(tolerance, monkeypatch):
+    trial = Trial(Case("tissue", 32, slices=512, angles=8, iterations=4))
+    needs = replace(MemoryNeeds.of(trial.geometry, 1, 1, cached=bool(tolerance)), setup_thread=0)
+    alive, sizes, peaks, volumes, step = WeakSet(), [], [], [], Fista.step
+
+    def counted(size):
+        alive.add((buffer := aligned_buffer(size)).obj)
+        sizes.append(sum(map(len, [*alive])))
+        return buffer
+
+    def measured(*arguments, **options):
+        sizes.clear()
+        sums = step(*arguments, **options)
+        peaks[-1] = max(peaks[-1], *sizes)
+        return sums
+
+    monkeypatch.setattr(pipeline, "aligned_buffer", counted)
+    monkeypatch.setattr(pipeline, "HUGE_PAGE", 1)
+    monkeypatch.setattr(Fista, "step", measured)
+    for plan in Offloading(needs), Offloading(replace(needs, is_lean=True)):
+        budget = plan.budget(plan.least)
+        monkeypatch.setattr("benchmarks.reuse.one_node.budget_of", Mock(return_value=budget))
+        peaks.append(0)
+        with one_node(trial.problem(tolerance), trial.survey, trial.data_term) as engine:
+            engine.run()
+            volumes.append(engine.backend.volumes[0].copy())
+        assert peaks[-1] == pytest.approx(plan._least_pass.memory, rel=0.01)  # in whole pages
+    assert peaks[1] < 0.7 * peaks[0] and np.array_equal(*volumes)

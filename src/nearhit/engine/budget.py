@@ -12,6 +12,8 @@ MOST_KEPT = 0.3
 """Postponed steps' planes, which each pass reads again, as a share of the bytes not written."""
 FRESH_SLOTS = 2 / 3
 """The share of the `slots` that a cached step has if its bands also hold the data term."""
+LEAST_SLOTS = 3
+"""The bands that a step can't do without: TV's, the next, and the last, which may go first."""
 PLANE_SLOTS = 2
 """For each thread, the planes whose kernels and owed results are in use or on their way."""
 
@@ -58,6 +60,8 @@ class Budget:
     """The same for a stack of an iteration's planes."""
     held_ring: int = 0
     """For the missed planes' parts of those blocks of held inputs: in work, and on their way."""
+    overlaps: bool = True
+    """Whether a stack has spare buffers, so that the disk moves one block while another is used."""
     exchanges: Exchanges = Exchanges()  # noqa: RUF009
     rows_kept: int = _ANY
     """The most rows in memory of a state or its total. Only the others' writes can wait."""

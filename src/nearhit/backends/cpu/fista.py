@@ -29,7 +29,7 @@ from nearhit.backends.cpu.sweep import Band, Gradient, Recipe, Sweep, float_row,
 from nearhit.backends.cpu.tv import Front
 from nearhit.backends.host.state import State
 from nearhit.engine.backend import Sums
-from nearhit.engine.budget import FRESH_SLOTS, MOST_KEPT
+from nearhit.engine.budget import FRESH_SLOTS, LEAST_SLOTS, MOST_KEPT
 from nearhit.engine.step_size import sampled_heights
 from nearhit.engine.store import BandStore
 from nearhit.lamino.operators.ztransform import ZTransform
@@ -229,7 +229,7 @@ class Fista:
         slots = self.domain.store.budget.slots
         if total is not None and data_term is not None:
             slots = int(FRESH_SLOTS * slots)
-        return max(slots, len(self._postponed) + 3)  # each step's TV waits for a later band
+        return max(slots, len(self._postponed) + LEAST_SLOTS)  # each TV waits for a later band
 
     def _bands_to_postpone(self, gradient: Gradient, sides: list[int]) -> range:
         """None, if this step is to write every band."""

@@ -200,7 +200,9 @@ class PlaneStacks:
         share = max(1 - resident * len(spans) / max(layers * layout.nbytes, 1), 0)
         if cuts is self._local.cuts:
             share *= self._padding(layers, math.prod(tail) * np.dtype(dtype).itemsize, block)
-        return OnDisk(self._pager.banded(name, shape, dtype, cuts, resident, block), layout, share)
+        overlaps = self._local.store.budget.overlaps
+        array = self._pager.banded(name, shape, dtype, cuts, resident, block, overlaps)
+        return OnDisk(array, layout, share)
 
     def _padding(self, layers: int, row: int, block: int) -> float:
         """How many times larger whole pages make a stack of rows. It is alike on every node."""

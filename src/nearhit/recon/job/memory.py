@@ -159,6 +159,8 @@ class MemoryNeeds:
     """Likewise what every node needs to fill a detector's gaps."""
     is_warm: bool = field(default=False, kw_only=True)
     """Whether it keeps an initial volume, on its disk and in its saves."""
+    is_lean: bool = field(default=False, kw_only=True)
+    """Whether its passes over the disk may go without spare buffers, which is slower."""
 
     @classmethod
     def of(

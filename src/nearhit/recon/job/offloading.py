@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING, NamedTuple
 
 from nearhit.engine.budget import (
     FRESH_SLOTS,
+    LEAST_SLOTS,
     STREAMED_COPIES,
     WINDOWS_AHEAD,
     Budget,
@@ -56,6 +57,7 @@ class _Pass(NamedTuple):
     held_block: int
     held_ring: int
     stack_block: int
+    overlaps: bool
     memory: int
     """While it runs."""
     lasting: int
@@ -84,20 +86,24 @@ class Offloading:
         blocks: int,
         resident: bool = False,
         lanes: int = 0,
+        overlaps: bool = True,
     ) -> _Pass:
         """With so many bytes `moving` to and from the disk, and for `blocks` of planes.
 
-        If the state is `resident`, only the data term's bands come from the disk.
+        If the state is `resident`, only the data term's bands come from the disk. Without
+        `overlaps`, the cores and the disk take turns, and no buffer is spare.
         """
         needs = self.needs
         data = needs.volume // needs.rows
         row = self._row + data * (not needs.cached)
         slots = _BANDS_OF_A_STEP * (1 + postponed) + 2  # the follower's, and the last band
         slots += max(moving // (band_rows * row), _LEAST_MOVING)
+        if not overlaps:
+            slots, row = LEAST_SLOTS, self._row + data  # as in a cached solve's first step
         if resident:
             row = int(FRESH_SLOTS * data) if needs.cached else data
         # A step fills a stack and reads one, and for each replay reads or writes another.
-        stacks = 2 * (2 + postponed)
+        stacks = (1 + overlaps) * (2 + postponed)
         stack = min(blocks // (1 + needs.cached) // stacks, needs.layers * _LONG_TRANSFER)
         stack = min(stack, needs.layers * _SHORT_TRANSFER) if needs.cached else stack
         solves, longest = max(needs.solves, 1), needs.layers * _LONG_TRANSFER
@@ -115,12 +121,21 @@ class Offloading:
         files = 1 + needs.cached * solves * (2 + postponed)
         lasting += needs.keys + _CHECKSUM_BYTES * files * needs.layers * needs.rows // band_rows
         return _Pass(
-            band_rows, joined, slots, postponed, held, ring, stack, bands + planes, lasting
+            band_rows,
+            joined,
+            slots,
+            postponed,
+            held,
+            ring,
+            stack,
+            overlaps,
+            bands + planes,
+            lasting,
         )
 
     @property
     def _least_pass(self) -> _Pass:
-        return self._pass(1, 0, 0, 0)
+        return self._pass(1, 0, 0, 0, overlaps=not self.needs.is_lean)
 
     def _best_pass(self, room: int, threads: int, free: int, planes: int, lanes: int) -> _Pass:
         """The one that moves the fewest bytes, if it and the `planes` take turns with some of the
@@ -237,6 +252,7 @@ class Offloading:
             held_block=passing.held_block,
             held_ring=passing.held_ring,
             stack_block=passing.stack_block,
+            overlaps=passing.overlaps,
             exchanges=exchanges,
             rows_kept=rows_kept,
             postponed=passing.postponed,

@@ -103,11 +103,20 @@ def fits(spec: JobSpec, team: list[Member]) -> bool:
 
 def _with_leeway(spec: JobSpec, needs: MemoryNeeds, limit: int) -> int:
     """An earlier release's job goes on a little over its limit. Beyond that, it is refused."""
-    if not limit < needs.least_memory <= limit + _LEEWAY:
-        return limit
+    is_near = limit < needs.least_memory <= limit + _LEEWAY
+    return needs.least_memory if is_near and _is_earlier(spec) else limit
+
+
+def _lean_if_earlier(spec: JobSpec, needs: MemoryNeeds) -> MemoryNeeds:
+    """Earlier releases planned less for a tall job, which can go on without its spare buffers."""
+    lean = replace(needs, is_lean=True)
+    return lean if lean.least_memory < needs.least_memory and _is_earlier(spec) else needs
+
+
+def _is_earlier(spec: JobSpec) -> bool:
     from importlib.metadata import version  # it would delay every worker's start
 
-    return limit if spec.release == version("nearhit") else needs.least_memory
+    return spec.release != version("nearhit")
 
 
 def team_for(spec: JobSpec, nodes: list[Member], most: int) -> list[Member]:
@@ -152,7 +161,7 @@ def _needs(spec: JobSpec, nodes: int, cores: int, any_roll: bool = False) -> Mem
     moves = bool(asked.aligns or spec.shifts or zoom)
 
     def needs_of(geometry: Geometry, solves: int) -> MemoryNeeds:
-        return MemoryNeeds.of(
+        needs = MemoryNeeds.of(
             geometry,
             nodes,
             cores,
@@ -166,6 +175,7 @@ def _needs(spec: JobSpec, nodes: int, cores: int, any_roll: bool = False) -> Mem
                 spec.chain, moves, asked.aligns, asked.weighs_rays, rows_beside(spec.source)
             ),
         )
+        return _lean_if_earlier(spec, needs)
 
     solves = 0 if problem.direct else len(problem.tv_weights)
     needs = needs_with_zoom(needs_of, problem.geometry, solves, zoom, nodes)

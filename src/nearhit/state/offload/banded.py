@@ -90,9 +90,10 @@ class Banded:
         most_resident: int,
         open_file: Callable[[int], CheckedFile],
         disk: Disk,
+        overlaps: bool,
     ) -> None:
         self.shape, self.dtype, self.cuts = shape, np.dtype(dtype), bands
-        self._open_file, self._disk = open_file, disk
+        self._open_file, self._disk, self._overlaps = open_file, disk, overlaps
         row = math.prod(shape[2:]) * self.dtype.itemsize
         self._strides = np.empty((1, *shape[2:]), dtype).strides
         self._blocks, self._block_of = _blocks(bands, block_bytes // max(shape[0] * row, 1))
@@ -133,9 +134,9 @@ class Banded:
 
         It reads only if `read`, and keeps changes only if `write`. Without `read`, the caller must
         fill what it is given. It holds two blocks in memory, or three if it both reads and writes.
-        A pass that writes must be run to its end.
+        Without `overlaps` it holds one. A pass that writes must be run to its end.
         """
-        every, slots = np.arange(self.shape[0]), 1 + read + write
+        every, slots = np.arange(self.shape[0]), 1 + (read + write) * self._overlaps
         return (band for band, _ in self._bands(every, read, write, order, slots))
 
     def update(

@@ -129,11 +129,12 @@ class Pager:
         bands: Sequence[slice],
         own: int | None = None,
         block_bytes: int = 0,
+        overlaps: bool = True,
     ) -> Banded:
         """An array for use in `bands` of its second axis, and in groups along its first."""
         with self._lock:
             room, open_file = self._room(own), partial(self._open, name)
-            array = Banded(shape, dtype, bands, block_bytes, room, open_file, self._disk)
+            array = Banded(shape, dtype, bands, block_bytes, room, open_file, self._disk, overlaps)
             self._charge(array, array.resident if own is None else 0)
         return array
 
