@@ -41,3 +41,6 @@ summary: An earlier release's job at its least `--memory` did not resume under i
 | 4096³ on 256 | 3685 | 4122 | 3530 |
 
 Those are plans. A job of 128²×2048 that 0.4.0 had begun under 244 MiB, with a peak of 308, resumed under 192 with a plan of 253 and a peak of 208.
+
+**Still open.** Of 240 plans of 128 to 4096 columns and 256 to 4096 slices, 10 still lack 67 to 156 MiB. All are cached, with 4096 slices, or 2048 and four weights.
+The cache's keys and the checksums, which 0.4.0 held without counting them, can't be offloaded. Such a job is refused with the memory that it needs, and keeps its save. The first test has one as an expected failure.

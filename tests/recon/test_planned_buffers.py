@@ -50,6 +50,9 @@ def test_a_tall_job_whose_rows_are_far_shorter_than_a_page_keeps_its_least_memor
     assert peak_of_a_node(scan, limit, tmp_path, 2048, 64, **job) <= limit
 
 
+KEYS = pytest.mark.xfail(strict=True, raises=NearhitError, reason="its plan left out the keys")
+
+
 def spec_of(release, geometry, tolerance):
     spec = Mock(release=release, zoom=None, shifts=None, initial=None, gaps=0, decoding=0)
     spec.problem, spec.chain = Problem(geometry, (1.0,), 80, True, tolerance), Chain()
@@ -60,7 +63,12 @@ def spec_of(release, geometry, tolerance):
 
 @pytest.mark.parametrize(
     ("size", "rows", "nodes", "tolerance", "mib"),
-    [(2048, 2600, 64, 0.1, 1044), (2048, 2600, 64, None, 995), (4096, 5200, 256, 0.1, 3685)],
+    [
+        (2048, 2600, 64, 0.1, 1044),
+        (2048, 2600, 64, None, 995),
+        (4096, 5200, 256, 0.1, 3685),
+        pytest.param(4096, 5529, 1, 0.1, 2660, marks=KEYS),
+    ],
 )
 def test_an_earlier_releases_cube_resumes_at_that_releases_least_memory(
     size, rows, nodes, tolerance, mib
@@ -84,7 +92,7 @@ def test_an_earlier_releases_cube_resumes_at_that_releases_least_memory(
 @pytest.mark.parametrize("tolerance", [0.1, None])
 def test_without_spare_buffers_a_step_keeps_its_plan_and_its_bits(tolerance, monkeypatch):
     trial = Trial(Case("tissue", 32, slices=512, angles=8, iterations=4))
-    needs = replace(MemoryNeeds.of(trial.geometry, 1, 1, cached=bool(tolerance)), setup_thread=0)
+    needs = replace(MemoryNeeds.of(trial.geometry, 1, 1, cached=bool(tolerance)), setup_thread=1)
     alive, sizes, peaks, volumes, step = WeakSet(), [], [], [], Fista.step
 
     def counted(size):
