@@ -56,6 +56,21 @@ def test_each_setting_has_its_own_results(as_given, monkeypatch):
         assert cache.stats()["hits_local"] == len(MODES)
 
 
+@pytest.mark.parametrize("kind", ["matmul", "conv", "rnn"])
+def test_each_precision_of_onednn_has_its_own_results(kind, monkeypatch, request):
+    """Only some processors round, so the stored results say which setting they are of."""
+    if (settings := getattr(torch.backends.mkldnn, kind, None)) is None:
+        pytest.skip("this PyTorch has no such setting")
+    monkeypatch.setattr("nearhit.cache.operator_entries.DEADLINE", 10.0)
+    request.addfinalizer(partial(setattr, settings, "fp32_precision", settings.fp32_precision))
+    with nearhit.connect(None, job="j", geometry={}, tolerance=0.1, cost_rule=False) as cache:
+        wrapped = cache.operator("f").wrap(lambda x: x * (settings.fp32_precision == "bf16"))
+        for precision in 2 * ["ieee", "bf16"]:
+            settings.fp32_precision = precision
+            assert wrapped(np.ones(8)).any() == (precision == "bf16")
+        assert cache.stats()["hits_local"] == 2
+
+
 @pytest.mark.filterwarnings("ignore::DeprecationWarning")
 def test_the_autocast_functions_of_version_2_3_are_enough(monkeypatch):
     is_enabled = torch.is_autocast_enabled

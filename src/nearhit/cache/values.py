@@ -114,10 +114,13 @@ def torch_modes() -> tuple[object, ...]:
 
 
 def _rounds_products(torch: Any) -> object:
-    """The lower precision that products of float32 matrices may have, or False."""
-    matmul = getattr(torch.backends.mkldnn, "matmul", None)  # in later versions
-    precision = matmul.fp32_precision if matmul else torch.get_float32_matmul_precision()
-    return precision not in ("none", "ieee", "highest") and precision
+    """The precisions of float32 products, convolutions and recurrences. False if all are full."""
+    if hasattr(mkldnn := torch.backends.mkldnn, "matmul"):  # in later versions
+        given = mkldnn.matmul.fp32_precision, mkldnn.conv.fp32_precision, mkldnn.rnn.fp32_precision
+    else:
+        given = torch.get_float32_matmul_precision(), "none", "none"
+    lower = tuple([each not in ("none", "ieee", "highest") and each for each in given])
+    return any(lower) and lower
 
 
 def _autocast(torch: Any) -> object:
