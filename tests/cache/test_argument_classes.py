@@ -1,7 +1,8 @@
 """Further arguments that only their classes tell apart, and an `out=` that a call resizes."""
 
-from dataclasses import make_dataclass
+from dataclasses import dataclass, make_dataclass
 from enum import IntEnum
+from functools import lru_cache, partial
 
 import numpy as np
 import pytest
@@ -21,6 +22,15 @@ NAMESAKES = [
     (record("in_metres"), record("in_microns")),
     tuple(IntEnum("Mode", "A", module=module).A for module in ("one", "other")),
 ]
+CONSTANTS = [
+    tuple(make_dataclass("Geometry", ["pixel"], namespace={"choice": each})(2.0) for each in pair)
+    for pair in [
+        (np.float16, np.float64),
+        (np.sin, np.cos),
+        (staticmethod(np.hanning), staticmethod(np.blackman)),
+        (np.hanning, record),
+    ]
+]
 TYPES = [
     (float, np.float64),
     (np.float64, np.dtype(np.float64)),
@@ -35,7 +45,7 @@ def operator(monkeypatch):
         yield cache.operator("f")
 
 
-@pytest.mark.parametrize("pair", NAMESAKES + TYPES, ids=repr)
+@pytest.mark.parametrize("pair", NAMESAKES + CONSTANTS + TYPES, ids=repr)
 def test_each_gets_its_own_result_and_then_hits(operator, pair):
     calls = iter(range(4))
     numbered = operator.wrap(lambda x, argument: x + next(calls))
@@ -48,9 +58,36 @@ def test_a_class_that_is_no_dtype_is_refused(operator, kind):
         operator.wrap(lambda x, kind: x)(np.ones(9), kind)
 
 
-@pytest.mark.parametrize("pair", NAMESAKES, ids=repr)
+@pytest.mark.parametrize("pair", NAMESAKES + CONSTANTS, ids=repr)
 def test_namesakes_are_different_geometries(pair):
     assert digest(pair[0]) != digest(pair[1])
+
+
+@pytest.mark.parametrize("code", [partial(np.kaiser, beta=3), np.random.default_rng(0).normal])
+def test_a_constant_function_with_state_of_its_own_is_refused(code):
+    with pytest.raises(nearhit.NearhitError, match="plain"):
+        digest(make_dataclass("Geometry", [], namespace={"window": code})())
+
+
+def test_methods_are_no_constants_however_they_are_decorated():
+    def logged(method):
+        return lambda self: method(self)
+
+    @dataclass(frozen=True)
+    class Geometry:
+        pixel: float
+        inverse = staticmethod(lambda x: 1 / x)
+
+        @logged
+        def area(self):
+            return self.pixel**2
+
+        @staticmethod
+        @lru_cache
+        def table():
+            return np.ones(3)
+
+    assert digest(Geometry(2.0)) == digest(Geometry(2.0)) != digest(Geometry(3.0))
 
 
 def test_a_spawned_process_shares_its_parents_geometry():

@@ -8,8 +8,9 @@ from collections import OrderedDict, defaultdict
 from collections.abc import Callable
 from contextvars import ContextVar
 from functools import cached_property, wraps
+from inspect import ismethod
 from numbers import Number
-from types import MemberDescriptorType
+from types import MemberDescriptorType, ModuleType, NoneType
 from typing import Any
 
 import msgspec
@@ -64,9 +65,14 @@ def digest(*parts: object, cached: Cached = _content_or_unique) -> bytes:
 
 
 def class_name(kind: type) -> str:
-    """With its module's. A spawned process has another name for its parent's main module."""
-    module = "__main__" if kind.__module__ == "__mp_main__" else kind.__module__
-    return f"{module}.{kind.__qualname__}"
+    """With its module's."""
+    return f"{_module_of(kind)}.{kind.__qualname__}"
+
+
+def _module_of(code: object) -> str | None:
+    """A spawned process has another name for its parent's main module."""
+    module = getattr(code, "__module__", None)
+    return "__main__" if module == "__mp_main__" else module
 
 
 def _plain(value: Any, cached: Cached) -> Any:
@@ -138,7 +144,8 @@ def record_state(value: Any) -> dict[str, Any] | None:
     for name in getattr(value, "__dict__", ()):
         if not isinstance(getattr(type(value), name, None), cached_property):
             names.append(name)
-    return {name: getattr(value, name) for name in sorted(names) if hasattr(value, name)}
+    state = {name: getattr(value, name) for name in sorted(names) if hasattr(value, name)}
+    return _chosen_code(type(value)) | state
 
 
 def cached_values(record: Any) -> dict[str, Any]:
@@ -161,9 +168,35 @@ def unpacked(value: Any) -> Any:
     return kind.__name__, sorted(held.items())  # SciPy sets those flags as it is used
 
 
+def _chosen_code(kind: type) -> dict[str, Any]:
+    """A class's constants that are types or functions from elsewhere, such as a `dtype`.
+
+    Each counts by its name. One that has state of its own is left as it is, to be read as data.
+    """
+    chosen: dict[str, Any] = {}
+    for owner in kind.__mro__[-2::-1]:
+        for name, attribute in vars(owner).items():
+            code = attribute.__func__ if type(attribute) is staticmethod else attribute
+            chosen.pop(name, None)
+            if _is_bookkeeping(name) or not callable(code):
+                continue
+            title = getattr(code, "__qualname__", None) or getattr(code, "__name__", "<>")
+            if title.rpartition(".")[0].endswith(owner.__name__) and not ismethod(code):
+                continue  # it is defined in the class
+            is_method = code is attribute and hasattr(type(code), "__get__") and not ismethod(code)
+            is_free = isinstance(getattr(code, "__self__", None), ModuleType | NoneType)
+            is_named = is_method or isinstance(code, type) or (is_free and "<" not in title)
+            chosen[name] = ("code", _module_of(code), title) if is_named else code
+    return chosen
+
+
+def _is_bookkeeping(name: str) -> bool:
+    return (name.startswith("__") and name.endswith("__")) or name in _BOOKKEEPING
+
+
 def _holds_data(name: str, attribute: Any) -> bool:
     """Whether a class's attribute is a slot or a constant, rather than code or bookkeeping."""
-    if (name.startswith("__") and name.endswith("__")) or name in _BOOKKEEPING:
+    if _is_bookkeeping(name):
         return False
     is_code = callable(attribute) or hasattr(attribute, "__get__")
     return isinstance(attribute, MemberDescriptorType) or not is_code
