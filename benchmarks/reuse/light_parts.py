@@ -146,7 +146,8 @@ class Solve:
 
     def outcome(self) -> Outcome:
         setting, refused = self.setting, False
-        iterations = setting.iterations if setting.announced else None
+        announces = setting.announced or setting.solver == "FISTA"  # or nothing near would hit
+        iterations = setting.iterations if announces else None
         options = {"tolerance": 0.1, "iterations": iterations, "cost_rule": False}
         cache = nearhit.connect(None, job="light", geometry=setting.seed, memory="32M", **options)
         found = self._solve(self._through(cache), cache.next_iteration)

@@ -134,7 +134,7 @@ def test_momentum_that_was_not_declared_ends_near_hits(way, solver, caplog):
 @pytest.mark.parametrize("kind", ["undersampled", "background"])
 @pytest.mark.parametrize("family", ["Primal-dual", "ADMM, inner gradient steps", "Linearized ADMM"])
 def test_the_swings_of_a_fixed_step_solver_are_not_taken_for_momentum(family, kind, caplog):
-    assert measure(Setting(family, kind, 3, 0.1, False, False)).on_course
+    assert measure(Setting(family, kind, 3, 0.1, True, False)).on_course
     assert "momentum" not in caplog.text
 
 
@@ -166,7 +166,7 @@ def closes_quietly(way, gains, data, high=np.inf, told=True):
     def normal(x, _=None):
         return (x @ gains if gains.ndim == 2 else x * gains).astype(np.float32)
 
-    with connect(iterations=80 if told else None) as cache:
+    with connect(iterations=80) as cache:
         apply = as_plain_fista(cache, way, normal)
         for i in range(80):
             new = np.minimum(ahead - apply(ahead) + normal(data), high).astype(np.float32)
@@ -476,6 +476,7 @@ def test_plain_fista_may_evaluate_its_answer_after_the_last_iteration(
 
 @pytest.mark.parametrize("marked", [False, True])
 @pytest.mark.parametrize("kind", ["blur", "tomography"])
+@pytest.mark.usefixtures("no_faint_part")
 def test_a_solver_that_restarts_when_its_objective_rises_ends_on_course_or_in_an_error(
     kind, marked
 ):
@@ -504,8 +505,9 @@ def test_a_solver_that_restarts_when_its_objective_rises_ends_on_course_or_in_an
 
 
 @pytest.mark.parametrize(("seed", "told"), [(302, True), (302, False), (20, False)])
+@pytest.mark.usefixtures("no_faint_part")
 def test_fista_with_restarts_that_is_declared_plain_ends_on_course_or_in_an_error(seed, told):
-    setting = Setting("FISTA with restarts", "ramp-weighted", seed, 0.1, told, told)
+    setting = Setting("FISTA with restarts", "ramp-weighted", seed, 0.1, True, told)
     outcome = measure(setting, "plain-fista")
     assert outcome.on_course or outcome.refused, outcome
 

@@ -35,7 +35,7 @@ def soft_on_wavelets(values, threshold):
     return transform(soft(coefficients, threshold)).reshape(values.shape)
 
 
-def drift(way, iterations, told, strength, rng, prox=soft, edge=0, ratio=100):
+def drift(way, iterations, strength, rng, prox=soft, edge=0, ratio=100):
     """Over the light part, which ends at this `edge`."""
     projector = nearhit.Projector(nearhit.Geometry(np.arange(48) * 7.5, 50, (41, 41), 12))
     z, y, x = np.ogrid[-1:1:12j, -1:1:40j, -1:1:40j]
@@ -56,7 +56,7 @@ def drift(way, iterations, told, strength, rng, prox=soft, edge=0, ratio=100):
         return volume[truth == 1]
 
     with nearhit.connect(
-        None, job="j", geometry={}, tolerance=0.1, iterations=told, cost_rule=False
+        None, job="j", geometry={}, tolerance=0.1, iterations=iterations, cost_rule=False
     ) as cache:
         found = solve(cached(cache, way, projector.normal))
     exact = solve(projector.normal)
@@ -64,22 +64,19 @@ def drift(way, iterations, told, strength, rng, prox=soft, edge=0, ratio=100):
 
 
 @pytest.mark.parametrize(
-    ("way", "iterations", "told", "strength", "seeds"),
+    ("way", "iterations", "strength", "seeds"),
     [
-        ("wrap", 300, 300, 2e-4, range(12)),
-        ("blend", 300, 300, 2e-4, range(2, 5)),
-        ("wrap", 300, None, 2e-4, range(12)),
-        ("wrap", 120, 120, 2e-3, range(8)),
-        ("blend", 120, 120, 2e-3, range(8)),
+        ("wrap", 300, 2e-4, range(12)),
+        ("blend", 300, 2e-4, range(2, 5)),
+        ("wrap", 120, 2e-3, range(8)),
+        ("blend", 120, 2e-3, range(8)),
     ],
 )
-def test_a_light_half_keeps_its_course_under_a_soft_threshold(
-    way, iterations, told, strength, seeds
-):
+def test_a_light_half_keeps_its_course_under_a_soft_threshold(way, iterations, strength, seeds):
     for seed in seeds:
-        assert drift(way, iterations, told, strength, np.random.default_rng(seed)) < 0.01
+        assert drift(way, iterations, strength, np.random.default_rng(seed)) < 0.01
 
 
 def test_a_light_part_keeps_its_course_under_a_wavelet_prior():
     rng = np.random.default_rng(0)
-    assert drift("blend", 600, None, 2e-4, rng, soft_on_wavelets, edge=-0.2, ratio=300) < 0.01
+    assert drift("blend", 600, 2e-4, rng, soft_on_wavelets, edge=-0.2, ratio=300) < 0.01

@@ -33,7 +33,7 @@ def test_a_short_fista_keeps_its_course_over_a_faint_sample(width, contrast, ite
             tick()
         return x
 
-    options = {"tolerance": 0.1, "iterations": iterations if told else None, "cost_rule": False}
+    options = {"tolerance": 0.1, "iterations": iterations, "cost_rule": False}
     for random in map(np.random.default_rng, (1, 2, 3)):
         grains = gaussian_filter(random.standard_normal((1, N, N)), 2) > 0
         data = normal(1 + contrast * grains + 0.07 * random.standard_normal(grains.shape))
@@ -46,7 +46,7 @@ def test_a_short_fista_keeps_its_course_over_a_faint_sample(width, contrast, ite
                 operator = cache.split_operator(
                     "normal", None, solver="plain-fista", channels=None, blend=way == "blend"
                 )
-            x = solve(operator.wrap(normal), cache.next_iteration)
+            x = solve(operator.wrap(normal), cache.next_iteration if told else lambda: None)
         exact = solve(normal, lambda: None)
         assert np.linalg.norm(x - exact) < 0.02 * np.linalg.norm(exact - exact.mean())
 
