@@ -1,107 +1,59 @@
-"""A chunk that hardly moves beside the rest is served by one entry."""
+"""A chunk that hardly moves beside the rest gets results that follow it, as any other does."""
 
 import numpy as np
 import pytest
+from scipy import fft
+from scipy.ndimage import gaussian_filter
 
 import nearhit
 
-SIZE = 1 << 16
-START, HEADING, SIDE = np.random.default_rng(0).standard_normal((3, SIZE))
-
-
-class Solve:
-    """One chunk that follows `path`, and perhaps one that jumps about."""
-
-    def __init__(self, cache, copy=True, beside=True):
-        self.cache, self.beside, self.computed, self.factor = cache, beside, 0, 2.0
-        self.wrapped = cache.operator("f", linear=True, solver="fixed-step").wrap(
-            self.compute, copy
-        )
-
-    def compute(self, x, location):
-        self.computed += location == "slow"
-        return self.factor * np.roll(x, 1)
-
-    def step(self, x):
-        y = self.wrapped(x, location="slow")
-        if self.beside:
-            self.wrapped(np.roll(START, self.cache.stats()["lookups"]), location="wild")
-        self.cache.next_iteration()
-        return y
-
-    def lags(self, path):
-        """For each input, how far the result is from its own, in steps of 1e-4."""
-        errors = [np.linalg.norm(self.step(x) - 2 * np.roll(x, 1)) for x in path]
-        return np.array(errors) / np.linalg.norm(2e-4 * HEADING)
-
-
-def line(count, first=0):
-    return (START + 1e-4 * i * HEADING for i in range(first, first + count))
+START, HEADING, SIDE = np.random.default_rng(0).standard_normal((3, 1 << 16))
 
 
 @pytest.fixture
-def cache(monkeypatch):
+def beside_another(monkeypatch):
+    """Wraps a function, each of whose calls is followed by one whose input jumps about."""
     monkeypatch.setattr("nearhit.cache.operator_entries.DEADLINE", 10.0)
-    with nearhit.connect(None, job="j", geometry={}, tolerance=0.1, cost_rule=False) as made:
-        yield made
+    options = {"tolerance": 0.1, "iterations": 150, "cost_rule": False}
+    with nearhit.connect(None, job="j", geometry={}, **options) as cache:
+
+        def wrap(function):
+            wrapped = cache.operator("f", linear=True, solver="fixed-step").wrap(function)
+            rng = np.random.default_rng(0)
+
+            def call(x):
+                y = wrapped(x, location="slow")
+                wrapped(rng.standard_normal(x.shape), location="wild")
+                cache.next_iteration()
+                return y
+
+            return call
+
+        yield wrap
+        assert cache.stats()["hits_local"] > 20
 
 
-@pytest.mark.parametrize("copy", [True, False])
-def test_one_entry_serves_for_many_steps_and_each_renewal_is_an_audit(cache, copy):
-    solve = Solve(cache, copy)
-    assert 8 < solve.lags(line(100)).max() <= 50.1
-    assert solve.computed <= 3 + 100 / 8
-    assert cache.stats()["operators"]["f"]["audit_count"] >= solve.computed - 3
-    assert cache.stats()["store"]["entries"] == 1 + 3
+@pytest.mark.parametrize("bend", [0, 1e-6])
+def test_no_result_lags_by_a_step(beside_another, bend):
+    call = beside_another(lambda x: 2 * np.roll(x, 1))
+    for i in range(60):
+        x = START + 1e-4 * i * HEADING + bend * i * i * SIDE
+        assert np.linalg.norm(call(x) - 2 * np.roll(x, 1)) < np.linalg.norm(2e-4 * HEADING)
 
 
-@pytest.mark.parametrize("case", ["alone", "bent"])
-def test_any_other_chunk_gets_results_that_follow_it(cache, case):
-    bend = 1e-6 * (case == "bent")
-    path = (x + bend * i * i * SIDE for i, x in enumerate(line(40)))
-    assert Solve(cache, beside=case != "alone").lags(path).max() < 1
+@pytest.mark.parametrize("seed", [14, 15, 65])
+def test_it_keeps_its_course_under_a_hard_threshold(beside_another, seed):
+    noise = np.random.default_rng(seed).normal(size=(2, 16, 16))
+    truth = 1.0 + (gaussian_filter(noise[0], 1, mode="wrap") > 0)
 
+    def normal(x):
+        return 0.003 * gaussian_filter(x, 1, mode="wrap")
 
-@pytest.mark.parametrize("change", [0.5 * HEADING, 2 * HEADING, HEADING + SIDE, 1e4 * SIDE])
-def test_the_first_step_off_the_line_ends_it(cache, change):
-    solve = Solve(cache)
-    assert solve.lags(line(10))[-1] > 5
-    assert solve.lags([START + 1e-4 * (9 * HEADING + change)])[0] < 1e-6
+    def ista(apply):
+        x, data = truth + 0.3 * noise[1], normal(truth)
+        for _ in range(150):
+            terms = fft.dctn(x - apply(x) + data, norm="ortho")
+            x = fft.idctn(np.where(abs(terms) > 0.3, terms, 0), norm="ortho")
+        return x
 
-
-def test_a_private_result_stays_the_callers_whether_it_is_kept_changed_or_dropped(cache):
-    solve = Solve(cache)
-    solve.lags(line(4))
-    first, second = (solve.step(x) for x in line(2, 4))
-    assert not np.shares_memory(first, second)
-    address, part = second.ctypes.data, first[::2]
-    wanted = first.copy()
-    del first, second
-    again = solve.step(*line(1, 6))
-    assert again.ctypes.data == address and again.flags.writeable
-    again[5] += 1
-    again.shape = 2, -1
-    del again
-    for x in line(3, 7):
-        np.testing.assert_array_equal(solve.step(x), wanted, strict=True)
-    np.testing.assert_array_equal(part, wanted[::2])
-    assert solve.computed == 3
-
-
-@pytest.mark.parametrize("copy", [True, False])
-def test_every_hit_is_verified(cache, copy):
-    solve = Solve(cache, copy)
-    solve.lags(line(6))
-    operator = cache.operator("f", linear=True, solver="fixed-step")
-    (place,) = [p for p in operator._driver.admission.places.values() if p.drifting]
-    given = place.drifting._copy[0].view("u1") if copy else place.drifting._in_place[0]
-    given[1007] ^= 64
-    assert solve.lags(line(1, 6))[0] < 4.1
-
-
-def test_a_function_that_has_changed_is_noticed_at_the_renewal(cache):
-    solve = Solve(cache)
-    solve.lags(line(6))
-    solve.factor = 3.0
-    solve.lags(line(54, 6))
-    assert cache.stats()["operators"]["f"]["audit_alarms"] == 1
+    assert np.std(ista(beside_another(normal)) - (exact := ista(normal))) < 0.02 * np.std(exact)

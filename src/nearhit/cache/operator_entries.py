@@ -108,8 +108,6 @@ class OperatorEntries:
             accepts=lambda entry: describes_payload(entry, 4 * context.gauge.size),
         )
         self.counts = Counts()
-        self.results_are_changed = False
-        """Whether the caller has been seen to write to a result that it was given."""
         self.lock = threading.Lock()  # of the tally
         self._scopes: dict[tuple[object, ...], bytes] = {}
 

@@ -77,11 +77,6 @@ class Reader:
         outcome = self._read_payload([(entry, memory, entry.extents)], None, out, deadline)
         return self._settle(sets, [outcome])[0]
 
-    def confirm(self, entry: Entry, copy: Any, deadline: float) -> bool:
-        """`read_one` for a copy that was made earlier, and may have been changed since."""
-        outcome = read_payload([(entry, copy, None)], None, copy, deadline)
-        return not outcome.spoilt and self._settle([[entry]], [outcome])[0]
-
     def read(
         self,
         sets: list[list[Entry]],

@@ -89,10 +89,6 @@ class EntryStore:
         return max(self.capacity, self._remote.tenancy.assured if self._remote else 0)
 
     @property
-    def is_half_empty(self) -> bool:
-        return 2 * self._own_entries.used <= self._own_entries.capacity
-
-    @property
     def room_for_records(self) -> int:
         return self._own_entries.room_for_records
 
@@ -265,10 +261,6 @@ class EntryStore:
     ) -> bool:
         """Copy the payload to `out`. If this is false, `out` holds nothing of use."""
         return self._reader.read_one(entry, out, deadline, usage or self._plain)
-
-    def confirm(self, entry: Entry, copy: np.ndarray, deadline: float) -> bool:
-        """Whether an earlier copy of the payload still matches its checksum."""
-        return self._reader.confirm(entry, copy, deadline)
 
     def read_many(
         self,

@@ -50,7 +50,6 @@ _LOSS_MEMORY = 0.95  # from one first hit to the next
 _REPAID = 2  # times its cost, that a trial must be expected to gain before all locations get one
 _DEAR_REPAID = 5  # the same if that doubles a round, which lockstep suffers at each client in turn
 _MOST_LOSS = 3  # times the advance, that even such trials may lose
-_DRIFTING_HIT = 2  # times the cheapest miss's cost, which is that of a key
 _UNGATED = 0.7  # of a miss's cost, that is left if it skips the gates
 _MANY = 4  # locations
 _REFRESH_EVERY, _REFRESH_LOAD = 4, 0.3  # see `bearable_load`
@@ -188,7 +187,7 @@ class Admission:
         place.waited += place.iteration != self.iteration
         place.iteration = self.iteration
         if repeats and not place.unplaced:
-            place.streak, place.unjudged, place.drifting = 0, self.round, None
+            place.streak, place.unjudged = 0, self.round
             return place
         self.counts.bypassed += 1
         if streak or place.unjudged >= 0:
@@ -271,15 +270,6 @@ class Admission:
         is_first, self.timed_round = self.timed_round != self.round, self.round
         if is_first and self._cost_rule and not self.has_many_locations:
             self._lockstep.begin_round(self.round, now, self._gain)
-
-    def expect_drift(self, work: float) -> None:
-        """A result that took `work` seconds will serve for many calls, which cost about a key each.
-
-        If that gains, the other locations' trials need not wait for its first hit.
-        """
-        if work > _DRIFTING_HIT * min(self._costs, default=math.inf) and not self.budget.saved:
-            self._proven_until = self._proven_until or self.round + TRIAL
-            self._proven = self.round < self._proven_until
 
     def wait_for(self, place: Location, excess: float, opens: int) -> None:
         """Rest a location that has yet to hit, as `ProbeSchedule.wait_for` says."""

@@ -19,9 +19,7 @@ from nearhit.cache.operator_entries import OperatorEntries, deadline_for
 from nearhit.cache.policy.declaration import HAS_MOMENTUM, PASSED_UP, DeclarationCheck
 from nearhit.cache.policy.momentum import OPENING
 from nearhit.cache.policy.reuse import ReusePolicy
-from nearhit.cache.policy.slow_drift import SlowDrift
 from nearhit.cache.solve.admission import Admission
-from nearhit.cache.solve.drifting import Drifting
 from nearhit.cache.solve.handover import Handover
 from nearhit.cache.solve.inputs import Input, RawInput
 from nearhit.cache.solve.judge import Judge, Miss
@@ -95,20 +93,12 @@ class Driver:
         if self.admission.timed_round != self.admission.round:
             with self._lock:
                 self.admission.time_round(started)
-        outcome: Hit | Miss | None = None
-        encoded, deadline = None, deadline_for(entered)
         if request.whole_identity:  # here, so that it counts as the cache's time
             request.identity = request.whole_identity()
-        exact_only = self._judge.exact_only or place.unjudged == self.admission.round
-        drifting = None if exact_only else place.drifting
-        if drifting and (keyed := drifting.in_memory_order(request)) is not None:
-            encoded = self._context.sketch.encode(keyed, self._context.tolerance, request.scale)
-            outcome = self._drift_on(place, drifting, encoded, deadline, copy)
-        if outcome is None:
-            if (x := Input.of(request, self._entries, encoded)) is None:
-                self.pass_by(place)
-                return None
-            outcome = self._look_up(place, x, deadline, copy, insist)
+        if (x := Input.of(request, self._entries)) is None:
+            self.pass_by(place)
+            return None
+        outcome = self._look_up(place, x, deadline_for(entered), copy, insist)
         place.iteration = self.admission.iteration
         place.streak += place.unjudged != self.admission.round
         if isinstance(outcome, Hit):
@@ -188,8 +178,7 @@ class Driver:
         if miss.place.repeats:
             return True
         if size >= _LARGE and size > _DEAR * seconds > 0:
-            affordable = miss.lag or self.admission.can_afford_more
-            return bool(miss.promising and miss.followed and affordable)
+            return bool(miss.promising and miss.followed and self.admission.can_afford_more)
         if miss.promising is None:  # its first call, which others may repeat
             return self._sees_repeats or not size > _CHEAP * seconds > 0
         return miss.promising
@@ -205,7 +194,7 @@ class Driver:
         if result and (wanted or miss.is_audit):
             examined = self.keeper.examine(miss.place, miss.x, result, miss.offer, miss.decision)
             if examined and wanted:
-                self.keeper.make_room(miss.place, miss.offer, bool(miss.lag or miss.is_first))
+                self.keeper.make_room(miss.place, miss.offer, bool(miss.is_first))
                 entry = self._entries.put(miss.x.scope, miss.x.encoded.key, *examined)
                 stored = self.adopt(miss, entry, examined[1])
         self.end(miss, seconds, time.perf_counter() - started)
@@ -228,11 +217,6 @@ class Driver:
         with self._lock:
             place.entries.append(entry)
             self._remember(place, x.scope, x.encoded, Offer([entry], [metadata], EXACT_FIT, True))
-            change = miss.decision.path.change if miss.lag and miss.decision else None
-            if change is not None and change.any():  # another thread may have moved the path on
-                self.admission.expect_drift(min(place.seconds, default=0.0))
-                drift = SlowDrift(x.encoded.key, change, miss.lag)
-                place.drifting = Drifting(self._entries, drift, x.request, entry, metadata)
         return True
 
     def end(self, miss: Miss, seconds: float, spent: float) -> None:
@@ -291,33 +275,6 @@ class Driver:
         last, self._touching = self._touching, (self._usage.touching, self._usage.touching_in_puts)
         self.admission.invest(self._touching[0] - last[0])
         return self._touching[1] - last[1]
-
-    def _drift_on(
-        self,
-        place: Location,
-        drifting: Drifting,
-        encoded: Encoded | None,
-        deadline: float,
-        copy: bool,
-    ) -> Hit | None:
-        if encoded is None or encoded.exact:
-            return None
-        now, entry = self.admission.round, drifting.entry
-        with self._lock:
-            sequence = place.sequences[-1]
-            again = self.admission.told and sequence.round == now
-            if again and self._offers.has_answered(place, entry.scope, encoded, now):
-                return None
-            if not drifting.drift.continues(encoded.key, encoded.radius, again):
-                return None
-            if again and place.approximated != now:  # its first call was computed
-                return None
-        if (stored := drifting.read(deadline, copy)) is None:
-            return None
-        with self._lock:
-            sequence.round, offer = now, Offer([entry], [drifting.metadata], EXACT_FIT, False)
-            answer = self._remember(place, entry.scope, encoded, offer)
-        return Hit(stored, drifting.form, deadline, place, [entry], answer)
 
     def _remember(
         self, place: Location, scope: bytes, encoded: Encoded, offer: Offer | None

@@ -141,6 +141,6 @@ class Handover:
         place.search.resume(sequence.path.last_two())
         place.search.seen |= note.searching
         place.symmetric &= note.symmetric
-        place.seconds, place.drifting = place.seconds or note.seconds, None
+        place.seconds = place.seconds or note.seconds
         place.faintest, place.bears_lag, place.streak = note.faintest, note.bears_lag, note.streak
         self._policy.take(note.lessons)

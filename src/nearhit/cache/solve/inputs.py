@@ -59,15 +59,13 @@ class Input:
     _digest: bytes = b""
 
     @classmethod
-    def of(
-        cls, request: RawInput, entries: OperatorEntries, encoded: Encoded | None = None
-    ) -> "Input | None":
-        """None if the input is not finite. A single array may have been `encoded` already."""
+    def of(cls, request: RawInput, entries: OperatorEntries) -> "Input | None":
+        """None if the input is not finite."""
         sketch, tolerance = entries.context.sketch, entries.context.tolerance
         if len(request.arrays) == 1:
             (x,), identity = request.arrays, request.identity
             keyed = x if x.flags.c_contiguous else in_memory_order(x)
-            encoded = encoded or sketch.encode(keyed, tolerance, request.scale)
+            encoded = sketch.encode(keyed, tolerance, request.scale)
         else:
             x, encoded, scaling = _encode_together(request, sketch, tolerance)
             keyed, identity = x, (*request.identity, scaling)

@@ -18,10 +18,8 @@ from nearhit.cache.policy.declaration import (
     rules_out_swings,
 )
 from nearhit.cache.policy.each import Each
-from nearhit.cache.policy.gates import CAUTIOUS
-from nearhit.cache.policy.result_errors import FADING_CAP, Faintest
+from nearhit.cache.policy.result_errors import Faintest
 from nearhit.cache.policy.reuse import Decision, ReusePolicy
-from nearhit.cache.policy.slow_drift import steps_of_lag
 from nearhit.cache.policy.solver_path import SolverPath
 from nearhit.cache.solve.admission import Admission
 from nearhit.cache.solve.inputs import Input
@@ -45,7 +43,6 @@ class Miss:
     decision: Decision | None = None
     promising: bool | None = None  # whether its step was short enough for reuse, if it had one
     followed: bool = True  # whether enough of its path has been seen for a hit to come next
-    lag: int = 0  # steps for which its result may serve alone
     spent: float = 0.0
     is_first: bool | None = None  # if it skipped the gates: whether it began its location's round
 
@@ -74,7 +71,6 @@ class Judge:
     def decide(self, place: Location, x: Input, offer: Offer) -> Miss:
         """The call as a miss. If its decision is to reuse, a good read turns it into a hit."""
         admission, policy, (key, norm, radius, exact) = self._admission, self._policy, x.encoded[:4]
-        was_drifting = place.drifting is not None
         path, travel, again = self._follow(place, x)
         step, turn = math.sqrt(travel[0]), math.sqrt(travel[2])
         miss = Miss(place, x, offer, followed=path.seen_steps >= 2 or not step)
@@ -117,15 +113,12 @@ class Judge:
             is_due = admission.iteration >= policy.opens - gates.depth
             short = step <= caps * gates.stride * norm * fading
             miss.promising = offer.identical or (is_due and step <= radius and (short or straight))
-        plain = len(x.request.arrays) == 1 and not (exact or place.unplaced or admission.moving)
         waits = place.search.seen or (self._declared.solver == FIXED_STEP and place.swings.is_wary)
         if self._declared.solver == FIXED_STEP and place.swings.has_run_up:
             self._warn(RUNS_UP)
         only_watched = place.only_watched == admission.round
         # Chunks that take turns at one location would make the guessed iterations run ahead.
         only_watched |= self._declared.gates.lag and not (admission.told or path.seen_steps)
-        may_drift = straight and plain and not (waits or only_watched)
-        may_drift = may_drift and policy.is_open(admission.iteration)
         faintest = Faintest(*[norm * share for share in place.faintest])
         if len(arrays := x.request.arrays) == 1 and not exact:
             site = id(path) if place.unplaced else x.request.site
@@ -141,13 +134,6 @@ class Judge:
                 decision, path.reused = decision._replace(reuse=False), False
             elif decision.pooled:
                 place.watched_until = admission.round + REACTION
-        if was_drifting and offer.entries and not decision.reuse:  # it can audit those hits
-            decision = decision._replace(audited=True, allowed_error=math.nan)
-        if may_drift:
-            farthest = policy.trust * min(
-                radius, CAUTIOUS.stride * norm * fading, FADING_CAP * min(faintest) * min(fading, 1)
-            )
-            miss.lag = steps_of_lag(step, turn, admission.pace, farthest)
         miss.decision, place.bears_lag = decision, decision.pooled
         return miss
 
@@ -166,10 +152,6 @@ class Judge:
     def _follow(self, place: Location, x: Input) -> tuple[SolverPath, Each, bool]:
         """The input's path, what `follow` says of it, and whether this round has had it before."""
         admission, key = self._admission, x.encoded.key
-        if drifting := place.drifting:  # its hits have not been shown to the path
-            keys, place.drifting = drifting.drift.keys_before(key), None
-            place.sequences[-1].path.last = keys[1]
-            place.search.resume(keys)
         sequence, now = place.sequence_of(x), admission.round
         path, unseen = sequence.path, place.bypassed - sequence.unseen
         if unseen >= _LONG_GAP:

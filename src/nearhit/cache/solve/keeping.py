@@ -86,7 +86,6 @@ class Keeper:
 
     def release(self, place: Location, kept: int) -> None:
         """Free all but the location's latest results. Hold the lock."""
-        place.drifting = None
         while len(place.entries) > kept:
             self._context.store.supersede(place.entries.popleft())
 

@@ -16,7 +16,6 @@ from nearhit.cache.policy.gates import Fit
 from nearhit.cache.policy.momentum import MomentumWatch
 from nearhit.cache.policy.repayment import Repayment
 from nearhit.cache.policy.solver_path import LineSearchWatch, SolverPath
-from nearhit.cache.solve.drifting import Drifting
 from nearhit.cache.solve.inputs import Input
 
 # Calls without a location may interleave several sequences of inputs.
@@ -82,7 +81,6 @@ class Location:
     approximated: int = -1  # the last round in which one was not exact
     watched_until: int = -1  # the last round that may show how the solver takes a stale result
     only_watched: int = -1  # the last round in which nothing else kept it from bypassing the cache
-    drifting: Drifting | None = None
     note: int | None = None  # the id under which its history was last passed on
 
     sequences: list[InputSequence] = field(default_factory=list)  # the latest last

@@ -65,10 +65,6 @@ class Offers:
             answer.repeats += 1
         return answer
 
-    def has_answered(self, place: Location, scope: bytes, encoded: Encoded, now: int) -> bool:
-        """Whether an input with this key has come before in round `now`. Hold the lock."""
-        return place.answered == now and _question(scope, encoded) in place.answers
-
     def lasting(self, offer: Offer, result: np.ndarray) -> Offer:
         """An offer that gives this one's result again, whatever other clients do meanwhile."""
         repeatable = self._store.repeatable

@@ -81,7 +81,7 @@ class Pending:
         else:
             if keeper.needs_input(miss.place):
                 miss.x.request.copy_arrays()
-            keeper.make_room(miss.place, miss.offer, bool(miss.lag))
+            keeper.make_room(miss.place, miss.offer)
             with self._entries.putting(miss.x.scope, miss.x.encoded.key, like) as draft:
                 entered = time.perf_counter()
                 yield (y := like.over(draft.payload))
