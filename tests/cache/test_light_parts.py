@@ -109,7 +109,7 @@ def test_a_light_slice_keeps_its_course_if_the_cache_sees_only_mixtures(monkeypa
         assert Solve(setting).outcome().on_course
 
 
-@pytest.mark.parametrize("way", ["wrap", "with an argument", "lookup"])
+@pytest.mark.parametrize("way", ["wrap", "with an argument", "lookup", "an operator each"])
 def test_so_does_one_while_most_planes_bypass_the_cache(monkeypatch, way):
     now, noise = [0.0], np.random.default_rng(0).normal(size=(2, 16, 32, 32))
 
@@ -143,9 +143,58 @@ def test_so_does_one_while_most_planes_bypass_the_cache(monkeypatch, way):
         operator = cache.operator("n", True, solver="plain-fista", channels=None)
         wrapped = operator.wrap(normal)
         ways = {"wrap": wrapped, "lookup": asking, "with an argument": partial(wrapped, width=1.5)}
+        if way not in ways:
+            declared = {"linear": True, "solver": "plain-fista", "channels": None}
+            each = [cache.operator(f"{z}", **declared).wrap(normal) for z in range(len(data))]
+            ways[way] = lambda x, location: each[location](x)
         found = solve(ways[way], cache.next_iteration)
-        assert cache.stats()["bypassed"] > cache.stats()["lookups"]
+        assert cache.stats()["bypassed"] > cache.stats()["lookups"] * (way != "an operator each")
     assert np.std(found - (exact := solve(normal))) < 0.02 * np.std(exact)
+
+
+def as_chunks(planes, apply):
+    chunks = np.array_split(planes.T, 4, axis=2)  # the last has one plane
+    return np.concatenate([apply(each, location=z) for z, each in enumerate(chunks)], axis=2).T
+
+
+def as_pairs(planes, apply):
+    pairs = [apply((each.real, each.imag), location=z) for z, each in enumerate(planes)]
+    return np.array([real + 1j * imaginary for real, imaginary in pairs])
+
+
+PLANES = {
+    "one by one": lambda planes, apply: [apply(p, location=z) for z, p in enumerate(planes)],
+    "whole": lambda planes, apply: apply(planes.T).T,
+    "in chunks": as_chunks,
+    "as pairs": as_pairs,
+}
+
+
+@pytest.mark.parametrize("ratio", [1, 10_000])
+@pytest.mark.parametrize("layout", PLANES)
+def test_so_does_one_in_half_a_spectrum_however_its_planes_are_passed(layout, ratio):
+    def blur(x, location=None):
+        return tuple(map(blur, x)) if type(x) is tuple else gaussian_filter(x, 1.5, axes=(0, 1))
+
+    def solve(apply, tick=lambda: None):
+        x = ahead = np.zeros_like(data)
+        for k in range(60):
+            result = fft.irfft(PLANES[layout](fft.rfft(ahead, axis=0), apply), axis=0)
+            last, x = x, ahead - result + data
+            ahead = x + k / (k + 3) * (x - last)
+            tick()
+        return x[3]
+
+    noise = np.random.default_rng(1).normal(size=(2, 12, 32, 32))
+    truth = np.float32(1 + (gaussian_filter(noise[0], (0, 2, 2)) > 0) + 0.3 * noise[1])
+    truth[3] /= ratio
+    data = np.array([*map(blur, truth)])
+    options = {"tolerance": 0.1, "iterations": 60, "cost_rule": False, "memory": "16M"}
+    with nearhit.connect(None, job="j", geometry={}, **options) as cache:
+        operator = cache.operator("n", True, solver="plain-fista", channels=None)
+        found = solve(operator.wrap(blur), cache.next_iteration)
+        assert cache.stats()["hits_local"] or ratio > 1
+    assert np.std(found - (exact := solve(blur))) < 0.02 * np.std(exact)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no client sees both mixtures")

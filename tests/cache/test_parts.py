@@ -6,7 +6,13 @@ import numpy as np
 import pytest
 from scipy import fft
 
-from nearhit.cache.keys.parts import faintest_levels, faintest_shares, levels_of_whole, summable
+from nearhit.cache.keys.parts import (
+    faintest_levels,
+    faintest_shares,
+    levels_of_whole,
+    summable,
+    weakest_share,
+)
 
 TEXTURE = np.random.default_rng(0).random((6, 48, 64))
 SPECKS = np.random.default_rng(1).random(TEXTURE.shape[1:])
@@ -55,18 +61,47 @@ def test_the_level_of_one_complex_quantity_does_not_depend_on_its_phase(phase, o
     assert shown(phase * x) == pytest.approx(shown(x)) and shown(x) < 1e-3
 
 
-@pytest.mark.parametrize("transform", [fft.fft, fft.dct])
+@pytest.mark.parametrize("transform", [fft.fft, fft.rfft, fft.dct])
 @pytest.mark.parametrize("axis", [0, 1, 2])
 def test_a_light_slice_shows_after_a_transform_across_the_slices(transform, axis):
     def planes(x):
         return np.moveaxis(transform(x, axis=0), 0, axis)
 
     x = TEXTURE.astype("f")
-    assert shown(planes(x)) > 0.02
+    assert shown(planes(x)) > 0.005
     x[1] = 0
-    assert shown(planes(x)) > 0.02
+    assert shown(planes(x)) > 0.005
     x[2] /= 1000
     assert shown(planes(x)) < 1e-3
+
+
+@pytest.mark.parametrize("case", ["plain", "graded", "constant", "lighter than single precision"])
+def test_so_does_any_faint_slice(case):
+    x = np.random.default_rng(2).random((16, 48, 64))
+    x[-1] = {
+        "plain": 1 + x[-1] / 1000,
+        "graded": x[-1],
+        "constant": 1e-3,
+        "lighter than single precision": x[-1] / 1e9,
+    }[case]
+    if case == "graded":
+        x *= np.geomspace(1, 1e-3, len(x))[:, None, None]
+    assert shown(fft.dct(x, axis=0)) < 2e-3
+
+
+def test_so_it_does_where_each_location_holds_a_chunk_of_the_planes():
+    x = TEXTURE.copy()
+    for ratio in 1, 1000:
+        x[2] /= ratio
+        chunks = fft.dct(x, axis=0, norm="ortho").reshape(3, 2, 48, 64).swapaxes(1, 2)
+        assert 0.02 < faintest_levels(chunks, None)[0].max() * ratio < 0.5
+
+
+@pytest.mark.parametrize("x", [1e-22 * TEXTURE, np.exp(-90 * TEXTURE)], ids=["small", "tails"])
+def test_measuring_raises_nothing_where_the_caller_has_numpy_raise(x):
+    arrays = [x.astype("f")]
+    with np.errstate(all="raise"):
+        assert max(faintest_shares(arrays, None)[0], weakest_share(arrays)) <= 1
 
 
 def test_one_bright_value_leaves_the_rest_faint():

@@ -50,7 +50,8 @@ def test_threads_may_share_a_client():
 
 @pytest.mark.parametrize("solver", ["fixed-step", "plain-fista"])
 @pytest.mark.usefixtures("no_horizon")
-def test_audits_catch_an_operator_that_is_not_what_its_history_says(solver, caplog):
+def test_audits_catch_an_operator_that_is_not_what_its_history_says(solver, caplog, monkeypatch):
+    monkeypatch.setattr("nearhit.cache.keys.mixtures._WIDE", np.inf)  # the chunks are so alike
     rng = np.random.default_rng(1)
     start, heading = rng.random((2, SIZE))
     turned = False

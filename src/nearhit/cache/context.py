@@ -4,6 +4,7 @@ import threading
 from dataclasses import dataclass, field
 
 from nearhit.cache.keys.key import Sketch
+from nearhit.cache.keys.planes import AllPlanes
 from nearhit.cache.policy.gates import Gates
 from nearhit.cache.store import EntryStore
 
@@ -26,3 +27,4 @@ class Context:
     uncharged_locations: threading.Semaphore = field(
         default_factory=lambda: threading.Semaphore(UNCHARGED)
     )
+    planes: AllPlanes = field(default_factory=AllPlanes)

@@ -1,13 +1,18 @@
 """The level of the faintest mixture of some slices.
 
 After a transform along z, every plane holds some of each slice, so none of them shows a light one.
-But some mixture of the planes is that slice again. Whatever the transform, their singular values
-then fall in one step to its level. Those of slices that are merely alike fall evenly.
+But some mixture of the planes is that slice again. Whatever the transform, their least singular
+value then has its level.
+
+Slices that are merely smooth have small values too. Those fall evenly, so within an array only
+values after a sudden fall count. But a density may fall evenly as well, so all count across
+locations and along an array's shortest axis, which is where planes usually lie.
 """
 
 import math
-from collections.abc import Hashable
+from collections.abc import Hashable, Iterator
 from functools import lru_cache
+from typing import NamedTuple
 
 import numpy as np
 
@@ -15,69 +20,131 @@ MOST_SLICES = 128  # more cost too much. Fewer planes still show it, if they out
 _VALUES = 4 * MOST_SLICES  # of each slice
 _WIDE = 4  # values for each slice, at which chance leaves no mixture under half the usual level
 _STRUCTURE = 0.2  # of a mixture's root mean square: about the level of its faintest runs
-_STEP = 3.0  # times from one singular value to the next
-_ROUNDING = 3e-7  # of the strongest mixture; a fainter one only says that slices are redundant
+_STEP = 3.0  # times from one singular value to the next, in a sudden fall
+_SLICE = 4  # times the length of its axis: a slice with fewer values is a mere line
+_ONE_PHASE = 0.9  # of a slice's energy; its imaginary part then adds no slice of its own
+# Of the strongest mixture. A fainter one only says that slices are redundant.
+_ROUNDING, _ROUNDING_OF_DOUBLES = 3e-7, 1e-14
+
+
+_Planes = dict[Hashable, np.ndarray]
+"""Samples of slices that have one shape, by the array that they are from."""
 
 
 @lru_cache(64)
-def _places(size: int, most: int) -> np.ndarray:
-    return np.sort(np.random.default_rng(0).choice(size, min(size, most), replace=False))
+def _places(shape: tuple[int, ...], most: int) -> tuple[np.ndarray, ...]:
+    size = math.prod(shape)
+    flat = np.sort(np.random.default_rng(0).choice(size, min(size, most), replace=False))
+    return np.unravel_index(flat, shape)
 
 
-def sample_of(x: np.ndarray) -> np.ndarray:
-    """Some values of a slice, from the same places in any of its size."""
-    return x.flat[_places(x.size, _VALUES)]
+def has_slices(size: int, length: int) -> bool:
+    """Whether an array of `size` values has more than lines across an axis of this `length`."""
+    return _SLICE * length**2 <= size
 
 
-def level_across(x: np.ndarray) -> float:
-    """That of the slices `x[:, i, :]`."""
-    outer, inner = np.divmod(_places(x[:, 0].size, _VALUES), x.shape[2])
-    return level_of(x[outer, _places(x.shape[1], MOST_SLICES)[:, None], inner])
+def samples_across(x: np.ndarray, axis: int) -> np.ndarray:
+    """A row of values for each slice across the axis, from the same places in any of its shape."""
+    slices = np.moveaxis(x, axis, 0)
+    (chosen,) = _places(slices.shape[:1], MOST_SLICES)
+    return slices[chosen[:, None], *_places(slices.shape[1:], _VALUES)]
 
 
-def level_of(samples: np.ndarray) -> float:
-    """As a root mean square, from a row of values for each slice. Infinite if they show none."""
-    count, values = samples.shape
-    largest = float(np.abs(samples).max(initial=0))
-    if not (1 < count <= values / _WIDE and 0 < largest < math.inf):
+@np.errstate(all="ignore")
+def level_of(*samples: np.ndarray, sudden: bool = False) -> float:
+    """As a root mean square, from the samples of all slices. Infinite if they show none."""
+    rows = np.concatenate(samples[:MOST_SLICES])[:MOST_SLICES]
+    largest = float(np.abs(rows).max(initial=0))
+    if not (1 < len(rows) <= rows.shape[1] / _WIDE and 0 < largest < math.inf):
         return math.inf
-    rows = samples.astype(complex if samples.dtype.kind == "c" else float) / largest
-    squares = np.linalg.eigvalsh(rows @ rows.conj().T)
-    squares = squares[squares > _ROUNDING**2 * squares[-1]]
-    if not len(steps := np.flatnonzero(squares[1:] > _STEP**2 * squares[:-1])):
+    is_double = np.can_cast(float, rows.real.dtype)
+    rows = rows.astype(complex if rows.dtype.kind == "c" else float) / largest
+    # A transform of real slices may keep only half of its planes, and so fewer than are dense.
+    if (abs((rows * rows).sum(1)) < _ONE_PHASE * np.vecdot(rows, rows).real).any():
+        rows = np.concatenate([rows.real, rows.imag])
+    both = np.array([rows, rows - rows.mean(1, keepdims=True)])  # for light slices, and plain ones
+    values = np.sqrt(abs(np.linalg.eigvalsh(both @ both.conj().mT)))
+    rounding = _ROUNDING * values.max()
+    if is_double and values.min() <= rounding:  # the squares have lost half of the digits
+        values, rounding = np.linalg.svdvals(both), _ROUNDING_OF_DOUBLES * values.max()
+    least = min(_least(np.sort(each[each > rounding]), sudden) for each in values)
+    return _STRUCTURE * largest * least / math.sqrt(rows.shape[1])
+
+
+def _least(values: np.ndarray, sudden: bool) -> float:
+    if not sudden:
+        return float(values.min(initial=math.inf))
+    if not len(steps := np.flatnonzero(values[1:] > _STEP * values[:-1])):
         return math.inf
-    least = squares[max(steps[0] - 1, 0)]  # the first after a step may be the mean of many slices
-    return _STRUCTURE * largest * math.sqrt(least / values)
+    return float(values[max(steps[0] - 1, 0)])  # the first after a step may be the slices' mean
+
+
+class _Cut(NamedTuple):
+    """A way in which an array may hold planes. Those of equal cuts can be mixed."""
+
+    shape: tuple[int, ...]  # of a plane
+    axis: int | None  # None if the array is one plane, and not a chunk of them
+    is_shortest: bool
+    in_tuple: bool
+
+
+def _cuts(x: np.ndarray, in_tuple: bool) -> Iterator[_Cut]:
+    if x.size > 1:
+        yield _Cut(x.shape, None, True, in_tuple)
+    for axis, length in enumerate(x.shape):
+        if 0 < length < MOST_SLICES and has_slices(x.size, length):
+            others = x.shape[:axis] + x.shape[axis + 1 :]
+            yield _Cut(others, axis, all(length < n or n == 1 for n in others), in_tuple)
+
+
+@np.errstate(all="ignore")
+def _samples_of(x: np.ndarray, cut: _Cut) -> np.ndarray:
+    rows = samples_across(x[None], 0) if cut.axis is None else samples_across(x, cut.axis)
+    if cut.in_tuple and (largest := abs(rows).max()):  # each member's errors follow its own size
+        rows = rows / largest
+        rows /= np.linalg.norm(rows) / math.sqrt(rows.size)
+    return rows
 
 
 class AcrossLocations:
     """The same for the inputs of one operator, which come one location at a time."""
 
     def __init__(self) -> None:
-        self._round = -1
-        self._samples: dict[Hashable, dict[Hashable, np.ndarray]] = {}  # by shape and location
-        self._last: dict[Hashable, dict[Hashable, np.ndarray]] = {}  # the fullest round of late
-        self._levels: dict[Hashable, tuple[int, float]] = {}  # and how many locations showed each
+        self._round, self._seen = -1, set[Hashable]()
+        self._samples: dict[_Cut, _Planes] = {}
+        self._last: dict[_Cut, _Planes] = {}  # the fullest round of late
+        self._levels: dict[_Cut, tuple[int, float]] = {}  # and how many arrays showed each
 
-    def add(self, site: Hashable, x: np.ndarray, now: int) -> None:
+    def add(self, site: Hashable, arrays: list[np.ndarray], now: int) -> None:
         if now != self._round:
-            for shape, samples in self._samples.items():
-                self._last[shape] = max(samples, self._last.get(shape, {}), key=len)
-            self._round, self._samples = now, {}
-        if sum(map(len, self._samples.values())) < MOST_SLICES:
-            self._samples.setdefault(x.shape, {})[site] = sample_of(x)
+            for cut, samples in self._samples.items():
+                self._last[cut] = max(samples, self._last.get(cut, {}), key=len)
+            self._round, self._seen, self._samples = now, set(), {}
+        for member, x in enumerate(arrays):
+            if (site, member) in self._seen or len(self._seen) == MOST_SLICES:
+                continue
+            self._seen.add((site, member))
+            for cut in _cuts(x, len(arrays) > 1):
+                samples = self._samples.setdefault(cut, {})
+                if sum(map(len, samples.values())) < MOST_SLICES:
+                    samples[site, member] = _samples_of(x, cut)
 
     def measure(self) -> None:
-        """Take in the last round. One in which fewer locations were seen can't raise a level."""
+        """Take in the last round. One in which fewer arrays were seen can't raise a level."""
         last, self._last = self._last, {}
-        for shape, samples in last.items():
-            level, (count, known) = level_of(np.array([*samples.values()])), self._of(shape)
-            fewer = len(samples) < count
-            self._levels[shape] = (count, min(level, known)) if fewer else (len(samples), level)
+        for cut, samples in list(last.items()):  # another thread may be ending a round
+            if len(samples) > 1:  # one array's slices count in its own level
+                level = level_of(*samples.values(), sudden=not cut.is_shortest)
+                count, known = self._of(cut)
+                fewer = len(samples) < count
+                self._levels[cut] = (count, min(level, known)) if fewer else (len(samples), level)
 
-    def norm_for(self, x: np.ndarray) -> float:
-        """That which the input would have at the level of the faintest mixture."""
-        return self._of(x.shape)[1] * math.sqrt(x.size)
+    def norm_for(self, arrays: list[np.ndarray], norm: float) -> float:
+        """That which an input of this `norm` would have at the level of the faintest mixture."""
+        cuts = [cut for x in arrays for cut in _cuts(x, len(arrays) > 1)]
+        if (level := min([self._of(cut)[1] for cut in cuts], default=math.inf)) == math.inf:
+            return level
+        return level * (norm if len(arrays) > 1 else math.sqrt(arrays[0].size))
 
-    def _of(self, shape: Hashable) -> tuple[int, float]:
-        return self._levels.get(shape, (0, math.inf))
+    def _of(self, cut: _Cut) -> tuple[int, float]:
+        return self._levels.get(cut, (0, math.inf))

@@ -21,14 +21,14 @@ The *swinging* level is that of the runs with both signs, where a soft threshold
 """
 
 import math
-from functools import lru_cache
+from functools import lru_cache, partial
 from itertools import combinations
 
 import numpy as np
 
 from nearhit.cache.keys.channels import Channels, taken_apart
 from nearhit.cache.keys.key import as_floats
-from nearhit.cache.keys.mixtures import level_across
+from nearhit.cache.keys.mixtures import has_slices, level_of, samples_across
 from nearhit.cache.native._runs import scan, scan_squares
 
 _RUN, _KEPT = 8, 6  # as in _runs.c
@@ -37,7 +37,6 @@ _OF_RANGE = 0.1  # the level of a slab
 # If held and free values met in every run: of the standard deviation, and of the shown level.
 _HIDDEN, _OF_SHOWN = 0.018, 4.0
 _OF_SQUARE = 3.0  # times its range: on even noise that is about the level of the runs
-_SLICE = 4  # times the length of its axis: a slice with fewer values is a mere line
 _SAMPLES = 512  # of a flat vector, to find its axes
 _SHARPNESS = 8  # a sum of such powers is close to its largest term
 _CHANCE = 3 * _RUN, 1e-4  # values, and their share, in runs whose ties may be due to rounding
@@ -57,6 +56,7 @@ def faintest_levels(x: np.ndarray, channels: Channels) -> np.ndarray:
     return levels
 
 
+@np.errstate(all="ignore")
 def faintest_shares(arrays: list[np.ndarray], channels: Channels) -> Shares:
     """The least levels of whole arrays, each as a share of its array's root mean square."""
     shares = np.array([1.0, math.inf, math.inf])
@@ -82,6 +82,7 @@ def weakest_level(y: np.ndarray) -> float:
     return math.sqrt(np.partition(squares, _KEPT)[:_KEPT].mean(dtype=float) / _RUN)
 
 
+@np.errstate(all="ignore")
 def weakest_share(arrays: list[np.ndarray]) -> float:
     """The least such level of the arrays of single precision, as a share of its array's level."""
     norms = [(y, float(np.linalg.norm(y))) for y in map(as_floats, arrays) if y.itemsize == 4]
@@ -141,9 +142,16 @@ def _levels(arrays: np.ndarray) -> np.ndarray:
 
 
 def _mixed_levels(x: np.ndarray) -> list[float]:
-    across = level_across(x.reshape(1, len(x), -1))
-    axes = [shape for shape in _axes(x) if _SLICE * shape[1] ** 2 <= x[0].size]
-    return [min([across, *(level_across(each.reshape(shape)) for shape in axes)]) for each in x]
+    """Each location may be a plane, hold all the planes, or hold a chunk of them."""
+    levels = [level_of(samples_across(x.reshape(len(x), -1), 0))] * len(x)
+    lengths = sorted(n for n in x.shape[1:] if n > 1)
+    for shape in _axes(x):
+        if has_slices(x[0].size, shape[1]):
+            level = partial(level_of, sudden=len(lengths) < 2 or shape[1] >= lengths[1])
+            samples = [samples_across(each.reshape(shape), 1) for each in x]
+            pooled = level(*samples) if len(x) > 1 else math.inf
+            levels = [min(a, pooled, level(b)) for a, b in zip(levels, samples, strict=True)]
+    return levels
 
 
 def _axes(arrays: np.ndarray) -> set[tuple[int, int, int]]:

@@ -83,6 +83,7 @@ class Admission:
         warn: Callable[[str], None],
         declared: bool,
         opening: int = 0,
+        always_surveys: Callable[[], bool] = bool,
     ) -> None:
         self.counts, self.lock, self._release, self._warn = counts, lock, release, warn
         self._cost_rule, self._announced = context.cost_rule, len(context.iterations or ())
@@ -116,7 +117,7 @@ class Admission:
         self._trial_loss = 0.0  # seconds until a location's first hit: the most of late
         self._repeats = Repeats()
         self._proven, self._proven_until = False, 0  # whether a trial is expected to be repaid
-        self._declared, self._opening = declared, opening
+        self._declared, self._opening, self._always_surveys = declared, opening, always_surveys
         self._scout: Location | None = None
         self._scouted = 0.0  # the share of the positions that stand in for it
         self._lockstep, self.timed_round = Lockstep(), -1
@@ -397,6 +398,8 @@ class Admission:
 
     def _next_round(self) -> None:
         self.round, self.iteration = self.round + 1, self.iteration + 1
+        if self.iteration % _SURVEY_EVERY == 0 and self._always_surveys():  # for other operators
+            self.surveyed = self.round
         self.pace = math.sqrt(self.squared_steps / max(self.calls, 1))
         self._last_calls, self.calls, self.squared_steps = self.calls, 0, 0.0
         self._last_unknown, self._unknown, self._turned_away = self._unknown, {}, 0

@@ -13,6 +13,7 @@ from typing import Any
 import numpy as np
 
 from nearhit.cache.keys.key import Encoded
+from nearhit.cache.keys.planes import Planes
 from nearhit.cache.local.entry import Entry
 from nearhit.cache.local.metadata import Form, Metadata
 from nearhit.cache.operator_entries import OperatorEntries, deadline_for
@@ -64,6 +65,7 @@ class Driver:
         self._offers = Offers(entries)
         self.keeper = Keeper(entries, self._offers, self._policy)
         self._handover = Handover(entries, self._policy)
+        self._planes = Planes(self._declared.name, self._declared.gated, self._context.planes)
         self.admission = Admission(
             self._context,
             self._counts,
@@ -72,9 +74,12 @@ class Driver:
             self._warn_aside,
             gates.lag,
             OPENING if self._declared.gated else 0,
+            self._planes.are_shared,
         )
         first = (iterations or range(0)).start
-        self._judge = Judge(self._declared, self._policy, self.admission, self.warn, first)
+        self._judge = Judge(
+            self._declared, self._policy, self.admission, self.warn, first, self._planes
+        )
         self._touching = 0.0, 0.0  # the arena's seconds that have been counted
         self._sees_repeats = False  # of an input within one iteration
         self._warnings: set[str] = set()
@@ -120,10 +125,14 @@ class Driver:
 
     def survey(self, request: RawInput, unplaced: bool) -> None:
         """If this round is surveyed, sample an input whether or not the gates will see it."""
-        now = self.admission.round
-        if self.admission.surveyed == now and len(request.arrays) == 1 and not unplaced:
-            with self._lock:
-                self._judge.mixtures.add(request.site, request.arrays[0], now)
+        now, iteration = self.admission.round, self.admission.iteration
+        if self.admission.surveyed != now:
+            return
+        with self._lock:
+            if unplaced:  # only the gates can tell its chunks apart
+                self._planes.share(request.site, request.arrays, iteration)
+            else:
+                self._planes.add(request.site, request.arrays, now, iteration)
 
     def pass_by(self, place: Location) -> None:
         """Count an admitted call that was not looked up after all."""
@@ -223,7 +232,7 @@ class Driver:
         """Charge a miss, which has cost `spent` seconds since its lookup."""
         if miss.decision:
             started = time.perf_counter()
-            self._judge.mixtures.measure()  # here, where no lookup waits for it
+            self._planes.measure()  # here, where no lookup waits for it
             self._handover.leave(miss.place, miss.x, miss.place.streak)
             spent += time.perf_counter() - started
         work = self._usage.recompute if not miss.place.seconds else seconds

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from nearhit.cache.keys.channels import check_fit
-from nearhit.cache.keys.mixtures import AcrossLocations
+from nearhit.cache.keys.planes import Planes
 from nearhit.cache.native._vectors import moments
 from nearhit.cache.operator_entries import Declaration
 from nearhit.cache.policy.declaration import (
@@ -61,10 +61,11 @@ class Judge:
         admission: Admission,
         warn: Callable[[str], None],
         first_iteration: int,
+        planes: Planes,
     ) -> None:
         self._declared, self._policy, self._admission = declared, policy, admission
         self._warn, self._first_iteration = warn, first_iteration
-        self.mixtures = AcrossLocations()
+        self._planes = planes
         self.exact_only = declared.checked and not declared.gated
         """Whether only identical inputs hit: for want of a declaration, or since it is false."""
 
@@ -120,11 +121,11 @@ class Judge:
         # Chunks that take turns at one location would make the guessed iterations run ahead.
         only_watched |= self._declared.gates.lag and not (admission.told or path.seen_steps)
         faintest = Faintest(*[norm * share for share in place.faintest])
-        if len(arrays := x.request.arrays) == 1 and not exact:
+        if not exact:
             site = id(path) if place.unplaced else x.request.site
-            self.mixtures.add(site, arrays[0], admission.round)
+            self._planes.add(site, x.request.arrays, admission.round, admission.iteration)
             admission.plan_survey()
-            shown = min(faintest.shown, self.mixtures.norm_for(arrays[0]))
+            shown = min(faintest.shown, self._planes.norm_for(x.request.arrays, norm))
             faintest = faintest._replace(shown=shown)
         seen = offer.identical, again, waits, admission.pace
         decision = policy.decide(path, admission.iteration, travel, faintest, offer.fit, *seen)
