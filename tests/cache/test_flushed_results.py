@@ -3,6 +3,7 @@
 import copy
 import os
 import signal
+import socket
 import time
 from contextlib import closing
 
@@ -23,7 +24,7 @@ from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.wire.connection import Connection
 from tests.cache.joining import joining
 from tests.cache.remote_rig import COUNT, MB, fill, hits
-from tests.cache.storage_rig import eventually, floats, scope, scrape
+from tests.cache.storage_rig import eventually, floats, get, scope, scrape
 
 
 @pytest.fixture
@@ -78,6 +79,23 @@ def test_copies_that_are_gone_hide_no_live_result(pair, copies, node):
         tell(cluster, shard_of(writer, entry), protocol.Publish("job", dead, []))
     reader = join(1, memory=0)
     eventually(lambda: hits(reader, range(5)) == 5)
+
+
+def test_a_mirror_whose_feed_has_fallen_silent_hides_no_result(pair):
+    _, join = pair
+    writer, reader = join(0), join(1)
+    fill(writer, [0], 10)
+    eventually(lambda: hits(reader, [0] * 20, 10) and reader.stats()["mirrored"])
+    mirror = reader._remote._mirrors.scopes[scope(0)]
+    (feed,) = mirror.feeds.values()
+    time.sleep(3)
+    eventually(lambda: mirror.is_fed(time.monotonic()) and feed in mirror.feeds.values())
+    silent, other_end = socket.socketpair()
+    with silent, other_end:
+        silent.setblocking(False)
+        os.dup2(silent.fileno(), feed.socket.fileno())  # as if the shard's reset had been lost
+        assert writer.put(scope(0), floats(7), floats(8, 10)) and writer.flush(20)
+        eventually(lambda: get(reader, scope(0), floats(7), 10) is not None)
 
 
 def test_a_mirror_forgets_a_key_whose_removal_it_has_missed(pair):

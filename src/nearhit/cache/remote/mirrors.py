@@ -1,6 +1,8 @@
 """Copies of hot scopes, kept up to date by their shards, so that lookups need no round trip.
 
 A copy outlives the failure of a shard: it goes on answering, and subscribes to the shard's heir.
+Each shard sends its changes, or none, at least once a second. While one is silent, what the copy
+lacks may exist all the same.
 """
 
 import resource
@@ -29,6 +31,7 @@ _COOL_DOWN = 10.0
 _CHANGES_A_LOOKUP = 8  # beyond which keeping a copy costs more than asking
 _CATCH_UP = 0.001
 _TICK = 0.25
+_SILENT, _BROKEN = 2.5, 10.0  # seconds without a word, after which a feed is doubted, or made anew
 _FILES_SHARE = 8  # the mirrors of all clients in a process may take one in so many descriptors
 _links: dict[int, int] = {}  # that each of those mirrors needs, by its identity
 
@@ -51,18 +54,23 @@ class _Mirror:
         self.used_at = time.monotonic()
         self.allowance = 1024
         self._loading: set[Peer] = set()
+        self._heard: dict[Peer, float] = {}  # when each feed last sent anything
+        self._shards = 0
         self._poll = select.poll()
         self._behind = False
 
     def follow(self, shards: list[Peer], request: protocol.Subscribe) -> None:
         with self.lock:
-            for peer in self.feeds.keys() - shards:
-                self._hang_up(peer)
+            self._shards, now = len(shards), time.monotonic()
+            for peer, heard in list(self._heard.items()):
+                if peer not in shards or now - heard > _BROKEN:
+                    self._hang_up(peer)
             for peer in shards:
                 if peer not in self.feeds and peer.ready(patient=True):
                     with suppress(OSError):
                         link = self.feeds[peer] = peer.connect(0)
                         self._loading.add(peer)
+                        self._heard[peer] = now
                         self._poll.register(link.socket, select.POLLIN)
                         link.send(request)
 
@@ -76,6 +84,12 @@ class _Mirror:
             return not self._behind
         finally:
             self.lock.release()
+
+    def is_fed(self, now: float) -> bool:
+        """Whether every shard has sent all that it holds, and has been heard of lately."""
+        heard = list(self._heard.values())
+        is_whole = len(heard) == self._shards and not self._loading
+        return is_whole and now - min(heard, default=0.0) < _SILENT
 
     def close(self) -> None:
         with self.lock:
@@ -106,6 +120,7 @@ class _Mirror:
         return True
 
     def _apply(self, changes: protocol.Changes, peer: Peer) -> None:
+        self._heard[peer] = time.monotonic()
         for entry in changes.added:
             if entry.is_intact() and self.index.add(entry):
                 self.size += entry.overhead
@@ -120,6 +135,7 @@ class _Mirror:
     def _hang_up(self, peer: Peer) -> None:
         link = self.feeds.pop(peer)
         self._loading.discard(peer)
+        del self._heard[peer]
         self._poll.unregister(link.socket)
         link.close()
 
@@ -139,14 +155,14 @@ class Mirrors:
         self._lock = threading.Lock()
         self._running = self._closed = False
 
-    def copy_of(self, scope: bytes, lookups: int) -> Index | None:
-        """What the index holds of the scope, or None if it has to be asked."""
+    def copy_of(self, scope: bytes, lookups: int) -> tuple[Index, bool] | None:
+        """What the index holds of the scope, and whether that is all. None if it must be asked."""
         if (mirror := self.scopes.get(scope)) is None:
             return None
         mirror.used_at = time.monotonic()
         mirror.allowance = min(mirror.allowance + _CHANGES_A_LOOKUP * lookups, 1 << 16)
         current = mirror.complete and mirror.catch_up(mirror.used_at + _CATCH_UP)
-        return mirror.index if current else None
+        return (mirror.index, mirror.is_fed(mirror.used_at)) if current else None
 
     def note_asked(self, scopes: list[bytes], buckets: list[int] | None) -> None:
         """Count lookups that went to the index, and start copying a scope that has many."""

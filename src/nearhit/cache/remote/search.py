@@ -68,10 +68,12 @@ class Search:
         for scope in self._mirrors.scopes.keys() & lookups.scopes:
             rows = [row for row, each in enumerate(lookups.scopes) if each == scope]
             if (copy := self._mirrors.copy_of(scope, len(rows))) is not None:
-                near = copy.find(*lookups.select(rows).query, limit, self._fetcher.unreachable)
+                index, is_all = copy
+                near = index.find(*lookups.select(rows).query, limit, self._fetcher.unreachable)
                 for row, entries in zip(rows, near, strict=True):
-                    found[row] = entries
-                self.mirrored += len(rows)
+                    if entries or is_all:
+                        found[row] = entries
+                        self.mirrored += 1
         if None in found and (ring := self._placement.ring).peers:
             rows = [row for row, entries in enumerate(found) if entries is None]
             some = lookups.select(rows)

@@ -210,8 +210,10 @@ class CacheService:
         self.tenants.sweep(self.arena_budget)
         while self.shard.expire(_ENTRIES_A_STEP):
             yield
+        for topic in self.subscribers:  # even no change shows a mirror that its feed is alive
+            self._changes.setdefault(topic, protocol.Changes([], []))
         self._push_changes()
-        if self.tenants or self.shard.used:
+        if self.tenants or self.shard.used or self.subscribers:
             self.keep_sweeping()
 
     def _note_removal(self, job: str, entry: Entry) -> None:
@@ -306,6 +308,7 @@ class ClientSession(FrameProtocol):
         self._topic = request.job, request.scope
         self._service.subscribers.setdefault(self._topic, set()).add(self)
         self._service.subscriptions += 1
+        self._service.keep_sweeping()
         yield from self._snapshot(entries)
 
     def _snapshot(self, entries: list[Entry]) -> Iterator[None]:
