@@ -30,7 +30,7 @@ ISTA and ADMM under the three priors that jump, on four operators, through `wrap
 The last three sets hold 18 samples that had failed under another rule.
 
 **What remains.** No cap makes the chance zero, since a value can lie arbitrarily near a jump. With no cache, noise of 1e-7 in the results moved one ADMM with a median filter by 4%.
-The unblended hits of a chunk that hardly moves beside the others keep their own limit, and were not tried under such priors. So the manual still advises leaving such solvers undeclared.
+So the manual still advises leaving such solvers undeclared.
 
 | Floor on hits that was lowered | Before | After | Measured |
 |---|---|---|---|
@@ -39,5 +39,20 @@ The unblended hits of a chunk that hardly moves beside the others keep their own
 | A diagonal operator; with threads; with dim chunks | 30%, 25%, 10% | 17%, 13%, 7% | 19%, 16%, 9% |
 
 The test of a new owner's hits in `test_handover.py` lifts the new cap, so that it still has hits to compare.
+
+## A chunk that hardly moves
+
+A review by a model noticed that [such a chunk's unblended hits](cheap-calls.md#one-entry-for-a-slow-chunk) skipped this cap, and FISTA's caps too. With a weak operator, a warm start and a hard threshold, 2 of 800 drawn ISTAs ended 2.3 and 7% off, and 7 of 500 of a harder kind over 2%.
+
+| Rule, on 140 of the drawn solves | Over 2% off | Error in nine of ten | Hits |
+|---|---|---|---|
+| What the lag withholds stays under 3e-5 of the input | 1 | under 5e-4 | 81% |
+| Under 5e-6 | 1 | under 4e-4 | 81% |
+| **Blends, as for any chunk** | 0 | under 5e-7 | 73% |
+
+A lower limit fails since the keys' rounding hides the path's turn. The cap on the residual itself would leave no such hit, so they are gone, with their code. None of the 500 is now off course.
+
+**Cost.** Results of 4 MB that take 2 ms ran 1.10 to 1.15 times as fast through those hits. A blend costs as much as that, so the cache now steps aside.
+The tests of that path went with it. `tests/cache/test_drifting.py` has the hard threshold.
 
 **Test.** `test_a_fixed_step_keeps_its_course_under_a_hard_threshold`, which was an expected failure.

@@ -1,6 +1,6 @@
 ---
 topic: Bugs
-summary: A step in the singular values of an input's slices, or of its locations, shows a light slice after a transform; open where no client sees them together
+summary: The least singular value of an input's slices, or of its locations, shows a light slice after a transform; open where no client sees them together
 ---
 
 # Planes hid a light slice (partly open)
@@ -30,6 +30,33 @@ Those figures were taken without stepping aside. With it, only a few planes are 
 While any location uses the gates, every eighth round now samples all inputs, also those that bypass. The fullest round is kept until a miss measures it.
 None of 180 such solves then ended over 0.4% off. Samples without a light slice kept their 6% of hits. The test is `test_so_does_one_while_most_planes_bypass_the_cache`.
 
+## Other ways of passing the planes
+
+A further independent test, which a model ran, spoilt a slice by 3 to 15% although one client saw every plane.
+
+| Case | Cause | Fix |
+|---|---|---|
+| Half a spectrum, from `rfft` | Nine complex planes hold sixteen real slices | Real and imaginary parts count as planes of their own, unless each plane has one phase |
+| Chunks of planes, or pairs of real and imaginary parts | A chunk was one row, and tuples were skipped | Each short axis gives rows, pooled over the calls. A tuple's members count relative to their sizes, as in its key |
+| A plain slice of ordinary density | Its mean was a strong mixture | The rows are also taken without their means |
+| A density that falls evenly | It has no step | The least value counts across locations, and along an array's shortest axis |
+| An operator for each plane | Each had its own record | A client's gated operators also share one (`keys/planes.py`) |
+| A slice a million times lighter, in double precision | It passed for rounding | The singular values are then found without squaring |
+
+| Drawn FISTAs with a slice 1,000 to 10,000 times lighter | Over 2% off before | Now |
+|---|---|---|
+| Half a spectrum by planes, and whole | 7 and 10 of 12 | none |
+| Chunks, and pairs | 10 and 5 of 12 | none |
+| An even fall: by planes, whole and in chunks | | 0 of 72, at worst 0.9% |
+
+The same samples without a faint slice kept 10 to 15% of hits, having had 11 to 15%.
+
+**What failed.** Counting an even fall along every axis took all hits from deblurred volumes, whose lines are smooth, and halved those of the families of FISTA. Counting it three times higher, for more hits, left 4 of 36 solves up to 3% off.
+
+**Cost.** An unblended split operator of a test lost its last 1% of hits. That test now switches this guard off. The least level that `test_parts.py` demands of a sample without a light slice fell from 2% to 0.5%.
+
+**Tests:** `test_so_does_one_in_half_a_spectrum_however_its_planes_are_passed` and `test_so_does_any_faint_slice`.
+
 ## Still open
 
 | Two clients with half of the planes each | Over 2% off, of 48 | Worst | Hits without a light slice |
@@ -39,6 +66,6 @@ None of 180 such solves then ended over 0.4% off. Samples without a light slice 
 
 That refusal fails since the first client's few hits are enough, and its locations look complete.
 
-The planes that a client sees in one iteration must outnumber the dense slices. They don't if ranks each wrap a few, or with over 128 dense slices. A slice that is a million times lighter passes for rounding.
+The planes that a client sees in one iteration must outnumber the dense slices. They don't if ranks each wrap a few, or with over 128 dense slices. An even fall is not seen along the longer axes of one array, or in a cube.
 A client's own calls are then those of a sample without a light slice, so only an end to all near hits, or an exchange between the clients, could keep it.
 `test_so_does_one_whose_mixtures_go_through_different_clients` is expected to fail.

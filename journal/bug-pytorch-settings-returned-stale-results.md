@@ -13,6 +13,8 @@ summary: After a change of PyTorch's autocast type or default dtype `wrap` retur
 **Fix.** It holds the autocast type and the default dtype too, for any input, since a function of NumPy arrays may use PyTorch inside. The usual settings add nothing, so clients
 that have not imported PyTorch still share results with those that have.
 
+A review by a model later found that of oneDNN's three settings of precision, only that of products counted. Those of convolutions and recurrences now do too.
+
 **Cost.** A few microseconds a call, once PyTorch is imported.
 
 **Test.** `tests/cache/test_torch_modes.py`.

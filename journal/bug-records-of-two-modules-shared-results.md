@@ -13,4 +13,7 @@ summary: A record or enum counted by its class's name, without the module.
 
 **Fix.** One function, `class_name`, adds the module. Two classes of one module and name remain alike, since processes have only names in common.
 
+**Constants that are code.** A further independent test, which a model ran, gave two runs records whose classes differed in `dtype = np.float16` or `window = staticmethod(np.hanning)`. They shared results, since anything callable was taken for a method.
+A type or function that is not defined in the class now counts by its name. One with state of its own, such as a `partial`, is refused like any other object.
+
 **Test.** `tests/cache/test_argument_classes.py`.

@@ -56,6 +56,8 @@ The key and the checksum are 24%. Dropping the first needs the caller's word for
 
 ## One entry for a slow chunk
 
+It has since been [removed](bug-a-hard-threshold-amplifies-a-fixed-steps-errors.md#a-chunk-that-hardly-moves), since its errors could tip a hard threshold.
+
 An unknown solver may compare successive results, which is why it got only blends. One stale result is harmless if its lag is a tenth of the step of all chunks,
 and if its path is so straight that results can hardly be steering it. `families --beside --quick` puts every solver beside a chunk that jumps about, which is the
 worst case for the first condition. `experiments/cache_designs/bent_slow_chunks.py` widens the second:
