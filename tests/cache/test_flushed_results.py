@@ -192,6 +192,21 @@ def test_a_client_with_another_tolerance_sees_the_same_results(pair, monkeypatch
         assert np.array_equal(reader.operator("f", per_location=False).lookup_many(xs), 2 * xs)
 
 
+@pytest.mark.parametrize("many", [False, True])
+def test_an_own_result_that_is_only_near_does_not_hide_an_identical_one(pair, monkeypatch, many):
+    monkeypatch.setattr("nearhit.cache.operator_entries.DEADLINE", 10.0)
+    job, x = {"job": "job", "geometry": {}, "tolerance": 0.1}, np.linspace(1, 2, 300)
+    with (
+        nearhit.connect(pair[0], node="node0", **job) as writer,
+        nearhit.connect(pair[0], node="node1", **job) as reader,
+    ):
+        assert (operator := reader.operator("f")).put(x, 1)
+        assert writer.operator("f").put(1.01 * x, 2) and writer.flush(20)
+        look_up = (lambda x: operator.lookup_many([x])[0]) if many else operator.lookup
+        eventually(lambda: look_up(1.01 * x) == 2)
+        assert look_up(1.02 * x) is None
+
+
 @pytest.mark.parametrize("count", [COUNT, 10])
 def test_a_closed_clients_keys_return_once_their_shard_has_memory_again(pair, monkeypatch, count):
     monkeypatch.setattr("nearhit.cache.remote.strays._REST", 0.0)

@@ -80,6 +80,9 @@ class Direct:
             asked = _Asked.of(x)
             if not (near := self._earlier_answer(asked)):
                 near = self._store.find(*self._narrowed(asked), self._wanted, deadline, self._usage)
+                if self._may_hide(asked, near):
+                    same = asked.scope, asked.key, 0.0, self._wanted, deadline, self._usage
+                    near = self._store.find(*same) or near
             entry = self._choose(near, request.arrays)
             if entry and (out := self._entries.read(entry, deadline, copy)) is not None:
                 self._remember(asked, entry, out)
@@ -126,12 +129,22 @@ class Direct:
         finite = {i: each for i, each in enumerate(asked) if each}
         near = {i: self._earlier_answer(each) for i, each in finite.items()}
         if new := [i for i, entries in near.items() if not entries]:
-            scopes, keys, radii = zip(*[self._narrowed(finite[i]) for i in new], strict=True)
-            found = self._store.find_many(
-                scopes, np.array(keys), radii, self._wanted, deadline, self._usage
-            )
-            near |= {i: entries for i, entries in zip(new, found, strict=True) if entries}
+            near |= self._search({i: self._narrowed(finite[i]) for i in new}, deadline)
+        if hidden := [i for i in new if self._may_hide(finite[i], near[i])]:
+            near |= self._search({i: finite[i]._replace(radius=0.0) for i in hidden}, deadline)
         return {i: entries for i, entries in near.items() if entries}
+
+    def _search(self, asked: dict[int, _Asked], deadline: float) -> dict[int, list[Entry]]:
+        scopes, keys, radii = zip(*asked.values(), strict=True)
+        found = self._store.find_many(
+            scopes, np.array(keys), radii, self._wanted, deadline, self._usage
+        )
+        return {i: entries for i, entries in zip(asked, found, strict=True) if entries}
+
+    def _may_hide(self, asked: _Asked, near: list[Entry]) -> bool:
+        """Whether entries that can't serve have ended the search, before other nodes were asked."""
+        is_of_no_use = self._exact_only and near and near[0].key_bytes != asked.key.tobytes()
+        return bool(is_of_no_use and self._store.in_cluster)
 
     def _groups(self, near: dict[int, list[Entry]]) -> Iterator[dict[int, list[Entry]]]:
         """What to read together: first the results that are here, then all that must be fetched."""
