@@ -200,7 +200,8 @@ def test_an_own_result_that_is_only_near_does_not_hide_an_identical_one(pair, mo
         nearhit.connect(pair[0], node="node0", **job) as writer,
         nearhit.connect(pair[0], node="node1", **job) as reader,
     ):
-        assert (operator := reader.operator("f")).put(x, 1)
+        operator = reader.operator("f")
+        assert operator.put(x, 1)
         assert writer.operator("f").put(1.01 * x, 2) and writer.flush(20)
         look_up = (lambda x: operator.lookup_many([x])[0]) if many else operator.lookup
         eventually(lambda: look_up(1.01 * x) == 2)

@@ -354,7 +354,7 @@ def test_only_an_operator_that_may_be_symmetric_pays_for_the_correction(function
         assert operator._driver.admission.places[0,].symmetric == symmetric
 
 
-def test_in_fista_a_chunk_that_hardly_moves_beside_the_rest_keeps_its_result_for_longer(
+def test_in_fista_a_chunk_that_hardly_moves_beside_the_rest_does_not_lag(
     monkeypatch,
 ):
     monkeypatch.setattr("nearhit.cache.policy.reuse._SHORT_SOLVE", 1)
@@ -375,5 +375,4 @@ def test_in_fista_a_chunk_that_hardly_moves_beside_the_rest_keeps_its_result_for
                 cache.next_iteration()
         return max(found)
 
-    assert lags(1e-4) < 1.5e-4
-    assert 8e-4 < lags(0.02) < 1.5e-3
+    assert max(lags(1e-4), lags(0.02)) < 1.5e-4
