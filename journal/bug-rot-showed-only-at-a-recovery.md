@@ -17,7 +17,10 @@ since a later save may have replaced it meanwhile. The reading has its own threa
 If an extent verifies nowhere, the reader reads a copy through, which gives the flipped bits, and tries them on each stripe of the extent until its checksum matches. So any damage within one stripe of a pack is mended.
 No file grows, and earlier packs open as before. The XOR is native, since agents have no NumPy, and takes as long as the checksum.
 
-**What can't be mended.** Damage to two stripes of the only copy, its first 24 bytes, or a sector that can't be read. Any code has such a limit, short of a third copy: `--copies 3`.
+**A later independent test**, which a model ran, zeroed one 4 KiB sector, which spans two stripes, and flipped a bit in a pack's first 16 bytes. Each lost the save. The parity is now a whole page after the tiles,
+so each pack grows by 4 KiB. A pack is refused for its first page only if that plainly names another format, since the checksums vouch for the tiles. Packs with the half-page parity open whole, but can't mend themselves.
+
+**What can't be mended.** Damage to two pages of the only copy, or a sector that can't be read. Any code has such a limit, short of a third copy: `--copies 3`.
 
 **Cost.** Each commit reads 8 bytes a voxel in the background, beside the 14 to 28 that the save writes.
 

@@ -15,7 +15,7 @@ from nearhit.state import steps
 from nearhit.state.disks.service import StateService
 from nearhit.state.disks.store import PackStore
 from nearhit.state.ledger import Ledger
-from nearhit.state.packs import STRIPE
+from nearhit.state.packs import PAGE
 from nearhit.state.records import Receipt
 from nearhit.state.saves.recall import Recall
 from nearhit.state.saves.saver import Saver
@@ -179,4 +179,4 @@ def flip(path: Path, offset: int) -> None:
 
 def spoil(path: Path, offset: int) -> None:
     """More damage than a pack's parity can mend."""
-    flip(path, offset), flip(path, offset + STRIPE)
+    flip(path, offset), flip(path, offset + PAGE)

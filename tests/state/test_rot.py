@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from nearhit.state.errors import StateLost
-from nearhit.state.packs import PAGE, STRIPE
+from nearhit.state.packs import PAGE
 from nearhit.state.saves.guard import CopyGuard
 from nearhit.state.saves.idle_guard import IdleGuard
 from tests.state.rig import flip, spoil
@@ -105,14 +105,33 @@ def test_any_sector_of_a_large_pack_is_mended_though_both_copies_lose_it(rig):
     chance = np.random.default_rng(0)
     tile, (saver, *_) = chance.integers(256, size=9_000_001, dtype=np.uint8), rig.new_epoch()
     manifest = saver.commit(1, saver.secure(saver.stage(1, {"x": tile}, None)), b"")
-    for sector in 0, *chance.integers(tile.size // 512, size=3), tile.size // 512:
+    for sector in 0, *chance.integers(tile.size // PAGE, size=3), tile.size // PAGE:
         for node in rig.holders(pack := manifest.tiles[0].pack):
             with open(rig.store(node).folder / pack, "r+b") as file:
-                file.seek(PAGE + 512 * sector)
-                file.write(chance.bytes(512))
+                file.seek(PAGE + PAGE * sector)
+                file.write(chance.bytes(PAGE))
         saver.load(manifest, {"x": (loaded := np.zeros_like(tile))})
         assert np.array_equal(loaded, tile)
         saver.repair(manifest)
+
+
+@pytest.mark.parametrize("offset", [2, 12, 17])
+def test_rot_in_a_packs_first_page_loses_nothing(saved, offset):
+    rig, _, data, _ = saved
+    rotten, lost = rig.holders(data[0].pack)
+    flip(rig.store(rotten).folder / data[0].pack, offset)
+    rig.wipe(lost)
+    rig.resume(repair=False)
+
+
+def test_a_pack_of_a_later_format_is_refused(saved):
+    rig, _, data, _ = saved
+    store = rig.store(rig.holders(data[0].pack)[0])
+    with open(store.folder / data[0].pack, "r+b") as file:
+        file.seek(12)
+        file.write(b"\2")
+    with pytest.raises(OSError, match="not a pack of format 1"):
+        store.reader(data[0].pack)
 
 
 def test_worse_rot_in_different_tiles_of_both_copies_loses_nothing(saved):
@@ -129,7 +148,8 @@ def test_an_earlier_releases_pack_has_no_parity_and_its_rot_is_refused(saved):
     rotten, lost = rig.holders(data[0].pack)
     with open(path := rig.store(rotten).folder / data[0].pack, "r+b") as file:
         file.seek(16)
-        file.write(bytes(2 * STRIPE - 16))
+        file.write(bytes(PAGE - 16))
+        file.truncate(path.stat().st_size - PAGE)
     rig.wipe(lost)
     rig.resume(repair=False)
     flip(path, PAGE)
@@ -137,7 +157,7 @@ def test_an_earlier_releases_pack_has_no_parity_and_its_rot_is_refused(saved):
         rig.resume(repair=False)
 
 
-@pytest.mark.xfail(strict=True, raises=StateLost, reason="its parity mends only one stripe")
+@pytest.mark.xfail(strict=True, raises=StateLost, reason="its parity mends only one page")
 def test_rot_in_two_places_and_a_crash_lose_nothing(saved):
     rig, _, data, _ = saved
     rig.wipe(rot(rig, data[0].pack))

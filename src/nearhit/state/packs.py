@@ -1,7 +1,8 @@
 """Pack files: the tiles that one node staged at one time, in one file that is written once.
 
 A pack is a page with a magic string and a format number, then tiles that start on page boundaries.
-That page also holds the pack's size and its parity, which up to 0.4.0 were zeros.
+That page also says where they end, which up to 0.4.0 it didn't. There follows their parity, the XOR
+of their pages.
 It moves in blocks of a few megabytes, past the page cache where the file system allows it. That
 takes a fortieth of the CPU time of a buffered write, and leaves nothing in memory.
 """
@@ -27,10 +28,9 @@ PAGE = 4096
 EXTENT_SIZE = 2 << 20
 BLOCK_SIZE = 4 << 20
 FORMAT = 1
-_HEADER = struct.pack("<12sI", b"nearhit pack", FORMAT)
-_SIZE = struct.Struct("<Q")
-STRIPE = PAGE // 2
-"""The parity is the XOR of all stripes of this size after the first page, whose end it fills."""
+"""The next must differ from this in two bits or more, since one that flips is forgiven."""
+_MAGIC = b"nearhit pack"
+_HEADER = struct.Struct("<12sIQ")
 
 Read = Callable[[int, memoryview], None]
 """Fills an aligned buffer of whole pages from that offset of one copy of a pack."""
@@ -84,24 +84,29 @@ def checksum(data: memoryview) -> int:
     return digest.intdigest()
 
 
+def end_of_tiles(first_page: bytes | memoryview) -> int:
+    """Zero in a pack without a parity."""
+    return int(_HEADER.unpack_from(first_page)[2])
+
+
 def flipped_bits(read: Read) -> bytearray:
-    """Those of a stripe in which a copy differs from its parity. It is read through."""
+    """Those of a page in which a copy differs from its parity. It is read through."""
     buffer = aligned_buffer()
     read(0, buffer[:PAGE])
-    (size,), flipped = _SIZE.unpack_from(buffer, len(_HEADER)), bytearray(buffer[STRIPE:PAGE])
-    for offset in range(PAGE, size, BLOCK_SIZE):
-        read(offset, data := buffer[: whole_pages(size - offset)])
+    end, flipped = whole_pages(end_of_tiles(buffer)) + PAGE, bytearray(PAGE)
+    for offset in range(PAGE, end, BLOCK_SIZE):
+        read(offset, data := buffer[: end - offset])
         fold(flipped, data)
     return flipped
 
 
 def mend(extent: Extent, pages: memoryview, flipped: bytearray) -> bool:
-    """Undo damage to one stripe of the extent's pages. Only its checksum can tell which."""
-    for start in range(0, extent.size if any(flipped) else 0, STRIPE):
-        fold(stripe := pages[start:][:STRIPE], flipped)
+    """Undo damage to one of the extent's pages. Only its checksum can tell which."""
+    for start in range(0, extent.size if any(flipped) else 0, PAGE):
+        fold(page := pages[start:][:PAGE], flipped)
         if checksum(pages[: extent.size]) == extent.checksum:
             return True
-        fold(stripe, flipped)
+        fold(page, flipped)
     return False
 
 
@@ -126,7 +131,9 @@ class PackReader:
         try:
             page = aligned_buffer(PAGE)
             self.read(0, page)
-            if page[: len(_HEADER)] != _HEADER:
+            magic, number, _ = _HEADER.unpack_from(page)
+            # Other damage to this page leaves the tiles as good as their checksums say.
+            if magic == _MAGIC and (number ^ FORMAT).bit_count() > 1:
                 raise OSError(f"{path} is not a pack of format {FORMAT}")
         except OSError:
             self.close()
@@ -156,23 +163,23 @@ class PackWriter:
     def __init__(self, path: Path, partial: Path, size: int) -> None:
         self.partial = partial
         self._path = path
-        self._page, self._folding = aligned_buffer(PAGE), threading.Lock()
-        self._page[: len(_HEADER) + _SIZE.size] = _HEADER + _SIZE.pack(size)
+        self._end, self._parity, self._folding = size, aligned_buffer(PAGE), threading.Lock()
+        _HEADER.pack_into(header := aligned_buffer(PAGE), 0, _MAGIC, FORMAT, size)
         self._details = {"folder": str(path.parent), "pack": path.name}
         self._file: int | None = open_direct(partial, os.O_WRONLY | os.O_CREAT)
         try:
             reached("pack.opened", **self._details)
-            reserve(self._file, size)  # a full disk shows now, before anything is sent to it
-            self._write(0, self._page)
+            reserve(self._file, size + PAGE)  # a full disk shows now, before anything is sent
+            self._write(0, header)
         except BaseException:
             self.close()
             raise
 
     def write(self, offset: int, data: memoryview) -> None:
         """Write an aligned buffer of whole pages, each only once."""
-        fold(parity := bytearray(STRIPE), data)
+        fold(parity := bytearray(PAGE), data)
         with self._folding:
-            fold(self._page[STRIPE:], parity)
+            fold(self._parity, parity)
         self._write(offset, data)
 
     def _write(self, offset: int, data: memoryview) -> None:
@@ -180,7 +187,7 @@ class PackWriter:
         write_at(self._descriptor(), data, offset)
 
     def finish(self) -> None:
-        write_at(self._descriptor(), self._page, 0)
+        write_at(self._descriptor(), self._parity, self._end)
         reached("pack.written", **self._details)
         os.fsync(self._descriptor())
         reached("pack.synced", **self._details)

@@ -10,7 +10,7 @@ from nearhit.errors import NearhitError
 from nearhit.state.disks.protocol import Holdings
 from nearhit.state.disks.store import PackStore, names_in, runs_in
 from nearhit.state.ledger import job_of
-from nearhit.state.packs import EXTENT_SIZE, PAGE, checksum
+from nearhit.state.packs import EXTENT_SIZE, PAGE, checksum, end_of_tiles
 from nearhit.state.records import Manifest, Saved, Tile, decode
 
 VOLUMES, PART_NOTES = "volumes", "parts"
@@ -52,7 +52,8 @@ def _manifests(store: PackStore) -> list[Saved]:
         with suppress(OSError, NearhitError), open(store.folder / pack, "rb") as file:
             if os.pread(file.fileno(), len(_MANIFEST_START), PAGE) != _MANIFEST_START:
                 continue
-            stored = file.read()[PAGE:].partition(b"\0")[0]
+            content = file.read()
+            stored = content[PAGE : end_of_tiles(content) or None].partition(b"\0")[0]
             manifest = decode(stored, Manifest, "A manifest")
             starts = range(0, len(stored), EXTENT_SIZE)
             sums = tuple(checksum(memoryview(stored)[start:][:EXTENT_SIZE]) for start in starts)
