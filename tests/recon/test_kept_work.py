@@ -19,6 +19,7 @@ from nearhit.recon.job.run_report import RunReport
 from nearhit.recon.queue import endings
 from nearhit.recon.queue.admission import Queue
 from nearhit.scans import scan as scans
+from nearhit.scans.from_arrays import saved_as_scan
 from nearhit.scans.volumes import staging
 from nearhit.state.ledger import Ledger, list_jobs
 from tests.recon.jobs import TILT, distance, read, wait_for
@@ -112,6 +113,16 @@ def test_a_scan_that_changed_unread_does_not_block_its_command(
     os.utime(path, (1, 1))
     Watch(cluster, job, None, None, None, None).start()
     assert f"cancelled job {job}, whose scan changed" in solve(path).notices[0]
+
+
+def test_nor_do_the_arrays_of_a_call_that_was_interrupted(cluster, solve, leave, scan, size):
+    with h5py.File(scan) as file:
+        names = {"scan": "data", "flats": "data_white", "darks": "data_dark", "angles": "theta"}
+        arrays = {name: file["exchange"][dataset][...] for name, dataset in names.items()}
+    with saved_as_scan(arrays, {}) as path:
+        job = leave(path, started=False)
+    Watch(cluster, job, None, None, None, None).start()
+    assert solve(arrays.pop("scan"), **arrays).volumes
 
 
 def test_finished_parts_are_replaced_only_on_request_and_by_whole_ones(cluster, solve, leave):

@@ -16,6 +16,7 @@ from nearhit.scans.source import IN_PLACE_OF_ARRAYS
 
 NAME = "the given arrays"
 """What messages and reports call such a scan."""
+_FOLDER = "nearhit-arrays-"
 _DATASETS = {"scan": "data", "flats": "data_white", "darks": "data_dark", "angles": "theta"}
 _STAND_INS = {"angles": ("angle_step", "angles_file"), "flats": ("normalised", "flat_file_name")}
 
@@ -34,7 +35,7 @@ def saved_as_scan(given: dict[str, Any], options: dict[str, Any]) -> Iterator[st
         if name not in arrays and all(options.get(other) is None for other in others):
             raise BadArgument(f"a scan that is an array needs {name}, or {' or '.join(others)}")
     _check_room(sum(array.nbytes for array in arrays.values()))
-    with tempfile.TemporaryDirectory(prefix="nearhit-arrays-") as folder:
+    with tempfile.TemporaryDirectory(prefix=_FOLDER) as folder:
         path = str(Path(folder, "arrays.h5"))
         try:
             with h5py.File(path, "w") as file:
@@ -54,6 +55,11 @@ def saved_as_scan(given: dict[str, Any], options: dict[str, Any]) -> Iterator[st
         except NearhitError as error:
             error.args = (str(error).replace(path, NAME),)
             raise
+
+
+def lasting_name(path: str) -> str:
+    """The same for every call's arrays, though each has a file of its own."""
+    return NAME if Path(path).parent.name.startswith(_FOLDER) else path
 
 
 def _check_room(size: int) -> None:

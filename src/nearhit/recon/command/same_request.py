@@ -12,7 +12,7 @@ from collections.abc import Mapping
 from contextlib import suppress
 
 import msgspec
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from nearhit.cluster.handle import Cluster
 from nearhit.errors import NearhitError
@@ -27,7 +27,9 @@ from nearhit.recon.job.read_frames import LABEL, ReadFrames
 from nearhit.recon.job.records import JobRecords
 from nearhit.recon.job.scan_stamp import ScanStamp, change_times
 from nearhit.recon.job.spec import FORMAT, Identity, Initial, JobSpec, digest
+from nearhit.scans.from_arrays import lasting_name
 from nearhit.scans.scan import Scan
+from nearhit.scans.source import ScanSource
 from nearhit.scans.volumes.reading import Volume
 from nearhit.scans.volumes.staging import in_place_of_the_present
 from nearhit.state.errors import UnknownJob
@@ -41,6 +43,10 @@ _DATES = "flat_dates"  # a label, since stored jobs and batches are known by ids
 def named(spec: JobSpec, job: str) -> JobSpec:
     volumes = (replace(v, parameters=v.parameters | {"job": job}) for v in spec.volumes)
     return replace(spec, volumes=tuple(volumes))
+
+
+def _as_given(source: ScanSource) -> dict[str, object]:
+    return asdict(source) | {"corrections": None, "path": lasting_name(source.path)}
 
 
 def _flat_dates(scan: Scan) -> str:
@@ -159,7 +165,7 @@ class Asked:
         stored = read_spec(Ledger(self._registry, job).spec())
         return (
             stored.identity.options == self._identity.options
-            and replace(stored.source, corrections=None) == self.scan.source
+            and _as_given(stored.source) == _as_given(self.scan.source)
             and self._has_same_outputs(stored)
             and stored.scan_stamp != self._stamp
             and not Findings(self._registry, record.run).samples.get()
