@@ -224,7 +224,8 @@ def test_the_first_command_does_not_take_a_job_from_its_collect(scan, tmp_path, 
             collecting.collect(cluster.spec, job, str(tmp_path / "b.h5"), False, rerun)
 
 
-def test_a_work_folder_is_collected_within_its_memory_limit(scan, tmp_path, gate):
+@pytest.mark.parametrize("was_refused", [False, True])
+def test_a_work_folder_is_collected_within_its_memory_limit(scan, tmp_path, gate, was_refused):
     limits, work = set(), tmp_path / "v.h5.work"
 
     def look(_):
@@ -233,8 +234,13 @@ def test_a_work_folder_is_collected_within_its_memory_limit(scan, tmp_path, gate
     with gate.shut(40):
         given = {"nodes": 2, "save_every": 10, "memory": 600 << 20}
         job = begin(scan, tmp_path / "v.h5", lambda progress: progress.saved_iteration, **given)
+    if was_refused:
+        with pytest.raises(nearhit.NearhitError, match="memory"):
+            nearhit.reconstruct(
+                scan, out=tmp_path / "v.h5", **OPTIONS | given | {"memory": 130 << 20}
+            )
     collecting.collect(str(work), job, str(tmp_path / "w.h5"), False, look)
-    assert limits == {600 << 20}
+    assert limits == {None if was_refused else 600 << 20}
 
 
 @pytest.mark.parametrize("name", ["SIGTERM", "SIGHUP"])

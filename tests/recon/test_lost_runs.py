@@ -61,3 +61,11 @@ def test_turns_in_the_queue_do_not_renew_the_wait_for_holders(monkeypatch):
             watch._queued = minute % 2 == 0
             watch._end_if_holders_stay_away(watching.AWAITING_HOLDERS)
     assert minute == 21
+
+
+def test_a_command_says_so_if_a_restored_registry_holds_its_job_back(tmp_path):
+    with closing(Rig(tmp_path, "ab")) as rig:
+        rig.ledger.interrupt(b"spec", "it waits for its command")
+        watch = watching.Watch(rig, JOB, *[MagicMock(progress=None)] * 4)
+        with pytest.raises(NearhitError, match=r"registry has gone back.*run the command again"):
+            watch._look()

@@ -26,7 +26,7 @@ from nearhit.recon.command.finding import Found
 from nearhit.recon.command.run import Run
 from nearhit.recon.command.serving import Relay
 from nearhit.recon.job import identity, migration
-from nearhit.recon.job.findings import Findings
+from nearhit.recon.job.findings import Findings, as_solved
 from nearhit.recon.job.home import is_a_copy, moved_along
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.records import JobRecords, Orders, Settings
@@ -35,9 +35,7 @@ from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.job.spec import FORMAT, JobSpec
 from nearhit.recon.job.synthetic import open_any
 from nearhit.recon.queue import endings
-from nearhit.recon.queue.capacity import (
-    solving_nodes,
-)
+from nearhit.recon.queue.capacity import fits, solving_nodes, team_for
 from nearhit.scans.corrections import Corrections
 from nearhit.scans.volumes.spec import VolumeSpec
 from nearhit.scans.volumes.staging import in_place_of_the_present
@@ -72,7 +70,7 @@ def collect(place: str, job: str, out: str, overwrite: bool, watcher: Watcher) -
     `place` is a standing cluster, or a work folder, whose nodes are then started here.
     """
     began, cluster, stop = time.monotonic(), Cluster.open(place), StopSignal()
-    spec, _ = _collectable(cluster, job)
+    spec, record = _collectable(cluster, job)
     orders = JobRecords(cluster.registry, job).orders.peek() or Orders(Settings())
     is_private = bool(cluster.folder) and not local.is_standing(place)
     options = Options(
@@ -87,7 +85,10 @@ def collect(place: str, job: str, out: str, overwrite: bool, watcher: Watcher) -
         copies=orders.settings.copies,
         align=spec.request.aligns,
     )
-    options = _within_earlier_limits(options, cluster) if is_private else options
+    if is_private:
+        options = _within_earlier_limits(
+            options, cluster, as_solved(cluster.registry, spec, record)
+        )
     found_shifts.check_place(spec.source, options)
     with (
         stop.caught() if is_private else nullcontext(),
@@ -100,12 +101,18 @@ def collect(place: str, job: str, out: str, overwrite: bool, watcher: Watcher) -
     return report
 
 
-def _within_earlier_limits(options: Options, cluster: Cluster) -> Options:
-    """Nodes that had one machine and a `--memory` get it again. That of ranks says nothing here."""
+def _within_earlier_limits(options: Options, cluster: Cluster, spec: JobSpec) -> Options:
+    """Nodes that had one machine and a `--memory` get it again, unless the job doesn't fit in it.
+
+    That of ranks says nothing here.
+    """
     nodes = cluster.members()
     if len({node.host for node in nodes}) != 1 or not (memory := nodes[0].memory):
         return options
-    return replace(options, memory=memory, nodes=sum(node.memory == memory for node in nodes))
+    nodes = [node for node in nodes if node.memory == memory]
+    if not fits(spec, team_for(spec, nodes, spec.most_nodes)):
+        return options
+    return replace(options, memory=memory, nodes=len(nodes))
 
 
 def _collectable(cluster: Cluster, job: str) -> tuple[JobSpec, JobRecord]:

@@ -198,6 +198,11 @@ class Watch:
         if record.status in ("failed", "cancelled"):
             why = record.message or f"job {self._job} was {record.status}"
             raise self._handed_off(NearhitError(why))
+        if record.status == "interrupted" and self._ticket:  # nothing stops a standing one's job
+            raise NearhitError(
+                f"the registry has gone back to a record of job {self._job} that waits for its "
+                "command; run the command again to resume from the last save"
+            )
         if record.status == "interrupted":  # by a rank that took this one for lost
             raise stop_job(self._cluster, self._job) or NearhitError("the job was stopped")
         self._end_if_holders_stay_away(progress.notice if progress else "")
