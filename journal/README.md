@@ -238,11 +238,13 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-cached-property-refers-back-to-its-record](bug-a-cached-property-refers-back-to-its-record.md) | A cycle through a cached property hangs connect and crashes calls |  |
 | [bug-a-cancel-missed-a-job-that-changed-its-run](bug-a-cancel-missed-a-job-that-changed-its-run.md) | A user's cancel ends whichever run the job has at the moment of the swap |  |
 | [bug-a-channel-that-is-faint-at-one-location-drifted](bug-a-channel-that-is-faint-at-one-location-drifted.md) | A split operator spoiled a channel that was faint at one location alone | The detection, by [channels-are-declared](channels-are-declared.md) |
+| [bug-a-child-forked-beside-a-working-thread-hung](bug-a-child-forked-beside-a-working-thread-hung.md) | A child that was forked during another thread's first `normal` or `solve` hung for ever |  |
 | [bug-a-cloned-data-folder-hid-its-twin](bug-a-cloned-data-folder-hid-its-twin.md) | A node on a copy of another's data folder hid its twin's disk, which then filled up |  |
 | [bug-a-closed-arena-kept-a-late-page](bug-a-closed-arena-kept-a-late-page.md) | A closed client's arena could keep a huge page that was brought in just after it had been freed |  |
 | [bug-a-closed-clients-keys-can-be-lost](bug-a-closed-clients-keys-can-be-lost.md) | A closed client's node keeps its small results whole, and offers its keys again when a shard regains memory |  |
 | [bug-a-compiled-module-could-not-be-wrapped](bug-a-compiled-module-could-not-be-wrapped.md) | `wrap(torch.compile(module))` raised |  |
 | [bug-a-compiled-step-could-not-call-the-cache](bug-a-compiled-step-could-not-call-the-cache.md) | A step under torch.compile crashed in the cache, whose lookups had patched bytecode |  |
+| [bug-a-copied-project-started-afresh](bug-a-copied-project-started-afresh.md) | A job resumes in a copy of its whole project, and moved drafts and parts are found |  |
 | [bug-a-copied-work-folder-deleted-the-originals-saves](bug-a-copied-work-folder-deleted-the-originals-saves.md) | Ending a job in a copy of its work folder deleted the original's saves on the local disks |  |
 | [bug-a-copy-claims-an-earlier-releases-local-saves](bug-a-copy-claims-an-earlier-releases-local-saves.md) | The first copy of a 0.2.0 work folder to run claimed the saves in `NEARHIT_DATA_DIR`, and could delete the original's |  |
 | [bug-a-copy-of-a-folder-used-its-originals-disks](bug-a-copy-of-a-folder-used-its-originals-disks.md) | A copy has none of the original's nodes, local folders or drafts |  |
@@ -300,11 +302,13 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-job-failed-in-silence-without-rank-0](bug-a-job-failed-in-silence-without-rank-0.md) | After rank 0's machine was lost, a job that failed or had not begun ended with status 0 and no word |  |
 | [bug-a-job-forgotten-meanwhile-stopped-other-commands](bug-a-job-forgotten-meanwhile-stopped-other-commands.md) | A job that was forgotten just after it was listed stopped other commands |  |
 | [bug-a-job-gave-up-a-save-that-was-out-of-reach](bug-a-job-gave-up-a-save-that-was-out-of-reach.md) | A job never starts again by itself; it waits or stops, and only --restart gives a save up |  |
+| [bug-a-job-went-over-to-a-save-on-one-disk](bug-a-job-went-over-to-a-save-on-one-disk.md) | A lost run's save gets its copies before a running job goes over to it |  |
 | [bug-a-kept-report-can-name-parts-that-are-gone](bug-a-kept-report-can-name-parts-that-are-gone.md) | A command could succeed and name `--out-on-nodes` parts that the user had moved away |  |
 | [bug-a-kill-while-replacing-a-folder-volume](bug-a-kill-while-replacing-a-folder-volume.md) | A kill while `--overwrite` replaced a TIFF or Zarr volume left nothing at `--out` |  |
 | [bug-a-killed-take-over-left-a-draft](bug-a-killed-take-over-left-a-draft.md) | A kill while `--no-checks` took over a refused solve left a hidden draft for good | The take-over, by [doubtful-volumes](doubtful-volumes.md) |
 | [bug-a-large-dense-part-passed-for-the-bulk](bug-a-large-dense-part-passed-for-the-bulk.md) | A dense part that filled a quarter of the sample passed for its bulk, and spoilt the rest | In `recon`, by [one-rule](one-rule.md) |
 | [bug-a-late-answer-could-follow-a-fresh-start](bug-a-late-answer-could-follow-a-fresh-start.md) | A late answer could have been added to a total that had just started afresh |  |
+| [bug-a-late-cancel-claimed-to-have-cancelled](bug-a-late-cancel-claimed-to-have-cancelled.md) | `jobs cancel` says so if the job had finished |  |
 | [bug-a-later-epoch-deleted-a-further-save](bug-a-later-epoch-deleted-a-further-save.md) | The furthest whole save wins whatever its epoch, and a disk keeps it until it is passed |  |
 | [bug-a-launch-made-third-copies](bug-a-launch-made-third-copies.md) | A launch's first ranks copied the saves of those that had yet to join |  |
 | [bug-a-lean-read-as-a-changing-beam](bug-a-lean-read-as-a-changing-beam.md) | Where a lean and a beam give the same offsets but densities over 2% apart, the run asks; a small drift counts if each quarter of the frame shows it |  |
@@ -326,6 +330,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-mat-of-thin-fibres-is-refused](bug-a-mat-of-thin-fibres-is-refused.md) | A sound mat of thin fibres is refused after its solve, as if it had phase fringes | The refusal, by [doubtful-volumes](doubtful-volumes.md) |
 | [bug-a-moved-batch-gave-a-name-to-another-scan](bug-a-moved-batch-gave-a-name-to-another-scan.md) | After a move, a scan's content decides whether it has a name |  |
 | [bug-a-moving-plate-or-an-opaque-part-gave-a-false-roll](bug-a-moving-plate-or-an-opaque-part-gave-a-false-roll.md) | A plate that drifts or bobs got a false roll, and an opaque part a false axis |  |
+| [bug-a-near-result-hid-an-identical-one](bug-a-near-result-hid-an-identical-one.md) | Where only identical inputs hit, a client's own near entry kept it from finding another node's identical one |  |
 | [bug-a-node-never-rejoined-a-restored-registry](bug-a-node-never-rejoined-a-restored-registry.md) | A node never rejoined a registry that was restored from a backup |  |
 | [bug-a-node-of-another-release-hung-the-job](bug-a-node-of-another-release-hung-the-job.md) | One node of an earlier release took a job alone, and never delivered the volume |  |
 | [bug-a-node-that-doubled-iterations-was-kept](bug-a-node-that-doubled-iterations-was-kept.md) | A node that doubled every iteration stayed in the team, though it is promised to go within a few |  |
@@ -348,6 +353,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-range-of-projections-gets-the-wrong-beam](bug-a-range-of-projections-gets-the-wrong-beam.md) | With `--start-proj`, screening allowed for the wrong beam, and a wide plate came out 41% too dense | Where no air is in view, by [fitting-the-beam](fitting-the-beam.md) |
 | [bug-a-recovered-job-changed-its-way-of-solving](bug-a-recovered-job-changed-its-way-of-solving.md) | A job whose registry was lost could go on exactly from a state that only the cache can use |  |
 | [bug-a-refused-collect-changed-its-job](bug-a-refused-collect-changed-its-job.md) | A command checks its outputs before it stores anything, and an interrupted collect is undone |  |
+| [bug-a-refused-limit-blocked-collect](bug-a-refused-limit-blocked-collect.md) | `jobs collect` takes over an earlier `--memory` only if the job fits in it |  |
 | [bug-a-refused-restart-deleted-saves-on-a-full-disk](bug-a-refused-restart-deleted-saves-on-a-full-disk.md) | On a full disk, `--restart` deleted the saves although the command was then refused |  |
 | [bug-a-refused-run-replaced-its-parameter-file](bug-a-refused-run-replaced-its-parameter-file.md) | The file of --write-config is written only once the job is accepted |  |
 | [bug-a-refused-thread-raised-in-the-solver](bug-a-refused-thread-raised-in-the-solver.md) | A client that could start no thread raised `RuntimeError` in the user's solver |  |
@@ -358,6 +364,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-repeated-blend-freed-memory-twice](bug-a-repeated-blend-freed-memory-twice.md) | Repeating a blend of a client's own result and a neighbour's freed the own one twice, which crashed solves and changed returned results |  |
 | [bug-a-repeated-call-changed-its-answer](bug-a-repeated-call-changed-its-answer.md) | A call that was repeated within an iteration could get another answer, in six ways |  |
 | [bug-a-rerun-dropped-its-copies](bug-a-rerun-dropped-its-copies.md) | The number of copies is part of the job's record, and a running job follows a later command's settings |  |
+| [bug-a-restore-past-an-upgrade-misled-the-command](bug-a-restore-past-an-upgrade-misled-the-command.md) | A command on a standing cluster ends at once, and truly, if a restored record waits for it |  |
 | [bug-a-restored-registry-failed-a-finished-job](bug-a-restored-registry-failed-a-finished-job.md) | A job whose save has gone is done if its volumes bear its run's mark |  |
 | [bug-a-restored-registry-named-dead-workers](bug-a-restored-registry-named-dead-workers.md) | A registry that was restored under running nodes named dead workers, and the job stood still |  |
 | [bug-a-restored-registry-went-back-to-a-save-that-was-still-held](bug-a-restored-registry-went-back-to-a-save-that-was-still-held.md) | After a restore, a node that had been down sent the job back to the backup's save |  |
@@ -370,15 +377,19 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-resumed-job-kept-an-earlier-releases-data-term](bug-a-resumed-job-kept-an-earlier-releases-data-term.md) | A resumed 0.2.0 job kept a data term that this release would make differently |  |
 | [bug-a-resumed-job-skipped-the-new-checks](bug-a-resumed-job-skipped-the-new-checks.md) | A job that 0.2.0 had examined skipped every check that came later | The stop, by [knowing-a-job-by-its-request](knowing-a-job-by-its-request.md) |
 | [bug-a-resumed-job-went-back-into-the-cache](bug-a-resumed-job-went-back-into-the-cache.md) | A job that had left the cache took one rounded step through it after each resume | Its fix, by [one-rule](one-rule.md) |
+| [bug-a-resumed-warm-start-kept-misplaced-densities](bug-a-resumed-warm-start-kept-misplaced-densities.md) | A job that 0.4.0 began from a misplaced initial volume stops for review |  |
+| [bug-a-returning-node-undid-a-restart](bug-a-returning-node-undid-a-restart.md) | The record notes `--restart`, so that no run that was out of sight then takes the job back |  |
 | [bug-a-roll-invented-the-corners](bug-a-roll-invented-the-corners.md) | Under a roll, pixels that were never measured were invented and fitted as data |  |
 | [bug-a-run-was-unsaved-while-its-disks-were-away](bug-a-run-was-unsaved-while-its-disks-were-away.md) | A run is cancelled as unsaved only if every disk has answered |  |
 | [bug-a-sagging-beam-taken-for-a-lean](bug-a-sagging-beam-taken-for-a-lean.md) | A beam that sagged, or fell in an S, was taken for a leaning plate | By [fitting-the-beam](fitting-the-beam.md) |
 | [bug-a-sample-that-swings-by-taken-for-the-beam](bug-a-sample-that-swings-by-taken-for-the-beam.md) | A large sample far from the axis was "corrected" as a changing beam | Where no air is in view, by [fitting-the-beam](fitting-the-beam.md) |
 | [bug-a-second-launch-took-the-first-ones-ranks](bug-a-second-launch-took-the-first-ones-ranks.md) | A second launch with the same work folder gave its ranks to the first, and both failed |  |
 | [bug-a-series-of-scans-under-mpirun-stalled](bug-a-series-of-scans-under-mpirun-stalled.md) | A series of scans under mpirun, with one work folder, stalled for 120 s and failed |  |
+| [bug-a-settling-beam-passed-for-a-lean](bug-a-settling-beam-passed-for-a-lean.md) | An arc whose brightness runs from one extreme to another asks for the beam, and a full turn fits a lean beside a straight drift |  |
 | [bug-a-shifted-band-of-a-large-scan-did-not-resume](bug-a-shifted-band-of-a-large-scan-did-not-resume.md) | A large scan is compared over the same rows that the nodes read |  |
-| [bug-a-shifted-bands-outer-rows-were-made-up](bug-a-shifted-bands-outer-rows-were-made-up.md) | A band that can't follow its vertical shifts stops the run, if the rows beside it matter |  |
+| [bug-a-shifted-bands-outer-rows-were-made-up](bug-a-shifted-bands-outer-rows-were-made-up.md) | A band keeps the rows beside it until its stripes, gaps and shifts have been dealt with |  |
 | [bug-a-silent-link-to-the-command-or-etcd-hung-the-job](bug-a-silent-link-to-the-command-or-etcd-hung-the-job.md) | One silent link to the command or to etcd hung a job, and a wait that the leader didn't share blocked the queue |  |
+| [bug-a-silent-mirror-hid-results](bug-a-silent-mirror-hid-results.md) | After a long network cut, a client's copy of a hot scope hid new results for good |  |
 | [bug-a-slight-decay-spoilt-a-faint-sample](bug-a-slight-decay-spoilt-a-faint-sample.md) | A change of the beam is weighed against what the sample absorbs |  |
 | [bug-a-slow-command-was-taken-for-a-lost-one](bug-a-slow-command-was-taken-for-a-lost-one.md) | A paused command failed its job, and a slow disk or link to it cost healthy nodes |  |
 | [bug-a-slow-disk-deleted-a-restored-copy](bug-a-slow-disk-deleted-a-restored-copy.md) | A disk deletes only the packs that a commit names, so a slow one spares copies that were restored meanwhile |  |
@@ -438,6 +449,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-an-unfitted-beam-stayed-in-silence](bug-an-unfitted-beam-stayed-in-silence.md) | The run asks about a beam that changed behind a wide sample with little tilt, and about a light bar that passes for one |  |
 | [bug-an-unreachable-node-gave-a-traceback](bug-an-unreachable-node-gave-a-traceback.md) | `recon --cluster` ended in a traceback if the last node's name or network was out of reach |  |
 | [bug-an-untilted-span-a-tenth-off-passed](bug-an-untilted-span-a-tenth-off-passed.md) | An untilted scan passed with a span that was a tenth off |  |
+| [bug-an-upgrade-refused-a-finished-jobs-report](bug-an-upgrade-refused-a-finished-jobs-report.md) | The command of a job that an earlier release finished alone gets its report |  |
 | [bug-an-upgraded-job-needs-its-registry](bug-an-upgraded-job-needs-its-registry.md) | A job that an earlier release began started again if its registry was lost |  |
 | [bug-angle-tables](bug-angle-tables.md) | Angle files were read as other numbers |  |
 | [bug-another-volumes-shifts-were-replaced](bug-another-volumes-shifts-were-replaced.md) | A list of shifts or a batch's report stays with a volume that stays |  |
@@ -467,6 +479,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-cluster-down-stopped-nothing-on-a-full-disk](bug-cluster-down-stopped-nothing-on-a-full-disk.md) | On a full disk, `cluster down` stopped nothing |  |
 | [bug-cluster-up-mixed-releases](bug-cluster-up-mixed-releases.md) | cluster up checks its nodes as node does |  |
 | [bug-collect-could-not-use-a-confirmed-save](bug-collect-could-not-use-a-confirmed-save.md) | Collecting never starts a job again, finds saves that the record lacks, and a warm start's saves hold its initial volume |  |
+| [bug-compare-ignored-where-volumes-lie](bug-compare-ignored-where-volumes-lie.md) | Volumes of one shape but of different places are refused by `compare` |  |
 | [bug-connect-needs-the-registry](bug-connect-needs-the-registry.md) | `connect` stalled for ten seconds and raised while the registry was down |  |
 | [bug-copies-were-closer-than-promised](bug-copies-were-closer-than-promised.md) | Copies span half the ring and all racks, also after nodes join or are left out, and surplus ones go |  |
 | [bug-damaged-entries-on-disk-dropped-the-node](bug-damaged-entries-on-disk-dropped-the-node.md) | An entry that its disk had damaged rolled `recon` back and cost the node its place |  |
@@ -533,6 +546,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-index-forgets-a-running-job](bug-index-forgets-a-running-job.md) | The index dropped a running job's keys after ten quiet minutes |  |
 | [bug-info-saw-less-than-recon](bug-info-saw-less-than-recon.md) | `info` and `plan` screened a sample of a large scan, and missed what `recon` then mended |  |
 | [bug-interlaced-turns-hid-a-wide-sample](bug-interlaced-turns-hid-a-wide-sample.md) | The order in which frames were stored decided whether a sample counted as wide |  |
+| [bug-interrupted-arrays-blocked-their-call](bug-interrupted-arrays-blocked-their-call.md) | A job that never read its arrays gives way to the next call with arrays |  |
 | [bug-joining-nodes-lose-closed-results](bug-joining-nodes-lose-closed-results.md) | Results of a client that has closed are lost when nodes join |  |
 | [bug-kept-result-keeps-the-arena](bug-kept-result-keeps-the-arena.md) | One kept `copy=False` result kept all of its closed client's memory |  |
 | [bug-killed-clients-results-are-lost](bug-killed-clients-results-are-lost.md) | A killed client's cheap results were lost, however old they were |  |
@@ -548,6 +562,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-lost-frames-that-screening-missed](bug-lost-frames-that-screening-missed.md) | Screening missed lost frames in interlaced, faint and compressed scans |  |
 | [bug-lost-record-deletes-saves](bug-lost-record-deletes-saves.md) | A restored or missing registry made nodes and commands delete saves |  |
 | [bug-markers-showed-too-late](bug-markers-showed-too-late.md) | Beside many dense markers, `recon` changed unresolved features by 12%, and without a tilt by far more | Its fix, by [one-rule](one-rule.md) |
+| [bug-measuring-raised-under-strict-numpy](bug-measuring-raised-under-strict-numpy.md) | Under `np.seterr(all="raise")`, the search for an input's faintest part raised on an underflow |  |
 | [bug-measuring-the-step-overran-memory](bug-measuring-the-step-overran-memory.md) | Measuring the step size took two volumes that `--memory` didn't count |  |
 | [bug-membership-flapped-in-an-even-split](bug-membership-flapped-in-an-even-split.md) | In a partition of two nodes against two, the halves kept convicting each other and returning |  |
 | [bug-messages-were-neither-checked-nor-signed](bug-messages-were-neither-checked-nor-signed.md) | Messages between processes had no checksum and no signature, and ranks listened on every interface | Signing between machines, by [encrypted-records](encrypted-records.md) |
@@ -588,7 +603,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-pixel-size-of-the-camera](bug-pixel-size-of-the-camera.md) | A sample's pixel size in an unlisted unit was replaced by the camera's |  |
 | [bug-plain-fista-gets-the-closing-error](bug-plain-fista-gets-the-closing-error.md) | A true plain FISTA was told on closing that it had restarted or stopped early. |  |
 | [bug-plan-refused-its-own-figure](bug-plan-refused-its-own-figure.md) | `plan` refused a small job for a `--memory` that nobody had given |  |
-| [bug-planes-hid-a-light-slice](bug-planes-hid-a-light-slice.md) | A step in the singular values of an input's slices, or of its locations, shows a light slice after a transform; open where no client sees them together |  |
+| [bug-planes-hid-a-light-slice](bug-planes-hid-a-light-slice.md) | The least singular value of an input's slices, or of its locations, shows a light slice after a transform; open where no client sees them together |  |
 | [bug-plans-least-memory-was-refused](bug-plans-least-memory-was-refused.md) | `recon` refused the least `--memory` that `plan` had printed |  |
 | [bug-positional-only-location-raised](bug-positional-only-location-raised.md) | `location=` raised `TypeError` for a function whose `location` is positional only |  |
 | [bug-projections-that-arrived-late-were-never-used](bug-projections-that-arrived-late-were-never-used.md) | The projections that a large scan's job leaves out count in its content |  |
@@ -612,6 +627,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-rims-of-starved-shadows](bug-rims-of-starved-shadows.md) | Pixels without light at the rim of a shadow stay dark, and are not repaired from lit neighbours |  |
 | [bug-rolls-and-an-axis-hid-in-the-mean-view](bug-rolls-and-an-axis-hid-in-the-mean-view.md) | The roll is also sought in views that keep their mean, which can refute a half turn's false axis too |  |
 | [bug-rot-showed-only-at-a-recovery](bug-rot-showed-only-at-a-recovery.md) | Damage at rest showed only at a recovery, so one rotten copy and one crash lost a save |  |
+| [bug-rows-beside-a-small-band-did-not-count](bug-rows-beside-a-small-band-did-not-count.md) | A small scan is compared in the rows that a filter or a shift reads beside the chosen ones |  |
 | [bug-rows-that-go-dark-are-solved-as-sample](bug-rows-that-go-dark-are-solved-as-sample.md) | Rows, columns or blocks that were dark, bright or frozen in only some frames were solved as part of the sample |  |
 | [bug-saturated-air-taken-for-gaps](bug-saturated-air-taken-for-gaps.md) | Saturated air was taken for a detector gap, and one overexposed frame or pixel misled screening |  |
 | [bug-saves-assumed-small-pages-and-links-across-folders](bug-saves-assumed-small-pages-and-links-across-folders.md) | Direct I/O and hard links each fall back in one place |  |
@@ -644,6 +660,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-survey-missed-an-outer-part](bug-survey-missed-an-outer-part.md) | An offset scan lost a part that none of 16 views had on the edge |  |
 | [bug-tables-of-shifts-were-guessed](bug-tables-of-shifts-were-guessed.md) | Only known headings choose the columns of a table of shifts, or reorder its lines |  |
 | [bug-tests-had-been-weakened](bug-tests-had-been-weakened.md) | Some tests had been weakened until the product passed them |  |
+| [bug-tests-of-fista-had-no-hits](bug-tests-of-fista-had-no-hits.md) | About 80 tests of FISTA passed without a near hit, since they did not announce a length |  |
 | [bug-tests-that-raced-a-clock](bug-tests-that-raced-a-clock.md) | Some tests passed only if they won a race |  |
 | [bug-the-blurs-rim-was-added-twice](bug-the-blurs-rim-was-added-twice.md) | A job adds the blur's extra slices once, and its checks don't count them |  |
 | [bug-the-checker-blamed-a-needed-recovery](bug-the-checker-blamed-a-needed-recovery.md) | One job's spare can be another job's member, whose recovery the fault rig called needless. |  |
