@@ -42,8 +42,8 @@ Three that had been within 20% are no longer. Two of them are about three widths
 
 Looking again for parts of 1.6 or 1.2 times the body's shade mended five more scans and spoilt five, so it was not kept.
 
-**The scans that this spoils** get too wide a first disc: a radius of 336 pixels for the one that reads 0.13, whose body has 99. We guess that grains which are too faint to be bridged flatten the mean view.
-We tried other choices on 20 untilted scans, picked to include the worst:
+**The scans that this spoilt** got too wide a first disc: a radius of 336 pixels for the one that read 0.13, whose body has 99.
+We first tried other choices on 20 untilted scans, picked to include the worst:
 
 | The body's width | That scan | Over 20% off | Range |
 |---|---|---|---|
@@ -52,10 +52,32 @@ We tried other choices on 20 untilted scans, picked to include the worst:
 | From their lower quartile | 0.33 | 9 | 0.28–1.08 |
 | Wider cells only if the unbridged views ask for them too | 1.20 | 10 | 0.40–2.29 |
 
-Each mends some scans and spoils others, so none was kept. Without the separate solve, far more scans are emptied, so it stays.
-`test_crowded_grains_leave_a_wide_body_its_density` is expected to fail.
+Each mends some scans and spoils others, so none was kept. Giving the fit the body's true views then showed two causes:
+
+- **The parts were smoothed** with the rest of the outside. Their fit puts some shadows into far, wide cells, which then shaded rays that miss them, and that shade was taken from the data. Now only the body is smoothed.
+- **Shadows that were too faint to be bridged** stayed in the body's views. Each pixel of those is now the median of seven neighbouring views.
+
+The three spoilt scans had read 0.13, 0.55 and 0.85. The first fix alone gives 0.28, 1.04 and 0.98, and both take the first to 0.67.
+Of 260 fresh scans, with strips, pores, noise and few views among them, 152 change:
+
+| Their body's density | Range | Mean error | Over 20% off | Over 50% |
+|---|---|---|---|---|
+| Before | 0.10–1.44 | 9.1% | 14 | 3 |
+| Now | 0.61–1.24 | 5.8% | 7 | 0 |
+
+Fifteen are over 10 points better, and one is worse, from 1.01 to 1.14.
+
+| Not kept | Why |
+|---|---|
+| Dropping the parts in far cells | Samples that do reach so far read up to 1.74 |
+| Fitting the near cells first | It changed little |
+| Bridging wherever the fitted parts cast a shadow | It left the worst scan at 0.41 |
+| An opening in place of the median | It takes that scan to 0.80, but noise biases it: noisy bodies read up to 1.40 |
+| Stopping, or leaving the parts in, where the bridged and the plain views give unlike widths | They do in most of the scans that the separate solve mends, and no option gives the width |
+
+`test_crowded_grains_leave_a_wide_body_its_density` is still expected to fail. It reads 0.66 to 0.70 under six draws of its noise.
 
 **Still open.** Crowded grains, tracks, wires and tubes have no separate shadows, and can still put the body far off, or empty it.
 At 20°, a pin costs 25% for another reason, and as much in a sample that fits the view: [the floor lifts its streaks](bug-noise-turns-into-mass.md). Without the floor the body is within 6%.
 
-- **Test:** `test_a_light_sample_keeps_its_density_beside_a_dense_pin`, with expected failures for the pin at 20°, and for one at 2° that leaves the body 13% too light.
+- **Test:** `test_a_light_sample_keeps_its_density_beside_a_dense_pin`, with expected failures for the pin at 20°, and for one at 2° that leaves the body 13% too light. `tests/recon/test_crowded_grains.py` has the parts that leave the view.

@@ -16,3 +16,17 @@ summary: At tilts of 5 to 9°, or without TV, hits changed features of 300 milli
 For the second, 0.3 of the limit left 25%, no hits in the last 10 iterations 25%, and hits in only the top 30% of planes 17%. None in the last 20 left 7%, for 14% of hits in place of 19%,
 but lowered the usual error by only a third, so it would just move the exception to another scan. `test_they_keep_it_among_the_streaks_of_beads` is expected to fail.
 A tenth of the limit leaves that scan 0.4% off, but no hits, and takes an ordinary scan of 192 pixels from 20% of hits to none. So it was not kept.
+
+**No limit between those serves both.** We lowered the limit on hits for every scan, with 400 fresh plates of 128 pixels at 20°, and one scan of each of ten ordinary families at 256:
+
+| Share of the limit | Fresh plates over 10% | The worst | The scan above | Ordinary hits: median (range) | A textured scan's at 512 |
+|---|---|---|---|---|---|
+| **1** | 6 | 29% | 33% | 22% (14–26) | 26% |
+| 0.5 | 2 | 12% | 28% | | |
+| 0.3 | 0 | 8.7% | 25% | 7% (0–20) | 15% |
+| 0.2 | 0 | 5.5% | 2.4% | 3% (0–12) | 9% |
+| 0.1 | 0 | 3.3% | 0.4% | 0% (0–2) | 0% |
+
+For the plates the rounding's limit fell too. It plays no part: a tenth of it alone left the same six.
+The loosest share that holds every plate, 0.2, leaves four of the ten families no hits and none over 12%. A plain plate's short steps earn it more hits than an ordinary scan under any low limit.
+So the default stays. These features have 300 millionths of the plate's density, beside beads of 5 to 30 times it.

@@ -1,10 +1,11 @@
-"""A light, untilted body of three detector widths, with dense grains that leave the view."""
+"""A light, untilted body of three detector widths, with dense parts that leave the view."""
 
 import numpy as np
 import pytest
+from scipy.ndimage import binary_dilation
 
 import nearhit
-from nearhit.lamino.simulation.projector import Kind, project, shapes
+from nearhit.lamino.simulation.projector import Kind, project, sample_rows, shapes
 
 GRAINS = [
     [-73.784, 7.433, 0.443],
@@ -24,12 +25,30 @@ GRAINS = [
 ]
 
 
+def density_of(half_widths, parts, arc, seed=0):
+    """The body's, over the truth."""
+    sample = np.r_[shapes(Kind.CYLINDER, [0, 0, -0.5], [*half_widths, 4], 0.001), parts]
+    degrees = np.linspace(0, arc, 91, endpoint=False)
+    frames = project(sample, np.radians(degrees), 0.0, 12, 64, 32.0)
+    frames += np.random.default_rng(seed).normal(0, 0.003, frames.shape)
+    volume = nearhit.solve(frames, nearhit.Geometry(degrees, 0, (12, 64), 8, 32.0), no_cache=True)
+    is_near_a_part = binary_dilation(sample_rows(parts, 64, 8).swapaxes(0, 1), iterations=3)
+    return volume[~is_near_a_part & (np.hypot(*np.mgrid[-32:32, -32:32]) < 28)].mean() / 0.001
+
+
+def test_far_pins_take_nothing_from_the_body():
+    centres = [[19.7, 23.6, -0.5], [-83.1, -14.2, -0.5], [1, 0.2, -0.5], [-91.9, 9, -0.5]]
+    pins = shapes(Kind.CYLINDER, centres, [3.6, 3.6, 4], 0.287)
+    assert density_of([132, 71], pins, 360) == pytest.approx(1, abs=0.15)
+
+
+def test_nor_do_the_shadows_of_a_block_that_are_too_faint_to_be_bridged():
+    block = shapes(Kind.BOX, [50, 0, -0.5], [8, 6, 4], 0.04)
+    assert density_of([80, 80], block, 360) == pytest.approx(1, abs=0.15)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the body is taken to be far wider")
 def test_crowded_grains_leave_a_wide_body_its_density():
-    body = shapes(Kind.CYLINDER, [0, 0, -0.5], [99.21, 99.21, 4], 0.001)
-    sample = np.r_[body, shapes(Kind.ELLIPSOID, GRAINS, 2.5, 0.10439)]
-    degrees = np.linspace(0, 180, 91, endpoint=False)
-    frames = project(sample, np.radians(degrees), 0.0, 12, 64, 32.0)
-    frames += np.random.default_rng(0).normal(0, 0.003, frames.shape)
-    volume = nearhit.solve(frames, nearhit.Geometry(degrees, 0, (12, 64), 8, 32.0), no_cache=True)
-    assert np.median(volume[:, 12:52, 12:52]) == pytest.approx(0.001, rel=0.2)
+    grains = shapes(Kind.ELLIPSOID, GRAINS, 2.5, 0.10439)
+    for seed in range(3):
+        assert density_of([99.21, 99.21], grains, 180, seed) == pytest.approx(1, abs=0.15)

@@ -16,6 +16,7 @@ _CUT = 0.2  # of that, at the frame's sides
 _WHOLE = 0.1  # the share by which a whole part's mass may vary between views
 _CLEAR = 0.15  # the share of the rays through a part's cell that may miss every dense shadow
 _ITERATIONS = 40
+_NEIGHBOURS = 3  # views on each side
 _UNEXPLAINED = 0.3  # of the dense shadows, in L2; more is no set of separate parts
 
 
@@ -24,7 +25,7 @@ def separate(
 ) -> tuple[np.ndarray, np.ndarray | float]:
     """`[view, col, row]` without the dense parts, and the volume of those if any leaves the view.
 
-    Otherwise they cast no shadow in the margin, and the volume is 0.
+    Otherwise they cast no shadow in the margin, and the volume is 0. The `angles` are in order.
     """
     body = float(np.quantile(views, _BODY, axis=1).max())
     if not views[:, [0, -1]].mean(axis=0).max() > _CUT * body > 0:
@@ -39,7 +40,17 @@ def separate(
         return light, 0.0
     parts = _fit_within(projector, turn := projector.turn(angles), shadows, dense)
     misfit = np.linalg.norm(projector.forward(turn, parts) - shadows)
-    return (light, parts) if misfit < _UNEXPLAINED * np.linalg.norm(shadows) else (views, 0.0)
+    are_separate = misfit < _UNEXPLAINED * np.linalg.norm(shadows)
+    return (_median_of_neighbours(light), parts) if are_separate else (views, 0.0)
+
+
+def _median_of_neighbours(light: np.ndarray) -> np.ndarray:
+    """A shadow that was too faint to be bridged stays on a pixel for only a few views.
+
+    Left in, such shadows flatten the mean view, and so pass for a far wider body.
+    """
+    padded = np.pad(light, ((_NEIGHBOURS, _NEIGHBOURS), (0, 0), (0, 0)), "reflect")
+    return np.asarray(np.median(sliding_window_view(padded, 2 * _NEIGHBOURS + 1, 0), axis=-1))
 
 
 def _bridged(views: np.ndarray, dense: np.ndarray) -> np.ndarray:
