@@ -54,30 +54,31 @@ We first tried other choices on 20 untilted scans, picked to include the worst:
 
 Each mends some scans and spoils others, so none was kept. Giving the fit the body's true views then showed two causes:
 
-- **The parts were smoothed** with the rest of the outside. Their fit puts some shadows into far, wide cells, which then shaded rays that miss them, and that shade was taken from the data. Now only the body is smoothed.
+- **The parts were smoothed** with the rest of the outside. Their fit puts some shadows into far, wide cells, which then shaded rays that miss them, and that shade was taken from the data. Parts in the wider cells now stay sharp.
 - **Shadows that were too faint to be bridged** stayed in the body's views. Each pixel of those is now the median of seven neighbouring views.
 
-The three spoilt scans had read 0.13, 0.55 and 0.85. The first fix alone gives 0.28, 1.04 and 0.98, and both take the first to 0.67.
-Of 260 fresh scans, with strips, pores, noise and few views among them, 152 change:
+The three spoilt scans had read 0.13, 0.55 and 0.85. They now read 0.64, 0.99 and 0.96.
+Of 260 other scans, with strips, pores, noise and few views among them, 148 change:
 
 | Their body's density | Range | Mean error | Over 20% off | Over 50% |
 |---|---|---|---|---|
-| Before | 0.10–1.44 | 9.1% | 14 | 3 |
-| Now | 0.61–1.24 | 5.8% | 7 | 0 |
+| Before | 0.10–1.44 | 9.3% | 14 | 3 |
+| Now | 0.63–1.46 | 6.0% | 8 | 0 |
 
-Fifteen are over 10 points better, and one is worse, from 1.01 to 1.14.
+Fifteen are over 10 points better, and one that much worse, from 1.01 to 1.15. Two cross the 20%, from 0.80 and 0.83 to 0.75.
 
 | Not kept | Why |
 |---|---|
 | Dropping the parts in far cells | Samples that do reach so far read up to 1.74 |
+| Leaving all parts sharp | It was as good on those scans, but took a pin just outside the grid from 1.03 to 0.87 |
 | Fitting the near cells first | It changed little |
 | Bridging wherever the fitted parts cast a shadow | It left the worst scan at 0.41 |
 | An opening in place of the median | It takes that scan to 0.80, but noise biases it: noisy bodies read up to 1.40 |
 | Stopping, or leaving the parts in, where the bridged and the plain views give unlike widths | They do in most of the scans that the separate solve mends, and no option gives the width |
 
-`test_crowded_grains_leave_a_wide_body_its_density` is still expected to fail. It reads 0.66 to 0.70 under six draws of its noise.
+`test_crowded_grains_leave_a_wide_body_its_density` is still expected to fail. It reads 0.63 to 0.68 under six draws of its noise.
 
-**Still open.** Crowded grains, tracks, wires and tubes have no separate shadows, and can still put the body far off, or empty it.
+**Still open.** Crowded grains, tracks, wires and tubes have no separate shadows, and can still put the body far off, or empty it: 47 of the other 112 scans are over 20% off.
 At 20°, a pin costs 25% for another reason, and as much in a sample that fits the view: [the floor lifts its streaks](bug-noise-turns-into-mass.md). Without the floor the body is within 6%.
 
-- **Test:** `test_a_light_sample_keeps_its_density_beside_a_dense_pin`, with expected failures for the pin at 20°, and for one at 2° that leaves the body 13% too light. `tests/recon/test_crowded_grains.py` has the parts that leave the view.
+- **Test:** `test_a_light_sample_keeps_its_density_beside_a_dense_pin`, with an expected failure for the pin at 20°. `tests/recon/test_crowded_grains.py` has the parts that leave the view.

@@ -53,7 +53,6 @@ def test_a_mat_of_fibres_a_pixel_thick_goes_on(tmp_path):
     assert solve(scan_of(tmp_path, mat), **GIVEN | {"slices": 12}, nodes=1).volumes
 
 
-LIGHT = pytest.mark.xfail(raises=AssertionError, strict=True, reason="it reads 13% too light")
 TILTED = pytest.mark.xfail(raises=AssertionError, strict=True, reason="the floor lifts its streaks")
 
 
@@ -66,7 +65,7 @@ TILTED = pytest.mark.xfail(raises=AssertionError, strict=True, reason="the floor
         (3, 12, 3, 0.7),
         (0, 50, 3, 0.7),
         (0, 46, 8, 0.1),
-        pytest.param(2, 48, 3, 0.3, marks=LIGHT),
+        (2, 48, 3, 0.3),
         (20, 25, 3, 0.0),
         pytest.param(20, 25, 3, 0.7, marks=TILTED),
     ],

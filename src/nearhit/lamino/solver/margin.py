@@ -161,14 +161,16 @@ def solve_coarse(
         steady.restore(views, every[chosen])
     counted = True if missing is None else cols.binning @ missing.T @ rows.binning.T < _MOST_MISSING
     light, parts = separated(measuring)
-    body = fit(measuring, every[chosen], light, effort.iterations, pool, counted, far > 0)
-    fitted = parts + body
+    fitted = parts + fit(measuring, every[chosen], light, effort.iterations, pool, counted, far > 0)
     edge = np.clip((g.n / 2 - 1 - abs(measuring.centres)) / lateral.size - 0.5, 0, 1).astype("f4")
     window = np.outer(edge, edge).reshape(-1, 1)
     inside = fitted * window
     # Few rays cross the outside, so the fit uses it to mimic detail that lies inside. Taking that
-    # from the data would harm the volume. Smoothed dense parts would shade rays that miss them.
-    whole = inside + (_blurred(body, len(edge)) + parts) * (1 - window)
+    # from the data would harm the volume. But a dense part, smoothed over the wider cells, would
+    # shade many rays that miss it.
+    is_wider = measuring.widths > lateral.size
+    sharp = parts * np.logical_or.outer(is_wider, is_wider).reshape(-1, 1).astype(np.float32)
+    whole = inside + (_blurred(fitted - sharp, len(edge)) + sharp) * (1 - window)
     projector = Projector(lateral, depth, cols.cells, rows.cells, g.tilt, far)
     return Coarse(
         inside, whole, projector, rows, cols, fitted, steady, not np.array_equal(light, views)
