@@ -71,6 +71,13 @@ def test_layers_that_feign_a_lean_are_left_as_they_are(tmp_path):
     np.testing.assert_array_equal(solve(tmp_path, scan)[0], solve(tmp_path, scan, beam="steady")[0])
 
 
+@pytest.mark.parametrize("seed, sample", [(2, "patchy"), (4, "strip")])
+def test_spare_slices_give_a_steady_beam_no_false_gains(tmp_path, seed, sample):
+    scan, _ = Plate(seed, sample, False, "steady").scan()
+    volume, wanted = (solve(tmp_path, scan, slices="all", beam=b)[0] for b in (None, "steady"))
+    assert distance(volume, wanted) < 0.01
+
+
 def test_an_untilted_scan_is_fitted_only_if_the_user_says_that_the_beam_changed(tmp_path, steady):
     scan, _ = steady
     grains = scan.shapes[:900][np.hypot(*scan.shapes[:900, 1:3].T) < 60]
@@ -137,7 +144,10 @@ def without_stripes(tmp_path_factory, steady):
     """The volumes under a changing beam, under a steady one, and under a steady one with a fit."""
     pytest.importorskip("algotom")
     folder, scan = tmp_path_factory.mktemp("stripes"), steady[0]
-    cases = (lit(scan, 1 - 0.25 * (TIME * 1.6 % 1)), None), (scan, None), (scan, "changing")
+    # Unrounded, since the filter's sorting would enlarge even the rounding to 1 or 2%.
+    dark, beam = scan.darks.mean(axis=0), 1 - 0.25 * (TIME * 1.6 % 1)
+    refilled = replace(scan, data=((scan.data - dark) * beam[:, None, None] + dark).astype("f4"))
+    cases = (refilled, None), (scan, None), (scan, "changing")
     return [
         solve(folder, each, remove_stripe_method="vo-all", beam=beam)[0] for each, beam in cases
     ]
@@ -145,7 +155,7 @@ def without_stripes(tmp_path_factory, steady):
 
 def test_stripes_are_removed_from_views_whose_beam_is_taken_out(without_stripes):
     volume, wanted, fitted = without_stripes
-    assert harm(volume, fitted) < 0.02
+    assert harm(volume, fitted) < 0.005
     assert harm(volume, wanted) < 0.05  # 0.09 if the stripes go first
 
 

@@ -132,6 +132,15 @@ def test_a_sagging_beam_stayed_in_a_wide_sample(tmp_path):
     assert resume(path, beam="made 90.0% to 100.0% of", **given)
 
 
+def test_a_steady_beam_was_given_false_gains(tmp_path):
+    scan, _ = Plate(0, "even", False, "steady").scan()
+    scan.write(path := tmp_path / "s.h5")
+    given = {"lamino_angle": scan.tilt, "rotation_axis": scan.axis, "slices": SLICES}
+    assert resume(path, beam="made 99.7% to 100.2% of", **given)
+    with pytest.raises(NearhitError, match=r"takes for steady.*--restart"):
+        resume(path, beam="made 94.0% to 100.0% of", **given)
+
+
 def test_an_alignment_left_a_pillars_vertical_jitter(tmp_path):
     def having_found(ways):
         table = tuple(map(tuple, (shifts * ways).tolist()))
@@ -193,13 +202,26 @@ def test_a_bands_phase_filter_is_wrong_only_if_the_rows_beside_it_matter(tmp_pat
         resume(path, source | {"end_row": 28})
 
 
+def without_a_rim(stored):
+    g = stored.problem.geometry
+    g = replace(g, nz=g.nz - 2 * g.rim, rim=0)
+    return replace(stored, problem=replace(stored.problem, geometry=g))
+
+
+def test_a_blur_joined_a_thin_pin_to_the_air_above_its_sample(tmp_path):
+    rows, across = np.arange(96)[:, None], np.arange(96) - 48
+    body, pin = (0.02 * np.sqrt(np.maximum(radius**2 - across**2, 0)) for radius in (38, 3))
+    shadow = np.broadcast_to(body * (abs(rows - 48) < 32) + pin * (rows >= 80), (96, 96, 96))
+    lights = np.exp(-shadow), 1 + 0 * shadow[:8], 0 * shadow[:4]
+    parts = map(np.random.default_rng(1).poisson, (5e4 * light for light in lights))
+    made = Made(*(p.astype("u2") for p in parts), np.arange(96) * 3.75, shadow)
+    given = {"change": without_a_rim, "lamino_angle": 0, "rotation_axis": 48, "detector_blur": 2}
+    with pytest.raises(NearhitError, match=r"joins the top.*--restart"):
+        resume(write_exchange(tmp_path / "s.h5", made), **given)
+
+
 @pytest.mark.parametrize("tilt", [0.0, 3.0])
 def test_a_blur_that_joined_the_slabs_ends_is_harmless_in_air(tmp_path, tilt):
-    def without_a_rim(stored):
-        g = stored.problem.geometry
-        g = replace(g, nz=g.nz - 2 * g.rim, rim=0)
-        return replace(stored, problem=replace(stored.problem, geometry=g))
-
     fields = {"phantom": "particles", "tilt": tilt, "height": 40, "detector_blur": 1.0}
     write_scan(Simulator(Simulation(size=64, **fields)), path := tmp_path / "s.h5")
     given = {"change": without_a_rim, "lamino_angle": tilt, "detector_blur": 1}

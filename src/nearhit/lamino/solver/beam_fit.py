@@ -19,8 +19,6 @@ from nearhit.lamino.solver.coarse import Cells, Projector
 _COARSER = 2  # than the margin's cells, which do no better and take several times as long
 _ITERATIONS = 20
 _ROUNDING = 1e-5  # an attenuation
-_LAYER_FREEDOM = 0.1
-"""How readily a layer changes by itself. Layers that slope against each other mimic an offset."""
 _EVIDENCE = 0.33, 0.4
 """Steady scans give up to the first, and are left alone. From the second, the fit counts fully."""
 _SMOOTH_EVIDENCE = 2.0, 2.5
@@ -212,10 +210,8 @@ def _solve(
     change, direction, before = np.zeros_like(slab), np.zeros_like(slab), 1.0
     for _ in range(_ITERATIONS):
         gradient = projector.adjoint(turn, _without_offsets(misfit))
-        together = gradient.mean(axis=1, keepdims=True)
-        preferred = together + _LAYER_FREEDOM * (gradient - together)
-        size = float(np.vdot(gradient, preferred))
-        direction = preferred + size / before * direction
+        size = float(np.vdot(gradient, gradient))
+        direction = gradient + size / before * direction
         shadow = projector.forward(turn, direction)
         if not (size and (energy := float(np.square(_without_offsets(shadow)).sum()))):
             break

@@ -47,12 +47,14 @@ def _other_beam(solved: JobSpec, findings: Findings, theirs: Scan, ours: Scan) -
     today = replace(solved.source, corrections=Corrections(level_views=views))
     if not (beam := replace(solved, source=today).known_beam):
         return ""
+    frames = _Views(theirs, solved.chain)
     try:
-        fit = solve_coarse(solved.problem.geometry, _Views(theirs, solved.chain), beam=beam).steady
+        fit = solve_coarse(solved.problem.geometry, frames, beam=beam).steady
     except NearhitError as question:
         return f"a new job would stop: {question}"
     if fit is None:
-        return ""
+        is_false = np.abs(_range_of(notice or "")).max() > _OTHER_BEAM * abs(frames[0].mean())
+        return "it corrected a beam that a new job takes for steady" if is_false else ""
     apart = np.abs(_range_of(fit.notice) - _range_of(notice or "")).max()
     if apart <= _OTHER_BEAM * fit.means.mean():
         return ""
