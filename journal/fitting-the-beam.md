@@ -22,7 +22,7 @@ The offsets' error, in percent of the mean attenuation, on 32 wide plates (even,
 | **The same, without that scaling** | **0.11** | **1.3** | **1.6** |
 
 Alternating stalls, because each solve absorbs the last round's error. SIRT's scaling lets cells that few views see explain those views' offsets. Twice the columns (32) or iterations (40) gained under 0.05.
-Letting layers change apart as readily as together changed nothing on the plates, but raised the 90th percentile from 1.3 to 3.0 on 14 varied scans. Forbidding it gave 1.8. A tenth is used.
+Letting layers change apart as readily as together changed nothing on the plates, but raised the 90th percentile from 1.3 to 3.0 on 14 varied scans. Forbidding it gave 1.8. A tenth was used, [until spare slices showed its harm](bug-spare-slices-gave-a-steady-beam-false-gains.md).
 
 The solve sees the margin's 49 views. Other views get the mean that is interpolated between those, which was as good as projecting the volume for each. So a frame costs one mean and one addition.
 
