@@ -55,6 +55,7 @@ _OF_DIRECTION = re.compile(
 _UNBINNED = re.compile(r"\bbin(ning)?\W*(0|1(x1)?|none|off)\b|\b(no|without) binning", re.I)
 _BRACKETS = re.compile(r"[(\[][^)\]]*[0-9][^)\]]*[)\]]")  # that hold a number
 _REMARK = re.compile(r"[(\[][^)\]0-9]*[)\]]")  # that holds none
+_NUMBERED_AXIS = re.compile(r"(axis|dim|dimension)[ _=]?[012](?![0-9]|\.[0-9])", re.I)
 _VERSION = re.compile(r"\bv[0-9]+\.[0-9.]+", re.I)
 _SYMBOL = 3  # letters
 _MARKS = ";", "\t", r"\|", ",", r"\s{2,}", r"\s+"
@@ -106,6 +107,8 @@ def shift_headings(
 
 def _names_an_order(line: str) -> bool:
     """By a known word, or by two in a row that differ only in their axis, as `samy, samx` do."""
+    if len(_NUMBERED_AXIS.findall(line)) > 1:
+        return True
     words = _words(_ASIDE.sub(" ", line))
     return not _OF_ORDER.isdisjoint(words) or any(
         one != other and re.sub("[yz]", "x", one) == re.sub("[yz]", "x", other)
@@ -114,7 +117,7 @@ def _names_an_order(line: str) -> bool:
 
 
 def _may_be_headings(line: str, width: int) -> bool:
-    """As it stands, or without a remark in brackets or at its end.
+    """As it stands, or without a label before it, or a remark in brackets or at its end.
 
     A comment that has words to spare, or tells the table's origin, must also look like headings.
     """
@@ -123,7 +126,8 @@ def _may_be_headings(line: str, width: int) -> bool:
         len(words) > width or any(map(_OF_ORIGIN.fullmatch, words))
     )
     line = _UNBINNED.sub("", line)
-    ways = line, _BRACKETS.sub("", line), _REMARK.sub("", line), re.split(r"[,;] | -+ ", line)[0]
+    ways = [line, _BRACKETS.sub("", line), _REMARK.sub("", line), re.split(r"[,;] | -+ ", line)[0]]
+    ways += [way.rpartition(":")[2] for way in ways]
     return any(
         not is_prose
         or len(_words(way)) == len(re.split("[,;|\t]", way))
