@@ -28,5 +28,7 @@ None of these 6,180 scans, under 15 courses, got worse by 1%. Of the 7,950 on wh
 - **Cost:** Two in five leaning plates on half turns are asked about. They have the very frames of a level plate under an S. `--no-checks` reads them as before.
 - **Failed:** A lean beside a drift on arcs too. It took 81 wrong half turns to 36, but 28 of 174 wavy beams got worse, 20 of them over 5% off. Beside a parabola, on full turns,
   it mended 60 of 141 curved decays, and spoilt 12 scans that have no lean. Asking whenever an arc starts at its brightest missed the rising S.
+- **A ripple** of about one turn passed for a lean beside the drift, as a retest by a model found: a level plate read 4% light, even with `--beam changing`. That option now always takes the flats' level there,
+  and the lean must fit better than ripples of 0.8 and 1.2 a turn. Of 630 such beams 9 are still worse than before, against 62 of 210 leans that are mended. A ripple within a tenth of the turn's period stays open.
 - **Still open:** A lean under a decay on an arc, under a curved decay, or with its thinnest view at the flats. A level plate under another smooth beam has the same frames, and neither answer to `--beam` would help.
-- **Tests:** `tests/scans/test_leaning_plates.py`, with two expected failures, and `tests/recon/test_changing_beam.py`. Three leans on arcs that used to be fitted are now tested to ask.
+- **Tests:** `tests/scans/test_leaning_plates.py`, with three expected failures, and `tests/recon/test_changing_beam.py`. Three leans on arcs that used to be fitted are now tested to ask.

@@ -35,7 +35,7 @@ def sheet_under_a_decay(folder, arc, azimuth, **options):
 
 
 ASKS = r"--beam steady .* --beam changing"
-ALIKE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a beam alone gives the same")
+ALIKE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="lean and beam look alike")
 
 
 @pytest.mark.parametrize(
@@ -54,6 +54,16 @@ def test_a_decay_and_a_lean_are_taken_out_together(tmp_path, arc, azimuth):
 def test_where_they_pass_for_a_beam_the_view_beside_the_flats_counts(tmp_path, arc, beam):
     sheet, lean = sheet_under_a_decay(tmp_path, arc, 0, beam=beam)
     np.testing.assert_allclose(sheet, lean[0], atol=0.005)
+
+
+@pytest.mark.parametrize(
+    "ripples, beam", [(0.85, None), (1, "changing"), pytest.param(1, None, marks=ALIKE)]
+)
+def test_a_decay_with_a_slow_ripple_is_no_lean(tmp_path, ripples, beam):
+    lost = 0.03 * TIME + 0.03 * (np.sin(2 * np.pi * ripples * TIME + 2.4) - np.sin(2.4))
+    made, truth = wide_scan(360, np.exp(-lost), base=0.5)
+    made.frames = np.random.default_rng(0).poisson(made.frames / 60) * 60.0
+    assert offset(write_exchange(tmp_path / "s.h5", made), truth, beam=beam) < 0.008
 
 
 def test_where_they_pass_for_one_steeper_lean_the_run_asks(tmp_path):

@@ -21,6 +21,7 @@ _WITHIN_ERRORS = 1.5, 2.0
 """Times the offsets' error: the most that a lean leaves of them, and the least that refutes it."""
 _CLEARLY_BETTER = 1.5  # times: how much less a lean or a smooth beam leaves than the other
 _THINNEST = 0.9  # of the way from a cosine's middle to its least: a sag could start from here
+_RIPPLES = 0.8, 1.2  # in each turn: a beam's, which must fit worse than a lean's one
 _END = 0.1  # of the offsets' range, within which a scan's end is at their least or their most
 
 
@@ -76,7 +77,7 @@ def find_level(
     mixed, settles = zero + leans * (middle - zero), _ends_at_extremes(change, angles)
 
     if is_full_turn(angles):
-        if leans < 1 and not settles:
+        if leans < 1 and not (settles or beam_changes):
             found = _middle_beside_a_drift(change, angles, known, errors, attenuation, tilt)
             if found is not None and abs(found - mixed) > _MATTERS * attenuation:
                 return Level(mean + found, 1.0)
@@ -127,7 +128,9 @@ def _middle_beside_a_drift(
         plain = change - (shapes[:, 2:] @ fit[2:]) ** 2 / attenuation
         fit = np.linalg.lstsq(shapes, plain, rcond=1e-6)[0]
     cosine, off_cubic = shapes[:, 2:] @ fit[2:], _beside(change, np.vander(turned, 4)).std()
-    most = min(_WITHIN_ERRORS[0] * errors.rest, off_cubic / _CLEARLY_BETTER)
+    ripples = (np.c_[shapes[:, :2], np.cos(n * angles), np.sin(n * angles)] for n in _RIPPLES)
+    off_ripple = min(_beside(change, ripple).std() for ripple in ripples)
+    most = min(_WITHIN_ERRORS[0] * errors.rest, off_cubic / _CLEARLY_BETTER, off_ripple)
     if (plain - shapes @ fit).std() > most or cosine[known].mean() < _THINNEST * cosine.min():
         return None
     return float(fit[0]) if _is_slight(math.hypot(*fit[2:]) / attenuation, tilt) else None
