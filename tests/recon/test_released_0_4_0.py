@@ -62,6 +62,13 @@ def test_a_job_resumes_unasked_and_gives_its_own_releases_volume(case):
         assert distance(read(path), theirs) < (0.01 if "tolerance" in CASES[case] else 1e-4)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no later iteration damps them")
+def test_a_resumed_job_loses_the_errors_of_its_earlier_cache():
+    report = nearhit.reconstruct("raw/one.h5", out="narrow-out.h5", **CASES["narrow"])
+    exact = read("exact-whole.h5")
+    assert np.abs(read(report.volumes[0]) - exact).max() < 50e-6 * np.quantile(exact, 0.99)
+
+
 @pytest.mark.parametrize("way", ["streamed", "offloaded", "partly offloaded"])
 def test_narrow_states_are_widened_under_any_budget_and_then_saved_wide(way, tmp_path, monkeypatch):
     hooks.use(monkeypatch, tmp_path, way, fail=(45,))

@@ -184,11 +184,22 @@ def test_a_cups_broad_fringe_is_no_beam(tmp_path):
     assert corrections_of(tmp_path / "s.h5") == Corrections()
 
 
-@pytest.mark.parametrize("arc, tilt", [(180, 0), (360, 0), (360, 2)])
-def test_a_decay_that_too_little_tilt_leaves_unfitted_is_asked_about(tmp_path, arc, tilt):
+RETURNS = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="the first view comes again unchanged"
+)
+
+
+@pytest.mark.parametrize(
+    "arc, tilt, course",
+    [
+        *((*geometry, TIME) for geometry in [(180, 0), (360, 0), (360, 2)]),
+        pytest.param(360, 0, np.sin(np.pi * TIME) ** 2, marks=RETURNS),
+    ],
+)
+def test_a_decay_that_too_little_tilt_leaves_unfitted_is_asked_about(tmp_path, arc, tilt, course):
     def screened(fall, **options):
         across = np.arange(WIDTH) - WIDTH / 2 + 0.5 - 9 * np.sin(np.radians(arc * TIME))[:, None]
-        body = 0.01 * np.sqrt(50**2 - across[:, None] ** 2) + fall * TIME[:, None, None]
+        body = 0.01 * np.sqrt(50**2 - across[:, None] ** 2) + fall * course[:, None, None]
         made = scan_with(np.exp(TRUTH - body))
         made.degrees = arc * TIME
         with open_scan(ScanSource(str(write_exchange(tmp_path / "s.h5", made)), **options)) as scan:
