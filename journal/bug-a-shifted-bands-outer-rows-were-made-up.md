@@ -11,7 +11,7 @@ summary: A band keeps the rows beside it until its stripes, gaps and shifts have
 
 **Cause.** Stripes and gaps belong to the detector's rows, so such a band can't follow its image, and its edge is repeated.
 
-**Fix.** Prepared frames keep as many spare rows on each side as the largest shift. Stripes and gaps are treated in those, and the last move drops the spare rows.
+**Fix.** Prepared frames keep as many spare rows on each side as the largest shift. Stripes and gaps are treated in those, and each view's band is then cut out.
 A view's gaps are filled only in the rows that show the band, since the small solve knows no others. Drawing on the others doubled one error, to 11%.
 The check for gaps that hide the sample sees them where the shifts put them.
 
@@ -21,13 +21,16 @@ The check for gaps that hide the sample sees them where the shifts put them.
 | Tilted, across a gap of three rows | 11.6% | 7.1% |
 | The other nine | 4 to 11% | the same, or up to 0.8 points less |
 
-Flawless scans are 4 to 5% off there, since the simulated pixels alias. A shift by part of a pixel now draws on the spare rows too, which a single row could not do.
+Flawless scans are 4 to 5% off there, since the simulated pixels alias.
 
 **Under `--align`.** An independent test, run by a model, found a band's end slices 28 and 36% off in silence, since only given shifts were followed.
-The found ones are not known when the rows are chosen. So such a band keeps a quarter of its height on each side, which is as far as they may reach. Those slices are now 2 and 3% off.
+The found ones are not known when the rows are chosen. So such a band keeps a quarter of its height on each side, which is as far as they may reach. Those slices are now 5% off, as under given shifts.
 An earlier release's job is held against a new reading under the shifts that it found.
 
 **What failed.** A stop where the repeated rows changed the views by over 2%. An independent review, run by a model, held it against the promise that all corrections combine.
+
+Interpolating shifts before the spare rows were dropped failed too. An independent retest, run by a model, found that an opaque holder two rows away rang into the band, whose end slices went from 8 to 30% off.
+The same retest found that a batch didn't compare the rows beside an aligned band. Both are mended, with tests.
 
 **Cost.** Stripe removal holds the spare rows in memory, and `plan` counts them. `--align` reads up to half as many rows again for a band.
 

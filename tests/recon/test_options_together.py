@@ -12,6 +12,7 @@ from nearhit.lamino.simulation.scan_file import write_scan
 from nearhit.scans import open_scan
 from nearhit.scans.prepare.preparer import Preparer, rows_beside
 from nearhit.scans.source import ScanSource
+from nearhit.scans.volumes.reading import open_volume
 from nearhit.stages.phase import paganin_length
 from tests.lamino.pillars import DENSITY, pillar_views
 from tests.recon.jobs import distance, read
@@ -274,13 +275,18 @@ def test_a_band_that_bobs_gives_the_whole_frames_slices(tmp_path, flaw, light, g
 def test_so_does_one_that_is_aligned(tmp_path):
     path, options = bobbing(tmp_path)[0], {"reconstruction_type": "fbp"}
     band = solve(path, start_row=12, end_row=36, nodes=2, align=True, **options)
-    whole = solve(path, shifts_file=str(tmp_path / "v.shifts.txt"), **options)
-    assert max(map(distance, band, whole[12:36])) < 0.05
+    with open_volume(tmp_path / "v.h5") as volume:
+        assert volume.parameters["rows_beside"][0] == 6, "a batch must compare those rows too"
+    options["shifts_file"] = str(tmp_path / "v.shifts.txt")
+    assert distance(band, solve(path, start_row=12, end_row=36, **options)) < 0.001
+    assert max(map(distance, band[3:-3], solve(path, **options)[15:33])) < 0.05
 
 
-def test_a_single_row_follows_a_shift_by_part_of_a_pixel(tmp_path):
+def test_a_holder_that_moves_beside_a_band_stays_out_of_it(tmp_path):
     shifts = np.random.default_rng(0).uniform(-3, 3, STILL.shape) * [0, 1]
     np.savetxt(table := tmp_path / "shifts.txt", shifts)
-    path, view = write(tmp_path, views(48, 1, shifts, radius=0)), abs(shifts[:, 1] - 0.5).argmin()
-    row = prepared(path, view, start_row=20, end_row=21, shifts_file=str(table))
-    assert distance(row, prepared(path, view, shifts_file=str(table))[20:21]) < 0.03
+    band = {"start_row": 16, "end_row": 32, "shifts_file": str(table)}
+    view, sample = abs(shifts[:, 1] - 0.4).argmin(), views(48, 1, shifts)
+    holder = 9 * (np.arange(48)[:, None] - shifts[:, 1:, None] > 33.5)
+    held, free = (prepared(write(tmp_path, sample + by), view, **band) for by in (holder, 0))
+    assert distance(held, free) < 0.02

@@ -67,15 +67,17 @@ class Chain:
             frames = move.revert(frames, first)
         return frames
 
-    def shifted(self, shifts: ArrayLike) -> "Chain":
-        """The same filters, and then these `[view, 2]` shifts undone, in the output's pixels."""
-        if not np.any(shifts):
-            return replace(self, moves=())
-        return replace(self, moves=(Shifts(np.asarray(shifts, np.float64)),))
+    def shifted(self, shifts: ArrayLike, spare_rows: int = 0) -> "Chain":
+        """The same filters, and then these `[view, 2]` shifts undone, in the output's pixels.
 
-    def trimmed(self, rows: int) -> "Chain":
-        """The same chain, which then drops so many rows at each end."""
-        return replace(self, moves=(*self.moves, Trim(rows))) if rows else self
+        A band's `spare_rows` are dropped before any interpolation, since a holder there would ring.
+        """
+        left, moves = np.asarray(shifts, np.float64), list[Move]()
+        if spare_rows and left.any():
+            whole = np.rint(left).clip(-spare_rows, spare_rows) * [0, 1]
+            left, moves = left - whole, [Shifts(whole)]
+        moves += [Trim(spare_rows)] if spare_rows else []
+        return replace(self, moves=(*moves, Shifts(left)) if left.any() else (*moves,))
 
     def rolled(self, axis: float, roll: float) -> "Chain":
         """The same chain, ending with the turn that undoes a roll in radians."""

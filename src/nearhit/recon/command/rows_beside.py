@@ -19,7 +19,7 @@ _LABEL = "rows_beside"
 def labelled(spec: JobSpec, scan: Scan) -> JobSpec:
     """A large scan's are among its `ReadFrames`."""
     corrections = scan.source.corrections or Corrections()
-    reach = max(map(abs, corrections.followed), default=0)
+    reach = corrections.spare_rows
     if scan.is_large or not (reach or corrections.phase_length):
         return spec
     label = {_LABEL: [reach, _digest(scan, reach)]}

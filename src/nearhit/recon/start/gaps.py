@@ -108,7 +108,8 @@ class Gaps:
         return missing if self.corners is None else np.where(self.corners, np.float32(1), missing)
 
     def _on_average(self, geometry: Geometry) -> np.ndarray:
-        return self.placed_mask(Chain().trimmed(self._spare).rolled(geometry.axis, geometry.roll))
+        unshifted = Chain().shifted((), self._spare)
+        return self.placed_mask(unshifted.rolled(geometry.axis, geometry.roll))
 
     def ever_filled(self, geometry: Geometry, shifts: np.ndarray) -> np.ndarray:
         """The pixels of a placed frame that may be filled, under any of these shifts."""

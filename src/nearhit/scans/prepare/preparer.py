@@ -44,7 +44,7 @@ def chain_for(source: ScanSource, shifts: ShiftTable = ()) -> Chain:
             filters = [HalfCount(area), *filters, AboveZero()]
         filters.append(MinusLog())
     moves = np.divide(shifts or corrections.shifts, source.bin_factor)
-    return Chain(tuple(filters)).shifted(moves).trimmed(corrections.spare_rows)
+    return Chain(tuple(filters)).shifted(moves, corrections.spare_rows)
 
 
 def is_averaged(source: ScanSource) -> bool:
