@@ -296,7 +296,7 @@ CUT = pytest.mark.xfail(strict=True, raises=NearhitError, reason="a cut shadow h
 
 
 @pytest.mark.parametrize(
-    ("arc", "radius"), [(1, 36), (0.5, 36), *(pytest.param(arc, 70, marks=CUT) for arc in (1, 0.5))]
+    ("arc", "radius"), [(1, 36), (0.5, 36), (1, 70), pytest.param(0.5, 70, marks=CUT)]
 )
 def test_one_that_does_not_is_undone(tmp_path, arc, radius):
     scan, moves = stepped(tmp_path, False, arc, radius)
