@@ -38,24 +38,18 @@ def test_a_tilt_that_gains_the_views_too_little_stops(seed, off):
     assert verdict(frames, scan.degrees, right).finding is None
 
 
-@pytest.fixture(scope="module")
-def noisy_foil():
-    """Its tilt, and the findings for one 3° off and for the true one."""
+def test_so_does_that_of_a_noisy_foil():
     scan = make(130033)
     frames, right = scan.attenuation(), right_geometry(scan)
-    givens = right._replace(tilt=scan.tilt + 3), right
-    return scan.tilt, *(verdict(frames, scan.degrees, given).finding for given in givens)
+    assert verdict(frames, scan.degrees, right._replace(tilt=scan.tilt + 3)).finding.cause == "tilt"
+    assert verdict(frames, scan.degrees, right).finding is None
 
 
-def test_so_does_that_of_a_noisy_foil(noisy_foil):
-    _, wrong, right = noisy_foil
-    assert (wrong.cause, right) == ("tilt", None)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="at 25 photons it is 1.06° off")
-def test_the_tilt_that_is_named_for_it_is_as_close(noisy_foil):
-    tilt, wrong, _ = noisy_foil
-    assert wrong.value == pytest.approx(tilt, abs=0.3)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an arc's outline misleads")
+def test_the_tilt_that_is_named_for_a_plain_shapes_half_turn_is_as_close():
+    scan = plain_scans.make(320063)
+    found = verdict(scan.attenuation(), scan.degrees, Given(scan.tilt - 5)).finding
+    assert found.value == pytest.approx(scan.tilt, abs=0.3)
 
 
 @pytest.mark.parametrize("seed", [91056, 120111])

@@ -1,8 +1,8 @@
 """The `recon` command's side of a job: submit it or attach to it, watch it, collect its report."""
 
 import time
-from collections.abc import Callable
-from contextlib import ExitStack, closing
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 
 import msgspec
@@ -31,6 +31,7 @@ from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.job.synthetic import open_any
 from nearhit.scans.corrections import Corrections
+from nearhit.scans.scan import Scan
 from nearhit.scans.source import ScanSource
 
 AwaitTurn = Callable[[Cluster, Found], bool]
@@ -95,6 +96,7 @@ def drive(
         scan = new.scan_with(_corrections(spec))
         stop.defer()
         if (report := found.report) is None:
+            stack.enter_context(_naming_a_closer_tilt(scan, spec))
             nodes = run.nodes()
             run.check_thickness_is_known(scan, asked.faulty_jobs())
             run.check_tv_weights()
@@ -127,6 +129,18 @@ def drive(
             _write_report(report_place(report) if report_place else Path(options.report), report)
         run.clean_up()
     return report
+
+
+@contextmanager
+def _naming_a_closer_tilt(scan: Scan, spec: JobSpec) -> Iterator[None]:
+    try:
+        yield
+    except NearhitError as error:
+        from nearhit.recon.command.closer_tilt import with_closer_tilt  # only a stop needs it
+
+        if (message := with_closer_tilt(str(error), scan, spec)) != str(error):
+            error.args = (message,)
+        raise
 
 
 def _corrections(spec: JobSpec) -> Corrections:
