@@ -62,6 +62,8 @@ def test_compare(folder, tmp_path):
     assert run("compare", folder / "cached.zarr", exact, *simulation).count("within the") == 3
     with h5py.File(shutil.copy(exact, tmp_path / "scaled.h5"), "a") as file:
         file["exchange/data"][...] *= 1.2
+        del file["process/parameters"]  # as from the same scan, binned beforehand
+        file["process/parameters"] = json.dumps({"z_offset": 0, "binning": 1})
     found = json.loads(run("compare", tmp_path / "scaled.h5", exact, "--json", *simulation))
     assert (found["whole"], found["faint"]) == pytest.approx((0.2, 0.2), abs=1e-3)
     assert "20%        above the 1% limit" in run("compare", tmp_path / "scaled.h5", exact)
@@ -74,6 +76,7 @@ def test_compare(folder, tmp_path):
     [
         ({"z_offset": 3}, {}, "different slices"),
         ({"start_row": 8, "end_row": 40}, {"start_row": 12, "end_row": 44}, "different detector"),
+        ({"end_row": 24}, {"start_row": 24}, "different detector"),
         ({"first_x": 8, "full_width": 150}, {"full_width": 150}, "different regions"),
         ({"z_offset": 3}, {"z_offset": 3}, "centred"),
     ],

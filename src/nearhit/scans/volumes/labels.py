@@ -41,12 +41,14 @@ def labels_of(volume: Volume, name: str) -> Labels | None:
 def what_differs(one: Labels, other: Labels) -> str:
     """What surely puts two volumes of one shape in different places. Empty if nothing does."""
     if one.binning != other.binning:
-        return "--binning"
+        return ""  # one file may have been binned beforehand
     corners = {(each.first_y, each.first_x) for each in (one, other)}
     if one.full_width == other.full_width and len(corners) > 1:
         return "regions"
     if (one.start_row, one.end_row) == (other.start_row, other.end_row):
         return "slices" * (one.z_offset != other.z_offset)
+    if 0 <= one.end_row <= other.start_row or 0 <= other.end_row <= one.start_row:
+        return "detector rows"
     moved = abs(one.start_row + one.end_row - other.start_row - other.end_row) / 2
     is_known = one.z_offset == other.z_offset and -1 not in (one.end_row, other.end_row)
     return "detector rows" * (is_known and moved >= 1 << one.binning)
