@@ -18,10 +18,10 @@ from tests.recon.jobs import command, distance, read
 from tests.recon.known_geometries import TURN, solve
 
 
-def rolled_scan(path, sample, tilt, height, width, roll):
+def rolled_scan(path, sample, tilt, height, width, roll, degrees=TURN):
     """Cut from a larger detector, so that every pixel is measured."""
     frames = projector.project(
-        sample, np.radians(TURN), math.radians(tilt), height + 64, width + 32, width // 2 + 16
+        sample, np.radians(degrees), math.radians(tilt), height + 64, width + 32, width // 2 + 16
     )
     sin, cos = math.sin(math.radians(roll)), math.cos(math.radians(roll))
     turn, pivot = np.array([[cos, -sin], [sin, cos]]), np.array([height // 2, width // 2])
@@ -29,7 +29,7 @@ def rolled_scan(path, sample, tilt, height, width, roll):
     frames = np.array([affine_transform(each, turn, offset, (height, width)) for each in frames])
     with h5py.File(path, "w") as file:
         file["exchange/data"] = frames + np.random.default_rng(0).normal(0, 0.005, frames.shape)
-        file["exchange/theta"] = TURN
+        file["exchange/theta"] = degrees
     return path
 
 
@@ -38,19 +38,24 @@ def grains(radius, half_thickness, count, density):
     return projector.shapes(projector.Kind.ELLIPSOID, centres, 3, density)
 
 
-def volumes(folder, sample, tilt, height, width, roll, **options):
+def volumes(folder, sample, tilt, height, width, roll, degrees=TURN, **options):
     options |= {"rotation_axis": width // 2, "no_checks": True}
     for each in roll, 0:
-        scan = rolled_scan(folder / f"{each}.h5", sample, tilt, height, width, each)
+        scan = rolled_scan(folder / f"{each}.h5", sample, tilt, height, width, each, degrees)
         report = solve(scan, tilt, f"v{each}.h5", rotation_axis_roll=each, **options)
         yield gaussian_filter(read(report.volumes[0]), (0, 1, 1))
 
 
-@pytest.mark.parametrize(("width", "roll"), [(96, 6), (160, -3)])
-def test_the_end_slices_of_a_tall_sample(tmp_path, width, roll):
+UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no view has those rays")
+
+
+@pytest.mark.parametrize(
+    ("width", "roll", "turns"), [(96, 6, 1), (160, -3, 1), pytest.param(96, 6, 0.5, marks=UNSEEN)]
+)
+def test_the_end_slices_of_a_tall_sample(tmp_path, width, roll, turns):
     rod = projector.shapes(projector.Kind.CYLINDER, [0] * 3, [0.44 * width] * 2 + [99], 0.004)
     sample = np.concatenate([rod, grains(0.3 * width, 14, 2 * width, 0.01)])
-    rolled, level = volumes(tmp_path, sample, 0, 16, width, roll)
+    rolled, level = volumes(tmp_path, sample, 0, 16, width, roll, turns * TURN)
     assert max(distance(rolled[z], level[z]) for z in (0, 1, -2, -1)) < 0.06
 
 
