@@ -123,6 +123,25 @@ def test_frames_show_that_an_odd_name_is_that_of_darks(tmp_path, scan, made, sam
         screened(scan)
 
 
+ROWS, COLUMNS = np.ogrid[:10, :18]
+GLOWS = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it is like a shadow")
+
+
+@pytest.mark.parametrize(
+    "rise",
+    [
+        20 * (COLUMNS >= 9),
+        2 * COLUMNS + ROWS,
+        pytest.param(60 * np.exp(-(ROWS**2 + COLUMNS**2) / 30), marks=GLOWS),
+    ],
+)
+def test_a_bias_may_differ_across_the_camera(tmp_path, scan, made, rise):
+    bias = (np.random.default_rng(0).normal(100, 2, made.darks.shape) + rise).astype("u2")
+    tifffile.imwrite(tmp_path / "bias.tif", bias, photometric="minisblack")
+    with pytest.raises(NearhitError, match=r"bias\.tif is named or marked like them"):
+        screened(scan)
+
+
 @pytest.mark.parametrize("as_a_scan", [False, True])
 def test_so_do_those_of_an_hdf5_file(tmp_path, scan, made, as_a_scan):
     without = ["data_white", "data_dark"] if as_a_scan else ["data"]

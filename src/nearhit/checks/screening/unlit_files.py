@@ -25,9 +25,7 @@ _UNLIT = re.compile(
 )
 _VAGUE = {"black", "offset", "bia", "background", "bg", "bkg"}  # without a last s
 _DIMMER = 0.001, 0.9  # of the projections' bright parts; a lower dark does no harm
-_MOVING = 0.3  # the correlation of neighbouring pixels' changes; noise has none
-_ROUGH = 0.8  # how much a dark's neighbouring pixels differ at least, over any two
-_LIKE_A_FLAT = 0.3  # a correlation
+_ALIKE = 0.3  # a correlation with neighbouring pixels or with a flat; noise has none
 _SHADOWS = 0.25  # a quantile of the projections, which a dark lies under
 
 
@@ -93,22 +91,23 @@ def _brightness(frames: np.ndarray) -> np.float64:
 
 
 def _moves(frames: np.ndarray) -> bool:
-    """A camera's offset may change along whole rows and columns."""
-    change = np.nan_to_num(frames[len(frames) // 2].astype(np.float32) - frames[0])
+    return _has_detail(frames[len(frames) // 2].astype(np.float32) - frames[0])
+
+
+def _has_detail(frame: np.ndarray) -> bool:
+    """A camera's offset may differ along whole rows and columns."""
+    rest = np.nan_to_num(frame.astype(np.float32))
     for axis in (0, 1):
-        change -= change.mean(axis=axis, keepdims=True)
-    return bool((change[1:, 1:] * change[:-1, :-1]).sum() > _MOVING * np.square(change).sum())
+        rest -= rest.mean(axis=axis, keepdims=True)
+    return bool((rest[1:, 1:] * rest[:-1, :-1]).sum() > _ALIKE * np.square(rest).sum())
 
 
 def _is_unlit(frame: np.ndarray, views: np.ndarray, flats: Frames) -> bool:
-    """A mask has two values, a shadow is smooth, and a lit frame has the flats' pattern."""
-    frame, flat = frame.astype(np.float32), flats.read(0, 1)[0]
-    if flat.shape != frame.shape or len(np.unique(frame)) <= 2:
+    """A mask has two values, a shadow has detail, and a lit frame has the flats' pattern."""
+    flat = flats.read(0, 1)[0]
+    if flat.shape != frame.shape or len(np.unique(frame)) <= 2 or _has_detail(frame):
         return False
-    shuffled = np.random.default_rng(0).permutation(frame.ravel())
-    near = max(np.abs(np.diff(frame, axis=axis)).mean() for axis in (0, 1) if frame.shape[axis] > 1)
     return bool(
-        near > _ROUGH * np.abs(np.diff(shuffled)).mean()
-        and not np.corrcoef(frame.flat, flat.flat)[0, 1] > _LIKE_A_FLAT
+        not np.corrcoef(frame.flat, flat.flat)[0, 1] > _ALIKE
         and np.median(frame) < np.quantile(views, _SHADOWS)
     )
