@@ -1,6 +1,6 @@
 """Priors, long steps and tests of the objective can each make much of a FISTA's small errors."""
 
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 import numpy as np
 import pytest
@@ -83,6 +83,27 @@ def drift_of_a_faint_half(solve):
 @pytest.mark.parametrize("told", [True, False])
 def test_a_faint_half_keeps_its_course_under_a_threshold_about_a_known_background(way, told):
     assert max(drift_of_a_faint_half(lambda *of, **how: cached(way, *of, told, **how)[0])) < 0.02
+
+
+@pytest.mark.parametrize("way", ["wrap", "split"])
+def test_one_that_goes_on_far_beyond_its_length_ends_on_course_or_in_an_error(way):
+    def too_long(normal, data, iterations, prior):
+        with suppress(nearhit.NearhitError):
+            with client(way, normal, 50) as apply:
+                found = fista(apply, data, iterations, prior)
+            return found
+        return fista(normal, data, iterations, prior)
+
+    assert max(drift_of_a_faint_half(too_long)) < 0.02
+
+
+@each_way
+@pytest.mark.parametrize("calls_before", [0, 1])
+def test_a_long_second_solve_is_not_taken_for_that(way, calls_before):
+    data = blur(grains(0, 1))
+    with client(way, blur, 40) as apply:
+        for iterations in calls_before, 40, 60:
+            fista(apply, data, iterations)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a first leg looks like a solve")

@@ -25,6 +25,7 @@ from nearhit.cache.policy.motion import (
     starts_again,
     undoes,
 )
+from nearhit.cache.policy.result_errors import HORIZON
 from nearhit.cache.policy.solver_path import SolverPath
 from nearhit.errors import NearhitError
 
@@ -221,6 +222,7 @@ class DeclarationCheck:
         """Whether a miss may have travelled with the coarse rounding that FISTA bears."""
         self._iterations = iterations
         self._reused = self._searched = self._called_again = False
+        self._went_on = self._began_anew = False  # at the announced end
         self._retreats: dict[SolverPath, int] = {}  # steps seen of each that is still in doubt
         self._witnesses: deque[SolverPath] = deque(maxlen=_WITNESSES)
 
@@ -269,6 +271,13 @@ class DeclarationCheck:
         if path.seen_steps >= 2 and _step(path) and (path.has_reused or self.rounded):
             _follow_coasting(path, norm, iteration)
 
+    def follow_end(self, path: SolverPath, done: int) -> None:
+        """A second solve begins with a jump or a restart, and one that goes on doesn't."""
+        beyond, inexact = done - self._iterations, path.has_reused or self.rounded
+        if 0 <= beyond <= REACTION:
+            self._went_on |= inexact and path.seen_steps >= 2 and not beyond
+            self._began_anew |= not path.is_smooth and (inexact or not path.seen_steps)
+
     def _follow_retreat(self, path: SolverPath, begins: bool) -> None:
         """FISTA too takes a step straight back, where values meet a bound. Two more steps tell."""
         if begins and _turns_at_speed(path):
@@ -303,6 +312,8 @@ class DeclarationCheck:
             return "shortened its step to almost nothing, as in a line search"
         if self._reused and done is not None and done + 1 < self._iterations:
             return f"stopped after {done} of {self._iterations} iterations"
+        if self._went_on and not self._began_anew and (done or 0) > self._iterations + HORIZON:
+            return f"went on for {done} iterations in place of {self._iterations}"
         return None
 
     def _shown(self, by: Callable[[SolverPath], bool]) -> bool:

@@ -279,6 +279,7 @@ class ReusePolicy:
             size = float(path.each.mean(fit.norm))
             restarted = self._check.follow(path, travel, size, self._norm, searching, again)
             self._check.follow_coasting(path, self._norm, self._iterations.start + done)
+            self._check.follow_end(path, done)
             if self._check.insensitive and self.gates.gain < Gates.gain:
                 self.gates = replace(self.gates, gain=Gates.gain)
             path.cautious |= searching
