@@ -4,6 +4,7 @@
 
 Each client has a node of its own, and looks up skewed locations over sockets. Every few seconds
 one node's cache process is paused or killed. Nothing is excused: the causes are only named.
+After each hit comes a call of an empty function, which shows what the scheduler alone adds.
 """
 
 import argparse
@@ -14,6 +15,7 @@ import signal
 import tempfile
 import time
 from collections import Counter
+from collections.abc import Callable
 from itertools import filterfalse
 from pathlib import Path
 from types import SimpleNamespace
@@ -25,6 +27,7 @@ from benchmarks.cache import lateness
 from benchmarks.cache.large import send
 from nearhit.cache import operator as first_look
 from nearhit.cache import operator_entries as last_look
+from nearhit.cache.entering import entered
 from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
 from nearhit.cluster.launch import local
 from nearhit.cluster.resources import parse_size
@@ -33,12 +36,20 @@ PROMISED = 0.005
 _FAULT_SECONDS = 2.0
 
 
+def empty(looks: Callable[[], float], x: object, location: object = None) -> None:
+    """The least that a lookup could be: a first look at the clock, and a last."""
+    looks()
+    for _ in iter(looks, None):
+        return
+
+
 def client(folder: str, node: str, rank: int, end: float, options: argparse.Namespace) -> tuple:
     """Its counts, and the story of each late lookup."""
     chance, looks = np.random.default_rng([options.seed, rank]), list[float]()
     # No Python runs in this clock, so it adds no point at which threads can switch.
     noting = filterfalse(looks.append, iter(time.monotonic, None)).__next__
-    first_look.time = last_look.time = SimpleNamespace(monotonic=noting)
+    last_look.time = SimpleNamespace(monotonic=noting)
+    first_look.entered = lambda first_line: looks.append(entered(first_line)) or looks[0]
     machine, counts, stories, unseen = lateness.Machine({}), Counter[str](), [], []
     with nearhit.connect(
         folder, job=f"j{rank % 3}", geometry={}, tolerance=0.1, node=node
@@ -61,7 +72,14 @@ def client(folder: str, node: str, rank: int, end: float, options: argparse.Name
                 stories.append({name: round(value, 3) for name, value in story.items()})
                 stories[-1]["cause"] = lateness.cause(story)
             if y is not None:
-                unseen.append(looks[0] - began + ended - looks[-1])
+                outside = looks[0] - began + ended - looks[-1]
+                time.sleep(chance.exponential(options.pause))  # so that it runs as cold
+                machine.read()
+                looks.clear()
+                began = time.monotonic()
+                empty(noting, x, location=place)
+                ended = time.monotonic()
+                unseen.append((outside, looks[0] - began + ended - looks[-1]))
                 assert (y == place).all(), "a hit was wrong"
             elif chance.random() < options.keep:
                 size = options.sizes[place % len(options.sizes)]
@@ -110,10 +128,10 @@ def main() -> None:
     counts, stories = sum(each_count, Counter()), [s for each in each_story for s in each]
     prompt = 1 - len(stories) / (counts["hits"] + counts["misses"])
     print(f"{prompt:.3%} of lookups within 5 ms:", dict(counts))
-    outside = 1e6 * np.percentile(np.concatenate(unseen), [50, 99, 99.9, 99.99, 100])
-    print(
-        "µs of a hit outside its looks at the clock (p50, 99, 99.9, 99.99, most):", outside.round()
-    )
+    print("µs outside the looks at the clock (p50, 99, 99.9, most), and how many took over 0.5 ms:")
+    both = 1e6 * np.array([pair for each in unseen for pair in each]).T
+    for name, outside in zip(("a hit", "an empty function"), both, strict=True):
+        print(f"  {name}:", np.percentile(outside, [50, 99, 99.9, 100]).round(), sum(outside > 500))
     print("late misses:", dict(Counter(s["cause"] for s in stories if not s["hit"]).most_common()))
     late_hits = [story for story in stories if story["hit"]]
     print(f"late hits: {len(late_hits)}", *late_hits[:10], sep="\n")

@@ -15,11 +15,13 @@ import numpy as np
 import pytest
 
 import nearhit
+from nearhit.cache.keys.key import Sketch
 from nearhit.cache.local.entry import DEADLINE, PIECE
 from nearhit.cache.operator_entries import HANDING_OVER
 
 X = np.linspace(1, 2, 600)
 ONE_MORE = 1e-6
+ONE_PASS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a key is one whole pass")
 
 
 @pytest.fixture
@@ -201,3 +203,23 @@ def test_a_lookup_that_loses_its_core_as_it_returns_is_a_miss(cache, clock):
     finally:
         sys.setprofile(None)
     assert result is None or time.monotonic() <= DEADLINE
+
+
+@pytest.mark.parametrize("size", [1 << 20, pytest.param(128 << 20, marks=ONE_PASS)])
+def test_a_miss_is_prompt_too(cache, clock, monkeypatch, size):
+    """On a clock that only keying moves, at 15 GB/s."""
+
+    def keyed(sketch, x):
+        clock[...] += x.nbytes / 15e9
+        return of(sketch, x)
+
+    of = Sketch.of
+    monkeypatch.setattr(Sketch, "of", keyed)
+    assert cache.operator("f").lookup(np.ones(size // 8)) is None
+    assert 0 < time.monotonic() <= DEADLINE
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing can end a wait for a core")
+def test_so_is_one_that_loses_its_core(cache, clock):
+    result, _, _ = held_up(partial(cache.operator("f").lookup, X), clock, 5, 2 * DEADLINE)
+    assert result is None and time.monotonic() <= DEADLINE
