@@ -13,4 +13,7 @@ summary: `out=torch.empty(0)` raised under `wrap`
 
 **Cost.** Such calls get no hits.
 
+A further independent test, by a model, found that the same look kept a used `out` from growing in a later call. It is now read through DLPack, which leaves it free, and no such view outlives its use (`test_a_tensor_that_has_served_as_out_can_still_grow`).
+An input tensor still can't grow once the cache has seen it, as after `numpy()`.
+
 **Test.** `test_an_empty_out_is_sized_by_the_function`.

@@ -108,3 +108,14 @@ def test_a_hit_leaves_a_tensor_in_the_shape_that_the_call_would(operator):
             cached(x, resizes, out=(out := torch.empty(shape)))
             assert torch.equal(out, x.sum(0) if resizes else torch.full(shape, 64.0))
     assert len(calls) == 6
+
+
+@pytest.mark.filterwarnings("ignore:An output with one or more elements was resized")
+@pytest.mark.parametrize("emptied", [False, True])
+def test_a_tensor_that_has_served_as_out_can_still_grow(operator, emptied):
+    torch = pytest.importorskip("torch")
+    doubled = operator.wrap(lambda x, out: torch.mul(x, 2, out=out))
+    for out in torch.empty(2), torch.empty(2):  # the second may get hits
+        for size in 4, 800, 8, 80_000:
+            found = doubled(torch.ones(size), out=out.resize_(0) if emptied else out)
+            assert found is out and torch.equal(out, torch.full((size,), 2.0))

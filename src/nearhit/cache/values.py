@@ -2,7 +2,7 @@
 
 import math
 import sys
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from typing import Any, Literal
 from weakref import getweakrefcount
 
@@ -37,8 +37,11 @@ def memory_of(value: Any) -> np.ndarray:
     return np.asarray(value)
 
 
-def as_array(value: Any, what: str) -> np.ndarray:
-    """The numbers in `value`, uncopied if possible. Refuses whatever has more to it than those."""
+def as_array(value: Any, what: str, pins: bool = True) -> np.ndarray:
+    """The numbers in `value`, uncopied if possible. Refuses whatever has more to it than those.
+
+    Unless it `pins` a tensor's memory, that may still grow: drop the array before anything can.
+    """
     if type(value) is np.ndarray:
         array = value
     elif type(value) in (*_PLAIN, *_NUMBERS) or (
@@ -53,7 +56,7 @@ def as_array(value: Any, what: str) -> np.ndarray:
             raise NearhitError(f"{what} is a list of arrays of unequal shapes") from error
     elif is_tensor(value):
         try:
-            array = _numbers_of_tensor(value)
+            array = _numbers_of_tensor(value, pins)
         except (TypeError, RuntimeError) as error:  # on a GPU, needing gradients, bfloat16, sparse
             raise NearhitError(f"{what} is a tensor that the cache can't hold: {error}") from error
     else:
@@ -68,7 +71,7 @@ def as_array(value: Any, what: str) -> np.ndarray:
     return array
 
 
-def _numbers_of_tensor(tensor: Any) -> np.ndarray:
+def _numbers_of_tensor(tensor: Any, pins: bool) -> np.ndarray:
     torch = sys.modules["torch"]
     if type(tensor) not in (torch.Tensor, torch.nn.Parameter):
         raise TypeError(f"it is a {type(tensor).__name__}; pass a plain Tensor")
@@ -76,7 +79,11 @@ def _numbers_of_tensor(tensor: Any) -> np.ndarray:
         raise TypeError("it has a forward-mode tangent; call the function itself for derivatives")
     if any(getattr(tensor, "names", ())):
         raise TypeError("its dimensions have names; pass `tensor.rename(None)`")
-    array: np.ndarray = tensor.resolve_conj().resolve_neg().numpy()
+    tensor = tensor.resolve_conj().resolve_neg()
+    if not pins and tensor.is_cpu:
+        with suppress(BufferError, RuntimeError):  # then `numpy` says what is wrong with it
+            return np.from_dlpack(tensor)
+    array: np.ndarray = tensor.numpy()
     return array
 
 
@@ -169,13 +176,13 @@ def members(value: Any) -> tuple[Any, ...]:
     return value if type(value) is tuple else (value,)
 
 
-def take_apart(value: Any, what: str) -> tuple[list[np.ndarray], Form]:
+def take_apart(value: Any, what: str, pins: bool = True) -> tuple[list[np.ndarray], Form]:
     """The arrays in an input or a result, and how it is made of them."""
     if type(value) is np.ndarray and not axis_order(value):
         return [as_array(value, what)], _ONE_ARRAY
     if not members(value):
         raise NearhitError(f"{what} is an empty tuple")
-    arrays = [as_array(each, what) for each in members(value)]
+    arrays = [as_array(each, what, pins) for each in members(value)]
     parts = tuple(
         Part(_kind(each), array.dtype.str, array.shape, axis_order(array))
         for each, array in zip(members(value), arrays, strict=True)
@@ -183,12 +190,12 @@ def take_apart(value: Any, what: str) -> tuple[list[np.ndarray], Form]:
     return arrays, Form(parts, type(value) is tuple)
 
 
-def check_result(value: Any, what: str) -> tuple[list[np.ndarray], Form]:
+def check_result(value: Any, what: str, pins: bool = True) -> tuple[list[np.ndarray], Form]:
     """`take_apart`, for a value that has to be made again as it was."""
     for each in () if type(value) is np.ndarray else members(value):
         if isinstance(each, list | tuple):
             raise NearhitError(f"{what} has a {type(each).__name__}; make it one flat, plain tuple")
-    return take_apart(value, what)
+    return take_apart(value, what, pins)
 
 
 def joined(arrays: list[np.ndarray]) -> np.ndarray:

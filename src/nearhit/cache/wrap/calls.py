@@ -123,7 +123,7 @@ class Arguments:
                     "pass `out.resolve_conj().resolve_neg()`"
                 )
             given["out"] = (
-                values.check_result(self.out, f"`out` of {function.name}")[1],
+                values.check_result(self.out, f"`out` of {function.name}", pins=False)[1],
                 [(each.dtype.str, each.shape) for each in self._outs()],
             )
         self._others = given
@@ -155,7 +155,7 @@ class Arguments:
         what = self.function.result_label
         if self.out is None:
             return values.check_result(returned, what)
-        arrays, form = values.check_result(self.out, what)
+        arrays, form = values.check_result(self.out, what, pins=False)
         if returned is None:
             return arrays, msgspec.structs.replace(form, returns_none=True)
         same = list(map(id, values.members(returned))) == list(map(id, values.members(self.out)))
@@ -187,7 +187,7 @@ class Arguments:
     def saved_outs(self) -> list[tuple[Any, np.ndarray]]:
         """Each part of `out`, with a copy as it is now."""
         outs = () if self.out is None else values.members(self.out)
-        return [(out, values.as_array(out, "`out`").copy()) for out in outs]
+        return [(out, values.as_array(out, "`out`", pins=False).copy()) for out in outs]
 
     def deliver(self, stored: np.ndarray, form: Form) -> Any:
         """Return, and write to `out`, what the function would have."""
@@ -199,7 +199,7 @@ class Arguments:
         return None if form.returns_none else self.out
 
     def _outs(self) -> list[np.ndarray]:
-        return [values.as_array(each, "`out`") for each in values.members(self.out)]
+        return [values.as_array(each, "`out`", pins=False) for each in values.members(self.out)]
 
 
 def _identity(
