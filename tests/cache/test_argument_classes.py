@@ -22,6 +22,20 @@ NAMESAKES = [
     (record("in_metres"), record("in_microns")),
     tuple(IntEnum("Mode", "A", module=module).A for module in ("one", "other")),
 ]
+
+
+class RampGeometry:
+    weights = staticmethod(lambda n: np.arange(n))
+
+
+class FlatGeometry:
+    weights = staticmethod(lambda n: np.ones(n))
+
+
+def kaiser(beta):
+    return lambda n: np.kaiser(n, beta)
+
+
 CONSTANTS = [
     tuple(make_dataclass("Geometry", ["pixel"], namespace={"choice": each})(2.0) for each in pair)
     for pair in [
@@ -29,6 +43,8 @@ CONSTANTS = [
         (np.sin, np.cos),
         (staticmethod(np.hanning), staticmethod(np.blackman)),
         (np.hanning, record),
+        (staticmethod(RampGeometry.weights), staticmethod(FlatGeometry.weights)),
+        (staticmethod(kaiser(3)), staticmethod(kaiser(4))),
     ]
 ]
 TYPES = [
@@ -81,6 +97,11 @@ def test_methods_are_no_constants_however_they_are_decorated():
         @logged
         def area(self):
             return self.pixel**2
+
+        @staticmethod
+        @logged
+        def unit(size):
+            return 1 / size
 
         @staticmethod
         @lru_cache

@@ -8,9 +8,9 @@ from collections import OrderedDict, defaultdict
 from collections.abc import Callable
 from contextvars import ContextVar
 from functools import cached_property, wraps
-from inspect import ismethod
+from inspect import getclosurevars, ismethod
 from numbers import Number
-from types import MemberDescriptorType, ModuleType, NoneType
+from types import FunctionType, MemberDescriptorType, ModuleType, NoneType
 from typing import Any
 
 import msgspec
@@ -171,7 +171,7 @@ def unpacked(value: Any) -> Any:
 def _chosen_code(kind: type) -> dict[str, Any]:
     """A class's constants that are types or functions from elsewhere, such as a `dtype`.
 
-    Each counts by its name. One that has state of its own is left as it is, to be read as data.
+    Each counts by its name. An object with state of its own is left to be read as data.
     """
     chosen: dict[str, Any] = {}
     for owner in kind.__mro__[-2::-1]:
@@ -180,14 +180,29 @@ def _chosen_code(kind: type) -> dict[str, Any]:
             chosen.pop(name, None)
             if _is_bookkeeping(name) or not callable(code):
                 continue
-            title = getattr(code, "__qualname__", None) or getattr(code, "__name__", "<>")
-            if title.rpartition(".")[0].endswith(owner.__name__) and not ismethod(code):
+            title = _title_of(code)
+            if title in (f"{owner.__qualname__}.{name}", f"{owner.__name__}.{name}"):
                 continue  # it is defined in the class
+            if isinstance(code, FunctionType):
+                held = [] if code is attribute else _closed_over(code)
+                line = code.__code__.co_firstlineno if title.endswith("<lambda>") else 0
+                chosen[name] = "code", _module_of(code), title, line, held
+                continue
             is_method = code is attribute and hasattr(type(code), "__get__") and not ismethod(code)
             is_free = isinstance(getattr(code, "__self__", None), ModuleType | NoneType)
-            is_named = is_method or isinstance(code, type) or (is_free and "<" not in title)
+            is_named = is_method or isinstance(code, type) or (is_free and title)
             chosen[name] = ("code", _module_of(code), title) if is_named else code
     return chosen
+
+
+def _title_of(code: object) -> str:
+    return getattr(code, "__qualname__", None) or str(getattr(code, "__name__", ""))
+
+
+def _closed_over(function: FunctionType) -> list[object]:
+    """The numbers, text and functions that its maker gave it."""
+    held = getclosurevars(function).nonlocals.values()
+    return [each if type(each) in _SINGLE else callable(each) and _title_of(each) for each in held]
 
 
 def _is_bookkeeping(name: str) -> bool:
