@@ -39,8 +39,8 @@ A further independent test, which a model ran, spoilt a slice by 3 to 15% althou
 | Half a spectrum, from `rfft` | Nine complex planes hold sixteen real slices | Real and imaginary parts count as planes of their own, unless each plane has one phase |
 | Chunks of planes, or pairs of real and imaginary parts | A chunk was one row, and tuples were skipped | Each short axis gives rows, pooled over the calls. A tuple's members count relative to their sizes, as in its key |
 | A plain slice of ordinary density | Its mean was a strong mixture | The rows are also taken without their means |
-| A density that falls evenly | It has no step | The least value counts across locations, and along an array's shortest axis |
-| An operator for each plane | Each had its own record | A client's gated operators also share one (`keys/planes.py`) |
+| A density that falls evenly | It has no step | The least value counts, except along the guessed axes of a flat vector |
+| An operator for each plane | Each had its own record | Every eighth round, a client's gated operators are sampled together (`keys/planes.py`) |
 | A slice a million times lighter, in double precision | It passed for rounding | The singular values are then found without squaring |
 
 | Drawn FISTAs with a slice 1,000 to 10,000 times lighter | Over 2% off before | Now |
@@ -51,9 +51,14 @@ A further independent test, which a model ran, spoilt a slice by 3 to 15% althou
 
 The same samples without a faint slice kept 10 to 15% of hits, having had 11 to 15%.
 
-**What failed.** Counting an even fall along every axis took all hits from deblurred volumes, whose lines are smooth, and halved those of the families of FISTA. Counting it three times higher, for more hits, left 4 of 36 solves up to 3% off.
+**What failed.** Counting an even fall three times higher, for more hits, left 4 of 36 solves up to 3% off. Counting it only along an array's shortest axis left 7 of 18 up to 10% off where z is longer.
+Counting it in flat vectors too halved the hits of the families of FISTA, which are single images.
 
-**Cost.** An unblended split operator of a test lost its last 1% of hits. That test now switches this guard off. The least level that `test_parts.py` demands of a sample without a light slice fell from 2% to 0.5%.
+A retest by a model found that the first version held 199 MiB of samples under a `memory` of 16, and made a solve of 64 chunks 10% slower. Each operator had sampled chunks in every round, and the measuring passed for a stall.
+Now only the client's survey does, and both its bytes and its time are charged. That solve takes 4 to 5% longer than without the cache, as before. Without room for the samples there are no near hits.
+
+**Cost.** A volume that is deblurred whole or in chunks has smooth slices along every axis. Its hits fell from 12–28% to 0–3%. Passed slice by slice it keeps them, and so do volumes under a filter like tomography's.
+The test of like channels, which is such a volume, now switches this guard off for its floor. An unblended split operator of a test lost its last 1% of hits. That test now switches this guard off. The least level that `test_parts.py` demands of a sample without a light slice fell from 2% to 0.5%.
 
 **Tests:** `test_so_does_one_in_half_a_spectrum_however_its_planes_are_passed` and `test_so_does_any_faint_slice`.
 
@@ -66,6 +71,16 @@ The same samples without a faint slice kept 10 to 15% of hits, having had 11 to 
 
 That refusal fails since the first client's few hits are enough, and its locations look complete.
 
-The planes that a client sees in one iteration must outnumber the dense slices. They don't if ranks each wrap a few, or with over 128 dense slices. An even fall is not seen along the longer axes of one array, or in a cube.
+A lower cap for all, so as to need no sight of the other planes, fails too. Two clients, 24 drawn solves, without stepping aside:
+
+| Cap | FISTA: over 2% off | Hits without a light slice | ISTA: over 2% off | Hits |
+|---|---|---|---|---|
+| As it is | 17 | 14% | 9 | 26% |
+| A hundredth, or for ISTA a third | 17 | 12% | 8 | 22% |
+| A thousandth, or a tenth | 0 | none | 0 | none |
+
+With no cache, changing last bits once moves 14 of those FISTAs by over 2%, so any hit is too much.
+
+The planes that a client sees in one iteration must outnumber the dense slices. They don't if ranks each wrap a few, or with over 128 dense slices. Two split operators see nothing of each other, and a flat vector shows its planes only if their size is guessed.
 A client's own calls are then those of a sample without a light slice, so only an end to all near hits, or an exchange between the clients, could keep it.
-`test_so_does_one_whose_mixtures_go_through_different_clients` is expected to fail.
+The last tests of `test_light_parts.py`, and `test_so_does_one_whose_planes_are_one_flat_vector` are expected to fail.

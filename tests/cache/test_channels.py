@@ -100,10 +100,11 @@ def test_a_faint_channel_keeps_its_course(layout, way, kind, count, capped):
 
 @pytest.mark.parametrize("layout", LAYOUTS)
 @pytest.mark.parametrize("way", ["wrap", "split"])
-def test_channels_that_are_alike_keep_their_hits(layout, way):
+def test_channels_that_are_alike_keep_their_hits(layout, way, monkeypatch):
+    assert drift_and_hits(way, layout, images(5, "alike"))[0] < 0.02
+    monkeypatch.setattr("nearhit.cache.keys.mixtures._WIDE", np.inf)  # blurred lines are smooth
     drift, hits = drift_and_hits(way, layout, images(5, "alike"), low=-np.inf)
     assert drift < 0.02 and hits > 0.1
-    assert drift_and_hits(way, layout, images(5, "alike"))[0] < 0.02
 
 
 def test_a_faint_channel_in_one_stretch_of_a_flat_vector_keeps_its_course():

@@ -211,3 +211,25 @@ def test_so_does_one_whose_mixtures_go_through_different_clients(monkeypatch):
     monkeypatch.setattr(Solve, "_through", through)
     with ExitStack() as clients:
         test_a_light_slice_keeps_its_course_if_the_cache_sees_only_mixtures(monkeypatch, "wrap")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each sees only its own planes")
+def test_so_does_one_whose_planes_go_through_two_split_operators():
+    def blur(x, _=None):
+        return gaussian_filter(x, 1.5, axes=(-2, -1))
+
+    def solve(one, other):
+        x = ahead = np.zeros_like(data)
+        for k in range(60):
+            planes = fft.dct(ahead, axis=0)
+            last, x = x, ahead - fft.idct([*one(planes[:6]), *other(planes[6:])], axis=0) + data
+            ahead = x + k / (k + 3) * (x - last)
+        return x[3]
+
+    truth = 1 + np.random.default_rng(1).random((12, 32, 32), np.float32)
+    truth[3] /= 10_000
+    data, declared = blur(truth), {"solver": "plain-fista", "channels": None}
+    options = {"tolerance": 0.1, "iterations": 60, "cost_rule": False, "memory": "16M"}
+    with nearhit.connect(None, job="j", geometry={}, **options) as cache:
+        found = solve(*[cache.split_operator(name, None, **declared).wrap(blur) for name in "ab"])
+    assert np.std(found - (exact := solve(blur, blur))) < 0.02 * np.std(exact)

@@ -76,8 +76,9 @@ def test_a_light_slice_shows_after_a_transform_across_the_slices(transform, axis
 
 
 @pytest.mark.parametrize("case", ["plain", "graded", "constant", "lighter than single precision"])
-def test_so_does_any_faint_slice(case):
-    x = np.random.default_rng(2).random((16, 48, 64))
+@pytest.mark.parametrize("shape", [(16, 48, 64), (32, 24, 32)])
+def test_so_does_any_faint_slice(case, shape):
+    x = np.random.default_rng(2).random(shape)
     x[-1] = {
         "plain": 1 + x[-1] / 1000,
         "graded": x[-1],
@@ -87,6 +88,13 @@ def test_so_does_any_faint_slice(case):
     if case == "graded":
         x *= np.geomspace(1, 1e-3, len(x))[:, None, None]
     assert shown(fft.dct(x, axis=0)) < 2e-3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its axes are guesses")
+def test_so_does_one_whose_planes_are_one_flat_vector():
+    x = np.random.default_rng(2).random((15, 48, 48))
+    x[3] /= 1000
+    assert shown(fft.dct(x, axis=0).ravel()) < 2e-3
 
 
 def test_so_it_does_where_each_location_holds_a_chunk_of_the_planes():
@@ -102,6 +110,12 @@ def test_measuring_raises_nothing_where_the_caller_has_numpy_raise(x):
     arrays = [x.astype("f")]
     with np.errstate(all="raise"):
         assert max(faintest_shares(arrays, None)[0], weakest_share(arrays)) <= 1
+
+
+@pytest.mark.parametrize("dtype", [bool, np.uint16, np.int64])
+def test_a_flat_vector_of_whole_numbers_is_measured_like_one_of_floats(dtype):
+    x = (3 * TEXTURE - 1).clip(0).astype(dtype).ravel()
+    assert shown(x) == pytest.approx(shown(x.astype(float)), rel=1e-3)
 
 
 def test_one_bright_value_leaves_the_rest_faint():

@@ -2,9 +2,10 @@
 
 import threading
 from dataclasses import dataclass, field
+from functools import partial
 
 from nearhit.cache.keys.key import Sketch
-from nearhit.cache.keys.planes import AllPlanes
+from nearhit.cache.keys.planes import Survey
 from nearhit.cache.policy.gates import Gates
 from nearhit.cache.store import EntryStore
 
@@ -27,4 +28,13 @@ class Context:
     uncharged_locations: threading.Semaphore = field(
         default_factory=lambda: threading.Semaphore(UNCHARGED)
     )
-    planes: AllPlanes = field(default_factory=AllPlanes)
+    survey: Survey = field(init=False)
+
+    def __post_init__(self) -> None:
+        object.__setattr__(self, "survey", Survey(partial(_pay, self.store)))
+
+
+def _pay(store: EntryStore, size: int) -> bool:
+    if has_room := size <= max(store.room_for_records, 0):
+        store.charge(size)
+    return has_room

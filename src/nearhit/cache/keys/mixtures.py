@@ -4,13 +4,14 @@ After a transform along z, every plane holds some of each slice, so none of them
 But some mixture of the planes is that slice again. Whatever the transform, their least singular
 value then has its level.
 
-Slices that are merely smooth have small values too. Those fall evenly, so within an array only
-values after a sudden fall count. But a density may fall evenly as well, so all count across
-locations and along an array's shortest axis, which is where planes usually lie.
+Slices that are merely smooth have small values too. They can't be told from the planes of a density
+that falls evenly, so they count. But the axes of a flat vector are guesses, which often cut an
+image into smooth strips. There only a value after a sudden fall counts.
 """
 
 import math
-from collections.abc import Hashable, Iterator
+import threading
+from collections.abc import Callable, Hashable, Iterator
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -83,68 +84,91 @@ class _Cut(NamedTuple):
     """A way in which an array may hold planes. Those of equal cuts can be mixed."""
 
     shape: tuple[int, ...]  # of a plane
-    axis: int | None  # None if the array is one plane, and not a chunk of them
-    is_shortest: bool
+    axis: int
     in_tuple: bool
 
 
-def _cuts(x: np.ndarray, in_tuple: bool) -> Iterator[_Cut]:
+def _cuts(arrays: list[np.ndarray], member: int, chunks: bool) -> Iterator[tuple[_Cut, np.ndarray]]:
+    """An array as one plane, and perhaps as a chunk of them along each short axis."""
+    x, in_tuple = arrays[member], len(arrays) > 1
     if x.size > 1:
-        yield _Cut(x.shape, None, True, in_tuple)
-    for axis, length in enumerate(x.shape):
+        yield _Cut(x.shape, 0, in_tuple), x[None]
+    for axis, length in enumerate(x.shape if chunks else ()):
         if 0 < length < MOST_SLICES and has_slices(x.size, length):
-            others = x.shape[:axis] + x.shape[axis + 1 :]
-            yield _Cut(others, axis, all(length < n or n == 1 for n in others), in_tuple)
+            yield _Cut(x.shape[:axis] + x.shape[axis + 1 :], axis, in_tuple), x
 
 
 @np.errstate(all="ignore")
 def _samples_of(x: np.ndarray, cut: _Cut) -> np.ndarray:
-    rows = samples_across(x[None], 0) if cut.axis is None else samples_across(x, cut.axis)
+    rows = samples_across(x, cut.axis)
     if cut.in_tuple and (largest := abs(rows).max()):  # each member's errors follow its own size
         rows = rows / largest
         rows /= np.linalg.norm(rows) / math.sqrt(rows.size)
     return rows
 
 
-class AcrossLocations:
-    """The same for the inputs of one operator, which come one location at a time."""
+def _bytes_in(*rounds: dict[_Cut, _Planes]) -> int:
+    return sum(rows.nbytes for each in rounds for cut in each.values() for rows in cut.values())
 
-    def __init__(self) -> None:
+
+class AcrossLocations:
+    """The same for inputs that come one location at a time. Threads may share it."""
+
+    def __init__(self, chunks: bool, pay: Callable[[int], bool] = lambda _: True) -> None:
+        """With `chunks`, an input may hold several planes. `pay` takes or returns their bytes."""
+        self._chunks, self._pay, self._lock = chunks, pay, threading.Lock()
         self._round, self._seen = -1, set[Hashable]()
         self._samples: dict[_Cut, _Planes] = {}
         self._last: dict[_Cut, _Planes] = {}  # the fullest round of late
         self._levels: dict[_Cut, tuple[int, float]] = {}  # and how many arrays showed each
 
     def add(self, site: Hashable, arrays: list[np.ndarray], now: int) -> None:
-        if now != self._round:
-            for cut, samples in self._samples.items():
-                self._last[cut] = max(samples, self._last.get(cut, {}), key=len)
-            self._round, self._seen, self._samples = now, set(), {}
-        for member, x in enumerate(arrays):
-            if (site, member) in self._seen or len(self._seen) == MOST_SLICES:
-                continue
-            self._seen.add((site, member))
-            for cut in _cuts(x, len(arrays) > 1):
-                samples = self._samples.setdefault(cut, {})
-                if sum(map(len, samples.values())) < MOST_SLICES:
-                    samples[site, member] = _samples_of(x, cut)
+        with self._lock:
+            if now != self._round:
+                self._end_round(now)
+            for member in range(len(arrays)):
+                if (site, member) not in self._seen and len(self._seen) < MOST_SLICES:
+                    self._seen.add((site, member))
+                    for cut, x in _cuts(arrays, member, self._chunks):
+                        self._add((site, member), cut, x)
 
-    def measure(self) -> None:
-        """Take in the last round. One in which fewer arrays were seen can't raise a level."""
-        last, self._last = self._last, {}
-        for cut, samples in list(last.items()):  # another thread may be ending a round
-            if len(samples) > 1:  # one array's slices count in its own level
-                level = level_of(*samples.values(), sudden=not cut.is_shortest)
-                count, known = self._of(cut)
-                fewer = len(samples) < count
-                self._levels[cut] = (count, min(level, known)) if fewer else (len(samples), level)
+    def measure(self, now: int) -> None:
+        """Take in an earlier round. One in which fewer arrays were seen can't raise a level."""
+        with self._lock:
+            if now > self._round and self._samples:
+                self._end_round(-1)
+            last, self._last = self._last, {}
+        for cut, samples in last.items():
+            # One array's slices count in its own level.
+            level = level_of(*samples.values()) if len(samples) > 1 else math.inf
+            count, known = self._of(cut)
+            fewer = len(samples) < count
+            self._levels[cut] = (count, min(level, known)) if fewer else (len(samples), level)
+        if last:
+            self._pay(-_bytes_in(last))
 
     def norm_for(self, arrays: list[np.ndarray], norm: float) -> float:
         """That which an input of this `norm` would have at the level of the faintest mixture."""
-        cuts = [cut for x in arrays for cut in _cuts(x, len(arrays) > 1)]
+        cuts = [cut for i in range(len(arrays)) for cut, _ in _cuts(arrays, i, self._chunks)]
         if (level := min([self._of(cut)[1] for cut in cuts], default=math.inf)) == math.inf:
             return level
         return level * (norm if len(arrays) > 1 else math.sqrt(arrays[0].size))
+
+    def _add(self, name: Hashable, cut: _Cut, x: np.ndarray) -> None:
+        samples = self._samples.setdefault(cut, {})
+        if sum(map(len, samples.values())) >= MOST_SLICES:
+            return
+        if self._pay((rows := _samples_of(x, cut)).nbytes):
+            samples[name] = rows
+        else:  # nothing can show that reuse is safe, until a round has room for all
+            self._levels[cut] = len(samples) + 1, 0.0
+
+    def _end_round(self, now: int) -> None:
+        held = _bytes_in(self._samples, self._last)
+        for cut, samples in self._samples.items():
+            self._last[cut] = max(samples, self._last.get(cut, {}), key=len)
+        self._round, self._seen, self._samples = now, set(), {}
+        self._pay(_bytes_in(self._last) - held)
 
     def _of(self, cut: _Cut) -> tuple[int, float]:
         return self._levels.get(cut, (0, math.inf))

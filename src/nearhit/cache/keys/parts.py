@@ -143,11 +143,11 @@ def _levels(arrays: np.ndarray) -> np.ndarray:
 
 def _mixed_levels(x: np.ndarray) -> list[float]:
     """Each location may be a plane, hold all the planes, or hold a chunk of them."""
+    x = x if x.dtype.kind in "fc" else x.astype(float)
     levels = [level_of(samples_across(x.reshape(len(x), -1), 0))] * len(x)
-    lengths = sorted(n for n in x.shape[1:] if n > 1)
+    level = partial(level_of, sudden=x[0].squeeze().ndim < 2)
     for shape in _axes(x):
         if has_slices(x[0].size, shape[1]):
-            level = partial(level_of, sudden=len(lengths) < 2 or shape[1] >= lengths[1])
             samples = [samples_across(each.reshape(shape), 1) for each in x]
             pooled = level(*samples) if len(x) > 1 else math.inf
             levels = [min(a, pooled, level(b)) for a, b in zip(levels, samples, strict=True)]

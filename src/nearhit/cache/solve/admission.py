@@ -21,6 +21,7 @@ from typing import Any
 import xxhash
 
 from nearhit.cache.context import Context
+from nearhit.cache.keys.planes import SURVEY_EVERY
 from nearhit.cache.policy.budget import (
     LONG_TRIAL,
     LOSS_SHARE,
@@ -56,7 +57,6 @@ _REFRESH_EVERY, _REFRESH_LOAD = 4, 0.3  # see `bearable_load`
 _SCOUT_LOSS = 0.5  # times the advance, by which the scout may overdraw it
 _OVERDRAFT = 0.5  # of a round's work
 _ROUNDS_TO_A_WARNING = 24
-_SURVEY_EVERY = 8  # rounds, while any location uses the gates
 
 Site = tuple[Hashable, ...]
 """A location, and the identity of any further arguments."""
@@ -83,7 +83,7 @@ class Admission:
         warn: Callable[[str], None],
         declared: bool,
         opening: int = 0,
-        always_surveys: Callable[[], bool] = bool,
+        others_survey: Callable[[int], bool] = lambda _: False,
     ) -> None:
         self.counts, self.lock, self._release, self._warn = counts, lock, release, warn
         self._cost_rule, self._announced = context.cost_rule, len(context.iterations or ())
@@ -95,7 +95,7 @@ class Admission:
         self.moving = False  # whether a location may arrive in a trial that another client began
         self.iteration = 0
         self.round = 0  # counts only the iterations that had a call
-        self.surveyed = -_SURVEY_EVERY  # the round in which even bypassing inputs are sampled
+        self.surveyed = -SURVEY_EVERY  # the round in which even bypassing inputs are sampled
         self.pace = 0.0  # the root-mean-square step of the last round's calls
 
         # Of this round:
@@ -117,7 +117,7 @@ class Admission:
         self._trial_loss = 0.0  # seconds until a location's first hit: the most of late
         self._repeats = Repeats()
         self._proven, self._proven_until = False, 0  # whether a trial is expected to be repaid
-        self._declared, self._opening, self._always_surveys = declared, opening, always_surveys
+        self._declared, self._opening, self._others_survey = declared, opening, others_survey
         self._scout: Location | None = None
         self._scouted = 0.0  # the share of the positions that stand in for it
         self._lockstep, self.timed_round = Lockstep(), -1
@@ -281,7 +281,7 @@ class Admission:
 
     def plan_survey(self) -> None:
         """The gates are in use, and the few locations on trial may not show a light slice."""
-        if self.round + 1 >= self.surveyed + _SURVEY_EVERY:
+        if self.round + 1 >= self.surveyed + SURVEY_EVERY:
             self.surveyed = self.round + 1
 
     def invest(self, seconds: float) -> None:
@@ -398,7 +398,7 @@ class Admission:
 
     def _next_round(self) -> None:
         self.round, self.iteration = self.round + 1, self.iteration + 1
-        if self.iteration % _SURVEY_EVERY == 0 and self._always_surveys():  # for other operators
+        if self.iteration % SURVEY_EVERY == 0 and self._others_survey(self.iteration):
             self.surveyed = self.round
         self.pace = math.sqrt(self.squared_steps / max(self.calls, 1))
         self._last_calls, self.calls, self.squared_steps = self.calls, 0, 0.0

@@ -65,7 +65,7 @@ class Driver:
         self._offers = Offers(entries)
         self.keeper = Keeper(entries, self._offers, self._policy)
         self._handover = Handover(entries, self._policy)
-        self._planes = Planes(self._declared.name, self._declared.gated, self._context.planes)
+        self._planes = Planes(self._declared.name, self._context.survey)
         self.admission = Admission(
             self._context,
             self._counts,
@@ -74,7 +74,7 @@ class Driver:
             self._warn_aside,
             gates.lag,
             OPENING if self._declared.gated else 0,
-            self._planes.are_shared,
+            lambda now: self._declared.gated and self._planes.is_wanted_by_others(now),
         )
         first = (iterations or range(0)).start
         self._judge = Judge(
@@ -126,13 +126,10 @@ class Driver:
     def survey(self, request: RawInput, unplaced: bool) -> None:
         """If this round is surveyed, sample an input whether or not the gates will see it."""
         now, iteration = self.admission.round, self.admission.iteration
-        if self.admission.surveyed != now:
-            return
-        with self._lock:
-            if unplaced:  # only the gates can tell its chunks apart
-                self._planes.share(request.site, request.arrays, iteration)
-            else:
-                self._planes.add(request.site, request.arrays, now, iteration)
+        if self.admission.surveyed == now:
+            self._planes.survey(request.site, request.arrays, iteration)
+            if not unplaced:  # or only the gates can tell its chunks apart
+                self._planes.add(request.site, request.arrays, now)
 
     def pass_by(self, place: Location) -> None:
         """Count an admitted call that was not looked up after all."""
@@ -230,9 +227,13 @@ class Driver:
 
     def end(self, miss: Miss, seconds: float, spent: float) -> None:
         """Charge a miss, which has cost `spent` seconds since its lookup."""
+        if miss.decision and self._declared.gated:  # here, where no lookup waits for it
+            started = time.perf_counter()
+            self._planes.measure(self.admission.round, self.admission.iteration)
+            with self._lock:  # in full, or it would pass for a stall
+                self.admission.budget.record(spent=time.perf_counter() - started)
         if miss.decision:
             started = time.perf_counter()
-            self._planes.measure()  # here, where no lookup waits for it
             self._handover.leave(miss.place, miss.x, miss.place.streak)
             spent += time.perf_counter() - started
         work = self._usage.recompute if not miss.place.seconds else seconds

@@ -123,7 +123,9 @@ class Judge:
         faintest = Faintest(*[norm * share for share in place.faintest])
         if not exact:
             site = id(path) if place.unplaced else x.request.site
-            self._planes.add(site, x.request.arrays, admission.round, admission.iteration)
+            self._planes.add(site, x.request.arrays, admission.round)
+            if place.unplaced and admission.surveyed == admission.round:
+                self._planes.survey(site, x.request.arrays, admission.iteration)
             admission.plan_survey()
             shown = min(faintest.shown, self._planes.norm_for(x.request.arrays, norm))
             faintest = faintest._replace(shown=shown)
