@@ -51,3 +51,27 @@ The other 482 seeds passed, with 167 late hits that waits for a core explain, in
 
 On a quiet machine of 32 cores, six runs of `benchmarks.cache.deadline --clients 8 --seconds 20` with paused and killed nodes had no late hit in about 81,000 lookups. A hit spent at most 0.87 ms outside its looks at the clock.
 Of 18 late misses, 6 had lost their core, and 12 were late by their own work or page faults.
+
+## What only the scheduler adds
+
+Seed 199 of a later campaign had a hit after 22 ms. So `benchmarks.cache.deadline` now follows each hit with an empty function that only looks at the clock twice.
+Twelve nodes and clients shared four cores with four busy loops, for 166,015 hits (`--clients 12 --seconds 120 --pause 0.002 --locations 300`):
+
+| Outside the two looks | Median | Over 0.5 ms | Longest |
+|---|---|---|---|
+| A hit | 12 µs | 304 | 9.7 ms |
+| The empty function | 4 µs | 71 | 8.9 ms |
+
+30 hits were late, and 49 of 213,694 in another run. Each of the 79 would have been on time without its own thread's wait for a core, as the kernel counts it.
+So the scheduler alone makes any function late, in proportion to the microseconds outside its looks. A lookup has three times as many, since [noting its entry](bug-hits-were-late-again-beside-a-thread.md) runs through cold built-in callables.
+
+| Tried or suspected | Result |
+|---|---|
+| A shorter chain of callables for that note | 7 µs in place of 12 with cold caches, against 2.5 for a plain first line. That thins late hits and ends none, and tests could no longer set the clock. Not kept |
+| Freeing the copy that `out=x` needs, after the last look | 5 µs at 4 MB in 99 of 100 hits |
+| Garbage collection as `wrap` binds its arguments | No late hit in 296,972, in a program whose heap keeps growing |
+| Garbage collection in the campaign's recorder | None of 31,707 collections began in its timing code |
+| The recorder's clock, which is Python and so can yield to a thread | No late hit in 234,899 beside a busy thread |
+| The host stopping the machine | No stop of over 5 ms in 80 s of running, at that hour |
+
+None of these reproduced a late hit without a wait for a core, so those four seeds stay unexplained. `test_a_lookup_that_loses_its_core_as_it_returns_is_a_miss` is expected to fail.

@@ -50,3 +50,13 @@ Results' arrays that are touched ahead of need might end the second kind. We did
 
 **A paused shard** gets one request from a client in all, but for chores that ask before the first wait has ended. To exclude those, a lookup would have to wait for a thread of low priority.
 So `tests/cache/test_remote.py` has both: one request in all while chores are held back for that wait, and at most one from each thread otherwise.
+
+## What is left
+
+With twelve clients and four busy loops on four cores, 4,205 of 185,406 lookups were late misses. All but 44 were so only by their own thread's waits for a core. Those 44 had mostly slept for the network or the interpreter.
+
+We meant to give each lock in a lookup a deadline, and first timed them all. In 151,360 lookups under that load, none waited 2 ms for a lock, so there was nothing to cure.
+
+One cause needs no overload. An input's key is one pass, which took 4.9 ms for 64 MB and 16 ms for 256 MB. Such an input can never hit, but its miss comes only after that pass. Breaking the pass off was not built.
+
+`test_a_miss_is_prompt_too` and `test_so_is_one_that_loses_its_core` in `tests/cache/test_deadline.py` are expected to fail, on a clock that only they move.

@@ -26,6 +26,8 @@ from tests.cache.joining import joining
 from tests.cache.remote_rig import COUNT, MB, fill, hits
 from tests.cache.storage_rig import eventually, floats, get, scope, scrape
 
+SAME_KEY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="both have the same key")
+
 
 @pytest.fixture
 def pair(tmp_path, monkeypatch):
@@ -193,7 +195,8 @@ def test_a_client_with_another_tolerance_sees_the_same_results(pair, monkeypatch
 
 
 @pytest.mark.parametrize("many", [False, True])
-def test_an_own_result_that_is_only_near_does_not_hide_an_identical_one(pair, monkeypatch, many):
+@pytest.mark.parametrize("factor", [1.01, pytest.param(1 + 1e-13, marks=SAME_KEY)])
+def test_an_own_near_result_does_not_hide_an_identical_one(pair, monkeypatch, many, factor):
     monkeypatch.setattr("nearhit.cache.operator_entries.DEADLINE", 10.0)
     job, x = {"job": "job", "geometry": {}, "tolerance": 0.1}, np.linspace(1, 2, 300)
     with (
@@ -202,9 +205,9 @@ def test_an_own_result_that_is_only_near_does_not_hide_an_identical_one(pair, mo
     ):
         operator = reader.operator("f")
         assert operator.put(x, 1)
-        assert writer.operator("f").put(1.01 * x, 2) and writer.flush(20)
+        assert writer.operator("f").put(factor * x, 2) and writer.flush(20)
         look_up = (lambda x: operator.lookup_many([x])[0]) if many else operator.lookup
-        eventually(lambda: look_up(1.01 * x) == 2)
+        eventually(lambda: look_up(factor * x) == 2, 20 if factor > 1.001 else 1)
         assert look_up(1.02 * x) is None
 
 
