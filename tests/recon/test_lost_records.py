@@ -172,6 +172,25 @@ def test_a_job_resumes_in_a_copy_of_its_whole_project_and_in_the_original(solve,
         assert os.listdir(project) == ["v.h5"]
 
 
+def test_so_it_does_in_a_copy_of_a_project_that_still_runs(solve, tmp_path):
+    def go_on_in_a_copy(progress):
+        if progress.saved_iteration == 10 and not copy.exists():
+            subprocess.run(["cp", "-a", original, copy])  # some posted values vanish meanwhile
+            with pytest.raises(KeyboardInterrupt):
+                solve(out=copy / "v.h5", progress=stop_once_it_solves, **short)
+            solve.gate.open()
+
+    def stop_once_it_solves(progress):
+        assert "no worker" not in progress.notice
+        if progress.state == "solving" and progress.iteration > 10 and progress.epoch > 1:
+            raise KeyboardInterrupt
+
+    (original := tmp_path / "original").mkdir()
+    copy, short = tmp_path / "copy", {"iterations": 20, "save_every": 10}
+    with solve.gate.shut(15):
+        assert not solve(out=original / "v.h5", progress=go_on_in_a_copy, **short).recoveries
+
+
 @pytest.mark.parametrize("verb", ["cancel", "collect"])
 def test_ending_a_job_in_a_moved_project_leaves_no_draft(solve, tmp_path, verb):
     (before := tmp_path / "before").mkdir()

@@ -315,6 +315,20 @@ def test_a_restart_gives_up_an_unseen_run_of_any_epoch_but_not_one_that_follows_
     assert [each.run for each in recall(rig).later_runs(rig.ledger.read())] == [following]
 
 
+def test_nor_one_that_began_after_it_had_ended_and_was_forgotten(rig):
+    rig.ledger.delete()
+    rig.ledger.create(b"spec", restart=True)
+    rig.save(rig.new_epoch(), 5)
+    restore = back_up(rig)
+    discard(rig, JOB)
+    rig.ledger.note_epoch(rig.ledger.read())
+    rig.ledger.delete()
+    following = rig.ledger.create(b"spec").run
+    rig.save(rig.new_epoch(), 3)
+    restore()
+    assert [each.run for each in recall(rig).later_runs(rig.ledger.read())] == [following]
+
+
 @pytest.mark.parametrize("has_alias", [True, False])
 def test_another_copys_receipts_explain_its_save_too(rig, has_alias):
     if (run := rig.ledger.read().run) and has_alias:

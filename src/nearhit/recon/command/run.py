@@ -21,6 +21,7 @@ from nearhit.recon.command.serving import Relay
 from nearhit.recon.command.watching import Watch
 from nearhit.recon.job import migration
 from nearhit.recon.job.findings import Alias, Findings, as_solved
+from nearhit.recon.job.home import is_a_copy
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.records import JobRecords, Orders, Progress, Settings
 from nearhit.recon.job.run_report import RunReport
@@ -162,6 +163,8 @@ class Run:
             delete_saves(self._cluster, run, finished=True)
             for volume in self.spec.gathered:
                 staging.abandon_all(target_of(volume).parent, run)
+        if self._resumed and not self._options.cluster:
+            self._part_from_the_original(self._resumed)
         migration.hold(self._cluster.registry, self.job)
         self._job_records.ended.post(None)
         self._job_records.progress.post(Progress(self.job, self.spec.problem.iterations))
@@ -199,6 +202,13 @@ class Run:
                 endings.cancel_if_unsaved(self._cluster, self.job, record.run, is_new=True)
             raise conflicts.output_taken(self._cluster, taken.job, taken.path, None) from None
         endings.abandon_drafts(self._cluster, self._superseded, seen.run if seen else record.run)
+
+    def _part_from_the_original(self, record: JobRecord) -> None:
+        """A folder that was copied as its job ran lists workers that still serve the original."""
+        stored = migration.read_spec(self._ledger.spec(record))
+        if record.status == "running" and is_a_copy(self._cluster, stored, record.run):
+            self._job_records.forget_processes()  # first, or they would hear of a later epoch
+            self._ledger.skip_to_epoch(record.run, record.epoch + 1)
 
     @property
     def _held_runs(self) -> set[str]:

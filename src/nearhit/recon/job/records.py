@@ -138,6 +138,10 @@ class JobRecords:
         self._delete(*_WORKING)
         self._registry.delete(finding_key(run, ""))
 
+    def forget_processes(self) -> None:
+        """Where its workers and commands listen."""
+        self._delete("seats", "orders")
+
     def delete_all(self) -> None:
         self._delete(*_WORKING, "findings", "progress", "reports", "collected", "ended")
 

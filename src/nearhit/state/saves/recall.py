@@ -149,7 +149,8 @@ class Recall:
 
     def _was_lost(self, run: str, receipt: Receipt, record: JobRecord) -> bool:
         """It began after `record` was written, or is ahead of a run that began without it."""
-        if record.is_restarted:  # the epochs of a run that it gave up unseen may be the later
+        # The epochs of a run that a restart gave up unseen may be the later.
+        if record.is_restarted and not self._has_ended_since(record):
             return record.run.encode() in receipt.findings.get(FOLLOWS, b"").split()
         if (saved := receipt.saved).epoch > record.epoch:
             return True
@@ -159,6 +160,12 @@ class Recall:
             return False  # the user may have given it up
         is_ahead = saved.iteration > (record.saved.iteration if record.saved else 0)
         return is_ahead and self._is_whole(JobRecord(run), saved)
+
+    def _has_ended_since(self, record: JobRecord) -> bool:
+        """Whether the save of its unfinished run is on none of the cluster's disks."""
+        if not (record.needs_state and record.saved) or self._receipts(record.run):
+            return False
+        return all(n.cache_only or n.name in self.by_node for n in self._cluster.members())
 
     def finding(self, run: str, name: str) -> bytes | None:
         """As one of the `later_runs` had stored it."""
