@@ -275,7 +275,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-false-cosine-in-the-fitted-beam](bug-a-false-cosine-in-the-fitted-beam.md) | The views' lightest parts settle the cosine that their overlap leaves open, and a straight drift is taken out as a line | How a lean is told from a beam, by [asking where both fit](bug-a-lean-read-as-a-changing-beam.md) |
 | [bug-a-false-monitor-is-believed](bug-a-false-monitor-is-believed.md) | A beam monitor's false flicker was put into the projections, and so was a false step in noisy air |  |
 | [bug-a-fista-from-a-random-start-drifts](bug-a-fista-from-a-random-start-drifts.md) | A true L1 FISTA from a random start can end several percent off (open) | By [capping-the-results-error](capping-the-results-error.md) |
-| [bug-a-fista-in-legs-amplifies-its-first-hits](bug-a-fista-in-legs-amplifies-its-first-hits.md) | Open. A FISTA that goes on beyond the length that it announced can end 13% off in a faint part |  |
+| [bug-a-fista-in-legs-amplifies-its-first-hits](bug-a-fista-in-legs-amplifies-its-first-hits.md) | A FISTA that goes on beyond its announced length now gets the closing error. Open if it goes on with a new client |  |
 | [bug-a-fista-that-halves-its-step-coasts-to-a-halt](bug-a-fista-that-halves-its-step-coasts-to-a-halt.md) | A FISTA that halves its step but keeps its momentum, falsely declared plain, ends up to 34% off without the closing error. |  |
 | [bug-a-fista-with-a-denoiser-drifts](bug-a-fista-with-a-denoiser-drifts.md) | A FISTA whose prior is a denoiser or a hard threshold ends up to 8% off without the closing error. | By [capping-the-results-error](capping-the-results-error.md) |
 | [bug-a-flicker-was-missed-beside-passing-air](bug-a-flicker-was-missed-beside-passing-air.md) | A flicker behind a wide sample was left in if a tenth of the views showed air | By [fitting-the-beam](fitting-the-beam.md) |
@@ -601,6 +601,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-parts-kept-the-old-pixel-size](bug-parts-kept-the-old-pixel-size.md) | A corrected `--pixel-size` was ignored for a finished `--out-on-nodes` job |  |
 | [bug-paused-cache-lifts-the-memory-limit](bug-paused-cache-lifts-the-memory-limit.md) | While a cache process was paused, each new client took all of `--cache-memory` |  |
 | [bug-pixel-size-of-the-camera](bug-pixel-size-of-the-camera.md) | A sample's pixel size in an unlisted unit was replaced by the camera's |  |
+| [bug-plain-blocks-in-air-get-no-hits](bug-plain-blocks-in-air-get-no-hits.md) | Open. A bounded FISTA on plain blocks in air gets no hits, where it once got 40 to 53% |  |
 | [bug-plain-fista-gets-the-closing-error](bug-plain-fista-gets-the-closing-error.md) | A true plain FISTA was told on closing that it had restarted or stopped early. |  |
 | [bug-plan-refused-its-own-figure](bug-plan-refused-its-own-figure.md) | `plan` refused a small job for a `--memory` that nobody had given |  |
 | [bug-planes-hid-a-light-slice](bug-planes-hid-a-light-slice.md) | The least singular value of an input's slices, or of its locations, shows a light slice after a transform; open where no client sees them together |  |
@@ -638,6 +639,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-shard-tables-are-not-counted](bug-shard-tables-are-not-counted.md) | A cache process grew by 260 MB under a limit of 64 with 12,000 scopes |  |
 | [bug-short-and-slowly-saving-jobs-repeated-too-much](bug-short-and-slowly-saving-jobs-repeated-too-much.md) | On several machines, a crash repeated over two fifths of a short job, or of one whose saves are slow |  |
 | [bug-short-and-unannounced-fistas-drifted](bug-short-and-unannounced-fistas-drifted.md) | A true FISTA ended up to 6% off over the sample if it was short, or long and unannounced |  |
+| [bug-short-calls-and-solves-are-slower](bug-short-calls-and-solves-are-slower.md) | Open. Calls of 0.05 ms or less, and solves under a second, take over 1.05 times as long through the cache |  |
 | [bug-short-end-steps-invent-a-tilt](bug-short-end-steps-invent-a-tilt.md) | A sound untilted half turn with short steps at its ends was told to use a tilt of about 4° |  |
 | [bug-short-solves-move-features-under-the-noise](bug-short-solves-move-features-under-the-noise.md) | Short cached solves moved features under the noise by up to 83%, so their default tolerance and their limits fall with the length |  |
 | [bug-short-untilted-arcs-were-stopped](bug-short-untilted-arcs-were-stopped.md) | Sound untilted scans over 160° to 175° were stopped as tilted, or as lying on their side |  |
@@ -652,6 +654,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-solve-copied-its-frames](bug-solve-copied-its-frames.md) | `solve` converts frames as it reads them, and rounds shifts as a job does |  |
 | [bug-some-faults-of-0-4-0-passed-the-upgrade](bug-some-faults-of-0-4-0-passed-the-upgrade.md) | `recon` and `jobs collect` share one review of an earlier release's job, with two more known faults |  |
 | [bug-sound-tiffs-refused](bug-sound-tiffs-refused.md) | Sound TIFF scans were refused |  |
+| [bug-spare-slices-gave-a-steady-beam-false-gains](bug-spare-slices-gave-a-steady-beam-false-gains.md) | The beam's fit lets layers change freely, since tying them together feigned gains whenever the slab was thicker than the plate |  |
 | [bug-spread-noise-passed-for-little-noise](bug-spread-noise-passed-for-little-noise.md) | Behind a scintillator, a noisy scan passed for a clean one, and a faint feature changed by 14% | Its cap, by [one-rule](one-rule.md) |
 | [bug-steps-that-differ-by-pixel](bug-steps-that-differ-by-pixel.md) | SIRT and FISTA drifted by 6% and more when their fixed step differed by pixel or by frequency |  |
 | [bug-streaks-hid-crowded-markers](bug-streaks-hid-crowded-markers.md) | In a short solve, or without the floor at zero, crowded markers never counted as a dense part | Its fix, by [one-rule](one-rule.md) |
@@ -671,6 +674,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-the-floor-empties-a-layer-beside-fringes](bug-the-floor-empties-a-layer-beside-fringes.md) | With the true slices, the floor at zero empties a plain layer beside strong phase fringes |  |
 | [bug-the-floors-refusal-lost-the-solve](bug-the-floors-refusal-lost-the-solve.md) | When the floor's check stopped a run after its last iteration, the solve was lost | The take-over, by [doubtful-volumes](doubtful-volumes.md) |
 | [bug-the-matching-flats-were-left-out](bug-the-matching-flats-were-left-out.md) | The flats that matched the scan were left out, and brighter ones kept |  |
+| [bug-the-named-tilt-was-a-degree-off](bug-the-named-tilt-was-a-degree-off.md) | On a full turn, the command measures the tilt that a stop names again, from two half volumes |  |
 | [bug-the-next-command-got-a-removed-work-folder](bug-the-next-command-got-a-removed-work-folder.md) | A command that waited for a work folder got it just after it had been removed |  |
 | [bug-the-plan-left-out-the-cipher](bug-the-plan-left-out-the-cipher.md) | Between machines a node could exceed `--memory` by the cipher's library |  |
 | [bug-the-portable-wheel-aborts-on-python-3-11](bug-the-portable-wheel-aborts-on-python-3-11.md) | Native functions built with Python 3.12's headers returned `True` and `None` without counting the reference. |  |
