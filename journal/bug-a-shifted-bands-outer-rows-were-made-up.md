@@ -13,7 +13,6 @@ summary: A band keeps the rows beside it until its stripes, gaps and shifts have
 
 **Fix.** Prepared frames keep as many spare rows on each side as the largest shift. Stripes and gaps are treated in those, and each view's band is then cut out.
 A view's gaps are filled only in the rows that show the band, since the small solve knows no others. Drawing on the others doubled one error, to 11%.
-The check for gaps that hide the sample sees them where the shifts put them.
 
 | 14 scans of 96 columns, against a steady, flawless one | Before | Now |
 |---|---|---|
@@ -30,7 +29,7 @@ An earlier release's job is held against a new reading under the shifts that it 
 **What failed.** A stop where the repeated rows changed the views by over 2%. An independent review, run by a model, held it against the promise that all corrections combine.
 
 Interpolating shifts before the spare rows were dropped failed too. An independent retest, run by a model, found that an opaque holder two rows away rang into the band, whose end slices went from 8 to 30% off.
-The same retest found that a batch didn't compare the rows beside an aligned band. Both are mended, with tests.
+The same retest found that a batch didn't compare the rows beside an aligned band. And checking gaps where the shifts put them stopped 5 of its 41 sound bands. All three are mended, with tests.
 
 **Cost.** Stripe removal holds the spare rows in memory, and `plan` counts them. `--align` reads up to half as many rows again for a band.
 

@@ -282,6 +282,13 @@ def test_so_does_one_that_is_aligned(tmp_path):
     assert max(map(distance, band[3:-3], solve(path, **options)[15:33])) < 0.05
 
 
+def test_a_gap_that_only_shifts_bring_into_a_band_stops_nothing(tmp_path):
+    path, _, options = bobbing(tmp_path)
+    with h5py.File(path, "a") as file:
+        file["exchange/data"][:, 33:35] = file["exchange/data_white"][:, 33:35] = 0
+    assert solve(path, start_row=16, end_row=32, reconstruction_type="fbp", **options).any()
+
+
 def test_a_holder_that_moves_beside_a_band_stays_out_of_it(tmp_path):
     shifts = np.random.default_rng(0).uniform(-3, 3, STILL.shape) * [0, 1]
     np.savetxt(table := tmp_path / "shifts.txt", shifts)

@@ -67,11 +67,8 @@ class _Projections:
             with backend.timer.timed("margin"):
                 pool, beam = backend.planes.pool, self._spec.known_beam
                 self._gaps = gaps, gaps.solve(g, self, self.angles, backend.team, pool, beam)
-        if gaps.thick and self._spec.request.checks:
-            sample = self._sample()
-            for each in gaps.in_band():
-                if each.thick:
-                    each.check(g, sample, self._spec.source.path)
+        if self._spec.request.checks and (own := gaps.in_band()).thick:
+            own.check(g, self._sample(), self._spec.source.path)
 
     def _missing(self, views: Iterable[int]) -> np.ndarray:
         """Collective. The pixels that measured nothing in any of these views."""

@@ -26,7 +26,6 @@ _EFFORT = margin.Effort(columns=96, most_layers=32, views=47, iterations=60, rea
 _WIDE_EFFORT = _EFFORT._replace(columns=64)
 _FINE = 128  # columns
 _WHOLE_LINE = 0.9
-_MOST_VIEWS = np.linspace(0.05, 0.95, 19)  # quantiles
 _THICK = 3  # pixels
 _AIR, _SURE = 0.1, 6  # of the peak, and standard errors
 _MOST_UNSEEN = 0.07  # of the columns
@@ -59,10 +58,9 @@ class Gaps:
         self._filled = self._blocks & inner
         self.mask = self.lines | self._filled
 
-    def in_band(self) -> list["Gaps"]:
-        """As they lie in the chosen rows, in all but the few views that have moved furthest."""
-        moves = np.unique(np.quantile(self._downs or 0, _MOST_VIEWS, method="nearest"))
-        return [Gaps(self._missing[self._band(move)]) for move in moves.tolist()]
+    def in_band(self) -> "Gaps":
+        """Those of the chosen rows. Other views make up for one that a shift brings in."""
+        return Gaps(self._missing[self._band(0)])
 
     def _band(self, move: int) -> slice:
         """The rows that show the chosen ones, once their image has moved so far."""
