@@ -19,9 +19,23 @@ summary: A thin mesh is aligned again in a window with less binning; two cures f
 | 110 to 210 | 5 | 0.03 to 0.27 | 0.10 to 0.29 |
 
 So the window is binned until that path is 90 of its pixels, and has only the rows whose rays stay near its grid. Thick meshes and slight tilts get none, and stay **open**.
-Of 20 fresh meshes, 12 gained and none lost. At 500 photons, one had already stopped, and one was left 4.8 off in silence by the binned copies, which is **open** too.
+Of 20 fresh meshes, 12 gained and none lost. At 500 photons, one had already stopped, and one was left 4.8 off in silence by the binned copies, which the next section explains.
 A whole second search on the moved frames failed: it took the slow rest for a steady stage, or strayed by 3.8.
 **Cost.** 2 to 12 s on one core, and a second reading of the scan, for meshes only.
+
+## A mesh whose axis is off the middle
+
+**Cause.** We had blamed noise, but a like mesh failed just as much at 100,000 photons. The axis was sought only in a copy of 40 columns, which had lost the mesh's detail. About the middle column, views then settled whole periods apart, even on a steady stage.
+**Fix.** For a mesh, finer copies are tried until one shows the axis.
+
+| 24 fresh meshes whose coarse copy showed no axis | Before | Now |
+|---|---|---|
+| Aligned to 0.1 | 12 | 20 |
+| Doubted | 3 | 2 |
+| 1 to 8 off in silence | 9 | 2 |
+
+One of those two is thick, and went from 1.0 to 1.7 about its true axis. In the other, jitter of 3 hides the axis in every copy, which is **open**. Doubting every such mesh would have stopped three that were aligned rightly.
+**Cost.** One or two more examinations, for such meshes only. **Tests.** `test_a_steady_mesh_whose_axis_is_a_period_off_the_middle_is_left_alone`, and an expected failure after it.
 
 ## Wide untilted samples
 

@@ -3,6 +3,7 @@
 import math
 import tracemalloc
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -162,6 +163,23 @@ def test_a_fine_mesh_in_wide_frames_keeps_no_wobble():
 def test_nor_does_one_under_a_slight_tilt():
     simulator = mesh(1, 13.0, 500, size=300, angles=64, tilt=10.0)
     assert np.std(found(simulator)[0].shifts - simulator.shifts) <= 0.1
+
+
+def test_a_steady_mesh_whose_axis_is_a_period_off_the_middle_is_left_alone():
+    simulator = mesh(0, 13.0, 300, size=160, angles=72, axis=67.0, tilt=25.0)
+    (shifts, doubt), _ = found(simulator)
+    assert not doubt and not shifts.any()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="jitter hides its axis in every copy")
+def test_a_shaky_one_is_fitted_about_its_axis_too():
+    fields = {"size": 200, "angles": 72, "axis": 86.2, "tilt": 32.3, "dose": 300, "seed": 26}
+    simulator = mesh(3, 10.81, 300, **fields)
+    with mock.patch("nearhit.alignment.search.Model") as model:
+        model.return_value.fit.return_value = None  # what follows from a wrong axis is erratic
+        found(simulator)
+    first = model.call_args_list[0].args[0]
+    assert (first.axis + 0.5) * 200 / first.width - 0.5 == pytest.approx(fields["axis"], abs=2)
 
 
 def test_a_team_aligns_such_a_mesh_too(tmp_path):

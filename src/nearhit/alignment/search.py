@@ -59,11 +59,8 @@ def find_shifts(
     they put the axis there, and otherwise they leave that too where it is on average.
     """
     finest, angles = next(copies), plan.angles[plan.views]
-    if not knows_axis:
-        level = next((n for n in plan.levels if plan.shape[1] // n >= _AXIS_COLUMNS), 1)
-        given = Given(math.degrees(scan.tilt), roll=math.degrees(scan.roll))
-        if (axis := _examined(_binned(finest, level, pool), angles, given, pool).axis) is not None:
-            scan = replace(scan, axis=(axis + 0.5) * level * plan.factor - 0.5)
+    if not knows_axis and (axis := _shown_axis(plan, scan, finest, pool)) is not None:
+        scan = replace(scan, axis=axis)
 
     models: dict[int, Model] = {}
     shifts = np.zeros((len(plan.angles), 2))  # in pixels of the finest copy
@@ -119,6 +116,20 @@ def find_shifts(
         del model, models
         shifts = _in_a_window(plan, scan, cut, shifts, pool, check)
     return Found(_turned(shifts, scan.roll), doubt)
+
+
+def _shown_axis(plan: Plan, scan: Geometry, finest: np.ndarray, pool: Executor) -> float | None:
+    """In a coarse copy. About another axis a mesh's views would settle whole periods apart, so
+    for a mesh finer ones are tried too."""
+    given = Given(math.degrees(scan.tilt), roll=math.degrees(scan.roll))
+    first, *finer = [n for n in plan.levels if plan.shape[1] // n >= _AXIS_COLUMNS] or [1]
+    for level in first, *finer:
+        if level < first and (level < plan.enough or not is_mostly_lattice(finest)):
+            break
+        frames, angles = _binned(finest, level, pool), plan.angles[plan.views]
+        if (axis := _examined(frames, angles, given, pool).axis) is not None:
+            return (axis + 0.5) * level * plan.factor - 0.5
+    return None
 
 
 def _in_a_window(
