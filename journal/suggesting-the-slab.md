@@ -79,3 +79,17 @@ The peaks found the single grains in 4 of 5 scans, and spoilt a lattice. That is
 The misfit's probe has 13 views, since each of its pixels needs every plane. Projecting every plane into every view would cost as much as the data term, and comparing on the
 report's page would need the scan, with all its corrections, and the part of a wide sample that is not written. So 8 planes stand for ranges of row frequencies, at up to 32 columns
 of every view. Their data is one value in the registry, of at most 512 KB, and the volume's side takes 8 planes' projections. On white noise the median is within 10% of the truth.
+
+## Hints that are too thick
+
+An independent review, run by a model, counted these as a bug. **Open.** Of 119 tilted layered scans of 128 columns, 5 got one. In two, a false layer lay 11 to 13 rows beyond a face.
+So the short solve was allowed to move a face inwards too, to two rows beyond the last slice that changes by a share of the most.
+
+| That share, on the 109 that have a short solve | Within 12% | Too thin | Too thick |
+|---|---|---|---|
+| As it is, or 1e-4 | 56 | 50 | 3 |
+| 1e-3 | 54 | 53 | 2 |
+| 3e-3 | 43 | 65 | 1 |
+| 3e-2 | 16 | 93 | 0 |
+
+Faint true layers go before the false ones do, and a thin slab does more harm, so it was not taken. `test_no_false_layer_widens_the_hint` is an expected failure.

@@ -94,7 +94,10 @@ def test_a_round_outline_does_not_excuse_a_wrong_tilt_over_a_half_turn(wrong):
     assert verdict(frames, TURN / 2, Given(20, slab=(16, 0))).finding is None
 
 
-@pytest.mark.parametrize("seed", [22000, 22001, 22289, 22313, 22320, 22354, 24103, 24191])
+@pytest.mark.parametrize(
+    "seed",
+    [22000, 22001, 22289, 22313, 22320, 22354, 24103, 24191, *still("its slab is doubted", 320023)],
+)
 def test_a_sound_plain_shape_goes_on(seed):
     scan = plain_scans.make(seed)
     assert verdict(scan.attenuation(), scan.degrees, right_geometry(scan)).finding is None

@@ -94,6 +94,13 @@ def test_a_boards_porous_faces_are_found(seed):
     assert try_board(192, seed)[2] == "good"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a false layer lies 11 rows out")
+def test_no_false_layer_widens_the_hint(tmp_path):
+    scan = layered_scans.make(8091, 128)
+    scan.write(path := tmp_path / "scan.h5")
+    assert judge(stop_of(path, scan.tilt), scan) != "too thick"
+
+
 def test_a_round_rim_shows_a_plain_layer(tmp_path):
     disc = projector.shapes(projector.Kind.CYLINDER, [0, 0, -0.5], [42, 42, 10], 0.02)
     scan = write(tmp_path / "scan.h5", np.r_[disc, layers_of_beads([0], 35, 20)], height=72)
