@@ -68,9 +68,9 @@ def test_a_light_slice_shows_after_a_transform_across_the_slices(transform, axis
         return np.moveaxis(transform(x, axis=0), 0, axis)
 
     x = TEXTURE.astype("f")
-    assert shown(planes(x)) > 0.005
+    assert shown(planes(x)) > 0.01
     x[1] = 0
-    assert shown(planes(x)) > 0.005
+    assert shown(planes(x)) > 0.01
     x[2] /= 1000
     assert shown(planes(x)) < 1e-3
 
