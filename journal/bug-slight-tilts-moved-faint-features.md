@@ -30,3 +30,6 @@ A tenth of the limit leaves that scan 0.4% off, but no hits, and takes an ordina
 For the plates the rounding's limit fell too. It plays no part: a tenth of it alone left the same six.
 The loosest share that holds every plate, 0.2, leaves four of the ten families no hits and none over 12%. A plain plate's short steps earn it more hits than an ordinary scan under any low limit.
 So the default stays. These features have 300 millionths of the plate's density, beside beads of 5 to 30 times it.
+
+**Stronger features are not safe either**, though the manual had put the bound at 300 millionths. With 600 and 1,000, two of the same 400 plates were over 10%, at 11 and 12%. With 3,000 the worst was 3.2%.
+Grids of 128 pixels are solved exactly by default. Of 100 plates at 256, which use the cache between machines, one changed by 13%.
