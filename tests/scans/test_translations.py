@@ -292,11 +292,22 @@ def test_a_step_that_turns_with_the_stage_stops_the_run(tmp_path, arc, radius):
         corrections_of(stepped(tmp_path, True, arc, radius)[0], tilt=0)
 
 
+@pytest.mark.parametrize("wall", [0.3, 0.6])
+def test_also_if_a_tube_that_stands_still_outweighs_the_sample(tmp_path, wall):
+    step, across = 8.0 * (np.arange(VIEWS) >= VIEWS // 2), np.arange(96) - 48
+    moves = np.c_[step * np.cos(ANGLES - ANGLES[VIEWS // 2]), 0 * step]
+    outer, inner = (np.sqrt(np.maximum(radius**2 - across**2, 0)) for radius in (44, 41))
+    views = pillar_views(ANGLES, moves, 64, 0.5, radius=70) + wall * (outer - inner) / 16
+    scan = with_field(showing(nxtomo(tmp_path), views), "sample/x_translation", 2 * step)
+    with pytest.raises(NearhitError, match="x_translation"):
+        corrections_of(scan, tilt=0)
+
+
 CUT = pytest.mark.xfail(strict=True, raises=NearhitError, reason="a cut shadow has no centre")
 
 
 @pytest.mark.parametrize(
-    ("arc", "radius"), [(1, 36), (0.5, 36), (1, 70), pytest.param(0.5, 70, marks=CUT)]
+    ("arc", "radius"), [(1, 36), (0.5, 36), *(pytest.param(arc, 70, marks=CUT) for arc in (1, 0.5))]
 )
 def test_one_that_does_not_is_undone(tmp_path, arc, radius):
     scan, moves = stepped(tmp_path, False, arc, radius)

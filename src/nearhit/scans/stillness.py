@@ -53,14 +53,10 @@ def stays_sideways(
     order, spread = _in_order(angles)
     if _centres_are_steady(view, spread, angles[spread], steps[spread])[0]:
         return True
-    looks, residue = _looks(view, spread), steps * ways[:, 0]
-    pairs = _opposite(spread, angles) if not tilt else []
-    if pairs and all(_axis_stays(look, pairs, residue) for look in looks):
-        return True
     if not (ends := _ends(order, angles, 2 * math.pi, steps)):
         return False
     is_shown = np.abs((steps[ends[1]] - steps[ends[2]]) * ways[ends[2]]).max() > 2 * _CLOSE
-    return bool(is_shown) and all(_turn_closes(look, angles, ends) for look in looks)
+    return bool(is_shown) and all(_turn_closes(look, angles, ends) for look in _looks(view, spread))
 
 
 def _in_order(angles: np.ndarray) -> tuple[np.ndarray, list[int]]:
@@ -124,24 +120,6 @@ def _turn_closes(view: View, angles: np.ndarray, ends: list[int]) -> bool:
         return False
     pace = (move_between(a, b) / before + move_between(c, d) / after) / 2
     return bool(np.abs(move_between(b, c) - across * pace).max() < _CLOSE)
-
-
-def _opposite(views: list[int], angles: np.ndarray) -> list[tuple[int, int]]:
-    """Each of these views with one that faces it, if all have one."""
-    apart = np.abs(np.angle(-np.exp(1j * (angles[views, None] - angles))))
-    has_one = apart.min(axis=1) < 1.1 * math.pi / len(angles)
-    return list(zip(views, apart.argmin(axis=1).tolist(), strict=True)) if has_one.all() else []
-
-
-def _axis_stays(view: View, pairs: list[tuple[int, int]], residue: np.ndarray) -> bool:
-    """Whether untilted views mirror about one column, which this `residue` would have moved."""
-
-    def mirrored_at(pair: tuple[int, int]) -> float:
-        return float(move_between(detail(view(pair[0])), detail(view(pair[1])[:, ::-1]))[0])
-
-    places = np.array(in_threads(mirrored_at, pairs))
-    feared = residue[np.array(pairs)].sum(axis=1).std()
-    return bool(places.std() < min(_CLOSE, feared / 3))
 
 
 def _mirror_is_level(view: View, ends: list[int]) -> bool:
