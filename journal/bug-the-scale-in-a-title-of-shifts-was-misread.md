@@ -32,3 +32,4 @@ An independent test by a model found tables under `# samy, samx (from encoder)` 
 Now a remark without a number doesn't count, a version is only dropped, and single words between commas are always headings. Two words in a row that differ only in x, y or z name an order, wherever they stand.
 Two unknown words beside a remark with a number, as in `# Sandstone core (20 keV)`, are still a title.
 A retest by a model found the same behind a label of several words, as in `# registration output: i, j`, and with `# axis 0, axis 1`. What follows a colon is now judged by itself too, and two numbered axes name an order.
+Another found `# registration output (i, j)`, so a lone word on either side of the comma suffices. An initial and a name after a colon are no headings.

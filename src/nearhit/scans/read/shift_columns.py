@@ -35,7 +35,7 @@ _ASIDE = re.compile(
     | \b (two|three|four|five|six|several) \ steps
     | (size|distance|length|thickness|pitch) [\W_]+ (in\ )? [^\W\d]+ [\])\ :=]+ [0-9.,]+
     | (?<!\w) ([a-z]:)? [/\\] [\w.-]+ [/\\] [^\s,;]*                 # a path
-    | (?-i: \b M\.\ ?[A-Z]\w+ )                                      # a name
+    | (?-i: \b [A-Z]\.\ ?[A-Z][a-z]+ )                               # a name
     """,
     re.I | re.X,
 )
@@ -129,13 +129,17 @@ def _may_be_headings(line: str, width: int) -> bool:
     ways = [line, _BRACKETS.sub("", line), _REMARK.sub("", line), re.split(r"[,;] | -+ ", line)[0]]
     ways += [way.rpartition(":")[2] for way in ways]
     return any(
-        not is_prose
-        or len(_words(way)) == len(re.split("[,;|\t]", way))
-        or _look_like_headings(cells)
+        not is_prose or _lists_a_word(way) or _look_like_headings(cells)
         for way in ways
         if not (_TITLE.fullmatch(way) or _ASIDE.search(way))
         for cells in _divisions(way.strip(), width)
     )
+
+
+def _lists_a_word(line: str) -> bool:
+    """Whether one stands alone beside a comma or the like, as in `output (i, j)`."""
+    parts = re.split("[,;|\t]", line)
+    return len(parts) > 1 and any(len(_words(part)) == 1 for part in parts)
 
 
 def _look_like_headings(cells: list[str]) -> bool:
