@@ -21,6 +21,8 @@ Plates of 12 slices whose mean attenuation ends over 2% off, of 125 fresh ones. 
 With the true slab, half as many decays on arcs are asked about. Of 70 varied steady scans that either fit alters, none has its error from the truth raised by 1%.
 
 - **Cost:** A lean under a straight decay is over 2% off in 54 of 172 full turns, against 46. One of 172 leans alone is now over 5% off.
+  A retest by a model compared 252 scans with those before this and the fit of a lean beside a drift. 30 were better and 5 worse, by at most 2.1% of the density. Four of those have parts on both faces,
+  and one of them is steady and in its true slab.
 - **Failed, on 100 other plates:** Of the steady ones, 30 were wrong. Three times the iterations gave 31, and the best of three depths of the slab 30.
 - **Earlier jobs:** One that a new job would not fit at all went on with its false gains. It now stops if they reach 2% of the attenuation.
 - **Still open:** Small false gains remain in two of five such plates, with a note. Spare slices also let layers feign a lean, and so hide a true one.
