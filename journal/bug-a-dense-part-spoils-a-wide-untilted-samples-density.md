@@ -78,6 +78,10 @@ Fifteen are over 10 points better, and one that much worse, from 1.01 to 1.15. T
 
 `test_crowded_grains_leave_a_wide_body_its_density` is still expected to fail. It reads 0.63 to 0.68 under six draws of its noise.
 
+**A new false stop.** An independent retest, run by a model, found 20 of its 89 samples better and 2 slightly worse. Two stops were gone, and one was new:
+on a half turn at 4°, a disc with a pin at its far edge has the right density, but its misfit rose from 0.78 to 1.28, so it is doubted. It does so without the median too, which points to the sharp part.
+That is less harm than the wrong densities, so the fix stays. `test_a_sound_volume_beside_a_far_pin_is_not_doubted` is expected to fail.
+
 **Still open.** Crowded grains, tracks, wires and tubes have no separate shadows, and can still put the body far off, or empty it: 47 of the other 112 scans are over 20% off.
 At 20°, a pin costs 25% for another reason, and as much in a sample that fits the view: [the floor lifts its streaks](bug-noise-turns-into-mass.md). Without the floor the body is within 6%.
 

@@ -6,6 +6,7 @@ from scipy.ndimage import binary_dilation
 
 import nearhit
 from nearhit.lamino.simulation.projector import Kind, project, sample_rows, shapes
+from tests.recon.known_geometries import solve, write
 
 GRAINS = [
     [-73.784, 7.433, 0.443],
@@ -52,3 +53,11 @@ def test_crowded_grains_leave_a_wide_body_its_density():
     grains = shapes(Kind.ELLIPSOID, GRAINS, 2.5, 0.10439)
     for seed in range(3):
         assert density_of([99.21, 99.21], grains, 180, seed) == pytest.approx(1, abs=0.15)
+
+
+@pytest.mark.xfail(strict=True, raises=nearhit.DoubtfulVolume, reason="the pin raises the misfit")
+def test_a_sound_volume_beside_a_far_pin_is_not_doubted(tmp_path):
+    centres, sizes = [[0, 0, -0.5], [66.4, 39, -0.5]], [[73.2, 73.2, 8], [4.06, 4.06, 8]]
+    sample = shapes(Kind.CYLINDER, centres, sizes, [0.003, 0.25])
+    scan = write(tmp_path / "s.h5", sample, 4, 28, degrees=np.arange(180.0))
+    solve(scan, 4, rotation_axis=48, slices=16, nodes=1)
