@@ -15,6 +15,6 @@ summary: A record or enum counted by its class's name, without the module.
 
 **Constants that are code.** A further independent test, which a model ran, gave two runs records whose classes differed in `dtype = np.float16` or `window = staticmethod(np.hanning)`. They shared results, since anything callable was taken for a method.
 A type or function that is not defined in the class now counts by its name. A `partial` or a bound method is refused like any other object.
-A retest by a model found that the first version refused a decorated static method, and took `RampFilter.weights` for a method of `Filter`. Names are now compared whole, and a closure counts with the numbers, text and functions that it holds.
+A retest by a model found that the first version refused a decorated static method, and took `RampFilter.weights` for a method of `Filter`. Names are now compared whole, and a closure counts with all that it holds, defaults included. If that is no plain data, it is refused: a version that skipped such values let two windows share results.
 
 **Test.** `tests/cache/test_argument_classes.py`.

@@ -45,6 +45,9 @@ CONSTANTS = [
         (np.hanning, record),
         (staticmethod(RampGeometry.weights), staticmethod(FlatGeometry.weights)),
         (staticmethod(kaiser(3)), staticmethod(kaiser(4))),
+        [staticmethod(kaiser(np.float64(beta))) for beta in (3, 4)],
+        [staticmethod(kaiser(kaiser((beta,)))) for beta in (3, 4)],
+        [staticmethod(lambda n, beta=beta: np.kaiser(n, beta)) for beta in (3, 4)],
     ]
 ]
 TYPES = [
@@ -79,7 +82,10 @@ def test_namesakes_are_different_geometries(pair):
     assert digest(pair[0]) != digest(pair[1])
 
 
-@pytest.mark.parametrize("code", [partial(np.kaiser, beta=3), np.random.default_rng(0).normal])
+@pytest.mark.parametrize(
+    "code",
+    [partial(np.kaiser, beta=3), np.random.default_rng(0).normal, staticmethod(kaiser(object()))],
+)
 def test_a_constant_function_with_state_of_its_own_is_refused(code):
     with pytest.raises(nearhit.NearhitError, match="plain"):
         digest(make_dataclass("Geometry", [], namespace={"window": code})())

@@ -180,29 +180,34 @@ def _chosen_code(kind: type) -> dict[str, Any]:
             chosen.pop(name, None)
             if _is_bookkeeping(name) or not callable(code):
                 continue
-            title = _title_of(code)
-            if title in (f"{owner.__qualname__}.{name}", f"{owner.__name__}.{name}"):
-                continue  # it is defined in the class
-            if isinstance(code, FunctionType):
-                held = [] if code is attribute else _closed_over(code)
-                line = code.__code__.co_firstlineno if title.endswith("<lambda>") else 0
-                chosen[name] = "code", _module_of(code), title, line, held
-                continue
+            own = f"{owner.__qualname__}.{name}", f"{owner.__name__}.{name}"
+            if any(_title_of(each) in own for each in [code, *_held_by(code)]):
+                continue  # it is defined in the class, perhaps under a decorator
             is_method = code is attribute and hasattr(type(code), "__get__") and not ismethod(code)
-            is_free = isinstance(getattr(code, "__self__", None), ModuleType | NoneType)
-            is_named = is_method or isinstance(code, type) or (is_free and title)
-            chosen[name] = ("code", _module_of(code), title) if is_named else code
+            chosen[name] = (_module_of(code), _title_of(code)) if is_method else _as_data(code)
     return chosen
 
 
 def _title_of(code: object) -> str:
-    return getattr(code, "__qualname__", None) or str(getattr(code, "__name__", ""))
+    return str(getattr(code, "__qualname__", None) or getattr(code, "__name__", ""))
 
 
-def _closed_over(function: FunctionType) -> list[object]:
-    """The numbers, text and functions that its maker gave it."""
-    held = getclosurevars(function).nonlocals.values()
-    return [each if type(each) in _SINGLE else callable(each) and _title_of(each) for each in held]
+def _held_by(code: object) -> list[object]:
+    """What a lambda or a local function was given when it was made."""
+    if not isinstance(code, FunctionType) or "<" not in code.__qualname__:
+        return []
+    defaults = [*(code.__defaults__ or ()), *(code.__kwdefaults__ or {}).values()]
+    return [*getclosurevars(code).nonlocals.values(), *defaults]
+
+
+def _as_data(value: Any, within: tuple[int, ...] = ()) -> Any:
+    """A type or function as its name and what it holds. Anything else as it is."""
+    title = _title_of(value) if callable(value) else ""
+    if isinstance(value, FunctionType) and "<" in title and id(value) not in within:
+        held = [_as_data(each, (*within, id(value))) for each in _held_by(value)]
+        return "code", _module_of(value), title, value.__code__.co_firstlineno, held
+    is_free = isinstance(getattr(value, "__self__", None), ModuleType | NoneType)
+    return ("code", _module_of(value), title) if title and is_free else value
 
 
 def _is_bookkeeping(name: str) -> bool:
