@@ -55,7 +55,7 @@ The same samples without a faint slice kept 10 to 15% of hits, having had 11 to 
 Counting it in flat vectors too halved the hits of the families of FISTA, which are single images.
 
 A retest by a model found that the first version held 199 MiB of samples under a `memory` of 16, and made a solve of 64 chunks 10% slower. Each operator had sampled chunks in every round, and the measuring passed for a stall.
-Now only the client's survey does, and both its bytes and its time are charged. That solve takes 4 to 5% longer than without the cache, as before. Without room for the samples there are no near hits.
+Now only a survey does, and both its bytes and its time are charged. One survey for all of a client's operators was too few: a further retest showed another operator crowding the planes out of it, so each also has its own. Without room for the samples there are no near hits.
 
 **Cost.** A volume that is deblurred whole or in chunks has smooth slices along every axis. Its hits fell from 12–28% to 0–3%. Passed slice by slice it keeps them, and so do volumes under a filter like tomography's.
 The test of like channels, which is such a volume, now switches this guard off for its floor. An unblended split operator of a test lost its hits, which were 2 to 6% against a floor of 1%. That test now switches this guard off. The least level that `test_parts.py` demands of a sample without a light slice fell from 2% to 1%, since complex planes now measure 1.1 to 1.7% along an axis of the image.

@@ -106,6 +106,19 @@ def test_a_long_second_solve_is_not_taken_for_that(way, calls_before):
             fista(apply, data, iterations)
 
 
+@pytest.mark.parametrize("split", [False, True])
+def test_nor_are_the_iterations_of_a_later_stage(split):
+    options = {"tolerance": 0.1, "iterations": 40, "cost_rule": False}
+    declared = {"solver": "plain-fista", "channels": None}
+    with nearhit.connect(None, job="j", geometry={}, **options) as cache:
+        make = cache.split_operator if split else cache.operator
+        apply = make("n", None if split else True, **declared).wrap(lambda x, _=None: blur(x))
+        fista(lambda x: (apply(x), cache.next_iteration())[0], blur(grains(0, 1)), 41)
+        for _ in range(60):
+            cache.next_iteration()
+        assert cache.stats()["hits_local"]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a first leg looks like a solve")
 def test_so_does_one_whose_solve_announces_each_leg_by_itself():
     def in_legs(normal, data, iterations, prior):

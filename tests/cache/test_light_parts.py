@@ -167,6 +167,7 @@ PLANES = {
     "whole": lambda planes, apply: apply(planes.T).T,
     "in chunks": as_chunks,
     "as pairs": as_pairs,
+    "in chunks, after another operator": as_chunks,
 }
 
 
@@ -192,8 +193,15 @@ def test_so_does_one_in_half_a_spectrum_however_its_planes_are_passed(layout, ra
     options = {"tolerance": 0.1, "iterations": 60, "cost_rule": False, "memory": "16M"}
     with nearhit.connect(None, job="j", geometry={}, **options) as cache:
         operator = cache.operator("n", True, solver="plain-fista", channels=None)
-        found = solve(operator.wrap(blur), cache.next_iteration)
-        assert cache.stats()["hits_local"] or ratio > 1
+        other = cache.operator("other", True, solver="fixed-step").wrap(np.negative)
+
+        def tick():
+            cache.next_iteration()
+            for location in range(128 * ("another" in layout)):
+                other(noise[0, 0, 0], location=location)
+
+        found = solve(operator.wrap(blur), tick)
+        assert operator.stats()["hits_local"] or ratio > 1
     assert np.std(found - (exact := solve(blur))) < 0.02 * np.std(exact)
 
 

@@ -66,6 +66,8 @@ class SolverWatch:
     def count_call(self) -> None:
         self._calls += 1
         self._awaited -= 1
+        if self.check:
+            self.check.called_until = self._iterations + 1
 
     def count_approximate(self) -> None:
         """The latest answer was not exact, and passed the gates for FISTA."""

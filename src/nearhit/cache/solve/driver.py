@@ -65,7 +65,7 @@ class Driver:
         self._offers = Offers(entries)
         self.keeper = Keeper(entries, self._offers, self._policy)
         self._handover = Handover(entries, self._policy)
-        self._planes = Planes(self._declared.name, self._context.survey)
+        self._planes = Planes(self._declared.name, self._declared.gated, self._context.survey)
         self.admission = Admission(
             self._context,
             self._counts,
@@ -82,6 +82,7 @@ class Driver:
         )
         self._touching = 0.0, 0.0  # the arena's seconds that have been counted
         self._sees_repeats = False  # of an input within one iteration
+        self._called_until = 0  # the marked iterations up to the last with a call
         self._warnings: set[str] = set()
         if self._declared.why_exact != PASSED_UP:
             self.pass_up()
@@ -127,7 +128,7 @@ class Driver:
         """If this round is surveyed, sample an input whether or not the gates will see it."""
         now, iteration = self.admission.round, self.admission.iteration
         if self.admission.surveyed == now:
-            self._planes.survey(request.site, request.arrays, iteration)
+            self._planes.survey(request.site, request.arrays, now, iteration)
             if not unplaced:  # or only the gates can tell its chunks apart
                 self._planes.add(request.site, request.arrays, now)
 
@@ -247,7 +248,10 @@ class Driver:
     def next_iteration(self) -> None:
         with self._lock:
             self._charge_arena()
+            was_called = bool(self.admission.calls)
             self.admission.next_iteration()
+            if was_called:
+                self._called_until = self.admission.iteration
             self._handover.next_iteration()
             self.admission.moving = self._handover.active
 
@@ -260,6 +264,7 @@ class Driver:
             done = admission.iteration + bool(admission.calls)
             if announced := len(self._context.iterations or ()):
                 counted |= done == announced + 1  # all of them, and a call after the loop
+            check.called_until = done if admission.calls else self._called_until
             check.finish(self._declared.name, done if counted else None, admission.told)
 
     def report(self) -> dict[str, Any]:

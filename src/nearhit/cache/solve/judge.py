@@ -125,7 +125,7 @@ class Judge:
             site = id(path) if place.unplaced else x.request.site
             self._planes.add(site, x.request.arrays, admission.round)
             if place.unplaced and admission.surveyed == admission.round:
-                self._planes.survey(site, x.request.arrays, admission.iteration)
+                self._planes.survey(site, x.request.arrays, admission.round, admission.iteration)
             admission.plan_survey()
             shown = min(faintest.shown, self._planes.norm_for(x.request.arrays, norm))
             faintest = faintest._replace(shown=shown)
