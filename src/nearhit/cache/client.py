@@ -34,7 +34,7 @@ from nearhit.errors import NearhitError
 
 log = logging.getLogger("nearhit.cache")
 
-_OPERATOR = 12 << 10  # bytes that one takes, without its locations
+_OPERATOR = 20 << 10  # bytes that one takes, without its locations
 
 
 def connect(

@@ -39,7 +39,8 @@ class Planes:
         self._own.add(site, arrays, now)
 
     def survey(self, site: Hashable, arrays: list[np.ndarray], now: int, iteration: int) -> None:
-        self._chunks.add(site, arrays, now)
+        if any(x.ndim > 1 for x in arrays):  # a vector is no chunk
+            self._chunks.add(site, arrays, now)
         if len(self._survey.names) > 1:
             self._survey.mixtures.add((self._name, site), arrays, iteration)
 
