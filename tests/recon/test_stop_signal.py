@@ -388,6 +388,17 @@ def test_one_rank_says_why_there_is_no_volume_once_rank_0_is_lost(job, phase, er
     assert said.count(error) == 1 if error else read(job.folder / "v.h5").any()
 
 
+def test_a_job_that_began_and_ended_between_two_looks_is_no_failure(job):
+    with open(job.folder / "sitecustomize.py", "a") as site:
+        site.write("from nearhit.cluster.launch import ranks\n")
+        site.write("ranks._Meeting._seen_running = property(lambda _: set(), lambda *_: None)\n")
+    job.hold("stuck once")
+    job.signal(signal.SIGKILL, job.tasks[:1])
+    said = job.said()
+    assert [task.returncode for task in job.tasks[1:]] == [0, 0], said
+    assert read(job.folder / "v.h5").any()
+
+
 @pytest.mark.parametrize("lost", [0, 1], ids=["with rank 0", "without it"])
 def test_a_job_that_fails_resumes_on_other_machines(job, volume, lost):
     job.hold("until released")

@@ -130,13 +130,18 @@ class _Meeting:
         self._ranks, self._timeout, self._stop = ranks, timeout, stop
         self._group = group.encode()
         self._nonce = self._group + os.urandom(16)
-        self.jobs: set[str] = set()
-        """Those that this rank has seen running."""
+        self._seen_running: set[str] = set()
+        self._first_cursor = 0  # of the roster, before any job could begin
         self._is_orphan = self._all_have_come = False
 
     @property
     def _registry(self) -> Registry:
         return self._cluster.registry
+
+    @property
+    def jobs(self) -> set[str]:
+        """Those that have run. A short one may begin and end between two looks at the roster."""
+        return self._seen_running or self._cluster.roster.jobs_changed(self._first_cursor)
 
     def convene(self, cluster: Cluster) -> list[_Answer]:
         self._cluster = cluster
@@ -179,6 +184,8 @@ class _Meeting:
 
         answers = self._wait(plan_if_readable, "rank 0")
         self._all_have_come = True
+        self._cluster.roster.refresh()
+        self._first_cursor = self._cluster.roster.copy().cursor
         return self._cluster, answers
 
     def choose_network(self, answers: list[_Answer], interface: str | None) -> str:
@@ -237,7 +244,7 @@ class _Meeting:
                 if not self._stop.received or beat != (beat := self._registry.peek("ranks/beat")):
                     heard_at = awake()
             view = self._cluster.roster.view
-            self.jobs |= view.jobs
+            self._seen_running |= view.jobs
             ahead = sum(view.members[name].up for name in lower)
             if self._stop.received and awake() - heard_at >= max(_SILENT * ahead, _MISSED):
                 return False

@@ -127,6 +127,10 @@ class Roster:
             rows = {row: value for row, (cursor, value) in self._rows.items() if cursor > since}
             return Copy(self._cursor, rows)
 
+    def jobs_changed(self, since: int) -> set[str]:
+        """Those that were seen to begin or end after the cursor `since`."""
+        return {row.removeprefix("job/") for row in self.copy(since).rows if row.startswith("job/")}
+
     def adopt(self, copy: Copy) -> None:
         """Before the first `refresh`."""
         with self._lock:
