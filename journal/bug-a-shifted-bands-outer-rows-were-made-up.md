@@ -30,6 +30,7 @@ An earlier release's job is held against a new reading under the shifts that it 
 
 Interpolating shifts before the spare rows were dropped failed too. An independent retest, run by a model, found that an opaque holder two rows away rang into the band, whose end slices went from 8 to 30% off.
 The same retest found that a batch didn't compare the rows beside an aligned band. And checking gaps where the shifts put them stopped 5 of its 41 sound bands. All three are mended, with tests.
+Checking only the unshifted rows then let a gap pass that every view had moved into, and a further retest by a model found four slices 37 to 70% off. The check now follows the median shift.
 
 **Cost.** Stripe removal holds the spare rows in memory, and `plan` counts them. `--align` reads up to half as many rows again for a band.
 

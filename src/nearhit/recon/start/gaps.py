@@ -59,8 +59,8 @@ class Gaps:
         self.mask = self.lines | self._filled
 
     def in_band(self) -> "Gaps":
-        """Those of the chosen rows. Other views make up for one that a shift brings in."""
-        return Gaps(self._missing[self._band(0)])
+        """Those of the chosen rows, where most views put them. These make up for the other views."""
+        return Gaps(self._missing[self._band(round(np.median(self._downs or 0)))])
 
     def _band(self, move: int) -> slice:
         """The rows that show the chosen ones, once their image has moved so far."""
