@@ -388,6 +388,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-settling-beam-passed-for-a-lean](bug-a-settling-beam-passed-for-a-lean.md) | An arc whose brightness runs from one extreme to another asks for the beam, and a full turn fits a lean beside a straight drift |  |
 | [bug-a-shifted-band-of-a-large-scan-did-not-resume](bug-a-shifted-band-of-a-large-scan-did-not-resume.md) | A large scan is compared over the same rows that the nodes read |  |
 | [bug-a-shifted-bands-outer-rows-were-made-up](bug-a-shifted-bands-outer-rows-were-made-up.md) | A band keeps the rows beside it until its stripes, gaps and shifts have been dealt with |  |
+| [bug-a-short-job-was-taken-for-one-that-never-began](bug-a-short-job-was-taken-for-one-that-never-began.md) | Ranks also count a job that began and ended between two looks at the roster |  |
 | [bug-a-silent-link-to-the-command-or-etcd-hung-the-job](bug-a-silent-link-to-the-command-or-etcd-hung-the-job.md) | One silent link to the command or to etcd hung a job, and a wait that the leader didn't share blocked the queue |  |
 | [bug-a-silent-mirror-hid-results](bug-a-silent-mirror-hid-results.md) | After a long network cut, a client's copy of a hot scope hid new results for good |  |
 | [bug-a-slight-decay-spoilt-a-faint-sample](bug-a-slight-decay-spoilt-a-faint-sample.md) | A change of the beam is weighed against what the sample absorbs |  |
@@ -653,6 +654,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-small-solves-favoured-steeper-tilts](bug-small-solves-favoured-steeper-tilts.md) | The second look stopped sound scans, and named a tilt that was 1 to 4° too steep |  |
 | [bug-solve-copied-its-frames](bug-solve-copied-its-frames.md) | `solve` converts frames as it reads them, and rounds shifts as a job does |  |
 | [bug-some-faults-of-0-4-0-passed-the-upgrade](bug-some-faults-of-0-4-0-passed-the-upgrade.md) | `recon` and `jobs collect` share one review of an earlier release's job, with two more known faults |  |
+| [bug-sound-scans-are-stopped-for-their-axis-or-slices](bug-sound-scans-are-stopped-for-their-axis-or-slices.md) | Small solves would free a few lattices and plain shapes, but let rolls and thin slabs through |  |
 | [bug-sound-tiffs-refused](bug-sound-tiffs-refused.md) | Sound TIFF scans were refused |  |
 | [bug-spare-slices-gave-a-steady-beam-false-gains](bug-spare-slices-gave-a-steady-beam-false-gains.md) | The beam's fit lets layers change freely, since tying them together feigned gains whenever the slab was thicker than the plate |  |
 | [bug-spread-noise-passed-for-little-noise](bug-spread-noise-passed-for-little-noise.md) | Behind a scintillator, a noisy scan passed for a clean one, and a faint feature changed by 14% | Its cap, by [one-rule](one-rule.md) |

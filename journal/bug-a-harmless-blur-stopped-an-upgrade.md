@@ -14,3 +14,6 @@ summary: An earlier release's job with a detector blur stops only if the ends th
   Of twelve real jobs, the same five resume.
 - **Limit:** Noise differs between the ends too. At 300 photons a pixel it moves the volume by 0.8 to 0.9%, and the job stops. Without its scan, `jobs collect` still doubts any such job.
 - **Test:** `tests/recon/test_earlier_solves.py`.
+
+**Open.** An independent retest, run by a model, resumed 0.4.0's job of the measured tooth with `--detector-blur 1`. Its two rows pass both limits, and it ended 2.5% from a new job's volume.
+No cure was tried. `test_a_blur_joined_the_measured_tooths_rows` is an expected failure.

@@ -35,3 +35,6 @@ Checking only the unshifted rows then let a gap pass that every view had moved i
 **Cost.** Stripe removal holds the spare rows in memory, and `plan` counts them. `--align` reads up to half as many rows again for a band.
 
 **Test.** `test_a_band_that_bobs_gives_the_whole_frames_slices` and its neighbours in `tests/recon/test_options_together.py`.
+
+**Open.** A gap that reaches the outer edge of the spare rows is taken for the detector's edge, so the check never sees it. With a shift of six rows in every view, the same retest found six end slices 43 to 120% off.
+No cure was tried. A case of `test_one_that_they_bring_into_every_view_stops_the_run` is an expected failure.

@@ -25,3 +25,6 @@ so each pack grows by 4 KiB. A pack is refused for its first page only if that p
 **Cost.** Each commit reads 8 bytes a voxel in the background, beside the 14 to 28 that the save writes.
 
 **Test.** `tests/state/test_rot.py`.
+
+**Open.** An independent retest, run by a model, found that garbage in a pack's format number alone has that copy refused. It can't be told from a later format, which must be refused.
+`test_nor_does_garbage_in_its_format_number_alone` is an expected failure.

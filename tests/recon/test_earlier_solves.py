@@ -220,6 +220,13 @@ def test_a_blur_joined_a_thin_pin_to_the_air_above_its_sample(tmp_path):
         resume(write_exchange(tmp_path / "s.h5", made), **given)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="its two rows look alike")
+def test_a_blur_joined_the_measured_tooths_rows(outside_data, tmp_path):
+    given = {"change": without_a_rim, "lamino_angle": 0, "rotation_axis": 295.6, "detector_blur": 1}
+    with pytest.raises(NearhitError, match=r"joins the top.*--restart"):
+        resume(outside_data / "tooth.h5", out=str(tmp_path / "v.h5"), **given)
+
+
 @pytest.mark.parametrize("tilt", [0.0, 3.0])
 def test_a_blur_that_joined_the_slabs_ends_is_harmless_in_air(tmp_path, tilt):
     fields = {"phantom": "particles", "tilt": tilt, "height": 40, "detector_blur": 1.0}

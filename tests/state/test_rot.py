@@ -124,6 +124,17 @@ def test_rot_in_a_packs_first_page_loses_nothing(saved, offset):
     rig.resume(repair=False)
 
 
+@pytest.mark.xfail(strict=True, raises=StateLost, reason="it looks like a later format")
+def test_nor_does_garbage_in_its_format_number_alone(saved):
+    rig, _, data, _ = saved
+    rotten, lost = rig.holders(data[0].pack)
+    with open(rig.store(rotten).folder / data[0].pack, "r+b") as file:
+        file.seek(12)
+        file.write(b"junk")
+    rig.wipe(lost)
+    rig.resume(repair=False)
+
+
 def test_a_pack_of_a_later_format_is_refused(saved):
     rig, _, data, _ = saved
     store = rig.store(rig.holders(data[0].pack)[0])
