@@ -59,7 +59,7 @@ class Gaps:
         self.mask = self.lines | self._filled
 
     def in_band(self) -> "Gaps":
-        """Those of the chosen rows, where most views put them. These make up for the other views."""
+        """Those of the chosen rows, where most views put them. These make up for the rest."""
         return Gaps(self._missing[self._band(round(np.median(self._downs or 0)))])
 
     def _band(self, move: int) -> slice:
