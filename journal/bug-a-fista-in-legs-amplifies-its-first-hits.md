@@ -28,7 +28,7 @@ That only got a warning. These are 24 such solves, announced as 50 or 80 iterati
 | The same for an exact solve with one last bit changed in one result | 0 | 0 | 0 | 24 |
 
 So closing now raises if results were inexact, the path went smoothly through the announced end, and over 50 iterations followed. All of 48 fresh solves that went on got that error, with and without stepping aside. None of 96 second solves on one client did.
-A retest by a model got it falsely where the client went on with another operator, so only iterations up to the operator's own last call count.
+A retest by a model got it falsely where the client went on with another operator, so only iterations in which the operator is called count. Counting up to its last call failed a second retest, which took a last residual after the other stage.
 A second solve that starts from the first one's answer can get the error for a restart, as before.
 If the cache had stepped aside at the end, it has not seen the path there, and raises nothing.
 

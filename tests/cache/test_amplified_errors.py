@@ -116,6 +116,7 @@ def test_nor_are_the_iterations_of_a_later_stage(split):
         fista(lambda x: (apply(x), cache.next_iteration())[0], blur(grains(0, 1)), 41)
         for _ in range(60):
             cache.next_iteration()
+        apply(blur(grains(0, 1)))  # as for a last residual
         assert cache.stats()["hits_local"]
 
 

@@ -220,8 +220,8 @@ class DeclarationCheck:
         scale the results far down, and their errors with them."""
         self.rounded = False
         """Whether a miss may have travelled with the coarse rounding that FISTA bears."""
-        self.called_until = 0
-        """The iterations up to the operator's last call. Its client may have marked more."""
+        self.called_in = 0
+        """The iterations in which the operator was called. Its client may have marked more."""
         self._iterations = iterations
         self._reused = self._searched = self._called_again = False
         self._went_on = self._began_anew = False  # at the announced end
@@ -318,9 +318,9 @@ class DeclarationCheck:
             self._went_on
             and not self._began_anew
             and done
-            and self.called_until > self._iterations + HORIZON
+            and self.called_in > self._iterations + HORIZON
         ):
-            return f"went on for {self.called_until} iterations in place of {self._iterations}"
+            return f"went on for {self.called_in} iterations in place of {self._iterations}"
         return None
 
     def _shown(self, by: Callable[[SolverPath], bool]) -> bool:

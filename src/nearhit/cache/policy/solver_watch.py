@@ -64,10 +64,10 @@ class SolverWatch:
             return np.array((0.0, 0.0) if last is None or not self.check else moments(keys - last))
 
     def count_call(self) -> None:
+        if self.check and not self._calls:
+            self.check.called_in += 1
         self._calls += 1
         self._awaited -= 1
-        if self.check:
-            self.check.called_until = self._iterations + 1
 
     def count_approximate(self) -> None:
         """The latest answer was not exact, and passed the gates for FISTA."""

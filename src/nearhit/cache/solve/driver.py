@@ -82,7 +82,6 @@ class Driver:
         )
         self._touching = 0.0, 0.0  # the arena's seconds that have been counted
         self._sees_repeats = False  # of an input within one iteration
-        self._called_until = 0  # the marked iterations up to the last with a call
         self._warnings: set[str] = set()
         if self._declared.why_exact != PASSED_UP:
             self.pass_up()
@@ -248,10 +247,7 @@ class Driver:
     def next_iteration(self) -> None:
         with self._lock:
             self._charge_arena()
-            was_called = bool(self.admission.calls)
             self.admission.next_iteration()
-            if was_called:
-                self._called_until = self.admission.iteration
             self._handover.next_iteration()
             self.admission.moving = self._handover.active
 
@@ -264,7 +260,7 @@ class Driver:
             done = admission.iteration + bool(admission.calls)
             if announced := len(self._context.iterations or ()):
                 counted |= done == announced + 1  # all of them, and a call after the loop
-            check.called_until = done if admission.calls else self._called_until
+            check.called_in = min(done, admission.round + bool(admission.calls))
             check.finish(self._declared.name, done if counted else None, admission.told)
 
     def report(self) -> dict[str, Any]:
