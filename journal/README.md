@@ -389,6 +389,7 @@ and names are those of the day. [The manual](../docs/architecture.md) describes 
 | [bug-a-shifted-band-of-a-large-scan-did-not-resume](bug-a-shifted-band-of-a-large-scan-did-not-resume.md) | A large scan is compared over the same rows that the nodes read |  |
 | [bug-a-shifted-bands-outer-rows-were-made-up](bug-a-shifted-bands-outer-rows-were-made-up.md) | A band keeps the rows beside it until its stripes, gaps and shifts have been dealt with |  |
 | [bug-a-short-job-was-taken-for-one-that-never-began](bug-a-short-job-was-taken-for-one-that-never-began.md) | Ranks also count a job that began and ended between two looks at the roster |  |
+| [bug-a-signalled-collect-kept-its-output](bug-a-signalled-collect-kept-its-output.md) | A collect that fails as a signal comes may not give the job its own output back |  |
 | [bug-a-silent-link-to-the-command-or-etcd-hung-the-job](bug-a-silent-link-to-the-command-or-etcd-hung-the-job.md) | One silent link to the command or to etcd hung a job, and a wait that the leader didn't share blocked the queue |  |
 | [bug-a-silent-mirror-hid-results](bug-a-silent-mirror-hid-results.md) | After a long network cut, a client's copy of a hot scope hid new results for good |  |
 | [bug-a-slight-decay-spoilt-a-faint-sample](bug-a-slight-decay-spoilt-a-faint-sample.md) | A change of the beam is weighed against what the sample absorbs |  |
