@@ -13,4 +13,4 @@ summary: A collect that fails as a signal comes may not give the job its own out
 
 **Fix.** None was tried.
 
-**Test.** That test, which usually passes, and has no mark.
+**Test.** That test, which usually passes, so its mark as an expected failure is not strict.
