@@ -28,13 +28,17 @@ def indexed(folder):
     return {ROOT / folder / link for link in re.findall(r"^\| \[[^]]+\]\(([^)]+)\)", text, re.M)}
 
 
-def test_every_journal_entry_is_in_the_index():
-    assert indexed("journal") == set(files("journal", ".md")) - {ROOT / "journal/README.md"}
+def test_every_journal_entry_is_in_an_index():
+    listed = indexed("journal")
+    for index in [page for page in listed if page.name == "README.md"]:
+        listed |= indexed(index.parent)
+    assert listed == set(files("journal", ".md")) - {ROOT / "journal/README.md"}
 
 
-def test_the_journals_index_is_current():
-    command = [sys.executable, ROOT / "scripts/index-journal", "--print"]
-    assert (ROOT / "journal/README.md").read_text() == subprocess.check_output(command, text=True)
+def test_the_journals_indexes_are_current():
+    command = [sys.executable, ROOT / "scripts/index-journal", "--check"]
+    checked = subprocess.run(command, capture_output=True, text=True)
+    assert checked.returncode == 0, checked.stderr
 
 
 def test_every_experiment_or_its_folder_is_in_the_index():
@@ -65,6 +69,6 @@ def test_named_journal_entries_exist():
         name
         for folder in FOLDERS
         for path in files(folder, ".md", ".py", ".c", ".h")
-        for name in re.findall(r"journal/[\w-]+\.md", path.read_text())
+        for name in re.findall(r"journal/[\w/-]+\.md", path.read_text())
     }
     assert named and not [name for name in named if not (ROOT / name).exists()]

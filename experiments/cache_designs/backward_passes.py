@@ -3,7 +3,8 @@
     python -m experiments.cache_designs.backward_passes
 
 The caller has just written the input's end, and will read the result's start first, so both might
-be in the core's own cache. Both directions go in the same blocks. See journal/a-hits-roofline.md.
+be in the core's own cache. Both directions go in the same blocks.
+See journal/decisions/own-solver/a-hits-roofline.md.
 """
 
 import time

@@ -3,7 +3,7 @@
     python -m experiments.cache_designs.bent_slow_chunks TIMES --beside --quick
 
 It runs `benchmarks.reuse.families` with every limit on straightness so many TIMES as wide.
-`journal/cheap-calls.md` has the results.
+`journal/decisions/own-solver/cheap-calls.md` has the results.
 """
 
 import sys

@@ -3,7 +3,7 @@
     python -m experiments.cache_designs.hit_designs [CLIENTS ...]
 
 Prints the median milliseconds of a hit: alone, with the caller then reading the result, and with
-the caller then changing it. See journal/one-pass-for-a-hit.md.
+the caller then changing it. See journal/decisions/own-solver/one-pass-for-a-hit.md.
 """
 
 import mmap

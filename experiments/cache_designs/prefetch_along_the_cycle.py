@@ -9,7 +9,7 @@ the deadline. A guess decides only what is staged: the lookup itself is checked 
 A lookup that could not wait for its answer is also made here, in case the key is asked for again.
 
 This was `nearhit.cache.remote.prefetch`, and runs at commit 265a63e. It raised hits from 39 to 45%
-and lowered the speed-up from 1.13 to 1.08 (`journal/when-a-fetch-pays.md`).
+and lowered the speed-up from 1.13 to 1.08 (`journal/decisions/cache-sharing/when-a-fetch-pays.md`).
 """
 
 import threading

@@ -2,7 +2,8 @@
 
     python -m experiments.cache_designs.provoked_restarts
 
-It lost to giving exact results near a restart: see journal/solvers-we-know-nothing-about.md.
+It lost to giving exact results near a restart: see
+journal/decisions/reuse/solvers-we-know-nothing-about.md.
 """
 
 import logging

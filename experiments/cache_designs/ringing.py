@@ -3,7 +3,7 @@
     python -m experiments.cache_designs.ringing [--size 256] [--seeds 423 431]
 
 Prints mean hits and each seed's change in a faint feature's contrast, on the streamed route.
-`journal/ringing-at-the-cap.md` has the results.
+`journal/decisions/reuse/ringing-at-the-cap.md` has the results.
 """
 
 import argparse

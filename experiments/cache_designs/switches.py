@@ -2,7 +2,8 @@
 
     python -m benchmarks.cache.replay --ways none wrap wrap=experiments.cache_designs.switches:NAME
 
-They run at commit fcef094. `unshared` won, and is now the product (`journal/cheap-calls.md`).
+They run at commit fcef094. `unshared` won, and is now the product
+(`journal/decisions/own-solver/cheap-calls.md`).
 """
 
 from typing import Any

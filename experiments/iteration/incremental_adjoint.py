@@ -2,7 +2,7 @@
 
     OPENBLAS_NUM_THREADS=1 python experiments/iteration/incremental_adjoint.py [RUN.json]
 
-Times one core on one node's rows. See `journal/deciding-before-data-moves.md`.
+Times one core on one node's rows. See `journal/decisions/iteration/deciding-before-data-moves.md`.
 """
 
 import json

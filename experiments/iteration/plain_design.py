@@ -3,7 +3,8 @@
     python -m experiments.iteration.plain_design SCAN.h5 SLICES NODES [WEIGHTING]
 
 It times the exact solve, this design and the product's, each on a fresh cluster. Set
-NEARHIT_SOCKETS_ONLY=1 for the exchange over sockets. See `journal/deciding-before-data-moves.md`.
+NEARHIT_SOCKETS_ONLY=1 for the exchange over sockets.
+See `journal/decisions/iteration/deciding-before-data-moves.md`.
 
 It runs at commit 6e24116, as `experiments/plain_design.py`, with the repository on PYTHONPATH.
 """

@@ -1,4 +1,6 @@
-"""Ways to get more hits that lost to plain reuse. See journal/why-hits-stop-near-two-thirds.md.
+"""Ways to get more hits that lost to plain reuse.
+
+See journal/decisions/reuse/why-hits-stop-near-two-thirds.md.
 
     python -m experiments.iteration.reuse_schemes
 

@@ -2,7 +2,8 @@
 
     python -m experiments.scans.monitor_against_air
 
-A scan is right if every projection's beam is right to 0.02. See journal/what-files-declare.md.
+A scan is right if every projection's beam is right to 0.02.
+See journal/decisions/reading/what-files-declare.md.
 """
 
 import tempfile

@@ -3,7 +3,7 @@
     python -m experiments.scans.slab_by_least_squares FIRST STOP
 
 For the true slices and for half of them, this prints the share of the signal that only the spare
-layers explain. It lost: see journal/asking-for-the-slab.md.
+layers explain. It lost: see journal/decisions/geometry/asking-for-the-slab.md.
 """
 
 import math

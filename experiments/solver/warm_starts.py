@@ -3,7 +3,8 @@
     python -m experiments.solver.warm_starts FOLDER [SEED [SIZE]]
 
 Each figure is the error against the truth, over that of the 80. The engine gives the gradient
-step, and TV and momentum are done here. journal/starting-from-a-volume.md has the results.
+step, and TV and momentum are done here.
+journal/decisions/solver/starting-from-a-volume.md has the results.
 """
 
 import sys

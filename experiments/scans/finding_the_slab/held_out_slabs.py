@@ -2,7 +2,8 @@
 
     python -m experiments.held_out_slabs SEED...
 
-See "Too few slices of a faint sample" in journal/settling-the-geometry.md. This version leaves the
+See "Too few slices of a faint sample" in
+journal/decisions/geometry/settling-the-geometry.md. This version leaves the
 mean view out.
 """
 

@@ -1,7 +1,8 @@
 """The threads and the working memory that a process's projectors share between calls.
 
 First touching a page costs more than using it, and each thread has scratch of several planes
-(journal/projector.md). Both are given back when the last projector that used them is dropped.
+(journal/decisions/solver/projector.md). Both are given back when the last projector that used them
+is dropped.
 """
 
 import os
@@ -19,7 +20,7 @@ from nearhit.parallel import PhasedPool
 class Workers:
     """A thread on each core, and one array to work in. Thread-safe.
 
-    Left free, the threads may all be woken on a few cores (journal/projector.md).
+    Left free, the threads may all be woken on a few cores (journal/decisions/solver/projector.md).
     """
 
     def __init__(self) -> None:

@@ -11,7 +11,10 @@ if TYPE_CHECKING:
 
 _TILT = 30.0
 _SIZES = {896: (16, 14), 768: (8, 10), 640: (4, 6), 512: (1, 3), 320: (1, 0)}
-"""Each size, with the cores and the GiB that a machine must have. See `journal/demo.md`."""
+"""Each size, with the cores and the GiB that a machine must have.
+
+See `journal/decisions/job/demo.md`.
+"""
 _RUNS: dict[str, dict[str, Any]] = {
     "fbp": {"reconstruction_type": "fbp"},  # first, so that both solves find the files in memory
     "exact": {"no_cache": True},

@@ -1,7 +1,8 @@
 """How much error a scan can bear: the allowance for hits and for rounding.
 
 No view shows whether a sample has faint features in a plain or light part, so every scan is taken
-to have them. What the survey finds can only lower that limit. See `journal/one-low-limit.md`.
+to have them. What the survey finds can only lower that limit.
+See `journal/decisions/reuse/one-low-limit.md`.
 """
 
 import math
@@ -31,7 +32,7 @@ _SLIGHT_TILT, _WEAK_TV, _IF_UNDAMPED = math.radians(10), 0.3, 0.3
 that share of the detail."""
 _LIGHT_PARTS, _IN_LIGHT_PARTS = (0.005, 0.04), (0.3, 1.0)
 """A part's shade over the bulk's, and the share of the detail for it. The bulk's errors spread into
-it: see `journal/bug-a-light-part-beside-a-dense-one.md`."""
+it: see `journal/bugs/reuse/a-light-part-beside-a-dense-one.md`."""
 _LIGHTEST_BODY, _IN_A_HIDDEN_BODY = 3e-5, 0.15
 """A body around markers is taken to be there, unless it must be under that share of the densest
 shade; and the share of the detail for it."""

@@ -26,7 +26,7 @@ def uses_cache(problem: Problem, survey: Survey, given: float | None, over_socke
 def has_strong_tv(problem: Problem) -> bool:
     """It flattens faint features, and enlarges every error, down to that of a last bit.
 
-    See `journal/bug-strong-tv-moves-faint-features.md`.
+    See `journal/bugs/reuse/strong-tv-moves-faint-features.md`.
     """
     return max(problem.tv_weights) > DEFAULT_TV_WEIGHT
 

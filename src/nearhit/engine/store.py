@@ -48,7 +48,8 @@ class BandStore:
     def bands(self, rows: int) -> list[slice]:
         """The bands of so many rows. If there are several, the last has two rows.
 
-        In memory, bands cost more than their overlap gains. See journal/bands.md.
+        In memory, bands cost more than their overlap gains.
+        See journal/decisions/iteration/bands.md.
         """
         if not self.is_on_disk or rows <= 2:
             return [slice(0, rows)]

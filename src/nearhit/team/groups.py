@@ -1,4 +1,6 @@
-"""The groups in which a large team exchanges its planes. See journal/two-level-exchange.md.
+"""The groups in which a large team exchanges its planes.
+
+See journal/decisions/cluster/two-level-exchange.md.
 
 A group is a range of ranks, so it holds a range of rows. In each group one node is the *relay* for
 an owner: it collects the group's rows for that owner, and hands out the owner's answers. With about

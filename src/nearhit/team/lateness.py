@@ -1,4 +1,6 @@
-"""For how long each node has held this one up. See journal/bug-a-healthy-node-was-dropped.md.
+"""For how long each node has held this one up.
+
+See journal/bugs/cluster/a-healthy-node-was-dropped.md.
 
 Trips overlap, and work queues at whichever node is slowest, by however little. So that node's
 messages come long after the others', and yet it costs the team next to nothing. A node is therefore

@@ -1,4 +1,6 @@
-"""For how long each node's link has kept messages on their way. See journal/slow-machines.md.
+"""For how long each node's link has kept messages on their way.
+
+See journal/decisions/iteration/slow-machines.md.
 
 Relays pass a slow link's lateness on to other nodes. But only its own connections are slow.
 """

@@ -114,7 +114,7 @@ class Connection:
 
         It still takes what the link has to spare. Where round trips exceed a millisecond or so
         that would take a larger window than we may ask for, and nothing changes.
-        See journal/less-to-redo.md.
+        See journal/decisions/saving/less-to-redo.md.
         """
         with suppress(OSError, struct.error):  # it is closed, or the kernel is older than 4.6
             info = self.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _ROUND_TRIP.size)

@@ -21,7 +21,7 @@ _WIDTHS, _EXTRA_BITS = (8, 10, 12, 16), 2
 def halo_bits(plane_bits: int) -> int:
     """A halo's errors all fall on two rows. With only the planes' bits they show as a seam.
 
-    See journal/on-many-machines.md.
+    See journal/decisions/iteration/on-many-machines.md.
     """
     enough = (bits for bits in _WIDTHS if bits >= plane_bits + _EXTRA_BITS)
     return next(enough, WHOLE)

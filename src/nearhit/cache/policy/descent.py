@@ -3,7 +3,7 @@
 Many a FISTA halves its step or restarts when one of them does, and until then makes the calls of a
 plain one. So each error stays under the progress of one iteration. In iteration `t`, a step `s`
 lowers the objective by about `norm × s² / t` or more, where `norm` is the operator's.
-`journal/bug-a-halved-step-coasted-in-silence.md` has the measurements.
+`journal/bugs/own-solver/a-halved-step-coasted-in-silence.md` has the measurements.
 """
 
 import math

@@ -42,7 +42,7 @@ class Fit(NamedTuple):
 class Gates:
     """The constants of the rule. The defaults suit a FISTA whose regulariser removes errors.
 
-    `journal/closed-loop.md` says how they were measured.
+    `journal/decisions/reuse/closed-loop.md` says how they were measured.
     """
 
     depth: int = 2  # entries in a blend

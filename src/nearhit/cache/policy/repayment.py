@@ -5,7 +5,7 @@ The miss that follows a hit reveals much of what that hit's blend left out of it
 blend is fitted to its own key plus part of that residual.
 
 Only a blend with the correction of `energy` may do so, or the strongest directions ring.
-`journal/bug-a-light-part-drifts-in-scans-of-few-views.md` has the measurements.
+`journal/bugs/reuse/a-light-part-drifts-in-scans-of-few-views.md` has the measurements.
 """
 
 import numpy as np

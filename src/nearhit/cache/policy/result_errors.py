@@ -6,7 +6,7 @@ FISTA may have no regulariser, and then its momentum keeps every error in a resu
 
 Hits that alternate with misses are stable. Two in a row make FISTA's strongest directions ring, and
 the ringing spreads from bright parts into dim ones.
-`journal/bug-errors-were-capped-by-the-bright-parts.md` has the measurements.
+`journal/bugs/own-solver/errors-were-capped-by-the-bright-parts.md` has the measurements.
 """
 
 import math

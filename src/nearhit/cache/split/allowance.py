@@ -5,7 +5,8 @@ errors shrink as it settles. A share of the faintest detail that matters keeps t
 that, however long a dense part makes the steps. The norm of the input plays no part.
 
 Errors are norms over one location, in the units of its input: the operator's norm counts as 1.
-`journal/one-rule.md` and `journal/one-low-limit.md` say how the constants were measured.
+`journal/decisions/reuse/one-rule.md` and
+`journal/decisions/reuse/one-low-limit.md` say how the constants were measured.
 """
 
 import math

@@ -1,7 +1,8 @@
 """How much fine structure each depth holds, and where it begins and ends.
 
 This only advises: a plain layer has no structure, so no scan of a wide sample shows it.
-`benchmarks/slab_hints.py` measures the limits below (journal/suggesting-the-slab.md).
+`benchmarks/slab_hints.py` measures the limits below
+(journal/decisions/geometry/suggesting-the-slab.md).
 """
 
 import math

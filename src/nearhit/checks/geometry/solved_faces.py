@@ -1,4 +1,7 @@
-"""A sample's faces in a roughly solved volume. journal/suggesting-the-slab.md has the limits."""
+"""A sample's faces in a roughly solved volume.
+
+journal/decisions/geometry/suggesting-the-slab.md has the limits.
+"""
 
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view

@@ -1,7 +1,8 @@
 """Getting a large roster's changes from an agent, so that etcd needn't send them to every node.
 
 Agents form a tree in the order of their names, and each asks only those before it. Other processes
-ask an agent on their own machine if they know one. See journal/a-registry-for-a-thousand.md.
+ask an agent on their own machine if they know one.
+See journal/decisions/cluster/a-registry-for-a-thousand.md.
 """
 
 import random

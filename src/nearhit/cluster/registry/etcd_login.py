@@ -1,4 +1,4 @@
-"""One client's token for etcd. See journal/bug-a-stall-started-a-storm-of-logins.md.
+"""One client's token for etcd. See journal/bugs/cluster/a-stall-started-a-storm-of-logins.md.
 
 A login costs etcd about 80 ms of a core, even if its client has stopped waiting. So a token is kept
 until it is known to be bad, and a login that is under way is waited for and not made again.

@@ -3,7 +3,7 @@
 A beam that differs from the flats', a plate that leans and a window that turns all add one number
 to a whole view, and all harm the volume, so they need not be told apart. Tilted views overlap
 around the axis. A coarse volume that is fitted with a free offset for each view therefore shows
-the mean that each view would have had. See journal/fitting-the-beam.md.
+the mean that each view would have had. See journal/decisions/reading/fitting-the-beam.md.
 """
 
 import math

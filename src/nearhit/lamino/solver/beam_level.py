@@ -2,7 +2,7 @@
 
 Under a changing beam it is the offset beside the flats. A plate that leans adds a cosine of the
 angle, and is as thick as that cosine's middle says. Where the offsets may be either and the two
-densities differ, only the user knows. See journal/bug-a-lean-read-as-a-changing-beam.md.
+densities differ, only the user knows. See journal/bugs/screening/a-lean-read-as-a-changing-beam.md.
 """
 
 import math

@@ -1,6 +1,6 @@
 """The two small solves that give a region of a volume: a coarse one of it all, then a fine one.
 
-journal/solving-a-region.md has the measurements behind these sizes.
+journal/decisions/solver/solving-a-region.md has the measurements behind these sizes.
 """
 
 import math

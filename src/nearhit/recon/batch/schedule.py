@@ -1,7 +1,8 @@
 """Handing a batch's scans to lanes, and giving each job its turn.
 
 A small job leaves most of a large machine idle while it starts, reads and writes. So the next
-scans are screened and their nodes started meanwhile, and small jobs overlap. See journal/batch.md.
+scans are screened and their nodes started meanwhile, and small jobs overlap.
+See journal/decisions/job/batch.md.
 """
 
 import os

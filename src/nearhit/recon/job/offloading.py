@@ -33,7 +33,10 @@ _THICK_BAND = 8
 _RIMS = 0.1
 """What TV copies of such a band, since its tiles overlap."""
 _MOST_POSTPONED = 2
-"""A third replay costs more time than its bytes save. See journal/band-pipeline.md."""
+"""A third replay costs more time than its bytes save.
+
+See journal/decisions/offloading/band-pipeline.md.
+"""
 _LONG_TRANSFER, _SHORT_TRANSFER = 96 << 10, 16 << 10
 """A plane's part of a block: of held inputs, and of a stack, whose planes move in groups."""
 _CHECKSUM_BYTES = 8  # in memory, for each such part

@@ -2,7 +2,7 @@
 
 Each value's bits are taken as an integer, less the one before it in its line. The small differences
 are split into planes of their first, second, ... bytes, and Zstandard codes each plane.
-journal/the-commands-link.md compares other ways.
+journal/decisions/job/the-commands-link.md compares other ways.
 """
 
 from collections.abc import Sequence

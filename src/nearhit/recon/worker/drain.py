@@ -1,7 +1,8 @@
 """How long a node that has been told to stop stays for its jobs. Its agent runs this.
 
 Its row says that it is draining. So each job's leader saves and goes on without it, and the guards
-of the saves move its copies. The node only waits for that. See journal/nodes-that-come-and-go.md.
+of the saves move its copies. The node only waits for that.
+See journal/decisions/failures/nodes-that-come-and-go.md.
 """
 
 import logging

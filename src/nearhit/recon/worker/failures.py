@@ -1,4 +1,4 @@
-"""What a job remembers of its failures. See journal/failures-that-repeat.md.
+"""What a job remembers of its failures. See journal/decisions/failures/failures-that-repeat.md.
 
 Dates are seconds on the wall clock of whichever worker proposed a team, since the record outlives
 every process. They only time decisions, so clocks that differ cost time and nothing else.

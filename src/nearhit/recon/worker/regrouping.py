@@ -1,4 +1,6 @@
-"""When a working team stops at a save to change its nodes. See journal/nodes-that-come-and-go.md.
+"""When a working team stops at a save to change its nodes.
+
+See journal/decisions/failures/nodes-that-come-and-go.md.
 
 It only decides, and reads no clock.
 """

@@ -1,4 +1,7 @@
-"""When a job saves if the user has not said how often. See journal/less-to-redo.md."""
+"""When a job saves if the user has not said how often.
+
+See journal/decisions/saving/less-to-redo.md.
+"""
 
 import math
 from collections import deque

@@ -1,4 +1,6 @@
-"""Deciding when to leave a slow node behind. It reads no clock. See journal/slow-machines.md.
+"""Deciding when to leave a slow node behind. It reads no clock.
+
+See journal/decisions/iteration/slow-machines.md.
 
 Every iteration waits for the last node's rows, and going on without a node costs a save and a cold
 start. So a node is dropped only once it has cost a good part of that, and is set to cost more.

@@ -3,7 +3,7 @@
 The disks form a ring, in order of rack, host and name, so disks that are likely to fail together
 are neighbours. A pack's copies are spaced evenly round that ring, starting at the node that made
 it. A disk so shares packs with few others, and few sets of losses take every copy of anything.
-See journal/copies-across-failure-domains.md.
+See journal/decisions/saving/copies-across-failure-domains.md.
 """
 
 from collections import Counter

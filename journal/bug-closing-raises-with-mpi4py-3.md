@@ -1,14 +1,0 @@
----
-topic: Bugs
-summary: With mpi4py 3.1, closing a cache that had a split operator raised `AttributeError`.
----
-
-# With mpi4py 3.1, closing a cache that had a split operator raised `AttributeError`.
-
-The independent test of clients, run by a model, found it with Debian 12's package.
-
-`Comm.free` is new in version 4. `Free` is in both.
-
-Test: `tests/cache/test_old_mpi4py.py`.
-
-**Cost.** Not timed by itself. The changelog gives what this release's fixes cost together.

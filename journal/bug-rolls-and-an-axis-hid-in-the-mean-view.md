@@ -1,32 +1,0 @@
----
-topic: Bugs
-summary: The roll is also sought in views that keep their mean, which can refute a half turn's false axis too
----
-
-# Rolls were missed, and `auto` took an axis 10 columns off
-
-- **Found by:** our own measurements. An independent review, run by a model, counted them as wrong answers. Partly mended.
-- **How it showed:** Of 280 scans with a roll of 0.8° to 3°, 74 got a wrong roll or axis. A foil that is edge-on at an untilted half turn's ends moved the axis by 10 columns.
-- **Cause:** Views are compared without their mean, which holds the detector's flaws. But it holds a round outline too, and over an arc it leaves a ghost in every view.
-- **Fix:** Once the axis is known, the roll is sought again in whole views. It must gain more than noise, more than it gains about wrong axes, and not harm what moves.
-  A half turn's ends don't show an axis that they contradict with their mean left in; the centre of mass then decides, or the run asks.
-
-| Other seeds than the rule was chosen on | Before | Now |
-|---|---|---|
-| 50 rolled plain shapes: a wrong roll or axis | 19 | 6 |
-| 150 rolled textured, opaque or moving samples: the same | 31 | 31 |
-| 450 upright scans, 200 of them with slanting stripes that stand still: a false roll | 2 | 2 |
-| 685 upright arcs, mostly with an opaque part: asked about a false roll | 5 | 6 |
-| The same: an axis 10 columns off; 0.7 to 1.5 off | 2; 4 | 0; 4 |
-
-**What failed**
-
-- The held-out misfit of small solves under four rolls. On 52 missed rolls its median error was 0.72°, against 0.24° in whole views.
-- An error from leaving out bands of frequencies. The agreement is jagged, so false rolls of 2° lay ten such errors from zero.
-- The first limit asked about a false roll in 15 of those arcs. The gain must now be half as large again over an arc, and rods and drifting plates are left as they were. Those three changes were made on the seeds above.
-- Waiving the veto where an arc already had a roll. An independent retest by a model found that still stripes then turned a right 1.5° into 0.82°.
-- A mere veto on a full turn. In the same retest, nearly upright stripes gave 2 of 170 scans a false roll in silence. What moves must now gain there too. The table is from before these two changes.
-
-**Still open.** A ball, 25 photons, a tilted axis near the edge, or an untilted arc of under 180° can hide a roll. A dense base or pin can pull an arc's axis by 1.5 columns.
-
-**Cost.** About ten more comparisons. **Tests.** The last in `tests/lamino/test_axis_and_roll.py`, and `test_auto_accepts_no_false_axis` in `tests/recon/test_arcs.py`.

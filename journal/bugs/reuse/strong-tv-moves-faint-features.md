@@ -1,0 +1,38 @@
+---
+summary: Under TV weights over 1, a cached solve changed faint features by up to 35%, so such jobs are solved exactly
+status: fixed
+release: 0.5.0
+---
+
+# Strong TV moves faint features
+
+- **Found by:** an independent test of [the one low limit](../../decisions/reuse/one-low-limit.md), which a model ran.
+- **How it showed:** At `--tv-weight 10`, 200 photons and 160 iterations, 1 to 3 of 100 features of 300 millionths changed by over 10%, in each of six scans. The worst changed by 35%, against 4.2% at weight 1.
+
+**Causes.** There are two, and TV flattens the features against which both are judged.
+
+1. The 16 bits of TV's dual turn any difference into a noise that grows with the weight. In a NumPy copy of the solver, a last bit of the data term moved means of 3³ voxels by 7, 32 and 110 millionths
+   at weights 1, 3 and 10. With a dual of floats it moved them by under 0.4 at each.
+2. The errors of hits grow too, and from a far lower weight than we had guessed.
+
+The worst change of contrast, for features of 300 millionths beside beads, at 6° and 128 pixels. Each cell has 5 to 20 scans, of 25 to a million photons:
+
+| Weight | The usual limit | The limit over the weight | Over its square | No hits, finest rounding |
+|---|---|---|---|---|
+| 1 | 5.5% | | | 2.3% |
+| 1.3 | | 17% | 21% | |
+| 2 | 17% | 22% | 9.7% | 8.6% |
+| 3 | 17% | 13% | 3.9%, with under 3% of hits | 7.2% |
+
+**Fix.** A new job with any weight over 1 is solved exactly, under any tolerance, and says so (`engine/payoff.py`). So is `solve`.
+At weights of up to 1, the worst change among about 100 scans with features of over 50 millionths was 6.6%.
+
+**What failed.**
+
+- A lower limit, as in the table: it is safe only once the hits are gone, and it does nothing for the first cause.
+- Solving exactly only where the weight times the noise is over 5% of the peak. Scans under that changed by 17%.
+- A dual of floats was not built into the solver. It mends only the first cause, and takes the state from 14 to 20 bytes a voxel.
+
+**Cost.** Such jobs have no hits, and send four times the bytes between machines. On one machine they are no slower. A stored job goes on as it began.
+
+**Tests.** `test_they_keep_it_in_a_noisy_scan_under_any_usual_weight`, which now goes through `solve`, and `test_so_is_one_with_strong_tv_under_any_tolerance`.

@@ -1,0 +1,31 @@
+---
+summary: Damage at rest showed only at a recovery, so one rotten copy and one crash lost a save
+status: open
+release: 0.3.0
+---
+
+# Damage at rest showed only at a recovery, so one rotten copy and one crash lost a save
+
+**Found by** the independent review of the journal and the manual, run by a model. The data term is written once, so its copies had the whole job to rot in.
+
+**Cause.** Commits and guards took a disk's word for the packs that it listed.
+
+**Fix.** A commit reads both copies of what it carries over. The leader, or for a job without one the first holder, also reads every copy through for a
+fiftieth of the time. Both look without the commit's lock, and take it only to mend. A copy counts as damaged only if its disk still lists it afterwards,
+since a later save may have replaced it meanwhile. The reading has its own thread, or it would delay restoring a lost holder's copies by minutes.
+
+**Rot and the loss of the other holder between two readings** leave one damaged copy, so that copy must mend itself. The unused half of a pack's first page now holds the XOR of all its 2 KiB stripes.
+If an extent verifies nowhere, the reader reads a copy through, which gives the flipped bits, and tries them on each stripe of the extent until its checksum matches. So any damage within one stripe of a pack is mended.
+No file grows, and earlier packs open as before. The XOR is native, since agents have no NumPy, and takes as long as the checksum.
+
+**A later independent test**, which a model ran, zeroed one 4 KiB sector, which spans two stripes, and flipped a bit in a pack's first 16 bytes. Each lost the save. The parity is now a whole page after the tiles,
+so each pack grows by 4 KiB. A pack is refused for its first page only if that plainly names another format, since the checksums vouch for the tiles. Packs with the half-page parity open whole, but can't mend themselves.
+
+**What can't be mended.** Damage to two pages of the only copy, or a sector that can't be read. Any code has such a limit, short of a third copy: `--copies 3`.
+
+**Cost.** Each commit reads 8 bytes a voxel in the background, beside the 14 to 28 that the save writes.
+
+**Test.** `tests/state/test_rot.py`.
+
+**Open.** An independent retest, run by a model, found that garbage in a pack's format number alone has that copy refused. It can't be told from a later format, which must be refused.
+`test_nor_does_garbage_in_its_format_number_alone` is an expected failure.

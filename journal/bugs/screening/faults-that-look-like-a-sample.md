@@ -1,0 +1,26 @@
+---
+summary: Faults of the beam, the exposure or the references give a wrong volume that no screening can find
+status: open
+release: 0.3.0
+---
+
+# Faults of the beam, the exposure or the references give a wrong volume that no screening can find
+
+Listed by the manual, and still open.
+
+| Fault | The sound scan with the same frames |
+|---|---|
+| Without air: a wrong exposure, a false step of the monitor, or flats from the end | Another thickness of sheet: an absorber thins Poisson counts just as a weaker beam does |
+| A beam that changes as a turning plate would | That plate |
+| A beam that is steadily 4% weaker than the flats', which reads 0.90 of the density under `--slices all` | The sample in a wide sheet that absorbs 4%. Taking that for air erased two thirds of the contrast of a true plate's voids |
+| Counts of an even beam, scaled to 0–1 | The sample in a sheet |
+| Transmission of a sheet, given as attenuation | A sheet with voids for grains. Only the noise's slope differs, which read noise shifts |
+| An even light in every dark | A detector with more dark current, which the flats and projections have too |
+
+Tests build the pairs of the first three rows from different samples, and find the same counts in every pixel. To mend or stop the one is to alter or stop the other.
+
+Rows without light are likewise both dead rows and a wide foil that is opaque edge-on, and are taken for a gap. Dead columns in the middle of a photon counter, beside a sample that noise hides, are taken for a rod.
+
+**Tests.** tests/scans/test_screening_limits.py, where all are expected to fail.
+
+**Cost.** None, since nothing was changed.

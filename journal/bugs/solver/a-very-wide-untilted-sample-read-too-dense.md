@@ -1,0 +1,45 @@
+---
+summary: An untilted sample of over three detector widths read up to three times too dense, and no run called its density an estimate
+status: open
+release: 0.3.0
+---
+
+# An untilted sample of over three detector widths read up to three times too dense, and no run called its density an estimate
+
+**Found by** the independent review of the manual, run by a model. A square of four widths read 1.5 times its density, with exit status 0.
+
+**Cause.** For level rays the coarse volume ended 1.5 widths from the axis. A wider sample was squeezed into it, however flat its shadow.
+
+**Fix.** If the disc that best fits the mean view doesn't fit in that volume, ever wider cells go on to 4.5 widths from the axis. Narrower samples are solved as before.
+Under 5° of tilt a wide sample's run has a notice, and its volume the parameter `mean_density_estimated`.
+
+On 120 fresh discs, ellipses, squares and strips of 64 columns, with grains, noise, rings, fringes and hardening, the coarse solve's density over the truth was:
+
+| Widths | Scans | Before | Now | Over 20% off, before and now |
+|---|---|---|---|---|
+| 1.3 to 3 | 59 | 0.79–1.18 | the same | 1, 1 |
+| 3 to 8 | 61 | 0.85–3.01 | 0.34–1.12 | 46, 13 |
+
+**What the data can't hold.** A disc's width shows only in the curve of its shadow. At four widths that falls by 3% from the middle to the detector's edge,
+and at eight by 0.8%. So a shading of 2% from the flats took a disc of four widths from 0.98 to 0.54, where it had read 1.27. Rings took one square of 3.4 widths from 1.24 to 0.34.
+And only a known outline ties that curve to the density: an untilted strip of 10 by 1.2 widths still reads 0.88.
+
+**Not kept.**
+
+- The wider volume for every untilted sample: strips fell from 0.94 and 0.88 to 0.80 and 0.75, and a square of two widths from 0.99 to 0.91.
+- Cells out to ten widths: with that shading, a square of four widths read 0.21.
+- Four times the coarse iterations. They take the strip at 2° from 0.83 to 0.95, but [spoil thick discs at 20°](../geometry/wide-plates-got-false-layers.md).
+
+**Stored jobs.** An earlier release's save keeps the data term that it has.
+
+**Cost.** One more search for a disc in the coarse solve, and for such samples twice its iterations on more cells. Its size doesn't depend on the scan.
+
+**Tests.** `tests/lamino/test_plate_density.py`, where two strips are expected to fail, and `tests/recon/test_wide_densities.py`.
+
+**Later.** A light plate beside dense grains lost the notice when it came to count as barely cut, as an independent test by a model found. It has it again.
+Grains about the axis make a shadow look like a narrower disc's: such a square of four widths reads 1.47, and that light plate 1.86.
+
+**A fitted outline failed too.** We started the coarse solve from the uniform rectangle or ellipse that best fits every view, with its turn and centre, on the wider cells.
+Of 60 scans at 0° and 1°, half with grains, shading and hardening, 10 had been over 20% off, and 14 then were. Some strips went from 0.84 to 0.98, but others from 0.83 to 0.51.
+An oval went from 0.95 to 1.76, although that start explained its views to 0.7%. So no misfit tells the right density from the wrong one.
+Doubting all such volumes would stop the other 50 of those scans, and every local tomography, so they keep their notice.

@@ -1,0 +1,26 @@
+---
+summary: A noisy scan's volume has a haze in the air and too high a mean
+status: open
+release: 0.5.0
+---
+
+# Noise turns into mass
+
+- **Found by:** an independent review, run by a model. Still open.
+- **Cause:** We had blamed the floor alone. But the logarithm of N photons is also 1/(2N) too high on average, and that is the larger part.
+
+These are a chip's mean densities over the true one, at 25 photons and 64 pixels, with the volume's error in brackets. Grains and tissue are alike.
+
+| Attenuation | The frames' own mean | The volume | Without the floor | With the floor's excess taken from the frames |
+|---|---|---|---|---|
+| 0.8 | 1.18 | 1.28 (0.59) | 1.14 (0.71) | 1.19 (0.58) |
+| 0.2 | 1.61 | 2.02 (1.43) | 1.43 (2.09) | 1.69 (1.33) |
+| 0.05 | 3.37 | 5.30 (4.80) | 2.64 (7.95) | 3.75 (4.12) |
+
+- **What failed:** Leaving the floor out raises the error by 20 to 65%. Taking a uniform volume's shadow from the frames, until the masses agree, needs three more solves,
+  and lowers the sample's own density from 0.97 to 0.85 of the truth at an attenuation of 0.2.
+- **Half a photon before the logarithm**, with the true gain, makes the frames' mean right to within 5%. But the volume's mean only fell from 1.31 to 1.20, and for a fainter chip from 2.06 to 1.74:
+  once the air is at zero, the floor lifts more of its noise. That was too little to change the frames of every stored noisy job for.
+- **A floor on each slice's local mean**, in a NumPy copy of the solver, with unbiased frames. Over a Gaussian of 1, 2 and 4 voxels, the mean fell from 1.18 to 1.11, 1.06 and 1.03.
+  But a third of the voxels were negative, and the error rose from 0.57 to 0.65, 0.68 and 0.69. So it is no better than `--allow-negative`, with 1.01 and 0.69.
+- **Test:** `tests/lamino/test_haze.py`, with an expected failure.

@@ -1,0 +1,30 @@
+---
+summary: A resumed 0.2.0 job kept the errors that its cache had made beside a dense bead
+status: open
+release: 0.3.0
+---
+
+# A resumed 0.2.0 job kept the errors that its cache had made beside a dense bead
+
+- **Found by:** a lead of an independent test of the operator's tools, run by a model, which we then reproduced.
+- **How it showed:** Resumed at iteration 20 or 60 of 80, faint features' contrast was 11 to 98% from that of `--no-cache`, without a note.
+- **Cause:** Nothing damps such errors, so the mended cache only stopped adding to them.
+- **Fix:** The command notes which iteration an earlier release saved. After loading it, the nodes judge the state as they would in any iteration. If it has a dense
+  part, or today's rules would have widened it, reused nothing or measured the step, they begin again from the saved data term, and the report says so.
+  Starting every cached job afresh would have thrown away sound work, and the command can't see a dense part.
+- **A hole in that,** found by an independent retest, run by a model: without a tilt, crowded markers show only in the first few iterations, so the loaded state looked
+  even, and contrast ended 211 to 473% off. Under 5° of tilt, an earlier release's cached iterations are now always done again.
+- **Cost:** Those iterations are done again, with a wide state. Other inherited saves get no second look at their earlier iterations.
+- **Test:** `test_iterations_that_were_cached_beside_a_dense_bead_are_done_again`.
+
+## The same with 0.4.0's jobs, which is open
+
+We stopped two cached jobs of 0.4.0 and resumed them. The worst faint feature's contrast, against `--no-cache`:
+
+| Sample | 0.4.0 to the end | Resumed near 30 of 80 | Near 57 | Iterated again from the start |
+|---|---|---|---|---|
+| A plate with a light half | 75% | 12% | 24% | under 1% |
+| Beside dense beads | 11% | 21% | 24% | under 1% |
+
+So today's stricter cache doesn't mend them, and only iterating again does. But 0.4.0's errors arose in plain parts that [no view or iterate tells from others](../../decisions/reuse/errors-in-plain-parts.md), so every cached job would have to begin again, or stop and ask.
+That breaks the promise that a job resumes from its last save, for sound jobs too. The job therefore goes on, with a note that names `--restart`. `tests/recon/test_released_0_4_0.py` has the expected failure.

@@ -1,0 +1,6 @@
+# The code and its tests
+
+| Entry | Summary | Release | Status |
+| --- | --- | --- | --- |
+| [declared-waits](declared-waits.md) | Code is marked with what it waits for; watchdogs no longer go by modules' names | 0.4.0 | stands |
+| [engine](engine.md) | One engine decides, and a backend, a team and a band store do the work, in a worker and in `nearhit.solve` alike | 0.4.0 | stands |

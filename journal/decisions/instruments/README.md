@@ -1,0 +1,10 @@
+# Real instruments
+
+| Entry | Summary | Release | Status |
+| --- | --- | --- | --- |
+| [aligning-meshes-and-noise](aligning-meshes-and-noise.md) | A mesh is aligned by what doesn't repeat, against volumes of other views, and unbinned; views that disagree only by their noise stay where they are | 0.4.0 | stands |
+| [aligning-the-views](aligning-the-views.md) | Views are aligned by projection matching on copies of at most 256 columns and views, never at full resolution | 0.4.0 | stands |
+| [blur-and-starved-rays](blur-and-starved-rays.md) | The detector's blur is a factor in each plane's kernel, and starved rays are refilled from a rough solve, so both keep the convolution and the cache | 0.4.0 | stands |
+| [fringes-or-noise](fringes-or-noise.md) | A volume that fits only the dark half of the detail is doubted, and three checks no longer take noise for a fault | 0.4.0 | stands |
+| [one-chain-of-stages](one-chain-of-stages.md) | Every reader passes frames through one chain of stages, in which shifts are Fourier phases and Paganin's filter comes before the logarithm | 0.4.0 | stands |
+| [stages-without-scipy](stages-without-scipy.md) | Shifts and Paganin's filter use NumPy's transforms in strips, since importing SciPy was most of their cost in a small job | 0.4.0 | stands |

@@ -1,0 +1,20 @@
+# The start and the end of a job
+
+| Entry | Summary | Release | Status |
+| --- | --- | --- | --- |
+| [batch](batch.md) | A batch overlaps whole jobs, each on nodes of its own, and keeps no workers or kernels | 0.4.0 | stands |
+| [demo](demo.md) | A flat scan, sized to the machine | 0.2.0 | stands |
+| [digest-on-the-nodes](digest-on-the-nodes.md) | The nodes digest the scan, and the command doesn't read it all | 0.1.0 | stands |
+| [doubtful-volumes](doubtful-volumes.md) | A doubted volume is written under another name, and a misfit near 1 beyond the flats' noise is a doubt | 0.4.0 | stands |
+| [fbp-and-try](fbp-and-try.md) | A native ramp filter, only the chosen slices in `fbp`, and one read of each column for all of a trial's axes | 0.4.0 | stands |
+| [fencing-the-output](fencing-the-output.md) | Each epoch writes a volume of its own | 0.2.0 | stands |
+| [reading-the-scan-once](reading-the-scan-once.md) | The command still screens the whole scan; a pass on the nodes was tried, and is not built | 0.4.0 | Replaced: By [screening-with-idle-nodes](screening-with-idle-nodes.md) |
+| [refilling-during-one-solve](refilling-during-one-solve.md) | A gap's two refills are made during one rough solve of 20 iterations, after a coarse solve of half the views | 0.4.0 | stands |
+| [screening-with-idle-nodes](screening-with-idle-nodes.md) | Workers that stand by measure a large scan for the command's screening, or are sent its frames meanwhile, and the command waits for none of them | 0.4.0 | stands |
+| [set-up-between-machines](set-up-between-machines.md) | Overlap the set-up's work with its sending | 0.1.0 | stands |
+| [solving-on-a-guess](solving-on-a-guess.md) | Start to solve while the scan is examined, and smaller savings | 0.1.0 | Replaced: The guess, by [one-path](../iteration/one-path.md) |
+| [the-checks-own-loops](the-checks-own-loops.md) | Screening's pass and the small solves are native, in place of overlapping them with other work | 0.4.0 | stands |
+| [the-commands-link](the-commands-link.md) | Frames and voxels pass the command packed, and are written directly | 0.2.0 | stands |
+| [the-ends-of-a-job](the-ends-of-a-job.md) | Where the time outside the iterations goes, the small savings that were made, and the command's link as the limit | 0.4.0 | stands |
+| [writing-by-offset](writing-by-offset.md) | Each node writes its rows into one file | 0.1.0 | Replaced: Its way of writing large volumes, by [the-commands-link](the-commands-link.md) |
+| [zarr-pyramid](zarr-pyramid.md) | Coarse levels that don't depend on the number of nodes | 0.1.0 | stands |
