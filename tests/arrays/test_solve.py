@@ -92,12 +92,18 @@ def test_it_starts_no_process_opens_no_socket_and_leaves_nothing(monkeypatch):
     assert set(threading.enumerate()) <= threads and os.sched_getaffinity(0) == cores
 
 
-def test_a_small_scan_is_solved_exactly_unless_another_tolerance_is_given(monkeypatch, tallies):
+def test_a_small_scan_is_solved_exactly_unless_the_cache_is_on(monkeypatch, tallies):
     monkeypatch.delenv(ALWAYS_CACHE_VARIABLE)
     nearhit.solve(*scan(), 5)
-    nearhit.solve(*scan(), 5, tolerance=0.1)
     nearhit.solve(*scan(), 5, tolerance=0.09)
+    nearhit.solve(*scan(), 5, cache="on")
     assert [bool(tally.lookups) for tally in tallies] == [False, False, True]
+
+
+@pytest.mark.parametrize("bad", [{"cache": True}, {"cache": "on", "no_cache": True}], ids=str)
+def test_a_bad_cache_mode_is_refused(bad):
+    with pytest.raises(ValueError, match="cache"):
+        nearhit.solve(*scan(), 5, **bad)
 
 
 @pytest.mark.parametrize("name", ["fits", "wide", "refilled"])

@@ -89,6 +89,19 @@ def test_the_command_line_wins(asked):
     assert invoke("recon --config c.toml --cache --no-cache").exit_code == 2
 
 
+def test_cache_off_and_no_cache_are_one_request_and_give_way_to_each_other(asked):
+    Path("c.toml").write_text(BASE)
+    Path("on.toml").write_text(BASE + 'cache = "on"')
+    Path("exact.toml").write_text(BASE + "no-cache = true")
+    exact, cached = asked("--config exact.toml"), asked("--config on.toml")
+    assert len({repr(each) for each in (exact, cached, asked("--config c.toml"))}) == 3
+    assert asked("--config c.toml --cache off") == asked(config="on.toml", cache="off") == exact
+    assert asked("--config on.toml --no-cache") == asked(config="on.toml", no_cache=True) == exact
+    assert (
+        asked("--config exact.toml --cache on") == asked(config="exact.toml", cache="on") == cached
+    )
+
+
 @pytest.mark.parametrize(
     "text, words",
     [

@@ -36,14 +36,12 @@ def says_so(run):
 @pytest.mark.parametrize(
     ("size", "bright"), [(32, 0), (256, 0), (320, 10_000)], ids=["tiny", "small", "markers"]
 )
-def test_a_job_that_cannot_gain_is_solved_exactly_unless_it_has_another_tolerance(
-    size, bright, tmp_path
-):
+def test_a_job_that_cannot_gain_is_solved_exactly_unless_the_cache_is_on(size, bright, tmp_path):
     write(tmp_path, size, bright=bright)
-    run, exact = solve(tmp_path), solve(tmp_path, "exact.h5", no_cache=True)
+    run, exact = solve(tmp_path), solve(tmp_path, "exact.h5", cache="off")
     assert says_so(run) and not (run.cache or run.lookups or says_so(exact))
     assert np.array_equal(read(run.volumes[0]), read(exact.volumes[0]))
-    asked = solve(tmp_path, "asked.h5", tolerance=0.09)
+    asked = solve(tmp_path, "asked.h5", cache="on")
     assert asked.cache and asked.lookups and not says_so(asked)
 
 
@@ -65,9 +63,9 @@ def test_an_untilted_job_is_solved_exactly_even_over_sockets(memory, tmp_path):
 
 
 @pytest.mark.parametrize(
-    "job", [{"tv_weight": 1.5}, {"tv_weight": [1, 10], "memory": "1G", "tolerance": 0}], ids=str
+    "job", [{"tv_weight": 1.5}, {"tv_weight": [1, 10], "memory": "1G", "cache": "on"}], ids=str
 )
-def test_so_is_one_with_strong_tv_under_any_tolerance(job, tmp_path):
+def test_a_job_with_strong_tv_is_solved_exactly_even_with_the_cache_on(job, tmp_path):
     write(tmp_path, 320)
     run = solve(tmp_path, **job)
     assert not run.cache and any("--tv-weight over 1" in notice for notice in run.notices)
@@ -99,24 +97,24 @@ def test_other_jobs_keep_the_cache(scan, memory, tmp_path):
     assert run.cache and run.lookups and not says_so(run)
 
 
-def test_a_short_job_is_solved_exactly_unless_it_has_another_tolerance(tmp_path):
+def test_a_short_job_is_solved_exactly_unless_the_cache_is_on(tmp_path):
     write(tmp_path, 320)
     run, asked = (
-        solve(tmp_path, iterations=4),
-        solve(tmp_path, "b.h5", iterations=4, tolerance=0.09),
+        solve(tmp_path, iterations=4, tolerance=0.09),
+        solve(tmp_path, "b.h5", iterations=4, cache="on"),
     )
     assert says_so(run) and not run.cache
     assert asked.cache and asked.lookups and not says_so(asked)
 
 
-@pytest.mark.parametrize(("tilt", "tolerance"), [(0, 0.09), (20, None)])
+@pytest.mark.parametrize(("tilt", "cache"), [(0, "on"), (20, "auto")])
 def test_a_short_job_over_sockets_is_rounded_and_keeps_features_under_the_noise(
-    tilt, tolerance, tmp_path
+    tilt, cache, tmp_path
 ):
     case = Case("beads", 256, tilt, contrast=0.003, bright=10, dose=3e3, angles=96, slices=24)
     write_scan(simulator := simulator_of(case), tmp_path / "scan.h5")
     job = {"lamino_angle": tilt, "rotation_axis": simulator.axis, "iterations": 20, "slices": 24}
-    run = solve(tmp_path, memory="1G", tolerance=tolerance, **job)
+    run = solve(tmp_path, memory="1G", cache=cache, **job)
     exact = solve(tmp_path, "exact.h5", no_cache=True, **job)
     phantom, volumes = simulator.phantom, (read(each.volumes[0]) for each in (run, exact))
     *_, contrast = drifts(*volumes, phantom, phantom.contrasts(simulator.truth()))

@@ -11,7 +11,7 @@ from nearhit.engine.problem import Problem
 from nearhit.errors import NearhitError
 from nearhit.lamino.solver.grid import solved_geometry
 from nearhit.lamino.solver.survey import Survey
-from nearhit.recon.job.options import MOST_BLUR, MOST_ITERATIONS
+from nearhit.recon.job.options import MOST_BLUR, MOST_ITERATIONS, cache_mode
 
 
 def make_problem(
@@ -20,6 +20,7 @@ def make_problem(
     tv_weight: float,
     weighting: float,
     allow_negative: bool,
+    cache: str,
     no_cache: bool,
     tolerance: float | None,
     detector_blur: float,
@@ -35,6 +36,7 @@ def make_problem(
     angles, tilt, axis = np.radians(geometry.angles), geometry.lamino_angle, axis_of(geometry)
     found, slab = frames.survey(), (geometry.slices, 0)
     try:
+        mode = cache_mode(cache, no_cache)
         solved = solved_geometry(
             found, angles, tilt, geometry.detector, axis, slab, weighting, blur=blur
         )
@@ -42,7 +44,7 @@ def make_problem(
     except NearhitError as error:
         raise BadArgument(str(error).replace("--tv-weight", "tv_weight")) from None
     exact = Problem(solved, weights, int(iterations), not allow_negative, None)
-    if no_cache or not uses_cache(exact, found, tolerance, over_sockets=False):
+    if mode == "off" or not uses_cache(exact, found, mode == "on", over_sockets=False):
         return exact, found
     return replace(exact, tolerance=tolerance_for(tolerance, iterations)), found
 

@@ -47,6 +47,7 @@ def solve(
     *,
     weighting: float = DEFAULT_WEIGHTING,
     allow_negative: bool = False,
+    cache: str = "auto",
     no_cache: bool = False,
     tolerance: float | None = None,
     shifts: ArrayLike | None = None,
@@ -86,8 +87,9 @@ def solve(
     if align:
         views.chain = chain.shifted((shifts + shifts_left(views)).round(FOUND_DECIMALS))
     problem, survey = make_problem(
-        views, iterations, tv_weight, weighting, allow_negative, no_cache, tolerance, detector_blur
-    )
+        views, iterations, tv_weight, weighting, allow_negative, cache, no_cache, tolerance,
+        detector_blur,
+    )  # fmt: skip
     weighs = ray_weights == "counts"
     instrument = Instrument(views.chain, bool(views.chain.moves), weighs_rays=weighs)
     starved = Distrust(np.ones(geometry.detector, bool), lambda _, frame: distrust(frame))

@@ -18,7 +18,7 @@ See `journal/decisions/job/demo.md`.
 _RUNS: dict[str, dict[str, Any]] = {
     "fbp": {"reconstruction_type": "fbp"},  # first, so that both solves find the files in memory
     "exact": {"no_cache": True},
-    "cached": {"tolerance": 0.09},  # the default would solve so small a scan exactly
+    "cached": {"cache": "on"},  # the default would solve so small a scan exactly
 }
 
 

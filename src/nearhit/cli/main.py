@@ -15,6 +15,7 @@ from nearhit.cli.demo import demo
 from nearhit.cli.info import info
 from nearhit.cli.lossy import explained, lossy
 from nearhit.cli.node import node
+from nearhit.cli.options.config import CommandWithCacheMode
 from nearhit.cli.plan import plan
 from nearhit.cli.recon import recon
 from nearhit.cli.report import report
@@ -44,12 +45,12 @@ def _root(
 
 
 app.command()(demo)
-app.command()(recon)
-app.command()(batch)
+app.command(cls=CommandWithCacheMode)(recon)
+app.command(cls=CommandWithCacheMode)(batch)
 app.add_typer(jobs.app, name="jobs")
 app.command()(simulate)
 app.command()(info)
-app.command()(plan)
+app.command(cls=CommandWithCacheMode)(plan)
 app.command()(compare)
 app.command()(report)
 app.command()(node)

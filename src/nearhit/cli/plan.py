@@ -9,7 +9,15 @@ from typer import Option
 from nearhit.cli.options.config import with_config
 from nearhit.cli.options.scan import with_scan_options
 from nearhit.errors import NearhitError
-from nearhit.recon.job.options import MOST_BLUR, check_roll, given_column, parse_axis, parse_region
+from nearhit.recon.job.options import (
+    MOST_BLUR,
+    CacheMode,
+    cache_mode,
+    check_roll,
+    given_column,
+    parse_axis,
+    parse_region,
+)
 from nearhit.scans.slab import parse_slices
 from nearhit.scans.source import ScanSource
 
@@ -67,6 +75,7 @@ def plan(
     detector_blur: Annotated[float, Option(min=0, max=MOST_BLUR, help="As for recon.")] = 0.0,
     ray_weights: Annotated[Literal["none", "counts"], Option(help="As for recon.")] = "none",
     initial: Annotated[str | None, Option(metavar="VOLUME", help="As for recon.")] = None,
+    cache: Annotated[CacheMode, Option(help="As for recon.")] = "auto",
     no_cache: Annotated[bool, Option("--no-cache", help="The exact solve.")] = False,
     copies: Annotated[int, Option(min=2, max=_MOST, help="Disks that hold a save.")] = 2,
     device: Annotated[Literal["cpu", "cuda"], Option(help="As for recon.")] = "cpu",
@@ -74,6 +83,7 @@ def plan(
 ) -> None:
     """Say how much memory and disk each node needs. `recon` makes the same check."""
     column = given_column(parse_axis(rotation_axis))
+    is_cached = cache_mode(cache, no_cache) != "off"
     angles, height, width, axis, gaps, decoding, source = _views(source, shape, column, align)
     thickness = None if (given := parse_slices(slices)) == "all" else given
     if thickness is not None and not 1 <= thickness <= _MOST:
@@ -123,7 +133,7 @@ def plan(
         zoom = plan_zoom(geometry, zoomed) if zoomed else None
         moves = bool(align or chain.moves or zoom)
         instrument = Instrument(chain, moves, align, ray_weights == "counts", more_rows)
-        job = not no_cache, stripes, filled, factor, decoding, instrument
+        job = is_cached, stripes, filled, factor, decoding, instrument
 
         def needs_of(solved: Geometry, solves: int) -> MemoryNeeds:
             return MemoryNeeds.of(solved, nodes, cores, solves, *job)
@@ -162,7 +172,7 @@ def plan(
         from nearhit.lamino.operators.planes import Planes
 
         operator, owned = Planes(geometry), -(-geometry.planes // nodes)
-        room = full_room(operator, needs.rows, owned, tv_weights, not no_cache)
+        room = full_room(operator, needs.rows, owned, tv_weights, is_cached)
         rows.append(("gpu_memory", room, "GPU memory for full speed"))
         rows.append(("least_gpu_memory", least_room(operator, tv_weights), "least GPU memory"))
     output = tv_weights * 4 * area * (geometry.nz - 2 * rim)

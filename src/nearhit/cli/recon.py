@@ -15,7 +15,7 @@ from nearhit.cli.trials import with_trials
 from nearhit.cluster.launch import stop_signal
 from nearhit.cluster.resources import machine_cores
 from nearhit.libc import keep_freed_arrays, limit_heaps
-from nearhit.recon.job.options import parse_axis, parse_weights
+from nearhit.recon.job.options import CacheMode, parse_axis, parse_weights
 from nearhit.scans.slab import parse_slices
 from nearhit.scans.source import ScanSource
 
@@ -34,6 +34,10 @@ _SLICES = (
 _DEVICE = (
     "cuda: each node solves on an NVIDIA GPU, and a private cluster has one unless --nodes asks "
     "for more. It has not yet run on a GPU, but only in emulation."
+)
+_CACHE = (
+    "auto: reuse results where that is safe and saves time. on: wherever it is safe. "
+    "off: the exact solve."
 )
 _TYPES = (
     "full: the iterative volume. fbp: a direct, filtered backprojection. "
@@ -119,7 +123,8 @@ def recon(
     no_checks: Annotated[
         bool, _option(_SOLVER, "Solve even if the scan or the geometry looks wrong.", "--no-checks")
     ] = False,
-    no_cache: Annotated[bool, _option(_SOLVER, "The exact solve.", "--no-cache")] = False,
+    cache: Annotated[CacheMode, _option(_SOLVER, _CACHE)] = "auto",
+    no_cache: Annotated[bool, _option(_SOLVER, "The same as --cache off.", "--no-cache")] = False,
     tolerance: Annotated[
         float | None,
         _option(_SOLVER, "Reuse a result only if its input is this close.", show_default="0.1"),

@@ -24,7 +24,7 @@ _FINE_TOLERANCE, _FINEST_ROUNDING = 0.01, 1 / 32
 NO_HITS_TOLERANCE = 1e-5  # only identical inputs are within it
 _USUAL_ITERATIONS = 80
 """A shorter solve ends before errors fade, so its detail falls with the square of its length,
-and its default tolerance with the cube."""
+and its largest tolerance with the cube."""
 _EVEN_RANGE = 20.0
 """The most that the densest shade is over the faintest in ordinary samples, such as chips."""
 _SLIGHT_TILT, _WEAK_TV, _IF_UNDAMPED = math.radians(10), 0.3, 0.3
@@ -48,20 +48,14 @@ _LEAST_PEAK = 1e-20  # under it, TV's weight and the cache's differences leave s
 
 
 def tolerance_for(given: float | None, iterations: int) -> float:
-    """That of a cached solve. Giving the default is the same as giving none."""
-    if given is not None and not is_default(given):
-        return given
-    return default_tolerance(iterations)
+    """That of a cached solve: the user's, but no more than a solve of this length can bear."""
+    asked = DEFAULT_TOLERANCE if given is None else given
+    return min(asked, default_tolerance(iterations)) if iterations < _USUAL_ITERATIONS else asked
 
 
 def default_tolerance(iterations: int) -> float:
     share = _length(iterations) ** 3
     return max(float(f"{share * DEFAULT_TOLERANCE:.2g}"), NO_HITS_TOLERANCE)
-
-
-def is_default(tolerance: float | None) -> bool:
-    """Whether the user's tolerance leaves the choices to nearhit."""
-    return tolerance in (None, DEFAULT_TOLERANCE)
 
 
 def allowance(problem: Problem, survey: Survey, tv_weight: float) -> Allowance:

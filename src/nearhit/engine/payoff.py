@@ -14,13 +14,13 @@ _LEAST_SHARE = 0.5  # of the usual allowance
 _THINNEST = 1 / 16  # of the grid's width: a thinner slab gets about a tenth of hits, or fewer
 
 
-def uses_cache(problem: Problem, survey: Survey, given: float | None, over_sockets: bool) -> bool:
-    """A `given` tolerance keeps it on where it doesn't pay, but not where it is unsafe."""
+def uses_cache(problem: Problem, survey: Survey, is_asked_for: bool, over_sockets: bool) -> bool:
+    """A cache that `is_asked_for` stays on where it doesn't pay, but not where it is unsafe."""
     if os.environ.get(ALWAYS_CACHE_VARIABLE):
         return True
     if has_strong_tv(problem):
         return False
-    return not error_limits.is_default(given) or _reuse_pays(problem, survey, over_sockets)
+    return is_asked_for or _reuse_pays(problem, survey, over_sockets)
 
 
 def has_strong_tv(problem: Problem) -> bool:

@@ -3,9 +3,11 @@
 import inspect
 import sys
 from collections.abc import Callable
+from itertools import pairwise
 from typing import Any, get_args
 
 import typer
+from typer.core import TyperCommand
 
 from nearhit.cli.options.scan import Command, extend, parameter
 from nearhit.cluster.registry.etcd_url import move_login_to_environment
@@ -15,10 +17,21 @@ from nearhit.recon.job import giving_way
 PANEL = "Parameter files"
 _HELP = (
     "Take options from this file. The command line wins, and undoes a flag with its opposite, "
-    "such as --no-align or --cache."
+    "such as --no-align or --no-overwrite."
 )
 
 Adapt = Callable[[dict[str, Any]], dict[str, Any]]
+
+
+class CommandWithCacheMode(TyperCommand):
+    """A command on whose line `--cache` without a value is `--cache auto`."""
+
+    def parse_args(self, ctx: Any, args: list[str]) -> list[str]:
+        words = [
+            "--cache=auto" if word == "--cache" and following.startswith("-") else word
+            for word, following in pairwise([*args, "-"])
+        ]
+        return super().parse_args(ctx, words)
 
 
 def with_config(adapt: Adapt = dict) -> Callable[[Command], Command]:
@@ -31,6 +44,7 @@ def _extended(command: Command, adapt: Adapt) -> Command:
     kinds = {name: get_args(each.annotation)[0] for name, each in own.items()}
     flags = {name: get_args(own[name].annotation)[1].default for name in own if kinds[name] is bool}
     long_names = {flags.get(name, name).lstrip("-").replace("-", "_"): name for name in own}
+    flags.pop("no_cache", None)  # its opposite is `--cache`, which takes a value
 
     def load(context: typer.Context, path: str | None) -> None:
         if path is None:
@@ -48,6 +62,8 @@ def _extended(command: Command, adapt: Adapt) -> Command:
         origins = {name: getattr(context.get_parameter_source(name), "name", "") for name in given}
         typed = {name: given[name] for name in given if origins[name] == "COMMANDLINE"}
         in_file = {name: given[name] for name in given if origins[name] == "DEFAULT_MAP"}
+        if "no_cache" in typed and typed.get("cache", "off") != "off":
+            context.fail("Pass only one of --no-cache and --cache.")
         displaced = giving_way.displaced(typed, in_file)
         for name, flag in flags.items():
             if given.pop(f"not_{name}"):

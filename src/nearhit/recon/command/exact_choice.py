@@ -9,7 +9,7 @@ from nearhit.recon.job.spec import JobSpec
 
 _EXACT = (
     "the cache would not pay on this small, thin, short, untilted or very uneven job, so it is "
-    "solved exactly; a --tolerance other than 0.1 keeps the cache on in a new job"
+    "solved exactly; --cache on keeps the cache on in a new job"
 )
 _STRONG_TV = (
     "at a --tv-weight over 1 the cache could change faint features, so this job is solved exactly"
@@ -21,7 +21,8 @@ def exact_unless_reuse_pays(spec: JobSpec, options: Options, nodes: list[Member]
     over_sockets = len({n.host for n in nodes}) != 1 or any(n.memory for n in nodes)
     solved = (zoom.coarse, zoom.fine) if (zoom := spec.zoom) else (spec.problem.geometry,)
     problems = [replace(spec.problem, geometry=geometry) for geometry in solved]
-    if any(uses_cache(each, spec.survey, options.tolerance, over_sockets) for each in problems):
+    is_asked_for = options.cache == "on"
+    if any(uses_cache(each, spec.survey, is_asked_for, over_sockets) for each in problems):
         return spec
     return replace(spec, problem=replace(spec.problem, tolerance=None))
 

@@ -10,6 +10,8 @@ _PHASE = ("retrieve_phase_method", "retrieve_phase_delta_beta", "energy", "propa
 _TO_AN_OPTION = {
     "shape": ScanSource.__struct_fields__,
     "path": ("shape",),
+    "cache": ("no_cache",),
+    "no_cache": ("cache",),
     "cluster": PRIVATE_OPTIONS,
     **dict.fromkeys(PRIVATE_OPTIONS, ("cluster", "out_on_nodes")),
     "angles_file": _ANGLES,

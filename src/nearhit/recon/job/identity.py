@@ -66,9 +66,10 @@ IN_SCAN_OR_OUTPUTS = (
 
 IRRELEVANT = (
     "pixel_size", "overwrite", "nodes", "cluster", "memory", "cache_memory", "save_every",
-    "copies", "work_dir", "interface", "report", "restart", "device",
+    "copies", "work_dir", "interface", "report", "restart", "device", "cache",
 )  # fmt: skip
-"""Options that change no more than the voxels' rounding. A command that resumes may change them."""
+"""Options that change no more than the voxels' rounding. A command that resumes may change them.
+`--cache off` counts as `no_cache`."""
 
 _IDLE_IN_FBP = ("iterations", "tv_weight", "allow_negative", "no_cache", "tolerance")
 _SAMPLED_FRAMES = 16

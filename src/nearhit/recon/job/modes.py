@@ -44,7 +44,7 @@ def _type_is(*types: str) -> Callable[[Given], bool]:
 
 _DATASETS = ("data_path", "angles_path", "image_key_path")
 _REFERENCES = ("flat_file_name", "dark_file_name", "flat_path", "dark_path", "bright_ratio")
-_ITERATING = ("iterations", "tolerance", "save_every", "copies")
+_ITERATING = ("iterations", "cache", "tolerance", "save_every", "copies")
 _SEARCHES = tuple(
     f"{what}_search_{how}" for what in ("center", "lamino", "roll") for how in ("width", "step")
 )
@@ -105,6 +105,7 @@ _MODES = (
 _NEUTRAL = {
     "align": (False,),
     "approximate_region": (False,),
+    "cache": ("auto", "off"),
     "detector_blur": (0,),
     "ray_weights": ("none",),
     "device": ("cpu",),

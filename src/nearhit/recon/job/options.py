@@ -3,7 +3,7 @@
 import math
 import re
 from pathlib import Path
-from typing import Literal
+from typing import Literal, cast, get_args
 
 import msgspec
 
@@ -23,6 +23,17 @@ ONE_SCAN_OPTIONS = ("out", "report", "out_on_nodes")
 """Those that a batch doesn't have."""
 AT_ONCE = 4
 """How many small scans a batch solves at a time, by default."""
+
+CacheMode = Literal["auto", "on", "off"]
+
+
+def cache_mode(cache: str, no_cache: bool) -> CacheMode:
+    """What `--cache` and `--no-cache`, which is short for `--cache off`, ask for together."""
+    if cache not in get_args(CacheMode):
+        raise NearhitError(f"--cache takes auto, on or off, not {cache!r}")
+    if no_cache and cache == "on":
+        raise NearhitError("pass only one of --cache on and --no-cache")
+    return "off" if no_cache else cast(CacheMode, cache)
 
 
 def check_roll(roll: float) -> None:
@@ -86,7 +97,9 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     detector_blur: float = 0.0
     ray_weights: Literal["none", "counts"] = "none"
     no_checks: bool = False
+    cache: CacheMode = "auto"
     no_cache: bool = False
+    """True for every request of the exact solve, however it was spelt."""
     tolerance: float | None = None
     save_format: Literal["h5", "tiff", "zarr"] | None = None
     out_on_nodes: bool = False
@@ -104,6 +117,9 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     restart: bool = False
 
     def __post_init__(self) -> None:
+        if cache_mode(self.cache, self.no_cache) == "off":
+            msgspec.structs.force_setattr(self, "cache", "auto")
+            msgspec.structs.force_setattr(self, "no_cache", True)
         if not 1 <= self.iterations <= MOST_ITERATIONS:
             raise NearhitError(f"--iterations must be 1 to {MOST_ITERATIONS}: {self.iterations}")
         if self.region is not None:
