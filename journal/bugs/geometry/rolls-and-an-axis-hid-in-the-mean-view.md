@@ -28,6 +28,16 @@ release: 0.5.0
 - Waiving the veto where an arc already had a roll. An independent retest by a model found that still stripes then turned a right 1.5° into 0.82°.
 - A mere veto on a full turn. In the same retest, nearly upright stripes gave 2 of 170 scans a false roll in silence. What moves must now gain there too. The table is from before these two changes.
 
+## A veto by luck, which depended on the processor
+
+A roll of 2° in a plain shape was found on some machines and missed on others. The first guess was AVX-512, but it was missed with AVX2 kernels too, and found with SSE.
+Whole views showed it beyond doubt (agreement 0.96 against 0.81). What moves then vetoed it, with 0.075 upright against 0.065 rolled.
+Those were each the best of all axes, at columns 77 and 46, where the axis is 81. So two lucky peaks were compared, and rounding chose the winner.
+
+The veto now reads the agreement about the known axis. The roll is found with SSE, AVX2 and AVX-512 kernels, and none of 480 fresh verdicts changed, half of them on rolled scans.
+
+## What is left
+
 **Still open.** A ball, 25 photons, a tilted axis near the edge, or an untilted arc of under 180° can hide a roll. A dense base or pin can pull an arc's axis by 1.5 columns.
 
 **Cost.** About ten more comparisons. **Tests.** The last in `tests/lamino/test_axis_and_roll.py`, and `test_auto_accepts_no_false_axis` in `tests/recon/test_arcs.py`.

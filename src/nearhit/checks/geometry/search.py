@@ -154,7 +154,8 @@ class Search:
         is_same = abs(best.fit.axis - where.axis) < _SAME_AXIS
         if not (_leads(best, start) and is_same and (best.fit.shows_axis or not where.tilt)):
             return None
-        before, after = self.tried([moving, replace(moving, roll=best.task.roll)])
+        both = self.tried([moving, replace(moving, roll=best.task.roll)])
+        before, after = map(_about_its_axis, both)
         gain = after.fit.agreement - before.fit.agreement
         if is_full_turn(self._sampling.scan_angles):
             return best if after.is_above_noise and gain > _ALIKE else None
@@ -345,6 +346,14 @@ def _leads(best: Attempt, other: Attempt, caution: float = 1.0) -> bool:
     bias = _ALIKE + _WHOLE_JAGGED * (1 - fit.agreement)
     least = max(caution * bias, fit.noise, fit.second - other.fit.second)
     return best.is_strong and fit.agreement - other.fit.agreement > least
+
+
+def _about_its_axis(attempt: Attempt) -> Attempt:
+    """The attempt without a lucky peak about another axis, which says nothing about the roll."""
+    if abs(attempt.fit.axis - attempt.task.axis) < _SAME_AXIS:
+        return attempt
+    fit = attempt.fit._replace(axis=attempt.task.axis, agreement=attempt.about_assumed)
+    return attempt._replace(fit=fit)
 
 
 def _highest(attempts: list[Attempt]) -> Attempt:
