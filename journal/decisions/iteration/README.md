@@ -20,3 +20,4 @@
 | [small-state](small-state.md) | A cached solve keeps 7 bytes a voxel | 0.2.0 | Replaced: Its guard, by [one-rule](../reuse/one-rule.md) |
 | [squared-counts](squared-counts.md) | A narrow volume holds square roots, and held inputs lie on a grid; that halves the narrow state's error, so regular chips stay narrow | 0.4.0 | stands |
 | [the-limit-on-32-cores](the-limit-on-32-cores.md) | Idle threads share the last planes and verify the total; fusing the gradient step with TV gained nothing | 0.4.0 | stands |
+| [where-the-time-goes](where-the-time-goes.md) | The full job's time on 64 machines, phase by phase, beside the least that they could need | 0.6.0 | stands |
