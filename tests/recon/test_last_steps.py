@@ -9,8 +9,10 @@ import numpy as np
 import pytest
 
 import nearhit
+from nearhit.cluster import jobs
 from nearhit.cluster.handle import SECRET_VARIABLE, Cluster
 from nearhit.cluster.launch import local
+from nearhit.recon.agent.caretaker import PartsKeeper
 from nearhit.recon.job.parts import Parts
 from nearhit.recon.job.records import JobRecords
 from nearhit.state.ledger import Ledger, list_jobs
@@ -59,6 +61,28 @@ def test_the_parts_of_an_ended_epoch_go_from_every_node(scan, tmp_path, monkeypa
             scan, lamino_angle=TILT, out=tmp_path / "v.h5", nodes=1, overwrite=True, **options
         )
         wait_for(lambda: left() == [run.volumes[0].partition(":")[2]], "the first run's to go", 30)
+
+
+def test_replaced_parts_go_though_the_later_run_came_and_went_between_two_looks(tmp_path):
+    cluster, parts = Cluster.open(tmp_path / "cluster", create=True), Parts(str(tmp_path))
+    keeper, ledger = PartsKeeper(cluster, str(tmp_path)), Ledger(cluster.registry, "job")
+
+    def finish(record):
+        jobs.activate(cluster, "job")
+        ledger.set_status(record.epoch, "done")
+        jobs.deactivate(cluster, "job")
+        cluster.roster.refresh()
+        keeper.look()
+
+    first = ledger.create(b"")
+    parts.declare(first.run, 0)
+    with parts.naming(first.run, 0, ["part"]):
+        parts.folder("job").mkdir(parents=True)
+        (part := parts.folder("job") / "part").touch()
+    finish(first)
+    assert part.exists()
+    finish(ledger.create(b"", overwrites=[first.run]))
+    assert not part.exists()
 
 
 def test_finished_parts_outlast_their_jobs_record(tmp_path):

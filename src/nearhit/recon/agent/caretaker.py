@@ -42,19 +42,23 @@ def start(cluster: Cluster, options: NodeOptions) -> None:
     scrubber = IdleGuard(cluster, options.name, Path(options.data_dir), is_led, scrubs=True)
     _repeat("idle copies' bits", lambda: scrubber.look(awake()), _COPIES_SECONDS)
     _repeat("queue", _QueueKeeper(cluster, options.name).look, _QUEUE_SECONDS)
-    _repeat("parts of volumes", _PartsKeeper(cluster, options.data_dir).look, _PARTS_SECONDS)
+    _repeat("parts of volumes", PartsKeeper(cluster, options.data_dir).look, _PARTS_SECONDS)
 
 
-class _PartsKeeper:
+class PartsKeeper:
     """Deletes the parts of volumes that ended epochs have left on this node."""
 
     def __init__(self, cluster: Cluster, data_dir: str) -> None:
-        self._cluster, self._parts, self._jobs = cluster, Parts(data_dir), frozenset[str]()
+        self._cluster, self._parts = cluster, Parts(data_dir)
+        self._cursor = self._restores = 0
 
     def look(self) -> None:
-        jobs = self._cluster.roster.view.jobs
-        self._parts.sweep(self._cluster.registry, again=jobs != self._jobs)
-        self._jobs = jobs
+        """A short job may begin and end between two looks, so this goes by the roster's changes."""
+        roster = self._cluster.roster
+        restores, cursor = roster.restores, roster.copy(self._cursor).cursor
+        has_changed = restores != self._restores or bool(roster.jobs_changed(self._cursor))
+        self._parts.sweep(self._cluster.registry, again=has_changed)
+        self._cursor, self._restores = cursor, restores
 
 
 class _QueueKeeper:
