@@ -4,13 +4,14 @@ import os
 import shutil
 import signal
 import subprocess
+import sys
 from functools import partial
 
 import numpy as np
 import pytest
 
 import nearhit
-from nearhit.cluster import cluster_folder
+from nearhit.cluster import cluster_folder, jobs
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local
 from nearhit.recon.command import collecting
@@ -188,7 +189,7 @@ def test_a_collect_that_is_refused_for_anothers_output_changes_nothing(scan, tmp
         assert (list_jobs(cluster.registry)[job].status, out_of(cluster, job)) == ("running", a)
 
 
-def test_nor_does_one_that_is_interrupted(scan, tmp_path, gate):
+def test_an_interrupted_collect_leaves_the_job_its_own_output(scan, tmp_path, gate):
     def interrupt(_):
         raise KeyboardInterrupt
 
@@ -243,17 +244,80 @@ def test_a_work_folder_is_collected_within_its_memory_limit(scan, tmp_path, gate
     assert limits == {None if was_refused else 600 << 20}
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a race, if the collect fails too")
-@pytest.mark.parametrize("name", ["SIGTERM", "SIGHUP"])
-def test_a_signal_undoes_a_collect_too(scan, tmp_path, gate, name):
-    with gate.shut(40), local.private(tmp_path / "cluster", 1) as cluster:
+@pytest.mark.parametrize("name", ["SIGTERM", "SIGHUP", "SIGKILL"])
+def test_a_signalled_collect_leaves_the_job_and_the_volume_at_its_out(
+    scan, wanted, tmp_path, gate, name
+):
+    own, other = tmp_path / "a.h5", tmp_path / "b.h5"
+    with local.private(tmp_path / "cluster", 1) as cluster:
         cluster_folder.mark_standing(cluster.folder)
-        job = begin(scan, own := str(tmp_path / "a.h5"), cluster=cluster.spec)
-        line = command("jobs", "collect", cluster.spec, job, "--out", tmp_path / "b.h5")
-        with subprocess.Popen(line) as process:
-            wait_for(lambda: not JobRecords(cluster.registry, job).orders.peek().has_scan, "it")
-            process.send_signal(signal.Signals[name])
-        assert out_of(cluster, job) == own
+        nearhit.reconstruct(scan, out=other, cluster=cluster.spec, **OPTIONS | {"iterations": 1})
+        before = other.read_bytes()
+        with gate.shut(40):
+            records = JobRecords(cluster.registry, job := begin(scan, own, cluster=cluster.spec))
+            stored = records.ledger.spec()
+            line = command("jobs", "collect", cluster.spec, job, "--out", other, "--overwrite")
+            with subprocess.Popen(line) as process:
+                wait_for(lambda: not records.orders.peek().has_scan, "the collect's orders")
+                assert records.ledger.spec() == stored
+                process.send_signal(signal.Signals[name])
+        wait_for(lambda: records.ledger.read().status == "done", "the job's end")
+    assert other.read_bytes() == before and distance(read(own), wanted) < 1e-5
+
+
+FAILING_COLLECT = """
+import os, sys
+from nearhit.errors import NearhitError
+from nearhit.scans.volumes import writing
+def fail(*_):
+    if {is_killed}:
+        os.kill(os.getpid(), 9)
+    raise NearhitError("the collect's disk is full")
+writing.{step} = fail
+from nearhit.recon.command.collecting import collect
+collect(*sys.argv[1:], False, lambda _: print("joined", flush=True))
+"""
+
+
+@pytest.mark.parametrize(
+    ("step", "is_killed"), [("Writer.write", True), ("Writer.write", False), ("finish", True)]
+)
+def test_a_collect_that_ends_as_it_writes_costs_the_job_no_epoch(
+    scan, wanted, tmp_path, gate, step, is_killed
+):
+    own, other = tmp_path / "a.h5", tmp_path / "b.h5"
+    program = FAILING_COLLECT.format(step=step, is_killed=is_killed)
+    with local.private(tmp_path / "cluster", 2) as cluster:
+        cluster_folder.mark_standing(cluster.folder)
+        with gate.shut(40):
+            ledger = Ledger(cluster.registry, job := begin(scan, own, cluster=cluster.spec))
+            line = [sys.executable, "-c", program, cluster.spec, job, other]
+            process = subprocess.Popen(line, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+            process.stdout.readline()
+        said = process.communicate(timeout=100)[1].decode()
+        assert process.returncode == -9 if is_killed else "disk is full" in said
+        wait_for(lambda: ledger.read().status == "done", "the job's end")
+        assert ledger.read().epoch == 1
+    assert not other.exists() and distance(read(own), wanted) < 1e-5
+
+
+def test_a_stopped_job_that_a_lost_collect_started_writes_nothing(scan, wanted, tmp_path, gate):
+    def interrupt(_):
+        raise KeyboardInterrupt
+
+    own, other = tmp_path / "a.h5", tmp_path / "b.h5"
+    with local.private(tmp_path / "cluster", 2) as cluster:
+        cluster_folder.mark_standing(cluster.folder)
+        with gate.shut(40):
+            given = {"cluster": cluster.spec, "save_every": 10}
+            job = begin(scan, own, lambda progress: progress.saved_iteration, **given)
+            (records := JobRecords(cluster.registry, job)).ledger.set_status(None, "failed")
+            jobs.deactivate(cluster, job)
+            with pytest.raises(KeyboardInterrupt):
+                collecting.collect(cluster.spec, job, str(other), False, interrupt)
+        wait_for(lambda: records.progress.peek().notice == WAITING, "the job to wait")
+        collecting.collect(cluster.spec, job, str(other), False, lambda _: None)
+    assert not own.exists() and distance(read(other), wanted) < 1e-5
 
 
 @pytest.mark.parametrize("change", ["pixel size", "overwrite", "collect over a volume"])

@@ -15,3 +15,10 @@ release: 0.5.0
 **Fix.** If a rank saw none, it takes the jobs whose rows have changed since the ranks met.
 
 **Test.** `test_a_job_that_began_and_ended_between_two_looks_is_no_failure`.
+
+## The same cause left replaced parts on the nodes
+
+- **How it showed:** `test_the_parts_of_an_ended_epoch_go_from_every_node` failed in two of four runs on a quick machine, and in none of four on busy cores.
+- **Cause:** An agent judges an ended job's parts once, and again only when jobs come or go. It compared the set of active jobs at looks a second apart. A rerun of the same job that took less fell between two looks.
+- **Fix:** It follows the roster's changes by their cursor, as the launcher does. Reading every job's record at every look would have cost the registry a read a second for each node and kept volume.
+- **Test:** `test_replaced_parts_go_though_the_later_run_came_and_went_between_two_looks`, which has no clock and failed before.

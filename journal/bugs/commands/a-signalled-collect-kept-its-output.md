@@ -1,17 +1,19 @@
 ---
-summary: A collect that fails as a signal comes may not give the job its own output back
-status: open
-release: 0.5.0
+summary: A collect that was killed left the job writing to the collect's output, and over a volume there
+status: fixed
+release: 0.6.0
 ---
 
-# A signalled collect kept its output (open)
+# A killed collect left the job writing to its output
 
-**Found by.** One failure of `test_a_signal_undoes_a_collect_too[SIGHUP]`.
-
-**How it showed.** The collect ended with "needs its scan", and the job still pointed at the collect's output.
-
-**Cause.** Not established. The signal may have cut short `Run.put_back`, which that error had begun.
-
-**Fix.** None was tried.
-
-**Test.** That test, which usually passes, so its mark as an expected failure is not strict.
+- **Found by:** one failure of a test of signals, and then a model's script that sent two signals, or SIGKILL.
+- **How it showed:** The job later replaced the volume at the collect's `--out`, although the user had stopped the collect, and never wrote its own.
+- **Cause:** The collect stored its outputs in the job's specification, and only its own process could put the old ones back.
+- **What failed before:** Undoing that on errors, and then on SIGTERM and SIGHUP. A second signal cuts the undoing short, and SIGKILL allows none.
+- **Fix:** Neither the registry nor the nodes learn a collect's paths. Before it writes, the leader asks whether a collect answers. If so, every block and the
+  final rename go through that process, which maps the job's paths to its own. If it ends, fails or is silent for 10 s, the team writes again in the same epoch, to the job's own paths.
+  Ending the epoch would have been simpler, but a lone node has no save, and its scan may be lost.
+  A job that had stopped, and that only the collect started, writes nothing by itself: another job may have its path by now.
+- **Options not taken:** Outputs in the orders, with a lease, would let nodes write directly. But a node can rename just after the lease has ended.
+- **Cost:** A collected volume passes through one process, even where the nodes see its folder. SIGKILL during the writing leaves a hidden `.partial` folder.
+- **Tests:** `tests/recon/test_collecting.py`, with three signals, and with a collect that dies or fails as it writes or renames.

@@ -44,8 +44,9 @@ def list_(cluster: _Place) -> None:
         saved = "-" if record.saved_iteration is None else record.saved_iteration
         outputs = ", ".join(volume.path for volume in spec.volumes)
         report = JobRecords(handle.registry, job).report(record).peek()
-        if status == "done" and report and report.doubts:
-            status, outputs = "doubtful", ", ".join(report.volumes) if spec.gathered else outputs
+        if status == "done" and report:
+            status = "doubtful" if report.doubts else status
+            outputs = ", ".join(report.volumes) if spec.gathered else outputs
         print(f"{job:<17} {status:<11} {reached:<10} {saved:<6} {outputs}")
 
 
@@ -100,7 +101,7 @@ def collect(
         raise typer.BadParameter("name one cluster and one job")
     place = places[0] if places else collecting.find_place(job, out)
     noticed: set[str] = set()
-    for each in signal.SIGTERM, signal.SIGHUP:  # so that the job gets its own outputs back
+    for each in signal.SIGTERM, signal.SIGHUP:  # so that its drafts are deleted
         if signal.getsignal(each) == signal.SIG_DFL:
             signal.signal(each, lambda number, _: sys.exit(128 + number))
     with progress_bar(noticed=noticed) as watcher:

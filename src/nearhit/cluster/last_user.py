@@ -17,11 +17,6 @@ def note(place: Path, folder: Path | None) -> None:
             made.rename(place / NAME)
 
 
-def forget(place: Path) -> None:
-    with suppress(OSError):
-        (place / NAME).unlink()
-
-
 def check_unshared(place: Path, folder: Path | None) -> None:
     """A copy of a cluster's folder may hold a link to the original's data folder."""
     if not (folder and place.is_relative_to(folder) and (user := read(place))):

@@ -5,6 +5,7 @@ from contextlib import nullcontext, suppress
 from importlib.metadata import version
 from pathlib import Path
 
+import msgspec
 from msgspec.structs import replace
 
 from nearhit.cluster import cluster_folder
@@ -12,6 +13,7 @@ from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local
 from nearhit.cluster.launch.stop_signal import StopSignal
 from nearhit.cluster.launch.tasks import Ranks
+from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
 from nearhit.recon.command import (
     conflicts,
@@ -24,25 +26,30 @@ from nearhit.recon.command.choose_cluster import cluster_for
 from nearhit.recon.command.decisions import Step
 from nearhit.recon.command.finding import Found
 from nearhit.recon.command.run import Run
-from nearhit.recon.command.serving import Relay
+from nearhit.recon.command.serving import Collector
+from nearhit.recon.command.watching import Watch
 from nearhit.recon.job import identity, migration
 from nearhit.recon.job.findings import Findings, as_solved
 from nearhit.recon.job.home import is_a_copy, moved_along
 from nearhit.recon.job.options import Options
-from nearhit.recon.job.records import JobRecords, Orders, Settings
+from nearhit.recon.job.records import JobRecords, Orders, Progress, Settings
 from nearhit.recon.job.run_report import RunReport
 from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.job.spec import FORMAT, JobSpec
 from nearhit.recon.job.synthetic import open_any
 from nearhit.recon.queue import endings
+from nearhit.recon.queue.admission import Queue, Ticket
 from nearhit.recon.queue.capacity import fits, solving_nodes, team_for
 from nearhit.scans.corrections import Corrections
+from nearhit.scans.volumes import staging
 from nearhit.scans.volumes.spec import VolumeSpec
 from nearhit.scans.volumes.staging import in_place_of_the_present
+from nearhit.scans.volumes.target import target_of
 from nearhit.state.disks.store import shared_stores
 from nearhit.state.ledger import list_jobs
 from nearhit.state.records import JobRecord
 from nearhit.state.saves.recall import Recall
+from nearhit.wire import Address
 
 _PAST_READING = ("solving", "writing", "finishing")
 
@@ -121,7 +128,7 @@ def _collectable(cluster: Cluster, job: str) -> tuple[JobSpec, JobRecord]:
     if record and record.status == "done":
         report = job_records.report(record).peek()
         paths = report.volumes if report else [volume.path for volume in spec.volumes]
-        raise NearhitError(f"job {job} has finished, and wrote {', '.join(paths)}")
+        raise _has_finished(job, paths)
     if not (record and record.needs_state):
         raise NearhitError(f"job {job} was cancelled, and its state is deleted")
     if spec.format < migration.WITH_IDENTITY:
@@ -156,6 +163,63 @@ def _volumes(stored: JobSpec) -> tuple[VolumeSpec, ...]:
     return stored.volumes
 
 
+class _Collect(Run):
+    """Its `spec` has the collect's places, and is only for checks. The job keeps its `own`."""
+
+    def __init__(
+        self, cluster: Cluster, found: Found, options: Options, own: JobSpec, orders: Orders,
+        collector: Collector,
+    ) -> None:  # fmt: skip
+        super().__init__(cluster, found, options)
+        assert found.record
+        self._own, self._record, self._collector = own, found.record, collector
+        is_queued = found.record.status == "running" and Queue(cluster).holds(found.job)
+        self._runs_alone, self._settings = is_queued and orders.runs_alone, orders.settings
+
+    def _orders(self, address: Address) -> Orders:
+        settings = self._settings if self._runs_alone else super()._orders(address).settings
+        return Orders(settings, (address,), has_scan=False, runs_alone=self._runs_alone)
+
+    def _ticket(self) -> Ticket | None:
+        own = (str(target_of(volume)) for volume in self._own.volumes if self._runs_alone)
+        return (ticket := super()._ticket()) and replace(ticket, outputs=tuple(own))
+
+    def join(self, watch: Watch) -> None:
+        """The orders come first, or a job that had stopped could write its own volumes."""
+        record, self._run = self._record, self._record.run
+        if self._options.cluster:
+            conflicts.check_none_will_replace(self._cluster, self._options, but=self.job)
+        else:
+            self._part_from_the_original(record)
+        watch.give_orders()
+        if not self._runs_alone:
+            migration.hold(self._cluster.registry, self.job)
+            self._job_records.progress.post(Progress(self.job, self.spec.problem.iterations))
+            self._ledger.create(msgspec.json.encode(self._own), "", resumed=record)
+        with suppress(RegistryUnavailable):  # the wait tries again
+            watch.start()
+
+    def _follow(self, record: JobRecord | None) -> bool:
+        self._run = record.run if record else self._run
+        return False
+
+    def _check_delivered(self, report: RunReport) -> None:
+        if not self._collector.named.issuperset(report.volumes):
+            raise _has_finished(self.job, report.volumes)
+
+    def delete_drafts(self) -> None:
+        """But for a whole volume that could not take its name, and the job's own folders."""
+        if not self._collector.keeps_a_volume:
+            own = {target_of(volume) for volume in self._own.volumes}
+            for draft in self._collector.drafts:
+                if target_of(draft.spec) not in own:
+                    staging.abandon(draft.spec, draft.run)
+
+
+def _has_finished(job: str, paths: list[str]) -> NearhitError:
+    return NearhitError(f"job {job} has finished, and wrote {', '.join(paths)}")
+
+
 def _finish(
     cluster: Cluster, job: str, options: Options, orders: Orders, watcher: Watcher, stop: StopSignal
 ) -> RunReport:
@@ -167,26 +231,26 @@ def _finish(
             f"part of job {job}'s save of iteration {record.set_aside.saved.iteration} is on nodes "
             "that are down; start them and collect it again"
         )
-    moved = {
-        volume.path: in_place_of_the_present(
+    places = tuple(
+        in_place_of_the_present(
             replace(volume, path=path, format=kind, overwrite=options.overwrite)
         )
         for volume, (path, kind) in zip(_volumes(stored), identity.outputs(options), strict=True)
-    }
+    )
     spec = earlier_work.for_collecting(stored, Findings(cluster.registry, record.run))
-    spec = replace(spec, volumes=(*moved.values(),), format=FORMAT)
-    run = Run(cluster, Found(job, spec, disks, record, Step.RESUME, []), options)
+    spec, collector = replace(spec, format=FORMAT), Collector(job, spec, places)
+    found = Found(job, replace(spec, volumes=places), disks, record, Step.RESUME, [])
+    run = _Collect(cluster, found, options, spec, orders, collector)
     run.check_outputs(spec.source.files)
     run.check_room(run.nodes())
-    with run.serving(relay := Relay(job, spec, moved=moved), watcher) as watch:
-        try:
-            run.submit(watch)
+    try:
+        with run.serving(collector, watcher) as watch:
+            run.join(watch)
             report = watch.until_done(stop, lambda: False)
-        except BaseException:
-            run.put_back(stored, orders)
-            raise
-        assert report
-        run.conclude(report, relay)
+            assert report
+            run.conclude(report, collector)
+    finally:
+        run.delete_drafts()
     if not is_a_copy(cluster, stored, record.run):
         drafts = [*stored.volumes, *moved_along(cluster, stored)]
         endings.abandon_drafts(cluster, drafts, record.run)

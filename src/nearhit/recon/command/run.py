@@ -6,7 +6,6 @@ from contextlib import contextmanager, suppress
 import msgspec
 
 from nearhit.clock import awake
-from nearhit.cluster import last_user
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local_disks
 from nearhit.cluster.membership.member import Member
@@ -43,6 +42,7 @@ from nearhit.state.ledger import Ledger
 from nearhit.state.records import JobRecord, copies_to_keep
 from nearhit.state.saves.recall import Recall
 from nearhit.state.saves.upkeep import delete_in_folder, delete_saves
+from nearhit.wire import Address
 
 _LATE_DISKS_SECONDS = 2.0
 
@@ -74,22 +74,25 @@ class Run:
     @contextmanager
     def serving(self, relay: Relay, watcher: Watcher) -> Iterator[Watch]:
         """Within the block the nodes can reach `relay`, once the job is submitted."""
-        cluster, options = self._cluster, self._options
+        cluster = self._cluster
         with reaching.serve(self.nodes(), cluster.secret, relay.answer) as server:
-            copies = options.copies or (self._resumed.copies if self._resumed else None)
-            settings = Settings(options.save_every, options.nodes, copies, options.device)
-            orders = Orders(settings, (server.address,), has_scan=relay.has_scan)
-            is_new = not self._resumed
+            orders, is_new = self._orders(server.address), not self._resumed
             yield Watch(
                 cluster, self.job, self._ticket(), orders, relay, watcher, is_new, self._on_record
             )
+
+    def _orders(self, address: Address) -> Orders:
+        options = self._options
+        copies = options.copies or (self._resumed.copies if self._resumed else None)
+        settings = Settings(options.save_every, options.nodes, copies, options.device)
+        return Orders(settings, (address,))
 
     def conclude(self, report: RunReport, relay: Relay) -> None:
         """Raise unless the volumes are here, and record the end if the leader could not."""
         if not relay.report:  # which comes only if the registry is down
             with suppress(RegistryUnavailable, UnknownJob):
                 self._follow(self._ledger.read())
-        self._check_delivered()
+        self._check_delivered(report)
         self._check_parts(report)
         if relay.report:
             self._record_done(report, relay.report_epoch)
@@ -253,25 +256,6 @@ class Run:
             return bool((record := self._ledger.read()) and record.discarded)
         return False
 
-    def put_back(self, stored: JobSpec, orders: Orders) -> None:
-        """Give an unfinished job the outputs again that it had before, if they are still free."""
-        with suppress(RegistryUnavailable, UnknownJob, OutputTaken):
-            if (record := self._ledger.read()) and record.run == self._run and record.needs_state:
-                moved, self.spec = self.spec, stored
-                if ticket := self._ticket():
-                    Queue(self._cluster).advance(ticket)
-                self._ledger.store_spec(msgspec.json.encode(stored), record)
-                self._job_records.orders.post(orders)
-                if migration.hold(self._cluster.registry, self.job):
-                    Queue(self._cluster).advance()
-                kept = {volume.path for volume in stored.gathered}
-                for volume in (each for each in moved.gathered if each.path not in kept):
-                    if ticket and record.status == "running":  # its nodes may be writing there
-                        last_user.forget(staging.folder_of(volume, record.run))
-                        staging.unprepare(volume, record.run)
-                    else:
-                        endings.abandon_drafts(self._cluster, [volume], record.run)
-
     def _overwritten(self) -> list[str]:
         """The earlier runs that may have left parts, also on nodes that are down."""
         if not (self.spec.out_on_nodes and self._options.overwrite):
@@ -279,7 +263,7 @@ class Run:
         recorded = [*self._seen.ended, self._seen.run] if self._seen else []
         return recorded + [run for held in self._disks.by_node.values() for run in held.part_runs]
 
-    def _check_delivered(self) -> None:
+    def _check_delivered(self, report: RunReport) -> None:
         """The same command on another machine may have had the volume, on a disk of its own.
 
         Whoever names a volume then removes its run's folder. If that is gone here, the volume is

@@ -1,7 +1,7 @@
 """The command's side of the relay: it reads and writes for the nodes that can't see its files."""
 
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from typing import NamedTuple
 
@@ -34,20 +34,14 @@ class ServedScan(NamedTuple):
 
 
 class Relay:
-    """`progress` and `report` are what the leader could not post.
+    """`progress` and `report` are what the leader could not post."""
 
-    `moved` gives the volume for each path that nodes may still know from an earlier command.
-    """
+    collects = False
 
-    def __init__(
-        self,
-        job: str,
-        spec: JobSpec,
-        served: ServedScan | None = None,
-        moved: dict[str, VolumeSpec] | None = None,
-    ) -> None:
+    def __init__(self, job: str, spec: JobSpec, served: ServedScan | None = None) -> None:
         self._job, self._served, self._initial = job, served, spec.initial
-        self._outputs = (moved or {}) | {volume.path: volume for volume in spec.volumes}
+        self._outputs = {volume.path: volume for volume in spec.volumes}
+        """By the path under which the nodes know each."""
         # Every thread of every node may ask at once, and each request has its own working memory.
         self._working = threading.BoundedSemaphore(2 * machine_cores())
         self._naming = threading.Lock()
@@ -58,7 +52,8 @@ class Relay:
         self.report_epoch = 0
         self.failing: asked.Failing | None = None
         self.is_stalled = False
-        self.has_scan = served is not None
+        self.own_failure = ""
+        """Why this command must end, though the job goes on."""
 
     def serve_instead(self, scan: Scan) -> None:
         """The same files, with the corrections of a run that the job has gone over to."""
@@ -73,7 +68,8 @@ class Relay:
                 busy.set()
                 error, content = self._outcome(request, link.receive_bytes())
                 busy.clear()
-                link.send(asked.Answer(error, stalled=self.is_stalled), content)
+                answer = asked.Answer(error, stalled=self.is_stalled, collects=self.collects)
+                link.send(answer, content)
 
     def _outcome(self, request: asked.Request, payload: bytearray) -> tuple[str, bytes]:
         try:
@@ -149,6 +145,47 @@ class Relay:
         if (key := (draft.spec.path, draft.run, draft.epoch)) not in self._writers:
             self._writers.setdefault(key, writing.Writer(self._own(draft)))
         return self._writers[key]
+
+
+class Collector(Relay):
+    """Writes a job's volumes to `places`, of which neither the nodes nor the registry learn.
+
+    So nothing comes to those places once this process has gone, however it ended.
+    """
+
+    collects = True
+
+    def __init__(self, job: str, spec: JobSpec, places: Sequence[VolumeSpec]) -> None:
+        super().__init__(job, spec)
+        self._outputs = dict(zip(self._outputs, places, strict=True))
+        self.drafts: list[Draft] = []
+        self.named: set[str] = set()
+        self.keeps_a_volume = False
+        """Whether a draft could not take its name. The error says where it lies."""
+
+    def _outcome(self, request: asked.Request, payload: bytearray) -> tuple[str, bytes]:
+        error, content = super()._outcome(request, payload)
+        # A draft that was begun before this command came is missing, and is begun again.
+        is_own = isinstance(request, asked.Begin) or (
+            isinstance(request, asked.Write | asked.Commit | asked.Finish)
+            and any(draft.epoch == request.draft.epoch for draft in self.drafts[-1:])
+        )
+        if error and is_own:
+            self.keeps_a_volume |= isinstance(request, asked.Finish)
+            self.own_failure = error
+        elif isinstance(request, asked.Finish) and not error:
+            self.named.add(content.decode())
+        return error, content
+
+    def _serve(self, request: asked.Request, payload: bytearray) -> bytes:
+        if isinstance(request, asked.Begin):
+            self.drafts.append(draft := self._own(request.draft))
+            staging.prepare(draft.spec, draft.run)
+        return super()._serve(request, payload)
+
+    def _placed(self, volume: VolumeSpec) -> VolumeSpec:
+        placed = super()._placed(volume)
+        return replace(placed, pixel_size=self._outputs[volume.path].pixel_size)
 
 
 @contextmanager

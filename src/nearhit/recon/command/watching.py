@@ -145,6 +145,8 @@ class Watch:
         while awake() - self._heard_at < SILENCE:
             if self._relay.report:
                 return self._relay.report
+            if self._relay.own_failure:
+                raise NearhitError(self._relay.own_failure)
             if should_stop():
                 return None
             with suppress(RegistryUnavailable):

@@ -46,6 +46,10 @@ def ping(address: Address, secret: bytes, job: str) -> Answer | None:
     return None
 
 
+class CollectorGone(Exception):
+    """The `jobs collect` that was taking the volumes has ended, failed or fallen silent."""
+
+
 class _LeftStalled(WireError):
     """The command is there, and may yet be the only one that can serve the request."""
 
@@ -71,6 +75,8 @@ class Commands:
         self.addresses: Sequence[Address] = ()
         """As the orders last gave them, so that they are known while the registry is down."""
         self.gave_up = False
+        self.collector: Address | None = None
+        """While it is set, `ask` turns to this command alone."""
         self._last: Address | None = None
         self._last_pinged: Address | None = None
         self._lock = threading.Lock()
@@ -96,6 +102,8 @@ class Commands:
     def ask(self, request: Request, payload: bytes = b"") -> Reply:
         """Waits for the command to be run again if all have gone."""
         with self._asking():
+            if self.collector:
+                return self._ask_collector(self.collector, request, payload)
             while not (reply := self.try_asking(request, payload, None)):
                 if self._silence() > PATIENCE:
                     self.gave_up = True
@@ -104,6 +112,20 @@ class Commands:
                 self._mesh.ended.wait(_RETRY_SECONDS)
                 self._mesh.check()
         return reply
+
+    def _ask_collector(self, address: Address, request: Request, payload: bytes) -> Reply:
+        """A collect's trouble is its own, and must not fail the job."""
+        try:
+            return self._exchange(address, request, payload, None)
+        except (WireError, NearhitError) as error:
+            self._mesh.check()
+            raise CollectorGone(str(error)) from None
+
+    def find_collector(self) -> Address | None:
+        for address in self.addresses:
+            if answer := ping(address, self._secret, self._job_records.job):
+                return address if answer.collects else None
+        return None
 
     def try_asking(self, request: Request, payload: bytes, timeout: float | None) -> Reply | None:
         """None if no command answers. Raises if those that do all fail."""
@@ -227,7 +249,9 @@ class Commands:
             self._leave_stalled_commands()
             if not (silent := self._silent_commands()):
                 continue
-            if (other := self._one_that_answers(last=silent)) or self._silence() > PATIENCE:
+            if (collector := self.collector) and collector in silent:
+                self._hang_up(collector)
+            elif (other := self._one_that_answers(last=silent)) or self._silence() > PATIENCE:
                 for address in self._silent_commands():
                     self._last = other
                     self._hang_up(address)

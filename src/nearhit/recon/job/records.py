@@ -62,7 +62,9 @@ class Orders(msgspec.Struct):
     """Where commands serve the scan and take the volume, the latest first. Some may have ended."""
     suspend: bool = False
     has_scan: bool = True
-    """False for `jobs collect`."""
+    """False for `jobs collect`, which takes the volumes for as long as it answers."""
+    runs_alone: bool = True
+    """False if it took a collect to start the job. It then writes nothing without a command."""
 
 
 class PostedValue(Generic[Value]):

@@ -26,7 +26,7 @@ from nearhit.recon.job.fetched_frames import FetchedFrames
 from nearhit.recon.job.initial import open_initial
 from nearhit.recon.job.migration import read_spec
 from nearhit.recon.job.packing import pack, unpack
-from nearhit.recon.job.records import JobRecords, Orders, Progress
+from nearhit.recon.job.records import JobRecords, Orders, Progress, Settings
 from nearhit.recon.job.run_report import RunReport
 from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.job.spec import Initial, JobSpec
@@ -93,6 +93,7 @@ class Files:
         self._commands = Commands(job_records, secret, mesh)
         self._preparer: Preparer | None = None
         self._latest: tuple[tuple[Address, ...], JobSpec] = (), spec
+        self._orders = Orders(Settings())
         self.registry_is_down = False
         """When `follow` last tried it."""
 
@@ -118,7 +119,7 @@ class Files:
             orders = self._job_records.orders.peek()
             if orders and orders.relays != self._latest[0]:
                 self._latest = orders.relays, read_spec(self._job_records.ledger.spec())
-                self._commands.addresses = orders.relays
+                self._commands.addresses, self._orders = orders.relays, orders
         except RegistryUnavailable:
             self.registry_is_down = True
             return None
@@ -137,6 +138,32 @@ class Files:
         latest = self._mesh.share(self._latest, tuple[tuple[Address, ...], JobSpec])
         self._commands.addresses, spec = latest
         return spec  # type: ignore[no-any-return]
+
+    def choose_taker(self) -> bool:
+        """Collective. The volumes go to a collect that answers, or else to the job's own paths.
+
+        False if the job may not write those now. It has then waited for a command.
+        """
+        collector, may_write = None, True
+        if self._mesh.rank == 0:
+            self._commands.collector = None
+            collector = self._find_collector()
+            if not (may_write := bool(collector) or self._orders.runs_alone):
+                self._commands.ask(asked.Ping())
+        chosen = self._mesh.share((collector, may_write), tuple[Address | None, bool])
+        self._commands.collector, may_write = chosen
+        return bool(may_write)
+
+    def has_other_taker(self) -> bool:
+        """The leader's: whether a collect has come since `choose_taker` found none."""
+        if self._commands.collector:
+            return False
+        if not self.registry_is_down:
+            self.follow()
+        return bool(self._find_collector())
+
+    def _find_collector(self) -> Address | None:
+        return None if self._orders.has_scan else self._commands.find_collector()
 
     def preparer(self, last_use: bool = False) -> Preparer:
         """Collective. It is kept until its last use."""
@@ -298,6 +325,8 @@ class Files:
         return False
 
     def _sees(self, draft: Draft) -> bool:
+        if self._commands.collector:
+            return False
         spec, run = draft.spec, draft.run
         return staging.is_prepared(spec, run) or staging.is_published(spec, run)
 

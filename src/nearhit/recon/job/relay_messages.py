@@ -89,6 +89,8 @@ class Answer(msgspec.Struct):
     """A beat, which says that the command is still at work on a request. The answer follows."""
     stalled: bool = False
     """Whether the command has been waiting for its disk for long."""
+    collects: bool = False
+    """Whether it is a `jobs collect`, which writes the volumes to a place of its own."""
 
 
 Request = (

@@ -5,6 +5,7 @@ import resource
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import cache
 
 import msgspec
 from msgspec.structs import replace
@@ -15,13 +16,14 @@ from nearhit.cluster.handle import Cluster
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.engine.tally import Tally
 from nearhit.errors import NearhitError
+from nearhit.recon.job.commands import CollectorGone
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.records import JobRecords
 from nearhit.recon.job.relay import Files
 from nearhit.recon.job.run_report import RunReport
 from nearhit.recon.job.spec import Initial, JobSpec
 from nearhit.recon.worker import device_errors, unrecorded
-from nearhit.recon.worker.misfit import Measured
+from nearhit.recon.worker.misfit import Measured, measure_volumes
 from nearhit.recon.worker.output import begin, write_and_measure
 from nearhit.recon.worker.saving import Saving
 from nearhit.recon.worker.team import Team
@@ -40,7 +42,7 @@ _INITIAL_DROPPED = (
     "another sample, geometry, filter or unit. If you lowered --iterations, solve again with all 80"
 )
 _DOUBTED_BEFORE = "the nodes that wrote it found that it contradicts the scan, and were then lost"
-_Usage = tuple[int, int, dict[str, str]]
+_Usage = tuple[int, int, dict[str, str] | None]
 """A worker's peak memory, the bytes that it sent, and the files that it keeps with their doubts."""
 
 
@@ -63,43 +65,68 @@ class Finishing:
 
     def run(self, spec: JobSpec, tally: Tally) -> None:
         """Only the last step needs the registry, and the command need not wait for that."""
-        backend, mesh, files = self.backend, self.mesh, self.files
-        with backend.timer.timed("write"):
-            run, node, begun = self.record.run, self.team.members[mesh.rank], None
-            while begun is None:
-                spec = replace(files.latest_spec().settle(spec.settled), doubt=spec.doubt)
-                drafts = [Draft(volume, run, self.record.epoch) for volume in spec.volumes]
-                begun = begin(mesh, spec, files, self.findings, drafts)
-            parts, measured = write_and_measure(
-                backend, mesh, node, spec, files, self.findings, drafts, begun
-            )
-            peak = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss << 10
-            usage = mesh.gather((peak, mesh.bytes_sent, parts), _Usage)
-        report = None
-        if mesh.rank == 0:
-            with backend.timer.timed("last save"):
-                if self.saving.owes_a_save():
-                    self.saving.wait()
-            with backend.timer.timed("write"):
-                with suppress(RegistryUnavailable):
-                    self.post("finishing")
-                try:
-                    named = self._name(drafts, measured, spec.initial) if spec.gathered else {}
-                except NearhitError:
-                    if files.is_outdated(spec):
-                        mesh.end("a later command asked for other volumes")
-                        mesh.check()
-                    raise
-            named |= {path: doubt for _, _, parts in usage for path, doubt in parts.items()}
-            report = self._report(spec, tally, usage, measured, named)
+        mesh, files, doubt = self.mesh, self.files, spec.doubt
+
+        @cache
+        def measure() -> list[Measured]:
+            found = measure_volumes(self.backend, spec, self.findings)
+            return [each._replace(doubt=each.doubt or doubt) for each in found]
+
+        while True:
+            spec = replace(files.latest_spec().settle(spec.settled), doubt=doubt)
+            if delivered := self._deliver(spec, tally, measure):
+                break
+            mesh.ended.wait(_RETRY_SECONDS)
+        report, has_parts = delivered
         patience = awake() + silence.LONGEST_WITNESSED + _VERDICT_SECONDS
         while not mesh.share(report and self._record_done(spec, report), bool | None):
             is_lost = files.registry_is_down and awake() > patience
             if spec.out_on_nodes and mesh.share(is_lost and not self._kept, bool):
-                unrecorded.keep(mesh, self.record, self.team, report, bool(parts))
+                unrecorded.keep(mesh, self.record, self.team, report, has_parts)
                 self._kept = True
             mesh.ended.wait(_RETRY_SECONDS)
         mesh.barrier()
+
+    def _deliver(
+        self, spec: JobSpec, tally: Tally, measure: Callable[[], list[Measured]]
+    ) -> tuple[RunReport | None, bool] | None:
+        """Collective. The leader's report, and whether this node keeps parts.
+
+        None if a command has come or gone, so that the volumes must be written again.
+        """
+        backend, mesh, files = self.backend, self.mesh, self.files
+        with backend.timer.timed("write"):
+            drafts = [Draft(volume, self.record.run, self.record.epoch) for volume in spec.volumes]
+            if (begun := begin(mesh, spec, files, self.findings, drafts)) is None:
+                return None
+            node = self.team.members[mesh.rank]
+            parts = write_and_measure(backend, mesh, node, spec, files, measure, drafts, begun)
+            peak = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss << 10
+            usage = mesh.gather((peak, mesh.bytes_sent, parts), _Usage)
+        report = None
+        if mesh.rank == 0 and all(kept is not None for _, _, kept in usage):
+            with suppress(CollectorGone):
+                named = self._name_once_saved(spec, drafts, measure())
+                named |= {path: doubt for _, _, kept in usage for path, doubt in kept.items()}
+                report = self._report(spec, tally, usage, measure(), named)
+        return (report, bool(parts)) if mesh.share(report is not None, bool) else None
+
+    def _name_once_saved(
+        self, spec: JobSpec, drafts: list[Draft], measured: list[Measured]
+    ) -> dict[str, str]:
+        with self.backend.timer.timed("last save"):
+            if self.saving.owes_a_save():
+                self.saving.wait()
+        with self.backend.timer.timed("write"):
+            with suppress(RegistryUnavailable):
+                self.post("finishing")
+            try:
+                return self._name(drafts, measured, spec.initial) if spec.gathered else {}
+            except NearhitError:
+                if self.files.is_outdated(spec) or self.files.has_other_taker():
+                    self.mesh.end("a later command asked for other volumes")
+                    self.mesh.check()
+                raise
 
     def _name(
         self, drafts: list[Draft], measured: list[Measured], initial: Initial | None

@@ -2,7 +2,7 @@
 
 import os
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import partial
 from itertools import pairwise
 from pathlib import Path
@@ -15,12 +15,13 @@ from nearhit.backends.host.backend import HostBackend
 from nearhit.cluster.membership.member import Member
 from nearhit.errors import NearhitError
 from nearhit.parallel import parallel_map
+from nearhit.recon.job.commands import CollectorGone
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.parts import Parts
 from nearhit.recon.job.read_frames import labelled_volumes
 from nearhit.recon.job.relay import Files, RelayedWriter, VolumeSink
 from nearhit.recon.job.spec import JobSpec
-from nearhit.recon.worker.misfit import Measured, measure_volumes
+from nearhit.recon.worker.misfit import Measured
 from nearhit.scans.volumes import staging, writing
 from nearhit.scans.volumes.spec import VolumeSpec, tagged
 from nearhit.scans.volumes.staging import Draft
@@ -40,13 +41,18 @@ _BLOCK_COPIES = 4
 def begin(
     mesh: Mesh, spec: JobSpec, files: Files, findings: Findings, drafts: list[Draft]
 ) -> list[bool] | None:
-    """Collective. Which drafts are to be written. None if an awaited command wants others."""
+    """Collective. Which drafts are to be written. None if a command has come or gone meanwhile."""
+    if spec.gathered and not files.choose_taker():
+        return None
     begun: list[bool] | None = []
     try:
         if spec.gathered and not mesh.rank:
             begun = list(map(files.begin, drafts, labelled_volumes(spec, findings)))
+            begun = None if files.has_other_taker() else begun
+    except CollectorGone:
+        begun = None
     except NearhitError:
-        if not files.is_outdated(spec):
+        if not (files.is_outdated(spec) or files.has_other_taker()):
             raise
         begun = None
     return mesh.share(begun, list[bool] | None)  # type: ignore[no-any-return]
@@ -58,29 +64,32 @@ def write_and_measure(
     node: Member,
     spec: JobSpec,
     files: Files,
-    findings: Findings,
+    measure: Callable[[], list[Measured]],
     drafts: list[Draft],
     begun: list[bool],
-) -> tuple[dict[str, str], list[Measured]]:
-    """Collective. Returns the doubt of each `NODE:PATH` that stays here, and each volume's misfit.
+) -> dict[str, str] | None:
+    """Collective. Returns the doubt of each `NODE:PATH` that stays here.
 
-    Writing waits for disks and measuring for the network, so they overlap where memory allows.
+    None if the collect that was taking this node's rows has gone. Writing waits for disks and
+    measuring for the network, so they overlap where memory allows.
     """
     mine = [_Rows(backend, spec, volume) for volume in backend.volumes]
 
-    def measure() -> list[Measured]:
-        found = measure_volumes(backend, spec, findings)
-        return [each._replace(doubt=each.doubt or spec.doubt) for each in found]
-
-    def write() -> None:
-        for rows, draft, volume, due in zip(mine, drafts, spec.solved_volumes, begun, strict=True):
-            if due and length(rows.place):
-                files.write(draft, partial(rows.write, volume, rows.place.start))
+    def write() -> dict[str, str] | None:
+        with suppress(CollectorGone):
+            for rows, draft, volume, due in zip(
+                mine, drafts, spec.solved_volumes, begun, strict=True
+            ):
+                if due and length(rows.place):
+                    files.write(draft, partial(rows.write, volume, rows.place.start))
+            return {}
+        return None
 
     if spec.gathered:
         steps: list[Callable[[], Any]] = [measure, write]
         unlimited = node.memory is None and backend.store.budget.window is None
-        return {}, parallel_map(lambda step: step(), steps, 2 if unlimited else None)[0]
+        _, written = parallel_map(lambda step: step(), steps, 2 if unlimited else None)
+        return written  # type: ignore[no-any-return]
     measured = measure()  # first, since it decides the parts' names
     doubts = mesh.share([each.doubt for each in measured], list[str])
     volumes = [
@@ -91,7 +100,7 @@ def write_and_measure(
     mesh.barrier()  # no part replaces an earlier one until all are whole
     _name_parts(node, parts, volumes[0].shape[1])
     names = [f"{node.name}:{part.spec.path}" for part in parts]
-    return dict(zip(names, doubts, strict=False)), measured
+    return dict(zip(names, doubts, strict=False))
 
 
 class _Rows:

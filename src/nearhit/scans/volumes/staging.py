@@ -284,14 +284,6 @@ def empty(spec: VolumeSpec, run: str) -> None:
 
 
 @waits.on(waits.VOLUME)
-def unprepare(spec: VolumeSpec, run: str) -> None:
-    """Remove a run's folder, unless an epoch has begun a draft in it."""
-    with suppress(OSError):
-        folder_of(spec, run).rmdir()
-        _stage(spec).rmdir()
-
-
-@waits.on(waits.VOLUME)
 def abandon_all(folder: Path, run: str) -> None:
     """Delete a run's drafts of every volume in a folder."""
     for stage in folder.glob(".*.partial"):
