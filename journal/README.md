@@ -69,7 +69,6 @@ the `release` that first held the entry and, if something has taken its place, `
 | [small-jobs-paid-for-the-cache](bugs/reuse/small-jobs-paid-for-the-cache.md) | Small or very noisy jobs took up to 1.14 times as long as with `--no-cache` |
 | [planes-hid-a-light-slice](bugs/own-solver/planes-hid-a-light-slice.md) | The least singular value of an input's slices, or of its locations, shows a light slice after a transform; open where no client sees them together |
 | [rot-showed-only-at-a-recovery](bugs/saves/rot-showed-only-at-a-recovery.md) | Damage at rest showed only at a recovery, so one rotten copy and one crash lost a save |
-| [a-signalled-collect-kept-its-output](bugs/commands/a-signalled-collect-kept-its-output.md) | A collect that fails as a signal comes may not give the job its own output back |
 | [a-pin-at-the-scans-end-cost-views](bugs/screening/a-pin-at-the-scans-end-cost-views.md) | Screening left out sound views in which a dense pin was at the frame's side, and filled a level foil as a gap |
 | [a-settling-beam-passed-for-a-lean](bugs/screening/a-settling-beam-passed-for-a-lean.md) | An arc whose brightness runs from one extreme to another asks for the beam, and a full turn fits a lean beside a straight drift |
 | [a-shifted-bands-outer-rows-were-made-up](bugs/screening/a-shifted-bands-outer-rows-were-made-up.md) | A band keeps the rows beside it until its stripes, gaps and shifts have been dealt with |

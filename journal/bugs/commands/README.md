@@ -28,7 +28,7 @@
 | [a-refused-limit-blocked-collect](a-refused-limit-blocked-collect.md) | `jobs collect` takes over an earlier `--memory` only if the job fits in it | 0.5.0 | fixed |
 | [a-refused-run-replaced-its-parameter-file](a-refused-run-replaced-its-parameter-file.md) | The file of --write-config is written only once the job is accepted | 0.5.0 | fixed |
 | [a-returning-node-undid-a-restart](a-returning-node-undid-a-restart.md) | The record notes `--restart`, so that no run that was out of sight then takes the job back | 0.5.0 | fixed |
-| [a-signalled-collect-kept-its-output](a-signalled-collect-kept-its-output.md) | A collect that fails as a signal comes may not give the job its own output back | 0.5.0 | open |
+| [a-signalled-collect-kept-its-output](a-signalled-collect-kept-its-output.md) | A collect that was killed left the job writing to the collect's output, and over a volume there | 0.6.0 | fixed |
 | [a-slow-command-was-taken-for-a-lost-one](a-slow-command-was-taken-for-a-lost-one.md) | A paused command failed its job, and a slow disk or link to it cost healthy nodes | 0.3.0 | fixed |
 | [a-solved-job-kept-an-earlier-commands-outputs](a-solved-job-kept-an-earlier-commands-outputs.md) | A solved job that waits for a command writes what that command asks for | 0.5.0 | fixed |
 | [a-sweep-killed-between-its-renames](a-sweep-killed-between-its-renames.md) | A resumed sweep neither starts from its own result nor keeps an old pixel size | 0.5.0 | fixed |
