@@ -6,7 +6,7 @@ from pathlib import Path
 TESTS = Path(__file__).parent
 PATTERNS = {
     "quick": """
-        test_indexes test_parallel test_replacing_outputs test_conventions
+        test_indexes test_parallel test_replacing_outputs test_conventions test_questions
         arrays/test_projector cli/test_plan stages/test_chain wire/test_damage
         cache/test_codes cache/test_index cache/test_key cache/test_lookup cache/test_short_solves
         cluster/test_membership faults/test_checker lamino/test_geometry lamino/test_operator

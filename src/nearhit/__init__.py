@@ -9,6 +9,7 @@ from nearhit.errors import NearhitError
 _HOMES = {
     "DoubtfulVolume": "nearhit.recon.job.run_report",
     "Geometry": "nearhit.arrays.geometry",
+    "OpenQuestions": "nearhit.questions",
     "Projector": "nearhit.arrays.projector",
     "connect": "nearhit.cache.client",
     "find_geometry": "nearhit.trials.search",

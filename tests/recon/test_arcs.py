@@ -15,21 +15,10 @@ from nearhit import NearhitError
 from nearhit.lamino.simulation.projector import Kind, shapes
 from tests.lamino.open_cases import still
 from tests.lamino.samples import balls
+from tests.recon.arcs import AXIS, write
 from tests.recon.jobs import command
 
-AXIS = 33.3
 GIVEN = {"lamino_angle": 25, "slices": 16, "iterations": 2, "nodes": 1}
-
-
-def write(folder, arc, roll=0.0):
-    rng, degrees = np.random.default_rng(1), np.arange(100) * arc / 100
-    sample = shapes(Kind.ELLIPSOID, rng.uniform(-1, 1, (30, 3)) * [17, 17, 4], 3, 0.03)
-    lines = varied_scans._project(sample, degrees, 25, 44, 64, AXIS, roll)
-    counts = varied_scans.detect(lines, degrees, [], 20_000, rng)
-    varied_scans.VariedScan(*counts, degrees, 25, AXIS, roll, (0, 0), sample, ()).write(
-        path := folder / "scan.h5"
-    )
-    return path
 
 
 def used(scan, **options):
@@ -52,7 +41,7 @@ def test_the_command_names_an_arcs_axis_and_auto_accepts_it(tmp_path, arc, kind)
 def test_auto_does_not_accept_an_arcs_roll(tmp_path):
     scan = write(tmp_path, 180, roll=3)
     for axis in "auto", AXIS:
-        with pytest.raises(NearhitError, match=r"--rotation-axis-roll (2\.9|3\.0). to accept"):
+        with pytest.raises(NearhitError, match=r"--rotation-axis-roll (2\.9|3\.0)\d? to accept"):
             used(scan, rotation_axis=axis)
     found = used(scan, rotation_axis="auto", rotation_axis_roll=3)
     assert found == pytest.approx((AXIS, 3), abs=0.1)

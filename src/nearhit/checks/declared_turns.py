@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from nearhit.errors import NearhitError
+from nearhit.questions import Answer, ask
 from nearhit.scans.scan import Scan
 
 _HARMLESS = 0.4  # pixels that the frame's edge may move, as for translations
@@ -22,11 +22,14 @@ def check_declared_turns(scan: Scan) -> None:
             is_own_turn |= not fits or _span(np.nan_to_num(values - scan.angles)) < _LAG
             is_own_turn |= fits and _span(np.nan_to_num(values + scan.angles)) < _LAG
         if span * reach > _HARMLESS and not is_own_turn:
-            raise NearhitError(
+            ask(
                 f"{field.origin} turns by {np.degrees(span):.3g}"
                 f"{'°' if field.unit else ', in no known units,'} during the scan, but a solve "
-                "has one tilt and one roll. Choose projections in which it is still with "
-                "--start-proj and --end-proj, or pass --no-checks to ignore it"
+                "has one tilt and one roll",
+                Answer(
+                    {"start_proj": "N", "end_proj": "M"}, "for projections in which it is still"
+                ),
+                Answer({"no_checks": True}, "to ignore it"),
             )
 
 

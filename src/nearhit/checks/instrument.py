@@ -9,6 +9,7 @@ from nearhit.checks.declared_turns import check_declared_turns
 from nearhit.checks.screening.screen import screen
 from nearhit.checks.screening.sweep import Readers, read_here
 from nearhit.errors import NearhitError
+from nearhit.questions import Answer, ask, together
 from nearhit.scans.corrections import Corrections
 from nearhit.scans.listed_shifts import flip_signs, given_shifts
 from nearhit.scans.phase_filter import phase_filter
@@ -19,6 +20,7 @@ from nearhit.stages.chain import MOST_SHIFT
 from nearhit.stages.shifts import DECIMALS
 
 
+@together()
 def corrected(
     scan: Scan,
     checks: bool = True,
@@ -43,10 +45,12 @@ def corrected(
             shifts, found = declared_shifts(scan, tilt)
         except Unsettled as doubt:
             if checks and not aligns:
-                raise NearhitError(
-                    f"{doubt}. Pass each view's shift in pixels with --shifts-file, --align to "
-                    "find them, or --no-checks to ignore the translations"
-                ) from None
+                ask(
+                    str(doubt),
+                    Answer({"shifts_file": "FILE"}, "with each view's shift in pixels"),
+                    Answer({"align": True}, "to find them"),
+                    Answer({"no_checks": True}, "to ignore the translations"),
+                )
             notes.append(f"ignored a translation: {doubt}")
         else:
             notes += found

@@ -21,6 +21,7 @@ from nearhit.checks.screening.blank_darks import never_filled
 from nearhit.checks.screening.monitor_judge import BRIGHTER, NEAR_FLATS, MonitorJudge
 from nearhit.checks.screening.seen_frames import DARKEST, MOST_ATTENUATION
 from nearhit.errors import NearhitError
+from nearhit.questions import Answer, OpenQuestions, ask, held_back
 from nearhit.scans.corrections import Corrections, LeftOut, numbered
 from nearhit.scans.frames import Frames
 from nearhit.scans.prepare.fixed_pattern import light_in_darks
@@ -31,8 +32,8 @@ from nearhit.scans.prepare.references import darks_for
 _BRIGHT_FLAT = "brighter than the flats taken with it"
 _BY_AIR = "followed the air beside the sample"
 _SAY_WHICH = (
-    "Pass --beam steady to leave them as they are, or --beam changing to scale them by the "
-    "likeliest beam"
+    Answer({"beam": "steady"}, "to leave them as they are"),
+    Answer({"beam": "changing"}, "to scale them by the likeliest beam"),
 )
 _BESIDE = 0.02  # of the scan: a projection this near to the flats had their beam
 
@@ -102,7 +103,7 @@ class BeamJudge(MonitorJudge):
                 if source.beam == "changing" and not doubt and np.ptp(added) > 0:
                     return wider
                 if self._checks and not (source.beam or error):
-                    raise self._range_differs()
+                    self._ask_about_the_range()
         if error:
             raise error
         if not in_air and own._level == "recorded":
@@ -116,13 +117,13 @@ class BeamJudge(MonitorJudge):
             strengths = np.full(len(self._beam), np.exp(-fall))
             self._allow("followed the change between the flats and the chosen range", strengths)
         elif fall and self._checks and not self._scan.source.beam:
-            raise self._range_differs()
+            self._ask_about_the_range()
 
-    def _range_differs(self) -> NearhitError:
-        return NearhitError(
+    def _ask_about_the_range(self) -> None:
+        ask(
             f"the chosen projections of {self._scan.source.path} differ in brightness from those "
-            "outside their range, and don't show whether the beam changed or the "
-            f"sample. {_SAY_WHICH}"
+            "outside their range, and don't show whether the beam changed or the sample",
+            *_SAY_WHICH,
         )
 
     def _attempt(self) -> tuple[Self, NearhitError | None]:
@@ -130,10 +131,11 @@ class BeamJudge(MonitorJudge):
         other = copy(self)
         other._seen, other._notes, other._left_out = self._seen.copy(), self._notes.copy(), []
         try:
-            other._judge_beam()
+            with held_back() as questions:
+                other._judge_beam()
         except NearhitError as error:
             return other, error
-        return other, None
+        return other, OpenQuestions(questions) if questions else None
 
     def _judge_references(self, flats: Frames) -> None:
         scan = self._scan
@@ -159,9 +161,11 @@ class BeamJudge(MonitorJudge):
             )
             for at in np.unique(taken_at)
         ):
-            raise NearhitError(
+            ask(
                 f"the flats in {flats.stack.name} are equally bright, but their declared exposure "
-                "times differ. Correct those, or pass --bright-ratio"
+                "times differ",
+                Answer({"bright_ratio": "RATIO"}, "for their exposure over the projections'"),
+                advice="Or correct those times",
             )
         declared = self._beam = self._exposed = exposed
         self._doubt_lost()
@@ -204,10 +208,10 @@ class BeamJudge(MonitorJudge):
         kept = np.delete(np.arange(len(flats)), list(verdict.reasons))
         parts = beam.two_levels(levels[:, lit] / on_flats[:, None], kept)
         if self._checks and parts and (verdict.drift == 1).all():
-            raise NearhitError(
+            ask(
                 f"{numbered('flat', parts[1].tolist())} of {scan.source.path} had more light than "
-                "the others, and no air shows which beam the projections had. "
-                "Pass the right flats with --flat-file-name"
+                "the others, and no air shows which beam the projections had",
+                Answer({"flat_file_name": "FILE"}, "with the right flats"),
             )
         self._open = np.where(lit, levels[kept].mean(axis=0), np.nan)
         self._beam = declared / on_flats[kept].mean()
@@ -292,7 +296,7 @@ class BeamJudge(MonitorJudge):
         added = shown.added
         if not (shown.proven or source.beam):
             if self._checks:
-                raise self._beam_or_sample(shown)
+                self._ask_beam_or_sample(shown)
             return
         if not shown.absolute:
             steady = self._attenuation(self._beam * np.exp(-added))[self._sound()]
@@ -305,11 +309,12 @@ class BeamJudge(MonitorJudge):
             self._allow(_BY_AIR, np.exp(-added))
             self._level = "guessed"
 
-    def _beam_or_sample(self, shown: undeclared_beam.Shown) -> NearhitError:
-        return NearhitError(
+    def _ask_beam_or_sample(self, shown: undeclared_beam.Shown) -> None:
+        ask(
             f"the brightness of the projections of {self._scan.source.path} changes by "
             f"{-np.expm1(-np.ptp(shown.added[self._span()])):.0%}, and they don't show how much "
-            f"of that is the beam and how much the turning sample. {_SAY_WHICH}"
+            "of that is the beam and how much the turning sample",
+            *_SAY_WHICH,
         )
 
     def _allow(self, action: str, strengths: np.ndarray) -> None:

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from nearhit.errors import NearhitError
+from nearhit.questions import Answer, ask
 from nearhit.scans.frames import Frames
 
 _OPEN_SHUTTER = 0.5  # of the flat
@@ -29,10 +29,10 @@ def never_filled(darks: Frames, levels: np.ndarray, flats: Frames, checks: bool)
         return zero  # light would have its shot noise
     several = np.count_nonzero(means < means.min() * (1 + _STEADY)) > 1
     if checks and (several or not _count_photons(flats)):
-        raise NearhitError(
+        ask(
             f"{zero.sum()} of the darks in {darks.stack.name} are zero, and the others about "
-            f"{level:.3g}: either those were never filled, or these saw light. "
-            "Pass the right ones with --dark-file-name"
+            f"{level:.3g}: either those were never filled, or these saw light",
+            Answer({"dark_file_name": "FILE"}, "with the right ones"),
         )
     return np.zeros(len(zero), bool)
 

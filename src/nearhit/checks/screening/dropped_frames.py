@@ -5,9 +5,11 @@ In a fly scan the stage turns on meanwhile, so even angles would be wrong for ev
 
 import numpy as np
 
-from nearhit.errors import NearhitError
+from nearhit.questions import Answer, ask
 from nearhit.scans.read.layout import FrameNumbers
 from nearhit.scans.scan import Scan
+
+_EACH_ANGLE = "with one angle for each stored projection"
 
 
 def check(scan: Scan) -> None:
@@ -21,10 +23,10 @@ def check(scan: Scan) -> None:
     turned = np.abs((np.diff(scan.angles) + np.pi) % (2 * np.pi) - np.pi)
     if fault := layout.frame_numbers.fault:
         if len(turned) and np.ptp(turned) < np.median(turned) / 4:
-            raise NearhitError(
-                f"{fault}, so nothing shows whether the camera dropped frames. Restore that, or "
-                "pass --angles-file FILE with one angle for each stored projection and "
-                "--skip-angles 0"
+            ask(
+                f"{fault}, so nothing shows whether the camera dropped frames",
+                Answer({"angles_file": "FILE", "skip_angles": 0}, _EACH_ANGLE),
+                advice="Or restore the frame numbers",
             )
         return
     if is_complete and (np.diff(np.sort(layout.frame_numbers.values)) == 1).all():
@@ -36,13 +38,12 @@ def check(scan: Scan) -> None:
     if not len(ignored := np.flatnonzero((lost > 0) & (np.abs(turned - usual) < usual / 4))):
         return
     at, others = ignored[0], int(lost.sum() - lost[ignored[0]])
-    raise NearhitError(
+    ask(
         f"the camera's frame numbers in {source.path} show {lost[at]} dropped after projection "
         f"{scan.numbers[at]}{f', and {others} elsewhere' * bool(others)}, but the angles "
-        f"({scan.angles_origin}) go on evenly there, so the later ones would be wrong; pass "
-        "--angles-file FILE with one angle for each stored projection"
-        + ", or --skip-angles 0 if the stage did not turn meanwhile"
-        * is_complete
+        f"({scan.angles_origin}) go on evenly there, so the later ones would be wrong",
+        Answer({"angles_file": "FILE"}, _EACH_ANGLE),
+        *[Answer({"skip_angles": 0}, "if the stage did not turn meanwhile")] * is_complete,
     )
 
 

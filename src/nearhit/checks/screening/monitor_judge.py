@@ -5,7 +5,7 @@ import numpy as np
 from nearhit.checks.screening import beam, declared_beam, monitor
 from nearhit.checks.screening.chosen_range import has_air
 from nearhit.checks.screening.seen_frames import SeenFrames
-from nearhit.errors import NearhitError
+from nearhit.questions import Answer, ask
 from nearhit.scans.frames import Frames
 
 NEAR_FLATS = 6  # projections
@@ -52,18 +52,20 @@ class MonitorJudge(SeenFrames):
             monitored = exposed * np.exp(slow)
             self._notes.append("smoothed the beam monitor, whose flicker the projections lack")
         if verdict == "doubtful step" and self._checks and not scan.source.beam:
-            raise NearhitError(
+            ask(
                 f"the beam monitor of {scan.source.path} reads {step - 1:.1%} more for the "
                 "projections than for the flats, but their clearest part is no brighter than the "
-                "flats. Pass --beam steady if that part is air, or --beam changing if the sample "
-                "covers the detector"
+                "flats",
+                Answer({"beam": "steady"}, "if that part is air"),
+                Answer({"beam": "changing"}, "if the sample covers the detector"),
             )
         is_contested = bool(scan.source.bright_ratio) and verdict == "sound" and step != 1
         if is_contested and self._checks and not (scan.source.beam or self._leaves_air(monitored)):
-            raise NearhitError(
+            ask(
                 f"the beam monitor of {scan.source.path} changes by {step - 1:+.1%} from the flats "
-                "to the projections, beyond --bright-ratio. Add --beam steady to ignore that, or "
-                "--beam changing to follow it"
+                "to the projections, beyond --bright-ratio",
+                Answer({"beam": "steady"}, "to ignore that"),
+                Answer({"beam": "changing"}, "to follow it"),
             )
         if (is_contested or verdict == "doubtful step") and scan.source.beam == "steady":
             monitored = monitored / step
@@ -78,11 +80,11 @@ class MonitorJudge(SeenFrames):
                 "projections, which would make them brighter than the beam"
             )
         elif other_kind and self._checks:
-            raise NearhitError(
+            ask(
                 f"the beam monitor of {scan.source.path} doesn't show whether it counts over each "
-                "exposure or reads a rate, since the beam changed where the exposure did. Pass "
-                "--beam changing --bright-ratio 1 if it counts, or else give its data units such "
-                "as mA or 1/s"
+                "exposure or reads a rate, since the beam changed where the exposure did",
+                Answer({"beam": "changing", "bright_ratio": 1}, "if it counts"),
+                advice="Or else give its data units such as mA or 1/s",
             )
         if np.ptp(np.r_[monitored / exposed, 1]) > beam.LEAST_CHANGE:
             self._note_beam("followed the beam monitor", monitored / exposed)

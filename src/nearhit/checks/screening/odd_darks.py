@@ -4,6 +4,7 @@ import numpy as np
 
 from nearhit.checks.screening.beam import LEAST_CHANGE
 from nearhit.errors import NearhitError
+from nearhit.questions import Answer, ask
 from nearhit.scans.frames import Frames
 from nearhit.scans.prepare.pixel_values import few_of
 from nearhit.scans.prepare.references import usual_exposure
@@ -38,10 +39,11 @@ def too_dark(
     if damaged is None and _settles(levels.mean(axis=1)):
         return True
     if damaged is None and checks:
-        raise NearhitError(
+        ask(
             f"{np.count_nonzero(~brighter)} of the darks in {darks.stack.name} read about "
             f"{darkest.mean():.4g}, and the others {usual.mean():.4g}: either those are damaged, "
-            "or these saw light. Pass the right ones with --dark-file-name"
+            "or these saw light",
+            Answer({"dark_file_name": "FILE"}, "with the right ones"),
         )
     return bool(damaged)
 

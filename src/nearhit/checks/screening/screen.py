@@ -28,6 +28,7 @@ from nearhit.checks.screening.pixels import check_saturation, died_in_mid_scan, 
 from nearhit.checks.screening.seen_frames import widened
 from nearhit.checks.screening.sweep import Readers, read_here
 from nearhit.errors import NearhitError
+from nearhit.questions import Answer, ask, ask_all, held_back, together
 from nearhit.scans.corrections import Corrections, LeftOut, numbered
 from nearhit.scans.scan import Scan
 from nearhit.scans.translations import known_moves
@@ -45,6 +46,7 @@ _TOO_BRIGHT = 1.2  # transmission
 _FRINGE_ROWS = 8  # so few may lie wholly in a bright phase fringe
 
 
+@together()
 def screen(
     scan: Scan,
     checks: bool = True,
@@ -71,7 +73,8 @@ def screen(
         screening = _Screening(scan, checks, fingerprint, tilt, small, readers=readers)
         failure = None
         try:
-            corrected = screening.correct()
+            with held_back() as questions:
+                corrected = screening.correct()
         except NearhitError as error:  # a block that dies may look like any other fault
             corrected, failure, died = scan, error, screening.died_in(scan)
         else:
@@ -79,13 +82,13 @@ def screen(
             if not (lost > _SPARE and 0 < (died := screening.died_in(scan)).mean() < lost / 4):
                 died = screening.died_in(corrected)
         died, unusable = screening.with_outages(corrected, screening.lasting(corrected, died))
-        if failure and not (died.any() or unusable):
-            raise failure
+        if not (died.any() or unusable):
+            ask_all(questions)
+            if failure:
+                raise failure
         while died.any() or unusable:
-            seen, corrected = (
-                corrected.numbers,
-                _Screening(scan, checks, fingerprint, tilt, small, died, unusable).correct(),
-            )
+            seen = corrected.numbers
+            corrected = _Screening(scan, checks, fingerprint, tilt, small, died, unusable).correct()
             if np.isin(corrected.numbers, seen).all():
                 break
             # Frames that seemed blocked are back, and have not been searched.
@@ -211,10 +214,11 @@ class _Screening(BeamJudge):
         attenuation, angles = self._attenuation(self._beam)[sound], self._scan.angles[sound]
         added = covered.fails_to_close(attenuation, angles, self._tilt)
         if added and not any(map(np.ptp, known_moves(self._scan))):  # those bring in other parts
-            raise NearhitError(
+            ask(
                 f"the first view of {source.path} comes again with its brightness changed by "
-                f"{-np.expm1(-added):.0%}, and no air shows when the beam changed. Pass --beam "
-                "changing to fit it, or --beam steady to leave the projections as they are"
+                f"{-np.expm1(-added):.0%}, and no air shows when the beam changed",
+                Answer({"beam": "changing"}, "to fit it"),
+                Answer({"beam": "steady"}, "to leave the projections as they are"),
             )
 
     def _check_dark_current(self) -> None:

@@ -22,6 +22,7 @@ from nearhit.cluster.agent import children
 from nearhit.cluster.handle import Cluster
 from nearhit.errors import NearhitError, refusing_other_encodings
 from nearhit.libc import trim_heaps
+from nearhit.questions import OpenQuestions
 from nearhit.recon import api
 from nearhit.recon.batch import finished
 from nearhit.recon.batch.messages import Ended, FromLane, Outcome, Ready, Running, Task
@@ -91,6 +92,8 @@ def _ending(task: Task, batch: _Batch) -> Ended:
         return Ended(Outcome(scan, "doubtful", doubt.report.volumes, str(doubt), doubt.report))
     except Suspended as stop:
         return Ended(Outcome(scan, "stopped", problem=str(stop)))
+    except OpenQuestions as stop:
+        return Ended(Outcome(scan, "failed", problem=str(stop), questions=stop.questions))
     except NearhitError as error:
         is_stuck = isinstance(error, background_call.DiskStalled)
         return Ended(Outcome(scan, "failed", problem=str(error)), is_last=is_stuck)

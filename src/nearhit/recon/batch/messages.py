@@ -4,6 +4,7 @@ from typing import Literal
 
 import msgspec
 
+from nearhit.questions import Question
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.records import Progress
 from nearhit.recon.job.run_report import RunReport
@@ -41,6 +42,8 @@ class Outcome(msgspec.Struct):
     problem: str = ""
     """The error, or the reason for a doubt."""
     report: RunReport | None = None
+    questions: tuple[Question, ...] = ()
+    """Those that the scan has failed for, as in `OpenQuestions`."""
 
     @property
     def ok(self) -> bool:

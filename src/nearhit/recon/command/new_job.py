@@ -10,6 +10,7 @@ from nearhit.checks.instrument import corrected
 from nearhit.checks.screening.sweep import read_here
 from nearhit.cluster.membership.member import Member
 from nearhit.errors import NearhitError
+from nearhit.questions import together
 from nearhit.recon.command import (
     exact_choice,
     rows_beside,
@@ -108,7 +109,7 @@ class NewJob:
 
     def _make(self) -> JobSpec:
         reading = self.early_reading.screening() if self.early_reading else nullcontext(read_here)
-        with self._stamp.unchanged(), reading as readers:
+        with self._stamp.unchanged(), together() as questions, reading as readers:
             self._screened = scan = corrected(
                 self._scan,
                 checks=not self._options.no_checks,
@@ -120,6 +121,10 @@ class NewJob:
             _, spec = make_job(scan.source, scan, self._options, self.identity)
             spec = rows_beside.labelled(spec, scan)
             self._laps.end("survey")
+            if questions:  # only a stop needs these imports
+                from nearhit.recon.command.geometry_questions import ask_about_geometry
+
+                ask_about_geometry(scan, spec)
         if self._options.slices:
             check_thickness(spec.problem.geometry)
         return replace(spec, flips=scan.layout.flips)

@@ -12,6 +12,7 @@ from nearhit.cluster.membership.member import Member
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.engine.error_limits import check_tv_weights
 from nearhit.errors import NearhitError
+from nearhit.questions import together
 from nearhit.recon.command import conflicts, reaching
 from nearhit.recon.command.background_call import Watcher
 from nearhit.recon.command.finding import Found
@@ -114,14 +115,14 @@ class Run:
                     )
 
     def check_thickness_is_known(self, scan: Scan, faulty_jobs: dict[str, str]) -> None:
-        try:
-            self.as_solved().check_thickness_is_known()
-        except NearhitError as error:
-            from nearhit.recon.command.slab_hint import slab_hint  # only a stop needs its imports
+        if self.as_solved().thickness_question:
+            # Only a stop needs its imports.
+            from nearhit.recon.command.geometry_questions import ask_about_geometry
 
             faulty = faulty_jobs.items()
-            why = "".join(f". Job {job}, with {why}, can't be resumed" for job, why in faulty)
-            raise NearhitError(f"{error}{why}. {slab_hint(scan, self.spec)}") from None
+            remark = "".join(f"Job {job}, with {why}, can't be resumed. " for job, why in faulty)
+            with together():
+                ask_about_geometry(scan, self.spec, remark)
 
     def as_solved(self) -> JobSpec:
         """With the geometry that the nodes have settled, if the job goes on from there."""

@@ -15,12 +15,14 @@ from nearhit.cluster.launch.stop_signal import StopSignal
 from nearhit.cluster.membership import control
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
+from nearhit.questions import OpenQuestions
 from nearhit.recon.command.background_call import Watcher
 from nearhit.recon.command.serving import Relay
 from nearhit.recon.command.stopping import hand_off_failed, order_stop, stop_job
 from nearhit.recon.job import file_waits
 from nearhit.recon.job.commands import WAITING, ping
 from nearhit.recon.job.file_waits import Stalled
+from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.records import AWAITING_HOLDERS, STUCK, JobRecords, Orders, Progress
 from nearhit.recon.job.run_report import RunReport
@@ -196,7 +198,10 @@ class Watch:
         written = progress and progress.state == "finishing"
         self._is_new &= not record.saved
         if record.status == "failed" and not record.saved and not written:
+            questions = Findings(self._cluster.registry, record.run).questions.get()
             endings.cancel_if_unsaved(self._cluster, self._job, record.run, self._is_new)
+            if questions:
+                raise self._handed_off(OpenQuestions(questions))
         if record.status in ("failed", "cancelled"):
             why = record.message or f"job {self._job} was {record.status}"
             raise self._handed_off(NearhitError(why))

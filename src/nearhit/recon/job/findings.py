@@ -5,6 +5,7 @@ from typing import Generic, TypeVar
 import msgspec
 
 from nearhit.cluster.registry.base import Registry
+from nearhit.questions import Question
 from nearhit.recon.job.spec import JobSpec, Settled
 from nearhit.state.ledger import ALIAS, finding_key
 from nearhit.state.records import JobRecord
@@ -70,6 +71,8 @@ class Findings:
         """What the checks hold against an inherited geometry. Empty if it has passed them."""
         self.misread = _Finding(registry, finding_key(run, "misread"), str)
         """Why a command would not go on from an earlier release's save. `--no-checks` then does."""
+        self.questions = _Finding(registry, finding_key(run, "questions"), list[Question])
+        """Those with which the examination has stopped the run."""
         self.samples = _Finding(registry, finding_key(run, "samples"), bytes)
         """The pixels for the misfit, so that the end of the job need not read the scan."""
         self.lines = _Finding(registry, finding_key(run, "lines"), bytes)

@@ -11,13 +11,13 @@ from msgspec.structs import replace
 
 from nearhit.engine.partition import most_nodes
 from nearhit.engine.problem import Problem
-from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.solver.beam_fit import KnownBeam
 from nearhit.lamino.solver.grid import solved_geometry
 from nearhit.lamino.solver.placing import Box, OnGrid, Place
 from nearhit.lamino.solver.survey import Survey
 from nearhit.lamino.solver.zoom import MOST_NODES, Region, Zoom, plan_zoom, why_whole
+from nearhit.questions import Answer, Question, ask_all
 from nearhit.scans.corrections import Corrections, ShiftTable
 from nearhit.scans.prepare.preparer import chain_for
 from nearhit.scans.source import LEAST_FITTED_TILT, ScanSource
@@ -253,19 +253,32 @@ class JobSpec(msgspec.Struct, frozen=True):
             KnownBeam(views, self.source.beam == "changing", self.request.checks) if views else None
         )
 
-    def check_thickness_is_known(self) -> None:
+    @property
+    def thickness_question(self) -> Question | None:
         """Tilted views miss a cone of frequencies, which holds a flat sample's faces."""
         asked = self.request
-        if asked.slab or self.settled or self.problem.direct:
-            return
-        if asked.checks and asked.tilt:
-            why = "wider than the detector's view" if self.survey.is_wide else "tilted"
-            raise NearhitError(
-                f"the sample is {why}, so the scan doesn't show its thickness, which its density "
-                "depends on. Pass the thickness in pixels of the volume as --slices N (with "
-                "--lamino-start-row and --lamino-end-row, if it is not centred), or --slices all "
-                "for the whole depth, in which a flat sample reads too low"
-            )
+        if asked.slab or self.settled or self.problem.direct or not (asked.checks and asked.tilt):
+            return None
+        why = "wider than the detector's view" if self.survey.is_wide else "tilted"
+        thickness = Answer(
+            {"slices": "N"},
+            "for a thickness of N pixels of the volume (with --lamino-start-row and "
+            "--lamino-end-row, if it is not centred)",
+        )
+        return Question(
+            f"the sample is {why}, so the scan doesn't show its thickness, which its density "
+            "depends on",
+            (
+                thickness,
+                Answer(
+                    {"slices": "all"}, "for the whole depth, in which a flat sample reads too low"
+                ),
+            ),
+        )
+
+    def check_thickness_is_known(self) -> None:
+        if question := self.thickness_question:
+            ask_all([question])
 
     @property
     def density_notice(self) -> str:

@@ -22,10 +22,12 @@ from nearhit.checks.geometry.sampling import Sampling, binned_by
 from nearhit.cluster.handle import Cluster, Member
 from nearhit.libc import trim_heaps
 from nearhit.parallel import parallel_map, split
+from nearhit.questions import OpenQuestions
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.memory import ENCRYPTION, examining_threads
 from nearhit.recon.job.relay import Files
 from nearhit.recon.job.spec import JobSpec, Settled
+from nearhit.recon.start.examined_geometry import Unfit, settle
 from nearhit.recon.worker import settling
 from nearhit.scans.corrections import ShiftTable
 from nearhit.scans.prepare.preparer import chain_for
@@ -78,7 +80,12 @@ class Examination:
         if settled := mesh.share(settled, Settled | None):
             return asked.settle(settled)
         asked.check_thickness_is_known()
-        if settled := self._settle(asked, files):
+        try:
+            settled = self._settle(asked, files)
+        except OpenQuestions as stop:
+            self._findings.questions.renew(list(stop.questions))
+            raise
+        if settled:
             settling.check_room(self._cluster, self._job, asked, asked.settle(settled), self._team)
             settled = self._keep(settled)
         return asked.settle(mesh.share(settled, Settled))
@@ -94,7 +101,7 @@ class Examination:
         given = replace(asked.request, axis=settled.axis, roll=settled.roll)
         try:
             self._settle(replace(asked, request=given), files)
-        except settling.Unfit as refusal:
+        except (Unfit, OpenQuestions) as refusal:
             return self._findings.doubt.keep(f"{refusal}. An earlier release began this job")
         return self._findings.doubt.keep("") if leads else ""
 
@@ -110,7 +117,7 @@ class Examination:
         if sampling.is_enough:
             settled = self._examine(spec, sampling, files, chain_for(spec.source, shifts))
         else:
-            settled = None if self._mesh.rank else settling.settle(spec, sampling, lambda _: [])
+            settled = None if self._mesh.rank else settle(spec, sampling, lambda _: [])
         self._give_back_memory()
         return settled and replace(settled, shifts=shifts)
 
@@ -164,8 +171,8 @@ class Examination:
                 self._help(examiner)
                 return None
             try:
-                settled = settling.settle(spec, sampling, lambda each: self._deal(examiner, each))
-            except settling.Unfit:
+                settled = settle(spec, sampling, lambda each: self._deal(examiner, each))
+            except (Unfit, OpenQuestions):
                 if spec.settled:  # then the job goes on
                     self._dismiss()
                 raise
