@@ -19,7 +19,7 @@ from nearhit.lamino.solver.survey import Survey, survey, views_to_survey
 from nearhit.parallel import parallel_map
 from nearhit.stages.chain import MOST_SHIFT, Chain
 from nearhit.stages.phase import Paganin, paganin_length
-from nearhit.stages.pixels import MinusLog, Transmission
+from nearhit.stages.pixels import HalfPhoton, MinusLog, Transmission
 from nearhit.stages.shifts import DECIMALS, FOUND_DECIMALS
 
 
@@ -70,6 +70,16 @@ def phase_chain(method: str, **quantities: float | None) -> Chain:
         return Chain()
     length = paganin_length(*filter(None, quantities.values()))
     return Chain((Transmission(), Paganin(length), MinusLog()))
+
+
+def with_half_photon(chain: Chain, photons: float | None) -> Chain:
+    """A `phase_chain` that also removes the bias of the logarithm of so many `photons`."""
+    if photons is None:
+        return chain
+    if number("photons", photons) <= 0:
+        raise BadArgument(f"photons must be positive, not {photons}")
+    half = HalfPhoton(1 / photons / Paganin(chain.phase_length).area)
+    return Chain((Transmission(), *chain.filters[1:-1], half, MinusLog()))
 
 
 def checked_shifts(shifts: ArrayLike | None, geometry: Geometry) -> np.ndarray:

@@ -15,6 +15,7 @@ from nearhit.arrays.instrument import (
     checked_shifts,
     phase_chain,
     shifts_left,
+    with_half_photon,
 )
 from nearhit.arrays.problem import make_problem
 from nearhit.backends.alone import engine_alone
@@ -57,6 +58,7 @@ def solve(
     energy: float | None = None,
     propagation_distance: float | None = None,
     pixel_size: float | None = None,
+    photons: float | None = None,
     detector_blur: float = 0.0,
     ray_weights: str = "none",
     memory: int | str | None = None,
@@ -70,6 +72,7 @@ def solve(
 
     The keywords mean what `recon`'s options do, and the volume is the one that `recon` writes.
     `shifts` is an array `[view, (columns, rows)]` in place of `--shifts-file`.
+    `photons` is what a pixel counts in the open beam, and removes the bias of their logarithm.
     Neither the frames nor the geometry are screened. The solve uses all of this process's cores.
     What does not fit in `memory`, by default all that is free, is kept in files in `work_dir`.
     With `device="cuda"` it also uses the first GPU. That has not yet run on one, but only emulated.
@@ -83,6 +86,7 @@ def solve(
         retrieve_phase_method, energy=energy, propagation_distance=propagation_distance,
         pixel_size=pixel_size, retrieve_phase_delta_beta=retrieve_phase_delta_beta,
     )  # fmt: skip
+    chain = with_half_photon(chain, photons)
     views = Frames(frames, geometry, chain.shifted(shifts := checked_shifts(shifts, geometry)))
     if align:
         views.chain = chain.shifted((shifts + shifts_left(views)).round(FOUND_DECIMALS))

@@ -17,7 +17,7 @@ from nearhit.stages.phase import fresnel_area
 _LEAST_AREA = 0.15  # square pixels; below it, fringes need a δ/β of several hundred to do harm
 _COARSE, _FINE = 0.4, 1.6  # radians a pixel, from each of which an octave is measured
 _STEEP = 0.045  # the power of the one over that of the other; level, sharp faces give up to 0.04
-_NOISE_ROOM = 1.2  # times the noise's power, which is only estimated
+_NOISE_ROOM = 1.5  # times the noise's power, which a small scan's few waves put up to 30% too low
 _LEVEL = 0.11  # of the strongest fine detail; harmful fringes nearly always give more
 _PATCH = 8  # pixels a side
 _UNEVEN = 4  # how much more variance the noise may have in other patches, under an uneven beam

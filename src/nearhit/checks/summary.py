@@ -10,6 +10,7 @@ from nearhit.checks.instrument import corrected
 from nearhit.errors import NearhitError
 from nearhit.scans.corrections import Corrections
 from nearhit.scans.frames import Frames
+from nearhit.scans.prepare.log_bias import without_log_bias
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.scan import Scan
 
@@ -27,6 +28,7 @@ def summarise(scan: Scan) -> dict[str, Any]:
         scan, fault = corrected(scan), None
     except NearhitError as error:
         scan, fault = corrected(scan, checks=False), str(error)
+    scan = without_log_bias(scan)
     corrections = scan.source.corrections or Corrections()
     preparer = Preparer(scan.source, scan.references())
     picks = np.unique(np.linspace(0, len(scan.angles) - 1, _SAMPLED_PROJECTIONS).astype(int))

@@ -48,6 +48,10 @@ class Corrections(msgspec.Struct, frozen=True):
     """If a band of rows follows the image: by how many binned rows of each of the `shifts`."""
     room_to_align: int = 0
     """By how many more binned rows the shifts that the nodes find may move that band."""
+    photon: float = 0.0
+    """If the logarithm's bias is removed: the transmission of one photon in a prepared pixel."""
+    flat_bias: float = 0.0
+    """With `photon`: what the mean flat's noise adds to every attenuation."""
 
     @property
     def spare_rows(self) -> int:

@@ -48,6 +48,24 @@ class AboveZero:
         return 9 * rows * columns
 
 
+@dataclass(frozen=True)
+class HalfPhoton:
+    """Adds half a photon to a transmission, so that its logarithm is right on average."""
+
+    photon: float
+    """The transmission that one photon stands for."""
+    flat_bias: float = 0.0
+    """What the mean flat's noise adds to every attenuation."""
+
+    def apply(self, frames: np.ndarray, first: int = 0) -> np.ndarray:
+        frames += np.float32(self.photon / 2)
+        frames *= np.float32(np.exp(self.flat_bias))
+        return frames
+
+    def memory(self, rows: int, columns: int) -> int:
+        return 0
+
+
 class MinusLog:
     def apply(self, frames: np.ndarray, first: int = 0) -> np.ndarray:
         return np.negative(np.log(frames, out=frames), out=frames)

@@ -25,6 +25,7 @@ from nearhit.recon.queue.capacity import (
     check_thickness,
 )
 from nearhit.scans.corrections import Corrections
+from nearhit.scans.prepare.log_bias import without_log_bias
 from nearhit.scans.scan import Scan
 
 
@@ -110,13 +111,14 @@ class NewJob:
     def _make(self) -> JobSpec:
         reading = self.early_reading.screening() if self.early_reading else nullcontext(read_here)
         with self._stamp.unchanged(), together() as questions, reading as readers:
-            self._screened = scan = corrected(
+            scan = corrected(
                 self._scan,
                 checks=not self._options.no_checks,
                 aligns=self._options.align,
                 tilt=self._options.lamino_angle,
                 readers=readers,
             )
+            self._screened = scan = without_log_bias(scan)
             self._laps.end("screen")
             _, spec = make_job(scan.source, scan, self._options, self.identity)
             spec = rows_beside.labelled(spec, scan)

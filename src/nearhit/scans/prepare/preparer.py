@@ -16,7 +16,7 @@ from nearhit.scans.prepare.repair import BlankFrame, Repairer
 from nearhit.scans.source import ScanSource
 from nearhit.stages.chain import Chain, Stage
 from nearhit.stages.phase import Paganin
-from nearhit.stages.pixels import AboveZero, Binning, HalfCount, MinusLog, binned
+from nearhit.stages.pixels import AboveZero, Binning, HalfCount, HalfPhoton, MinusLog, binned
 
 _PIXELS_AT_ONCE = 1 << 17
 _INTERPOLATED = 8  # rows on each side that a shift by part of a pixel draws on
@@ -39,12 +39,19 @@ def chain_for(source: ScanSource, shifts: ShiftTable = ()) -> Chain:
     if corrections.phase_length:
         filters.append(Paganin(corrections.phase_length / source.bin_factor))
     if source.normalised != "attenuation":
-        if source.binning:
-            area = Paganin(corrections.phase_length / source.bin_factor).area * source.bin_factor**2
-            filters = [HalfCount(area), *filters, AboveZero()]
+        if corrections.photon:
+            filters += [HalfPhoton(corrections.photon, corrections.flat_bias), AboveZero()]
+        elif source.binning:
+            filters = [HalfCount(averaged_area(source)), *filters, AboveZero()]
         filters.append(MinusLog())
     moves = np.divide(shifts or corrections.shifts, source.bin_factor)
     return Chain(tuple(filters)).shifted(moves, corrections.spare_rows)
+
+
+def averaged_area(source: ScanSource) -> float:
+    """About how many raw pixels the chain averages before it takes their logarithm."""
+    length = (source.corrections or Corrections()).phase_length / source.bin_factor
+    return Paganin(length).area * source.bin_factor**2
 
 
 def is_averaged(source: ScanSource) -> bool:
@@ -111,7 +118,7 @@ class Preparer:
         self._dead = dead
         gaps = bool(self._corrections.gap_values or self._corrections.dead)
         fringes = self._corrections.phase_length > 0
-        averaged = keeps_noise and is_averaged(source)
+        averaged = keeps_noise and (is_averaged(source) or self._corrections.photon > 0)
         self._repairer = Repairer(dead, references.noise, self._take_log, gaps, fringes, averaged)
 
     def prepare(self, raw: np.ndarray, first: int | None = None) -> tuple[np.ndarray, int]:
