@@ -7,8 +7,8 @@ import nearhit
 from nearhit.lamino.simulation.scan import Simulation, Simulator
 from nearhit.lamino.simulation.scan_file import write_scan
 from nearhit.scans.corrections import Corrections
+from nearhit.scans.log_bias import without_log_bias
 from nearhit.scans.opening import open_files
-from nearhit.scans.prepare.log_bias import without_log_bias
 from nearhit.scans.source import ScanSource
 from tests.recon.jobs import read as read_volume
 from tests.scans.making import Made, read, write_exchange

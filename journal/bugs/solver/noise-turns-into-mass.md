@@ -23,4 +23,28 @@ These are a chip's mean densities over the true one, at 25 photons and 64 pixels
   once the air is at zero, the floor lifts more of its noise. That was too little to change the frames of every stored noisy job for.
 - **A floor on each slice's local mean**, in a NumPy copy of the solver, with unbiased frames. Over a Gaussian of 1, 2 and 4 voxels, the mean fell from 1.18 to 1.11, 1.06 and 1.03.
   But a third of the voxels were negative, and the error rose from 0.57 to 0.65, 0.68 and 0.69. So it is no better than `--allow-negative`, with 1.01 and 0.69.
-- **Test:** `tests/lamino/test_haze.py`, with an expected failure.
+
+## The logarithm's part is mended
+
+Stored jobs keep their stored corrections, so that objection was void. A new job stores `photon` and `flat_bias` (`scans/log_bias.py`), if the bias is over 0.5% of its mean attenuation.
+Other scans get no further pass over their frames. These are the frames' means over the true ones, at 128 pixels:
+
+| Scan | Before | Now |
+|---|---|---|
+| Chips of attenuation 0.8, 0.2 and 0.05, at 25 photons, with 20 flats | 1.18, 1.62, 3.41 | 1.00, 1.00, 1.01 |
+| The second with 2 flats, and with 1 | 1.38, 1.12 | 1.04, 1.00 |
+| Binned, with 20, 2 and 1 | 1.16, 1.24, **0.08** | 1.00, 1.00, 1.03 |
+| Behind a scintillator of 0.7 pixels; also binned | 1.11; 1.07 | 1.00; 1.04 |
+| Tissue of attenuation 1 at 8 photons; of 3 at 25 | 1.15; 1.08 | 1.00; 0.98 |
+
+The 0.08 was a fault that we hadn't known. The mean of a noisy flat's inverse is too large, and only several flats could show by how much. Now the pattern that distant views share shows it.
+
+| Tried first | What went wrong |
+|---|---|
+| The noise from second differences along rows | Coarse grains in 16 views passed for noise. Second differences along both axes leave them out |
+| Only those | They see a thirteenth of the noise behind a scintillator, which left 1.10. Two flats show all of it, capped by what neighbouring views show |
+| Repairing empty pixels as before | They were filled, and then got half a photon too: dense tissue read 0.95. They are now measurements |
+
+**Attenuations are not corrected unasked.** They may be phases, or have any scale, and half a photon would then cap them. `nearhit.solve` takes `photons=`.
+
+- **Tests:** `tests/scans/test_log_bias.py`; `tests/lamino/test_haze.py`, with an expected failure.

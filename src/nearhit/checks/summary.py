@@ -10,7 +10,7 @@ from nearhit.checks.instrument import corrected
 from nearhit.errors import NearhitError
 from nearhit.scans.corrections import Corrections
 from nearhit.scans.frames import Frames
-from nearhit.scans.prepare.log_bias import without_log_bias
+from nearhit.scans.log_bias import without_log_bias
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.scan import Scan
 

@@ -25,7 +25,7 @@ from nearhit.recon.queue.capacity import (
     check_thickness,
 )
 from nearhit.scans.corrections import Corrections
-from nearhit.scans.prepare.log_bias import without_log_bias
+from nearhit.scans.log_bias import without_log_bias
 from nearhit.scans.scan import Scan
 
 
