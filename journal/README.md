@@ -32,7 +32,7 @@ the `release` that first held the entry and, if something has taken its place, `
 | [When a result may be reused](decisions/reuse/README.md) | 12 |
 | [An iteration of `recon`](decisions/iteration/README.md) | 19 |
 | [State larger than memory](decisions/offloading/README.md) | 8 |
-| [The start and the end of a job](decisions/job/README.md) | 16 |
+| [The start and the end of a job](decisions/job/README.md) | 17 |
 | [Reading a scan](decisions/reading/README.md) | 4 |
 | [Real instruments](decisions/instruments/README.md) | 6 |
 | [Checking the geometry](decisions/geometry/README.md) | 9 |
@@ -96,6 +96,3 @@ the `release` that first held the entry and, if something has taken its place, `
 | [filtered-noise-passed-for-a-wide-sample](bugs/solver/filtered-noise-passed-for-a-wide-sample.md) | Noisy phase-filtered air passes for a wide sample, but mending that left the densities as they were |
 | [noise-turns-into-mass](bugs/solver/noise-turns-into-mass.md) | A noisy scan's volume has a haze in the air and too high a mean |
 | [the-floor-empties-a-layer-beside-fringes](bugs/solver/the-floor-empties-a-layer-beside-fringes.md) | With the true slices, the floor at zero empties a plain layer beside strong phase fringes |
-| [a-harmless-blur-stopped-an-upgrade](bugs/upgrades/a-harmless-blur-stopped-an-upgrade.md) | An earlier release's job with a detector blur stops only if the ends that its blur joined differ |
-| [a-resumed-job-kept-an-earlier-caches-errors](bugs/upgrades/a-resumed-job-kept-an-earlier-caches-errors.md) | A resumed 0.2.0 job kept the errors that its cache had made beside a dense bead |
-| [a-resumed-warm-start-kept-misplaced-densities](bugs/upgrades/a-resumed-warm-start-kept-misplaced-densities.md) | A job that 0.4.0 began from a misplaced initial volume stops for review |

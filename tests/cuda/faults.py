@@ -52,7 +52,8 @@ def is_broken(folder):
 
 def always_breaks(folder):
     """In every worker, once it has passed its check."""
-    around(Epoch, "_start")(lambda start, *arguments: _break_card() or start(*arguments))
+    for step in "_read", "_load":
+        around(Epoch, step)(lambda start, *arguments: _break_card() or start(*arguments))
 
 
 def stops_the_job(folder):

@@ -21,14 +21,16 @@ from nearhit.cluster.handle import Cluster
 from nearhit.cluster.membership.member import Member
 from nearhit.engine.payoff import ALWAYS_CACHE_VARIABLE
 from nearhit.lamino.geometry import make_geometry
-from nearhit.recon.command import earlier_work, late_disks, watching
-from nearhit.recon.job.migration import read_spec
+from nearhit.recon.command import late_disks, same_request, watching
 from nearhit.recon.job.records import JobRecords, Orders, Progress, Settings
 from nearhit.recon.queue import endings, lost_runs
 from nearhit.recon.queue.admission import Queue, Ticket
 from nearhit.recon.queue.capacity import needs_of, team_for
 from nearhit.recon.queue.lost_finish import note_if_finished
 from nearhit.recon.queue.team_choice import best_team
+from nearhit.recon.upgrade import convert
+from nearhit.recon.upgrade.faults import Fault, Remedy
+from nearhit.recon.upgrade.formats import read_spec
 from nearhit.recon.worker.team import Team
 from nearhit.scans.volumes import staging
 from nearhit.state.ledger import Ledger, job_of, list_jobs
@@ -317,6 +319,11 @@ def test_a_job_outlasts_the_lone_holder_of_the_save_that_it_has_gone_over_to(sca
     assert 30 in report.resumed_from
 
 
+def as_if_earlier(spec, stored, *more):
+    earlier = msgspec.json.encode(msgspec.json.decode(stored) | {"format": spec.format - 1})
+    return convert.converted(spec, earlier, *more)
+
+
 @pytest.mark.parametrize("fault", ["", "it read the scan wrongly"])
 def test_an_earlier_releases_late_save_is_taken_if_sound(scan, nodes, gate, monkeypatch, fault):
     def bring_the_save(progress):
@@ -326,9 +333,9 @@ def test_an_earlier_releases_late_save_is_taken_if_sound(scan, nodes, gate, monk
             gate.open()
 
     lose_a_job_that_has_saved_30(scan, nodes, gate)
-    monkeypatch.setattr(late_disks, "version", lambda _: "a later one")
-    if fault:
-        monkeypatch.setattr(earlier_work, "_fault", lambda *_: fault)
+    row = Fault((9, 9), Remedy.DOUBT, fault, lambda _: fault)
+    monkeypatch.setattr(convert, "FAULTS", [row])
+    monkeypatch.setattr(same_request, "converted", as_if_earlier)
     with gate.shut(15):
         nodes.start("cd")
         report = nearhit.reconstruct(scan, progress=bring_the_save, **same_as_lost(nodes))

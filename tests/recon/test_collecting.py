@@ -16,8 +16,8 @@ from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local
 from nearhit.recon.command import collecting
 from nearhit.recon.job.commands import WAITING
-from nearhit.recon.job.migration import read_spec
 from nearhit.recon.job.records import JobRecords
+from nearhit.recon.upgrade.formats import read_spec
 from nearhit.scans import open_scan
 from nearhit.scans.source import ScanSource
 from nearhit.scans.volumes.reading import open_volume

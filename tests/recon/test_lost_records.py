@@ -332,11 +332,11 @@ def test_a_backup_from_just_before_the_last_commit_does_not_cost_it(
 
 ENDS_BEFORE_THE_LOAD = """
 from nearhit.recon.worker.epoch import Epoch
-def ended(self, saver, is_narrow=Epoch._is_saved_narrow):
+def ended(self, load=Epoch._load):
     if len(self._team.recoveries) == 1 and self._leads:
         self._mesh.end("a node was lost")
-    return is_narrow(self, saver)
-Epoch._is_saved_narrow = ended
+    return load(self)
+Epoch._load = ended
 """
 
 

@@ -1,7 +1,6 @@
 """A run that only the disks know replaces a saved one only if it can't be refused afterwards."""
 
 from contextlib import closing
-from importlib.metadata import version
 from types import SimpleNamespace
 from unittest.mock import MagicMock
 
@@ -16,9 +15,9 @@ from nearhit.scans.volumes import staging
 from tests.state.rig import JOB, Rig, recall
 
 
-@pytest.mark.parametrize("read_by", ["", version("nearhit")])
-def test_an_earlier_releases_run_does_not_displace_a_saved_one(tmp_path, monkeypatch, read_by):
-    monkeypatch.setattr(lost_runs, "read_spec", lambda _: SimpleNamespace(read_by=read_by))
+@pytest.mark.parametrize("is_sound", [False, True])
+def test_an_earlier_releases_run_does_not_displace_a_saved_one(tmp_path, monkeypatch, is_sound):
+    monkeypatch.setattr(lost_runs, "read_spec", lambda _: SimpleNamespace(is_known_sound=is_sound))
     monkeypatch.setattr(lost_runs, "solving_nodes", Rig.members)
     with closing(Rig(tmp_path, "ab")) as rig:
         Findings(rig.registry, lost := rig.ledger.read().run).alias.keep(Alias(JOB, b""))
@@ -28,7 +27,7 @@ def test_an_earlier_releases_run_does_not_displace_a_saved_one(tmp_path, monkeyp
         rig.ledger.create(b"spec")
         rig.save(rig.new_epoch(), 5)
         chosen, _ = finding.choose_run(rig, recall(rig), rig.ledger.read())
-    assert (chosen and chosen.run) == (lost if read_by else None)
+    assert (chosen and chosen.run) == (lost if is_sound else None)
 
 
 @pytest.mark.parametrize("meanwhile", ["has passed it", "has named its volume"])

@@ -18,11 +18,11 @@ from nearhit.cluster.handle import Cluster
 from nearhit.recon.command import new_job
 from nearhit.recon.command.same_request import Asked
 from nearhit.recon.job.identity import identity_of
-from nearhit.recon.job.migration import read_spec
 from nearhit.recon.job.options import Options
+from nearhit.recon.job.spec import FORMAT
+from nearhit.recon.upgrade.formats import read_spec
 from nearhit.scans import open_scan
 from nearhit.scans import scan as scans
-from nearhit.scans.corrections import Corrections, LeftOut
 from nearhit.scans.source import ScanSource
 from nearhit.scans.volumes.reading import open_volume
 from nearhit.state.ledger import Ledger, list_jobs
@@ -48,14 +48,6 @@ del settling.settle, JobSpec._choose_geometry
 
 def refuse(*_, **__):
     raise NearhitError("today's screening refuses it")
-
-
-def screening(**each_views):
-    def corrected(scan, **_):
-        found = {name: (value,) * len(scan.angles) for name, value in each_views.items()}
-        return scan.with_corrections(Corrections(**found))
-
-    return corrected
 
 
 @pytest.fixture
@@ -85,6 +77,11 @@ def is_found(case, **changes):
         return asked.find(records := list_jobs(cluster.registry)) in records
 
 
+def was_cached(case):
+    with open_volume(FOLDER / f"{case}-whole.h5") as volume:
+        return volume.parameters["tolerance"] is not None
+
+
 def check_volume(case, path):
     whole = FOLDER / f"{case}-whole.h5"
     assert distance(read(path), read(whole)) < (0.01 if case == "half" else 1e-4)
@@ -98,38 +95,26 @@ def test_a_job_gives_the_volume_that_its_own_release_would(saved, monkeypatch, c
     if case == "large":
         monkeypatch.setattr(scans, "LARGE_SCAN", 0)
     run = solve(case)
-    assert (run.resumed_from, run.discarded) == ([20], 0)
-    assert ("1" in "".join(run.hits[20:])) == (case == "half")
+    assert (run.resumed_from, run.discarded) == ([20], 20 * was_cached(case))
     assert any("nearhit 0.3.0 began" in notice for notice in run.notices)
     check_volume(case, run.volumes[0])
     assert [path.name for path in FOLDER.glob(f"*{case}-out*")] == [f"{case}-out.h5"]
 
 
-@pytest.mark.parametrize(
-    "case, today, why",
-    [
-        ("arc", refuse, "a new job would stop: today's screening"),
-        ("arc", screening(shifts=(1.0, 0.0)), "frames differ by"),
-        ("arc", screening(left_out=LeftOut("projection", 3, "dark")), "uses projection 3"),
-        ("large", refuse, "a new job would stop: today's screening"),
-        ("plate", new_job.corrected, "frames differ by"),  # today's volume is 3.5% from that one
-        ("half", screening(beam=0.9), "frames differ by"),
-    ],
-)
-def test_a_job_whose_scan_now_reads_otherwise_goes_on_only_without_checks(
-    saved, monkeypatch, case, today, why
-):
-    monkeypatch.setattr(new_job, "corrected", today)
-    if case == "large":
-        monkeypatch.setattr(scans, "LARGE_SCAN", 0)
-    with pytest.raises(NearhitError, match=f"{why}.*--restart.*--no-checks"):
-        solve(case)
-    run = solve(case, no_checks=True)
-    assert run.resumed_from == [20] and why in " ".join(run.notices)
-    check_volume(case, run.volumes[0])
+def test_a_job_goes_on_whatever_todays_screening_makes_of_its_scan(saved, monkeypatch):
+    monkeypatch.setattr(new_job, "corrected", refuse)
+    check_volume("arc", solve("arc").volumes[0])
 
 
-def test_it_is_migrated_once_and_then_outlasts_its_registry(saved, gate):
+def test_a_wide_plate_whose_beam_that_release_followed_is_doubted(saved):
+    """Today's volume is 3.5% from that one."""
+    with pytest.raises(DoubtfulVolume, match="changing beam") as raised:
+        solve("plate")
+    assert raised.value.report.resumed_from == [20]
+    check_volume("plate", raised.value.path)
+
+
+def test_a_job_is_converted_once_and_then_outlasts_its_registry(saved, gate):
     def interrupt(progress):
         if (progress.saved_iteration or 0) >= 30:
             raise KeyboardInterrupt
@@ -139,7 +124,7 @@ def test_it_is_migrated_once_and_then_outlasts_its_registry(saved, gate):
     registry = Cluster.open(work := FOLDER / "arc-out.h5.work").registry
     [job] = list_jobs(registry)
     spec = read_spec(Ledger(registry, job).spec())
-    assert (spec.format, spec.release, spec.settled.axis) == (4, "0.3.0", 15)
+    assert (spec.format, spec.release, spec.settled.axis) == (FORMAT, "0.3.0", 15)
     shutil.rmtree(work / "registry")
     run = solve("arc")
     assert run.job == job and run.resumed_from[-1] >= 30
@@ -153,7 +138,7 @@ def test_a_refused_job_gives_its_volume_as_doubtful(saved):
     check_volume("refused", FOLDER / "refused-out.doubtful.h5")
 
 
-def test_or_under_its_own_name_with_no_checks_as_that_release_advised(saved):
+def test_a_refused_job_takes_its_own_name_under_no_checks(saved):
     assert solve("refused", no_checks=True).resumed_from == [60]
     check_volume("refused", FOLDER / "refused-out.h5")
 
@@ -185,8 +170,8 @@ def test_no_other_command_gets_the_job(saved, monkeypatch, case):
 
 
 def test_a_later_format_names_its_release():
-    with pytest.raises(NearhitError, match=r"nearhit 9\.0 in format 5"):
-        read_spec(b'{"format": 5, "release": "9.0"}')
+    with pytest.raises(NearhitError, match=r"nearhit 9\.0 in format 99"):
+        read_spec(b'{"format": 99, "release": "9.0"}')
 
 
 def test_a_job_goes_on_under_a_limit_that_is_now_a_little_too_low(saved):

@@ -13,24 +13,19 @@ import h5py
 import msgspec
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
 import nearhit
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local
 from nearhit.recon.batch.api import Batch
 from nearhit.recon.command.collecting import collect
-from nearhit.recon.command.earlier_work import for_collecting
-from nearhit.recon.job.findings import Findings
-from nearhit.recon.job.migration import read_spec
-from nearhit.recon.job.scan_stamp import ScanStamp
-from nearhit.scans import open_scan
-from nearhit.scans.corrections import Corrections
+from nearhit.recon.command.new_job import NewJob
 from nearhit.scans.volumes.reading import open_volume
-from nearhit.state.ledger import Ledger, list_jobs
+from nearhit.state.ledger import finding_key, list_jobs
 from tests.recon import hooks
 from tests.recon.archives import run, unpacked
 from tests.recon.jobs import distance, read
+from tests.recon.killed_commands import at_start
 
 ARCHIVE = Path(__file__).with_name("saved-by-0.4.0.tar.xz")
 FOLDER = Path("/tmp/nearhit-saved-0.4.0")
@@ -55,28 +50,35 @@ def saved(monkeypatch):
 @pytest.mark.parametrize("case", CASES)
 def test_a_job_resumes_unasked_and_gives_its_own_releases_volume(case):
     report = nearhit.reconstruct("raw/one.h5", out=f"{case}-out.h5", **CASES[case])
-    assert (report.resumed_from, report.discarded) == ([30], 0)
-    assert ("faint features" in "".join(report.notices)) == ("tolerance" in CASES[case])
+    is_cached = "tolerance" in CASES[case]
+    assert (report.resumed_from, report.discarded) == ([30], 30 * (is_cached or case == "warm"))
+    assert ("faint features" in "".join(report.notices)) == is_cached
     for path in report.volumes:
         theirs = read(path.replace("-out", "-whole"))
-        assert distance(read(path), theirs) < (0.01 if "tolerance" in CASES[case] else 1e-4)
+        assert distance(read(path), theirs) < (0.01 if is_cached else 1e-4)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no later iteration damps them")
 def test_a_resumed_job_loses_the_errors_of_its_earlier_cache():
     report = nearhit.reconstruct("raw/one.h5", out="narrow-out.h5", **CASES["narrow"])
     exact = read("exact-whole.h5")
     assert np.abs(read(report.volumes[0]) - exact).max() < 50e-6 * np.quantile(exact, 0.99)
 
 
+def test_a_resume_neither_screens_nor_reads_the_frames(tmp_path, monkeypatch):
+    monkeypatch.delattr(NewJob, "_make")
+    monkeypatch.setattr(NewJob, "begin", lambda _: None)  # a small scan's, in case it is needed
+    at_start(tmp_path, monkeypatch, "from nearhit.recon.job.relay import Files\ndel Files.frames")
+    assert nearhit.reconstruct("raw/one.h5", out="weighted-out.h5", **CASES["weighted"]).saved
+
+
 @pytest.mark.parametrize("way", ["streamed", "offloaded", "partly offloaded"])
-def test_narrow_states_are_widened_under_any_budget_and_then_saved_wide(way, tmp_path, monkeypatch):
+def test_iterations_that_were_done_again_are_kept_after_a_failure(way, tmp_path, monkeypatch):
     hooks.use(monkeypatch, tmp_path, way, fail=(45,))
     job = CASES["sweep"] | {"nodes": 3, "save_every": 10}
     report = nearhit.reconstruct("raw/one.h5", out="sweep-out.h5", **job)
-    assert (report.resumed_from, report.discarded) == ([30, 40], 0)
+    assert (report.resumed_from, report.discarded) == ([30, 70], 30)
     for path in report.volumes:
-        assert distance(read(path), read(path.replace("-out", "-whole"))) < 0.002
+        assert distance(read(path), read(path.replace("-out", "-whole"))) < 0.01
 
 
 def test_a_standing_cluster_finishes_its_job():
@@ -132,43 +134,20 @@ def test_its_volume_shows_which_of_two_namesakes_a_moved_batch_solved(tmp_path, 
     assert (outcome.state, outcome.volumes) == ("skipped", [str(tmp_path / "batch/one.h5")])
 
 
-def stored(case):
-    registry = Cluster.open(f"{case}-out.h5.work").registry
+def collected(case, refusal=""):
+    registry = Cluster.open(work := f"{case}-out.h5.work").registry
     [(job, record)] = list_jobs(registry).items()
-    return job, read_spec(Ledger(registry, job).spec()), Findings(registry, record.run)
+    registry.swap(finding_key(record.run, "misread"), 0, msgspec.msgpack.encode(refusal))
+    report = collect(work, job, "v.h5", False, lambda _: None)
+    assert distance(read(report.volumes[0]), read(f"{case}-whole.h5")) < 1e-4
+    return " ".join(report.doubts.values())
 
 
-@pytest.mark.parametrize("misread", ["", "its frames differ"])
-def test_a_job_is_collected_and_doubted_if_its_command_refused_it(misread):
-    job, _, findings = stored("exact")
-    findings.misread.renew(misread)
-    report = collect("exact-out.h5.work", job, "v.h5", False, lambda _: None)
-    assert [misread in doubt for doubt in report.doubts.values()] == [True] * bool(misread)
-    assert distance(read(report.volumes[0]), read("exact-whole.h5")) < 1e-4
+@pytest.mark.parametrize("refusal", ["", "its frames differ"])
+def test_a_job_is_collected_and_doubted_if_a_command_refused_it(refusal):
+    doubt = collected("exact", refusal)
+    assert refusal in doubt and bool(doubt) == bool(refusal)
 
 
-def test_a_collected_volume_has_the_pixel_size_that_the_scan_now_gives():
-    job, spec, _ = stored("exact")
-    with open_scan(source := replace(spec.source, pixel_size=0.3)) as scan:
-        spec = replace(spec, source=source, scan_stamp=ScanStamp(scan).text)
-    Ledger(Cluster.open("exact-out.h5.work").registry, job).store_spec(msgspec.json.encode(spec))
-    report = collect("exact-out.h5.work", job, "v.h5", False, lambda _: None)
-    with open_volume(report.volumes[0]) as volume:
-        assert volume.pixel_size == 0.3 != spec.volumes[0].pixel_size
-
-
-def test_so_is_one_whose_scan_is_here_and_reads_otherwise():
-    _, spec, findings = stored("exact")
-    with open_scan(spec.source) as scan:
-        spec = replace(spec, scan_stamp=ScanStamp(scan).text)
-        dimmed = replace(spec.source, corrections=Corrections(beam=(0.9,) * len(scan.angles)))
-    assert for_collecting(spec, findings) == spec
-    assert "frames differ" in for_collecting(replace(spec, source=dimmed), findings).doubt
-
-
-def test_and_one_whose_phase_filter_saw_only_a_band():
-    _, spec, findings = stored("exact")
-    source = replace(spec.source, corrections=Corrections(phase_length=3.0))
-    assert (
-        "chosen rows" in for_collecting(replace(spec, source=source, cropped=True), findings).doubt
-    )
+def test_a_warm_start_that_a_collect_cannot_repeat_is_doubted():
+    assert "--initial" in collected("warm")

@@ -48,7 +48,6 @@ CASES = {
 }
 """Each job's command, and the exact volumes that 0.5.0 gave for it."""
 MOST_EXACT_DISTANCE = 1e-4
-MOST_CACHED_DISTANCE = 0.002
 
 
 @pytest.fixture(autouse=True)
@@ -61,10 +60,10 @@ def saved(monkeypatch):
 def check_resumes(line, wanted, resumed_from=(SAVED_ITERATION,)):
     run(FOLDER, f"recon {line} --report resumed.json")
     report = json.loads(Path("resumed.json").read_text())
-    assert (set(report["resumed_from"]), report["discarded"]) == (set(resumed_from), 0)
-    most = MOST_CACHED_DISTANCE if "--tolerance" in line else MOST_EXACT_DISTANCE
+    discarded = SAVED_ITERATION * ("--tolerance" in line)  # cached iterations are done again
+    assert (set(report["resumed_from"]), report["discarded"]) == (set(resumed_from), discarded)
     for ours, theirs in zip(report["volumes"], wanted, strict=True):
-        assert distance(read(ours), read(theirs)) < most
+        assert distance(read(ours), read(theirs)) < MOST_EXACT_DISTANCE
 
 
 @pytest.mark.parametrize("case", CASES)
@@ -77,7 +76,7 @@ def test_a_sweep_of_0_5_0_resumes_on_more_nodes_from_disk_and_is_saved_again(tmp
     hooks.use(monkeypatch, tmp_path, "offloaded", fail=(75,))
     line, wanted = CASES["sweep"]
     line = line.replace("--nodes 2", "--nodes 3 --save-every 10")
-    check_resumes(f"{line} --out sweep-out.h5", wanted, (SAVED_ITERATION, 70))
+    check_resumes(f"{line} --out sweep-out.h5", wanted, (SAVED_ITERATION, SAVED_ITERATION + 70))
 
 
 def test_a_standing_cluster_of_0_5_0_finishes_its_job():

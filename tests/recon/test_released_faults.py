@@ -1,4 +1,4 @@
-"""An earlier release's job goes on only by its command, and only if its save is sound.
+"""An earlier release's job goes on only by its command, and is doubted if it may be wrong.
 
 The archive holds scans, and for each of `CASES` a standing cluster that was stopped after its job
 had saved iteration 100. Commit a86eac3 made `guessed`, and 0.2.0 the others. Never remake it with
@@ -6,7 +6,6 @@ a later version.
 """
 
 import json
-import subprocess
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -17,7 +16,7 @@ from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local
 from nearhit.state.ledger import Ledger, list_jobs
 from tests.recon.archives import run, unpacked
-from tests.recon.jobs import command, distance, read, wait_for
+from tests.recon.jobs import distance, read, wait_for
 
 ARCHIVE = Path(__file__).with_name("begun-by-earlier-releases.tar.xz")
 FOLDER = Path("/tmp/nearhit-spoilt")
@@ -61,15 +60,13 @@ def upgraded(case):
 
 @pytest.mark.parametrize(
     ("case", "why"),
-    [("plate", "false layers"), ("speck", "turned TV off")],
+    [("plate", "false layers"), ("guessed", "false layers"), ("speck", "turned TV off")],
 )
-def test_a_job_that_would_give_another_volume_starts_afresh(case, why):
-    with upgraded(case) as (job, ledger):
-        run(FOLDER, again(case))
-        assert not report()["resumed_from"] and ledger.read().saved.iteration == 100
-        assert any(job in notice and why in notice for notice in report()["notices"])
-        run(FOLDER, f"{recon(case)} --nodes 2 --out fresh.h5")
-        assert distance(read(FOLDER / f"{case}-out.h5"), read(FOLDER / "fresh.h5")) < 1e-5
+def test_a_job_that_would_give_another_volume_is_doubted(case, why):
+    with upgraded(case) as (job, _):
+        run(FOLDER, again(case), status=1)
+        assert (report()["job"], report()["resumed_from"]) == (job, [100])
+        assert why in report()["doubts"][str(FOLDER / f"{case}-out.doubtful.h5")]
 
 
 def test_a_job_that_is_now_corrected_otherwise_keeps_its_own_corrections():
@@ -77,14 +74,7 @@ def test_a_job_that_is_now_corrected_otherwise_keeps_its_own_corrections():
         run(FOLDER, again("step"))
         assert (report()["job"], report()["resumed_from"]) == (job, [100])
         assert not report()["discarded"]
-        assert any("corrections that it chose; --restart" in each for each in report()["notices"])
-
-
-def test_nor_is_a_plate_resumed_whose_guessed_slab_has_false_layers():
-    with upgraded("guessed") as (job, ledger):
-        said = subprocess.run(command(*again("guessed").split()), cwd=FOLDER, capture_output=True)
-        assert all(text in said.stderr.decode() for text in ("--slices N", job, "false layers"))
-        assert ledger.read().saved.iteration == 100
+        assert any("corrections that it chose" in each for each in report()["notices"])
 
 
 @pytest.mark.parametrize("more", ["", "--slices all"])

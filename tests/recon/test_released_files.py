@@ -37,8 +37,8 @@ def test_a_standing_cluster_finishes_its_job(release):
             run(folder, "cluster down cluster")
         report = json.loads((folder / "run.json").read_text())
         assert (report["job"], report["resumed_from"]) == (JOBS[release], [100])
-        assert not report["discarded"]
-        assert distance(read(folder / "volume.h5"), read(folder / "exact.h5")) < 0.01
+        assert report["discarded"] == 100  # they were cached
+        assert distance(read(folder / "volume.h5"), read(folder / "exact.h5")) < 1e-3
 
 
 def test_volumes_are_read_and_may_be_replaced(release, tmp_path):

@@ -36,7 +36,7 @@ def test_a_job_saved_by_the_released_version_resumes(saved_job):
     run(saved_job, f"{COMMAND} --report run.json")
     report = json.loads((saved_job / "run.json").read_text())
     assert (report["job"], report["resumed_from"]) == (JOB, [100])
-    assert len(report["change"]) == 400
+    assert (len(report["change"]), report["discarded"]) == (500, 100)
     assert distance(read(saved_job / "volume.h5"), read(saved_job / "exact.h5")) < 0.01
     assert sorted(os.listdir(saved_job)) == ["exact.h5", "run.json", "scan.h5", "volume.h5"]
 
@@ -45,6 +45,6 @@ def test_a_job_whose_scan_was_misread_starts_afresh(saved_job):
     run(saved_job, f"{COMMAND} --bright-ratio 0.9 --report run.json")
     report = json.loads((saved_job / "run.json").read_text())
     assert report["job"] != JOB and not report["resumed_from"]
-    assert any(JOB in notice and "0.1.0" in notice for notice in report["notices"])
+    assert any(JOB in notice and "unfinished" in notice for notice in report["notices"])
     rows = [row.split() for row in run(saved_job, "jobs list volume.h5.work").splitlines()]
     assert [row[3] for row in rows if row[0] == JOB] == ["100"]

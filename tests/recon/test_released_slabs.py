@@ -30,11 +30,11 @@ COMMAND = "recon wide.h5 --lamino-angle 20 --iterations 300 --save-every 100 --n
 def test_a_job_goes_on_with_the_slab_that_it_had_settled(name, options, job, solved):
     line = f"{COMMAND} {options} --out {name}.h5 --report run.json"
     with unpacked(ARCHIVE, FOLDER) as folder:
-        run(folder, line)
+        run(folder, line, status=1)  # a wide sample of that release is doubted
         report = json.loads((folder / "run.json").read_text())
         assert (report["job"], report["resumed_from"]) == (job, [100])
         assert report["parameters"]["solved_slices"] == solved
-        assert distance(read(folder / f"{name}.h5"), read(folder / f"{name}-exact.h5")) < 0.01
+        assert distance(read(report["volumes"][0]), read(folder / f"{name}-exact.h5")) < 0.01
         assert not list(folder.glob(f"*{name}.h5.*"))
 
 

@@ -278,7 +278,7 @@ def test_corrected_exposures_of_darks_make_another_job(cluster, command, tmp_pat
     assert first.find() == job != with_darks_of(1, 4).find()
 
 
-def test_flats_that_were_dated_since_have_the_scan_read_again(cluster, command, tmp_path):
+def test_flats_that_were_dated_since_stop_the_resume(cluster, command, tmp_path):
     first = command()
     first.spec = first.asked.placed(first.spec, first.job)
     record = Ledger(cluster.registry, first.store()).read()
@@ -287,7 +287,8 @@ def test_flats_that_were_dated_since_have_the_scan_read_again(cluster, command, 
         file["exchange/theta"][TURN:] += 360
     volume = Mock(parameters=first.spec.volumes[0].parameters, pixel_size=None)
     for later, is_same in (command(), True), (command(path=path), False):
-        assert bool(later.asked.resuming(first.job, record).read_by) == is_same
+        with nullcontext() if is_same else pytest.raises(NearhitError, match="lie elsewhere"):
+            later.asked.resuming(first.job, record)
         assert (
             is_volume_of(volume, later.opened, first.options, first.spec.identity, None) == is_same
         )
@@ -306,8 +307,7 @@ def test_a_finished_volume_whose_flats_were_never_dated_is_still_asked_for(clust
 def test_rows_that_only_the_phase_filter_reads_count(cluster, command, tmp_path, kind):
     first = command(**(band := PHASE | {"start_row": 8, "end_row": 16}))
     new = NewJob(first.opened, ScanStamp(first.opened), first.options, Laps(0), None)
-    new.begin()
-    first.spec = first.asked.placed(new.outcome(), first.job)
+    first.spec = first.asked.placed(new.spec_for([]), first.job)
     record = Ledger(cluster.registry, first.store()).read()
     with h5py.File(path := shutil.copy("scan.h5", tmp_path), "a") as file:
         file["exchange"][kind][:, 7] //= 2

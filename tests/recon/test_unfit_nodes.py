@@ -11,9 +11,9 @@ import pytest
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local
 from nearhit.cluster.membership.member import Member
-from nearhit.recon.job.migration import read_spec
 from nearhit.recon.job.records import JobRecords
 from nearhit.recon.queue import capacity
+from nearhit.recon.upgrade.formats import read_spec
 from nearhit.state.ledger import Ledger, list_jobs
 from tests.cluster.rig import up_names
 from tests.recon.jobs import command, distance, read, start_recon, wait_for

@@ -1,6 +1,6 @@
 ---
 summary: An earlier release's job with a detector blur stops only if the ends that its blur joined differ
-status: open
+status: fixed
 release: 0.5.0
 ---
 
@@ -18,3 +18,5 @@ release: 0.5.0
 
 **Open.** An independent retest, run by a model, resumed 0.4.0's job of the measured tooth with `--detector-blur 1`. Its two rows pass both limits, and it ended 2.5% from a new job's volume.
 No cure was tried. `test_a_blur_joined_the_measured_tooths_rows` is an expected failure.
+
+**Since 0.6.0.** No frames are compared. Under [the table of faults](../../decisions/job/converting-stored-jobs.md), every such job is doubted, the tooth's and the harmless ones too.

@@ -1,6 +1,6 @@
 ---
 summary: A resumed 0.2.0 job kept a data term that this release would make differently
-status: fixed
+status: replaced
 release: 0.3.0
 ---
 
@@ -29,3 +29,5 @@ A dead block was already told by its mends, and starts a new job.
 job to its own release's volume. An independent retest judged that test weaker. A stored job is to resume as it was unless that is wrong, so the test is back as it stood.
 
 **Test.** `tests/recon/test_inherited_data.py`.
+
+**Since 0.6.0.** The scan is not read again, and [the table of faults](../../decisions/job/converting-stored-jobs.md) has replaced these comparisons and their tests.

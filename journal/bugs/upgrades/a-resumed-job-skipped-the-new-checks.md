@@ -1,6 +1,6 @@
 ---
 summary: A job that 0.2.0 had examined skipped every check that came later
-status: fixed
+status: replaced
 release: 0.3.0
 replaced: The stop, by [knowing-a-job-by-its-request](../../decisions/saving/knowing-a-job-by-its-request.md)
 ---
@@ -15,3 +15,5 @@ replaced: The stop, by [knowing-a-job-by-its-request](../../decisions/saving/kno
 - **Limit:** An axis that 0.2.0 found stands unless another fits decisively better, even where a new job would ask for it.
 - **Cost:** One examination at the first resume after an upgrade, and one more small record for each job.
 - **Test:** `tests/recon/test_inherited_checks.py`.
+
+**Since 0.6.0.** The scan is not read again, and [the table of faults](../../decisions/job/converting-stored-jobs.md) has replaced these comparisons and their tests.

@@ -1,6 +1,6 @@
 ---
 summary: A job that 0.4.0 began from a misplaced initial volume stops for review
-status: open
+status: fixed
 release: 0.5.0
 ---
 
@@ -17,3 +17,5 @@ release: 0.5.0
 **Limit.** `jobs collect` doesn't open the initial volume, so it knows of this only after such a stop. Another sample's start can't be told once the solve has left it. The changelog lists both.
 
 **Test.** `test_a_warm_start_kept_its_misplaced_densities` in `tests/recon/test_earlier_solves.py`.
+
+**Since 0.6.0.** Under [the table of faults](../../decisions/job/converting-stored-jobs.md), such a job starts again from its data term, and today's checks judge its initial volume. A collect lacks that volume, and doubts the job.

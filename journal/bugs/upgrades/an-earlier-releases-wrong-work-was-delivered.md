@@ -1,6 +1,6 @@
 ---
 summary: An earlier release's job stops if its scan now reads materially otherwise
-status: fixed
+status: replaced
 release: 0.5.0
 ---
 # An earlier release's wrong work was delivered
@@ -22,3 +22,5 @@ release: 0.5.0
 **After a second independent test.** Comparing frames missed a grid that was too narrow, an axis that 0.1.0 assumed (66% off), and faults that come after the frames, which are now listed by name. A job of 0.1.0 now has its geometry examined, and is doubted if that fails. `jobs collect` skipped the review; it now reviews if the scan is there, and doubts rather than refuses. A batch with checks skipped what only `--no-checks` had let through, so such a volume is labelled.
 
 **What the nodes fit** was still not compared, so a job kept a sagging beam (48% off), or the vertical jitter that `--align` had left in a pillar. Stopping all such jobs would stop mostly sound ones. So `earlier_fits.py` makes both fits in the command, on the job's own views. It stops if today's beam differs from the job's by 2% of the mean attenuation, or today's shifts from the job's by 0.4 pixels. Aligning the aligned views again refused sound half turns, as a retest by a model found. That costs one coarse solve, and for `--align` one more alignment. A band with Paganin's filter is now compared as its release filtered it, and no longer refused unseen. `test_earlier_solves.py` has these.
+
+**Since 0.6.0.** The scan is not read again, and [the table of faults](../../decisions/job/converting-stored-jobs.md) has replaced these comparisons and their tests.

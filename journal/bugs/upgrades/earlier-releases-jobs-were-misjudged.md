@@ -1,6 +1,6 @@
 ---
 summary: The command resumed two kinds of spoilt job, and gave up two others for a false reason
-status: fixed
+status: replaced
 release: 0.3.0
 replaced: Starting afresh for other corrections, by [knowing-a-job-by-its-request](../../decisions/saving/knowing-a-job-by-its-request.md)
 ---
@@ -24,3 +24,5 @@ Turning TV on in the middle of a solve would not give a fresh run's volume eithe
 **Cost.** Those jobs' iterations are done again.
 
 **Tests.** `tests/recon/test_released_faults.py`, and the last two of `tests/recon/test_same_request.py`.
+
+**Since 0.6.0.** The scan is not read again, and [the table of faults](../../decisions/job/converting-stored-jobs.md) has replaced these comparisons and their tests.

@@ -1,6 +1,6 @@
 ---
 summary: `recon` and `jobs collect` share one review of an earlier release's job, with two more known faults
-status: fixed
+status: replaced
 release: 0.5.0
 ---
 
@@ -14,3 +14,5 @@ release: 0.5.0
 - **A needless refusal:** [Sound jobs with a detector blur](a-harmless-blur-stopped-an-upgrade.md) were stopped too.
 - **Rejected:** Comparing data terms, as for 0.2.0. It needs the scan on the nodes, which `collect` can't give, and discards iterations unasked.
 - **Tests:** `tests/recon/test_earlier_solves.py`, in which every refusal must also be a doubt.
+
+**Since 0.6.0.** The scan is not read again, and [the table of faults](../../decisions/job/converting-stored-jobs.md) has replaced these comparisons and their tests.

@@ -3,6 +3,7 @@
 | Entry | Summary | Release | Status |
 | --- | --- | --- | --- |
 | [batch](batch.md) | A batch overlaps whole jobs, each on nodes of its own, and keeps no workers or kernels | 0.4.0 | stands |
+| [converting-stored-jobs](converting-stored-jobs.md) | An earlier release's job is converted once and judged by a table of faults on its stored fields; its scan is never examined again | 0.6.0 | stands |
 | [demo](demo.md) | A flat scan, sized to the machine | 0.2.0 | stands |
 | [digest-on-the-nodes](digest-on-the-nodes.md) | The nodes digest the scan, and the command doesn't read it all | 0.1.0 | stands |
 | [doubtful-volumes](doubtful-volumes.md) | A doubted volume is written under another name, and a misfit near 1 beyond the flats' noise is a doubt | 0.4.0 | stands |

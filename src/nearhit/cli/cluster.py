@@ -40,10 +40,10 @@ def _name_held_jobs(cluster: "Cluster") -> None:
         return
     for job, record in list_jobs(cluster.registry).items():
         if record.needs_state:
-            from nearhit.recon.job import migration
+            from nearhit.recon.upgrade import formats
 
-            if migration.is_due(cluster.registry, job):
-                print(f"job {job}: {migration.HELD}")
+            if formats.is_due(cluster.registry, job):
+                print(f"job {job}: {formats.HELD}")
 
 
 @cluster_app.command()

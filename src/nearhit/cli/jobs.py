@@ -24,9 +24,9 @@ _Job = Annotated[str, typer.Argument(help="The job's id.")]
 def list_(cluster: _Place) -> None:
     """Show each job with its state, its last save and its output."""
     from nearhit.cluster.handle import Cluster
-    from nearhit.recon.job.migration import read_spec
     from nearhit.recon.job.records import JobRecords
     from nearhit.recon.queue.liveness import statuses
+    from nearhit.recon.upgrade.formats import read_spec
     from nearhit.state.errors import UnknownJob
     from nearhit.state.ledger import Ledger, list_jobs
 

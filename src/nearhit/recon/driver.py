@@ -92,13 +92,13 @@ def drive(
             notices.append(notice)
             show(notice)
 
-        run = Run(cluster, found, options, LateDisks(cluster, job, found.disks, asked, new, tell))
+        run = Run(cluster, found, options, LateDisks(cluster, job, found.disks, asked, tell))
         scan = new.scan_with(_corrections(spec))
         stop.defer()
         if (report := found.report) is None:
             stack.enter_context(_naming_a_closer_tilt(scan, spec))
             nodes = run.nodes()
-            run.check_thickness_is_known(scan, asked.faulty_jobs())
+            run.check_thickness_is_known(scan)
             run.check_tv_weights()
             run.check_outputs(source.files)
             notices += run.check_room(nodes)  # first, since the next may cancel a job
@@ -116,7 +116,7 @@ def drive(
             if not (report := watch.until_done(stop, has_latecomers)):
                 return None
             run.conclude(report, relay)
-            report.notices += notices + _notices(run.spec, options) + _repeated(run.spec, report)
+            report.notices += notices + _notices(run.spec, options)
             laps.end("team", watch.started_at)
             report.phases = laps.seconds | report.phases
         spec, corrections = run.spec, _corrections(run.spec)
@@ -149,12 +149,6 @@ def _corrections(spec: JobSpec) -> Corrections:
 
 def _notices(spec: JobSpec, options: Options) -> list[str]:
     return [*spec.notices, *exact_choice.notices(spec, options)]
-
-
-def _repeated(spec: JobSpec, report: RunReport) -> list[str]:
-    if not 0 < spec.inherited <= report.discarded:
-        return []
-    return [f"the {spec.inherited} iterations that an earlier release had saved were done again"]
 
 
 def _write_report(path: Path, report: RunReport) -> None:

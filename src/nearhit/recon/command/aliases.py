@@ -9,11 +9,11 @@ from nearhit.errors import NearhitError
 from nearhit.recon.command.same_request import Asked
 from nearhit.recon.job.findings import Alias
 from nearhit.recon.job.identity import outputs
-from nearhit.recon.job.migration import read_spec
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.queue.capacity import solving_nodes
-from nearhit.recon.queue.lost_runs import alias_in, saved_spec, with_angles
+from nearhit.recon.queue.lost_runs import alias_in, with_angles
+from nearhit.recon.upgrade.formats import read_spec
 from nearhit.scans.corrections import Corrections
 from nearhit.scans.volumes import staging
 from nearhit.scans.volumes.spec import VolumeSpec
@@ -69,10 +69,11 @@ def stranded(cluster: Cluster, options: Options, lost: Iterable[str]) -> list[st
 
 def restore_spec(cluster: Cluster, asked: Asked, disks: Recall, lost: JobRecord) -> bool:
     """Store the specification of one of the disks' `later_runs`. False if its receipts lack it."""
-    if not (spec := saved_spec(disks, lost.run)):
+    if not (alias := alias_in(disks, lost.run)):
         return False
+    spec, fields = read_spec(alias.spec), msgspec.json.decode(alias.spec)  # a conversion reads all
     if not spec.problem.geometry.angles:
         angles = asked.scan.with_corrections(spec.source.corrections or Corrections()).angles
-        spec = with_angles(spec, tuple(angles.tolist()))
-    Ledger(cluster.registry, job_of(lost.run)).store_spec(msgspec.json.encode(spec), lost)
+        fields["problem"]["geometry"]["angles"] = angles.tolist()
+    Ledger(cluster.registry, job_of(lost.run)).store_spec(msgspec.json.encode(fields), lost)
     return True

@@ -2,7 +2,6 @@
 
 import time
 from contextlib import nullcontext, suppress
-from importlib.metadata import version
 from pathlib import Path
 
 import msgspec
@@ -17,7 +16,6 @@ from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
 from nearhit.recon.command import (
     conflicts,
-    earlier_work,
     found_shifts,
     reaching,
 )
@@ -28,25 +26,24 @@ from nearhit.recon.command.finding import Found
 from nearhit.recon.command.run import Run
 from nearhit.recon.command.serving import Collector
 from nearhit.recon.command.watching import Watch
-from nearhit.recon.job import identity, migration
-from nearhit.recon.job.findings import Findings, as_solved
+from nearhit.recon.job import identity
+from nearhit.recon.job.findings import as_solved
 from nearhit.recon.job.home import is_a_copy, moved_along
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.records import JobRecords, Orders, Progress, Settings
 from nearhit.recon.job.run_report import RunReport
-from nearhit.recon.job.scan_stamp import ScanStamp
-from nearhit.recon.job.spec import FORMAT, JobSpec
-from nearhit.recon.job.synthetic import open_any
+from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.queue import endings
 from nearhit.recon.queue.admission import Queue, Ticket
 from nearhit.recon.queue.capacity import fits, solving_nodes, team_for
+from nearhit.recon.upgrade import formats
+from nearhit.recon.upgrade.convert import converted
 from nearhit.scans.corrections import Corrections
 from nearhit.scans.volumes import staging
-from nearhit.scans.volumes.spec import VolumeSpec
 from nearhit.scans.volumes.staging import in_place_of_the_present
 from nearhit.scans.volumes.target import target_of
 from nearhit.state.disks.store import shared_stores
-from nearhit.state.ledger import list_jobs
+from nearhit.state.ledger import Ledger, list_jobs
 from nearhit.state.records import JobRecord
 from nearhit.state.saves.recall import Recall
 from nearhit.wire import Address
@@ -124,15 +121,15 @@ def _within_earlier_limits(options: Options, cluster: Cluster, spec: JobSpec) ->
 
 def _collectable(cluster: Cluster, job: str) -> tuple[JobSpec, JobRecord]:
     job_records = JobRecords(cluster.registry, job)
-    spec, record = migration.read_spec(job_records.ledger.spec()), job_records.ledger.read()
+    spec, record = formats.read_spec(job_records.ledger.spec()), job_records.ledger.read()
     if record and record.status == "done":
         report = job_records.report(record).peek()
         paths = report.volumes if report else [volume.path for volume in spec.volumes]
         raise _has_finished(job, paths)
     if not (record and record.needs_state):
         raise NearhitError(f"job {job} was cancelled, and its state is deleted")
-    if spec.format < migration.WITH_IDENTITY:
-        raise NearhitError(f"job {job}: {migration.HELD}")
+    if spec.format < formats.WITH_IDENTITY:
+        raise NearhitError(f"job {job}: {formats.HELD}")
     if spec.out_on_nodes:
         raise NearhitError(f"job {job} has --out-on-nodes, so its nodes keep the volume")
     if conflicts.has_a_command(cluster, job):
@@ -154,15 +151,6 @@ def _has_a_save(cluster: Cluster, job: str, record: JobRecord) -> bool:
     return in_folder or Recall(cluster, job, solving_nodes(cluster)).furthest(record.run) >= 0
 
 
-def _volumes(stored: JobSpec) -> tuple[VolumeSpec, ...]:
-    """With the pixel size of the scan, if that is here and an earlier release read it."""
-    if stored.read_by != version("nearhit"):
-        with suppress(NearhitError), open_any(replace(stored.source, corrections=None)) as scan:
-            if ScanStamp(scan).text == stored.scan_stamp:
-                return tuple(replace(each, pixel_size=scan.pixel_size) for each in stored.volumes)
-    return stored.volumes
-
-
 class _Collect(Run):
     """Its `spec` has the collect's places, and is only for checks. The job keeps its `own`."""
 
@@ -174,6 +162,7 @@ class _Collect(Run):
         assert found.record
         self._own, self._record, self._collector = own, found.record, collector
         is_queued = found.record.status == "running" and Queue(cluster).holds(found.job)
+        is_queued &= not formats.is_due(cluster.registry, found.job)
         self._runs_alone, self._settings = is_queued and orders.runs_alone, orders.settings
 
     def _orders(self, address: Address) -> Orders:
@@ -193,7 +182,7 @@ class _Collect(Run):
             self._part_from_the_original(record)
         watch.give_orders()
         if not self._runs_alone:
-            migration.hold(self._cluster.registry, self.job)
+            formats.hold(self._cluster.registry, self.job)
             self._job_records.progress.post(Progress(self.job, self.spec.problem.iterations))
             self._ledger.create(msgspec.json.encode(self._own), "", resumed=record)
         with suppress(RegistryUnavailable):  # the wait tries again
@@ -235,10 +224,11 @@ def _finish(
         in_place_of_the_present(
             replace(volume, path=path, format=kind, overwrite=options.overwrite)
         )
-        for volume, (path, kind) in zip(_volumes(stored), identity.outputs(options), strict=True)
+        for volume, (path, kind) in zip(stored.volumes, identity.outputs(options), strict=True)
     )
-    spec = earlier_work.for_collecting(stored, Findings(cluster.registry, record.run))
-    spec, collector = replace(spec, format=FORMAT), Collector(job, spec, places)
+    encoded = Ledger(cluster.registry, job).spec(record)
+    spec = converted(stored, encoded, cluster.registry, record, has_files=False)
+    collector = Collector(job, spec, places)
     found = Found(job, replace(spec, volumes=places), disks, record, Step.RESUME, [])
     run = _Collect(cluster, found, options, spec, orders, collector)
     run.check_outputs(spec.source.files)

@@ -7,14 +7,15 @@ from nearhit.cluster import data_folder, jobs
 from nearhit.cluster.handle import Cluster
 from nearhit.errors import NearhitError
 from nearhit.recon.command.same_request import OTHER, Asked
-from nearhit.recon.job import migration, relay_messages
+from nearhit.recon.job import relay_messages
 from nearhit.recon.job.identity import outputs
-from nearhit.recon.job.migration import read_spec
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.records import JobRecords
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.queue import endings
 from nearhit.recon.queue.admission import Queue
+from nearhit.recon.upgrade import formats
+from nearhit.recon.upgrade.formats import read_spec
 from nearhit.scans.volumes.spec import VolumeSpec
 from nearhit.scans.volumes.target import target_of
 from nearhit.state.errors import UnknownJob
@@ -52,7 +53,7 @@ def _check_job(
     if not (path := min(_places(spec) & _places(theirs), default="")):
         return ""
     difference = asked.difference(job, record)
-    if difference in (None, *migration.FAULTS):  # an earlier release made it from this very command
+    if not difference:  # an earlier release made it from this very command
         if restart:
             endings.cancel(cluster, job, record.run)
             return ""
@@ -64,9 +65,7 @@ def _check_job(
         and endings.cancel_if_unsaved(cluster, job, record.run)
     ):
         return f"cancelled job {job}, whose scan changed before it had been read"
-    if difference in migration.FAULTS:
-        ledger.set_status(None, "failed", f"it was made from {difference}", record.run)
-    if migration.hold(cluster.registry, job) or difference in migration.FAULTS:
+    if formats.hold(cluster.registry, job):
         Queue(cluster).advance()
         jobs.deactivate(cluster, job)
     if record.status == "running" and job in jobs.active(cluster):

@@ -29,6 +29,6 @@ def exact_unless_reuse_pays(spec: JobSpec, options: Options, nodes: list[Member]
 
 def notices(spec: JobSpec, options: Options) -> list[str]:
     is_exact = spec.problem.tolerance is None and not spec.problem.direct
-    if not is_exact or options.no_cache:
+    if not is_exact or options.no_cache or spec.iterates_again:
         return []
     return [_STRONG_TV if has_strong_tv(spec.problem) else _EXACT]

@@ -6,16 +6,12 @@ from functools import partial
 from typing import NamedTuple
 
 import numpy as np
-from msgspec.structs import replace
 
 from nearhit.checks.declared_fringes import check_declared_fringes, declared_area
 from nearhit.checks.fringes import check_fringes, excess_light
 from nearhit.lamino.solver.crossings import with_crossings
-from nearhit.lamino.solver.shades import measure_shades
 from nearhit.lamino.solver.survey import Survey, survey, views_to_survey
-from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.start.gaps import wide_share
-from nearhit.scans.corrections import Corrections
 from nearhit.scans.frame_noise import compare_alike, frame_noise, most_noise, two_flats
 from nearhit.scans.frames import in_threads
 from nearhit.scans.prepare.noise_spread import noise_spread
@@ -75,13 +71,3 @@ def few_views(scan: Scan, preparer: Preparer) -> np.ndarray:
 
     in_threads(read, chosen)
     return sample
-
-
-def with_shades(spec: JobSpec, scan: Scan) -> JobSpec:
-    """For an earlier release's job, whose survey lacks the shades that reuse goes by."""
-    if spec.problem.tolerance is None or spec.survey.shades.densest:
-        return spec
-    scan = scan.with_corrections(spec.source.corrections or Corrections())
-    views = few_views(scan, Preparer(scan.source, scan.references()))
-    shades = measure_shades(views)
-    return replace(spec, survey=replace(spec.survey, shades=shades))

@@ -2,16 +2,14 @@
 
 from collections.abc import Sequence
 from contextlib import suppress
-from importlib.metadata import version
 from typing import NamedTuple
 
 from nearhit.cluster.handle import Cluster
-from nearhit.recon.command import aliases, conflicts, decisions, earlier_work
+from nearhit.recon.command import aliases, conflicts, decisions
 from nearhit.recon.command.decisions import Step
 from nearhit.recon.command.new_job import NewJob
 from nearhit.recon.command.same_request import Asked
-from nearhit.recon.job import migration
-from nearhit.recon.job.findings import Findings
+from nearhit.recon.job.lost_report import report_without_figures
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.records import JobRecords
 from nearhit.recon.job.run_report import RunReport
@@ -21,6 +19,7 @@ from nearhit.recon.queue.capacity import (
 )
 from nearhit.recon.queue.lost_finish import note_if_finished
 from nearhit.recon.queue.lost_runs import is_whole, saved_spec
+from nearhit.recon.upgrade import formats
 from nearhit.scans.volumes import staging
 from nearhit.scans.volumes.spec import VolumeSpec
 from nearhit.state.errors import UnknownJob
@@ -58,17 +57,10 @@ def find_run(cluster: Cluster, asked: Asked, new: NewJob, options: Options) -> F
     step = decisions.next_step(record, options.restart, is_collected)
     if record:
         with suppress(UnknownJob):  # another command may have forgotten it by now
-            earlier += migration.read_spec(job_records.ledger.spec(record)).volumes
+            earlier += formats.read_spec(job_records.ledger.spec(record)).volumes
             stored = None if step is Step.BEGIN else asked.resuming(job, record)
-    if not (stored and stored.read_by == version("nearhit")):
-        if not new.is_made:  # a large scan takes long, in which the job may change
-            new.begin()
-            return find_run(cluster, asked, new, options)
-        if step is Step.REPORT and options.overwrite:
-            stored = None  # the user may be solving it again because of that release's faults
-        elif stored and record:
-            findings = Findings(cluster.registry, record.run)
-            stored = earlier_work.reviewed(stored, new, findings, not options.no_checks)
+    if stored and stored.is_converted and step is Step.REPORT and options.overwrite:
+        stored = None  # the user may be solving it again because of that release's faults
     if stored:
         found = Found(
             job, stored, disks, record, step, decisions.superseded(earlier, stored.volumes)
@@ -108,9 +100,9 @@ def choose_run(
     whole = [each for each in later if is_whole(cluster, each)]
     now = record and disks.catch_up(record)
     own = now if whole and now and now.needs_state and is_whole(cluster, now) else None
-    if own and own.saved:  # an earlier release's run may be refused, so `LateDisks` reviews it
+    if own and own.saved:  # an earlier release's run may have a fault, so `LateDisks` reviews it
         specs = ((each, saved_spec(disks, each.run)) for each in whole)
-        whole = [each for each, spec in specs if spec and spec.read_by == version("nearhit")]
+        whole = [each for each, spec in specs if spec and spec.is_known_sound]
     run = decisions.run_to_adopt(now, own, later, whole)
     return next((each for each in later if each.run == run), None), now
 
@@ -123,7 +115,7 @@ def _report_of(found: Found, job_records: JobRecords) -> RunReport | None:
         return None
     report = job_records.report(record).peek()
     if not spec.out_on_nodes:
-        return report or migration.report_without_figures(found.job, spec, record)
+        return report or report_without_figures(found.job, spec, record)
     if report:
         report.volumes = list(map(found.disks.locate, report.volumes))
         report.doubts = {found.disks.locate(part): why for part, why in report.doubts.items()}

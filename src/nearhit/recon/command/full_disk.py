@@ -48,7 +48,6 @@ def _cancel_own_jobs(cluster: Cluster, source: ScanSource, options: Options) -> 
     from nearhit.recon.command.same_request import Asked
     from nearhit.recon.job.identity import identity_of
     from nearhit.recon.job.initial import given_initial
-    from nearhit.recon.job.migration import FAULTS
     from nearhit.recon.job.synthetic import open_any
     from nearhit.recon.queue import capacity, endings
     from nearhit.scans.volumes.target import check_replaceable
@@ -71,5 +70,5 @@ def _cancel_own_jobs(cluster: Cluster, source: ScanSource, options: Options) -> 
             check_replaceable(volume)
         asked = Asked(cluster, opened, options, spec.identity, initial)
         for job, record in list_jobs(cluster.registry).items():
-            if record.needs_state and asked.difference(job, record) in (None, *FAULTS):
+            if record.needs_state and not asked.difference(job, record):
                 endings.cancel(cluster, job, record.run)

@@ -21,12 +21,12 @@ from nearhit.scans.scan import Scan
 _MOST_THREADS = 8
 
 
-def ask_about_geometry(scan: Scan, spec: JobSpec, remark: str = "") -> None:
-    """Ask for a missing thickness, and what the nodes would. `remark` goes with the thickness."""
+def ask_about_geometry(scan: Scan, spec: JobSpec) -> None:
+    """Ask for a missing thickness, and what the nodes would."""
     with suppress(NearhitError):  # a refusal may come from an open question, so it is the nodes'
         _examine_here(scan, spec)
     if question := spec.thickness_question:
-        ask_all([replace(question, advice=remark + slab_hint(scan, spec))])
+        ask_all([replace(question, advice=slab_hint(scan, spec))])
 
 
 def _examine_here(scan: Scan, spec: JobSpec) -> None:

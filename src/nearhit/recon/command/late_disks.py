@@ -1,15 +1,13 @@
 """A waiting command's search for a further save, in runs that the registry has lost."""
 
 from collections.abc import Callable
-from importlib.metadata import version
 
 from msgspec.structs import replace
 
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
-from nearhit.recon.command import aliases, earlier_work
-from nearhit.recon.command.new_job import NewJob
+from nearhit.recon.command import aliases
 from nearhit.recon.command.same_request import Asked
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.spec import JobSpec
@@ -24,11 +22,11 @@ class LateDisks:
     """Asks the nodes that come while a command waits. `disks` are those that it asked at first."""
 
     def __init__(
-        self, cluster: Cluster, job: str, disks: Recall, asked: Asked, new: NewJob,
+        self, cluster: Cluster, job: str, disks: Recall, asked: Asked,
         tell: Callable[[str], None],
     ) -> None:  # fmt: skip
         self._cluster, self._job, self._ledger = cluster, job, Ledger(cluster.registry, job)
-        self._asked, self._new, self._tell = asked, new, tell
+        self._asked, self._tell = asked, tell
         self._lives = {n.life for n in cluster.roster.view.in_order if n.name in disks.by_node}
         self.runs = disks.runs
         """All those of the job that some disk has held."""
@@ -53,23 +51,18 @@ class LateDisks:
             raise
         except NearhitError as refusal:
             self._refused.add(lost.run)
-            why = str(refusal).partition(". ")[0]
-            self._tell(f"a save of iteration {disks.furthest(lost.run)} is not used: {why}")
+            self._tell(f"a save of iteration {disks.furthest(lost.run)} is not used: {refusal}")
             return None
 
     def _resuming(self, disks: Recall, lost: JobRecord) -> JobSpec | None:
-        """With the checks on in any case: a sound run never gives way to one that may be wrong."""
+        """A sound run never gives way to one that may be wrong."""
         if not aliases.restore_spec(self._cluster, self._asked, disks, lost):
             return None
         disks.restore_findings(lost.run)
         spec = self._asked.resuming(self._job, replace(lost, status="interrupted"))
-        if not spec or spec.read_by == version("nearhit"):
+        if not spec or not spec.is_converted:
             return spec
-        if spec.inherited >= 0:
-            return None  # the nodes may yet doubt its geometry, or discard its iterations
-        if not self._new.is_made:
-            self._new.begin()
-        findings = Findings(self._cluster.registry, lost.run)
-        spec = earlier_work.reviewed(spec, self._new, findings, checks=True)
-        findings.alias.renew(aliases.alias_of(self._asked, spec))
+        if not spec.is_known_sound:
+            raise NearhitError(spec.doubt or "an earlier release's iterations must be done again")
+        Findings(self._cluster.registry, lost.run).alias.renew(aliases.alias_of(self._asked, spec))
         return spec

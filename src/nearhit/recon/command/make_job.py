@@ -152,6 +152,5 @@ def make_job(
         off_middle=frame_rows // 2 - source.start_row not in range(scan.unbinned_height),
         decoding=scan.decoding_bytes,
         left_out_content=left_out_content(scan),
-        read_by=spec.release,
     )
     return (job := job_id(identity, options)), named(spec, job)

@@ -48,7 +48,7 @@ class Laps:
 
 
 class NewJob:
-    """The job that follows from today's screening. This release's stored jobs need none."""
+    """The job that follows from the scan's screening. A stored job needs none."""
 
     def __init__(
         self,
@@ -72,10 +72,6 @@ class NewJob:
         except NearhitError as refusal:
             self._refusal = refusal
 
-    @property
-    def is_made(self) -> bool:
-        return bool(self._spec or self._refusal)
-
     @contextmanager
     def refusal_first(self) -> Iterator[None]:
         """A refusal of the scan or of the options comes before any other error in the block."""
@@ -96,12 +92,6 @@ class NewJob:
             raise self._refusal
         self._spec = self._spec or self._make()
         return exact_choice.exact_unless_reuse_pays(self._spec, self._options, nodes)
-
-    def outcome(self) -> JobSpec | NearhitError:
-        """Once it `is_made`."""
-        made = self._refusal or self._spec
-        assert made
-        return made
 
     def scan_with(self, corrections: Corrections) -> Scan:
         """The screened one if it will do, since that has its mean flat and dark already."""

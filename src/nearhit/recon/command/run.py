@@ -19,7 +19,6 @@ from nearhit.recon.command.finding import Found
 from nearhit.recon.command.late_disks import LateDisks
 from nearhit.recon.command.serving import Relay
 from nearhit.recon.command.watching import Watch
-from nearhit.recon.job import migration
 from nearhit.recon.job.findings import Alias, Findings, as_solved
 from nearhit.recon.job.home import is_a_copy
 from nearhit.recon.job.options import Options
@@ -35,6 +34,7 @@ from nearhit.recon.queue.capacity import (
     solving_nodes,
 )
 from nearhit.recon.queue.lost_runs import prepare_drafts
+from nearhit.recon.upgrade import formats
 from nearhit.scans.scan import Scan
 from nearhit.scans.volumes import staging
 from nearhit.scans.volumes.target import target_of
@@ -114,15 +114,13 @@ class Run:
                         f"{node}:{held.parts[0]} already exists; pass --overwrite to replace it"
                     )
 
-    def check_thickness_is_known(self, scan: Scan, faulty_jobs: dict[str, str]) -> None:
+    def check_thickness_is_known(self, scan: Scan) -> None:
         if self.as_solved().thickness_question:
             # Only a stop needs its imports.
             from nearhit.recon.command.geometry_questions import ask_about_geometry
 
-            faulty = faulty_jobs.items()
-            remark = "".join(f"Job {job}, with {why}, can't be resumed. " for job, why in faulty)
             with together():
-                ask_about_geometry(scan, self.spec, remark)
+                ask_about_geometry(scan, self.spec)
 
     def as_solved(self) -> JobSpec:
         """With the geometry that the nodes have settled, if the job goes on from there."""
@@ -169,7 +167,7 @@ class Run:
                 staging.abandon_all(target_of(volume).parent, run)
         if self._resumed and not self._options.cluster:
             self._part_from_the_original(self._resumed)
-        migration.hold(self._cluster.registry, self.job)
+        formats.hold(self._cluster.registry, self.job)
         self._job_records.ended.post(None)
         self._job_records.progress.post(Progress(self.job, self.spec.problem.iterations))
         after = seen.run if seen and not self._resumed else ""
@@ -209,7 +207,7 @@ class Run:
 
     def _part_from_the_original(self, record: JobRecord) -> None:
         """A folder that was copied as its job ran lists workers that still serve the original."""
-        stored = migration.read_spec(self._ledger.spec(record))
+        stored = formats.read_spec(self._ledger.spec(record))
         if record.status == "running" and is_a_copy(self._cluster, stored, record.run):
             self._job_records.forget_processes()  # first, or they would hear of a later epoch
             self._ledger.skip_to_epoch(record.run, record.epoch + 1)
@@ -234,7 +232,7 @@ class Run:
             return False
         if self._run:
             endings.abandon_drafts(self._cluster, self.spec.gathered, self._run)
-        self.spec = migration.read_spec(self._ledger.spec(record))
+        self.spec = formats.read_spec(self._ledger.spec(record))
         self.on_other_run()
         self._run, self._has_prepared = record.run, False
         if record.needs_state:

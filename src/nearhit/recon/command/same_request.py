@@ -17,16 +17,17 @@ from msgspec.structs import asdict, replace
 from nearhit.cluster.handle import Cluster
 from nearhit.errors import NearhitError
 from nearhit.recon.command import rows_beside
-from nearhit.recon.command.few_views import with_shades
-from nearhit.recon.job import migration
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.identity import job_id, outputs, request_digest
-from nearhit.recon.job.migration import OldJob, read_spec
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.read_frames import LABEL, ReadFrames
 from nearhit.recon.job.records import JobRecords
 from nearhit.recon.job.scan_stamp import ScanStamp, change_times
 from nearhit.recon.job.spec import FORMAT, Identity, Initial, JobSpec, digest
+from nearhit.recon.upgrade import formats
+from nearhit.recon.upgrade.convert import converted, suits_any_checks
+from nearhit.recon.upgrade.formats import read_spec
+from nearhit.recon.upgrade.old_ids import OldJob
 from nearhit.scans.from_arrays import lasting_name
 from nearhit.scans.scan import Scan
 from nearhit.scans.source import ScanSource
@@ -72,8 +73,8 @@ def is_volume_of(
         return False
     if labels.get("no_checks") and not options.no_checks:  # an upgraded job keeps its id
         return False
-    if labels.get("coarse_voxel") and not (options.approximate_region or "release" in labels):
-        return False  # 0.4.0 approximated a region unasked, and without a notice
+    if formats.is_unasked_approximation(labels) and not options.approximate_region:
+        return False
     if labels.get("initial") != identity.options.get("initial") or _is_redated(labels, scan):
         return False
     if rows_beside.differ(labels, scan):
@@ -130,14 +131,11 @@ class Asked:
         in_use = record.status == "done" or (record.status == "running" and not is_old)
         if not (in_use or record.saved or Findings(self._registry, record.run).settled.get()):
             return None
-        if spec.format < migration.WITH_IDENTITY:
-            spec = self._old_job(encoded, record).migrated(record)
+        if spec.format < formats.WITH_IDENTITY:
+            spec = self._old_job(encoded, record).completed(record)
         else:
-            self._check_not_rewritten(spec := replace(spec, format=FORMAT), record)
-        if not in_use:
-            spec = with_shades(spec, self.scan)
-        if _is_redated(spec.volumes[0].parameters, self.scan):
-            spec = replace(spec, read_by="")  # so that it is held against a new reading
+            self._check_not_rewritten(spec, record)
+        spec = converted(replace(spec, identity=self._identity), encoded, self._registry, record)
         # The finished volumes of a release that dated no flats are still the ones asked for.
         is_dated = record.status != "done" or _DATES in spec.volumes[0].parameters
         return self.placed(spec, job, is_dated)
@@ -176,35 +174,29 @@ class Asked:
         theirs, ours = stored.identity, self._identity
         if theirs.options != ours.options or theirs.scan.items() - ours.scan.items():
             return False
-        places = migration.stored_outputs(stored, self._options)
+        places = formats.stored_outputs(stored, self._options)
         return not self._options.cluster or places == outputs(self._options)
-
-    def faulty_jobs(self) -> dict[str, str]:
-        """The jobs that `find` passed over although this very command made them, and why."""
-        found = self._differences.items()
-        return {job: why for job, why in found if why and why in migration.FAULTS}
 
     def _compare(self, job: str, record: JobRecord) -> str | None:
         stored = read_spec(encoded := Ledger(self._registry, job).spec())
-        old = self._old_job(encoded, record) if stored.format < migration.WITH_IDENTITY else None
+        old = self._old_job(encoded, record) if stored.format < formats.WITH_IDENTITY else None
         if not self._has_same_outputs(stored):
             return OTHER
         if not (old.is_this_commands(job, record) if old else self._is_alike(stored, record)):
             return OTHER
         checked = old.has_checks if old else "no_checks" not in stored.identity.options
-        suits_either = Findings(self._registry, record.run).misread.get()
-        if checked == self._options.no_checks and not suits_either:
+        if checked == self._options.no_checks and not suits_any_checks(self._registry, record.run):
             return "the checks on" if checked else "--no-checks"
         if stored.out_on_nodes != self._options.out_on_nodes:
             return "--out-on-nodes" if stored.out_on_nodes else "no --out-on-nodes"
-        return old.fault() if old else None
+        return None
 
     def _old_job(self, encoded: bytes, record: JobRecord) -> OldJob:
         return OldJob(encoded, self._registry, record.run, self.scan, self._options, self._identity)
 
     def _has_same_outputs(self, stored: JobSpec) -> bool:
         """They may have been moved, copied or mounted elsewhere, with the work folder."""
-        theirs, ours = migration.stored_outputs(stored, self._options), outputs(self._options)
+        theirs, ours = formats.stored_outputs(stored, self._options), outputs(self._options)
         if theirs == ours or self._options.cluster or not stored.home:
             return theirs == ours
         theirs = [(os.path.relpath(path, stored.home), kind) for path, kind in theirs]
@@ -230,6 +222,11 @@ class Asked:
             raise NearhitError(
                 f"{self.scan.source.path} has other rows beside the chosen ones than when this job "
                 "began to draw on them; give the earlier scan, or pass --restart to begin again"
+            )
+        if _is_redated(stored.volumes[0].parameters, self.scan):
+            raise NearhitError(
+                f"the flats of {self.scan.source.path} lie elsewhere among its projections than "
+                "when this job began; give the earlier scan, or pass --restart to begin again"
             )
         goes_by_dates = self.scan.is_large and stored.identity.files == self._identity.files
         may_differ = goes_by_dates and stored.change_times != self._change_times

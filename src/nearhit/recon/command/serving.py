@@ -183,10 +183,6 @@ class Collector(Relay):
             staging.prepare(draft.spec, draft.run)
         return super()._serve(request, payload)
 
-    def _placed(self, volume: VolumeSpec) -> VolumeSpec:
-        placed = super()._placed(volume)
-        return replace(placed, pixel_size=self._outputs[volume.path].pixel_size)
-
 
 @contextmanager
 def _beating(link: Connection, is_stalled: Callable[[], bool]) -> Iterator[threading.Event]:

@@ -67,10 +67,6 @@ class Findings:
 
     def __init__(self, registry: Registry, run: str) -> None:
         self.settled = _Finding(registry, finding_key(run, "settled"), Settled)
-        self.doubt = _Finding(registry, finding_key(run, "doubt"), str)
-        """What the checks hold against an inherited geometry. Empty if it has passed them."""
-        self.misread = _Finding(registry, finding_key(run, "misread"), str)
-        """Why a command would not go on from an earlier release's save. `--no-checks` then does."""
         self.questions = _Finding(registry, finding_key(run, "questions"), list[Question])
         """Those with which the examination has stopped the run."""
         self.samples = _Finding(registry, finding_key(run, "samples"), bytes)

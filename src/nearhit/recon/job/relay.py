@@ -24,12 +24,11 @@ from nearhit.recon.job.commands import Commands
 from nearhit.recon.job.early_frames import EarlyFrames, room_for_frames
 from nearhit.recon.job.fetched_frames import FetchedFrames
 from nearhit.recon.job.initial import open_initial
-from nearhit.recon.job.migration import read_spec
 from nearhit.recon.job.packing import pack, unpack
 from nearhit.recon.job.records import JobRecords, Orders, Progress, Settings
 from nearhit.recon.job.run_report import RunReport
 from nearhit.recon.job.scan_stamp import ScanStamp
-from nearhit.recon.job.spec import Initial, JobSpec
+from nearhit.recon.job.spec import FORMAT, Initial, JobSpec
 from nearhit.recon.job.synthetic import open_any
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.prepare.references import References
@@ -118,13 +117,18 @@ class Files:
         try:
             orders = self._job_records.orders.peek()
             if orders and orders.relays != self._latest[0]:
-                self._latest = orders.relays, read_spec(self._job_records.ledger.spec())
+                self._latest = orders.relays, self._stored_spec()
                 self._commands.addresses, self._orders = orders.relays, orders
         except RegistryUnavailable:
             self.registry_is_down = True
             return None
         self.registry_is_down = False
         return orders
+
+    def _stored_spec(self) -> JobSpec:
+        """A registry that has been restored may hold the job as it was before its conversion."""
+        fields = msgspec.json.decode(self._job_records.ledger.spec())
+        return msgspec.convert(fields, JobSpec) if fields["format"] == FORMAT else self._latest[1]
 
     def is_outdated(self, spec: JobSpec) -> bool:
         """The leader's: whether a later command wants other volumes."""

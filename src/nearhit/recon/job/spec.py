@@ -25,15 +25,11 @@ from nearhit.scans.volumes.writing import VolumeSpec
 from nearhit.spans import length
 from nearhit.stages.chain import Chain
 
-FORMAT = 4
+FORMAT = 5
 """A new field needs no new format if its default means what happened before it existed. A job of
-an earlier format waits for its command, so a release that reads scans differently raises it."""
+an earlier format is converted once, so a release that lists a fault of the last one raises it."""
 _NEARLY_LEVEL = math.radians(5)
 _UNFITTED_BEAM = "; if the beam changed with no air in view to show it, pass --beam changing"
-_UNASKED_ZOOM = (
-    "this job began as an approximation of its region, which may be 2 to 14% from the whole "
-    "volume; --restart solves it exactly"
-)
 
 
 class Settled(msgspec.Struct, frozen=True):
@@ -131,8 +127,6 @@ class JobSpec(msgspec.Struct, frozen=True):
     """Why its volumes are doubtful, if that is known before they are solved."""
     home: str = ""
     """The cluster's folder, as the latest command saw it."""
-    inherited: int = -1
-    """The last iteration that an earlier release saved, if it saved any. 0 is the data term."""
     frame_noise: float | None = None
     """The scan's `frame_noise`. Without it, a misfit near 1 can't be told from noise."""
     gaps: float = 0.0
@@ -150,8 +144,16 @@ class JobSpec(msgspec.Struct, frozen=True):
     """Those of the scan's files, as the latest command found them."""
     left_out_content: str = ""
     """Of a large scan, the digest of the projections that the nodes don't read."""
-    read_by: str = ""
-    """The latest version of nearhit whose own reading of the scan agrees with the job's."""
+    is_converted: bool = False
+    """Whether an earlier release began it."""
+    iterates_again: bool = False
+    """Whether only the data term is used of a save that was made in an earlier format."""
+
+    @property
+    def is_known_sound(self) -> bool:
+        """False if it is still to be converted, or that showed a fault."""
+        has_a_fault = self.is_converted and (self.iterates_again or self.doubt)
+        return self.format == FORMAT and not has_a_fault
 
     def settle(self, settled: Settled | None) -> "JobSpec":
         """The same job with this geometry. `volumes` stay as the command staged them."""
@@ -203,18 +205,14 @@ class JobSpec(msgspec.Struct, frozen=True):
         return OnGrid(self.solved.geometry, place, read, self.crop, bool(self.initial_notice))
 
     @property
-    def is_up_to_0_4(self) -> bool:
-        return self.release.startswith(("0.1.", "0.2.", "0.3.", "0.4."))
-
-    @property
     def misplaced_start(self) -> str:
         """Why the initial volume's densities should not be used."""
         return self.initial.misplaced if self.initial and self.request.checks else ""
 
     @property
     def initial_notice(self) -> str:
-        if self.is_up_to_0_4 or not self.misplaced_start:
-            return ""  # those releases began from all of it
+        if not self.misplaced_start:
+            return ""
         return (
             f"--initial {self.misplaced_start}, so only its detail was used, and not its "
             "densities. If you lowered --iterations, solve again with all 80"
@@ -302,8 +300,6 @@ class JobSpec(msgspec.Struct, frozen=True):
 
     @property
     def region_notice(self) -> str:
-        if self.zoom and "approximate_region" not in self.identity.options:
-            return _UNASKED_ZOOM
         if self.zoom or not (region := self._approximated):
             return ""
         why = why_whole(self.problem.geometry, region)

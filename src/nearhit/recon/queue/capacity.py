@@ -19,7 +19,7 @@ from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import Geometry
 from nearhit.recon.job.memory import Instrument, MemoryNeeds, size_text
 from nearhit.recon.job.region_memory import needs_with_zoom
-from nearhit.recon.job.spec import JobSpec
+from nearhit.recon.job.spec import FORMAT, JobSpec
 from nearhit.scans.prepare.preparer import rows_beside
 from nearhit.scans.volumes.target import target_of
 from nearhit.state.records import LEAST_COPIES
@@ -114,9 +114,7 @@ def _lean_if_earlier(spec: JobSpec, needs: MemoryNeeds) -> MemoryNeeds:
 
 
 def _is_earlier(spec: JobSpec) -> bool:
-    from importlib.metadata import version  # it would delay every worker's start
-
-    return spec.release != version("nearhit")
+    return spec.is_converted or spec.format < FORMAT
 
 
 def team_for(spec: JobSpec, nodes: list[Member], most: int) -> list[Member]:

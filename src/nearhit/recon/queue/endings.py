@@ -17,10 +17,10 @@ from nearhit.recon.job.home import (
     served_another,
     taken_over,
 )
-from nearhit.recon.job.migration import read_spec
 from nearhit.recon.job.records import JobRecords
 from nearhit.recon.queue.admission import Queue
 from nearhit.recon.queue.capacity import solving_nodes
+from nearhit.recon.upgrade.formats import read_spec
 from nearhit.scans.volumes import staging
 from nearhit.scans.volumes.spec import VolumeSpec
 from nearhit.state.disks.store import PackStore, shared_stores

@@ -10,11 +10,11 @@ from nearhit.cluster import last_user
 from nearhit.cluster.handle import Cluster
 from nearhit.errors import NearhitError
 from nearhit.recon.job.findings import Alias, as_solved
-from nearhit.recon.job.migration import read_spec
 from nearhit.recon.job.records import JobRecords
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.queue import capacity, endings
 from nearhit.recon.queue.capacity import solving_nodes
+from nearhit.recon.upgrade.formats import read_spec
 from nearhit.scans.volumes import staging
 from nearhit.state.ledger import ALIAS, Ledger, job_of
 from nearhit.state.records import JobRecord
@@ -108,7 +108,8 @@ def review_without_scan(spec: JobSpec, disks: Recall, lost: JobRecord) -> JobSpe
     def solved(each: JobSpec) -> tuple[object, ...]:
         problem = replace(with_angles(each, ()).problem, tolerance=None)
         files = each.identity, each.identity.files and each.change_times, each.source.corrections
-        return each.release, each.read_by, problem, files, each.survey, each.request, each.settled
+        origin = each.format, each.release, each.iterates_again, each.doubt
+        return origin, problem, files, each.survey, each.request, each.settled
 
     if not ((saved := saved_spec(disks, lost.run)) and solved(saved) == solved(spec)):
         return None

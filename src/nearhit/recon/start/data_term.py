@@ -170,7 +170,7 @@ def compute_data_term(
             content = team.allreduce(added(projections.content))
             if team.rank == 0:
                 findings.content.keep(content.tobytes())
-        if team.rank == 0:  # an earlier release may have read the scan differently
+        if team.rank == 0:
             findings.samples.renew(Probe(g).to_bytes(samples))
             findings.lines.renew(ViewLines(g).to_bytes(lines))
             if beam:

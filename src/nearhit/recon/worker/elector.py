@@ -16,7 +16,6 @@ from nearhit.cluster.handle import Cluster
 from nearhit.cluster.membership.member import Member
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.recon.job.findings import as_solved
-from nearhit.recon.job.migration import read_spec
 from nearhit.recon.job.records import JobRecords, Progress
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.queue import capacity, lost_runs
@@ -28,6 +27,7 @@ from nearhit.recon.queue.lost_finish import (
     was_finished_before,
 )
 from nearhit.recon.queue.team_choice import best_team, least_busy_first
+from nearhit.recon.upgrade.formats import read_spec
 from nearhit.recon.worker import election_steps as steps
 from nearhit.recon.worker.absent_save import last_resort
 from nearhit.recon.worker.canvass import Canvasser, Seats

@@ -38,10 +38,9 @@ from nearhit.recon.job.early_frames import EarlyFrames
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.records import JobRecords, Orders, Progress, Settings
 from nearhit.recon.job.relay import Files
-from nearhit.recon.job.spec import JobSpec
+from nearhit.recon.job.spec import FORMAT, JobSpec
 from nearhit.recon.queue.admission import Queue, agree_on_budget
 from nearhit.recon.queue.capacity import must_share_files, share_of, team_for
-from nearhit.recon.start import inherited, narrow_saves
 from nearhit.recon.start.coarse_solve import cast_shadows
 from nearhit.recon.start.data_term import compute_data_term
 from nearhit.recon.start.fresh_memory import touch_snapshot, touch_state
@@ -64,13 +63,15 @@ from nearhit.recon.worker.team import Team
 from nearhit.state.disks.store import PackStore
 from nearhit.state.errors import DiskFailed, Fenced, SaveDelayed, StateLost, TransferFailed
 from nearhit.state.ledger import Ledger
-from nearhit.state.records import JobRecord, copies_to_keep, counts_as_saved
+from nearhit.state.records import JobRecord, Manifest, copies_to_keep, counts_as_saved
 from nearhit.state.saves.saver import Saver, is_linked
 from nearhit.team.mesh import Mesh, MeshBroken
 
 _BEAT = 0.2
 _RECENT = 10
 _SAMPLES = "samples"
+_FORMAT = "format"
+"""Among a manifest's findings: that of the job when its state was saved."""
 
 RECOVERABLE = (
     MeshBroken,
@@ -182,14 +183,19 @@ class Epoch:
             stack.enter_context(touch_state(backend, self._engine))
             self._started = True
             self._kept_start: KeptStart | None = None
-            refills = self._start(self._is_saved_narrow(saver))
+            self._discarded: Tally | None = None
+            refills = self._load() if self._record.saved else self._read()
+            saver.large_findings = {_FORMAT: b"%d" % FORMAT}
             if self._leads and self._spec.request.checks:
-                saver.large_findings = {_SAMPLES: self._findings.samples.get() or b""}
+                saver.large_findings[_SAMPLES] = self._findings.samples.get() or b""
             if problem.direct:
                 return self._finish()
             self._engine.sharpen(refills)
             del refills  # they hold a volume
             self._warm_start(stack)
+            if tally := self._discarded:
+                tally.initial_dropped |= self._engine.tally.initial_dropped
+                self._engine.resume(tally.discarded, tally)
             stack.enter_context(touch_snapshot(backend, saver))
             if self._solve():
                 self._finish()
@@ -291,38 +297,14 @@ class Epoch:
         has_saved = self._started and self._saving.saved != self._record.saves
         return self._team.failures_since_save > 1 and not has_saved
 
-    def _rows(
-        self,
-        order: Order,
-        data: np.ndarray | None = None,
-        states: dict[str, np.ndarray] | None = None,
-    ) -> SavedRows:
-        arrays = dict(states or self._backend.arrays()) if Order.STATE in order else {}
+    def _rows(self, order: Order) -> SavedRows:
+        arrays = dict(self._backend.arrays()) if Order.STATE in order else {}
         if Order.DATA in order:
-            arrays[CONSTANT] = self._backend.data_term if data is None else data
+            arrays[CONSTANT] = self._backend.data_term
             if self._kept_start:
                 arrays[START] = self._kept_start.rows
         local = self._backend.local
         return SavedRows(arrays, local.rows, local.geometry.n, local.store.pager)
-
-    def _is_saved_narrow(self, saver: Saver) -> bool:
-        """Collective. Whether the last save has an earlier release's narrow states."""
-        if not (self._record.saved and self._record.saved.iteration):
-            return False
-        narrow = None
-        if self._leads:
-            manifest = saver.open_saved(self._record, saver.read_manifest(self._record))
-            narrow = any(tile.name.startswith(narrow_saves.NARROW) for tile in manifest.tiles)
-        return bool(self._mesh.share(narrow, bool))
-
-    def _start(self, is_narrow: bool) -> list[Refill]:
-        if not (saved := self._record.saved):
-            return self._read()
-        if saved.iteration <= self._spec.inherited:
-            self._load_inherited(is_narrow)
-        else:
-            self._load(is_narrow)
-        return []
 
     def _read(self) -> list[Refill]:
         self._progress.state = "reading"
@@ -333,43 +315,40 @@ class Epoch:
         self._engine.tally.repaired_pixels = int(self._mesh.allreduce(np.array([repaired]))[0])
         return refills
 
-    def _load(self, is_narrow: bool, data: np.ndarray | None = None) -> None:
+    def _load(self) -> list[Refill]:
+        """A saved data term needs no refills."""
         backend, self._progress.state = self._backend, "loading"
-        narrow = narrow_saves.room_for(backend) if is_narrow else None
 
         def rows_for(order: Order) -> SavedRows:
-            if self._saving.manifest and has_start(self._saving.manifest):
+            manifest = self._saving.manifest
+            assert manifest
+            if has_start(manifest):
                 self._keep_start()
-            return self._rows(order, data, narrow)
+            return self._rows(order if self._has_sound_state(manifest) else Order.DATA)
 
         load = partial(self._saving.load, self._record, rows_for, backend.cores)
         steps: list[Callable[[], Any]] = [backend.make_kernels, load]
         with backend.timer.timed("load"):
             _, manifest = parallel_map(call, steps, 2 if backend.store.budget.roomy else None)
-            if narrow:
-                narrow_saves.widen(backend, narrow)
         backend.note_load()
         # They stay in memory, so that the end needs no registry.
         if self._leads and not self._findings.samples.get() and manifest.findings.get(_SAMPLES):
             self._findings.samples.keep(manifest.findings[_SAMPLES])
-        self._engine.resume(manifest.iteration, msgspec.msgpack.decode(manifest.meta, type=Tally))
+        tally = msgspec.msgpack.decode(manifest.meta, type=Tally)
+        if self._has_sound_state(manifest):
+            self._engine.resume(manifest.iteration, tally)
+        else:  # the engine learns of these iterations once it has its start again
+            self._discarded = msgspec.structs.replace(tally, discarded=manifest.iteration)
         self._progress.iteration = manifest.iteration
+        return []
 
-    def _load_inherited(self, is_narrow: bool) -> None:
-        """An earlier release's iterations stand only if this one reads the scan as it did."""
-        engine, backend = self._engine, self._backend
-        engine.sharpen(self._read(), engine.problem.tv_weights[0])  # the weight that it used
-        self._load(is_narrow, saved := inherited.room_for(backend, backend.data_term))
-        if not inherited.take_if_close(backend, saved, backend.data_term):
-            self._saving.forget_data_term()
-            engine.restart()
+    def _has_sound_state(self, manifest: Manifest) -> bool:
+        return not self._spec.iterates_again or manifest.findings.get(_FORMAT) == b"%d" % FORMAT
 
     def _solve(self) -> bool:
         """True after the last iteration, and False if the job was told to stop before it."""
         engine, tally = self._engine, self._engine.tally
         self._progress.state, at_start = "solving", msgspec.msgpack.encode(tally)
-        if engine.iteration <= self._spec.inherited:
-            engine.restart_if_harmed()
         idleness = Idleness(self._node.cores)
         pace = Pace(self._mesh, self._backend, self._team, self._saving, self._is_shared)
         while not engine.is_done:

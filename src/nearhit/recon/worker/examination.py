@@ -27,7 +27,7 @@ from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.memory import ENCRYPTION, examining_threads
 from nearhit.recon.job.relay import Files
 from nearhit.recon.job.spec import JobSpec, Settled
-from nearhit.recon.start.examined_geometry import Unfit, settle
+from nearhit.recon.start.examined_geometry import settle
 from nearhit.recon.worker import settling
 from nearhit.scans.corrections import ShiftTable
 from nearhit.scans.prepare.preparer import chain_for
@@ -70,7 +70,7 @@ class Examination:
         """Collective. The job as it is to be solved."""
         asked, mesh, g = self._asked, self._mesh, self._asked.problem.geometry
         if asked.settled:
-            return replace(asked, doubt=asked.doubt or self._doubt(asked.settled, files))
+            return asked
         request = asked.request
         settled = self._findings.settled.get() if mesh.rank == 0 else None
         is_moot = not (request.checks or request.aligns or None in (request.axis, request.roll))
@@ -89,21 +89,6 @@ class Examination:
             settling.check_room(self._cluster, self._job, asked, asked.settle(settled), self._team)
             settled = self._keep(settled)
         return asked.settle(mesh.share(settled, Settled))
-
-    def _doubt(self, settled: Settled, files: Files) -> str:
-        """Collective. An inherited geometry has passed few checks, but the saves fit no other."""
-        asked, leads = self._asked, self._mesh.rank == 0
-        if asked.inherited < 0 or not asked.request.checks:
-            return ""
-        known = self._findings.doubt.get() if leads else None
-        if self._mesh.share(known is not None, bool):
-            return known or ""
-        given = replace(asked.request, axis=settled.axis, roll=settled.roll)
-        try:
-            self._settle(replace(asked, request=given), files)
-        except (Unfit, OpenQuestions) as refusal:
-            return self._findings.doubt.keep(f"{refusal}. An earlier release began this job")
-        return self._findings.doubt.keep("") if leads else ""
 
     def _keep(self, settled: Settled) -> Settled:
         """With its grid, so that no later release chooses another."""
@@ -170,12 +155,7 @@ class Examination:
             if self._mesh.rank:
                 self._help(examiner)
                 return None
-            try:
-                settled = settle(spec, sampling, lambda each: self._deal(examiner, each))
-            except (Unfit, OpenQuestions):
-                if spec.settled:  # then the job goes on
-                    self._dismiss()
-                raise
+            settled = settle(spec, sampling, lambda each: self._deal(examiner, each))
         self._dismiss()
         return settled
 

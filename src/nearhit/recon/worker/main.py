@@ -25,10 +25,10 @@ from nearhit.cluster.membership.member import Member
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
 from nearhit.libc import limit_heaps, trim_heaps
-from nearhit.recon.job import migration
-from nearhit.recon.job.migration import read_spec
 from nearhit.recon.job.records import JobRecords
 from nearhit.recon.queue.admission import Queue
+from nearhit.recon.upgrade import formats
+from nearhit.recon.upgrade.formats import read_spec
 from nearhit.recon.worker import worker_log
 from nearhit.recon.worker.disk_wait import STALL_SECONDS, DiskWaits
 from nearhit.recon.worker.early_reading import EarlyReading
@@ -59,7 +59,7 @@ def serve(assignment: jobs.Assignment, early: EarlyReading | None = None) -> Non
     gc.freeze()  # so that collecting an epoch's remains is quick
     cluster.roster.adopt(assignment.roster)
     ledger = Ledger(cluster.registry, job)
-    migration.hold(cluster.registry, job)
+    formats.hold(cluster.registry, job)
     if not ((found := ledger.read()) and found.status == "running"):
         Queue(cluster).advance()
         jobs.switch(cluster, off=[job])  # even if it is off: this node's agent has not heard so

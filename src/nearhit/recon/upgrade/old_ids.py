@@ -1,4 +1,4 @@
-"""Stored jobs of earlier formats. No other module knows them.
+"""Recognising the jobs of formats 1 and 2.
 
 | Format | Written by | The job's id |
 |---|---|---|
@@ -14,8 +14,6 @@ The rules below are frozen copies of 0.3.0's. They must not follow changes elsew
 """
 
 import math
-import re
-from pathlib import Path
 from typing import Any
 
 import msgspec
@@ -24,36 +22,22 @@ import xxhash
 from msgspec.structs import replace
 
 from nearhit.cluster.registry.base import Registry
-from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import Geometry, default_slices
 from nearhit.lamino.native.fft import Fft, fast_length
-from nearhit.lamino.solver import margin
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.identity import frame_choice, sample_digest
 from nearhit.recon.job.options import Options
-from nearhit.recon.job.run_report import RunReport
 from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.job.slab_rows import rows_as_binned
-from nearhit.recon.job.spec import FORMAT, Identity, JobSpec, Settled, digest
+from nearhit.recon.job.spec import Identity, JobSpec, Settled, digest
+from nearhit.recon.upgrade.formats import read_spec
 from nearhit.scans.content import content
 from nearhit.scans.corrections import Corrections
 from nearhit.scans.prepare.references import measure_references
 from nearhit.scans.scan import Scan
 from nearhit.scans.slab import choose_slab
-from nearhit.scans.volumes import staging
-from nearhit.scans.volumes.reading import open_volume
-from nearhit.scans.volumes.spec import SaveFormat
-from nearhit.state.ledger import Ledger, finding_key
+from nearhit.state.ledger import finding_key
 from nearhit.state.records import JobRecord
-
-WITH_IDENTITY = 3
-"""From this format on, a job differs from today's only in fields that have defaults."""
-HELD = "an earlier release began this job, so it waits until its command is run again"
-MISREAD = "a scan that nearhit 0.1.0 read without today's corrections"
-NO_TV = "noise-free air, for which an earlier release turned TV off"
-MISFILLED = "a wide sample to which an earlier release gave false layers"
-FAULTS = (MISREAD, NO_TV, MISFILLED)
-"""Why a job is not resumed although this very command made it: its volume is known to be wrong."""
 
 _OPTIONS = {
     "lamino_angle", "reconstruction_type", "rotation_axis", "rotation_axis_roll", "slices",
@@ -63,78 +47,6 @@ _OPTIONS = {
 _WEIGHTING, _TOLERANCE = 0.5, 0.1
 _Json = dict[str, Any]
 _Slab = tuple[int, int]
-
-
-def stored_outputs(stored: JobSpec, options: Options) -> list[tuple[str, SaveFormat]]:
-    """As today's commands name them. Up to 0.4.0, a sweep of `cell_3.2V` had `cell_3_tv1.0.2V`."""
-    out, pairs = Path(options.out), zip(options.tv_weight, options.outputs, strict=True)
-    names = {f"{out.stem}_tv{weight!r}{out.suffix}": now.name for weight, now in pairs}
-    names = names if len(names) > 1 else {}
-    paths = ((Path(volume.path), volume.format) for volume in stored.volumes)
-    return [(str(path.parent / names.get(path.name, path.name)), kind) for path, kind in paths]
-
-
-def read_spec(stored: bytes) -> JobSpec:
-    """Of any format, which it keeps. One of format 1 or 2 has an empty `identity`."""
-    fields = msgspec.json.decode(stored)
-    if fields["format"] > FORMAT:
-        raise NearhitError(
-            f"the job was stored by nearhit {fields.get('release')} in format {fields['format']}, "
-            "which needs a newer nearhit"
-        )
-    if fields["format"] < WITH_IDENTITY:
-        g = fields["problem"]["geometry"]
-        as_solved = {"tilt": math.degrees(g["tilt"]), "axis": g["axis"], "roll": 0.0}
-        as_solved |= {"slab": (g["nz"], g["z_offset"]), "checks": False, "columns": (0.0, 1.0)}
-        fields["request"] = fields.get("request") or as_solved
-        fields["identity"] = {"options": {}, "scan": {}}
-        later = "0.3.0" if fields.get("family") else "0.2.0 or earlier"
-        fields["release"] = "0.1.0" if fields["format"] == 1 else later
-    return msgspec.convert(fields, JobSpec)
-
-
-def is_due(registry: Registry, job: str) -> bool:
-    return read_spec(Ledger(registry, job).spec()).format < FORMAT
-
-
-def hold(registry: Registry, job: str) -> bool:
-    """Stop an unfinished job that is still to be migrated. Returns whether it is one.
-
-    A command calls this before it stores the new specification, so that a worker that has read the
-    old one can't stop the job afterwards.
-    """
-    ledger = Ledger(registry, job)
-    if not (record := ledger.read()) or not record.needs_state:
-        return False
-    if read_spec(stored := ledger.spec()).format == FORMAT:
-        return False
-    ledger.interrupt(stored, HELD)
-    return True
-
-
-def report_without_figures(job: str, spec: JobSpec, record: JobRecord) -> RunReport:
-    """From the volumes alone. Up to 0.2.0 no report was synced, and a restore can lose one."""
-    paths = [staging.published_path(volume, record.run) or volume.path for volume in spec.volumes]
-    doubted = set(paths) - {volume.path for volume in spec.volumes}
-    with open_volume(paths[0]) as volume:
-        parameters = dict(volume.parameters)
-    return replace(report_of_paths(job, spec, record, paths, doubted), parameters=parameters)
-
-
-def report_of_paths(
-    job: str, spec: JobSpec, record: JobRecord, paths: list[str], doubted: set[str]
-) -> RunReport:
-    return RunReport(
-        job=job,
-        scan=spec.source.path,
-        volumes=paths,
-        doubts=dict.fromkeys(sorted(doubted), "the reason was lost with the job's record"),
-        iterations=spec.problem.iterations,
-        saved=record.saves,
-        cache=spec.problem.tolerance is not None,
-        parameters=dict(spec.solved_volumes[0].parameters),
-        notices=["the job had finished, but the figures of its run were lost"],
-    )
 
 
 class OldJob:
@@ -154,7 +66,6 @@ class OldJob:
         self._was_refused = bool(registry.get(finding_key(run, "refused")))
         self._scan, self._options, self._identity = scan, options, identity
         self._corrections = self._spec.source.corrections or Corrections()
-        self._has_family = bool(self._old.get("family"))
 
     def is_this_commands(self, job: str, record: JobRecord) -> bool:
         """Apart from the outputs, `--no-checks` and `--out-on-nodes`, which are stored plainly."""
@@ -178,29 +89,13 @@ class OldJob:
         suits_either = self._spec.format == 1 or self._was_refused
         return not self._options.no_checks if suits_either else self._spec.request.checks
 
-    def fault(self) -> str | None:
-        """One of `FAULTS`, if any. 0.3.0 has looked for them in the jobs that it stored."""
-        if self._has_family:
-            return None
-        spec, source = self._as_solved(), self._scan.source
-        if spec.format == 1 and (source.bright_ratio or source.beam == "changing"):
-            return MISREAD
-        if any(spec.problem.tv_weights) and not spec.survey.tv_noise:
-            return NO_TV
-        g = spec.problem.geometry
-        is_slab = g.nz < default_slices(g.height, math.degrees(g.tilt))
-        return MISFILLED if is_slab and margin.needs_wider_cells(g) else None
-
-    def migrated(self, record: JobRecord) -> JobSpec:
-        """In today's format."""
+    def completed(self, record: JobRecord) -> JobSpec:
+        """With the identity, the request and the grid that those formats lack."""
         spec = self._as_solved()
-        if record.saved and not self._has_family:
-            spec = replace(spec, inherited=record.saved.iteration)
         checks = (spec.format == 1 or spec.request.checks) and self.has_checks
         columns = self._scan.column(0), self._scan.column(1)
         return replace(
             spec,
-            format=FORMAT,
             identity=self._identity,
             request=replace(spec.request, columns=columns, checks=checks),
             doubt=_refusal(record) if self._was_refused and checks else "",
@@ -208,10 +103,6 @@ class OldJob:
         )
 
     def _notices(self, spec: JobSpec) -> tuple[str, ...]:
-        kept = (
-            f"nearhit {spec.release} began this job, which goes on with the geometry and the "
-            "corrections that it chose; --restart would examine the scan afresh"
-        )
         asked = spec.request
         is_guessed = asked.checks and asked.tilt and not (asked.slab or self._options.slices)
         guessed = (
@@ -219,7 +110,7 @@ class OldJob:
             "with. The density depends on them, so give the true thickness as --slices N if it "
             "matters"
         )
-        return (kept, guessed) if is_guessed and not spec.problem.direct else (kept,)
+        return (guessed,) if is_guessed and not spec.problem.direct else ()
 
     def _as_solved(self) -> JobSpec:
         """Those releases stored the axis, the roll and the slab, and worked out the grid anew."""
@@ -235,6 +126,8 @@ class OldJob:
         """It took the middle column and the whole depth, and corrected nothing."""
         scan, options = self._scan, self._options
         if options.rotation_axis_roll or options.reconstruction_type != "full":
+            return ""
+        if scan.source.bright_ratio or scan.source.beam == "changing":
             return ""
         tilt = math.radians(options.lamino_angle)
         depth = 2 * math.ceil(scan.height / math.cos(tilt) / 2)
@@ -366,9 +259,8 @@ class OldJob:
 
 
 def _refusal(record: JobRecord) -> str:
-    """Without that release's advice on how to get the volume."""
-    why = re.split(r"\. (With --no-checks|An earlier release)", record.message)[0]
-    return "nearhit 0.3.0 refused it" + (f": {why}" if record.status == "failed" else "")
+    said = f", and said: {record.message}" if record.status == "failed" else ""
+    return f"nearhit 0.3.0 refused it{said}"
 
 
 def _grid(

@@ -1,0 +1,1 @@
+"""All that is known of earlier releases: their stored jobs, and the faults of those."""

@@ -1,0 +1,65 @@
+"""Converting an earlier release's job, once and from its stored fields alone."""
+
+import msgspec
+from msgspec.structs import replace
+
+from nearhit.cluster.registry.base import Registry
+from nearhit.recon.job.findings import Findings
+from nearhit.recon.job.spec import FORMAT, JobSpec
+from nearhit.recon.upgrade.faults import FAULTS, Remedy
+from nearhit.recon.upgrade.stored import StoredJob
+from nearhit.state.ledger import finding_key
+from nearhit.state.records import JobRecord
+
+_REFUSAL = "misread"
+"""The finding in which 0.5.0 noted why it would not go on from an earlier release's save."""
+
+
+def suits_any_checks(registry: Registry, run: str) -> bool:
+    """Whether 0.5.0 told the user to go on from this run with `--no-checks`."""
+    stored = registry.get(finding_key(run, _REFUSAL))
+    return bool(stored and msgspec.msgpack.decode(stored.value))
+
+
+def converted(
+    spec: JobSpec, stored: bytes, registry: Registry, record: JobRecord, has_files: bool = True
+) -> JobSpec:
+    """`spec`, which was read from `stored`, in today's format and with its faults' remedies.
+
+    A collect lacks the job's files. A finished job's volumes have their names, so it gets notices.
+    """
+    if (fields := msgspec.json.decode(stored))["format"] == FORMAT:
+        return spec
+    solved = spec.settle(Findings(registry, record.run).settled.get())
+    job = StoredJob(solved, fields, registry, record.run)
+    found = _faults(job, has_files, is_finished=record.status == "done")
+    began, notices = f"nearhit {spec.release} began this job", list(spec.notices)
+    if record.status != "done":
+        notices.append(
+            f"{began}, which goes on with the geometry and the corrections that it chose; the "
+            "changelog lists that release's faults, and --restart would examine the scan afresh"
+        )
+    if told := found[Remedy.TELL]:
+        notices.append(f"{began}, and {'; and '.join(told)}. Solving it afresh avoids that")
+    if cured := found[Remedy.ITERATE_AGAIN]:
+        notices.append(f"{began}, and {'; and '.join(cured)}, so its iterations are done again")
+        spec = replace(spec, problem=replace(spec.problem, tolerance=None), iterates_again=True)
+    doubts = [spec.doubt] if spec.doubt else []
+    if doubted := found[Remedy.DOUBT]:
+        doubts.append(f"{began}, and {'; and '.join(doubted)}. Solving it afresh avoids that")
+    notices, doubt = list(dict.fromkeys(notices)), ". Also, ".join(doubts)
+    return replace(spec, format=FORMAT, is_converted=True, notices=tuple(notices), doubt=doubt)
+
+
+def _faults(job: StoredJob, has_files: bool, is_finished: bool) -> dict[Remedy, list[str]]:
+    """By the remedy that can be applied now."""
+    shown = [(f.remedy, f.what) for f in FAULTS if job.release <= f.last_release and f.shows(job)]
+    refusal = job.finding(_REFUSAL)
+    shown += [(Remedy.DOUBT, why) for why in (refusal, job.finding("doubt")) if why]
+    instead = {Remedy.START_AGAIN: Remedy.ITERATE_AGAIN if has_files else Remedy.DOUBT}
+    if refusal and "no_checks" in job.spec.identity.options:  # the user has accepted it
+        instead[Remedy.DOUBT] = Remedy.TELL
+    found: dict[Remedy, list[str]] = {remedy: [] for remedy in Remedy}
+    for remedy, what in shown:
+        found[Remedy.TELL if is_finished else instead.get(remedy, remedy)].append(what)
+    return found

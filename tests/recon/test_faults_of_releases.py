@@ -1,0 +1,109 @@
+"""Each row of the table of faults, on a stored job that shows it and on a like one that doesn't."""
+
+import math
+
+import msgspec
+import numpy as np
+import pytest
+
+from nearhit.cluster.handle import Cluster
+from nearhit.recon.command.make_job import make_job
+from nearhit.recon.job.options import Options
+from nearhit.recon.job.spec import FORMAT
+from nearhit.recon.upgrade.convert import converted
+from nearhit.recon.upgrade.formats import read_spec
+from nearhit.scans import open_scan
+from nearhit.scans.source import ScanSource
+from nearhit.state.ledger import finding_key
+from nearhit.state.records import JobRecord
+from tests.recon.jobs import TILT
+
+
+def arc(degrees):
+    return {"problem.geometry.angles": np.radians(np.arange(0, degrees, 2.0)).tolist()}
+
+
+WIDE = {"survey.cut_at": ["left", "right"], "survey.is_barely_cut": False}
+LEVEL = {"problem.geometry.tilt": math.radians(2)}
+FBP = {"problem.iterations": 0}
+BAND = {"cropped": True}
+BLUR = {"problem.geometry.blur": 1.0, "problem.geometry.rim": 0}
+SWEEP = {"request.weighs_rays": True}
+DOUBTS = {  # words of the doubt: the last release, what both jobs have, the faulty one, the sound
+    "turned TV off": ("0.2.0", {"survey.peak": 0.0}, {"survey.noise": 0.0}, {}),
+    "false layers": ("0.2.0", {}, {"problem.geometry.wide": True}, {}),
+    "axis that it found": ("0.2.0", arc(180), {}, {"request.axis": 32.0}),
+    "changing beam": ("0.4.0", {"source.mends": {"beam": [0.9]}}, WIDE, {}),
+    "dense part": ("0.4.0", WIDE, LEVEL, {}),
+    "without photons": ("0.4.0", {"source.binning": 1}, {"survey.noise": 0.25}, {}),
+    "phase filter": ("0.4.0", {"source.mends": {"phase_length": 3.0}}, BAND, {}),
+    "vertical shifts": ("0.4.0", {"source.mends": {"shifts": [[0.0, 2.0]]}}, BAND, {}),
+    "--align": ("0.4.0", {"request.aligns": True, "request.axis": 32.0}, LEVEL, {}),
+    "joins the top": ("0.4.0", BLUR, LEVEL, {}),
+    "some directions twice": ("0.4.0", FBP, arc(270), arc(170)),
+    "later weights": (
+        "0.4.0", SWEEP, {"problem.tv_weights": [10.0, 1.0]}, {"problem.tv_weights": [1.0, 10.0]}
+    ),
+}  # fmt: skip
+
+
+@pytest.fixture(scope="module")
+def sound(scan):
+    options = Options(lamino_angle=TILT, out=f"{scan}.v.h5", slices=16, no_cache=True)
+    with open_scan(source := ScanSource(str(scan))) as opened:
+        return msgspec.json.encode(make_job(source, opened, options)[1])
+
+
+@pytest.fixture
+def convert(sound, tmp_path):
+    def convert(release, changes, status="running", has_files=True):
+        fields = msgspec.json.decode(sound) | {"format": FORMAT - 1, "release": release}
+        for path, value in changes.items():
+            *above, name = path.split(".")
+            table = fields
+            for each in above:
+                table = table[each]
+            table[name] = value
+        stored, record = msgspec.json.encode(fields), JobRecord("job.run", status=status)
+        return converted(read_spec(stored), stored, convert.registry, record, has_files)
+
+    convert.registry = Cluster.open(tmp_path, create=True).registry
+    return convert
+
+
+@pytest.mark.parametrize("words", DOUBTS)
+def test_a_fault_is_doubted_only_in_the_jobs_and_releases_that_have_it(convert, words):
+    release, both, faulty, sound = DOUBTS[words]
+    assert words in convert(release, both | faulty).doubt
+    assert words not in convert(release, both | sound).doubt
+    assert words not in convert(f"0.{int(release[2]) + 1}.0", both | faulty).doubt
+
+
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0 or earlier", "0.3.0", "0.4.0", "0.5.0"])
+def test_a_plain_exact_job_goes_on_and_a_cached_one_iterates_again(convert, release):
+    exact, cached = convert(release, {}), convert(release, {"problem.tolerance": 0.1})
+    assert exact.is_known_sound and exact.format == FORMAT
+    assert cached.iterates_again and cached.problem == exact.problem and not cached.doubt
+
+
+def test_a_job_is_converted_only_once(convert):
+    stored = msgspec.json.encode(spec := convert("0.4.0", BLUR | LEVEL))
+    assert converted(read_spec(stored), stored, convert.registry, JobRecord("job.run")) == spec
+
+
+def test_a_finished_jobs_faults_are_only_told(convert):
+    spec = convert("0.4.0", BLUR | LEVEL | {"problem.tolerance": 0.1}, status="done")
+    assert spec.is_known_sound and spec.problem.tolerance
+    assert "joins the top" in spec.notices[0] and "faint features" in spec.notices[0]
+
+
+def test_a_beam_that_the_nodes_fitted_is_doubted(convert):
+    convert.registry.swap(finding_key("job.run", "beam"), 0, msgspec.msgpack.encode("fitted"))
+    assert "changing beam" in convert("0.4.0", {}).doubt
+
+
+def test_a_refusal_by_a_release_in_between_is_a_doubt_until_the_user_accepts_it(convert):
+    convert.registry.swap(finding_key("job.run", "misread"), 0, msgspec.msgpack.encode("it erred"))
+    assert "it erred" in convert("0.4.0", {}).doubt
+    accepted = convert("0.4.0", {"identity.options.no_checks": True})
+    assert not accepted.doubt and "it erred" in " ".join(accepted.notices)
