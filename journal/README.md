@@ -33,7 +33,7 @@ the `release` that first held the entry and, if something has taken its place, `
 | [An iteration of `recon`](decisions/iteration/README.md) | 19 |
 | [State larger than memory](decisions/offloading/README.md) | 8 |
 | [The start and the end of a job](decisions/job/README.md) | 17 |
-| [Reading a scan](decisions/reading/README.md) | 4 |
+| [Reading a scan](decisions/reading/README.md) | 5 |
 | [Real instruments](decisions/instruments/README.md) | 6 |
 | [Checking the geometry](decisions/geometry/README.md) | 9 |
 | [The cache in users' solvers](decisions/own-solver/README.md) | 16 |
@@ -75,8 +75,6 @@ the `release` that first held the entry and, if something has taken its place, `
 | [a-small-obstruction-was-solved-as-sample](bugs/screening/a-small-obstruction-was-solved-as-sample.md) | Something that covered a few percent of the frame for some views was solved as sample |
 | [an-edge-or-a-fringe-taken-for-the-beam](bugs/screening/an-edge-or-a-fringe-taken-for-the-beam.md) | Screening took a strip's edge for a falling beam, and missed a beam that sagged and recovered |
 | [an-unfitted-beam-stayed-in-silence](bugs/screening/an-unfitted-beam-stayed-in-silence.md) | The run asks about a beam that changed behind a wide sample with little tilt, and about a light bar that passes for one |
-| [darks-of-an-odd-name-were-passed-over](bugs/screening/darks-of-an-odd-name-were-passed-over.md) | Where a name could be that of darks or of a sample, its frames decide |
-| [darks-of-another-exposure](bugs/screening/darks-of-another-exposure.md) | Darks of another exposure were subtracted in silence |
 | [declared-fringes-passed-in-silence](bugs/screening/declared-fringes-passed-in-silence.md) | Phase fringes spoilt a volume in silence, though the file declared the distance that makes them |
 | [faults-that-look-like-a-sample](bugs/screening/faults-that-look-like-a-sample.md) | Faults of the beam, the exposure or the references give a wrong volume that no screening can find |
 | [fringed-scans-passed-in-silence](bugs/screening/fringed-scans-passed-in-silence.md) | Most fringed scans got a poor volume without a word; light above the open beam, chosen in neighbouring views, now shows them without knowing the noise |

@@ -172,6 +172,7 @@ def faint_chip(folder, photons, fringes=0.0, blur=0.0, flats=10, flat_dose=1):
             file[f"exchange/{name}"] = ndimage.gaussian_filter(counts, (0, blur, blur))
         file["exchange/theta"] = simulator.degrees
     usual = {"lamino_angle": TILT, "slices": 16, "rotation_axis": 32, "out": folder / "v.h5"}
+    usual["dark_path"] = "none"
     return lambda **more: nearhit.reconstruct(scan, nodes=1, **usual | more)
 
 

@@ -8,7 +8,7 @@ import pytest
 from nearhit import NearhitError
 from nearhit.cluster.launch import local
 from nearhit.cluster.options import Programs
-from nearhit.recon.worker import main, settling
+from nearhit.recon.worker import examination, main
 from tests.recon.jobs import read
 from tests.recon.known_geometries import balls, solve, write
 
@@ -37,5 +37,5 @@ def test_a_geometry_that_is_given_and_unchecked_is_not_examined(tmp_path):
 
 
 def worker_that_cannot_examine():
-    del settling.settle
+    del examination.settle
     main.main()

@@ -41,8 +41,8 @@ CASES = {
 REFUSED = {"slices": 16, "rotation_axis": 32.0, "normalised": "attenuation", "no_cache": True}
 NO_EXAMINATION = """
 from nearhit.recon.job.spec import JobSpec
-from nearhit.recon.worker import settling
-del settling.settle, JobSpec._choose_geometry
+from nearhit.recon.worker import examination
+del examination.settle, JobSpec._choose_geometry
 """
 
 

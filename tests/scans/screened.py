@@ -52,9 +52,9 @@ def corrections_of(path, checks=True, **options):
         return screen(scan, checks).source.corrections or Corrections()
 
 
-def assert_corrected(path, left_out=(), tolerance=0.003):
+def assert_corrected(path, left_out=(), tolerance=0.003, **options):
     """As a node would: from the source that was sent, and in batches."""
-    with open_scan(ScanSource(str(path))) as scan:
+    with open_scan(ScanSource(str(path), **options)) as scan:
         sent = msgspec.json.encode(screen(scan).source)
     source = msgspec.json.decode(sent, type=ScanSource)
     assert [(frame.kind, frame.index) for frame in source.corrections.left_out] == list(left_out)

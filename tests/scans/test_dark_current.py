@@ -4,7 +4,8 @@ import numpy as np
 import pytest
 
 from nearhit.errors import NearhitError
-from tests.scans.making import Made
+from nearhit.questions import OpenQuestions
+from tests.scans.making import Made, write_exchange
 from tests.scans.screened import (
     COUNT,
     DARK,
@@ -30,13 +31,35 @@ def timed(path, times, current, read_noise):
     return write_keyed(path, made, instrument__detector__count_time=seconds)
 
 
-@pytest.mark.parametrize("times", [(3, 0.5, 3), (1, 1, 0.25)], ids=["flats", "projections"])
-def test_a_current_stops_the_run_but_as_much_read_noise_does_not(tmp_path, times):
-    with pytest.raises(NearhitError, match=r"dark current.*Give darks of the frames' exposures"):
-        corrections_of(timed(tmp_path / "s.nx", times, 0.03, 2))
-    assert not corrections_of(
-        timed(tmp_path / "sound.nx", times, 0, np.sqrt(300 * times[0]))
-    ).left_out
+@pytest.mark.parametrize("times", [(3, 0.5, 3), (1, 1, 0.25), (3, 1, 1)])
+@pytest.mark.parametrize("read_noise", [2, 30])
+def test_darks_of_another_exposure_are_asked_about_whatever_their_noise(
+    tmp_path, times, read_noise
+):
+    path = timed(tmp_path / "s.nx", times, 0.03, read_noise)
+    with pytest.raises(OpenQuestions) as stop:
+        corrections_of(path)
+    (question,) = stop.value.questions
+    assert not corrections_of(path, **question.answers[0].options).left_out
+
+
+def test_darks_of_the_same_exposure_are_not_asked_about(tmp_path):
+    assert not corrections_of(timed(tmp_path / "s.nx", (2, 2, 2), 0.03, 2)).left_out
+
+
+def test_darks_that_are_too_low_to_matter_suit_any_exposure(tmp_path):
+    made, times = scan_with(0.5), np.repeat([1, 1, 0.5], [6, 6, COUNT])
+    for frames in made.frames, made.flats:
+        frames -= DARK
+    made.darks //= DARK // 2
+    path = write_keyed(tmp_path / "s.nx", made, instrument__detector__count_time=times)
+    assert corrections_of(path).beam == (0.5,) * COUNT
+
+
+def test_untimed_darks_cannot_suit_both_flats_and_projections_of_unlike_exposures(tmp_path):
+    path = write_exchange(tmp_path / "s.h5", scan_with(0.25))
+    with pytest.raises(OpenQuestions, match="--dark-current none"):
+        corrections_of(path, bright_ratio=4.0)
 
 
 @pytest.mark.parametrize("short", [COUNT // 2, COUNT // 2 + 1])

@@ -49,7 +49,9 @@ def declaring(path, made, declared, **options):
 def test_exposures_where_aps_declares_them(tmp_path, beam, declared):
     path = declaring(tmp_path / "s.h5", scan_with(beam), declared)
     for options in ({}, {"flat_path": "/exchange/data_white"}, {"flat_file_name": str(path)}):
-        assert corrections_of(path, **options).beam == ((beam,) * COUNT if beam != 1 else ())
+        assert corrections_of(path, dark_current="none", **options).beam == (
+            (beam,) * COUNT if beam != 1 else ()
+        )
 
 
 @pytest.mark.parametrize(
@@ -69,7 +71,7 @@ def test_doubtful_exposures_are_asked_about(tmp_path, declared, value):
     path = declaring(tmp_path / "s.h5", scan_with(0.5), declared)
     with pytest.raises(NearhitError, match=f"{value}.*--bright-ratio"):
         corrections_of(path)
-    assert corrections_of(path, bright_ratio=2.0).beam == (0.5,) * COUNT
+    assert corrections_of(path, bright_ratio=2.0, dark_current="none").beam == (0.5,) * COUNT
 
 
 def test_the_users_ratio_replaces_a_monitors_step(tmp_path):
@@ -80,7 +82,9 @@ def test_the_users_ratio_replaces_a_monitors_step(tmp_path):
     assert corrections_of(path, bright_ratio=1.0).beam == (0.7,) * COUNT  # which the air confirms
 
 
-@pytest.mark.parametrize("place", [DARK_VALUE, DETECTOR + "dark_field_value"])
+@pytest.mark.parametrize(
+    "place", [DARK_VALUE, DETECTOR + "dark_field_value", "process/acquisition/dark_fields/value"]
+)
 @pytest.mark.parametrize("darks", ["absent", "zeros", "unwritten"])
 def test_a_dark_that_is_only_a_level(tmp_path, darks, place):
     made = scan_with()
@@ -99,11 +103,12 @@ def test_levels_give_way_to_frames(tmp_path, made):
     assert_reads_as(made, declaring(tmp_path / "s.h5", made, levels))
 
 
-def test_a_flat_that_is_only_a_level(tmp_path, made):
+@pytest.mark.parametrize("name", ["flat_field_value", "value"])
+def test_a_flat_that_is_only_a_level(tmp_path, made, name):
     made.frames = np.rint(100 + 3995 * np.exp(-made.attenuation)).astype("u2")
     made.attenuation = -np.log((made.frames - 100) / 3995)
     made.flats = made.darks = np.zeros_like(made.frames[:1])
-    path = declaring(tmp_path / "s.h5", made, {DARK_VALUE: 100, FLATS + "flat_field_value": 4095})
+    path = declaring(tmp_path / "s.h5", made, {DARK_VALUE: 100, FLATS + name: 4095})
     assert_reads_as(made, path)
     assert len(corrections_of(path).notes) == 2
 
@@ -115,6 +120,14 @@ def test_darks_of_zero_beside_a_level_are_asked_about(tmp_path):
     with pytest.raises(NearhitError, match=r"6 darks .* are zero, but .* is 100; pass --dark-path"):
         read(path)
     assert abs((read(path, dark_path=DARK_VALUE)[0] - made.attenuation).mean()) < 1e-3
+
+
+@pytest.mark.parametrize("name", ["dark_field_mode", "mode"])
+def test_darks_of_zero_give_way_to_a_level_if_none_were_taken(tmp_path, name):
+    made = scan_with()
+    made.darks *= 0
+    declared = {DARK_VALUE: [DARK], f"process/acquisition/dark_fields/{name}": [b"None"]}
+    assert_corrected(declaring(tmp_path / "s.h5", made, declared))
 
 
 def stored_as(made, change):

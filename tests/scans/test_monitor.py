@@ -54,7 +54,7 @@ def test_a_step_that_hides_it_is_asked_about_unless_air_tells(tmp_path, integrat
 @pytest.mark.parametrize("step", [1, 0.93])
 def test_a_given_ratio_acts_as_a_declared_one(tmp_path, passed, integrates, exposure, step):
     path = write(tmp_path / "s.nx", passed, exposure, integrates, timed=False, beam=step * BEAM)
-    given = {"bright_ratio": 1 / exposure}
+    given = {"bright_ratio": 1 / exposure, "dark_current": "none"}
     if step != 1 and passed is PLATE:
         with pytest.raises(NearhitError, match="beyond --bright-ratio"):
             corrections_of(path, **given)

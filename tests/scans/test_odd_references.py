@@ -149,13 +149,13 @@ def test_a_flat_that_contradicts_its_exposure_stops_the_run(tmp_path):
 
 def test_very_short_exposures_are_believed(tmp_path):
     on_frames = np.repeat([0.15, 2], [20, COUNT - 20])
-    assert_corrected(timed_scan(tmp_path / "s.nx", [2] * 6, [2] * 6, on_frames, 0), tolerance=0.01)
+    assert_corrected(
+        timed_scan(tmp_path / "s.nx", [2] * 6, [2] * 6, on_frames, 0),
+        tolerance=0.01,
+        dark_current="none",
+    )
 
 
-@pytest.mark.xfail(
-    raises=AssertionError,
-    strict=True,
-    reason="darks of one exposure don't tell an offset from a current",
-)
-def test_flats_without_darks_of_their_exposure(tmp_path):
-    assert_corrected(timed_scan(tmp_path / "s.nx", [2.5] * 6, [0.5] * 6, [2.5] * COUNT, 0.03))
+def test_flats_without_darks_of_their_exposure_are_asked_about(tmp_path):
+    with pytest.raises(NearhitError, match=r"flats of 0.5 s.*--dark-current none"):
+        corrections_of(timed_scan(tmp_path / "s.nx", [2.5] * 6, [0.5] * 6, [2.5] * COUNT, 0.03))

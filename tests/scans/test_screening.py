@@ -251,7 +251,7 @@ def test_flats_with_another_exposure_in_data_exchange(tmp_path):
     with h5py.File(path, "a") as file:
         file["measurement/instrument/detector/exposure_time"] = 0.2
         file["measurement/instrument/detector/exposure_time_flat"] = 0.1
-    assert_corrected(path)
+    assert_corrected(path, dark_current="none")
 
 
 @pytest.mark.parametrize(

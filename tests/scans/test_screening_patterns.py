@@ -78,7 +78,9 @@ def test_a_scan_without_noise_is_not_taken_for_saturated(tmp_path):
     made.frames = np.rint(OPEN * GAIN * np.exp(-TRUTH * (TRUTH > 0.1)))
     made.flats = np.rint(OPEN * GAIN * np.ones((6, 1, 1)))
     path = write_exchange(tmp_path / "s.h5", made, without=("data_dark",))
-    assert corrections_of(path) == Corrections(notes=("found no darks, so took them as zero",))
+    assert corrections_of(path, dark_path="none") == Corrections(
+        notes=("found no darks, so took them as zero",)
+    )
 
 
 def test_flats_among_the_views_of_a_faint_sample_are_left_out(tmp_path):

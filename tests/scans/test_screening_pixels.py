@@ -277,7 +277,7 @@ def test_a_dead_block_may_read_more_than_the_darks(tmp_path, when, without):
     made = scan_with()
     made.frames[when, 8:14, 30:36] = scan_with(0.0).frames[when, 8:14, 30:36] + 15
     path = write_exchange(tmp_path / "s.h5", made, without=without)
-    assert corrections_of(path).dead == ((8, 14, 30, 36),)
+    assert corrections_of(path, dark_path="none" if without else None).dead == ((8, 14, 30, 36),)
 
 
 def test_a_large_block_that_is_out_for_a_while_costs_only_those_frames(tmp_path):
@@ -339,7 +339,7 @@ def test_dead_pixels_beside_a_faint_sample_are_no_opaque_part(tmp_path, where, c
         made.frames, made.flats, made.darks = made.frames - DARK, made.flats - DARK, 0 * made.darks
     made.frames[where] = 0
     path = write_exchange(tmp_path / "s.h5", made, without=() if counter else ("data_dark",))
-    corrections = corrections_of(path)
+    corrections = corrections_of(path, dark_path=None if counter else "none")
     assert corrections.dead or corrections.gap_values == (0,)
 
 

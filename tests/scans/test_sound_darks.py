@@ -1,11 +1,9 @@
 """Darks that do no harm, and should not stop the run."""
 
 import numpy as np
-import pytest
 
-from nearhit.errors import NearhitError
 from tests.scans.making import Made, write_exchange
-from tests.scans.screened import COUNT, DEGREES, TRUTH, corrections_of, write_keyed
+from tests.scans.screened import DEGREES, TRUTH, corrections_of
 
 LINES = np.tile(TRUTH, (4, 2)) + 1
 FRAME = LINES.shape[1:]
@@ -29,9 +27,3 @@ def test_the_offset_may_settle_by_a_few_counts(tmp_path):
     made.darks[:4] -= np.array([20, 7, 3, 1], "u2")[:, None, None]
     dropped = corrections_of(write_exchange(tmp_path / "s.h5", made)).dropped("dark")
     assert {0, 1} <= set(dropped) <= {0, 1, 2, 3}
-
-
-@pytest.mark.xfail(strict=True, raises=NearhitError, reason="both signs of a dark current show")
-def test_a_noisy_camera_may_have_a_gain_that_changes_behind_the_sample(tmp_path):
-    made, times = scan(5000, 0.04, 0.05, 28), np.repeat([3, 1, 1], [10, 10, COUNT])
-    corrections_of(write_keyed(tmp_path / "s.nx", made, instrument__detector__count_time=times))

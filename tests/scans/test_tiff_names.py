@@ -9,7 +9,8 @@ import tifffile
 from nearhit.errors import NearhitError
 from nearhit.scans import open_scan
 from nearhit.scans.source import ScanSource
-from tests.scans.making import assert_reads_as, make, read, screened, write_tiffs
+from tests.scans.making import assert_reads_as, make, read, write_tiffs
+from tests.scans.screened import corrections_of
 
 STEPS = np.arange(24)
 
@@ -125,8 +126,8 @@ def test_two_scans_in_one_folder(tmp_path):
 def test_darks_that_are_not_used_are_asked_about(tmp_path, darks):
     made = folder(tmp_path, [f"p_{n}" for n in STEPS], darks=darks)
     place = (tmp_path / darks).parent
-    with pytest.raises(NearhitError, match=f"{place} is named .*; pass --dark-file-name"):
-        screened(tmp_path)
+    with pytest.raises(NearhitError, match=r"found no darks.*--dark-file-name"):
+        corrections_of(tmp_path)
     assert_reads_as(made, tmp_path, dark_file_name=place)
 
 

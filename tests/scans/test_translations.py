@@ -21,7 +21,7 @@ def showing(path, attenuation):
     counts = np.random.default_rng(1).poisson(40_000 * np.exp(-attenuation))
     with h5py.File(path, "a") as file:
         data = file["entry/instrument/detector/data"]
-        data[0], data[1:3], data[3:] = 0, 40_000, counts
+        data[0], data[1:3], data[3:] = 100, 40_100, counts + 100
     return path
 
 

@@ -1,6 +1,6 @@
 ---
 summary: Darks of another exposure were subtracted in silence
-status: open
+status: fixed
 release: 0.3.0
 replaced: Its short exposures, by [what-the-files-recorded-was-ignored](../files/what-the-files-recorded-was-ignored.md)
 ---
@@ -18,17 +18,21 @@ Flats that were taken together, and are equally bright under different declared 
 frame of 1 ms was then amplified, and the dark's error too (39 to 75% off). That was undone, and the lesser bug stays open.
 
 **Darks of only one exposure** don't tell the camera's offset from its current by their level. Flats of 0.5 s with darks of 3 s gave 0.65 of a wide plate's density, and projections of 0.2 s with darks of 1 s gave 1.34.
-A current has shot noise, and over a wrong dark the pixels' gain doesn't divide out. Where both give the same current within a half, and it is worth 2% of the beam, the run stops (`screening/dark_current.py`).
+A current has shot noise, and over a wrong dark the pixels' gain doesn't divide out. Where both give the same current within a half, and it is worth 2% of the beam, the run stops.
 With frames of 120×768 pixels, that stopped 54 of 126 simulated scans that were over 10% off, 3 of 78 with a harmless current, and none of 471 without one. The rule was chosen on most of those.
 
 **What failed there.** Air that is off by as much as the noise predicts stopped 11 of 713 sound scans, mostly light plates on noisy cameras. A smooth pattern of the beam that wanders stopped 3 of 353,
 so only a pattern of single pixels counts where wandering could mimic the current.
 
-**Still open.** The others pass: their read noise hides the current's, or their gain is too even or smooth. Small frames pass more often.
+**What it missed.** The others passed: their read noise hides the current's, or their gain is too even or smooth. Small frames pass more often.
 
-**A false stop, still open.** An independent retest, by a model, found scans stopped with no current at all: 9 of 400, all with a gain pattern that changes behind the sample, as with beam hardening.
-Read noise is taken for shot noise, and the gain's residue for agreement. `--no-checks` solves them. We tried ignoring a noise that implies over 1.5 times more current than the darks hold. In 3,000 simulated scans the false stops fell from 50 to 30, but the true ones from 1,331 to 1,166, so it was not kept. `tests/scans/test_sound_darks.py` has the expected failure.
+**A false stop.** An independent retest, by a model, found scans stopped with no current at all: 9 of 400, all with a gain pattern that changes behind the sample, as with beam hardening.
+Read noise is taken for shot noise, and the gain's residue for agreement. `--no-checks` solves them. We tried ignoring a noise that implies over 1.5 times more current than the darks hold. In 3,000 simulated scans the false stops fell from 50 to 30, but the true ones from 1,331 to 1,166, so it was not kept.
 
-**Cost.** Those scans are stopped. Where the darks' declared exposure differs from the frames', up to eight frames of each kind are read again.
+**Asking instead (0.6.0).** That estimator is deleted. The declared exposures already show the mismatch, and the only unknown is how much of the dark's level is a current.
+So the run takes the worst case, all of it, and asks if that could change the mean attenuation by 2%. This is a bound and no estimate: it misses no current, whatever the read noise or the gain.
+`--dark-current none` answers it. Darks that declare no exposure are taken to have had the projections', so flats of another exposure (also by `--bright-ratio`) are asked about too.
 
-**Tests.** `tests/scans/test_dark_current.py`, and the last six of `tests/scans/test_odd_references.py`. The last two are expected to fail.
+**Cost.** A camera with an offset of 100 counts and no current is asked once, if its flats are exposed differently. Asking at every mismatch would also have stopped photon counters, whose darks are zero.
+
+**Tests.** `tests/scans/test_dark_current.py`, and the last six of `tests/scans/test_odd_references.py`.

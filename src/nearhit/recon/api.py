@@ -97,7 +97,8 @@ def reconstruct(
         from nearhit.scans import from_arrays  # it imports NumPy
 
         with from_arrays.saved_as_scan({"scan": scan, **arrays}, options) as path:
-            report = _from_file(options | {"path": path}, progress, began)
+            options |= {"path": path} | from_arrays.naming_zero_darks(arrays["darks"])
+            report = _from_file(options, progress, began)
         report = report and msgspec.structs.replace(report, scan=from_arrays.NAME)
     if report:
         report.raise_doubts()

@@ -9,9 +9,11 @@ from typing import Any
 
 import h5py
 import numpy as np
+from msgspec.structs import replace
 
 from nearhit.checking import BadArgument, real_array
 from nearhit.errors import NearhitError
+from nearhit.questions import OpenQuestions
 from nearhit.scans.source import IN_PLACE_OF_ARRAYS
 
 NAME = "the given arrays"
@@ -52,9 +54,17 @@ def saved_as_scan(given: dict[str, Any], options: dict[str, Any]) -> Iterator[st
         del arrays
         try:
             yield path
+        except OpenQuestions as stop:
+            renamed = (replace(q, seen=q.seen.replace(path, NAME)) for q in stop.questions)
+            raise OpenQuestions(renamed) from None
         except NearhitError as error:
             error.args = (str(error).replace(path, NAME),)
             raise
+
+
+def naming_zero_darks(darks: Any) -> dict[str, str]:
+    """The option that tells darks of zero, which the caller gave, from a file's missing ones."""
+    return {} if darks is None or np.any(darks) else {"dark_path": "/exchange/data_dark"}
 
 
 def lasting_name(path: str) -> str:

@@ -64,6 +64,7 @@ class ScanSource(msgspec.Struct, frozen=True):
     retrieve_phase_delta_beta: float | None = None
     energy: float | None = None
     propagation_distance: float | None = None
+    dark_current: Literal["none"] | None = None
 
     @property
     def bin_factor(self) -> int:

@@ -13,14 +13,12 @@ import numpy as np
 
 from nearhit.checks.screening import (
     beam,
-    chosen_range,
     covered,
-    dark_current,
+    dark_questions,
     dropped_frames,
     intruders,
     outages,
     seams,
-    unused_darks,
 )
 from nearhit.checks.screening.beam_judge import BeamJudge
 from nearhit.checks.screening.monitor_judge import BRIGHTER
@@ -63,7 +61,8 @@ def screen(
     """
     if scan.layout.format == "recipe":
         return scan
-    unused_darks.check(scan.layout, scan.source)
+    if checks:
+        dark_questions.ask_if_missing(scan)
     dropped_frames.check(scan)
     rows, columns = scan.projections.frame_shape
     small = len(scan.angles) * rows * columns * scan.projections.stack.dtype.itemsize <= SMALL_SCAN
@@ -182,7 +181,7 @@ class _Screening(BeamJudge):
         self._exposed = self._exposed[chosen]
         reasons = self._judge_projections()
         self._doubtful = list(reasons)
-        if self._checks and scan.darks and scan.darks.exposures is not None:
+        if self._checks:
             self._check_dark_current()
         if self._checks and self._seen.all():
             seams.check_order(scan, self._attenuation(self._beam), self._sound(), self._opaque)
@@ -223,11 +222,15 @@ class _Screening(BeamJudge):
 
     def _check_dark_current(self) -> None:
         scan, sound = self._scan.with_corrections(Corrections(tuple(self._left_out))), self._sound()
-        if scan.darks and scan.flats and not self._dark_light:
-            projections = scan.projections.only(np.flatnonzero(self._seen)[sound])
-            lightest = np.quantile(self._transmission(self._exposed)[sound], 0.9, axis=1)
-            in_air = chosen_range.has_air(self._attenuation(self._beam)[sound])
-            dark_current.check(scan.darks, scan.flats, projections, lightest, in_air)
+        signals = self._transmission(np.ones(len(self._seen)))[sound].mean(axis=1)
+        flat = float(np.nanmean(self._open))
+        dark_questions.ask_if_exposed_otherwise(
+            scan,
+            np.flatnonzero(self._seen)[sound],
+            dark=float(np.mean(self._dark)) / flat,
+            signals=signals,
+            attenuation=float(self._attenuation(self._beam)[sound].mean()),
+        )
 
     def _judge_projections(self) -> dict[int, str]:
         reach = 6

@@ -33,6 +33,7 @@ _HELP: dict[str, dict[str, tuple[str | None, str]]] = {
         "skip_angles": ("N", "Match projections to a longer list of angles, from entry N on."),
         "normalised": (None, "The frames are already flat-corrected, and hold this quantity."),
         "bright_ratio": ("RATIO", "The flats' exposure over the projections', if not the file's."),
+        "dark_current": (None, "The darks don't grow with the exposure, so suit any."),
         "beam": (None, "Whether the beam changed, if nothing in the files recorded that."),
         "flip": (None, "How the stored frames are flipped, if the file doesn't say or is wrong."),
         "pixel_size": ("MICRONS", "The size of an unbinned pixel at the sample."),

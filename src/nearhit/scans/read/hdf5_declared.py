@@ -197,7 +197,7 @@ def level_in_place_of(frames: h5py.Dataset | None, file: h5py.File, role: str) -
     Their dataset is then absent, or is one frame of zeros, which the writer made in any case.
     """
     group = f"/process/acquisition/{role}_fields"
-    places = f"{group}/{role}_field_value", f"{_DETECTOR}/{role}_field_value"
+    places = f"{group}/value", f"{group}/{role}_field_value", f"{_DETECTOR}/{role}_field_value"
     for path in places if frames is None else ():
         hdf5.check_link(file, path, f"pass --{role}-file-name")
     levels = {
@@ -211,11 +211,8 @@ def level_in_place_of(frames: h5py.Dataset | None, file: h5py.File, role: str) -
     count = len(frames) if frames.ndim == 3 else 1
     if not (positive or (levels and role == "dark" and count == 1)) or not _is_blank(frames):
         return None
-    if (
-        count > 1
-        and role == "dark"
-        and hdf5_values.optional_word(file, f"{group}/dark_field_mode") != "none"
-    ):
+    modes = (hdf5_values.optional_word(file, f"{group}/{n}") for n in ("mode", "dark_field_mode"))
+    if count > 1 and role == "dark" and "none" not in modes:
         raise NearhitError(
             f"the {count} darks in {hdf5.describe(frames)} are zero, but {positive[0]} is "
             f"{levels[positive[0]]:g}; pass --dark-path with the one that is right"

@@ -112,16 +112,6 @@ def read_references(
     return frames
 
 
-def stacks_with_darks(file: h5py.File, shape: tuple[int, int]) -> list[str]:
-    """The stacks of frames of this shape whose image key marks some as darks."""
-    return [
-        path
-        for path, key in _keyed_stacks(file).items()
-        if _holds_frames(file, path) and file[path].shape[1:] == shape
-        if np.any(hdf5_values.optional_numbers(file, key) == _IMAGE_KEYS["dark"])
-    ]
-
-
 def _keyed_references(role: Role, keyed: Frames, keys: np.ndarray) -> Frames | None:
     chosen = np.flatnonzero(keys == _IMAGE_KEYS[role])
     return replace(keyed, indices=chosen) if len(chosen) else None

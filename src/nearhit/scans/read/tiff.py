@@ -25,8 +25,8 @@ _WORDS = {
 }
 _VOLUME_WORDS = {"rec", "recon", "reconstruction", "slice", "volume", "try"}
 _OUR_RECORDS = ("parameters.json", "trials.json", ".zattrs")
-_FRAME_SUFFIXES = (*_HDF5_SUFFIXES, ".edf", ".raw", ".npy", ".fits", ".png", ".cbf", ".bin")
-_DEEPEST_FOLDER = 3
+_DARK_FOLDER = {"di"}
+"""Dark images. As one word among others, it is likelier to be a part of a sample's name."""
 
 
 def _visible(folder: Path) -> list[Path]:
@@ -122,6 +122,7 @@ def _add_sub_folders(path: Path, roles: dict[str, list[Path]]) -> None:
     for_both = {f for f in folders if all(name_words(f) & _WORDS[r] for r in ("dark", "flat"))}
     for role in ("dark", "flat"):
         named = [folder for folder in folders if name_words(folder) & _WORDS[role]]
+        named += [f for f in folders if role == "dark" and name_words(f) == _DARK_FOLDER]
         folders = [folder for folder in folders if folder not in named]
         roles[role] = roles[role] or [file for folder in named for file in files_in(folder)]
     _part_references(roles, for_both)
@@ -160,61 +161,6 @@ def _part_references(roles: dict[str, list[Path]], for_both: set[Path]) -> None:
     elif not roles["flat"]:
         roles["flat"] = _by_role([f for f in roles["dark"] if f.parent in for_both])["flat"]
         roles["dark"] = [file for file in roles["dark"] if file not in roles["flat"]]
-
-
-def names_darks(word: str) -> bool:
-    return "dark" in word or word in _WORDS["dark"]
-
-
-def names_flats(word: str) -> bool:
-    return "flat" in word or word in _WORDS["flat"]
-
-
-def series_under(path: Path) -> list[list[Path]]:
-    """Those of a file, or of a folder and its sub-folders. Opening a pipe would wait for ever."""
-    places = [path, *_sub_folders(path)] if path.is_dir() else [path]
-    return _series([file for place in places for file in files_in(place) if file.is_file()])
-
-
-def may_hold_frames(path: Path) -> bool:
-    """Whether this is an image file, or a folder of TIFF files."""
-    if path.name.startswith("."):
-        return False
-    if path.is_dir():
-        return not os.access(path, os.R_OK | os.X_OK) or bool(files_in(path))
-    return path.suffix.lower() in (*SUFFIXES, *_FRAME_SUFFIXES)
-
-
-def unused_darks(folder: Path, used: list[Path]) -> Path | None:
-    """A file or folder that is named like darks, other than by the sample's own name."""
-    taken, own = set(used), name_words(used[0])
-    own |= name_words(used[0].parent) if used[0].parent != folder else set()
-
-    def is_dark(name: str) -> bool:
-        words = singular_words(name)
-        words -= own if words - _WORDS["dark"] else set()
-        return any(map(names_darks, words))
-
-    def search(folder: Path, named: bool, depth: int) -> Path | None:
-        if not os.access(folder, os.R_OK | os.X_OK):
-            return folder if named else None
-        for file in _visible(folder):
-            if file in taken or file.is_dir():
-                continue
-            if file.suffix.lower() in SUFFIXES and (named or is_dark(file.stem)):
-                return folder if depth else file
-            only_dark = name_words(file) and all(
-                map(is_dark, name_words(file) - {"field", "frame"})
-            )
-            if file.suffix.lower() in _FRAME_SUFFIXES and (
-                named or (only_dark and is_dark(file.stem))
-            ):
-                return file
-        inner = _sub_folders(folder) if depth < _DEEPEST_FOLDER else []
-        found = (search(each, named or is_dark(each.name), depth + 1) for each in inner)
-        return next(filter(None, found), None)
-
-    return search(folder, False, 0)
 
 
 def _with_first_part(series: list[list[Path]]) -> list[list[Path]]:

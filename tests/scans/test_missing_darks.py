@@ -1,0 +1,75 @@
+"""A scan of counts without darks is solved only once the user says that they are zero."""
+
+import h5py
+import numpy as np
+import pytest
+
+import nearhit
+from nearhit import OpenQuestions
+from tests.scans.making import assert_reads_as, screened, write_exchange, write_tiffs
+from tests.scans.screened import corrections_of, scan_with
+
+ZERO = "found no darks, so took them as zero"
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {},
+        {"exchange/data_dark": np.zeros((1, 24, 48), "u2")},
+        {
+            "process/acquisition/dark_fields/value": [0.0],
+            "exchange/data_dark": np.zeros((1, 24, 48)),
+        },
+        {"calibration/bias": np.full((4, 24, 48), 100, "u2")},
+    ],
+    ids=["absent", "one frame of zeros", "a level that was never set", "under another name"],
+)
+def test_missing_darks_are_asked_for(tmp_path, fields):
+    path = write_exchange(tmp_path / "rock.h5", scan_with(), without=["data_dark"])
+    with h5py.File(path, "a") as file:
+        file.update(fields)
+    with pytest.raises(OpenQuestions, match=r"found no darks.*--dark-path none") as stop:
+        corrections_of(path)
+    (question,) = stop.value.questions
+    assert ZERO in corrections_of(path, **question.answers[-1].options).notes
+    darks = write_exchange(tmp_path / "darks.h5", scan_with())
+    assert not corrections_of(path, dark_file_name=str(darks)).describe()
+
+
+def test_without_checks_a_note_tells_of_missing_darks(tmp_path):
+    assert ZERO in screened(write_exchange(tmp_path / "s.h5", scan_with(), "", ["data_dark"])).notes
+
+
+def test_a_photon_counters_stack_of_zeros_is_its_darks(tmp_path):
+    made = scan_with()
+    made.frames, made.flats, made.darks = made.frames - 100, made.flats - 100, made.darks * 0
+    assert not corrections_of(write_exchange(tmp_path / "s.h5", made)).describe()
+
+
+def test_an_array_of_zeros_is_an_answer(tmp_path):
+    made = scan_with()
+    given = {"flats": made.flats, "angles": made.degrees, "lamino_angle": 20, "nodes": 1}
+
+    def asked(**more):
+        with pytest.raises(OpenQuestions) as stop:  # for the thickness, in any case
+            nearhit.reconstruct(made.frames, out=tmp_path / "v.h5", **given, **more)
+        return [each.seen for each in stop.value.questions if "darks" in each.seen]
+
+    (seen,) = asked()
+    assert "arrays.h5" not in seen
+    assert not asked(darks=np.zeros(made.flats.shape[1:]))
+
+
+@pytest.mark.parametrize("folder", ["refs", "flats", "flats_and_darks"])
+def test_flats_and_darks_may_share_a_folder(tmp_path, made, folder):
+    write_tiffs(tmp_path / "scan/proj", made.frames, "proj_{:04}.tif")
+    write_tiffs(tmp_path / "scan" / folder, made.flats, "flat_{:04}.tif")
+    write_tiffs(tmp_path / "scan" / folder, made.darks, "dark_{:04}.tif")
+    assert_reads_as(made, tmp_path / "scan", angle_step=30.0)
+
+
+def test_a_folder_named_di_holds_darks_unless_it_names_a_sample(tmp_path, made):
+    for folder, frames in {"di_water": made.frames, "ob": made.flats, "di": made.darks}.items():
+        write_tiffs(tmp_path / "scan" / folder, frames, "image_{:04}.tif")
+    assert_reads_as(made, tmp_path / "scan", angle_step=30.0)
