@@ -48,6 +48,15 @@ class Machine:
         rates = [grown[n] / 1e6 / (end - start) for n in ("sent", "written", "read")]
         return [100 * seconds / total for seconds in cores] + rates
 
+    def iteration_at(self, time):
+        """When it reached the last sum of that iteration, and its seconds of own work in it."""
+        for start, end in self.spans["iteration"]:
+            if start <= time <= end:
+                sums = [a for a, _ in self.spans["agree"] if start <= a <= end]
+                work = [b - a for n in OWN_WORK for a, b in self.spans[n] if start <= a <= end]
+                return max(sums, default=end), sum(work)
+        return None
+
     def in_iterations(self):
         """Each phase's seconds, less those of the phases inside it."""
         first, last = min(self.spans["iteration"])[0], max(self.spans["iteration"])[1]
@@ -88,43 +97,35 @@ def stages(machines):
     )
 
 
-def iterations(machines):
-    seconds = [m.in_iterations() for m in machines]
+def iterations(stayed):
+    seconds = [m.in_iterations() for m in stayed]
     names = sorted({name for each in seconds for name in each}, key=lambda n: -seconds[0][n])
     rows = [[n, *np.percentile([each[n] for each in seconds], [0, 50, 90, 100])] for n in names]
     table("Seconds in | Least | Median | 90% | Most", rows)
-    lengths = [b - a for m in machines for a, b in m.spans["iteration"]]
-    print(
-        "An iteration: median {:.2f} s, slowest 1% {:.2f} s".format(
-            *np.percentile(lengths, [50, 99])
-        )
+    usual, slowest = np.percentile(
+        [b - a for m in stayed for a, b in m.spans["iteration"]], [50, 99]
     )
+    print(f"An iteration: median {usual:.2f} s, slowest 1% {slowest:.2f} s\n")
 
-    count = min(len(m.spans["iteration"]) for m in machines)
-    arrivals = np.array([last_arrivals(m)[:count] for m in machines])
-    half, most, last = np.percentile(arrivals, [50, 90, 100], axis=0)
+
+def tails(machines, stayed):
+    """Who came last to the last sum of each iteration, and what it was doing."""
+    gaps, lateness = np.zeros(2), defaultdict(list)
+    for start, end in stayed[0].spans["iteration"]:
+        figures = {m: f for m in machines if (f := m.iteration_at((start + end) / 2))}
+        arrivals, work = np.array([*figures.values()]).T
+        gaps += np.diff(np.percentile(arrivals, [50, 90, 100]))
+        last = [*figures][arrivals.argmax()]
+        *_, stolen, idle, sent, _, _ = last.shares(start, end)
+        lateness[last.name].append([figures[last][1] / np.median(work), stolen, idle, sent])
     print(
-        f"At the iterations' last sums, from half of the machines to 90%: {np.sum(most - half):.1f}"
-        f" s; from there to the last: {np.sum(last - most):.1f} s\n"
-    )
-    times_last = np.bincount(arrivals.argmax(0), minlength=len(machines))
-    work = np.array([sum(each[name] for name in OWN_WORK) for each in seconds])
-    rows = []
-    for index in np.argsort(-times_last)[:5]:
-        m = machines[index]
-        whole = min(m.spans["iteration"])[0], max(m.spans["iteration"])[1]
-        *_, stolen, idle, sent, _, _ = m.shares(*whole)
-        rows.append(
-            [m.name, str(times_last[index]), work[index] / np.median(work), stolen, idle, sent]
+        "From half of the machines to 90%: {:.1f} s; from there to the last: {:.1f} s\n".format(
+            *gaps
         )
+    )
+    worst = sorted(lateness, key=lambda name: -len(lateness[name]))[:6]
+    rows = [[name, str(len(lateness[name])), *np.mean(lateness[name], 0)] for name in worst]
     table("Machine | Times last | Own work over the median's | Stolen, % | Idle | Sent, MB/s", rows)
-
-
-def last_arrivals(machine):
-    """When it reached the last sum of each iteration."""
-    sums = [a for a, _ in machine.spans["agree"]]
-    spans = sorted(machine.spans["iteration"])
-    return [max((t for t in sums if a <= t <= b), default=b) for a, b in spans]
 
 
 if __name__ == "__main__":
@@ -135,5 +136,7 @@ if __name__ == "__main__":
     sent, written = (np.mean([each[name] for each in grown]) / 1e9 for name in ("sent", "written"))
     print(f"{ended - began:.1f} s on {len(working)} machines.", end=" ")
     print(f"The mean one sent {sent:.1f} GB, and wrote {written:.1f} GB.\n")
-    stages(working)
-    iterations(working)
+    stayed = [machine for machine in working if machine.spans["write"]]
+    stages(stayed)
+    iterations(stayed)
+    tails(working, stayed)

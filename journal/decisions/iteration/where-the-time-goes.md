@@ -7,3 +7,79 @@ release: 0.6.0
 
 **The question:** version 0.5.0 had never run the 2048³ job. On 64 machines, do they compute, send, write or wait, and how long is the tail?
 One machine can't answer that, since its links cost nothing and its cores are all equally fast.
+
+`benchmarks/time_line/` records every worker's phases, and every machine's counters ten times a second. `summary.py` there prints the tables below.
+
+## The full job in 0.5.0
+
+A 2048³ chip from 2,048 views, 80 iterations with default settings, on 64 AMD EPYC virtual machines of 4 cores and 16 GiB, and one more for etcd and the command.
+Their disks can't hold the scan, so the nodes made the frames and kept the volume. Traffic goes through tunnels that use the machines' own cores.
+This is one run of a974abf6. Its misfit was 0.0253, for 0.0268 from noise alone. The exact solve was not run beside it.
+
+**It took 492 s, or 4.6 times the limit of 107 s.** Version 0.4.0 took 224 s on such machines.
+
+### The limit
+
+Each rate is the median of `limits.py` over the 64 machines, with their range. The resources can overlap, so the limit is the largest row.
+
+| Resource | A machine's rate | A machine's work | Seconds |
+|---|---|---|---|
+| Link, plain TCP to eight others | 312 MB/s (75 to 497) | 33 GB sent, measured, with saves and one change of team | **107** |
+| Arithmetic, as a product of matrices | 269 Gflop/s (143 to 394) | 5.4 Tflop: 3.0 Gflop for each of 1,263 planes less 27% of hits, and 175 flops a voxel | 20 |
+| Memory, in place | 63 GB/s (27 to 99) | 1.2 TB: 113 bytes a voxel and iteration | 19 |
+| Disk, written with `fsync` | 1.7 GB/s (1.0 to 2.4) | 18 GB, measured | 11 |
+
+The flops and the memory's bytes are counted, by scaling a model's count of a 1024²×256 iteration, and leave out the set-up.
+The link's row is the limit for today's bytes. A design that sent a fifth of them would meet the next two rows, at about 20 s.
+
+### The phases
+
+Times are from the command's start. Shares are of the cores' time on the 57 machines that stayed, from the 90% of the row above to this row's.
+"Sending" is the time of other processes, which is nearly all the tunnels'.
+
+| Phase | Half done, s | 90% | Last | Computing, % | Its kernel | Sending | Waiting for disk | Stolen by the host | Idle | Sent, MB/s |
+|---|---|---|---|---|---|---|---|---|---|---|
+| The command surveys the scan | 24.2 | 24.2 | 24.2 | 1 | 1 | 2 | 0 | 2 | 94 | 2 |
+| Making and transforming the frames | 50.2 | 50.3 | 50.3 | 19 | 14 | 7 | 0 | 5 | 55 | 26 |
+| Backprojection | 59.6 | 59.7 | 60.1 | 20 | 11 | 11 | 0 | 8 | 50 | 70 |
+| Iterations 1 to 24, a save, and loading it on a smaller team | 279.2 | 284.0 | 286.5 | 16 | 3 | 12 | 0 | 8 | 61 | 66 |
+| Iterations 25 to 80 | 485.9 | 485.9 | 485.9 | 29 | 4 | 15 | 1 | 8 | 43 | 84 |
+| Misfit | 490.0 | 490.0 | 490.0 | 17 | 3 | 9 | 0 | 8 | 64 | 56 |
+| Writing | 490.5 | 490.5 | 490.5 | 4 | 1 | 11 | 20 | 7 | 58 | 0 |
+
+Every phase ends in a collective step, so its tail looks like nothing. **The tail is inside each iteration.** Summed over the 80, machines took 48 s from the half's arrival
+at the last sum to that of 90%, and **77 s from there to the last.** A usual iteration took 3.75 s, and the slowest 1% took 17.8 s.
+
+| Seconds of the 426 from the first iteration to the last | Least | Median | Most |
+|---|---|---|---|
+| Waiting in the sums | 115 | **174** | 202 |
+| Planes: convolving, and waiting for those of others | 114 | 116 | 117 |
+| Its own passes: forward, inverse and TV (sums of each one's figure) | 54 | 77 | 138 |
+| Staging saves, of which 32 s waited for the one before the change of team | 33 | 35 | 38 |
+| The cache's planning | 7 | 10 | 15 |
+| Waiting for halos | 0 | 1 | 25 |
+
+### Why the last ones were last
+
+All had equal rows, and nothing failed. They were slower machines: each was busy while the others waited.
+
+| Machine | Times last | Its own passes over the median's, in those iterations | Stolen by the host, % | Idle, % |
+|---|---|---|---|---|
+| 53 | 15 | 2.9 | 30 | 9 |
+| 32 | 15 | 2.3 | 15 | 13 |
+| 60 | 9 | 2.9 | 53 | 10 |
+| 35 | 9 | 2.3 | 39 | 8 |
+| 30 | 6 | 2.0 | 8 | 13 |
+| 50 | 6 | 1.9 | 45 | 10 |
+
+The job left seven machines behind at iteration 24, among them 53 and 60. That cost 38 s without an iteration. Others then took their place as the slowest.
+
+### What follows
+
+A wrong guess first: the links were thought to set the pace, as they do for the slab on 16 machines. Here they ran at a quarter of their rate. The machines mostly waited.
+
+1. **Unequal machines cost most:** 125 s between the median machine and the last. Dropping them is dear and doesn't last. Their rows should shrink instead, and planes go to whoever is free.
+2. **Nothing overlaps.** A machine makes its passes, then exchanges planes, then waits in the sums. Its cores were busy for 184 s and its link for 107, in a job of 492.
+3. **Bytes cost cores too:** the tunnels took 7 core-seconds for each GB, which is half of all that nearhit itself computed.
+4. **A save takes 45 to 59 s,** so the job saved only three times. Each machine read 18 GB from its disk.
+5. **For the first 24 s only the command works.** It spends 17 s on making the frames of its survey.
