@@ -19,8 +19,8 @@ from unittest import mock
 import numpy as np
 
 from nearhit import clock
+from nearhit.jobs.worker.listener import Listener
 from nearhit.parallel import split
-from nearhit.recon.worker.listener import Listener
 from nearhit.team import tree
 from nearhit.team import trip as trips
 from nearhit.team.mesh import Mesh

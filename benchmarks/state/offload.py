@@ -13,8 +13,7 @@ import statistics
 from meter import Meter
 from runs import ROUNDING, bench, options
 
-from nearhit.cluster.resources import parse_size
-from nearhit.recon.job.memory import size_text
+from nearhit.cluster.resources import parse_size, size_text
 
 LIMITED = {"offloaded": ["--no-cache"], "cached": []}
 DRIFT = 0.01

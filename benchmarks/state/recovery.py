@@ -14,7 +14,7 @@ import sys
 import psutil
 
 from benchmarks.state.on_machines import job_on_machines, options
-from nearhit.recon.worker.team import Team
+from nearhit.jobs.team import Team
 from nearhit.state.ledger import Ledger
 
 

@@ -13,7 +13,7 @@ import psutil
 
 from nearhit.cluster import jobs
 from nearhit.cluster.handle import Cluster
-from nearhit.recon.job.records import JobRecords
+from nearhit.jobs.records import JobRecords
 
 _FIRST = 4
 

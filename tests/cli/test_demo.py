@@ -9,8 +9,8 @@ import pytest
 from matplotlib.image import imread
 
 from nearhit.cli.demo import size_for
+from nearhit.cluster.resources import size_text
 from nearhit.lamino.simulation.scan import Simulation, Simulator
-from nearhit.recon.job.memory import size_text
 from tests.recon.jobs import command, distance, read
 
 ROWS = {

@@ -6,10 +6,9 @@ import pytest
 from typer.testing import CliRunner
 
 from nearhit.cli.main import app
-from nearhit.cluster.resources import parse_size
+from nearhit.cluster.resources import parse_size, size_text
 from nearhit.errors import NearhitError
 from nearhit.recon.command.make_job import make_job
-from nearhit.recon.job.memory import size_text
 from nearhit.recon.job.options import Options
 from nearhit.scans import open_scan
 from nearhit.scans.source import ScanSource

@@ -9,7 +9,7 @@ from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.cluster.registry.folder import FolderRegistry
-from nearhit.recon.job.records import JobRecords
+from nearhit.jobs.records import JobRecords
 from nearhit.recon.job.run_report import RunReport
 from nearhit.state.records import JobRecord
 from tests.cluster.rig import STAND_INS, living

@@ -15,8 +15,8 @@ import pytest
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local, tasks
 from nearhit.errors import NearhitError
-from nearhit.recon.job.records import JobRecords
-from nearhit.recon.worker.team import Team
+from nearhit.jobs.records import JobRecords
+from nearhit.jobs.team import Team
 from nearhit.state.ledger import list_jobs
 from tests.cluster.rig import eventually
 from tests.cluster.slurm import running_slurm

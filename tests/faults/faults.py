@@ -7,7 +7,7 @@ import psutil
 
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.membership import roster
-from nearhit.recon.worker.save_schedule import LEAST_REDONE
+from nearhit.jobs.worker.save_schedule import LEAST_REDONE
 from tests.faults.disks import Disks
 from tests.faults.pacing import (
     TWO_SAVES,

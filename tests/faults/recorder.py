@@ -232,7 +232,7 @@ def _note_unneeded(kind, by_disk):
         note(kind, packs=[f"{disk}/{pack}" for disk, packs in by_disk.items() for pack in packs])
 
 
-@on_import("nearhit.recon.worker.elector")
+@on_import("nearhit.jobs.worker.elector")
 def _(module):
     @around(module.Elector, "next_epoch")
     def _(elect, self, *more):
@@ -251,7 +251,7 @@ def _(module):
             note("leaving", job=self._job, epoch=self._record.epoch, nodes=drain.ending.planned)
 
 
-@on_import("nearhit.recon.worker.saving")
+@on_import("nearhit.jobs.worker.saving")
 def _(module):
     @around(module.Saving, "decide")
     def _(decide, self, iteration, *more):

@@ -322,8 +322,8 @@ def _deepen_trees():
     """Treat even these few nodes as a large team, which is reached through other workers."""
     for name, constant, value in (
         ("nearhit.team.tree", "FAN_OUT", 2),
-        ("nearhit.recon.worker.canvass", "FAN_OUT", 2),
-        ("nearhit.recon.worker.elector", "MOST_IN_RECORD", 1),
+        ("nearhit.jobs.worker.canvass", "FAN_OUT", 2),
+        ("nearhit.jobs.worker.elector", "MOST_IN_RECORD", 1),
     ):
         on_import(name)(lambda module, change=(constant, value): setattr(module, *change))
 

@@ -6,8 +6,10 @@ import time
 from pathlib import Path
 
 from nearhit.cluster import jobs
-from nearhit.recon.command import new_job, stopping
-from nearhit.recon.worker import elector, epoch, finishing, saving
+from nearhit.jobs.client import stopping
+from nearhit.jobs.worker import elector, saving
+from nearhit.recon.command import new_job
+from nearhit.recon.worker import epoch, finishing
 from nearhit.state.saves.saver import Saver
 from tests.faults.recorder import around
 from tests.recon.jobs import wait_for

@@ -14,8 +14,8 @@ from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
 from nearhit.cache.split import allowance
 from nearhit.engine import error_limits
 from nearhit.engine.iteration import Engine
+from nearhit.jobs.worker.saving import Saving
 from nearhit.recon.job.memory import MemoryNeeds
-from nearhit.recon.worker.saving import Saving
 from nearhit.state.offload.checked_file import CheckedFile
 from tests.faults.recorder import around
 

@@ -1,6 +1,6 @@
 """The iterations that a job saves."""
 
-from nearhit.recon.worker.save_schedule import Schedule
+from nearhit.jobs.worker.save_schedule import Schedule
 
 
 def saves(cost, pace, iterations=80, resumed=0, set_up=15, machines=16):

@@ -12,11 +12,11 @@ import msgspec
 from msgspec.structs import replace
 
 from nearhit.cluster.membership.member import Member
-from nearhit.recon.job.records import Endpoint
-from nearhit.recon.worker import election
-from nearhit.recon.worker.election import Election, State, Worker
-from nearhit.recon.worker.listener import PROBE_SECONDS
-from nearhit.recon.worker.team import Team
+from nearhit.jobs.records import Endpoint
+from nearhit.jobs.team import Team
+from nearhit.jobs.worker import election
+from nearhit.jobs.worker.election import Election, State, Worker
+from nearhit.jobs.worker.listener import PROBE_SECONDS
 from nearhit.state.records import JobRecord, Saved, Tile
 from nearhit.team.ending import Ending
 from nearhit.team.silence import SILENCE

@@ -8,10 +8,10 @@ from msgspec.structs import replace
 
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.membership.member import Member
-from nearhit.recon.agent import stuck_jobs
-from nearhit.recon.job.records import AWAITING_HOLDERS, JobRecords, Progress
-from nearhit.recon.worker import absent_save
-from nearhit.recon.worker.election import LOST_AFTER, LastResort
+from nearhit.jobs.agent import stuck_jobs
+from nearhit.jobs.records import AWAITING_HOLDERS, JobRecords, Progress
+from nearhit.jobs.worker import absent_save
+from nearhit.jobs.worker.election import LOST_AFTER, LastResort
 from tests.recon.simulated_elections import World
 
 WAIT, STOP = LastResort

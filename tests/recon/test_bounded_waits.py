@@ -14,10 +14,10 @@ from nearhit.cluster.handle import Cluster
 from nearhit.cluster.registry import base
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.cluster.registry.rolling import RollingRecord
+from nearhit.jobs.records import Progress
+from nearhit.jobs.worker import saving
 from nearhit.recon.command import background_call
 from nearhit.recon.job import file_waits, parts
-from nearhit.recon.job.records import Progress
-from nearhit.recon.worker import saving
 from nearhit.state.errors import DiskFailed
 from nearhit.state.ledger import Ledger
 from nearhit.team.mesh import Mesh, MeshBroken

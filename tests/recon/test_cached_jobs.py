@@ -10,8 +10,8 @@ from benchmarks.reuse.samples import Case, simulator_of
 from benchmarks.reuse.trials import drifts
 from nearhit.engine.payoff import ALWAYS_CACHE_VARIABLE
 from nearhit.errors import NearhitError
+from nearhit.jobs.worker import idleness
 from nearhit.lamino.simulation.scan_file import write_scan
-from nearhit.recon.worker import idleness
 from nearhit.scans.volumes.drift import (
     DRIFT_LIMIT,
     SAMPLE_DRIFT_LIMIT,

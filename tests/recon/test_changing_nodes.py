@@ -20,18 +20,20 @@ import nearhit
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.membership.member import Member
 from nearhit.engine.payoff import ALWAYS_CACHE_VARIABLE
+from nearhit.jobs.client import watching
+from nearhit.jobs.queue import endings
+from nearhit.jobs.queue.admission import Queue, Ticket
+from nearhit.jobs.queue.team_choice import best_team
+from nearhit.jobs.records import JobRecords, Orders, Progress, Settings
+from nearhit.jobs.team import Team
 from nearhit.lamino.geometry import make_geometry
-from nearhit.recon.command import late_disks, same_request, watching
-from nearhit.recon.job.records import JobRecords, Orders, Progress, Settings
-from nearhit.recon.queue import endings, lost_runs
-from nearhit.recon.queue.admission import Queue, Ticket
+from nearhit.recon.command import late_disks, same_request
+from nearhit.recon.queue import lost_runs
 from nearhit.recon.queue.capacity import needs_of, team_for
 from nearhit.recon.queue.lost_finish import note_if_finished
-from nearhit.recon.queue.team_choice import best_team
 from nearhit.recon.upgrade import convert
 from nearhit.recon.upgrade.faults import Fault, Remedy
 from nearhit.recon.upgrade.formats import read_spec
-from nearhit.recon.worker.team import Team
 from nearhit.scans.volumes import staging
 from nearhit.state.ledger import Ledger, job_of, list_jobs
 from nearhit.state.records import Receipt
@@ -117,7 +119,7 @@ def test_the_save_of_a_job_that_waits_for_memory_outlasts_its_holders(scan, node
 def test_a_drain_that_cannot_move_its_copies_fails_and_names_the_job(
     scan, nodes, tmp_path, monkeypatch, gate
 ):
-    impatient = "from nearhit.recon.worker import drain\ndrain.LONGEST = 2"
+    impatient = "from nearhit.jobs.worker import drain\ndrain.LONGEST = 2"
     (tmp_path / "sitecustomize.py").write_text(gate.code + impatient)
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
     nodes.start("ab")

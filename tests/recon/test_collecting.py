@@ -14,9 +14,8 @@ import nearhit
 from nearhit.cluster import cluster_folder, jobs
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local
+from nearhit.jobs.records import WAITING, JobRecords
 from nearhit.recon.command import collecting
-from nearhit.recon.job.commands import WAITING
-from nearhit.recon.job.records import JobRecords
 from nearhit.recon.upgrade.formats import read_spec
 from nearhit.scans import open_scan
 from nearhit.scans.source import ScanSource

@@ -167,7 +167,7 @@ def test_overwrite_spares_a_folder_with_hidden_files_of_the_user(cluster, scan, 
 def test_a_pause_is_not_taken_for_silence(scan, tmp_path, cluster):
     """The command's patience is cut to 5 s for the pause alone, so slow starts don't matter."""
     script = (
-        "import os, signal, sys, nearhit; from nearhit.recon.command import watching\n"
+        "import os, signal, sys, nearhit; from nearhit.jobs.client import watching\n"
         "def pause(progress):\n"
         "    if progress.iteration and watching.SILENCE > 5:\n"
         "        watching.SILENCE = 5; print(flush=True); os.kill(os.getpid(), signal.SIGSTOP)\n"

@@ -7,10 +7,10 @@ from itertools import zip_longest
 import pytest
 
 from nearhit.cluster.membership.member import Member
-from nearhit.recon.job.records import Endpoint
-from nearhit.recon.job.run_report import Recovery
-from nearhit.recon.worker import election
-from nearhit.recon.worker.election import (
+from nearhit.jobs.records import Endpoint
+from nearhit.jobs.team import Recovery, Team
+from nearhit.jobs.worker import election
+from nearhit.jobs.worker.election import (
     FUTILE,
     LOST_AFTER,
     Election,
@@ -18,7 +18,6 @@ from nearhit.recon.worker.election import (
     Worker,
     fully_connected,
 )
-from nearhit.recon.worker.team import Team
 from nearhit.state.records import JobRecord
 from nearhit.team.ending import Ending, Evidence
 from tests.recon.simulated_elections import World

@@ -10,10 +10,10 @@ import nearhit
 from nearhit.cli.main import app
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local
+from nearhit.jobs.queue import endings
 from nearhit.recon.command.make_job import make_job
 from nearhit.recon.command.same_request import Asked
 from nearhit.recon.job.options import Options
-from nearhit.recon.queue import endings
 from nearhit.scans import open_scan
 from nearhit.scans.source import ScanSource
 from nearhit.state.ledger import Ledger, list_jobs

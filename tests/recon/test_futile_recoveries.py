@@ -4,11 +4,10 @@ import msgspec
 import pytest
 
 from nearhit.cluster.membership.member import Member
-from nearhit.recon.job.records import Endpoint
-from nearhit.recon.job.run_report import Recovery
-from nearhit.recon.worker import election
-from nearhit.recon.worker.election import FUTILE, Election, State, Worker
-from nearhit.recon.worker.team import Team
+from nearhit.jobs.records import Endpoint
+from nearhit.jobs.team import Recovery, Team
+from nearhit.jobs.worker import election
+from nearhit.jobs.worker.election import FUTILE, Election, State, Worker
 from nearhit.state.records import JobRecord, Saved, Tile
 
 

@@ -16,8 +16,8 @@ from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local
 from nearhit.cluster.membership import control
-from nearhit.recon.job.records import JobRecords
-from nearhit.recon.worker.team import Team
+from nearhit.jobs.records import JobRecords
+from nearhit.jobs.team import Team
 from nearhit.scans.volumes.writing import open_volume
 from nearhit.state.ledger import list_jobs
 from tests.recon.interrupted import finish, first_save, record_in

@@ -13,11 +13,11 @@ import pytest
 import nearhit
 from nearhit import NearhitError
 from nearhit.cluster.launch import local
-from nearhit.recon.command.watching import Watch
-from nearhit.recon.job.records import JobRecords
+from nearhit.jobs.client.watching import Watch
+from nearhit.jobs.queue import endings
+from nearhit.jobs.queue.admission import Queue
+from nearhit.jobs.records import JobRecords
 from nearhit.recon.job.run_report import RunReport
-from nearhit.recon.queue import endings
-from nearhit.recon.queue.admission import Queue
 from nearhit.scans import scan as scans
 from nearhit.scans.from_arrays import saved_as_scan
 from nearhit.scans.volumes import staging

@@ -3,7 +3,7 @@
 import threading
 from unittest.mock import Mock
 
-from nearhit.recon.job.records import Progress
+from nearhit.jobs.records import Progress
 from nearhit.recon.worker.epoch import Epoch
 
 

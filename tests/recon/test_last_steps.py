@@ -12,9 +12,9 @@ import nearhit
 from nearhit.cluster import jobs
 from nearhit.cluster.handle import SECRET_VARIABLE, Cluster
 from nearhit.cluster.launch import local
+from nearhit.jobs.records import JobRecords
 from nearhit.recon.agent.caretaker import PartsKeeper
 from nearhit.recon.job.parts import Parts
-from nearhit.recon.job.records import JobRecords
 from nearhit.state.ledger import Ledger, list_jobs
 from tests.cluster.etcd import running_etcd
 from tests.recon.interrupted import first_save
@@ -203,7 +203,7 @@ Finishing.run = full
 
 def test_a_volume_that_cannot_be_written_is_named_without_the_registry(scan, tmp_path, monkeypatch):
     monkeypatch.setenv(SECRET_VARIABLE, "s" * 32)
-    impatient = "from nearhit.recon.command import watching\nwatching.SILENCE = 15.0\n"
+    impatient = "from nearhit.jobs.client import watching\nwatching.SILENCE = 15.0\n"
     at_start(
         tmp_path, monkeypatch, impatient + NO_ROOM + HELD_AT_THE_END.format(folder=str(tmp_path))
     )

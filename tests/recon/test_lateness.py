@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from nearhit.recon.worker.stragglers import Stragglers
+from nearhit.jobs.worker.stragglers import Stragglers
 from nearhit.team.lateness import Lateness, Round
 
 NODES, SLOW, TRIPS, LANES, WORK = 4, 2, 60, 4, 0.005

@@ -16,9 +16,9 @@ from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local
 from nearhit.cluster.membership import roster
 from nearhit.cluster.registry.base import RegistryUnavailable
+from nearhit.jobs.queue import endings
+from nearhit.jobs.records import JobRecords
 from nearhit.recon import driver
-from nearhit.recon.job.records import JobRecords
-from nearhit.recon.queue import endings
 from nearhit.state.ledger import list_jobs
 from tests.recon import stopped_jobs
 from tests.recon.jobs import command, distance, read, wait_for

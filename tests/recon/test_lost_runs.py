@@ -7,9 +7,10 @@ from unittest.mock import MagicMock
 import pytest
 
 from nearhit import NearhitError
-from nearhit.recon.command import finding, watching
+from nearhit.jobs.client import watching
+from nearhit.jobs.records import JobRecords, Progress
+from nearhit.recon.command import finding
 from nearhit.recon.job.findings import Alias, Findings
-from nearhit.recon.job.records import JobRecords, Progress
 from nearhit.recon.queue import lost_runs
 from nearhit.scans.volumes import staging
 from tests.state.rig import JOB, Rig, recall

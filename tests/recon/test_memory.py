@@ -14,12 +14,13 @@ import nearhit
 from nearhit.checks.geometry.examine import Given, examine
 from nearhit.checks.geometry.examiner import Examiner
 from nearhit.checks.geometry.sampling import Sampling
+from nearhit.cluster.resources import size_text
 from nearhit.engine.budget import STREAMED_COPIES
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.simulation import projector
 from nearhit.lamino.solver.survey import wide_grid
-from nearhit.recon.job.memory import MemoryNeeds, size_text
+from nearhit.recon.job.memory import MemoryNeeds
 from nearhit.recon.queue import capacity
 from nearhit.state.disks.protocol import Space
 from tests.recon import hooks

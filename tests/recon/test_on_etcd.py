@@ -6,7 +6,7 @@ import msgspec
 
 import nearhit
 from nearhit.cluster.handle import SECRET_VARIABLE, Cluster
-from nearhit.recon.job.records import JobRecords
+from nearhit.jobs.records import JobRecords
 from nearhit.recon.job.run_report import RunReport
 from nearhit.state.ledger import Ledger
 from tests.cluster.etcd import running_etcd

@@ -23,12 +23,13 @@ from nearhit.cluster.handle import SECRET_VARIABLE, Cluster
 from nearhit.cluster.launch import local
 from nearhit.cluster.membership import control
 from nearhit.cluster.registry.base import RegistryUnavailable
-from nearhit.recon.job import commands, relay_messages
-from nearhit.recon.job.commands import WAITING, Commands
+from nearhit.jobs.records import WAITING, JobRecords
+from nearhit.jobs.team import Team
+from nearhit.jobs.worker import commands
+from nearhit.jobs.worker.commands import Commands
+from nearhit.recon.job import relay_messages
 from nearhit.recon.job.parts import Parts
-from nearhit.recon.job.records import JobRecords
 from nearhit.recon.worker import unrecorded
-from nearhit.recon.worker.team import Team
 from nearhit.state.ledger import Ledger, list_jobs
 from nearhit.team.mesh import Mesh
 from nearhit.wire.server import Server
@@ -46,7 +47,7 @@ def on(*names):
     return os.environ.get("NEARHIT_NODE") in names
 """
 NO_COMMAND = """
-from nearhit.recon.job import commands
+from nearhit.jobs.worker import commands
 from nearhit.wire import WireTimeout
 real = commands.Connection.open
 

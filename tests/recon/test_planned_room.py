@@ -12,9 +12,9 @@ import pytest
 import nearhit
 from nearhit.cache.store import EntryStore
 from nearhit.cluster.launch import local
+from nearhit.jobs.queue import endings
 from nearhit.lamino.geometry import make_geometry
 from nearhit.recon.job.memory import MemoryNeeds
-from nearhit.recon.queue import endings
 from nearhit.state.ledger import list_jobs
 from tests.cache.storage_rig import eventually, scrape
 from tests.recon import hooks

@@ -7,9 +7,9 @@ from matplotlib.image import imread
 
 import nearhit
 from nearhit.cluster.launch import local
+from nearhit.jobs.queue import endings
+from nearhit.jobs.records import JobRecords
 from nearhit.recon.job import preview
-from nearhit.recon.job.records import JobRecords
-from nearhit.recon.queue import endings
 from nearhit.state.ledger import list_jobs
 from tests.recon.jobs import TILT, command, distance, read, start_recon, wait_for
 

@@ -19,9 +19,10 @@ from nearhit.cluster.launch import local
 from nearhit.cluster.membership import control
 from nearhit.cluster.membership.member import Member
 from nearhit.cluster.options import Programs
-from nearhit.recon.queue import capacity, endings
-from nearhit.recon.queue.admission import Queue
-from nearhit.recon.queue.capacity import Reservation
+from nearhit.jobs.queue import endings
+from nearhit.jobs.queue.admission import Queue
+from nearhit.jobs.queue.room import Reservation
+from nearhit.recon.queue import capacity
 from nearhit.state.disks.peers import Peers
 from nearhit.state.disks.protocol import Space
 from nearhit.state.disks.store import PackStore
@@ -35,7 +36,8 @@ ONE_JOB = 320 << 20
 """A `--memory` that holds one small job at a time."""
 ENDLESS = ("--iterations", 10_000, "--no-cache")
 IMPATIENT = """
-from nearhit.recon.agent import caretaker, stuck_jobs
+from nearhit.recon.agent import caretaker
+from nearhit.jobs.agent import stuck_jobs
 stuck_jobs.SILENCE = 8
 start = caretaker.start
 """

@@ -11,7 +11,7 @@ from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local
 from nearhit.cluster.membership import roster
 from nearhit.cluster.membership.member import Member
-from nearhit.recon.command import reaching
+from nearhit.jobs.client import reaching
 from tests.recon.jobs import TILT, read, simulate
 from tests.recon.killed_commands import BLIND, at_start
 

@@ -85,7 +85,7 @@ def test_a_resumed_region_needs_no_second_coarse_solve(wide, short, tmp_path, mo
 STOP_ONCE = """
 import os
 from nearhit.errors import NearhitError
-from nearhit.recon.worker.saving import Saving
+from nearhit.jobs.worker.saving import Saving
 from tests.faults.recorder import around
 
 @around(Saving, "decide")

@@ -3,11 +3,11 @@
 import pytest
 
 from nearhit.cluster.membership.member import Member
-from nearhit.recon.job.records import Progress
-from nearhit.recon.worker import drain
-from nearhit.recon.worker.election import FUTILE
-from nearhit.recon.worker.failures import FIRST_BAN, Failures
-from nearhit.recon.worker.regrouping import Changes, Offer, gain
+from nearhit.jobs.failures import FIRST_BAN, Failures
+from nearhit.jobs.records import Progress
+from nearhit.jobs.regrouping import Changes, Offer, gain
+from nearhit.jobs.worker import drain
+from nearhit.jobs.worker.election import FUTILE
 from tests.recon.simulated_elections import World
 
 

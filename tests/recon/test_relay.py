@@ -7,7 +7,7 @@ from hypothesis.extra import numpy as arrays
 from hypothesis.strategies import sampled_from
 
 from nearhit import NearhitError
-from nearhit.recon.job.commands import Reply
+from nearhit.jobs.worker.commands import Reply
 from nearhit.recon.job.fetched_frames import FetchedFrames
 from nearhit.recon.job.packing import pack, unpack
 from nearhit.scans import open_scan

@@ -3,9 +3,9 @@
 import msgspec
 import pytest
 
-from nearhit.recon.worker.blame import at_fault
-from nearhit.recon.worker.failures import FIRST_BAN, Failures
-from nearhit.recon.worker.team import Team
+from nearhit.jobs.failures import FIRST_BAN, Failures
+from nearhit.jobs.team import Team
+from nearhit.jobs.worker.blame import at_fault
 from nearhit.state.records import JobRecord
 from nearhit.team.ending import Ending, Evidence
 from tests.recon.simulated_elections import World

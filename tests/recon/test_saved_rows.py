@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 
 from nearhit.engine.partition import Partition, most_nodes
+from nearhit.jobs.worker.saved_rows import SavedRows
 from nearhit.lamino.geometry import make_geometry
 from nearhit.parallel import split
-from nearhit.recon.worker.saved_rows import SavedRows
 from nearhit.spans import length
 from nearhit.state.offload.pager import Pager
 from nearhit.state.records import Manifest, Tile

@@ -2,7 +2,7 @@ from itertools import pairwise
 
 import pytest
 
-from nearhit.recon.worker.save_schedule import Schedule
+from nearhit.jobs.worker.save_schedule import Schedule
 from tests.recon.save_rig import saves
 
 

@@ -11,13 +11,12 @@ import pytest
 
 from nearhit.cluster.handle import Cluster
 from nearhit.errors import NearhitError
+from nearhit.jobs.client.watching import Watch
+from nearhit.jobs.records import WAITING, Orders, Settings
+from nearhit.jobs.worker import commands, outside
+from nearhit.jobs.worker.commands import Commands
 from nearhit.recon.command import serving
-from nearhit.recon.command.watching import Watch
-from nearhit.recon.job import commands
 from nearhit.recon.job import relay_messages as asked
-from nearhit.recon.job.commands import WAITING, Commands
-from nearhit.recon.job.records import Orders, Settings
-from nearhit.recon.worker import outside
 from nearhit.scans.volumes import staging, writing
 from nearhit.scans.volumes.spec import VolumeSpec
 from nearhit.scans.volumes.staging import Draft

@@ -13,7 +13,7 @@ from nearhit import waits
 from nearhit.parallel import parallel_map
 from nearhit.recon.command import background_call
 from nearhit.recon.job import file_waits
-from nearhit.recon.job.records import STUCK, Progress
+from nearhit.jobs.records import STUCK, Progress
 
 unflushed = h5py.File("open.h5", "w")
 unflushed["kept"] = 1

@@ -7,9 +7,9 @@ from unittest.mock import MagicMock
 import numpy as np
 import pytest
 
+from nearhit.jobs.team import Team
+from nearhit.jobs.worker.stragglers import Stragglers
 from nearhit.recon.worker.pace import Pace
-from nearhit.recon.worker.stragglers import Stragglers
-from nearhit.recon.worker.team import Team
 
 NODES, USUAL, ITERATIONS = 16, 0.7, 80
 

@@ -11,7 +11,7 @@ import pytest
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local
 from nearhit.cluster.membership.member import Member
-from nearhit.recon.job.records import JobRecords
+from nearhit.jobs.records import JobRecords
 from nearhit.recon.queue import capacity
 from nearhit.recon.upgrade.formats import read_spec
 from nearhit.state.ledger import Ledger, list_jobs
@@ -24,7 +24,7 @@ HOLD = """
 import os, sys, time
 
 if os.environ.get("NEARHIT_MACHINE"):
-    from nearhit.recon.worker.saving import Saving
+    from nearhit.jobs.worker.saving import Saving
 
     def decide(self, iteration, urgent, decide=Saving.decide):
         while iteration > 10 and not os.path.exists({go!r}):
@@ -45,7 +45,8 @@ sys.addaudithook(hook)
 """
 STALLED_LOG = """
 import logging, os
-from nearhit.recon.worker import main, worker_log
+from nearhit.recon.worker import main
+from nearhit.jobs.worker import worker_log
 
 os.dup2(os.pipe()[1], 2)  # nobody reads it
 worker_log.start()
@@ -129,7 +130,7 @@ def test_a_node_without_room_for_its_part_is_left_out(scan, tmp_path, monkeypatc
 
 
 def test_a_job_waits_for_nodes_that_return_one_by_one(scan, tmp_path, monkeypatch):
-    impatient = "    from nearhit.recon.worker import election\n    election.LOST_AFTER = 0\n"
+    impatient = "    from nearhit.jobs.worker import election\n    election.LOST_AFTER = 0\n"
     at_start(tmp_path, monkeypatch, HOLD.format(go=str(go := tmp_path / "go")) + impatient)
     with nodes_with(tmp_path, dict.fromkeys("abc", "600M")) as (cluster, _):
         words = "--iterations", 20, "--save-every", 10, "--cluster", cluster.spec

@@ -7,11 +7,10 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 
-from nearhit.recon.job.run_report import Recovery
-from nearhit.recon.worker import saving as module
-from nearhit.recon.worker.failures import Failures
-from nearhit.recon.worker.saving import Saving
-from nearhit.recon.worker.team import Team
+from nearhit.jobs.failures import Failures
+from nearhit.jobs.team import Recovery, Team
+from nearhit.jobs.worker import saving as module
+from nearhit.jobs.worker.saving import Saving
 from nearhit.state.errors import SaveDelayed
 from tests.recon.save_rig import saves
 

@@ -6,8 +6,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from nearhit.recon.job.records import Progress
-from nearhit.recon.worker import disk_wait, standstill
+from nearhit.jobs.records import Progress
+from nearhit.jobs.worker import disk_wait, standstill
 from nearhit.team.mesh import Mesh
 
 LEAVER = """
@@ -60,7 +60,8 @@ def test_only_a_worker_that_stops_between_epochs_exits(stuck):
 # The parent of a child that has yet to start its program is in disk wait, as far as /proc shows.
 STALLER = """
 import ctypes, sys, threading, time
-from nearhit.recon.worker import disk_wait, main as worker
+from nearhit.jobs.worker import disk_wait
+from nearhit.recon.worker import main as worker
 disk_wait.STALL_SECONDS, worker.LEAVING = 1, 0.1
 libc, actions = ctypes.CDLL(None), ctypes.create_string_buffer(256)
 libc.posix_spawn_file_actions_init(actions)
@@ -118,7 +119,7 @@ import threading, time
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from nearhit.team.mesh import Mesh, MeshBroken
-from nearhit.recon.worker import lost_errors
+from nearhit.jobs.worker import lost_errors
 lost_errors.UNREAD_SECONDS = 0.05
 
 def fail(after=None, error=KeyError):

@@ -132,8 +132,7 @@ def test_a_record_in_a_later_format_is_refused(ledger, registry):
 
 
 def test_a_team_records_the_save_that_was_committed_during_its_election(ledger):
-    from nearhit.recon.job.run_report import Recovery
-    from nearhit.recon.worker.team import Team
+    from nearhit.jobs.team import Recovery, Team
 
     ledger.raise_epoch(ledger.read(), b"")
     commit(ledger, 3, epoch=2)

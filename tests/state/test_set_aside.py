@@ -3,8 +3,7 @@
 import msgspec
 import pytest
 
-from nearhit.recon.job.run_report import Recovery
-from nearhit.recon.worker.team import Team
+from nearhit.jobs.team import Recovery, Team
 from tests.state.rig import caught_up, set_aside
 
 AWAY = "n0", "n2"

@@ -3,7 +3,7 @@
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-from nearhit.recon.worker.listener import Listener
+from nearhit.jobs.worker.listener import Listener
 from nearhit.team.mesh import Mesh
 
 

@@ -8,8 +8,8 @@ import numpy as np
 import pytest
 
 from nearhit.clock import awake
-from nearhit.recon.job.records import Endpoint
-from nearhit.recon.worker.listener import Listener
+from nearhit.jobs.records import Endpoint
+from nearhit.jobs.worker.listener import Listener
 from nearhit.team import silence
 from nearhit.team.mesh import Mesh, MeshBroken
 from nearhit.team.scatter import share_long

@@ -10,8 +10,8 @@ import pytest
 
 from nearhit import NearhitError
 from nearhit.cluster.membership.member import Member
-from nearhit.recon.command import reaching
-from nearhit.recon.worker.listener import Listener
+from nearhit.jobs.client import reaching
+from nearhit.jobs.worker.listener import Listener
 from nearhit.team.mesh import Mesh, MeshBroken
 from nearhit.wire import Unauthenticated, WireError, frames, handshake
 from nearhit.wire.connection import Connection

@@ -12,7 +12,7 @@ import numpy as np
 import pytest
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from nearhit.recon.worker.listener import Listener
+from nearhit.jobs.worker.listener import Listener
 from nearhit.team.mesh import Mesh
 from nearhit.wire import Unauthenticated, WireError, encryption
 from nearhit.wire.connection import Connection

@@ -24,7 +24,7 @@ from nearhit.backends.host.data_term import DataTerm
 from nearhit.backends.host.refill import Distrust
 from nearhit.blas import one_blas_thread
 from nearhit.checking import BadArgument, count, finite_array
-from nearhit.cluster.resources import machine_cores, machine_memory, parse_size
+from nearhit.cluster.resources import machine_cores, machine_memory, parse_size, size_text
 from nearhit.engine.problem import Problem
 from nearhit.engine.store import BandStore
 from nearhit.errors import NearhitError
@@ -32,7 +32,7 @@ from nearhit.lamino import geometry as model
 from nearhit.lamino.solver.placing import OnGrid, Place
 from nearhit.lamino.solver.survey import DEFAULT_TV_WEIGHT, DEFAULT_WEIGHTING
 from nearhit.parallel import parallel_map
-from nearhit.recon.job.memory import Instrument, MemoryNeeds, size_text
+from nearhit.recon.job.memory import Instrument, MemoryNeeds
 from nearhit.spans import length
 from nearhit.stages.rays import distrust
 from nearhit.stages.shifts import FOUND_DECIMALS

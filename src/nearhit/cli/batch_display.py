@@ -7,8 +7,8 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from nearhit.cli.progress import display
+from nearhit.jobs.records import Progress
 from nearhit.recon.batch.messages import Outcome
-from nearhit.recon.job.records import Progress
 
 _HEADINGS = "Scan", "Result", "Volume", "Seconds", "Misfit", "Axis", "Notes"
 _LEFT_ALIGNED = 3

@@ -81,7 +81,7 @@ def _nodes(count: int) -> str:
 
 def _jobs(cluster: "Cluster") -> list[dict[str, Any]]:
     """Progress is only what a leader last posted, so the ledger has the last word."""
-    from nearhit.recon.queue.liveness import statuses
+    from nearhit.jobs.queue.liveness import statuses
     from nearhit.state.ledger import list_jobs
 
     jobs, found = [], statuses(cluster)

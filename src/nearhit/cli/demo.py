@@ -139,7 +139,7 @@ def _compare(simulator: "Simulator", runs: dict[str, "RunReport"], picture: Path
 
 
 def _hits(run: "RunReport") -> str:
-    from nearhit.recon.job.memory import size_text
+    from nearhit.cluster.resources import size_text
 
     hits, plane_bytes = run.hits_local + run.hits_remote, 8 * int(str(run.parameters["grid"])) ** 2
     return (

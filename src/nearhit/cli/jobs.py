@@ -24,8 +24,8 @@ _Job = Annotated[str, typer.Argument(help="The job's id.")]
 def list_(cluster: _Place) -> None:
     """Show each job with its state, its last save and its output."""
     from nearhit.cluster.handle import Cluster
-    from nearhit.recon.job.records import JobRecords
-    from nearhit.recon.queue.liveness import statuses
+    from nearhit.jobs.queue.liveness import statuses
+    from nearhit.jobs.records import JobRecords
     from nearhit.recon.upgrade.formats import read_spec
     from nearhit.state.errors import UnknownJob
     from nearhit.state.ledger import Ledger, list_jobs
@@ -114,7 +114,7 @@ def collect(
 def cancel(cluster: _Place, job: _Job) -> None:
     """End a job and delete its saved state."""
     from nearhit.cluster.handle import Cluster
-    from nearhit.recon.queue import endings
+    from nearhit.jobs.queue import endings
     from nearhit.state.ledger import Ledger
 
     endings.cancel(handle := Cluster.open(cluster), job)

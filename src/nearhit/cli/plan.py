@@ -90,14 +90,21 @@ def plan(
         raise NearhitError(f"--slices must be 1 to {_MOST} or all, not {slices}")
     stripes = stripes or bool(source and source.remove_stripe_method != "none")
 
-    from nearhit.cluster.resources import default_nodes, machine_cores, parse_size, share_cores
+    from nearhit.cluster.resources import (
+        default_nodes,
+        machine_cores,
+        parse_size,
+        share_cores,
+        size_text,
+    )
+    from nearhit.jobs.queue.room import check_copies
     from nearhit.lamino.geometry import Geometry, default_slices, is_off_centre_arc, make_geometry
     from nearhit.lamino.solver.grid import blur_rim
     from nearhit.lamino.solver.survey import Survey, choose_grid, wide_grid
     from nearhit.lamino.solver.zoom import MOST_NODES, Region, plan_zoom
-    from nearhit.recon.job.memory import Instrument, MemoryNeeds, size_text
+    from nearhit.recon.job.memory import Instrument, MemoryNeeds
     from nearhit.recon.job.region_memory import needs_with_zoom
-    from nearhit.recon.queue.capacity import check_copies, corner_share, saves_disk, with_disks
+    from nearhit.recon.queue.capacity import corner_share, saves_disk, with_disks
     from nearhit.scans.prepare.preparer import chain_for, rows_beside
 
     check_roll(roll := rotation_axis_roll or 0.0)

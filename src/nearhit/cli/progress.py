@@ -7,7 +7,7 @@ from collections.abc import Callable, Container, Iterator
 from contextlib import AbstractContextManager, contextmanager
 
 from nearhit.cli.stuck import ending_if_stuck
-from nearhit.recon.job.records import STUCK, Progress
+from nearhit.jobs.records import STUCK, Progress
 from nearhit.recon.job.run_report import RunReport
 
 _LOG_SECONDS = 10.0

@@ -17,7 +17,7 @@ class Programs(msgspec.Struct, frozen=True):
     state: str = "nearhit.state.disks.service:StateService"  # made with cluster, data folder, disk
     worker: str = "nearhit.recon.worker.main:main"  # reads an `Assignment` from stdin
     caretaker: str = "nearhit.recon.agent.caretaker:start"  # called with cluster and `NodeOptions`
-    drain: str = "nearhit.recon.worker.drain:until_unneeded"  # called with cluster and `Member`
+    drain: str = "nearhit.jobs.worker.drain:until_unneeded"  # called with cluster and `Member`
 
 
 class NodeOptions(msgspec.Struct, frozen=True, kw_only=True):

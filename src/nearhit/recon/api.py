@@ -21,8 +21,8 @@ from nearhit.cluster.registry.etcd_url import is_url
 from nearhit.cluster.resources import parse_size
 from nearhit.errors import NearhitError, check_recordable
 from nearhit.garbage import uncollected
+from nearhit.jobs.records import Progress, Watcher
 from nearhit.recon.command import background_call
-from nearhit.recon.command.background_call import Watcher
 from nearhit.recon.command.begun_work import with_begun_work
 from nearhit.recon.command.choose_cluster import awaits_hand_off, cluster_for, work_folder
 from nearhit.recon.command.full_disk import make_room
@@ -31,7 +31,6 @@ from nearhit.recon.job import config as parameter_files
 from nearhit.recon.job import giving_way
 from nearhit.recon.job.modes import TRIAL_OPTIONS, check_modes
 from nearhit.recon.job.options import PATH_OPTIONS, SIZE_OPTIONS, Options
-from nearhit.recon.job.records import Progress
 from nearhit.recon.job.run_report import RunReport
 from nearhit.scans.source import FILE_FIELDS, ScanSource, as_path
 

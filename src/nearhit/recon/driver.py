@@ -11,9 +11,10 @@ from nearhit import outputs
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch.stop_signal import StopSignal
 from nearhit.errors import NearhitError
+from nearhit.jobs.client import reaching
+from nearhit.jobs.records import Progress, Watcher
 from nearhit.libc import trim_heaps
-from nearhit.recon.command import aliases, conflicts, exact_choice, found_shifts, reaching
-from nearhit.recon.command.background_call import Watcher
+from nearhit.recon.command import aliases, conflicts, exact_choice, found_shifts
 from nearhit.recon.command.early_reading import EarlyReading
 from nearhit.recon.command.finding import Found, find_run
 from nearhit.recon.command.late_disks import LateDisks
@@ -22,10 +23,9 @@ from nearhit.recon.command.report_place import check_report
 from nearhit.recon.command.run import Run
 from nearhit.recon.command.same_request import Asked
 from nearhit.recon.command.serving import Relay, ServedScan
-from nearhit.recon.command.watching import StallWatch
+from nearhit.recon.command.stall_watch import StallWatch
 from nearhit.recon.job.initial import given_initial
 from nearhit.recon.job.options import Options
-from nearhit.recon.job.records import Progress
 from nearhit.recon.job.run_report import RunReport
 from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.job.spec import JobSpec

@@ -9,6 +9,7 @@ from typing import Any
 from msgspec.structs import asdict, astuple, replace
 
 from nearhit.errors import NearhitError, check_recordable
+from nearhit.jobs.records import Progress
 from nearhit.recon.api import parse_request, with_config
 from nearhit.recon.batch.folder import OutputFolder
 from nearhit.recon.batch.messages import Outcome, Task
@@ -16,7 +17,6 @@ from nearhit.recon.batch.schedule import Schedule
 from nearhit.recon.command.begun_work import batch_work_folder
 from nearhit.recon.job import config as parameter_files
 from nearhit.recon.job.options import AT_ONCE, ONE_SCAN_OPTIONS
-from nearhit.recon.job.records import Progress
 from nearhit.scans.source import absolute, as_path
 
 _MOST_AT_ONCE = 16

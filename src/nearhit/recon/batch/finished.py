@@ -11,6 +11,7 @@ import msgspec
 from nearhit.cluster.cluster_folder import holds_cluster
 from nearhit.cluster.handle import Cluster
 from nearhit.errors import NearhitError
+from nearhit.jobs.records import JobRecords
 from nearhit.recon.batch.folder import OutputFolder
 from nearhit.recon.batch.messages import Outcome
 from nearhit.recon.command import conflicts, found_shifts
@@ -21,7 +22,6 @@ from nearhit.recon.command.same_request import is_volume_of
 from nearhit.recon.job.identity import identity_of, outputs, request_digest
 from nearhit.recon.job.initial import given_initial
 from nearhit.recon.job.options import Options
-from nearhit.recon.job.records import JobRecords
 from nearhit.recon.job.run_report import DoubtfulVolume, RunReport
 from nearhit.recon.job.spec import Identity
 from nearhit.recon.job.synthetic import open_any

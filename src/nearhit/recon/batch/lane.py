@@ -21,6 +21,8 @@ from nearhit.cluster import limits
 from nearhit.cluster.agent import children
 from nearhit.cluster.handle import Cluster
 from nearhit.errors import NearhitError, refusing_other_encodings
+from nearhit.jobs.client.stopping import Suspended
+from nearhit.jobs.records import Progress
 from nearhit.libc import trim_heaps
 from nearhit.questions import OpenQuestions
 from nearhit.recon import api
@@ -29,9 +31,7 @@ from nearhit.recon.batch.messages import Ended, FromLane, Outcome, Ready, Runnin
 from nearhit.recon.batch.room import room_for
 from nearhit.recon.command import background_call
 from nearhit.recon.command.finding import Found
-from nearhit.recon.command.stopping import Suspended
 from nearhit.recon.job.modes import check_modes
-from nearhit.recon.job.records import Progress
 from nearhit.recon.job.run_report import DoubtfulVolume, RunReport
 
 

@@ -4,9 +4,9 @@ from typing import Literal
 
 import msgspec
 
+from nearhit.jobs.records import Progress
 from nearhit.questions import Question
 from nearhit.recon.job.options import Options
-from nearhit.recon.job.records import Progress
 from nearhit.recon.job.run_report import RunReport
 from nearhit.scans.source import ScanSource
 

@@ -18,8 +18,8 @@ import msgspec
 from nearhit.cluster.agent import children
 from nearhit.cluster.launch.stop_signal import StopSignal
 from nearhit.errors import NearhitError
+from nearhit.jobs.records import Progress
 from nearhit.recon.batch.messages import Ended, FromLane, Outcome, Ready, Running, Task
-from nearhit.recon.job.records import Progress
 
 _MOST_AHEAD = 2
 """Scans that are prepared before their turn."""

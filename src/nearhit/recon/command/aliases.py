@@ -6,12 +6,12 @@ import msgspec
 
 from nearhit.cluster.handle import Cluster
 from nearhit.errors import NearhitError
+from nearhit.jobs.queue.room import solving_nodes
 from nearhit.recon.command.same_request import Asked
 from nearhit.recon.job.findings import Alias
 from nearhit.recon.job.identity import outputs
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.spec import JobSpec
-from nearhit.recon.queue.capacity import solving_nodes
 from nearhit.recon.queue.lost_runs import alias_in, with_angles
 from nearhit.recon.upgrade.formats import read_spec
 from nearhit.scans.corrections import Corrections

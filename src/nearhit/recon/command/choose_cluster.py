@@ -14,9 +14,9 @@ from nearhit.cluster.launch.tasks import Ranks
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.cluster.resources import default_nodes
 from nearhit.errors import NearhitError
+from nearhit.jobs.records import JobRecords
 from nearhit.recon.command.background_call import DiskStalled
 from nearhit.recon.job.options import Options
-from nearhit.recon.job.records import JobRecords
 from nearhit.state.disks.store import PackStore, runs_in
 from nearhit.state.ledger import job_of, list_jobs, may_delete
 from nearhit.state.records import LEAST_COPIES, copies_to_keep
@@ -142,7 +142,7 @@ def _saved_runs(cluster: Cluster, folder: Path) -> Iterator[str]:
 
 
 def _stop_jobs(cluster: Cluster) -> None:
-    from nearhit.recon.command.stopping import stop_all  # it would delay the start of the nodes
+    from nearhit.jobs.client.stopping import stop_all  # it would delay the start of the nodes
 
     if stopped := stop_all(cluster):
         raise stopped from None
@@ -150,7 +150,7 @@ def _stop_jobs(cluster: Cluster) -> None:
 
 def _check_finished(cluster: Cluster, jobs: set[str]) -> None:
     """For the rank that speaks in place of a lost rank 0."""
-    from nearhit.recon.command.stopping import hand_off_failed
+    from nearhit.jobs.client.stopping import hand_off_failed
 
     if not jobs:
         raise NearhitError("rank 0 was lost before the job began; run the command again")

@@ -14,28 +14,26 @@ from nearhit.cluster.launch.stop_signal import StopSignal
 from nearhit.cluster.launch.tasks import Ranks
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
-from nearhit.recon.command import (
-    conflicts,
-    found_shifts,
-    reaching,
-)
-from nearhit.recon.command.background_call import Watcher
+from nearhit.jobs.client import reaching
+from nearhit.jobs.client.watching import Watch
+from nearhit.jobs.home import is_a_copy
+from nearhit.jobs.queue import endings
+from nearhit.jobs.queue.admission import Queue, Ticket
+from nearhit.jobs.queue.room import solving_nodes
+from nearhit.jobs.records import JobRecords, Orders, Progress, Settings, Watcher
+from nearhit.recon.command import conflicts, found_shifts
 from nearhit.recon.command.choose_cluster import cluster_for
 from nearhit.recon.command.decisions import Step
 from nearhit.recon.command.finding import Found
 from nearhit.recon.command.run import Run
 from nearhit.recon.command.serving import Collector
-from nearhit.recon.command.watching import Watch
 from nearhit.recon.job import identity
 from nearhit.recon.job.findings import as_solved
-from nearhit.recon.job.home import is_a_copy, moved_along
 from nearhit.recon.job.options import Options
-from nearhit.recon.job.records import JobRecords, Orders, Progress, Settings
 from nearhit.recon.job.run_report import RunReport
 from nearhit.recon.job.spec import JobSpec
-from nearhit.recon.queue import endings
-from nearhit.recon.queue.admission import Queue, Ticket
-from nearhit.recon.queue.capacity import fits, solving_nodes, team_for
+from nearhit.recon.queue.capacity import fits, team_for
+from nearhit.recon.queue.drafts import moved_along
 from nearhit.recon.upgrade import formats
 from nearhit.recon.upgrade.convert import converted
 from nearhit.scans.corrections import Corrections

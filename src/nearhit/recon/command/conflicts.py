@@ -6,14 +6,14 @@ from contextlib import suppress
 from nearhit.cluster import data_folder, jobs
 from nearhit.cluster.handle import Cluster
 from nearhit.errors import NearhitError
+from nearhit.jobs.queue import endings
+from nearhit.jobs.queue.admission import Queue
+from nearhit.jobs.records import JobRecords
 from nearhit.recon.command.same_request import OTHER, Asked
 from nearhit.recon.job import relay_messages
 from nearhit.recon.job.identity import outputs
 from nearhit.recon.job.options import Options
-from nearhit.recon.job.records import JobRecords
 from nearhit.recon.job.spec import JobSpec
-from nearhit.recon.queue import endings
-from nearhit.recon.queue.admission import Queue
 from nearhit.recon.upgrade import formats
 from nearhit.recon.upgrade.formats import read_spec
 from nearhit.scans.volumes.spec import VolumeSpec

@@ -20,11 +20,11 @@ from nearhit.cluster.membership import control
 from nearhit.cluster.membership.member import Member
 from nearhit.cluster.resources import machine_identity
 from nearhit.errors import NearhitError
+from nearhit.jobs.client import reaching
+from nearhit.jobs.queue.room import solving_nodes
 from nearhit.parallel import split
-from nearhit.recon.command import reaching
 from nearhit.recon.job.early_frames import Measure, Measured, Offer, Reply
 from nearhit.recon.job.packing import pack
-from nearhit.recon.queue.capacity import solving_nodes
 from nearhit.scans.frames import in_threads, thread_count
 from nearhit.scans.scan import Scan
 from nearhit.wire import Address, WireError

@@ -5,18 +5,16 @@ from contextlib import suppress
 from typing import NamedTuple
 
 from nearhit.cluster.handle import Cluster
+from nearhit.jobs.queue.room import solving_nodes
+from nearhit.jobs.records import JobRecords
 from nearhit.recon.command import aliases, conflicts, decisions
 from nearhit.recon.command.decisions import Step
 from nearhit.recon.command.new_job import NewJob
 from nearhit.recon.command.same_request import Asked
 from nearhit.recon.job.lost_report import report_without_figures
 from nearhit.recon.job.options import Options
-from nearhit.recon.job.records import JobRecords
 from nearhit.recon.job.run_report import RunReport
 from nearhit.recon.job.spec import JobSpec
-from nearhit.recon.queue.capacity import (
-    solving_nodes,
-)
 from nearhit.recon.queue.lost_finish import note_if_finished
 from nearhit.recon.queue.lost_runs import is_whole, saved_spec
 from nearhit.recon.upgrade import formats

@@ -43,13 +43,14 @@ def _cancel_own_jobs(cluster: Cluster, source: ScanSource, options: Options) -> 
     # Imported only now, since they would delay the start of the nodes.
     from nearhit.checks.instrument import corrected
     from nearhit.engine.error_limits import check_tv_weights
+    from nearhit.jobs.queue import endings
     from nearhit.recon.command.make_job import make_job
     from nearhit.recon.command.report_place import check_report
     from nearhit.recon.command.same_request import Asked
     from nearhit.recon.job.identity import identity_of
     from nearhit.recon.job.initial import given_initial
     from nearhit.recon.job.synthetic import open_any
-    from nearhit.recon.queue import capacity, endings
+    from nearhit.recon.queue import capacity
     from nearhit.scans.volumes.target import check_replaceable
     from nearhit.state.ledger import list_jobs
 

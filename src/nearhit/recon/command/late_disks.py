@@ -7,12 +7,12 @@ from msgspec.structs import replace
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
+from nearhit.jobs.queue.room import solving_nodes
 from nearhit.recon.command import aliases
 from nearhit.recon.command.same_request import Asked
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.queue import lost_runs
-from nearhit.recon.queue.capacity import solving_nodes
 from nearhit.state.ledger import Ledger
 from nearhit.state.records import JobRecord
 from nearhit.state.saves.recall import Recall

@@ -12,27 +12,23 @@ from nearhit.cluster.membership.member import Member
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.engine.error_limits import check_tv_weights
 from nearhit.errors import NearhitError
+from nearhit.jobs.client import reaching
+from nearhit.jobs.client.watching import Watch
+from nearhit.jobs.home import is_a_copy
+from nearhit.jobs.queue import endings
+from nearhit.jobs.queue.admission import OutputTaken, Queue, Ticket
+from nearhit.jobs.queue.room import OutputDisk, check_copies, solving_nodes
+from nearhit.jobs.records import JobRecords, Orders, Progress, Settings, Watcher
 from nearhit.questions import together
-from nearhit.recon.command import conflicts, reaching
-from nearhit.recon.command.background_call import Watcher
+from nearhit.recon.command import conflicts
 from nearhit.recon.command.finding import Found
 from nearhit.recon.command.late_disks import LateDisks
 from nearhit.recon.command.serving import Relay
-from nearhit.recon.command.watching import Watch
 from nearhit.recon.job.findings import Alias, Findings, as_solved
-from nearhit.recon.job.home import is_a_copy
 from nearhit.recon.job.options import Options
-from nearhit.recon.job.records import JobRecords, Orders, Progress, Settings
 from nearhit.recon.job.run_report import RunReport
 from nearhit.recon.job.spec import JobSpec
-from nearhit.recon.queue import endings
-from nearhit.recon.queue.admission import OutputTaken, Queue, Ticket
-from nearhit.recon.queue.capacity import (
-    OutputDisk,
-    check_copies,
-    check_nodes,
-    solving_nodes,
-)
+from nearhit.recon.queue.capacity import check_nodes
 from nearhit.recon.queue.lost_runs import prepare_drafts
 from nearhit.recon.upgrade import formats
 from nearhit.scans.scan import Scan

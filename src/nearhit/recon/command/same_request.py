@@ -16,12 +16,12 @@ from msgspec.structs import asdict, replace
 
 from nearhit.cluster.handle import Cluster
 from nearhit.errors import NearhitError
+from nearhit.jobs.records import JobRecords
 from nearhit.recon.command import rows_beside
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.identity import job_id, outputs, request_digest
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.read_frames import LABEL, ReadFrames
-from nearhit.recon.job.records import JobRecords
 from nearhit.recon.job.scan_stamp import ScanStamp, change_times
 from nearhit.recon.job.spec import FORMAT, Identity, Initial, JobSpec, digest
 from nearhit.recon.upgrade import formats

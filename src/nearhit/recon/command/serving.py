@@ -10,10 +10,10 @@ from msgspec.structs import replace
 
 from nearhit.cluster.resources import machine_cores
 from nearhit.errors import NearhitError
+from nearhit.jobs.records import Progress
 from nearhit.recon.job import relay_messages as asked
 from nearhit.recon.job.initial import GivenInitial
 from nearhit.recon.job.packing import pack, unpack
-from nearhit.recon.job.records import Progress
 from nearhit.recon.job.run_report import RunReport
 from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.job.spec import JobSpec

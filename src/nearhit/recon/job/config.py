@@ -25,7 +25,7 @@ from nearhit.recon.job.options import (
 from nearhit.scans.source import FILE_FIELDS, ScanSource, as_path
 
 if TYPE_CHECKING:
-    from nearhit.recon.job.records import Progress
+    from nearhit.jobs.records import Progress
 
 BATCH_KINDS = {"scans": list[str], "out_dir": str, "at_once": int}
 _PATHS = (*FILE_FIELDS, *PATH_OPTIONS, "scans", "out_dir")

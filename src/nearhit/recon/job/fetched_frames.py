@@ -7,8 +7,8 @@ from concurrent.futures import Future
 import numpy as np
 
 from nearhit import waits
+from nearhit.jobs.worker.commands import Commands
 from nearhit.recon.job import relay_messages as asked
-from nearhit.recon.job.commands import Commands
 from nearhit.recon.job.packing import unpack
 
 

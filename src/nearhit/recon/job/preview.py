@@ -11,7 +11,7 @@ from nearhit.clock import awake
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.registry.base import Registry
 from nearhit.errors import NearhitError
-from nearhit.recon.job.records import JobRecords, PostedValue
+from nearhit.jobs.records import JobRecords, PostedValue
 from nearhit.state.ledger import list_jobs
 
 PATIENCE = 60.0

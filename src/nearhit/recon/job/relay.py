@@ -17,15 +17,15 @@ from nearhit import waits
 from nearhit.cluster.membership.member import Member
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
+from nearhit.jobs.records import JobRecords, Orders, Progress, Settings
+from nearhit.jobs.worker.commands import Commands
 from nearhit.lamino.solver.placing import Box
 from nearhit.parallel import split
 from nearhit.recon.job import relay_messages as asked
-from nearhit.recon.job.commands import Commands
 from nearhit.recon.job.early_frames import EarlyFrames, room_for_frames
 from nearhit.recon.job.fetched_frames import FetchedFrames
 from nearhit.recon.job.initial import open_initial
 from nearhit.recon.job.packing import pack, unpack
-from nearhit.recon.job.records import JobRecords, Orders, Progress, Settings
 from nearhit.recon.job.run_report import RunReport
 from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.job.spec import FORMAT, Initial, JobSpec

@@ -1,1 +1,1 @@
-"""Which jobs a cluster runs, what each reserves, and what is left when one ends."""
+"""What a reconstruction needs of a cluster, and what its ended or lost runs leave behind."""

@@ -13,11 +13,11 @@ import msgspec
 
 from nearhit.checks.geometry.roll import can_fill_corners, corners_to_fill
 from nearhit.cluster.handle import Cluster, Member
-from nearhit.cluster.resources import machine_identity, machine_memory
+from nearhit.cluster.resources import machine_identity, machine_memory, size_text
 from nearhit.engine.budget import Budget
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import Geometry
-from nearhit.recon.job.memory import Instrument, MemoryNeeds, size_text
+from nearhit.recon.job.memory import Instrument, MemoryNeeds
 from nearhit.recon.job.region_memory import needs_with_zoom
 from nearhit.recon.job.spec import FORMAT, JobSpec
 from nearhit.scans.prepare.preparer import rows_beside

@@ -3,14 +3,14 @@
 from pathlib import Path
 
 from nearhit.cluster.handle import Cluster
+from nearhit.jobs.queue.attendance import is_attended
+from nearhit.jobs.queue.room import solving_nodes
+from nearhit.jobs.records import JobRecords
 from nearhit.recon.job import parts
 from nearhit.recon.job.findings import as_solved
 from nearhit.recon.job.lost_report import report_of_paths, report_without_figures
-from nearhit.recon.job.records import JobRecords
 from nearhit.recon.job.run_report import RunReport
 from nearhit.recon.job.spec import JobSpec
-from nearhit.recon.queue.attendance import is_attended
-from nearhit.recon.queue.capacity import solving_nodes
 from nearhit.recon.queue.lost_runs import is_whole
 from nearhit.recon.upgrade.formats import read_spec
 from nearhit.scans.volumes import staging

@@ -9,11 +9,12 @@ from msgspec.structs import replace
 from nearhit.cluster import last_user
 from nearhit.cluster.handle import Cluster
 from nearhit.errors import NearhitError
+from nearhit.jobs.queue import endings
+from nearhit.jobs.queue.room import solving_nodes
+from nearhit.jobs.records import JobRecords
 from nearhit.recon.job.findings import Alias, as_solved
-from nearhit.recon.job.records import JobRecords
 from nearhit.recon.job.spec import JobSpec
-from nearhit.recon.queue import capacity, endings
-from nearhit.recon.queue.capacity import solving_nodes
+from nearhit.recon.queue import capacity
 from nearhit.recon.upgrade.formats import read_spec
 from nearhit.scans.volumes import staging
 from nearhit.state.ledger import ALIAS, Ledger, job_of

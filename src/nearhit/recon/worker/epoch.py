@@ -29,37 +29,37 @@ from nearhit.engine.partition import Partition
 from nearhit.engine.store import BandStore
 from nearhit.engine.tally import Tally
 from nearhit.errors import NearhitError
+from nearhit.jobs.queue.admission import Queue
+from nearhit.jobs.records import WAITING, JobRecords, Orders, Progress, Settings
+from nearhit.jobs.regrouping import Changes
+from nearhit.jobs.team import Team
+from nearhit.jobs.worker import outside
+from nearhit.jobs.worker.cache_claim import claiming
+from nearhit.jobs.worker.idleness import Idleness
+from nearhit.jobs.worker.outside import Outside, Party
+from nearhit.jobs.worker.saved_rows import CONSTANT, START, SavedRows, has_start
+from nearhit.jobs.worker.saving import Order, Saving
+from nearhit.jobs.worker.standstill import Standstill
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.solver.exterior import Exterior
 from nearhit.libc import keep_freed_arrays, return_freed_arrays
 from nearhit.parallel import parallel_map
-from nearhit.recon.job.commands import WAITING
 from nearhit.recon.job.early_frames import EarlyFrames
 from nearhit.recon.job.findings import Findings
-from nearhit.recon.job.records import JobRecords, Orders, Progress, Settings
 from nearhit.recon.job.relay import Files
 from nearhit.recon.job.spec import FORMAT, JobSpec
-from nearhit.recon.queue.admission import Queue, agree_on_budget
-from nearhit.recon.queue.capacity import must_share_files, share_of, team_for
+from nearhit.recon.queue.capacity import agree_on_budget, must_share_files, share_of, team_for
 from nearhit.recon.start.coarse_solve import cast_shadows
 from nearhit.recon.start.data_term import compute_data_term
 from nearhit.recon.start.fresh_memory import touch_snapshot, touch_state
 from nearhit.recon.start.initial_check import is_worse_than_zeros
 from nearhit.recon.start.kept_start import KeptStart
-from nearhit.recon.worker import device_errors, outside, unrecorded
-from nearhit.recon.worker.cache_claim import claiming
+from nearhit.recon.worker import device_errors, unrecorded
 from nearhit.recon.worker.examination import Examination
 from nearhit.recon.worker.file_stalls import FileStalls
 from nearhit.recon.worker.finishing import Finishing
-from nearhit.recon.worker.idleness import Idleness
-from nearhit.recon.worker.outside import Outside, Party
 from nearhit.recon.worker.pace import Pace
 from nearhit.recon.worker.previews import Previews
-from nearhit.recon.worker.regrouping import Changes
-from nearhit.recon.worker.saved_rows import CONSTANT, START, SavedRows, has_start
-from nearhit.recon.worker.saving import Order, Saving
-from nearhit.recon.worker.standstill import Standstill
-from nearhit.recon.worker.team import Team
 from nearhit.state.disks.store import PackStore
 from nearhit.state.errors import DiskFailed, Fenced, SaveDelayed, StateLost, TransferFailed
 from nearhit.state.ledger import Ledger

@@ -16,17 +16,17 @@ from nearhit.cluster.handle import Cluster
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.engine.tally import Tally
 from nearhit.errors import NearhitError
-from nearhit.recon.job.commands import CollectorGone
+from nearhit.jobs.records import JobRecords
+from nearhit.jobs.team import Team
+from nearhit.jobs.worker.commands import CollectorGone
+from nearhit.jobs.worker.saving import Saving
 from nearhit.recon.job.findings import Findings
-from nearhit.recon.job.records import JobRecords
 from nearhit.recon.job.relay import Files
 from nearhit.recon.job.run_report import RunReport
 from nearhit.recon.job.spec import Initial, JobSpec
 from nearhit.recon.worker import device_errors, unrecorded
 from nearhit.recon.worker.misfit import Measured, measure_volumes
 from nearhit.recon.worker.output import begin, write_and_measure
-from nearhit.recon.worker.saving import Saving
-from nearhit.recon.worker.team import Team
 from nearhit.scans.volumes.staging import Draft
 from nearhit.scans.volumes.target import is_doubtful_name
 from nearhit.state.ledger import Ledger

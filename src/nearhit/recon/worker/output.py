@@ -14,8 +14,8 @@ import numpy as np
 from nearhit.backends.host.backend import HostBackend
 from nearhit.cluster.membership.member import Member
 from nearhit.errors import NearhitError
+from nearhit.jobs.worker.commands import CollectorGone
 from nearhit.parallel import parallel_map
-from nearhit.recon.job.commands import CollectorGone
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.parts import Parts
 from nearhit.recon.job.read_frames import labelled_volumes

@@ -5,9 +5,9 @@ from collections.abc import Callable
 import numpy as np
 
 from nearhit.backends.host.backend import HostBackend
-from nearhit.recon.worker.saving import Saving
-from nearhit.recon.worker.stragglers import Stragglers
-from nearhit.recon.worker.team import Team
+from nearhit.jobs.team import Team
+from nearhit.jobs.worker.saving import Saving
+from nearhit.jobs.worker.stragglers import Stragglers
 from nearhit.team.mesh import Mesh
 from nearhit.team.socket_exchange import SocketExchange
 from nearhit.team.transit import Transit

@@ -11,8 +11,8 @@ import numpy as np
 
 from nearhit.backends.host.backend import HostBackend
 from nearhit.cluster.registry.base import Registry
+from nearhit.jobs.records import Progress
 from nearhit.recon.job.preview import Piece, PreviewRecords, Request
-from nearhit.recon.job.records import Progress
 from nearhit.team.mesh import Mesh
 
 log = logging.getLogger(__name__)

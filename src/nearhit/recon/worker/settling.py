@@ -9,9 +9,9 @@ from msgspec.structs import replace
 from nearhit.alignment.plan import Plan, Window
 from nearhit.cluster.handle import Cluster, Member
 from nearhit.errors import NearhitError
-from nearhit.recon.job.records import JobRecords
+from nearhit.jobs.queue.admission import Queue
+from nearhit.jobs.records import JobRecords
 from nearhit.recon.job.spec import JobSpec
-from nearhit.recon.queue.admission import Queue
 from nearhit.recon.queue.capacity import check_nodes
 from nearhit.scans.corrections import ShiftTable
 from nearhit.stages.shifts import FOUND_DECIMALS

@@ -10,10 +10,10 @@ from collections import ChainMap
 import msgspec
 
 from nearhit.cluster.handle import Cluster
+from nearhit.jobs.records import JobRecords
+from nearhit.jobs.team import Team
 from nearhit.recon.job.parts import Parts
-from nearhit.recon.job.records import JobRecords
 from nearhit.recon.job.run_report import RunReport
-from nearhit.recon.worker.team import Team
 from nearhit.state.ledger import finding_key, job_of
 from nearhit.state.records import JobRecord
 from nearhit.team.mesh import Mesh

@@ -13,14 +13,15 @@ from msgspec.structs import replace
 
 from nearhit.cluster import jobs
 from nearhit.cluster.handle import Cluster, Member
+from nearhit.cluster.resources import size_text
 from nearhit.engine.budget import Budget
 from nearhit.errors import NearhitError
+from nearhit.jobs.queue import queue_record
+from nearhit.jobs.queue.room import Holding, OutputDisk, Reservation
+from nearhit.jobs.queue.team_choice import best_team, least_busy_first
 from nearhit.recon.job.findings import as_solved
-from nearhit.recon.job.memory import size_text
 from nearhit.recon.job.spec import JobSpec
-from nearhit.recon.queue import capacity, queue_record
-from nearhit.recon.queue.capacity import Holding, OutputDisk, Reservation
-from nearhit.recon.queue.team_choice import best_team, least_busy_first
+from nearhit.recon.queue import capacity
 from nearhit.recon.upgrade.formats import read_spec
 from nearhit.state.ledger import Ledger
 from nearhit.state.records import LEAST_COPIES

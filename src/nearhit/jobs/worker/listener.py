@@ -15,8 +15,8 @@ from typing import Any, TypeVar
 
 import msgspec
 
-from nearhit.recon.job.records import Endpoint
-from nearhit.recon.worker.regrouping import Changes, Offer
+from nearhit.jobs.records import Endpoint
+from nearhit.jobs.regrouping import Changes, Offer
 from nearhit.team.ending import Ending, Evidence
 from nearhit.team.mesh import Mesh
 from nearhit.team.silence import LONGEST_STARVATION

@@ -15,10 +15,12 @@ from msgspec.structs import replace
 
 from nearhit.cluster.membership.member import Member
 from nearhit.engine.partition import LEAST_ROWS
-from nearhit.recon.job.records import AWAITING_HOLDERS, Endpoint
-from nearhit.recon.job.run_report import Recovery
-from nearhit.recon.worker.blame import at_fault, explain
-from nearhit.recon.worker.election_steps import (
+from nearhit.jobs.failures import Failures
+from nearhit.jobs.records import AWAITING_HOLDERS, Endpoint
+from nearhit.jobs.regrouping import Offer, gain
+from nearhit.jobs.team import Recovery, Team
+from nearhit.jobs.worker.blame import at_fault, explain
+from nearhit.jobs.worker.election_steps import (
     CheckSave,
     Event,
     Instruction,
@@ -37,9 +39,6 @@ from nearhit.recon.worker.election_steps import (
     State,
     Worker,
 )
-from nearhit.recon.worker.failures import Failures
-from nearhit.recon.worker.regrouping import Offer, gain
-from nearhit.recon.worker.team import Team
 from nearhit.state.records import JobRecord
 from nearhit.team.ending import Ending
 from nearhit.team.silence import LONGEST_STARVATION, SILENCE

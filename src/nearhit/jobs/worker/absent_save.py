@@ -5,9 +5,9 @@ It never gives the save up: nothing here can tell a lost disk from a late one.
 
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.membership.member import Member
-from nearhit.recon.queue.admission import Queue
-from nearhit.recon.queue.attendance import is_attended
-from nearhit.recon.worker.election_steps import LastResort
+from nearhit.jobs.queue.admission import Queue
+from nearhit.jobs.queue.attendance import is_attended
+from nearhit.jobs.worker.election_steps import LastResort
 
 
 def last_resort(cluster: Cluster, job: str, team: list[Member]) -> LastResort:

@@ -10,16 +10,11 @@ from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local_disks
 from nearhit.cluster.membership import control
 from nearhit.cluster.registry.base import RegistryUnavailable
-from nearhit.recon.job.home import (
-    has_own_nodes,
-    is_a_copy,
-    moved_along,
-    served_another,
-    taken_over,
-)
-from nearhit.recon.job.records import JobRecords
-from nearhit.recon.queue.admission import Queue
-from nearhit.recon.queue.capacity import solving_nodes
+from nearhit.jobs.home import has_own_nodes, is_a_copy, served_another, taken_over
+from nearhit.jobs.queue.admission import Queue
+from nearhit.jobs.queue.room import solving_nodes
+from nearhit.jobs.records import JobRecords
+from nearhit.recon.queue.drafts import moved_along
 from nearhit.recon.upgrade.formats import read_spec
 from nearhit.scans.volumes import staging
 from nearhit.scans.volumes.spec import VolumeSpec

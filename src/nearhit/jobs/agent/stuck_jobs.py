@@ -2,9 +2,8 @@
 
 from nearhit.clock import awake
 from nearhit.cluster.handle import Cluster
-from nearhit.recon.job.commands import WAITING
-from nearhit.recon.job.records import AWAITING_HOLDERS, JobRecords, Progress
-from nearhit.recon.queue.admission import Queue
+from nearhit.jobs.queue.admission import Queue
+from nearhit.jobs.records import AWAITING_HOLDERS, WAITING, JobRecords, Progress
 
 SILENCE = 120.0
 """How long a job may show no sign of life while another waits."""

@@ -4,9 +4,9 @@ import msgspec
 from msgspec.structs import replace
 
 from nearhit.cluster.membership.member import Member
-from nearhit.recon.job.records import Endpoint
-from nearhit.recon.job.run_report import Recovery
-from nearhit.recon.worker.failures import Failures
+from nearhit.jobs.failures import Failures
+from nearhit.jobs.records import Endpoint
+from nearhit.jobs.team import Recovery
 from nearhit.state.records import JobRecord
 
 

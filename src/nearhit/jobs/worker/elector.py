@@ -15,26 +15,26 @@ from nearhit.clock import awake
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.membership.member import Member
 from nearhit.cluster.registry.base import RegistryUnavailable
+from nearhit.jobs.queue.admission import Queue
+from nearhit.jobs.queue.attendance import is_attended
+from nearhit.jobs.queue.team_choice import best_team, least_busy_first
+from nearhit.jobs.records import JobRecords, Progress
+from nearhit.jobs.team import Team
+from nearhit.jobs.worker import election_steps as steps
+from nearhit.jobs.worker.absent_save import last_resort
+from nearhit.jobs.worker.canvass import Canvasser, Seats
+from nearhit.jobs.worker.election import Election
+from nearhit.jobs.worker.election_steps import Event, Instruction, Join, Leave, State, Worker
+from nearhit.jobs.worker.listener import Listener
 from nearhit.recon.job.findings import as_solved
-from nearhit.recon.job.records import JobRecords, Progress
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.queue import capacity, lost_runs
-from nearhit.recon.queue.admission import Queue
-from nearhit.recon.queue.attendance import is_attended
 from nearhit.recon.queue.lost_finish import (
     note_if_finished,
     note_if_finished_before,
     was_finished_before,
 )
-from nearhit.recon.queue.team_choice import best_team, least_busy_first
 from nearhit.recon.upgrade.formats import read_spec
-from nearhit.recon.worker import election_steps as steps
-from nearhit.recon.worker.absent_save import last_resort
-from nearhit.recon.worker.canvass import Canvasser, Seats
-from nearhit.recon.worker.election import Election
-from nearhit.recon.worker.election_steps import Event, Instruction, Join, Leave, State, Worker
-from nearhit.recon.worker.listener import Listener
-from nearhit.recon.worker.team import Team
 from nearhit.state.errors import Fenced
 from nearhit.state.ledger import Ledger
 from nearhit.state.records import JobRecord

@@ -17,10 +17,10 @@ import numpy as np
 from nearhit import waits
 from nearhit.clock import awake
 from nearhit.cluster.registry.base import RegistryUnavailable
-from nearhit.recon.worker.regrouping import Changes, Regrouping
-from nearhit.recon.worker.save_schedule import LONGEST_GAP, Schedule
-from nearhit.recon.worker.saved_rows import CONSTANT, SavedRows
-from nearhit.recon.worker.team import Team
+from nearhit.jobs.regrouping import Changes, Regrouping
+from nearhit.jobs.team import Team
+from nearhit.jobs.worker.save_schedule import LONGEST_GAP, Schedule
+from nearhit.jobs.worker.saved_rows import CONSTANT, SavedRows
 from nearhit.state.errors import Fenced, SaveDelayed, StateLost
 from nearhit.state.records import JobRecord, Manifest, Tile
 from nearhit.state.saves.guard import LOOK_SECONDS, SCRUB_SECONDS, CopyGuard

@@ -18,8 +18,8 @@ from nearhit.clock import awake
 from nearhit.cluster.handle import Cluster, Member
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
-from nearhit.recon.job.records import JobRecords, Progress
-from nearhit.recon.worker.team import Team
+from nearhit.jobs.records import JobRecords, Progress
+from nearhit.jobs.team import Team
 from nearhit.state.disks.store import runs_in
 from nearhit.state.ledger import job_of
 from nearhit.state.saves.leaving import jobs_that_need

@@ -17,7 +17,7 @@ from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local_disks
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
-from nearhit.recon.job.records import JobRecords, Orders, Settings
+from nearhit.jobs.records import JobRecords, Orders, Settings
 from nearhit.state.errors import Fenced, StateLost
 from nearhit.state.ledger import Ledger, list_jobs
 from nearhit.state.records import JobRecord, counts_as_saved

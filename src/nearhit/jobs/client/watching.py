@@ -15,20 +15,27 @@ from nearhit.cluster.launch.stop_signal import StopSignal
 from nearhit.cluster.membership import control
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
+from nearhit.jobs.client.stopping import hand_off_failed, order_stop, stop_job
+from nearhit.jobs.messages import ping
+from nearhit.jobs.queue import endings
+from nearhit.jobs.queue.admission import Queue, Ticket
+from nearhit.jobs.queue.room import solving_nodes
+from nearhit.jobs.records import (
+    AWAITING_HOLDERS,
+    STUCK,
+    WAITING,
+    JobRecords,
+    Orders,
+    Progress,
+    Watcher,
+)
 from nearhit.questions import OpenQuestions
-from nearhit.recon.command.background_call import Watcher
 from nearhit.recon.command.serving import Relay
-from nearhit.recon.command.stopping import hand_off_failed, order_stop, stop_job
 from nearhit.recon.job import file_waits
-from nearhit.recon.job.commands import WAITING, ping
 from nearhit.recon.job.file_waits import Stalled
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.options import Options
-from nearhit.recon.job.records import AWAITING_HOLDERS, STUCK, JobRecords, Orders, Progress
 from nearhit.recon.job.run_report import RunReport
-from nearhit.recon.queue import endings
-from nearhit.recon.queue.admission import Queue, Ticket
-from nearhit.recon.queue.capacity import solving_nodes
 from nearhit.state.errors import Fenced
 from nearhit.state.ledger import Ledger
 from nearhit.state.records import JobRecord

@@ -5,9 +5,9 @@ import time
 from nearhit.cluster import jobs
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.membership import control
-from nearhit.recon.job.records import JobRecords
-from nearhit.recon.queue.admission import Queue
-from nearhit.recon.queue.capacity import solving_nodes
+from nearhit.jobs.queue.admission import Queue
+from nearhit.jobs.queue.room import solving_nodes
+from nearhit.jobs.records import JobRecords
 from nearhit.state.ledger import list_jobs
 
 _FOR_A_BEAT = 1.0

@@ -13,9 +13,9 @@ import msgspec
 from nearhit.cluster.membership import control
 from nearhit.cluster.membership.member import Member
 from nearhit.cluster.registry.base import RegistryUnavailable
-from nearhit.recon.job.records import Endpoint, JobRecords
-from nearhit.recon.worker.election_steps import State, Worker
-from nearhit.recon.worker.listener import PROBE_SECONDS, Listener
+from nearhit.jobs.records import Endpoint, JobRecords
+from nearhit.jobs.worker.election_steps import State, Worker
+from nearhit.jobs.worker.listener import PROBE_SECONDS, Listener
 from nearhit.wire import WireError, calls
 
 FAN_OUT = 16

@@ -3,7 +3,7 @@
 from contextlib import suppress
 
 from nearhit.cluster.handle import Cluster
-from nearhit.recon.job.records import JobRecords
+from nearhit.jobs.records import JobRecords
 from nearhit.wire.connection import Connection
 
 _ANSWER_SECONDS = 1.5

@@ -15,7 +15,7 @@ from nearhit import waits
 from nearhit.clock import awake
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
-from nearhit.recon.job.records import JobRecords
+from nearhit.jobs.records import JobRecords
 from nearhit.recon.job.relay_messages import Answer, Ping, Request
 from nearhit.team.mesh import PATIENCE, Mesh
 from nearhit.wire import Address, WireError, WireTimeout

@@ -9,7 +9,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from nearhit.clock import awake
-from nearhit.recon.job.records import Progress
+from nearhit.jobs.records import Progress
 from nearhit.team.mesh import Mesh
 from nearhit.waits import NOTHING, Wait, by_thread, threads_by_id
 

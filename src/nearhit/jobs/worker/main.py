@@ -24,19 +24,19 @@ from nearhit.cluster.membership import control
 from nearhit.cluster.membership.member import Member
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
+from nearhit.jobs.queue.admission import Queue
+from nearhit.jobs.records import JobRecords
+from nearhit.jobs.team import Team
+from nearhit.jobs.worker import worker_log
+from nearhit.jobs.worker.disk_wait import STALL_SECONDS, DiskWaits
+from nearhit.jobs.worker.elector import Elector, Unseated
+from nearhit.jobs.worker.listener import Listener
+from nearhit.jobs.worker.lost_errors import LostErrors
 from nearhit.libc import limit_heaps, trim_heaps
-from nearhit.recon.job.records import JobRecords
-from nearhit.recon.queue.admission import Queue
 from nearhit.recon.upgrade import formats
 from nearhit.recon.upgrade.formats import read_spec
-from nearhit.recon.worker import worker_log
-from nearhit.recon.worker.disk_wait import STALL_SECONDS, DiskWaits
 from nearhit.recon.worker.early_reading import EarlyReading
-from nearhit.recon.worker.elector import Elector, Unseated
 from nearhit.recon.worker.epoch import RECOVERABLE, Epoch
-from nearhit.recon.worker.listener import Listener
-from nearhit.recon.worker.lost_errors import LostErrors
-from nearhit.recon.worker.team import Team
 from nearhit.state.errors import StateLost
 from nearhit.state.ledger import Ledger
 from nearhit.team.mesh import Mesh

@@ -11,9 +11,9 @@ from nearhit.cluster.cluster_folder import marked_standing
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.options import NodeOptions
 from nearhit.cluster.registry.base import RegistryUnavailable
+from nearhit.jobs.queue import queue_record
+from nearhit.jobs.records import JobRecords
 from nearhit.recon.job.parts import Parts
-from nearhit.recon.job.records import JobRecords
-from nearhit.recon.queue import queue_record
 from nearhit.state.ledger import job_of
 from nearhit.state.records import JobRecord
 from nearhit.state.saves.idle_guard import IdleGuard
@@ -80,7 +80,7 @@ class _QueueKeeper:
             self._send_back = None
             return
         if self._send_back is None:
-            from nearhit.recon.agent.stuck_jobs import StuckJobs  # large, and seldom needed
+            from nearhit.jobs.agent.stuck_jobs import StuckJobs  # large, and seldom needed
 
             self._send_back = StuckJobs(self._cluster).send_back
         self._send_back()

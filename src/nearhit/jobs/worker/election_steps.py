@@ -5,9 +5,9 @@ from dataclasses import dataclass
 from enum import Enum
 
 from nearhit.cluster.membership.member import Member
-from nearhit.recon.job.records import Endpoint
-from nearhit.recon.worker.regrouping import Offer
-from nearhit.recon.worker.team import Team
+from nearhit.jobs.records import Endpoint
+from nearhit.jobs.regrouping import Offer
+from nearhit.jobs.team import Team
 from nearhit.state.records import JobRecord
 from nearhit.team.ending import Ending
 

@@ -4,8 +4,9 @@ from collections import Counter
 from collections.abc import Sequence
 
 from nearhit.cluster.handle import Member
+from nearhit.jobs.queue.room import Holding, memory_left
 from nearhit.recon.job.spec import JobSpec
-from nearhit.recon.queue.capacity import Holding, fits, memory_left, needs_of, team_for
+from nearhit.recon.queue.capacity import fits, needs_of, team_for
 
 
 def best_team(spec: JobSpec, nodes: list[Member], most: int) -> list[Member]:

@@ -1,0 +1,1 @@
+"""What runs in the agent of each node on behalf of jobs."""

@@ -1,0 +1,1 @@
+"""A command's side of a job: submitting, watching and stopping it."""
