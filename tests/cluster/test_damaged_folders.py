@@ -17,7 +17,7 @@ from tests.cluster.rig import STAND_INS, living
 
 def test_a_report_outlasts_all_that_was_not_synced(tmp_path):
     report = JobRecords(Cluster.open(tmp_path, create=True).registry, "job").report(
-        JobRecord("job.0")
+        JobRecord("job.0"), RunReport
     )
     for name in ("first.h5", "second.h5"):
         report.post(RunReport(volumes=[name]))

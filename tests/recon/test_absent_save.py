@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.membership.member import Member
 from nearhit.jobs.agent import stuck_jobs
-from nearhit.jobs.records import AWAITING_HOLDERS, JobRecords, Progress
+from nearhit.jobs.records import JobRecords, Progress
 from nearhit.jobs.worker import absent_save
 from nearhit.jobs.worker.election import LOST_AFTER, LastResort
 from tests.recon.simulated_elections import World
@@ -72,14 +72,14 @@ def test_it_waits_however_late_the_holder_is():
         assert world.run(20, world.works) and world.record.saved == saved, seed
 
 
-@pytest.mark.parametrize("notice", [AWAITING_HOLDERS, "too little memory"])
-def test_it_soon_gives_its_room_to_a_queued_job(tmp_path, monkeypatch, notice):
+@pytest.mark.parametrize("missing", ["some tiles", ""])
+def test_it_soon_gives_its_room_to_a_queued_job(tmp_path, monkeypatch, missing):
     cluster, queue = Cluster.open(tmp_path / "cluster", create=True), Mock()
     queue.advance.return_value = [SimpleNamespace(job="job", reservation=True)]
     monkeypatch.setattr(stuck_jobs, "Queue", lambda _: queue)
     stuck, progress = stuck_jobs.StuckJobs(cluster), JobRecords(cluster.registry, "job").progress
     for now in 1, 35:
         monkeypatch.setattr(stuck_jobs, "awake", lambda now=now: now)
-        progress.post(Progress("job", 9, "waiting", notice=notice, seconds_waited=now))
+        progress.post(Progress("job", 9, "waiting", seconds_waited=now, out_of_reach=missing))
         stuck.send_back()
-    assert queue.send_back.called == (notice == AWAITING_HOLDERS)
+    assert queue.send_back.called == bool(missing)

@@ -28,6 +28,7 @@ from nearhit.jobs.records import JobRecords, Orders, Progress, Settings
 from nearhit.jobs.team import Team
 from nearhit.lamino.geometry import make_geometry
 from nearhit.recon.command import late_disks, same_request
+from nearhit.recon.job.run_report import RunReport
 from nearhit.recon.queue import lost_runs
 from nearhit.recon.queue.capacity import needs_of, team_for
 from nearhit.recon.queue.lost_finish import note_if_finished
@@ -258,7 +259,7 @@ def test_a_late_save_is_taken_though_only_its_run_used_the_cache(
         assert each.returncode == 0, said
     wait_for(lambda: nodes.record().status == "done", "the end")
     record = nodes.record()
-    report = JobRecords(nodes.cluster.registry, job_of(record.run)).report(record).peek()
+    report = JobRecords(nodes.cluster.registry, job_of(record.run)).report(record, RunReport).peek()
     assert report.cache and 30 in report.resumed_from
     wait_for(lambda: not nodes.copies(), "both runs' saves to go", 40)
     assert not [*nodes.folder.glob(".*.partial")]
@@ -459,7 +460,7 @@ def test_and_though_it_has_begun_again_before_the_last_of_its_parts_comes(
         wait_for(lambda: nodes.record().team if its_scan == "archived" else nodes.saved(), "it")
         nodes.start("b")
         wait_for(lambda: nodes.record().status == "done", "the nodes to notice", 60)
-    report = job_records.report(nodes.record()).peek()
+    report = job_records.report(nodes.record(), RunReport).peek()
     assert len(report.volumes) == 2 and parts_on(nodes) == written
 
 

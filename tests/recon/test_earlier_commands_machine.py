@@ -8,10 +8,11 @@ from tests.recon.killed_commands import at_start
 
 OWN_DISK = """
 import os, pathlib
+from nearhit.jobs.worker.commands import Commands
 from nearhit.recon.job import relay
 from nearhit.scans.volumes import staging
 
-stage, is_prepared, try_asking = staging._stage, staging.is_prepared, relay.Commands.try_asking
+stage, is_prepared, try_asking = staging._stage, staging.is_prepared, Commands.try_asking
 
 def is_apart():
     return os.environ.get("NEARHIT_NODE") == {node!r}
@@ -27,7 +28,7 @@ def unheard_once(self, request, *more, note=pathlib.Path({disk!r}, "unheard")):
     return try_asking(self, request, *more)
 
 staging._stage = lambda spec: pathlib.Path({disk!r}, "stage") if is_apart() else stage(spec)
-staging.is_prepared, relay.Commands.try_asking = prepared, unheard_once
+staging.is_prepared, Commands.try_asking = prepared, unheard_once
 relay._PROMPT_SECONDS = 60.0  # however busy this machine is
 """
 OPTIONS = {"lamino_angle": TILT, "slices": 16, "iterations": 4, "no_cache": True, "nodes": 2}

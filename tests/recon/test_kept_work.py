@@ -147,7 +147,9 @@ def test_finished_parts_are_replaced_only_on_request_and_by_whole_ones(cluster, 
 def test_a_dropped_leader_cannot_replace_the_report(cluster, solve, leave):
     record = finished(cluster, job := leave(out_on_nodes=True))
     earlier = type(record)(record.run, record.epoch - 1)
-    JobRecords(cluster.registry, job).report(earlier).post(RunReport(volumes=["gone:v_y00000.h5"]))
+    JobRecords(cluster.registry, job).report(earlier, RunReport).post(
+        RunReport(volumes=["gone:v_y00000.h5"])
+    )
     assert [path.exists() for path in paths(solve(out_on_nodes=True))] == [True, True]
 
 

@@ -19,6 +19,7 @@ from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.jobs.queue import endings
 from nearhit.jobs.records import JobRecords
 from nearhit.recon import driver
+from nearhit.recon.job.run_report import RunReport
 from nearhit.state.ledger import list_jobs
 from tests.recon import stopped_jobs
 from tests.recon.jobs import command, distance, read, wait_for
@@ -95,7 +96,7 @@ def test_nodes_find_the_last_save_without_a_command(
         (records := JobRecords(cluster.registry, job)).ledger.create(records.ledger.spec())
         jobs.activate(cluster, job)
         wait_for(lambda: records.ledger.read().status != "running", "the job's end")
-        assert records.report(records.ledger.read()).peek().resumed_from[-1] >= saved
+        assert records.report(records.ledger.read(), RunReport).peek().resumed_from[-1] >= saved
     assert distance(read(tmp_path / "v.h5"), wanted) < 1e-5
 
 

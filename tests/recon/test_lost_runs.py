@@ -59,7 +59,7 @@ def test_turns_in_the_queue_do_not_renew_the_wait_for_holders(monkeypatch):
     with pytest.raises(NearhitError, match="--restart"):
         for minute in range(60):
             watch._queued = minute % 2 == 0
-            watch._end_if_holders_stay_away(watching.AWAITING_HOLDERS)
+            watch._end_if_holders_stay_away("some tiles")
     assert minute == 21
 
 

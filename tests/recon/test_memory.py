@@ -17,11 +17,11 @@ from nearhit.checks.geometry.sampling import Sampling
 from nearhit.cluster.resources import size_text
 from nearhit.engine.budget import STREAMED_COPIES
 from nearhit.errors import NearhitError
+from nearhit.jobs.queue import room
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.simulation import projector
 from nearhit.lamino.solver.survey import wide_grid
 from nearhit.recon.job.memory import MemoryNeeds
-from nearhit.recon.queue import capacity
 from nearhit.state.disks.protocol import Space
 from tests.recon import hooks
 from tests.recon.jobs import TILT, command, distance, read, simulate
@@ -173,7 +173,7 @@ def test_too_little_memory_or_disk_is_refused_before_the_solve(tmp_path, monkeyp
     simulate(tmp_path / "scan.h5")
     with pytest.raises(NearhitError, match=r"at least \d+ MiB on each node.*--memory is 100 MiB"):
         solve(tmp_path, "volume.h5", memory="100M")
-    monkeypatch.setattr(capacity, "free_space", lambda _, team: [(team[0], Space(1, 1 << 10))])
+    monkeypatch.setattr(room, "free_space", lambda _, team: [(team[0], Space(1, 1 << 10))])
     with pytest.raises(NearhitError, match=r"on the disk of .*node0.*1 MiB free"):
         solve(tmp_path, "volume.h5")
     assert os.listdir(tmp_path) == ["scan.h5"]

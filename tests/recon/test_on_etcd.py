@@ -38,5 +38,8 @@ def test_records_may_grow_with_angles_iterations_and_planes(tmp_path, monkeypatc
         record = Ledger(cluster.registry, job).read()
         long = RunReport(hits=[f"{number:0500b}" for number in range(10_000)])
         assert len(msgspec.json.encode(long)) > 3 << 19
-        JobRecords(cluster.registry, job).report(record).post(long)
-        assert JobRecords(Cluster.open(etcd.url).registry, job).report(record).peek() == long
+        JobRecords(cluster.registry, job).report(record, RunReport).post(long)
+        assert (
+            JobRecords(Cluster.open(etcd.url).registry, job).report(record, RunReport).peek()
+            == long
+        )

@@ -23,12 +23,14 @@ from nearhit.cluster.handle import SECRET_VARIABLE, Cluster
 from nearhit.cluster.launch import local
 from nearhit.cluster.membership import control
 from nearhit.cluster.registry.base import RegistryUnavailable
+from nearhit.jobs import messages
 from nearhit.jobs.records import WAITING, JobRecords
 from nearhit.jobs.team import Team
 from nearhit.jobs.worker import commands
 from nearhit.jobs.worker.commands import Commands
 from nearhit.recon.job import relay_messages
 from nearhit.recon.job.parts import Parts
+from nearhit.recon.job.run_report import RunReport
 from nearhit.recon.worker import unrecorded
 from nearhit.state.ledger import Ledger, list_jobs
 from nearhit.team.mesh import Mesh
@@ -126,7 +128,7 @@ def test_a_paused_command_is_given_up_for_one_that_answers(monkeypatch):
                 link.receive_bytes()
                 if is_paused():
                     link.receive(bool)  # until the caller hangs up
-                link.send(relay_messages.Answer())
+                link.send(messages.Answer())
 
         return Server("127.0.0.1", secret, answer)
 
@@ -187,7 +189,7 @@ def test_a_job_that_keeps_its_parts_on_the_nodes_finishes_while_etcd_is_down(
         for node in nodes:
             Parts(node.data_dir).sweep(cluster.registry, again=True)
         named = json.loads((tmp_path / "run.json").read_text())["volumes"]
-        assert JobRecords(cluster.registry, job).report(record).peek().volumes == named
+        assert JobRecords(cluster.registry, job).report(record, RunReport).peek().volumes == named
         assert {Path(part.partition(":")[2]) for part in named} == set(told)
         assert parts() == told and all(read(part).any() for part in told)
 

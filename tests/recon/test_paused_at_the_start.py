@@ -9,7 +9,7 @@ from tests.recon.killed_commands import at_start, finish
 CODE = """
 import os, signal
 from nearhit.jobs.worker import election
-from nearhit.recon.worker import main
+from nearhit.jobs.worker import main
 election.GATHER_AT_START, serve = 3600.0, main.serve
 
 def paused(assignment, *more):

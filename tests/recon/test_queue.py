@@ -19,10 +19,9 @@ from nearhit.cluster.launch import local
 from nearhit.cluster.membership import control
 from nearhit.cluster.membership.member import Member
 from nearhit.cluster.options import Programs
-from nearhit.jobs.queue import endings
+from nearhit.jobs.queue import endings, room
 from nearhit.jobs.queue.admission import Queue
 from nearhit.jobs.queue.room import Reservation
-from nearhit.recon.queue import capacity
 from nearhit.state.disks.peers import Peers
 from nearhit.state.disks.protocol import Space
 from nearhit.state.disks.store import PackStore
@@ -44,10 +43,10 @@ start = caretaker.start
 SMALL_DISK = """
 from pathlib import Path
 from nearhit.recon.agent.caretaker import start
-from nearhit.recon.queue import capacity
+from nearhit.jobs.queue import room
 from nearhit.state.disks.protocol import Space
 free = Path(__file__).with_name("free")
-capacity.free_space = lambda _, nodes: [(node, Space(-1, int(free.read_text()))) for node in nodes]
+room.free_space = lambda _, nodes: [(node, Space(-1, int(free.read_text()))) for node in nodes]
 """
 
 
@@ -119,9 +118,9 @@ def test_nodes_without_a_limit_share_their_machine():
     a, b, c = (Member(name=name, host="one", machine_memory=10 << 30) for name in "abc")
     far = Member(name="far", host="two", machine_memory=2 << 30)
     nodes, running = [a, b, c, far], [Reservation(("a", "b"), 2 << 30, 0)]
-    assert capacity.memory_left([a, b], nodes)[0] == 9 << 29
-    assert capacity.memory_left([c], nodes, running)[0] == (5 << 30) - (64 << 20)
-    assert capacity.memory_left([a, far], nodes, running)[1] == far
+    assert room.memory_left([a, b], nodes)[0] == 9 << 29
+    assert room.memory_left([c], nodes, running)[0] == (5 << 30) - (64 << 20)
+    assert room.memory_left([a, far], nodes, running)[1] == far
 
 
 def test_of_racing_jobs_only_one_gets_the_output(up, scan, tmp_path):
@@ -207,7 +206,7 @@ def test_a_job_waits_for_disk_that_another_has_reserved(up, scan, tmp_path, monk
     [held] = Queue(cluster).holdings(but="")
     space = Space(-1, 3 * held.reservation.disk)  # for one job on two nodes, but not for two
     (tmp_path / "free").write_text(str(space.free))
-    monkeypatch.setattr(capacity, "free_space", lambda _, nodes: [(node, space) for node in nodes])
+    monkeypatch.setattr(room, "free_space", lambda _, nodes: [(node, space) for node in nodes])
 
     def make_room(progress):
         if progress.state == "queued":

@@ -11,6 +11,8 @@ import pytest
 
 from nearhit.cluster.handle import Cluster
 from nearhit.errors import NearhitError
+from nearhit.jobs import messages
+from nearhit.jobs.client import answering
 from nearhit.jobs.client.watching import Watch
 from nearhit.jobs.records import WAITING, Orders, Settings
 from nearhit.jobs.worker import commands, outside
@@ -33,7 +35,7 @@ SILENT = 1.0
 def calls(monkeypatch):
     monkeypatch.setattr(commands, "_CONNECT_SECONDS", SILENT / 2)
     monkeypatch.setattr(commands, "_SILENT_SECONDS", SILENT, raising=False)
-    monkeypatch.setattr(serving, "_BEAT_SECONDS", SILENT / 20, raising=False)
+    monkeypatch.setattr(answering, "_BEAT_SECONDS", SILENT / 20)
     mesh, records = Mesh(0, ["node0"]), MagicMock(job="job")
     with ExitStack() as stack:
         stack.callback(mesh.end, "the test is over")
@@ -75,13 +77,13 @@ def test_bytes_that_move_show_life_though_no_ping_gets_through(calls):
     def trickle(link):
         link.receive(str)
         request, size = link.receive(asked.Request)
-        if request == asked.Ping():
+        if request == messages.Ping():
             link.receive(bool)  # until the caller hangs up
         requests.append(request)
         for _ in range(128):
             link.receive_into(bytearray(size // 128))
             time.sleep(0.03)
-        link.send(asked.Answer())
+        link.send(messages.Answer())
 
     calls.serve(trickle)
     assert not notices_during(calls, asked.CheckScan(""), bytes(2 << 20))
@@ -93,11 +95,11 @@ def test_a_paused_command_is_named_but_not_asked_again(calls):
 
     def paused(link):
         link.receive(str)
-        if (request := link.receive(asked.Request)[0]) == asked.Ping():
+        if (request := link.receive(asked.Request)[0]) == messages.Ping():
             link.receive(bool)
         requests.append(request)
         time.sleep(max(wakes_at - time.monotonic(), 0))
-        link.send(asked.Answer())
+        link.send(messages.Answer())
 
     calls.serve(paused)
     assert notices_during(calls, asked.CheckScan("")) == {WAITING}
@@ -114,7 +116,7 @@ def test_a_silent_connection_is_replaced_if_a_new_one_passes(calls, size):
         if len(requests) == 1:
             calls._mesh.ended.wait()
         link.receive_bytes()
-        link.send(asked.Answer())
+        link.send(messages.Answer())
 
     calls.serve(deaf_at_first)
     notices_during(calls, asked.CheckScan(""), bytes(size))

@@ -415,9 +415,7 @@ def test_a_job_that_fails_resumes_on_other_machines(job, volume, lost):
 
 def test_a_launch_that_cannot_reach_the_save_names_the_machines_that_it_needs(job):
     site = job.folder / "sitecustomize.py"
-    hook = (
-        site.read_text() + "import socket, nearhit.jobs.worker.election as e\ne.LOST_AFTER = 1\n"
-    )
+    hook = site.read_text() + "import socket, nearhit.jobs.worker.election as e\ne.LOST_AFTER = 1\n"
     site.write_text(f"{hook}socket.gethostname = lambda: 'm1'\n")
     job.hold("stuck")
     job.kill()

@@ -45,7 +45,7 @@ sys.addaudithook(hook)
 """
 STALLED_LOG = """
 import logging, os
-from nearhit.recon.worker import main
+from nearhit.jobs.worker import main
 from nearhit.jobs.worker import worker_log
 
 os.dup2(os.pipe()[1], 2)  # nobody reads it
@@ -53,7 +53,7 @@ worker_log.start()
 for _ in range(100):
     logging.warning("x" * 100_000)
 print("went on", flush=True)
-main._start_afresh("stuck")
+main.start_afresh("stuck")
 """
 
 

@@ -12,7 +12,7 @@ from nearhit.team.mesh import Mesh
 
 LEAVER = """
 import threading, time
-from nearhit.recon.worker import main as worker
+from nearhit.jobs.worker import main as worker
 worker.LEAVING = 0.5
 ended = threading.Event()
 with worker.replaced_if_stuck(ended, print):
@@ -34,7 +34,7 @@ def test_only_a_worker_that_cannot_leave_its_ended_epoch_exits(stuck):
 
 ELECTING = """
 import threading, time
-from nearhit.recon.worker import main as worker
+from nearhit.jobs.worker import main as worker
 worker.BETWEEN_STEPS = 1
 watch = worker.BetweenEpochs()
 with watch.paused():
@@ -61,7 +61,7 @@ def test_only_a_worker_that_stops_between_epochs_exits(stuck):
 STALLER = """
 import ctypes, sys, threading, time
 from nearhit.jobs.worker import disk_wait
-from nearhit.recon.worker import main as worker
+from nearhit.jobs.worker import main as worker
 disk_wait.STALL_SECONDS, worker.LEAVING = 1, 0.1
 libc, actions = ctypes.CDLL(None), ctypes.create_string_buffer(256)
 libc.posix_spawn_file_actions_init(actions)

@@ -24,9 +24,11 @@ _Job = Annotated[str, typer.Argument(help="The job's id.")]
 def list_(cluster: _Place) -> None:
     """Show each job with its state, its last save and its output."""
     from nearhit.cluster.handle import Cluster
+    from nearhit.jobs.kinds import UnknownKind, load_job
     from nearhit.jobs.queue.liveness import statuses
     from nearhit.jobs.records import JobRecords
-    from nearhit.recon.upgrade.formats import read_spec
+    from nearhit.recon.job.run_report import RunReport
+    from nearhit.recon.worker.kind import Reconstruction
     from nearhit.state.errors import UnknownJob
     from nearhit.state.ledger import Ledger, list_jobs
 
@@ -35,18 +37,23 @@ def list_(cluster: _Place) -> None:
     print(f"{'JOB':<17} {'STATUS':<11} {'ITERATION':<10} {'SAVED':<6} OUTPUT")
     for job, record in list_jobs(handle.registry).items():
         try:
-            spec = read_spec(Ledger(handle.registry, job).spec())
+            stored = load_job(Ledger(handle.registry, job))
         except UnknownJob:
             continue
-        progress = JobRecords(handle.registry, job).progress.peek()
-        status = found.get(job, record.status)
-        reached = f"{progress.iteration if progress else 0}/{spec.problem.iterations}"
+        except UnknownKind as error:
+            print(f"{job:<17} {found.get(job, record.status):<11} {error}")
+            continue
+        job_records = JobRecords(handle.registry, job)
+        progress, status = job_records.progress.peek(), found.get(job, record.status)
+        reached = f"{progress.iteration if progress else 0}/{stored.iterations}"
         saved = "-" if record.saved_iteration is None else record.saved_iteration
-        outputs = ", ".join(volume.path for volume in spec.volumes)
-        report = JobRecords(handle.registry, job).report(record).peek()
-        if status == "done" and report:
+        outputs = ", ".join(stored.outputs)
+        if isinstance(stored, Reconstruction) and status == "done":
+            report = job_records.report(record, RunReport).peek() or RunReport()
             status = "doubtful" if report.doubts else status
-            outputs = ", ".join(report.volumes) if spec.gathered else outputs
+            outputs = (
+                ", ".join(report.volumes) if report.volumes and stored.spec.gathered else outputs
+            )
         print(f"{job:<17} {status:<11} {reached:<10} {saved:<6} {outputs}")
 
 

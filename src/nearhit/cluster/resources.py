@@ -20,6 +20,14 @@ _CACHE_SHARE = 0.25
 _SIZE = re.compile(r"\s*(\d+\.?\d*|\.\d+)\s*(?:([kmgt])i?)?b?\s*", re.IGNORECASE | re.ASCII)
 
 
+def size_text(size: float, *, is_room: bool = False) -> str:
+    """A need is rounded up, so that it suffices as a limit, and the room for it down."""
+    whole, size = (math.floor, size + 1) if is_room else (math.ceil, size)
+    if size >= 2**30:
+        return f"{whole(10 * size / 2**30) / 10:.1f} GiB"
+    return f"{whole(size / 2**20)} MiB"
+
+
 def parse_size(text: str) -> int:
     """Bytes in a size such as 512M, 1.5G or 2GiB. Units are powers of 1024, as in Slurm."""
     match = _SIZE.fullmatch(text) if len(text) < 32 else None

@@ -1,38 +1,24 @@
 """Telling a cluster's folder that was copied from one that was moved."""
 
-import os
 from pathlib import Path
-
-from msgspec.structs import replace
 
 from nearhit.cluster import cluster_folder, last_user
 from nearhit.cluster.handle import Cluster, Member
 from nearhit.errors import NearhitError
-from nearhit.recon.job.spec import JobSpec
-from nearhit.scans.volumes.spec import VolumeSpec
 from nearhit.state.ledger import Ledger, job_of
 
 
-def is_a_copy(cluster: Cluster, spec: JobSpec, run: str) -> bool:
-    """Whether the folder in which the run was submitted is another, and still needs the run.
+def is_a_copy(cluster: Cluster, home: str, run: str) -> bool:
+    """Whether the `home` in which the run was submitted is another folder, and still needs the run.
 
     All that a copy's records name outside its own folder is then the original's.
     """
     if cluster.folder is None:
         return False
-    # An earlier release stored no home, but nodes keep their data in `nodes/NAME` by default.
+    # A job may have no `home`, but nodes keep their data in `nodes/NAME` by default.
     homes = {Path(node.data_dir).parent.parent for node in cluster.members()}
-    homes = {Path(spec.home)} if spec.home else homes
+    homes = {Path(home)} if home else homes
     return any(_another_needs(cluster, home, run) for home in homes)
-
-
-def moved_along(cluster: Cluster, spec: JobSpec) -> list[VolumeSpec]:
-    """The gathered volumes, where they lie if they were moved or copied with the folder."""
-    if not (spec.home and cluster.folder) or Path(spec.home) == cluster.folder:
-        return []
-    ways = (os.path.relpath(volume.path, spec.home) for volume in spec.gathered)
-    paths = (os.path.normpath(cluster.folder / way) for way in ways)
-    return [replace(volume, path=path) for volume, path in zip(spec.gathered, paths, strict=True)]
 
 
 def taken_over(cluster: Cluster, place: Path, run: str) -> bool:

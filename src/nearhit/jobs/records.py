@@ -1,11 +1,11 @@
-"""What a job's workers and its `recon` command tell each other through the registry."""
+"""What a job's workers and its commands tell each other through the registry."""
 
+from collections.abc import Callable
 from typing import Generic, TypeVar
 
 import msgspec
 
 from nearhit.cluster.registry.base import Registry
-from nearhit.recon.job.run_report import RunReport
 from nearhit.state.ledger import Ledger, finding_key
 from nearhit.state.records import JobRecord
 from nearhit.wire import Address
@@ -14,8 +14,8 @@ Value = TypeVar("Value")
 _WORKING = ("seats", "orders", "probes", "previews")
 STUCK = "stuck"
 """The state in which the command gives up on a disk. The notice is then its error."""
+WAITING = "waiting for the recon command: the nodes cannot see its files as they were submitted"
 AWAITING_HOLDERS = "waiting for one of their nodes to return. If none can, pass --restart"
-"""How the notice of a job ends whose save is out of reach."""
 
 
 class Endpoint(msgspec.Struct, frozen=True):
@@ -43,10 +43,17 @@ class Progress(msgspec.Struct):
     """How long the leader may need for a last save, if it is told to stop."""
     seconds_waited: float = 0.0
     """For a save that is out of reach. It rises, so the command knows that the workers live."""
+    awaits_command: bool = False
+    """Whether the workers can't go on without a command."""
+    out_of_reach: str = ""
+    """The parts of the last save for whose holders the job waits without end, in words."""
+
+
+Watcher = Callable[[Progress], None]
 
 
 class Settings(msgspec.Struct, frozen=True):
-    """How to run a job. The latest `recon` command sets them; they leave the result alone."""
+    """How to run a job. The latest command sets them; they leave the result alone."""
 
     save_every: int | None = None
     nodes: int | None = None
@@ -55,7 +62,7 @@ class Settings(msgspec.Struct, frozen=True):
 
 
 class Orders(msgspec.Struct):
-    """What the latest `recon` command asks of the workers."""
+    """What the latest command asks of the workers."""
 
     settings: Settings
     relays: tuple[Address, ...] = ()
@@ -106,6 +113,7 @@ class JobRecords:
     def __init__(self, registry: Registry, job: str) -> None:
         self._registry, self.job = registry, job
         self.ledger = Ledger(registry, job)
+        self.hurried_ledger = Ledger(registry, job, patience=0)
         self.progress = PostedValue(registry, f"progress/{job}", Progress)
         self.orders = PostedValue(registry, f"orders/{job}", Orders)
         self.ended = PostedValue(registry, f"ended/{job}", float)
@@ -113,18 +121,18 @@ class JobRecords:
         self.probe = PostedValue(registry, f"probes/{job}", bool)
         """Written only to find out whether the registry takes writes."""
 
-    def report(self, record: JobRecord) -> PostedValue[RunReport]:
+    def report(self, record: JobRecord, kind: type[Value]) -> PostedValue[Value]:
         """That of the record's epoch, which a leader that was dropped can't replace."""
         key = f"reports/{self.job}/{record.run}.{record.epoch}"
-        return DurableValue(self._registry, key, RunReport, self._until_0_2("reports", record))
+        return DurableValue(self._registry, key, kind, self._shared_key("reports", record))
 
     def collected(self, record: JobRecord) -> PostedValue[bool]:
         """Whether a command has had the report, which stays for any other that is attached."""
         key = f"collected/{self.job}/{record.run}"
-        return PostedValue(self._registry, key, bool, self._until_0_2("collected", record))
+        return PostedValue(self._registry, key, bool, self._shared_key("collected", record))
 
-    def _until_0_2(self, kind: str, record: JobRecord) -> str:
-        """Those releases had one key for all of a job's runs, and listed no ended ones."""
+    def _shared_key(self, kind: str, record: JobRecord) -> str:
+        """A record that lists no ended runs may date from when all of a job's runs had one key."""
         return "" if record.ended else f"{kind}/{self.job}"
 
     def endpoint(self, node: str) -> PostedValue[Endpoint]:

@@ -6,8 +6,19 @@ from msgspec.structs import replace
 from nearhit.cluster.membership.member import Member
 from nearhit.jobs.failures import Failures
 from nearhit.jobs.records import Endpoint
-from nearhit.jobs.team import Recovery
 from nearhit.state.records import JobRecord
+
+
+class Recovery(msgspec.Struct, omit_defaults=True):
+    """One new epoch, after a failure or a change of nodes."""
+
+    iteration: int
+    """The saved iteration from which the job went on, or 0 if there was none yet."""
+    reason: str
+    planned: bool = False
+    """Whether nothing had failed, and nodes only came or went."""
+    set_aside: int | None = None
+    """The saved iteration that stayed out of reach, if an earlier release then started again."""
 
 
 class Team(msgspec.Struct):

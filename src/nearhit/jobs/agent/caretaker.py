@@ -13,7 +13,6 @@ from nearhit.cluster.options import NodeOptions
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.jobs.queue import queue_record
 from nearhit.jobs.records import JobRecords
-from nearhit.recon.job.parts import Parts
 from nearhit.state.ledger import job_of
 from nearhit.state.records import JobRecord
 from nearhit.state.saves.idle_guard import IdleGuard
@@ -22,7 +21,6 @@ _COPIES_SECONDS = 0.5
 _GATHERING_SECONDS = 30.0
 """A launcher's ranks join one by one. Until then, the copies of the late ones only seem lost."""
 _QUEUE_SECONDS = 2.0
-_PARTS_SECONDS = 1.0
 _AFTER_FAILURE_SECONDS = 30.0
 _log = logging.getLogger(__name__)
 
@@ -38,27 +36,10 @@ def start(cluster: Cluster, options: NodeOptions) -> None:
     guard = IdleGuard(cluster, options.name, Path(options.data_dir), is_led)
     is_private = cluster.folder and not marked_standing(cluster.folder)
     delay = _GATHERING_SECONDS if is_private else 0.0
-    _repeat("idle copies", lambda: guard.look(awake()), _COPIES_SECONDS, delay)
+    repeat("idle copies", lambda: guard.look(awake()), _COPIES_SECONDS, delay)
     scrubber = IdleGuard(cluster, options.name, Path(options.data_dir), is_led, scrubs=True)
-    _repeat("idle copies' bits", lambda: scrubber.look(awake()), _COPIES_SECONDS)
-    _repeat("queue", _QueueKeeper(cluster, options.name).look, _QUEUE_SECONDS)
-    _repeat("parts of volumes", PartsKeeper(cluster, options.data_dir).look, _PARTS_SECONDS)
-
-
-class PartsKeeper:
-    """Deletes the parts of volumes that ended epochs have left on this node."""
-
-    def __init__(self, cluster: Cluster, data_dir: str) -> None:
-        self._cluster, self._parts = cluster, Parts(data_dir)
-        self._cursor = self._restores = 0
-
-    def look(self) -> None:
-        """A short job may begin and end between two looks, so this goes by the roster's changes."""
-        roster = self._cluster.roster
-        restores, cursor = roster.restores, roster.copy(self._cursor).cursor
-        has_changed = restores != self._restores or bool(roster.jobs_changed(self._cursor))
-        self._parts.sweep(self._cluster.registry, again=has_changed)
-        self._cursor, self._restores = cursor, restores
+    repeat("idle copies' bits", lambda: scrubber.look(awake()), _COPIES_SECONDS)
+    repeat("queue", _QueueKeeper(cluster, options.name).look, _QUEUE_SECONDS)
 
 
 class _QueueKeeper:
@@ -86,7 +67,7 @@ class _QueueKeeper:
         self._send_back()
 
 
-def _repeat(name: str, task: Callable[[], None], seconds: float, delay: float = 0.0) -> None:
+def repeat(name: str, task: Callable[[], None], seconds: float, delay: float = 0.0) -> None:
     def loop() -> None:
         time.sleep(delay)
         while True:

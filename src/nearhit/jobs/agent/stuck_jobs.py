@@ -3,7 +3,7 @@
 from nearhit.clock import awake
 from nearhit.cluster.handle import Cluster
 from nearhit.jobs.queue.admission import Queue
-from nearhit.jobs.records import AWAITING_HOLDERS, WAITING, JobRecords, Progress
+from nearhit.jobs.records import JobRecords, Progress
 
 SILENCE = 120.0
 """How long a job may show no sign of life while another waits."""
@@ -24,8 +24,8 @@ class StuckJobs:
         self._signs = {job: self._signs.get(job, (None, now)) for job in running}
         for job, (last, since) in list(self._signs.items()):
             progress = JobRecords(self._registry, job).progress.peek()
-            only_waits = progress and (progress.notice == WAITING or progress.seconds_waited)
-            is_away = progress and progress.notice.endswith(AWAITING_HOLDERS)
+            only_waits = progress and (progress.awaits_command or progress.seconds_waited)
+            is_away = progress and progress.out_of_reach
             if progress and progress != last and not only_waits:
                 self._signs[job] = progress, now
             elif now - since > (_FOR_HOLDERS if is_away else SILENCE):

@@ -1,9 +1,9 @@
-"""The `recon` command's wait for a job: through the queue, and on to its report or its failure."""
+"""A command's wait for a job: through the queue, and on to its report or its failure."""
 
-import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from typing import Generic
 
 from msgspec.structs import replace
 
@@ -15,27 +15,18 @@ from nearhit.cluster.launch.stop_signal import StopSignal
 from nearhit.cluster.membership import control
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
+from nearhit.jobs.client.answering import Answerer, Report
 from nearhit.jobs.client.stopping import hand_off_failed, order_stop, stop_job
 from nearhit.jobs.messages import ping
 from nearhit.jobs.queue import endings
 from nearhit.jobs.queue.admission import Queue, Ticket
 from nearhit.jobs.queue.room import solving_nodes
 from nearhit.jobs.records import (
-    AWAITING_HOLDERS,
-    STUCK,
-    WAITING,
     JobRecords,
     Orders,
     Progress,
     Watcher,
 )
-from nearhit.questions import OpenQuestions
-from nearhit.recon.command.serving import Relay
-from nearhit.recon.job import file_waits
-from nearhit.recon.job.file_waits import Stalled
-from nearhit.recon.job.findings import Findings
-from nearhit.recon.job.options import Options
-from nearhit.recon.job.run_report import RunReport
 from nearhit.state.errors import Fenced
 from nearhit.state.ledger import Ledger
 from nearhit.state.records import JobRecord
@@ -53,7 +44,7 @@ FOR_HOLDERS = 600.0
 """How long a command waits with a job whose save is out of reach. The job itself waits on."""
 
 
-class Watch:
+class Watch(Generic[Report]):
     """Follows one submitted job. It has a `ticket` unless its cluster is private."""
 
     def __init__(
@@ -62,7 +53,7 @@ class Watch:
         job: str,
         ticket: Ticket | None,
         orders: Orders,
-        server: Relay,
+        server: Answerer[Report],
         watcher: Watcher,
         is_new: bool = False,
         on_record: Callable[[JobRecord], None] = lambda _: None,
@@ -126,7 +117,7 @@ class Watch:
             if not any(answer and not answer.stalled for answer in answers):
                 self._ledger.set_status(None, "failed", cause)
 
-    def until_done(self, stop: StopSignal, has_latecomers: Callable[[], bool]) -> RunReport | None:
+    def until_done(self, stop: StopSignal, has_latecomers: Callable[[], bool]) -> Report | None:
         """None once the job has stopped for latecomers, which it does only in its first half."""
         if report := self._wait(lambda: stop.received or self._has_paused(has_latecomers)):
             return report
@@ -149,7 +140,7 @@ class Watch:
                     self._orders.suspend = True
         return posted.state == "suspended"
 
-    def _wait(self, should_stop: Callable[[], bool]) -> RunReport | None:
+    def _wait(self, should_stop: Callable[[], bool]) -> Report | None:
         began = time.monotonic()
         while awake() - self._heard_at < SILENCE:
             if self._relay.report:
@@ -181,7 +172,7 @@ class Watch:
             return failure
         return hand_off_failed(self._cluster, self._job, failure, lambda n: self._tell(notice=n))
 
-    def _look(self) -> RunReport | None:
+    def _look(self) -> Report | None:
         if (relayed := self._relay.progress) and relayed is not self._relayed:
             self._relayed, self._heard_at = relayed, awake()
             self._tell(notice=self._trouble or relayed.notice)
@@ -193,22 +184,23 @@ class Watch:
             if progress.beat:
                 self.started_at = self.started_at or time.monotonic()
             self._watcher(progress)
-            if progress.notice == WAITING:
+            if progress.awaits_command:
                 self._stay_listed()
         if record is None:
             raise NearhitError(
                 f"the cluster no longer knows job {self._job}: it ended long ago, or the registry "
                 "was restored from a backup. If the volume is missing, run the command again"
             )
-        if record.status == "done" and (report := self._job_records.report(record).peek()):
+        posted = self._job_records.report(record, self._relay.report_type)
+        if record.status == "done" and (report := posted.peek()):
             return report
         written = progress and progress.state == "finishing"
         self._is_new &= not record.saved
         if record.status == "failed" and not record.saved and not written:
-            questions = Findings(self._cluster.registry, record.run).questions.get()
+            error = self._relay.error_of(self._cluster.registry, record.run)
             endings.cancel_if_unsaved(self._cluster, self._job, record.run, self._is_new)
-            if questions:
-                raise self._handed_off(OpenQuestions(questions))
+            if error:
+                raise self._handed_off(error)
         if record.status in ("failed", "cancelled"):
             why = record.message or f"job {self._job} was {record.status}"
             raise self._handed_off(NearhitError(why))
@@ -219,22 +211,22 @@ class Watch:
             )
         if record.status == "interrupted":  # by a rank that took this one for lost
             raise stop_job(self._cluster, self._job) or NearhitError("the job was stopped")
-        self._end_if_holders_stay_away(progress.notice if progress else "")
+        self._end_if_holders_stay_away(progress.out_of_reach if progress else "")
         began = awake()
         self._on_record(record)
-        self._heard_at += awake() - began  # the review of another run may read the whole scan
+        self._heard_at += awake() - began  # going over to another run can take long
         return None
 
-    def _end_if_holders_stay_away(self, notice: str) -> None:
+    def _end_if_holders_stay_away(self, missing: str) -> None:
         """They may have been replaced, and a script or a batch must not wait without end."""
         before, self._looked_at = self._looked_at, awake()
         if self._queued:  # where its notice may be out of date
             return
         waited = self._without_holders + self._looked_at - before
-        self._without_holders = waited if notice.endswith(AWAITING_HOLDERS) else 0.0
+        self._without_holders = waited if missing else 0.0
         if self._without_holders > FOR_HOLDERS:
             raise NearhitError(
-                f"{notice.removesuffix(AWAITING_HOLDERS)}job {self._job} keeps the rest and waits. "
+                f"{missing}; job {self._job} keeps the rest and waits. "
                 "Start those nodes, or others with their data folders, and run the command again. "
                 "If their disks are lost, pass --restart"
             )
@@ -302,43 +294,3 @@ class Watch:
     def _a_log_folder(self) -> str:
         nodes = [node for node in self._cluster.roster.view.in_order if not node.cache_only]
         return f", such as {nodes[0].data_dir}/logs" if nodes else ""
-
-
-class StallWatch:
-    """Names a file for which the command itself is kept waiting, within a `with` block.
-
-    Once it follows a job, it stops that job if the wait lasts too long.
-    """
-
-    def __init__(self, scan: str, options: Options, watcher: Watcher) -> None:
-        self._paths = {Stalled.SCAN: scan, Stalled.VOLUME: options.out}
-        self._iterations, self._watcher = options.iterations, watcher
-        self._ended = threading.Event()
-        self._watch: Watch | None = None
-
-    def __enter__(self) -> "StallWatch":
-        self._thread = file_waits.watch_files(self._ended, self._tell, self._give_up)
-        return self
-
-    def __exit__(self, *_: object) -> None:
-        self._ended.set()
-        self._thread.join(
-            file_waits.LOOK
-        )  # or the interpreter's exit could stop it while it holds a lock
-
-    def follow(self, watch: Watch) -> None:
-        self._watch = watch
-
-    def _tell(self, which: Stalled) -> None:
-        if self._watch:
-            self._watch.note_stall(bool(which))
-        if which:
-            notice = file_waits.notice(self._paths[which], "this command")
-            job = self._watch.job if self._watch else ""
-            self._watcher(Progress(job, self._iterations, "waiting", notice=notice))
-
-    def _give_up(self, which: Stalled) -> None:
-        cause = file_waits.failure(self._paths[which], "the command")
-        self._watcher(Progress("", self._iterations, STUCK, notice=cause))
-        if self._watch:
-            self._watch.fail_unless_relieved(cause)

@@ -8,24 +8,18 @@ first node's agent all call `advance`, and any of them may die at any point of i
 from collections.abc import Callable
 
 import msgspec
-import numpy as np
 from msgspec.structs import replace
 
 from nearhit.cluster import jobs
 from nearhit.cluster.handle import Cluster, Member
 from nearhit.cluster.resources import size_text
-from nearhit.engine.budget import Budget
 from nearhit.errors import NearhitError
-from nearhit.jobs.queue import queue_record
+from nearhit.jobs.kinds import Sizing, UnknownKind, load_job
+from nearhit.jobs.queue import queue_record, room
 from nearhit.jobs.queue.room import Holding, OutputDisk, Reservation
 from nearhit.jobs.queue.team_choice import best_team, least_busy_first
-from nearhit.recon.job.findings import as_solved
-from nearhit.recon.job.spec import JobSpec
-from nearhit.recon.queue import capacity
-from nearhit.recon.upgrade.formats import read_spec
 from nearhit.state.ledger import Ledger
 from nearhit.state.records import LEAST_COPIES
-from nearhit.team.mesh import Mesh
 
 
 class Ticket(msgspec.Struct, frozen=True):
@@ -102,18 +96,17 @@ class Queue:
         self._change(update)
         self.advance()
 
-    def renew(self, job: str, spec: JobSpec, team: list[Member]) -> int:
+    def renew(self, job: str, sizing: Sizing, team: list[Member]) -> int:
         """Move a job's reservation to the team of a new epoch. Returns each node's memory."""
-        limit, _ = capacity.memory_left(team, team)
+        limit, _ = room.memory_left(team, team)
 
         def update(tickets: list[Ticket]) -> list[Ticket]:
             if not (own := next((t for t in tickets if t.job == job and t.reservation), None)):
                 return tickets
             others = [holding.reservation for holding in _holdings(tickets, job)]
-            nodes = capacity.solving_nodes(self._cluster)
-            left, _ = capacity.memory_left(team, nodes, others)
-            needs = capacity.with_disks(capacity.needs_of(spec, team), len(nodes))
-            new = capacity.reserve(spec, needs, team, min(left, limit), own.copies)
+            nodes = room.solving_nodes(self._cluster)
+            left, _ = room.memory_left(team, nodes, others)
+            new = room.reserve(sizing, team, len(nodes), min(left, limit), own.copies)
             return [replace(t, reservation=new) if t.job == job else t for t in tickets]
 
         for ticket in self._change(update):
@@ -133,24 +126,26 @@ class Queue:
 
     def _reserve(self, ticket: Ticket, others: list[Holding]) -> Reservation | str:
         """The reservation, or what is lacking. A job never offloads to make room for others."""
-        nodes = capacity.solving_nodes(self._cluster)
+        nodes = room.solving_nodes(self._cluster)
         if not nodes:
             return "a node that is up"
         ledger = Ledger(self._cluster.registry, ticket.job)
-        spec = read_spec(ledger.spec())
-        if record := ledger.read():
-            spec = as_solved(self._cluster.registry, spec, record)
-        team = best_team(spec, least_busy_first(nodes, others), ticket.nodes)
-        needs = capacity.with_disks(capacity.needs_of(spec, team), len(nodes))
-        left, node = capacity.memory_left(team, nodes, [other.reservation for other in others])
-        wanted, alone = needs.memory, capacity.memory_left(team, nodes)[0]
+        try:
+            sizing = load_job(ledger).sizing(self._cluster.registry, ledger.read())
+        except UnknownKind:
+            return f"a machine that has the code of job {ticket.job}"
+        team = best_team(sizing, least_busy_first(nodes, others), ticket.nodes)
+        needs = room.needs_on(sizing, team, len(nodes))
+        left, node = room.memory_left(team, nodes, [other.reservation for other in others])
+        wanted, alone = needs.memory, room.memory_left(team, nodes)[0]
         if wanted > alone:  # it offloads in any case, so it need not wait for spare workers to end
             spares = [replace(other.reservation, team=()) for other in others]
-            wanted = max(capacity.memory_left(team, nodes, spares)[0], needs.least_memory)
+            wanted = max(room.memory_left(team, nodes, spares)[0], needs.least_memory)
         if others and left < wanted:
             return f"{size_text(min(needs.memory, alone))} of memory on {node.name}"
-        mine = Holding(capacity.reserve(spec, needs, team, left, ticket.copies), ticket.output_disk)
-        for disk in capacity.disk_use(self._cluster, nodes, mine, others) if others else ():
+        reservation = room.reserve(sizing, team, len(nodes), left, ticket.copies)
+        mine = Holding(reservation, ticket.output_disk)
+        for disk in room.disk_use(self._cluster, nodes, mine, others) if others else ():
             if disk.reserved and disk.needed > disk.free - disk.reserved:
                 return f"{size_text(disk.needed)} on {disk.name}"
         return mine.reservation
@@ -166,20 +161,6 @@ class Queue:
             return stored if unchanged else queue_record.encode(tickets)
 
         return _decode(self._record.change(on_bytes))
-
-
-def agree_on_budget(
-    cluster: Cluster, job: str, spec: JobSpec, team: list[Member], mesh: Mesh
-) -> Budget:
-    """Collective. The job's reservation sets it, or else the node with the least memory."""
-    queue = Queue(cluster)
-    mine = queue.renew(job, spec, team) if mesh.rank == 0 else 0
-    limit = int(mesh.allreduce(np.array([mine], np.int64))[0])
-    _, tightest = capacity.memory_left(team, team)
-    needs = capacity.needs_of(spec, team)
-    if mesh.size == 1:
-        needs = capacity.with_disks(needs, len(capacity.solving_nodes(cluster)))
-    return capacity.budget_within(spec, needs, limit, tightest)
 
 
 def _joined(tickets: list[Ticket], new: Ticket) -> list[Ticket]:

@@ -1,7 +1,7 @@
 """Ending a job, and deleting what ended jobs leave in the registry."""
 
 import time
-from collections.abc import Iterable, Sequence, Set
+from collections.abc import Set
 from contextlib import suppress
 from pathlib import Path
 
@@ -11,13 +11,10 @@ from nearhit.cluster.launch import local_disks
 from nearhit.cluster.membership import control
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.jobs.home import has_own_nodes, is_a_copy, served_another, taken_over
+from nearhit.jobs.kinds import Job, UnknownKind, load_job
 from nearhit.jobs.queue.admission import Queue
 from nearhit.jobs.queue.room import solving_nodes
 from nearhit.jobs.records import JobRecords
-from nearhit.recon.queue.drafts import moved_along
-from nearhit.recon.upgrade.formats import read_spec
-from nearhit.scans.volumes import staging
-from nearhit.scans.volumes.spec import VolumeSpec
 from nearhit.state.disks.store import PackStore, shared_stores
 from nearhit.state.errors import UnknownJob
 from nearhit.state.ledger import Ledger, job_of, list_jobs, may_delete
@@ -35,16 +32,16 @@ _FULL_SECONDS = 2.0
 
 
 def cancel(cluster: Cluster, job: str, run: str | None = None) -> None:
-    """End a run, and delete its saved state and its unfinished volumes.
+    """End a run, and delete its saved state and its unfinished outputs.
 
     Only the user's own order to cancel the job may leave the run open.
     """
     ledger = Ledger(cluster.registry, job)
-    spec = read_spec(ledger.spec())
+    stored = _loaded(ledger)
     if not (record := ledger.read()):
         return
     is_whole_job, run = run is None, run or record.run
-    in_a_copy = is_a_copy(cluster, spec, run)
+    in_a_copy = is_a_copy(cluster, stored.home if stored else "", run)
     if in_a_copy and not has_own_nodes(cluster):
         for store in shared_stores(cluster.folder, run):
             if store.folder.resolve().is_relative_to(cluster.spec):  # a link leads to both's
@@ -60,26 +57,28 @@ def cancel(cluster: Cluster, job: str, run: str | None = None) -> None:
     except RegistryUnavailable:
         delete_in_folder(cluster, run)  # the saves may be what fills the registry's disk
     release(cluster, job, run)
-    if not in_a_copy:
-        abandon_drafts(cluster, [*spec.gathered, *moved_along(cluster, spec)], run)
+    if stored and not in_a_copy:
+        stored.abandon(cluster, run)
     if is_whole_job and not in_a_copy:
-        end_rivals(cluster, spec.gathered, run, Recall(cluster, job, solving_nodes(cluster)).runs)
+        end_rivals(cluster, run, Recall(cluster, job, solving_nodes(cluster)).runs)
 
 
-def end_rivals(cluster: Cluster, volumes: Sequence[VolumeSpec], run: str, held: Set[str]) -> None:
+def _loaded(ledger: Ledger) -> Job | None:
+    """A job can be ended on a machine that lacks its code."""
+    with suppress(UnknownKind):
+        return load_job(ledger)
+    return None
+
+
+def end_rivals(cluster: Cluster, run: str, held: Set[str]) -> None:
     """Once `run` has ended, delete the job's other runs that are `held` by some disk."""
     if rivals := held - {run}:
-        record = Ledger(cluster.registry, job_of(run)).end_rivals(run, rivals)
+        ledger = Ledger(cluster.registry, job_of(run))
+        record, stored = ledger.end_rivals(run, rivals), _loaded(ledger)
         for each in rivals & set(record.ended):
             delete_saves(cluster, each)
-            abandon_drafts(cluster, volumes, each)
-
-
-def abandon_drafts(cluster: Cluster, volumes: Iterable[VolumeSpec], run: str) -> None:
-    """But for those that another copy of the cluster's folder used last, and still needs."""
-    for volume in volumes:
-        if not taken_over(cluster, staging.folder_of(volume, run), run):
-            staging.abandon(volume, run)
+            if stored:
+                stored.abandon(cluster, each)
 
 
 def cancel_if_unsaved(cluster: Cluster, job: str, run: str, is_new: bool = False) -> bool:

@@ -1,4 +1,4 @@
-"""A worker's connections to the `recon` commands that are attached to its job.
+"""A worker's connections to the commands that are attached to its job.
 
 A request may take any time: the link may be slow, and so may the command's disk. What counts is
 whether the command is heard, by its beats or by bytes that move. A silent request is given up only
@@ -11,17 +11,18 @@ from contextlib import contextmanager, suppress
 from itertools import chain
 from typing import NamedTuple
 
+import msgspec
+
 from nearhit import waits
 from nearhit.clock import awake
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
-from nearhit.jobs.records import JobRecords
-from nearhit.recon.job.relay_messages import Answer, Ping, Request
+from nearhit.jobs.messages import Answer, ping
+from nearhit.jobs.records import WAITING, JobRecords
 from nearhit.team.mesh import PATIENCE, Mesh
 from nearhit.wire import Address, WireError, WireTimeout
 from nearhit.wire.connection import Connection
 
-WAITING = "waiting for the recon command: the nodes cannot see its files as they were submitted"
 _CONNECT_SECONDS = 5.0
 _SILENT_SECONDS = 10.0
 _QUIET_SECONDS = 2.0
@@ -34,16 +35,6 @@ _FIRST_BYTES = 1024
 class Reply(NamedTuple):
     content: bytearray
     command: Address
-
-
-@waits.on(waits.PEER)
-def ping(address: Address, secret: bytes, job: str) -> Answer | None:
-    """None unless a command of that job answers there."""
-    with suppress(WireError), Connection.open(address, secret, _CONNECT_SECONDS) as link:
-        link.send(job)
-        link.send(Ping())
-        return link.receive(Answer)[0]
-    return None
 
 
 class CollectorGone(Exception):
@@ -99,7 +90,7 @@ class Commands:
         seconds = self._silence() if self._askers else 0.0
         return seconds if seconds > _QUIET_SECONDS else 0.0
 
-    def ask(self, request: Request, payload: bytes = b"") -> Reply:
+    def ask(self, request: msgspec.Struct, payload: bytes = b"") -> Reply:
         """Waits for the command to be run again if all have gone."""
         with self._asking():
             if self.collector:
@@ -113,7 +104,7 @@ class Commands:
                 self._mesh.check()
         return reply
 
-    def _ask_collector(self, address: Address, request: Request, payload: bytes) -> Reply:
+    def _ask_collector(self, address: Address, request: msgspec.Struct, payload: bytes) -> Reply:
         """A collect's trouble is its own, and must not fail the job."""
         try:
             return self._exchange(address, request, payload, None)
@@ -123,11 +114,13 @@ class Commands:
 
     def find_collector(self) -> Address | None:
         for address in self.addresses:
-            if answer := ping(address, self._secret, self._job_records.job):
+            if answer := ping(address, self._secret, self._job_records.job, _CONNECT_SECONDS):
                 return address if answer.collects else None
         return None
 
-    def try_asking(self, request: Request, payload: bytes, timeout: float | None) -> Reply | None:
+    def try_asking(
+        self, request: msgspec.Struct, payload: bytes, timeout: float | None
+    ) -> Reply | None:
         """None if no command answers. Raises if those that do all fail."""
         errors, is_awaited = [], False
         for address in self._candidates(self._last):
@@ -147,7 +140,7 @@ class Commands:
     def any_answers(self) -> bool:
         return self._one_that_answers() is not None
 
-    def tell_all(self, request: Request, payload: bytes) -> bool:
+    def tell_all(self, request: msgspec.Struct, payload: bytes) -> bool:
         """Whether any command has heard it."""
         heard = False
         for address in self.addresses or self._look_up():
@@ -160,7 +153,7 @@ class Commands:
     ) -> Address | None:
         others = (each for each in self._candidates(self._last_pinged) if each not in last)
         for address in chain(others, last):
-            answer = ping(address, self._secret, self._job_records.job)
+            answer = ping(address, self._secret, self._job_records.job, _CONNECT_SECONDS)
             if answer and not (and_reaches_its_disk and answer.stalled):
                 self._last_pinged = address
                 return address
@@ -179,7 +172,7 @@ class Commands:
         return self.addresses
 
     def _exchange(
-        self, address: Address, request: Request, payload: bytes, timeout: float | None
+        self, address: Address, request: msgspec.Struct, payload: bytes, timeout: float | None
     ) -> Reply:
         """Without a `timeout`, it lasts until the answer comes or `_watch` ends it."""
         link = self._link_to(address, min(timeout or _CONNECT_SECONDS, _CONNECT_SECONDS))

@@ -14,7 +14,6 @@ from collections.abc import Callable, Set
 from msgspec.structs import replace
 
 from nearhit.cluster.membership.member import Member
-from nearhit.engine.partition import LEAST_ROWS
 from nearhit.jobs.failures import Failures
 from nearhit.jobs.records import AWAITING_HOLDERS, Endpoint
 from nearhit.jobs.regrouping import Offer, gain
@@ -59,6 +58,8 @@ LOST_AFTER = 30.0
 """Saved tiles that are out of reach are waited for at least this long."""
 FUTILE = 25
 """This many failures in a row after the same save stop the job."""
+_ROWS_A_NODE = 2
+"""What each node of the largest team is taken to hold, in judging the gain of more nodes."""
 _TOO_FEW = "the nodes that are up have too little memory; waiting for those that were stopped"
 _NAP, _LONGEST_NAP = 0.5, 4.0
 """The longest is within the time in which a worker that has missed its invitation must join."""
@@ -212,7 +213,7 @@ class Election:
         nodes = [w.node for w in self._choose(ready, team.left_out, team.failures)]
         seats = team.seats()
         new = tuple(node.name for node in nodes if node.name not in seats)
-        if not new or (share := gain(team.members, nodes, LEAST_ROWS * self._most)) <= 0:
+        if not new or (share := gain(team.members, nodes, _ROWS_A_NODE * self._most)) <= 0:
             return self._look_again()
         return MakeOffer(team.endpoints[0], Offer(self._record.epoch, new, share))
 
@@ -291,7 +292,7 @@ class Election:
         waited = self._now - self._missing_at
         if last_resort is LastResort.WAIT:
             self._hopeful_at = self._now
-            return ReportLoss(self._record, f"{text}; {AWAITING_HOLDERS}", False, waited)
+            return ReportLoss(self._record, f"{text}; {AWAITING_HOLDERS}", False, waited, text)
         is_final = self._now - max(self._missing_at, self._hopeful_at) >= LOST_AFTER
         return ReportLoss(self._record, text, is_final, waited)
 

@@ -147,6 +147,8 @@ class ReportLoss:
     text: str
     final: bool
     waited: float = 0.0
+    out_of_reach: str = ""
+    """The tiles, in words, if the job waits for their holders without end."""
 
 
 @dataclass(frozen=True)

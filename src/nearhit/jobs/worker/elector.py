@@ -6,7 +6,6 @@ import time
 from collections.abc import Callable
 from concurrent.futures import Future
 from contextlib import suppress
-from functools import partial
 
 import msgspec
 from msgspec.structs import replace
@@ -15,9 +14,10 @@ from nearhit.clock import awake
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.membership.member import Member
 from nearhit.cluster.registry.base import RegistryUnavailable
+from nearhit.jobs.kinds import Job, Sizing, load_job
 from nearhit.jobs.queue.admission import Queue
 from nearhit.jobs.queue.attendance import is_attended
-from nearhit.jobs.queue.team_choice import best_team, least_busy_first
+from nearhit.jobs.queue.team_choice import best_team, fits, least_busy_first, team_for
 from nearhit.jobs.records import JobRecords, Progress
 from nearhit.jobs.team import Team
 from nearhit.jobs.worker import election_steps as steps
@@ -26,15 +26,6 @@ from nearhit.jobs.worker.canvass import Canvasser, Seats
 from nearhit.jobs.worker.election import Election
 from nearhit.jobs.worker.election_steps import Event, Instruction, Join, Leave, State, Worker
 from nearhit.jobs.worker.listener import Listener
-from nearhit.recon.job.findings import as_solved
-from nearhit.recon.job.spec import JobSpec
-from nearhit.recon.queue import capacity, lost_runs
-from nearhit.recon.queue.lost_finish import (
-    note_if_finished,
-    note_if_finished_before,
-    was_finished_before,
-)
-from nearhit.recon.upgrade.formats import read_spec
 from nearhit.state.errors import Fenced
 from nearhit.state.ledger import Ledger
 from nearhit.state.records import JobRecord
@@ -62,12 +53,12 @@ class Elector:
     """Takes one worker through the elections of its job."""
 
     def __init__(
-        self, cluster: Cluster, job: str, name: str, listener: Listener, spec: JobSpec, run: str
+        self, cluster: Cluster, job: str, name: str, listener: Listener, stored: Job, run: str
     ) -> None:
         self._cluster, self._job, self._listener = cluster, job, listener
-        self._name, self._iterations = name, spec.problem.iterations
-        self._most = spec.most_nodes
-        self.spec, self._run, self._ledger = spec, run, Ledger(cluster.registry, job)
+        self._name, self._iterations = name, stored.iterations
+        self._most = stored.most_nodes
+        self.stored, self._run, self._ledger = stored, run, Ledger(cluster.registry, job)
         self._job_records = JobRecords(cluster.registry, job)
         self._canvasser = Canvasser(listener, self._job_records, cluster.secret, job)
         self._joined: Join | None = None
@@ -86,8 +77,8 @@ class Elector:
         """Wait, as a spare if need be, for a new epoch with this worker. None if the job ends."""
         machine = Election(
             self._name, self._listener.endpoint, self._most, self._joined, awake(),
-            lambda team: capacity.fits(self._as_solved(), team),
-            lambda nodes, most: best_team(self._as_solved(), nodes, most),
+            lambda team: fits(self._sizing(), team),
+            lambda nodes, most: best_team(self._sizing(), nodes, most),
             self._fits_once_back,
         )  # fmt: skip
         event: Event = None
@@ -134,7 +125,7 @@ class Elector:
                 self._listener.start(self._listener.offer(leader, offer)).result()
             case steps.ReportLoss(record, text, final=True):
                 self.refuse(record.epoch, text)
-            case steps.ReportLoss(record, text, waited=waited):
+            case steps.ReportLoss(record, text, waited=waited, out_of_reach=out_of_reach):
                 waiting = Progress(
                     self._job,
                     self._iterations,
@@ -143,6 +134,7 @@ class Elector:
                     record.saved_iteration,
                     notice=text,
                     seconds_waited=waited,
+                    out_of_reach=out_of_reach,
                 )
                 self._job_records.progress.post(waiting)
         return None
@@ -180,9 +172,10 @@ class Elector:
         disks = Recall(self._cluster, self._job, nodes)
         if disks.catch_up(record) != record:
             return True
-        if not record.saved and note_if_finished(self._cluster, record) != record:
+        stored = load_job(self._ledger, record)
+        if not record.saved and stored.note_if_finished(self._cluster, record) != record:
             return True
-        if note_if_finished_before(self._cluster, record, disks) != record:
+        if stored.note_if_finished(self._cluster, record, disks) != record:
             return True
         lives = {node.life for node in self._team.members}
         all_stopped = lives.isdisjoint(node.life for node in nodes)
@@ -212,14 +205,13 @@ class Elector:
 
     def _offer_parts(self, record: JobRecord, disks: Recall) -> None:
         """The team could replace some, so its epoch ends first. The election then finds them."""
-        if was_finished_before(read_spec(self._ledger.spec(record)), record, disks):
+        if load_job(self._ledger, record).has_finished_on(disks, record):
             self._ledger.skip_to_epoch(record.run, record.epoch + 1)
 
     def _offer_lost_run(self) -> None:
-        """A command that waits does this itself, and has the scan to judge by."""
+        """A command that waits does this itself, and has the job's inputs to judge by."""
         if not is_attended(self._cluster, self._job):
-            review = partial(lost_runs.review_without_scan, read_spec(self._ledger.spec()))
-            lost_runs.go_over(self._cluster, self._job, review)
+            load_job(self._ledger).adopt_lost_run(self._cluster, self._job)
 
     def _check_save(self, record: JobRecord, reachable: list[Member]) -> steps.SaveChecked:
         """A node without a worker may still serve its disk."""
@@ -228,7 +220,7 @@ class Elector:
         missing = available(cluster, job, record, reachable)
         if not (missing := missing and available(cluster, job, record, up)):
             return steps.SaveChecked([])
-        note_if_finished(cluster, record)
+        self.stored.note_if_finished(cluster, record)
         return steps.SaveChecked(missing, last_resort(cluster, job, self._team.members))
 
     def _read_record(self) -> JobRecord | None:
@@ -236,9 +228,9 @@ class Elector:
         if (record := self._ledger.read()) is None:
             return None
         if record.run != self._run:
-            self.spec, self._run = read_spec(self._ledger.spec(record)), record.run
-            if self.spec.most_nodes != self._most:
-                raise Unseated("the job has gone over to a run with another grid")
+            self.stored, self._run = load_job(self._ledger, record), record.run
+            if self.stored.most_nodes != self._most:
+                raise Unseated("the job has gone over to a run for other nodes")
         team = Team.of(record)
         if team.key:
             whole = self._team if self._team.key == team.key else self._large_team(team.key)
@@ -293,15 +285,14 @@ class Elector:
     def _fits_once_back(self) -> bool:
         if not Queue(self._cluster).holds(self._job):
             return False  # a private cluster gets no nodes back
-        spec, nodes = self._as_solved(), [n for n in self._cluster.members() if not n.cache_only]
-        team = capacity.team_for(spec, nodes, min(self._most, self._wanted or self._most))
-        return bool(team) and capacity.fits(spec, team)
+        sizing, nodes = self._sizing(), [n for n in self._cluster.members() if not n.cache_only]
+        team = team_for(sizing, nodes, min(self._most, self._wanted or self._most))
+        return bool(team) and fits(sizing, team)
 
-    def _as_solved(self) -> JobSpec:
+    def _sizing(self) -> Sizing:
         with suppress(RegistryUnavailable):  # the proposal will then fail as well
-            if record := self._ledger.read():
-                return as_solved(self._cluster.registry, self.spec, record)
-        return self.spec
+            return self.stored.sizing(self._cluster.registry, self._ledger.read())
+        return self.stored.sizing(self._cluster.registry, None)
 
     def _fail(self, epoch: int, message: str) -> None:
         with suppress(Fenced):

@@ -11,12 +11,9 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
-from importlib import import_module
 
-import msgspec
 from msgspec.structs import replace
 
-from nearhit.backends.errors import DeviceFailed
 from nearhit.clock import awake
 from nearhit.cluster import jobs
 from nearhit.cluster.handle import Cluster
@@ -24,27 +21,22 @@ from nearhit.cluster.membership import control
 from nearhit.cluster.membership.member import Member
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
+from nearhit.jobs.kinds import Job, Seat, load_job
 from nearhit.jobs.queue.admission import Queue
 from nearhit.jobs.records import JobRecords
 from nearhit.jobs.team import Team
 from nearhit.jobs.worker import worker_log
 from nearhit.jobs.worker.disk_wait import STALL_SECONDS, DiskWaits
 from nearhit.jobs.worker.elector import Elector, Unseated
+from nearhit.jobs.worker.epoch import RECOVERABLE
 from nearhit.jobs.worker.listener import Listener
 from nearhit.jobs.worker.lost_errors import LostErrors
 from nearhit.libc import limit_heaps, trim_heaps
-from nearhit.recon.upgrade import formats
-from nearhit.recon.upgrade.formats import read_spec
-from nearhit.recon.worker.early_reading import EarlyReading
-from nearhit.recon.worker.epoch import RECOVERABLE, Epoch
 from nearhit.state.errors import StateLost
 from nearhit.state.ledger import Ledger
 from nearhit.team.mesh import Mesh
 
 log = logging.getLogger(__name__)
-
-for _name in ("nearhit.scans.opening", "numpy.fft", "numpy.ma"):
-    import_module(_name)  # while the worker stands by, and not once a job is waiting
 
 LEAVING = 10.0
 """Seconds in which a worker must be out of an epoch that has ended."""
@@ -53,29 +45,30 @@ BETWEEN_STEPS = 120.0
 _AFTER_THE_LEADER = 0.5, 2.0
 
 
-def serve(assignment: jobs.Assignment, early: EarlyReading | None = None) -> None:
+def serve(
+    assignment: jobs.Assignment, head_start: Callable[[Job], object] = lambda _: None
+) -> None:
+    """`head_start` gives what this process has made ready for the job."""
     cluster, job, node = Cluster.open(assignment.cluster), assignment.job, assignment.node
     limit_heaps(node.cores + 1)
     gc.freeze()  # so that collecting an epoch's remains is quick
     cluster.roster.adopt(assignment.roster)
     ledger = Ledger(cluster.registry, job)
-    formats.hold(cluster.registry, job)
+    if ledger.read():
+        load_job(ledger).hold(cluster.registry, job)
     if not ((found := ledger.read()) and found.status == "running"):
         Queue(cluster).advance()
         jobs.switch(cluster, off=[job])  # even if it is off: this node's agent has not heard so
         return
-    spec = read_spec(ledger.spec(found))
-    if early and not early.is_for(spec):
-        _end_reading(early)
-    frames = early.frames if early else None
+    ready = head_start(stored := load_job(ledger, found))
     listener = Listener(assignment.host, node.agent[0], cluster.secret)
     job_records = JobRecords(cluster.registry, job)
-    elector = Elector(cluster, job, node.name, listener, spec, found.run)
+    elector = Elector(cluster, job, node.name, listener, stored, found.run)
     lost, led, watch = None, False, BetweenEpochs()
-    lost_errors = LostErrors(_start_afresh)
+    lost_errors = LostErrors(start_afresh)
     while elected := elector.next_epoch(watch.note_step):
         record, team = elected.record, elected.team
-        frames = frames if elector.spec is spec else None
+        ready = ready if elector.stored is stored else None
         lost_errors.begin_epoch()
         mesh = _mesh_of(cluster, job, record.epoch, team, listener)
         lost_errors.mesh, led = mesh, mesh.rank == 0
@@ -87,7 +80,7 @@ def serve(assignment: jobs.Assignment, early: EarlyReading | None = None) -> Non
                 listener.open_mesh(record.epoch, mesh, team.endpoints)
                 if team.recoveries:
                     _free_last_epoch()  # again, as some of its threads may have ended only now
-                Epoch(cluster, job, elector.spec, record, team, mesh, changes, frames).run()
+                elector.stored.run_epoch(Seat(cluster, job, record, team, mesh, changes, ready))
         except (*RECOVERABLE, NearhitError) as error:
             if isinstance(error, StateLost) and lost == record.saved:
                 # Every node was reachable twice running, so the copies themselves are damaged.
@@ -101,8 +94,8 @@ def serve(assignment: jobs.Assignment, early: EarlyReading | None = None) -> Non
             mesh.end(f"node {node.name} left the epoch", node.name)
             lost_errors.mesh = None
             listener.serving = False
-        if DeviceFailed.first:
-            _start_afresh(DeviceFailed.first)
+        if why := elector.stored.spoilt_process():
+            start_afresh(why)
         _free_last_epoch()
     if not led:  # only in case the leader doesn't, so that the registry isn't rushed
         time.sleep(random.uniform(*_AFTER_THE_LEADER))
@@ -165,7 +158,7 @@ def replaced_if_stuck(
         deadline = awake() + LEAVING
         while not left.wait(0.1):
             if awake() > deadline:
-                _start_afresh(f"still in an epoch that ended {LEAVING:.0f} s ago")
+                start_afresh(f"still in an epoch that ended {LEAVING:.0f} s ago")
 
     threading.Thread(target=watch, name="watchdog", daemon=True).start()
     try:
@@ -196,45 +189,26 @@ class BetweenEpochs:
     def _watch(self) -> None:
         while awake() <= self._deadline:
             time.sleep(min(BETWEEN_STEPS / 4, 1.0))
-        _start_afresh(f"no step towards an epoch for {BETWEEN_STEPS:.0f} s")
+        start_afresh(f"no step towards an epoch for {BETWEEN_STEPS:.0f} s")
 
 
-def _start_afresh(reason: str) -> None:
+def start_afresh(reason: str) -> None:
     log.error("%s; starting afresh", reason)
     worker_log.end_process(1, with_stacks=True)
 
 
-def _end_reading(early: EarlyReading) -> None:
-    if not early.end():
-        _start_afresh("a scan that this worker was helping to screen does not answer")
-
-
-def _stand_by() -> None:
-    early = None
-    for line in sys.stdin:
-        asked = msgspec.json.decode(line, type=jobs.Assignment | jobs.Invitation)
-        if isinstance(asked, jobs.Assignment):
-            return serve(asked, early)
-        if early:
-            _end_reading(early)
-        early = EarlyReading(asked)
-
-
-def main() -> None:
+def run(stand_by: Callable[[], None]) -> None:
+    """The whole process. `stand_by` waits for an assignment, and calls `serve` with it."""
     worker_log.start()
     # A thread that returns from native code or a socket should not wait long for the interpreter.
     sys.setswitchinterval(0.0005)
     most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))  # two connections for each peer
     try:
-        _stand_by()
+        stand_by()
     except Unseated as error:
-        _start_afresh(str(error))
+        start_afresh(str(error))
     except Exception:
         log.exception("the worker failed")
         worker_log.end_process(1)
     worker_log.end_process(0)
-
-
-if __name__ == "__main__":
-    main()

@@ -24,7 +24,7 @@ def room_for(cluster: Cluster, spec: JobSpec, options: Options) -> int:
     team = nodes[: options.nodes][: most_nodes(spec.problem.geometry)]
     needs = capacity.needs_of(spec, team)
     count = capacity.memory_left(team, nodes)[0] / needs.useful_memory
-    if not options.cluster and (output := capacity.OutputDisk.of(spec)):
+    if not options.cluster and (output := capacity.output_disk(spec)):
         if count < _WITH_THE_NEXT_SCAN:
             return 0
         saves = len(team) * capacity.saves_disk(needs, options.copies or LEAST_COPIES)

@@ -17,6 +17,7 @@ from nearhit.errors import NearhitError
 from nearhit.jobs.records import JobRecords
 from nearhit.recon.command.background_call import DiskStalled
 from nearhit.recon.job.options import Options
+from nearhit.recon.job.run_report import RunReport
 from nearhit.state.disks.store import PackStore, runs_in
 from nearhit.state.ledger import job_of, list_jobs, may_delete
 from nearhit.state.records import LEAST_COPIES, copies_to_keep
@@ -158,5 +159,7 @@ def _check_finished(cluster: Cluster, jobs: set[str]) -> None:
         if job in jobs and record.status != "done":
             why = record.message or f"job {job} has stopped; run the command again"
             raise hand_off_failed(cluster, job, NearhitError(why))
-        if job in jobs and (report := JobRecords(cluster.registry, job).report(record).peek()):
+        if job in jobs and (
+            report := JobRecords(cluster.registry, job).report(record, RunReport).peek()
+        ):
             report.raise_doubts()

@@ -14,13 +14,12 @@ from nearhit.cluster.launch.stop_signal import StopSignal
 from nearhit.cluster.launch.tasks import Ranks
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
-from nearhit.jobs.client import reaching
+from nearhit.jobs.client import reaching, submit
 from nearhit.jobs.client.watching import Watch
 from nearhit.jobs.home import is_a_copy
-from nearhit.jobs.queue import endings
 from nearhit.jobs.queue.admission import Queue, Ticket
 from nearhit.jobs.queue.room import solving_nodes
-from nearhit.jobs.records import JobRecords, Orders, Progress, Settings, Watcher
+from nearhit.jobs.records import JobRecords, Orders, Settings, Watcher
 from nearhit.recon.command import conflicts, found_shifts
 from nearhit.recon.command.choose_cluster import cluster_for
 from nearhit.recon.command.decisions import Step
@@ -33,7 +32,7 @@ from nearhit.recon.job.options import Options
 from nearhit.recon.job.run_report import RunReport
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.queue.capacity import fits, team_for
-from nearhit.recon.queue.drafts import moved_along
+from nearhit.recon.queue.drafts import abandon_drafts, moved_along
 from nearhit.recon.upgrade import formats
 from nearhit.recon.upgrade.convert import converted
 from nearhit.scans.corrections import Corrections
@@ -121,7 +120,7 @@ def _collectable(cluster: Cluster, job: str) -> tuple[JobSpec, JobRecord]:
     job_records = JobRecords(cluster.registry, job)
     spec, record = formats.read_spec(job_records.ledger.spec()), job_records.ledger.read()
     if record and record.status == "done":
-        report = job_records.report(record).peek()
+        report = job_records.report(record, RunReport).peek()
         paths = report.volumes if report else [volume.path for volume in spec.volumes]
         raise _has_finished(job, paths)
     if not (record and record.needs_state):
@@ -171,7 +170,7 @@ class _Collect(Run):
         own = (str(target_of(volume)) for volume in self._own.volumes if self._runs_alone)
         return (ticket := super()._ticket()) and replace(ticket, outputs=tuple(own))
 
-    def join(self, watch: Watch) -> None:
+    def join(self, watch: Watch[RunReport]) -> None:
         """The orders come first, or a job that had stopped could write its own volumes."""
         record, self._run = self._record, self._record.run
         if self._options.cluster:
@@ -181,7 +180,7 @@ class _Collect(Run):
         watch.give_orders()
         if not self._runs_alone:
             formats.hold(self._cluster.registry, self.job)
-            self._job_records.progress.post(Progress(self.job, self.spec.problem.iterations))
+            submit.clear_news(self._job_records, self.spec.problem.iterations)
             self._ledger.create(msgspec.json.encode(self._own), "", resumed=record)
         with suppress(RegistryUnavailable):  # the wait tries again
             watch.start()
@@ -239,9 +238,9 @@ def _finish(
             run.conclude(report, collector)
     finally:
         run.delete_drafts()
-    if not is_a_copy(cluster, stored, record.run):
+    if not is_a_copy(cluster, stored.home, record.run):
         drafts = [*stored.volumes, *moved_along(cluster, stored)]
-        endings.abandon_drafts(cluster, drafts, record.run)
+        abandon_drafts(cluster, drafts, record.run)
     report.notices += [*spec.notices, *(spec.source.corrections or Corrections()).describe()]
     report.notices += run.saves_out_of_reach()
     found_shifts.deliver(report, spec, options)

@@ -6,11 +6,11 @@ from contextlib import suppress
 from nearhit.cluster import data_folder, jobs
 from nearhit.cluster.handle import Cluster
 from nearhit.errors import NearhitError
+from nearhit.jobs.messages import ping
 from nearhit.jobs.queue import endings
 from nearhit.jobs.queue.admission import Queue
 from nearhit.jobs.records import JobRecords
 from nearhit.recon.command.same_request import OTHER, Asked
-from nearhit.recon.job import relay_messages
 from nearhit.recon.job.identity import outputs
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.spec import JobSpec
@@ -21,10 +21,6 @@ from nearhit.scans.volumes.target import target_of
 from nearhit.state.errors import UnknownJob
 from nearhit.state.ledger import Ledger, list_jobs
 from nearhit.state.records import JobRecord
-from nearhit.wire import WireError
-from nearhit.wire.connection import Connection
-
-_ANSWER_SECONDS = 5.0
 
 
 def check_conflicts(
@@ -115,14 +111,7 @@ def _places(spec: JobSpec) -> set[str]:
 def has_a_command(cluster: Cluster, job: str) -> bool:
     """Such a command may see other files under the same names. It judges them itself."""
     orders = JobRecords(cluster.registry, job).orders.peek()
-    for address in orders.relays if orders else ():
-        with suppress(WireError), Connection.open(address, cluster.secret, _ANSWER_SECONDS) as link:
-            link.settimeout(_ANSWER_SECONDS)
-            link.send(job)
-            link.send(relay_messages.CheckScan(""))
-            link.receive(relay_messages.Answer)
-            return True
-    return False
+    return any(ping(at, cluster.secret, job) for at in (orders.relays if orders else ()))
 
 
 def _described(job: str, difference: str | None) -> str:

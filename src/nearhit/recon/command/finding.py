@@ -111,7 +111,7 @@ def _report_of(found: Found, job_records: JobRecords) -> RunReport | None:
     assert record
     if found.superseded or not all(staging.is_published(v, record.run) for v in spec.gathered):
         return None
-    report = job_records.report(record).peek()
+    report = job_records.report(record, RunReport).peek()
     if not spec.out_on_nodes:
         return report or report_without_figures(found.job, spec, record)
     if report:

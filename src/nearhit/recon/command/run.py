@@ -12,13 +12,13 @@ from nearhit.cluster.membership.member import Member
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.engine.error_limits import check_tv_weights
 from nearhit.errors import NearhitError
-from nearhit.jobs.client import reaching
+from nearhit.jobs.client import reaching, submit
 from nearhit.jobs.client.watching import Watch
 from nearhit.jobs.home import is_a_copy
 from nearhit.jobs.queue import endings
 from nearhit.jobs.queue.admission import OutputTaken, Queue, Ticket
-from nearhit.jobs.queue.room import OutputDisk, check_copies, solving_nodes
-from nearhit.jobs.records import JobRecords, Orders, Progress, Settings, Watcher
+from nearhit.jobs.queue.room import check_copies
+from nearhit.jobs.records import JobRecords, Orders, Settings, Watcher
 from nearhit.questions import together
 from nearhit.recon.command import conflicts
 from nearhit.recon.command.finding import Found
@@ -28,7 +28,8 @@ from nearhit.recon.job.findings import Alias, Findings, as_solved
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.run_report import RunReport
 from nearhit.recon.job.spec import JobSpec
-from nearhit.recon.queue.capacity import check_nodes
+from nearhit.recon.queue.capacity import check_nodes, output_disk
+from nearhit.recon.queue.drafts import abandon_drafts
 from nearhit.recon.queue.lost_runs import prepare_drafts
 from nearhit.recon.upgrade import formats
 from nearhit.scans.scan import Scan
@@ -64,12 +65,10 @@ class Run:
         """Called once the job has gone over to a lost run, and `spec` is that run's."""
 
     def nodes(self) -> list[Member]:
-        if not (nodes := solving_nodes(cluster := self._cluster)):
-            raise NearhitError(f"the cluster {cluster.spec} has no node with a disk that is up")
-        return nodes
+        return submit.nodes_up(self._cluster)
 
     @contextmanager
-    def serving(self, relay: Relay, watcher: Watcher) -> Iterator[Watch]:
+    def serving(self, relay: Relay, watcher: Watcher) -> Iterator[Watch[RunReport]]:
         """Within the block the nodes can reach `relay`, once the job is submitted."""
         cluster = self._cluster
         with reaching.serve(self.nodes(), cluster.secret, relay.answer) as server:
@@ -143,14 +142,14 @@ class Run:
             return None
         paths = tuple(str(target_of(volume)) for volume in self.spec.gathered)
         return Ticket(
-            self.job, paths, OutputDisk.of(self.spec), self._most_nodes, copies=self._copies
+            self.job, paths, output_disk(self.spec), self._most_nodes, copies=self._copies
         )
 
     @property
     def _copies(self) -> int:
         return copies_to_keep(self._options.copies, self._resumed)
 
-    def submit(self, watch: Watch, alias: Alias | None = None) -> None:
+    def submit(self, watch: Watch[RunReport], alias: Alias | None = None) -> None:
         """Whatever can refuse the job comes before any change."""
         seen = self._seen
         if self._options.cluster and self.spec.gathered:
@@ -164,8 +163,7 @@ class Run:
         if self._resumed and not self._options.cluster:
             self._part_from_the_original(self._resumed)
         formats.hold(self._cluster.registry, self.job)
-        self._job_records.ended.post(None)
-        self._job_records.progress.post(Progress(self.job, self.spec.problem.iterations))
+        submit.clear_news(self._job_records, self.spec.problem.iterations)
         after = seen.run if seen and not self._resumed else ""
         record = self._ledger.create(
             msgspec.json.encode(self.spec),
@@ -186,7 +184,7 @@ class Run:
             self._job_records.delete_report(seen.run)
         self._prepare()
         for rival in self._held_runs - {record.run}:  # its team may still be at work
-            endings.abandon_drafts(self._cluster, self.spec.gathered, rival)
+            abandon_drafts(self._cluster, self.spec.gathered, rival)
         if seen and seen.status == "done":
             for volume in self.spec.gathered:
                 staging.abandon(volume, seen.run)
@@ -199,12 +197,12 @@ class Run:
             if not self._resumed:
                 endings.cancel_if_unsaved(self._cluster, self.job, record.run, is_new=True)
             raise conflicts.output_taken(self._cluster, taken.job, taken.path, None) from None
-        endings.abandon_drafts(self._cluster, self._superseded, seen.run if seen else record.run)
+        abandon_drafts(self._cluster, self._superseded, seen.run if seen else record.run)
 
     def _part_from_the_original(self, record: JobRecord) -> None:
         """A folder that was copied as its job ran lists workers that still serve the original."""
         stored = formats.read_spec(self._ledger.spec(record))
-        if record.status == "running" and is_a_copy(self._cluster, stored, record.run):
+        if record.status == "running" and is_a_copy(self._cluster, stored.home, record.run):
             self._job_records.forget_processes()  # first, or they would hear of a later epoch
             self._ledger.skip_to_epoch(record.run, record.epoch + 1)
 
@@ -227,7 +225,7 @@ class Run:
         if not (record and record.has_own_spec and record.run != self._run):
             return False
         if self._run:
-            endings.abandon_drafts(self._cluster, self.spec.gathered, self._run)
+            abandon_drafts(self._cluster, self.spec.gathered, self._run)
         self.spec = formats.read_spec(self._ledger.spec(record))
         self.on_other_run()
         self._run, self._has_prepared = record.run, False
@@ -243,7 +241,7 @@ class Run:
             if not self._is_cancelled():
                 raise
         if self._is_cancelled():
-            endings.abandon_drafts(self._cluster, self.spec.gathered, self._run)
+            abandon_drafts(self._cluster, self.spec.gathered, self._run)
         self._has_prepared = True
 
     def _is_cancelled(self) -> bool:
@@ -303,7 +301,7 @@ class Run:
                 )
             delete_in_folder(cluster, record.run)
             try:
-                self._job_records.report(record).post(report)
+                self._job_records.report(record, RunReport).post(report)
                 ledger = Ledger(cluster.registry, self.job, patience=2.0)
                 ledger.set_status(fence, "done", run=record.run)
             except RegistryUnavailable:
@@ -320,19 +318,6 @@ class Run:
         return [f"saves may remain, for you to delete, in {', '.join(left)}"] if left else []
 
     def clean_up(self) -> None:
-        """The job is finished whether or not the registry answers. A later command tidies up.
-
-        Until the report counts as collected, the same command gets it again. So that comes last,
-        and for a private cluster only once its nodes have ended.
-        """
         for volume in self.spec.gathered if self._run else ():
             staging.abandon(volume, self._run)  # this command may have come as the job ended
-        with suppress(RegistryUnavailable, UnknownJob):
-            record = self._ledger.read()
-            if done := record if record and record.status == "done" else None:
-                endings.release(self._cluster, self.job, done.run)
-                held = self._held_runs.union(done.displaced) - set(done.ended)
-                endings.end_rivals(self._cluster, self.spec.gathered, done.run, held)
-            endings.forget_old_jobs(self._cluster)
-            if done and self._options.cluster:
-                self._job_records.collected(done).post(True)
+        submit.tidy_up(self._cluster, self.job, bool(self._options.cluster), self._held_runs)

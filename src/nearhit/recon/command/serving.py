@@ -1,17 +1,19 @@
 """The command's side of the relay: it reads and writes for the nodes that can't see its files."""
 
 import threading
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
+from nearhit.cluster.registry.base import Registry
 from nearhit.cluster.resources import machine_cores
 from nearhit.errors import NearhitError
-from nearhit.jobs.records import Progress
+from nearhit.jobs.client.answering import Answerer
+from nearhit.questions import OpenQuestions
 from nearhit.recon.job import relay_messages as asked
+from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.initial import GivenInitial
 from nearhit.recon.job.packing import pack, unpack
 from nearhit.recon.job.run_report import RunReport
@@ -21,10 +23,6 @@ from nearhit.scans.scan import Scan
 from nearhit.scans.volumes import staging, writing
 from nearhit.scans.volumes.spec import VolumeSpec
 from nearhit.scans.volumes.staging import Draft
-from nearhit.wire import WireError
-from nearhit.wire.connection import Connection
-
-_BEAT_SECONDS = 1.0
 
 
 class ServedScan(NamedTuple):
@@ -33,13 +31,12 @@ class ServedScan(NamedTuple):
     initial: GivenInitial | None = None
 
 
-class Relay:
-    """`progress` and `report` are what the leader could not post."""
-
-    collects = False
+class Relay(Answerer[RunReport]):
+    request_type = asked.Request
 
     def __init__(self, job: str, spec: JobSpec, served: ServedScan | None = None) -> None:
-        self._job, self._served, self._initial = job, served, spec.initial
+        super().__init__(job, RunReport)
+        self._served, self._initial = served, spec.initial
         self._outputs = {volume.path: volume for volume in spec.volumes}
         """By the path under which the nodes know each."""
         # Every thread of every node may ask at once, and each request has its own working memory.
@@ -47,39 +44,16 @@ class Relay:
         self._naming = threading.Lock()
         """A node that has given up on a request sends it again, perhaps while it is served."""
         self._writers: dict[tuple[str, str, int], writing.Writer] = {}
-        self.progress: Progress | None = None
-        self.report: RunReport | None = None
-        self.report_epoch = 0
-        self.failing: asked.Failing | None = None
-        self.is_stalled = False
-        self.own_failure = ""
-        """Why this command must end, though the job goes on."""
+
+    def error_of(self, registry: Registry, run: str) -> NearhitError | None:
+        questions = Findings(registry, run).questions.get()
+        return OpenQuestions(questions) if questions else None
 
     def serve_instead(self, scan: Scan) -> None:
         """The same files, with the corrections of a run that the job has gone over to."""
         self._served = self._files._replace(scan=scan)
 
-    def answer(self, link: Connection) -> None:
-        if link.receive(str)[0] != self._job:
-            return
-        with _beating(link, lambda: self.is_stalled) as busy:
-            while True:
-                request, _ = link.receive(asked.Request)
-                busy.set()
-                error, content = self._outcome(request, link.receive_bytes())
-                busy.clear()
-                answer = asked.Answer(error, stalled=self.is_stalled, collects=self.collects)
-                link.send(answer, content)
-
-    def _outcome(self, request: asked.Request, payload: bytearray) -> tuple[str, bytes]:
-        try:
-            return "", self._serve(request, payload)
-        except NearhitError as error:
-            return str(error), b""
-        except Exception as error:  # or the node would ask again for an hour
-            return f"the command failed to serve a node: {error!r}", b""
-
-    def _serve(self, request: asked.Request, payload: bytearray) -> bytes:
+    def _serve(self, request: msgspec.Struct, payload: bytearray) -> bytes:
         match request:
             case asked.GetReferences():
                 return msgspec.msgpack.encode(self._files.scan.references())
@@ -109,14 +83,7 @@ class Relay:
             case asked.Finish(draft, is_doubtful):
                 with self._naming:
                     return writing.finish(self._own(draft), is_doubtful).encode()
-            case asked.Announce(final=False):
-                self.progress = msgspec.json.decode(payload, type=Progress)
-            case asked.Announce(final=True, epoch=epoch):
-                self.report_epoch = epoch
-                self.report = msgspec.json.decode(payload, type=RunReport)
-            case asked.Failing():
-                self.failing = request
-        return b""
+        return super()._serve(request, payload)
 
     @property
     def _files(self) -> ServedScan:
@@ -163,7 +130,7 @@ class Collector(Relay):
         self.keeps_a_volume = False
         """Whether a draft could not take its name. The error says where it lies."""
 
-    def _outcome(self, request: asked.Request, payload: bytearray) -> tuple[str, bytes]:
+    def _outcome(self, request: msgspec.Struct, payload: bytearray) -> tuple[str, bytes]:
         error, content = super()._outcome(request, payload)
         # A draft that was begun before this command came is missing, and is begun again.
         is_own = isinstance(request, asked.Begin) or (
@@ -177,28 +144,8 @@ class Collector(Relay):
             self.named.add(content.decode())
         return error, content
 
-    def _serve(self, request: asked.Request, payload: bytearray) -> bytes:
+    def _serve(self, request: msgspec.Struct, payload: bytearray) -> bytes:
         if isinstance(request, asked.Begin):
             self.drafts.append(draft := self._own(request.draft))
             staging.prepare(draft.spec, draft.run)
         return super()._serve(request, payload)
-
-
-@contextmanager
-def _beating(link: Connection, is_stalled: Callable[[], bool]) -> Iterator[threading.Event]:
-    """While the event is set, the node hears that it is a disk that it waits for, not the link."""
-    busy, ended = threading.Event(), threading.Event()
-
-    def beat() -> None:
-        with suppress(WireError):
-            while not ended.wait(_BEAT_SECONDS):
-                if busy.is_set():
-                    link.send(asked.Answer(busy=True, stalled=is_stalled()))
-
-    (thread := threading.Thread(target=beat, name="beat", daemon=True)).start()
-    try:
-        yield busy
-    finally:
-        ended.set()
-        link.close()  # a beat may be waiting for a node that doesn't read
-        thread.join()

@@ -12,6 +12,7 @@ from nearhit.cache.keys.key import FOLDS, WIDTH
 from nearhit.cache.local.codes import WHOLE, code_bytes, kept_bytes
 from nearhit.cache.split.owed import owed_bytes
 from nearhit.checks.geometry.sampling import Sampling, is_arc
+from nearhit.cluster.resources import size_text
 from nearhit.engine.budget import (
     BATCH_BYTES,
     MOST_KEPT,
@@ -69,14 +70,6 @@ _SLACK = 1.025
 """For what the allocator keeps, and for small arrays that grow with the large ones."""
 _PADDING = 1.1
 """Thin bands on disk are rounded up to whole pages."""
-
-
-def size_text(size: float, *, is_room: bool = False) -> str:
-    """A need is rounded up, so that it suffices as a limit, and the room for it down."""
-    whole, size = (math.floor, size + 1) if is_room else (math.ceil, size)
-    if size >= 2**30:
-        return f"{whole(10 * size / 2**30) / 10:.1f} GiB"
-    return f"{whole(size / 2**20)} MiB"
 
 
 class Instrument(NamedTuple):

@@ -15,10 +15,11 @@ import numpy as np
 
 from nearhit import waits
 from nearhit.cluster.membership.member import Member
-from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
-from nearhit.jobs.records import JobRecords, Orders, Progress, Settings
+from nearhit.jobs.messages import Ping
+from nearhit.jobs.records import JobRecords, Orders
 from nearhit.jobs.worker.commands import Commands
+from nearhit.jobs.worker.link import Link
 from nearhit.lamino.solver.placing import Box
 from nearhit.parallel import split
 from nearhit.recon.job import relay_messages as asked
@@ -26,7 +27,6 @@ from nearhit.recon.job.early_frames import EarlyFrames, room_for_frames
 from nearhit.recon.job.fetched_frames import FetchedFrames
 from nearhit.recon.job.initial import open_initial
 from nearhit.recon.job.packing import pack, unpack
-from nearhit.recon.job.run_report import RunReport
 from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.job.spec import FORMAT, Initial, JobSpec
 from nearhit.recon.job.synthetic import open_any
@@ -74,7 +74,7 @@ VolumeSink = writing.Writer | RelayedWriter
 
 
 @waits.on(waits.PEER)
-class Files:
+class Files(Link):
     """A worker's side. A request waits for the command to be run again if it has gone."""
 
     def __init__(
@@ -88,42 +88,15 @@ class Files:
     ) -> None:
         self._node, self._early = node, early
         self._fetched: FetchedFrames | None = None
-        self._spec, self._job_records, self._mesh = spec, job_records, mesh
-        self._commands = Commands(job_records, secret, mesh)
+        super().__init__(job_records, secret, mesh)
+        self._spec = spec
         self._preparer: Preparer | None = None
         self._latest: tuple[tuple[Address, ...], JobSpec] = (), spec
-        self._orders = Orders(Settings())
-        self.registry_is_down = False
-        """When `follow` last tried it."""
 
-    @property
-    def notice(self) -> str:
-        return self._commands.notice
-
-    def command_unheard_for(self) -> float:
-        return self._commands.unheard_for
-
-    def reaches_a_command(self) -> bool:
-        return self._commands.any_answers()
-
-    def reaches_the_registry(self) -> bool:
-        with suppress(RegistryUnavailable):
-            self._job_records.orders.peek()
-            return True
-        return False
-
-    def follow(self) -> Orders | None:
-        """The leader's: read the orders, and note what a new command wants of the volumes."""
-        try:
-            orders = self._job_records.orders.peek()
-            if orders and orders.relays != self._latest[0]:
-                self._latest = orders.relays, self._stored_spec()
-                self._commands.addresses, self._orders = orders.relays, orders
-        except RegistryUnavailable:
-            self.registry_is_down = True
-            return None
-        self.registry_is_down = False
-        return orders
+    def _on_new_command(self, orders: Orders) -> None:
+        """It may want other things of the volumes."""
+        self._latest = orders.relays, self._stored_spec()
+        super()._on_new_command(orders)
 
     def _stored_spec(self) -> JobSpec:
         """A registry that has been restored may hold the job as it was before its conversion."""
@@ -153,7 +126,7 @@ class Files:
             self._commands.collector = None
             collector = self._find_collector()
             if not (may_write := bool(collector) or self._orders.runs_alone):
-                self._commands.ask(asked.Ping())
+                self._commands.ask(Ping())
         chosen = self._mesh.share((collector, may_write), tuple[Address | None, bool])
         self._commands.collector, may_write = chosen
         return bool(may_write)
@@ -266,24 +239,6 @@ class Files:
     def _connections(self) -> int:
         """How many this node should keep busy with the command."""
         return min(math.ceil(_CONNECTIONS / self._mesh.size), self._node.cores)
-
-    def announce(self, progress: Progress) -> None:
-        """Post it, or tell the commands themselves if the registry takes no writes."""
-        if self.registry_is_down and self.tell(progress):
-            return
-        try:
-            self._job_records.progress.post(progress)
-        except RegistryUnavailable:
-            if not self.tell(progress):
-                raise
-
-    def tell(self, news: Progress | RunReport, epoch: int = 0) -> bool:
-        """Whether any command has heard it."""
-        request = asked.Announce(final=isinstance(news, RunReport), epoch=epoch)
-        return self._commands.tell_all(request, msgspec.json.encode(news))
-
-    def tell_failure(self, why: str, epoch: int) -> None:
-        self._commands.tell_all(asked.Failing(why, epoch), b"")
 
     def begin(self, draft: Draft, wanted: VolumeSpec) -> bool:
         """The run's folder here may be an earlier command's, and the present one elsewhere."""

@@ -1,16 +1,10 @@
-"""What a worker asks of a `recon` command, and what it gets back.
-
-A connection starts with the job's id, and then carries one request after another.
-"""
+"""What a worker asks of a `recon` command, beyond what those of any job do."""
 
 import msgspec
 
+from nearhit.jobs import messages
 from nearhit.scans.volumes.spec import VolumeSpec
 from nearhit.scans.volumes.staging import Draft
-
-
-class Ping(msgspec.Struct, tag=True):
-    pass
 
 
 class GetReferences(msgspec.Struct, tag=True):
@@ -35,21 +29,6 @@ class RenewStamp(msgspec.Struct, tag=True):
 
 class CheckScan(msgspec.Struct, tag=True):
     stamp: str
-
-
-class Announce(msgspec.Struct, tag=True):
-    """The payload is the leader's progress, or if `final` its report."""
-
-    final: bool
-    epoch: int = 0
-    """The one that made the report."""
-
-
-class Failing(msgspec.Struct, tag=True):
-    """One node is about to fail the job in the registry, which may be on the same full disk."""
-
-    why: str
-    epoch: int
 
 
 class Begin(msgspec.Struct, tag=True):
@@ -83,17 +62,7 @@ class Finish(msgspec.Struct, tag=True):
     is_doubtful: bool
 
 
-class Answer(msgspec.Struct):
-    error: str = ""
-    busy: bool = False
-    """A beat, which says that the command is still at work on a request. The answer follows."""
-    stalled: bool = False
-    """Whether the command has been waiting for its disk for long."""
-    collects: bool = False
-    """Whether it is a `jobs collect`, which writes the volumes to a place of its own."""
-
-
 Request = (
-    Ping | GetReferences | Read | RenewStamp | CheckScan | Announce | Failing
+    messages.Request | GetReferences | Read | RenewStamp | CheckScan
     | Begin | CheckDraft | Write | Commit | Finish | ReadInitial
 )  # fmt: skip

@@ -2,23 +2,10 @@
 
 # ruff: noqa: RUF012 (msgspec copies an empty default for each instance)
 
-import msgspec
-
 from nearhit.engine.tally import Tally
 from nearhit.errors import NearhitError
+from nearhit.jobs.team import Recovery
 from nearhit.scans.corrections import LeftOut
-
-
-class Recovery(msgspec.Struct, omit_defaults=True):
-    """One new epoch, after a failure or a change of nodes."""
-
-    iteration: int
-    """The saved iteration from which the job went on, or 0 if there was none yet."""
-    reason: str
-    planned: bool = False
-    """Whether nothing had failed, and nodes only came or went."""
-    set_aside: int | None = None
-    """The saved iteration that stayed out of reach, if an earlier release then started again."""
 
 
 class RunReport(Tally):

@@ -58,7 +58,7 @@ def _note(
     job_records: JobRecords, spec: JobSpec, record: JobRecord, epoch: int, report: RunReport
 ) -> JobRecord:
     report.shifts = list(spec.shifts) if spec.settled else []
-    posted = job_records.report(record.without_team(epoch))
+    posted = job_records.report(record.without_team(epoch), RunReport)
     if not posted.peek():
         posted.post(report)
     return job_records.ledger.note_finished(record.run, epoch, max(epoch, record.epoch))

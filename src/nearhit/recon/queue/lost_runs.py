@@ -9,12 +9,12 @@ from msgspec.structs import replace
 from nearhit.cluster import last_user
 from nearhit.cluster.handle import Cluster
 from nearhit.errors import NearhitError
-from nearhit.jobs.queue import endings
 from nearhit.jobs.queue.room import solving_nodes
 from nearhit.jobs.records import JobRecords
 from nearhit.recon.job.findings import Alias, as_solved
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.queue import capacity
+from nearhit.recon.queue.drafts import abandon_drafts
 from nearhit.recon.upgrade.formats import read_spec
 from nearhit.scans.volumes import staging
 from nearhit.state.ledger import ALIAS, Ledger, job_of
@@ -78,7 +78,7 @@ def go_over(cluster: Cluster, job: str, review: Review) -> None:
         # The team may not have heard yet, and must not publish.
         for run, drafts in (record.run, volumes), (lost.run, spec.gathered):
             if not (run == now.run and now.needs_state):
-                endings.abandon_drafts(cluster, drafts, run)
+                abandon_drafts(cluster, drafts, run)
         return
 
 

@@ -13,6 +13,7 @@ has stored it as `convert.py` gives it.
 
 import math
 from collections.abc import Mapping
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -22,6 +23,7 @@ from nearhit.errors import NearhitError
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.spec import FORMAT, JobSpec
 from nearhit.scans.volumes.spec import SaveFormat
+from nearhit.state.errors import UnknownJob
 from nearhit.state.ledger import Ledger
 
 WITH_IDENTITY = 3
@@ -41,6 +43,8 @@ def stored_outputs(stored: JobSpec, options: Options) -> list[tuple[str, SaveFor
 def read_spec(stored: bytes) -> JobSpec:
     """Of any format, which it keeps. One of format 1 or 2 has an empty `identity`."""
     fields = msgspec.json.decode(stored)
+    if "kind" in fields:
+        raise UnknownJob(f"the job is no reconstruction, but of the kind {fields['kind']}")
     if fields["format"] > FORMAT:
         raise NearhitError(
             f"the job was stored by nearhit {fields.get('release')} in format {fields['format']}, "
@@ -58,7 +62,9 @@ def read_spec(stored: bytes) -> JobSpec:
 
 
 def is_due(registry: Registry, job: str) -> bool:
-    return read_spec(Ledger(registry, job).spec()).format < FORMAT
+    with suppress(UnknownJob):
+        return read_spec(Ledger(registry, job).spec()).format < FORMAT
+    return False
 
 
 def hold(registry: Registry, job: str) -> bool:

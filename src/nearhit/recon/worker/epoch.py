@@ -1,10 +1,9 @@
-"""What one worker does in one epoch: load or set up, iterate and save, write the volume."""
+"""What one worker does in one epoch of a reconstruction: prepare or load, solve, and deliver."""
 
 import os
-import threading
 import time
 from collections.abc import Callable
-from contextlib import ExitStack, closing, suppress
+from contextlib import AbstractContextManager, ExitStack, closing, suppress
 from functools import partial
 from operator import call
 from pathlib import Path
@@ -19,27 +18,21 @@ from nearhit.backends.errors import DeviceFailed, DeviceUnfit
 from nearhit.backends.host.backend import HostBackend
 from nearhit.backends.host.hardware import Hardware
 from nearhit.backends.host.zooming import Shadows
-from nearhit.cache.local.codes import Damaged
 from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
-from nearhit.cluster.handle import Cluster
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.engine.budget import Budget
 from nearhit.engine.iteration import Engine, Refill
 from nearhit.engine.partition import Partition
 from nearhit.engine.store import BandStore
 from nearhit.engine.tally import Tally
-from nearhit.errors import NearhitError
+from nearhit.jobs.kinds import Seat
 from nearhit.jobs.queue.admission import Queue
-from nearhit.jobs.records import WAITING, JobRecords, Orders, Progress, Settings
-from nearhit.jobs.regrouping import Changes
-from nearhit.jobs.team import Team
-from nearhit.jobs.worker import outside
+from nearhit.jobs.records import JobRecords
 from nearhit.jobs.worker.cache_claim import claiming
+from nearhit.jobs.worker.epoch import RECOVERABLE, BaseEpoch
 from nearhit.jobs.worker.idleness import Idleness
-from nearhit.jobs.worker.outside import Outside, Party
 from nearhit.jobs.worker.saved_rows import CONSTANT, START, SavedRows, has_start
-from nearhit.jobs.worker.saving import Order, Saving
-from nearhit.jobs.worker.standstill import Standstill
+from nearhit.jobs.worker.saving import Order
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.solver.exterior import Exterior
 from nearhit.libc import keep_freed_arrays, return_freed_arrays
@@ -61,82 +54,43 @@ from nearhit.recon.worker.finishing import Finishing
 from nearhit.recon.worker.pace import Pace
 from nearhit.recon.worker.previews import Previews
 from nearhit.state.disks.store import PackStore
-from nearhit.state.errors import DiskFailed, Fenced, SaveDelayed, StateLost, TransferFailed
-from nearhit.state.ledger import Ledger
-from nearhit.state.records import JobRecord, Manifest, copies_to_keep, counts_as_saved
-from nearhit.state.saves.saver import Saver, is_linked
-from nearhit.team.mesh import Mesh, MeshBroken
+from nearhit.state.records import Manifest, copies_to_keep
+from nearhit.state.saves.saver import is_linked
 
-_BEAT = 0.2
-_RECENT = 10
 _SAMPLES = "samples"
 _FORMAT = "format"
 """Among a manifest's findings: that of the job when its state was saved."""
 
-RECOVERABLE = (
-    MeshBroken,
-    Damaged,
-    DeviceFailed,
-    Fenced,
-    SaveDelayed,
-    StateLost,
-    RegistryUnavailable,
-    ConnectionError,
-    TimeoutError,
-)
-"""Failures that end the epoch but not the job. The next election finds out what is really lost."""
 
+class Epoch(BaseEpoch):
+    recoverable = (*RECOVERABLE, DeviceFailed)
+    unfit = (*BaseEpoch.unfit, DeviceUnfit)
 
-class Epoch:
-    """One worker's work with one team, from the last save until the job or the team ends."""
-
-    def __init__(
-        self, cluster: Cluster, job: str, spec: JobSpec, record: JobRecord, team: Team, mesh: Mesh,
-        changes: Changes, early: EarlyFrames | None = None,
-    ) -> None:  # fmt: skip
-        self._cluster, self._job, self._spec, self._changes = cluster, job, spec, changes
-        self._record, self._team, self._mesh = record, team, mesh
-        self._node = team.members[mesh.rank]
-        self._hosts = [member.host for member in team.members]
-        self._leads = mesh.rank == 0
-        self._job_records = JobRecords(cluster.registry, job)
-        self._orders = self._job_records.orders.peek() or Orders(Settings())
-        self._ledger = Ledger(cluster.registry, job)
-        self._files = Files(spec, self._job_records, cluster.secret, mesh, self._node, early)
+    def __init__(self, seat: Seat, spec: JobSpec) -> None:
+        cluster, job, record, team, mesh, _, early = seat
+        early = early if isinstance(early, EarlyFrames) else None
+        job_records, node = JobRecords(cluster.registry, job), team.members[mesh.rank]
+        self._files = Files(spec, job_records, cluster.secret, mesh, node, early)
+        super().__init__(seat, spec.problem.iterations, self._files)
+        self._spec, self._hosts = spec, [member.host for member in team.members]
         self._findings = Findings(cluster.registry, record.run)
         self._examination = Examination(cluster, job, spec, self._findings, team.members, mesh)
-        self._progress = Progress(job, spec.problem.iterations, nodes=mesh.size, epoch=record.epoch)
-        self._posting, self._started = threading.Lock(), False
         self._previews = Previews(cluster.registry, self._progress, mesh)
         self._stalls = FileStalls(spec, team.members, mesh, self._fail)
-        files = self._files
-        self._command = Party(
-            "the recon command",
-            lambda: bool(files.notice),
-            files.reaches_a_command,
-            files.command_unheard_for,
-        )
-        registry = Party("the registry", lambda: files.registry_is_down, files.reaches_the_registry)
-        self._outside = Outside(mesh, [self._command, registry], self._node.life in team.left_out)
 
-    def run(self) -> None:
-        """Returns once the job is done or suspended. Raises if the epoch ends first."""
-        began, self._mesh.on_failure = time.perf_counter(), self._fail
+    def _run(self) -> None:
+        began = time.perf_counter()
         if self._node.memory:
             return_freed_arrays()
         else:
             keep_freed_arrays()
-        for task in (self._watch, self._beat) if self._leads else (self._watch,):
-            threading.Thread(target=task, name=task.__name__.lstrip("_"), daemon=True).start()
-        with ExitStack() as stack:
-            stack.push(self._end_on_failure)
-            if self._spec.out_on_nodes and unrecorded.has_finished(
-                self._cluster, self._mesh, self._record, self._team
-            ):
-                return self._mesh.barrier()
-            warm_up(self._orders.settings.device, self._mesh, self._hosts)
-            self._spec = self._examination.run(self._files)
-            self._work(time.perf_counter() - began)
+        if self._spec.out_on_nodes and unrecorded.has_finished(
+            self._cluster, self._mesh, self._record, self._team
+        ):
+            return self._mesh.barrier()
+        warm_up(self._orders.settings.device, self._mesh, self._hosts)
+        self._spec = self._examination.run(self._files)
+        self._work(time.perf_counter() - began)
 
     def _work(self, examining: float) -> None:
         mesh, problem = self._mesh, self._spec.solved
@@ -158,30 +112,16 @@ class Epoch:
             backend.timer.seconds.update(phases)
             if self._shadows:
                 mesh.barrier()  # or a quick node's planes might reach the coarse solve's exchange
-            saver = Saver(
-                self._cluster, self._job, self._record.epoch, self._node, self._team.members,
-                store.pager, budget.snapshot, self._orders.settings.copies,
-            )  # fmt: skip
-            stack.callback(saver.close)
-            saver.shares_files = is_short_of_disk
-            # Again, to unblock every thread before the callbacks above wait for them.
-            stack.push(self._end_on_failure)
+            stack.push(self._end_on_failure)  # before the backend waits for its threads
             self._engine = Engine(backend.suited(problem), self._spec.survey, backend, mesh)
+            state_bytes = sum(array.nbytes for array in backend.arrays().values())
+            gathers = bool(self._spec.gathered)
+            saver = self._begin_saving(stack, store.pager, budget.snapshot, state_bytes, gathers)
+            saver.shares_files = is_short_of_disk
             self._previews.show(backend)
             stack.callback(self._previews.hide)
-            self._saving = Saving(
-                saver,
-                mesh,
-                self._record.saves,
-                problem.iterations,
-                self._orders.settings.save_every,
-                sum(array.nbytes for array in backend.arrays().values()),
-                bool(self._spec.gathered),
-                self._changes,
-            )
             self._saving.starts_from_zero = not self._spec.initial
             stack.enter_context(touch_state(backend, self._engine))
-            self._started = True
             self._kept_start: KeptStart | None = None
             self._discarded: Tally | None = None
             refills = self._load() if self._record.saved else self._read()
@@ -270,32 +210,25 @@ class Epoch:
             self._mesh.end("some nodes have too little memory for the geometry that was found")
             self._mesh.check()
 
-    def _end_on_failure(self, _: object, error: BaseException | None, __: object) -> None:
-        if error is not None:
-            self._fail(error)
-
     def _fail(self, error: BaseException) -> None:
-        node = self._node
         if isinstance(error, DeviceFailed):
-            error = device_errors.note(self._findings, self._record, node.name, error)
-        # If the team has had to take this node back, no other team can do the job.
-        is_unfit = isinstance(error, DiskFailed | DeviceUnfit)
-        leave_out = is_unfit and node.life not in self._team.left_out
-        may_pass = isinstance(error, TransferFailed) and not self._gains_nothing()
-        if not (leave_out or may_pass or isinstance(error, RECOVERABLE)):
-            # Before the peers notice, so that they don't start another epoch.
-            cause = str(error) if isinstance(error, NearhitError) else repr(error)
-            cause = f"on node {node.name}, {cause}" if is_unfit else cause
-            with suppress(*RECOVERABLE):
-                self._files.tell_failure(cause, self._record.epoch)
-            with suppress(*RECOVERABLE):
-                self._ledger.set_status(self._record.epoch, "failed", cause, self._record.run)
-        self._mesh.end(f"node {node.name}: {error}", node.name, leave_out=leave_out)
+            error = device_errors.note(self._findings, self._record, self._node.name, error)
+        super()._fail(error)
 
-    def _gains_nothing(self) -> bool:
-        """Whether this is the third failure without a new save, which the second has hurried."""
-        has_saved = self._started and self._saving.saved != self._record.saves
-        return self._team.failures_since_save > 1 and not has_saved
+    def _notes(self) -> bytes:
+        return msgspec.msgpack.encode(self._engine.figures())
+
+    def _timed(self, phase: str) -> AbstractContextManager[object]:
+        return self._backend.timer.timed(phase)
+
+    def _on_iteration(self) -> None:
+        self._progress.hit_rate = self._engine.hit_rate
+
+    def _on_beat(self) -> None:
+        self._previews.look()
+
+    def _notice(self) -> str:
+        return self._stalls.notice
 
     def _rows(self, order: Order) -> SavedRows:
         arrays = dict(self._backend.arrays()) if Order.STATE in order else {}
@@ -347,61 +280,20 @@ class Epoch:
 
     def _solve(self) -> bool:
         """True after the last iteration, and False if the job was told to stop before it."""
-        engine, tally = self._engine, self._engine.tally
-        self._progress.state, at_start = "solving", msgspec.msgpack.encode(tally)
-        idleness = Idleness(self._node.cores)
+        engine, idleness = self._engine, Idleness(self._node.cores)
         pace = Pace(self._mesh, self._backend, self._team, self._saving, self._is_shared)
-        while not engine.is_done:
-            self._progress.iterations = self._saving.iterations = last = engine.last_iteration
-            agreed = engine.iterate(partial(self._vote, pace))
-            iteration = engine.iteration
-            self._saving.follow(self._orders.settings.save_every, int(agreed[3]))
-            pace.judge(agreed[4:], tally.iteration_seconds[-1], last - iteration)
-            self._progress.iteration, self._progress.hit_rate = iteration, engine.hit_rate
-            if (order := Order(int(agreed[0]))) == Order.DATA:
-                self._save(0, order, at_start)
-            elif order:
-                figures = engine.figures() if self._leads else None
-                self._save(iteration, order, msgspec.msgpack.encode(figures))
-            if agreed[1]:
-                return False
-            if agreed[2]:
-                self._saving.wait_together()
+        if not self._iterate(engine, self._backend.local.pool, pace):
+            return False
         engine.stop()
         unused, whole = self._mesh.allreduce(np.array(idleness.seconds())).tolist()
-        tally.idle = unused / whole
+        engine.tally.idle = unused / whole
         return True
-
-    def _vote(self, pace: Pace) -> list[float]:
-        """What to save, whether to stop or to wait for saves, the copies, and who was slow."""
-        told = self._leads and self._orders.suspend
-        with self._backend.timer.timed("agree"):
-            order = self._saving.decide(self._engine.iteration, told) if self._leads else Order.NONE
-        # While an earlier save holds up the last one, the solve goes on.
-        stop = told and not self._engine.is_done and (bool(order) or not self._saving.can_save)
-        copies = self._leads * (self._orders.settings.copies or 0)
-        return [order, stop, pace.wants_quiet, copies, *pace.measure()]
 
     def _is_shared(self) -> bool:
         """Whether another job may be running."""
         with suppress(RegistryUnavailable):
             return bool(Queue(self._cluster).holdings(but=self._job))
         return True
-
-    def _save(self, iteration: int, order: Order, figures: bytes) -> None:
-        with self._backend.timer.timed("stage"):
-            tiles, pool = self._rows(order).tiles(), self._backend.local.pool
-            self._saving.start(iteration, order, tiles, figures, pool)
-
-    def _suspend(self) -> None:
-        if self._leads:
-            self._progress.state = "saving"
-            self._saving.wait_until_idle()
-            self._post("suspended")
-        # The command now stops the nodes. Until then this epoch stays alive, so none follows it.
-        while not self._mesh.ended.wait(_BEAT):
-            if self._leads and not self._orders.suspend:
-                return
 
     def _finish(self) -> None:
         self._progress.state = "writing"
@@ -410,46 +302,3 @@ class Epoch:
             self._findings, self._saving, self._files, self._post,
         )  # fmt: skip
         finishing.run(self._spec, self._engine.figures())
-
-    def _watch(self) -> None:
-        standstill = Standstill(self._mesh, self._progress)
-        while not self._mesh.ended.wait(outside.LOOK):
-            standstill.look()
-            self._outside.look()
-
-    def _beat(self) -> None:
-        while not self._mesh.ended.is_set():
-            with suppress(RegistryUnavailable):
-                self._orders = self._files.follow() or self._orders
-                self._changes.note_wanted(self._team.members, self._orders.settings.nodes)
-                self._post()
-                if not self._files.registry_is_down:
-                    self._previews.look()
-                    self._look_for_drains()
-            self._mesh.ended.wait(_BEAT)
-
-    def _look_for_drains(self) -> None:
-        """A team that waits for its command reaches no next iteration, so it lets them go now."""
-        self._changes.note_roster(self._team.members, self._cluster.roster.refresh(_BEAT).members)
-        is_saving = self._started and self._saving.was_busy_within(0)
-        if (drain := self._changes.drain) and self._progress.notice == WAITING and not is_saving:
-            self._mesh.end_with(drain.ending)
-
-    def _post(self, state: str | None = None) -> None:
-        progress = self._progress
-        before = self._record.saves if counts_as_saved(self._record.saved) else []
-        saved = self._saving.confirmed if self._started else before
-        with self._posting:
-            if progress.state not in ("finishing", "done"):  # a later save may miss the report
-                progress.saved_iteration = saved[-1] if saved else None
-            progress.state = state or progress.state
-            progress.notice = self._stalls.notice or WAITING * self._outside.is_lacked(
-                self._command
-            )
-            if self._started and not progress.notice:
-                progress.notice = self._saving.notice
-            if self._started and progress.state in ("solving", "saving"):
-                iteration = max(self._engine.tally.iteration_seconds[-_RECENT:], default=0.0)
-                progress.seconds_to_stop = 2 * (iteration + self._saving.patience)
-            progress.beat += 1
-            self._files.announce(progress)

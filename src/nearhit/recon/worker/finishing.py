@@ -16,7 +16,6 @@ from nearhit.cluster.handle import Cluster
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.engine.tally import Tally
 from nearhit.errors import NearhitError
-from nearhit.jobs.records import JobRecords
 from nearhit.jobs.team import Team
 from nearhit.jobs.worker.commands import CollectorGone
 from nearhit.jobs.worker.saving import Saving
@@ -29,7 +28,6 @@ from nearhit.recon.worker.misfit import Measured, measure_volumes
 from nearhit.recon.worker.output import begin, write_and_measure
 from nearhit.scans.volumes.staging import Draft
 from nearhit.scans.volumes.target import is_doubtful_name
-from nearhit.state.ledger import Ledger
 from nearhit.state.records import JobRecord
 from nearhit.team import silence
 from nearhit.team.mesh import Mesh
@@ -61,7 +59,6 @@ class Finishing:
     files: Files
     post: Callable[[str], None]
     """Announces the job's new state at once."""
-    _kept: bool = False
 
     def run(self, spec: JobSpec, tally: Tally) -> None:
         """Only the last step needs the registry, and the command need not wait for that."""
@@ -79,13 +76,14 @@ class Finishing:
             mesh.ended.wait(_RETRY_SECONDS)
         report, has_parts = delivered
         patience = awake() + silence.LONGEST_WITNESSED + _VERDICT_SECONDS
-        while not mesh.share(report and self._record_done(spec, report), bool | None):
-            is_lost = files.registry_is_down and awake() > patience
-            if spec.out_on_nodes and mesh.share(is_lost and not self._kept, bool):
+
+        def keep_parts() -> bool:
+            """Of parts on the nodes a command is told only once they are kept."""
+            if is_lost := mesh.share(files.registry_is_down and awake() > patience, bool):
                 unrecorded.keep(mesh, self.record, self.team, report, has_parts)
-                self._kept = True
-            mesh.ended.wait(_RETRY_SECONDS)
-        mesh.barrier()
+            return bool(is_lost)
+
+        files.conclude(self.record, report, self.post, not spec.out_on_nodes, keep_parts)
 
     def _deliver(
         self, spec: JobSpec, tally: Tally, measure: Callable[[], list[Measured]]
@@ -149,26 +147,6 @@ class Finishing:
             was_doubted = path != draft.spec.path and is_doubtful_name(path)
             named[path] = each.doubt or (_DOUBTED_BEFORE if was_doubted else "")
         return named
-
-    def _record_done(self, spec: JobSpec, report: RunReport) -> bool:
-        """False if the registry takes no writes. The commands then get the report from here.
-
-        Of parts on the nodes a command is told only once they are kept, or if it can make room in
-        a registry that answers.
-        """
-        ledger = Ledger(self.cluster.registry, self.job, patience=0)
-        is_final = bool(spec.gathered) or self._kept
-        if is_final and self.files.registry_is_down:
-            self.files.tell(report, self.record.epoch)
-        try:
-            JobRecords(self.cluster.registry, self.job).report(self.record).post(report)
-            self.post("done")
-            ledger.set_status(self.record.epoch, "done", run=self.record.run)
-        except RegistryUnavailable:
-            if is_final or self.files.follow():
-                self.files.tell(report, self.record.epoch)
-            return False
-        return True
 
     def _report(
         self,

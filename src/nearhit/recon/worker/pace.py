@@ -6,6 +6,7 @@ import numpy as np
 
 from nearhit.backends.host.backend import HostBackend
 from nearhit.jobs.team import Team
+from nearhit.jobs.worker import epoch
 from nearhit.jobs.worker.saving import Saving
 from nearhit.jobs.worker.stragglers import Stragglers
 from nearhit.team.mesh import Mesh
@@ -20,7 +21,7 @@ _UNBROKEN = 3
 """After so many saves without such a pause, none is expected."""
 
 
-class Pace:
+class Pace(epoch.Pace):
     """Only between machines, since nodes that share one are slow together.
 
     Nobody is dropped while the cluster `is_shared`, as another job's work would pass for slowness.
@@ -41,7 +42,6 @@ class Pace:
         self._transit = Transit(mesh) if team.groups > 1 else None
         self._slow_links = Stragglers(self._left_out)
         self.wants_quiet = False
-        """Leader: whether the next iteration should wait for the save, to see who is slow then."""
         self._without_saves, self._saves_at_pause = 0, len(saving.saved)
         self._stepping, self._sent = self._seconds_stepping(), mesh.bytes_sent
 
@@ -58,7 +58,6 @@ class Pace:
         return np.append(figures, self._transit.take() if self._transit else [])
 
     def judge(self, total: np.ndarray, seconds: float, left: int) -> None:
-        """Take in that sum, for an iteration of these `seconds` after which `left` are to come."""
         mesh = self._mesh
         if mesh.rank or not len(total):
             return

@@ -46,7 +46,7 @@ def _record(cluster: Cluster, record: JobRecord, team: Team, found: dict[int, by
         teams = (msgspec.json.decode(each.value) for each in map(registry.get, later) if each)
         if {part.partition(":")[0] for part in report.volumes}.isdisjoint(set().union(*teams)):
             job_records = JobRecords(registry, job_of(record.run))
-            job_records.report(record).post(report)
+            job_records.report(record, RunReport).post(report)
             job_records.ledger.set_status(record.epoch, "done", run=record.run)
             return True
     names = [node.name for node in team.members]

@@ -1,0 +1,57 @@
+"""A reconstruction, as the runtime of jobs sees it."""
+
+from functools import partial
+from typing import Self
+
+from nearhit.backends.errors import DeviceFailed
+from nearhit.cluster.handle import Cluster
+from nearhit.cluster.registry.base import Registry
+from nearhit.jobs.kinds import Job, Seat, Sizing
+from nearhit.recon.job.findings import as_solved
+from nearhit.recon.job.spec import JobSpec
+from nearhit.recon.queue import drafts, lost_finish, lost_runs
+from nearhit.recon.queue.capacity import SpecSizing
+from nearhit.recon.upgrade import formats
+from nearhit.state.records import JobRecord
+from nearhit.state.saves.recall import Recall
+
+
+class Reconstruction(Job):
+    def __init__(self, spec: JobSpec) -> None:
+        self.spec, self.iterations, self.most_nodes = spec, spec.problem.iterations, spec.most_nodes
+        self.outputs, self.home = tuple(volume.path for volume in spec.volumes), spec.home
+
+    @classmethod
+    def load(cls, stored: bytes) -> Self:
+        return cls(formats.read_spec(stored))
+
+    def sizing(self, registry: Registry, record: JobRecord | None) -> Sizing:
+        return SpecSizing(as_solved(registry, self.spec, record) if record else self.spec)
+
+    def run_epoch(self, seat: Seat) -> None:
+        from nearhit.recon.worker.epoch import Epoch  # commands and agents have no use for it
+
+        Epoch(seat, self.spec).run()
+
+    def hold(self, registry: Registry, job: str) -> None:
+        formats.hold(registry, job)
+
+    def spoilt_process(self) -> str:
+        return DeviceFailed.first
+
+    def abandon(self, cluster: Cluster, run: str) -> None:
+        volumes = [*self.spec.gathered, *drafts.moved_along(cluster, self.spec)]
+        drafts.abandon_drafts(cluster, volumes, run)
+
+    def note_if_finished(
+        self, cluster: Cluster, record: JobRecord, disks: Recall | None = None
+    ) -> JobRecord:
+        if disks:
+            return lost_finish.note_if_finished_before(cluster, record, disks)
+        return lost_finish.note_if_finished(cluster, record)
+
+    def has_finished_on(self, disks: Recall, record: JobRecord) -> bool:
+        return lost_finish.was_finished_before(self.spec, record, disks)
+
+    def adopt_lost_run(self, cluster: Cluster, job: str) -> None:
+        lost_runs.go_over(cluster, job, partial(lost_runs.review_without_scan, self.spec))

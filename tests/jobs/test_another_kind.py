@@ -1,0 +1,112 @@
+"""The runtime queues, saves, recovers, lists and cancels a job that is no reconstruction."""
+
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import msgspec
+import pytest
+
+import nearhit
+from nearhit.cluster.launch import local
+from nearhit.jobs.client import submit
+from nearhit.jobs.kinds import UnknownKind
+from nearhit.jobs.queue.admission import Queue
+from nearhit.jobs.records import Settings
+from nearhit.state.ledger import Ledger
+from tests.jobs.mixing import Report, Spec, expected
+from tests.recon.jobs import TILT, command, simulate, wait_for
+
+ROOT = Path(__file__).parents[2]
+FIRST, SECOND = "a" * 16, "b" * 16
+
+
+@pytest.fixture
+def cluster(tmp_path, monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", str(ROOT), prepend=os.pathsep)
+    with local.private(tmp_path / "cluster", 3, memory=1 << 30) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def hold(tmp_path):
+    (file := tmp_path / "25").touch()
+    return file
+
+
+def run(cluster, job, spec, watcher=lambda _: None):
+    stored = msgspec.json.encode(spec)
+    return submit.run(cluster, job, stored, Report, Settings(save_every=10), watcher)
+
+
+def leave(cluster, job, spec, once):
+    def interrupt(progress):
+        if once(progress):
+            raise KeyboardInterrupt
+
+    with pytest.raises(KeyboardInterrupt):
+        run(cluster, job, spec, interrupt)
+
+
+def nearhit_jobs(*words):
+    return subprocess.run(command("jobs", *words), capture_output=True, text=True).stdout
+
+
+def test_a_job_resumes_from_its_last_save_when_its_leaders_node_is_killed(cluster, hold):
+    def kill_the_leader(progress):
+        if progress.saved_iteration == 20 and progress.epoch == 1 and not killed:
+            killed.append(leader := cluster.members()[0])
+            os.kill(leader.pids.agent, signal.SIGKILL)
+        if progress.epoch > 1:
+            hold.unlink(missing_ok=True)
+
+    killed = []
+    report = run(cluster, FIRST, Spec(40, hold=str(hold)), kill_the_leader)
+    assert report == Report(expected(40), nodes=2, resumed_from=[20])
+
+
+def test_a_job_waits_for_anothers_memory_and_both_finish_without_a_command(cluster, hold):
+    first, second = Spec(30, 600 << 20, str(hold)), Spec(7, 600 << 20)
+    leave(cluster, FIRST, first, lambda progress: progress.iteration)
+    leave(cluster, SECOND, second, lambda progress: progress.state == "queued")
+    assert Queue(cluster).waiting() == [SECOND]
+    hold.unlink()
+    done = wait_for(
+        lambda: (r := Ledger(cluster.registry, SECOND).read()).status == "done" and r, "it"
+    )
+    assert run(cluster, FIRST, first).total == expected(30)
+    assert run(cluster, SECOND, second).total == expected(7)
+    assert Ledger(cluster.registry, SECOND).read().run == done.run
+
+
+def test_a_reconstruction_runs_beside_a_job_that_is_then_listed_and_cancelled(
+    cluster, hold, tmp_path
+):
+    leave(cluster, FIRST, Spec(30, hold=str(hold)), lambda progress: progress.saved_iteration == 20)
+    simulate(scan := tmp_path / "scan.h5")
+    options = {"lamino_angle": TILT, "slices": 16, "iterations": 2, "cluster": cluster.spec}
+    assert nearhit.reconstruct(scan, out=tmp_path / "v.h5", **options).volumes
+    [row] = (row for row in nearhit_jobs("list", cluster.spec).splitlines() if FIRST in row)
+    assert row.split() == [FIRST, "running", "24/30", "20"]
+    assert "cancelled" in nearhit_jobs("cancel", cluster.spec, FIRST)
+    assert not Ledger(cluster.registry, FIRST).read().needs_state
+
+
+def test_a_job_whose_code_is_missing_here_is_refused_but_can_be_listed_and_cancelled(cluster):
+    for kind in "absent.module:Kind", "pathlib:Path":
+        with pytest.raises(UnknownKind, match=kind):
+            run(cluster, FIRST, spec := Spec(1, kind=kind))
+    Ledger(cluster.registry, FIRST).create(msgspec.json.encode(spec))
+    assert "pathlib:Path" in nearhit_jobs("list", cluster.spec)
+    assert "cancelled" in nearhit_jobs("cancel", cluster.spec, FIRST)
+
+
+def test_the_runtime_imports_no_laminography():
+    program = "import sys, tests.jobs.mixing, nearhit.jobs.client.submit, nearhit.jobs.worker.main"
+    line = [sys.executable, "-c", f"{program}; print(*sys.modules)"]
+    modules = subprocess.check_output(line, cwd=ROOT, text=True).split()
+    foreign = {"recon", "lamino", "scans", "engine", "backends", "checks", "stages"}
+    assert "nearhit.jobs.kinds" in modules
+    assert not [name for name in modules if name.startswith(tuple(f"nearhit.{f}" for f in foreign))]
