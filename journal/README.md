@@ -41,7 +41,7 @@ the `release` that first held the entry and, if something has taken its place, `
 | [Saving](decisions/saving/README.md) | 6 |
 | [Failures](decisions/failures/README.md) | 10 |
 | [Clusters and their machines](decisions/cluster/README.md) | 12 |
-| [The code and its tests](decisions/code/README.md) | 2 |
+| [The code and its tests](decisions/code/README.md) | 3 |
 
 ## Bugs
 

@@ -30,7 +30,7 @@ from nearhit.lamino.geometry import make_geometry
 from nearhit.recon.command import late_disks, same_request
 from nearhit.recon.job.run_report import RunReport
 from nearhit.recon.queue import lost_runs
-from nearhit.recon.queue.capacity import needs_of, team_for
+from nearhit.recon.queue.capacity import SpecSizing, needs_of, team_for
 from nearhit.recon.queue.lost_finish import note_if_finished
 from nearhit.recon.upgrade import convert
 from nearhit.recon.upgrade.faults import Fault, Remedy
@@ -533,7 +533,7 @@ def spec(scan, nodes, gate):
 def test_jobs_that_offload_in_any_case_start_on_idle_nodes(spec, tmp_path, monkeypatch):
     four = [Member(name=name, host=name, machine_memory=64 << 30) for name in "abcd"]
     four = [replace(node, memory=needs_of(spec, four[:2]).memory - 1) for node in four]
-    monkeypatch.setattr("nearhit.recon.queue.capacity.solving_nodes", lambda _: four)
+    monkeypatch.setattr("nearhit.jobs.queue.room.solving_nodes", lambda _: four)
     queue = Queue(cluster := Cluster.open(tmp_path / "other", create=True))
     for job in "xyz":
         Ledger(cluster.registry, job).create(msgspec.json.encode(spec))
@@ -546,8 +546,8 @@ def test_a_node_that_would_make_all_offload_is_left_out(spec):
     least = needs_of(spec, [*large, large[0]]).least_memory
     small = [Member(name=name, host=name, memory=least) for name in "cde"]
     assert team_for(spec, large + small[:1], 9) == large + small[:1]
-    assert best_team(spec, large + small[:1], 9) == large
-    assert best_team(spec, large + small, 9) == large + small
+    assert best_team(SpecSizing(spec), large + small[:1], 9) == large
+    assert best_team(SpecSizing(spec), large + small, 9) == large + small
 
 
 def test_nodes_that_return_leave_no_third_copies(scan, nodes):

@@ -1,7 +1,6 @@
 """An offloaded job's buffers, against its memory plan."""
 
 from dataclasses import replace
-from importlib.metadata import version
 from unittest.mock import Mock, patch
 from weakref import WeakSet
 
@@ -16,6 +15,7 @@ from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import make_geometry
 from nearhit.recon.job.memory import MemoryNeeds
 from nearhit.recon.job.offloading import Offloading
+from nearhit.recon.job.spec import FORMAT
 from nearhit.recon.queue import capacity
 from nearhit.scans.source import ScanSource
 from nearhit.stages.chain import Chain
@@ -53,8 +53,9 @@ def test_a_tall_job_whose_rows_are_far_shorter_than_a_page_keeps_its_least_memor
 KEYS = pytest.mark.xfail(strict=True, raises=NearhitError, reason="its plan left out the keys")
 
 
-def spec_of(release, geometry, tolerance):
-    spec = Mock(release=release, zoom=None, shifts=None, initial=None, gaps=0, decoding=0)
+def spec_of(is_converted, geometry, tolerance):
+    spec = Mock(zoom=None, shifts=None, initial=None, gaps=0, decoding=0, format=FORMAT)
+    spec.is_converted = is_converted
     spec.problem, spec.chain = Problem(geometry, (1.0,), 80, True, tolerance), Chain()
     spec.source = ScanSource("scan.h5")
     spec.request = Mock(aligns=False, weighs_rays=False)
@@ -75,7 +76,7 @@ def test_an_earlier_releases_cube_resumes_at_that_releases_least_memory(
 ):
     """The figures are from the plans of 0.4.0."""
     geometry = make_geometry(np.linspace(0, 6, 48), 20, rows, size, slices=size)
-    old, new = (spec_of(each, geometry, tolerance) for each in ("0.4.0", version("nearhit")))
+    old, new = (spec_of(each, geometry, tolerance) for each in (True, False))
     team = [Mock(cores=4, encrypts=False)] * nodes
 
     def budget(spec, limit):
