@@ -55,7 +55,7 @@ the `release` that first held the entry and, if something has taken its place, `
 | [Bugs of commands, batches and outputs](bugs/commands/README.md) | 71 |
 | [Bugs of reading files](bugs/files/README.md) | 30 |
 | [Bugs of screening and correcting frames](bugs/screening/README.md) | 58 |
-| [Bugs of finding and checking the geometry](bugs/geometry/README.md) | 33 |
+| [Bugs of finding and checking the geometry](bugs/geometry/README.md) | 34 |
 | [Bugs of the solver and its memory](bugs/solver/README.md) | 38 |
 | [Bugs of upgrades](bugs/upgrades/README.md) | 20 |
 | [Bugs of the tests](bugs/tests/README.md) | 11 |
@@ -83,7 +83,6 @@ the `release` that first held the entry and, if something has taken its place, `
 | [spare-slices-gave-a-steady-beam-false-gains](bugs/screening/spare-slices-gave-a-steady-beam-false-gains.md) | The beam's fit lets layers change freely, since tying them together feigned gains whenever the slab was thicker than the plate |
 | [stripe-removal-enlarges-the-beam-fits-error](bugs/screening/stripe-removal-enlarges-the-beam-fits-error.md) | A sorting stripe filter turns a fitted beam's tiny errors into another volume, which is no further from the truth |
 | [zingers-in-the-mean-flat](bugs/screening/zingers-in-the-mean-flat.md) | A zinger in one flat or dark went into the mean, and made a ring |
-| [a-roll-invented-the-corners](bugs/geometry/a-roll-invented-the-corners.md) | Under a roll, pixels that were never measured were invented and fitted as data |
 | [align-left-a-slow-wobble](bugs/geometry/align-left-a-slow-wobble.md) | A thin mesh is aligned again in a window with less binning; two cures for wide untilted samples failed |
 | [blur-lowers-the-tilt](bugs/geometry/blur-lowers-the-tilt.md) | Behind blurring optics, a small dense sample's true tilt is stopped, and a lower one is named |
 | [rolls-and-an-axis-hid-in-the-mean-view](bugs/geometry/rolls-and-an-axis-hid-in-the-mean-view.md) | The roll is also sought in views that keep their mean, which can refute a half turn's false axis too |

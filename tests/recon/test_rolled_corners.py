@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 from scipy.ndimage import affine_transform, gaussian_filter
 
-from nearhit.checks.geometry.roll import corners_to_fill
+from nearhit.checks.geometry.roll import corners_to_fill, measured_slices
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.simulation import projector
@@ -46,17 +46,53 @@ def volumes(folder, sample, tilt, height, width, roll, degrees=TURN, **options):
         yield gaussian_filter(read(report.volumes[0]), (0, 1, 1))
 
 
-UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no view has those rays")
+@pytest.mark.parametrize(("width", "roll"), [(96, 6), (160, -3)])
+def test_the_end_slices_of_a_tall_sample(tmp_path, width, roll):
+    rod = projector.shapes(projector.Kind.CYLINDER, [0] * 3, [0.44 * width] * 2 + [99], 0.004)
+    sample = np.concatenate([rod, grains(0.3 * width, 14, 2 * width, 0.01)])
+    rolled, level = volumes(tmp_path, sample, 0, 16, width, roll)
+    assert max(distance(rolled[z], level[z]) for z in (0, 1, -2, -1)) < 0.06
+
+
+def tall_sample():
+    rod = projector.shapes(projector.Kind.CYLINDER, [0] * 3, [42, 42, 99], 0.004)
+    return np.concatenate([rod, grains(29, 14, 192, 0.01)])
+
+
+@pytest.mark.parametrize("roll", [6, -3])
+def test_a_half_turn_names_the_slices_that_are_measured_and_those_are_right(tmp_path, roll):
+    reports = []
+    for each in roll, 0:
+        scan = rolled_scan(tmp_path / f"{each}.h5", tall_sample(), 0, 16, 96, each, TURN / 2)
+        reports.append(solve(scan, 0, f"v{each}.h5", rotation_axis=48, rotation_axis_roll=each))
+    first, stop = reports[0].parameters["measured_slices"]
+    assert stop - first == pytest.approx(16 - 96 * math.sin(math.radians(abs(roll))), abs=1.5)
+    assert any(f"only slices {first} to {stop - 1}" in each for each in reports[0].notices)
+    assert "measured_slices" not in reports[1].parameters
+    rolled, level = (gaussian_filter(read(each.volumes[0]), (0, 1, 1)) for each in reports)
+    assert max(distance(rolled[z], level[z]) for z in range(first, stop)) < 0.06
+
+
+def test_a_half_turn_stops_if_the_roll_leaves_no_slice_whole(tmp_path):
+    scan = rolled_scan(tmp_path / "scan.h5", tall_sample(), 0, 4, 96, 6, TURN / 2)
+    with pytest.raises(NearhitError, match="rays of every slice"):
+        solve(scan, 0, rotation_axis=48, rotation_axis_roll=6)
 
 
 @pytest.mark.parametrize(
-    ("width", "roll", "turns"), [(96, 6, 1), (160, -3, 1), pytest.param(96, 6, 0.5, marks=UNSEEN)]
+    ("degrees", "axis", "roll", "options", "slices"),
+    [
+        (TURN, 48, 6, {}, range(40)),
+        (TURN, 10, 6, {"offset_scan": True}, range(31)),
+        (TURN, 10, -6, {"offset_scan": True}, range(9, 40)),
+        (TURN * 0.75, 30, 6, {}, range(3, 33)),
+        (TURN / 2, 48, 6, {"slices": 10}, range(10)),
+        (TURN / 2, 48, 6, {"slices": 10, "z_offset": 14}, range(6)),
+    ],
 )
-def test_the_end_slices_of_a_tall_sample(tmp_path, width, roll, turns):
-    rod = projector.shapes(projector.Kind.CYLINDER, [0] * 3, [0.44 * width] * 2 + [99], 0.004)
-    sample = np.concatenate([rod, grains(0.3 * width, 14, 2 * width, 0.01)])
-    rolled, level = volumes(tmp_path, sample, 0, 16, width, roll, turns * TURN)
-    assert max(distance(rolled[z], level[z]) for z in (0, 1, -2, -1)) < 0.06
+def test_the_measured_slices_follow_the_axis_and_the_slab(degrees, axis, roll, options, slices):
+    geometry = make_geometry(np.radians(degrees), 0, 40, 96, axis, roll_degrees=roll, **options)
+    assert measured_slices(geometry) == slices
 
 
 def test_a_wide_plate(tmp_path):

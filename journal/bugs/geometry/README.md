@@ -9,8 +9,9 @@
 | [a-moving-plate-or-an-opaque-part-gave-a-false-roll](a-moving-plate-or-an-opaque-part-gave-a-false-roll.md) | A plate that drifts or bobs got a false roll, and an opaque part a false axis | 0.3.0 | fixed |
 | [a-noisy-band-round-its-sample-was-stopped](a-noisy-band-round-its-sample-was-stopped.md) | A rightly centred band of rows on a noisy plate was stopped | 0.3.0 | fixed |
 | [a-plate-beyond-the-frame-passed-the-checks](a-plate-beyond-the-frame-passed-the-checks.md) | A plate that met the axis above or below the frame passed the checks, and air was solved as a plate | 0.3.0 | fixed |
-| [a-roll-invented-the-corners](a-roll-invented-the-corners.md) | Under a roll, pixels that were never measured were invented and fitted as data | 0.3.0 | open |
+| [a-roll-invented-the-corners](a-roll-invented-the-corners.md) | Under a roll, pixels that were never measured were invented and fitted as data | 0.3.0 | fixed |
 | [a-small-sample-got-a-false-roll](a-small-sample-got-a-false-roll.md) | Noise in the air beside a small sample gave a false roll over an untilted half turn | 0.3.0 | Replaced: What was still open, by [asking-about-arcs](../../decisions/geometry/asking-about-arcs.md) |
+| [a-stripe-passed-for-the-axis](a-stripe-passed-for-the-axis.md) | Stuck columns were their own mirror image, and hid the axis or passed for it | 0.6.0 | fixed |
 | [a-symmetric-outline-passed-on-its-side](a-symmetric-outline-passed-on-its-side.md) | An untilted sample whose top mirrors its bottom passes on its side | 0.3.0 | fixed |
 | [a-tilted-vector-where-z-is-up](a-tilted-vector-where-z-is-up.md) | A tilted rotation `vector` could reverse the angles of a file whose z is up | 0.3.0 | fixed |
 | [align-failed-on-pillars](align-failed-on-pillars.md) | The volume that views are aligned to goes on through the frame's top and bottom | 0.5.0 | fixed |

@@ -74,12 +74,16 @@ class Verdict(msgspec.Struct, frozen=True):
     """None if it was not given, and the scan doesn't show it."""
     roll: float
     finding: Finding | None = None
+    is_axis_unchecked: bool = False
+    """Whether the axis was given, and the scan can neither confirm nor refute it."""
 
 
 def examine(sampling: Sampling, given: Given, ask: Ask) -> Verdict:
     """`ask` has an `Examiner` of the copy do the tasks. It is not used for too small a scan."""
     if not sampling.is_enough:
-        return Verdict(given.axis, given.roll or 0.0, _no_axis(sampling, given))
+        if given.axis is None:
+            return Verdict(None, given.roll or 0.0, _no_axis(sampling))
+        return Verdict(given.axis, given.roll or 0.0, is_axis_unchecked=True)
     return _Examination(sampling, given, ask).run()
 
 
@@ -125,6 +129,7 @@ class _Examination:
             roll = round(whole.task.roll, 3) if self._moved(whole.task.roll) > 2 * _SAME else 0.0
             if whole.fit.shows_axis:
                 axis = self._axis(whole)[0] or axis
+        is_unchecked = given.axis is not None and wrong_axis == _no_axis(sampling)
         findings = [
             span,
             Finding("radians") if spans_radians(sampling) else None,
@@ -135,7 +140,7 @@ class _Examination:
             Finding("band") if not rival and self._is_blind_band(views, roll, axis) else None,
             self._wrong_step(views),
             wrong_roll,
-            wrong_axis,
+            None if is_unchecked else wrong_axis,
         ]
         finding = next(filter(None, findings), None)
         if not finding and axis is not None and sampling.is_tall:
@@ -146,7 +151,7 @@ class _Examination:
             finding = finding or self._thicker(where, views) or self._doubted(where, stated)
             if not finding and given.slab and given.tilt and not self._is_clipped:
                 finding = Finding("slab") if self._second.needs_more_depth(where) else None
-        return Verdict(axis, roll, finding or self._unsettled_roll(lean, roll))
+        return Verdict(axis, roll, finding or self._unsettled_roll(lean, roll), is_unchecked)
 
     def _best(self, stated: Compare) -> tuple[Attempt, Finding | None]:
         cut: Sign = "cut" if stated.tilt else "cut sides"  # untilted, no ray leaves its row
@@ -361,20 +366,20 @@ class _Examination:
         column = shown.axis if shown else fit.axis
         is_plain = not (best.is_textured and abs(column - fit.axis) < _VAGUE)
         if is_plain and self._is_a_rim(column):
-            return given, _no_axis(sampling, self._given)
+            return given, _no_axis(sampling)
         if not shown or shown.axis == fit.axis:
             stated = None if given is None else sampling.binned(given)
             if self._search.refutes_axis(best, stated):
-                return given, _no_axis(sampling, self._given)
+                return given, _no_axis(sampling)
         if not shown:
             is_weak = self._is_clipped or not best.task.tilt  # then a lattice shows in few views
             if given is not None and not is_weak and best.rules_out_its_axis(sampling.shape[1]):
                 return given, Finding("axis", sampling.unbinned(fit.axis), misfits)
-            return given, _no_axis(sampling, self._given)
+            return given, _no_axis(sampling)
         found, error = sampling.unbinned(shown.axis), shown.error * sampling.factor
         if given is None:
             if shown.noise > _VAGUE:
-                return None, _no_axis(sampling, self._given)
+                return None, _no_axis(sampling)
             middle = sampling.width / 2
             return round(found, 3) if abs(found - middle) > _SAME else middle, None
         if abs(found - given) <= sampling.close + 4 * error:
@@ -467,5 +472,5 @@ class _Examination:
         return low * rows_a_slice, (low + nz) * rows_a_slice
 
 
-def _no_axis(sampling: Sampling, given: Given) -> Finding | None:
-    return Finding("no axis", sampling.width / 2) if given.axis is None else None
+def _no_axis(sampling: Sampling) -> Finding:
+    return Finding("no axis", sampling.width / 2)

@@ -41,6 +41,7 @@ from nearhit.checks.geometry.sampling import (
 )
 from nearhit.checks.geometry.shadow import Shadow
 from nearhit.checks.geometry.spectra import Spectra
+from nearhit.checks.geometry.still_stripes import remove_still_stripes
 from nearhit.lamino.solver.survey import SURVEY_FRAMES, edges_cut
 from nearhit.parallel import parallel_map
 
@@ -164,13 +165,14 @@ Ask = Callable[[list[Task]], list[list[float]]]
 
 
 class Examiner:
-    """`copy` holds `sampling.shrink` of each frame in `sampling.views`."""
+    """`copy` holds `sampling.shrink` of each frame in `sampling.views`, and loses its stripes."""
 
     def __init__(
         self, sampling: Sampling, copy: np.ndarray, pool: Executor | None = None, pairs: int = PAIRS
     ) -> None:
         self._sampling, self._pool = sampling, pool
         self._views = np.asarray(copy, np.float32).reshape(-1, *sampling.shape)
+        remove_still_stripes(self._views)
         self._row = sampling.binned(sampling.height // 2)
         self._pairs = min(pairs, self._views.size // 4)
         # What stands still on the detector, such as rings, would agree with itself anywhere.

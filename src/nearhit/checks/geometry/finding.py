@@ -11,6 +11,7 @@ Cause = Literal[
     "no axis",
     "roll",
     "no roll",
+    "few rows",
     "sideways",
     "slab",
     "beyond",
@@ -59,6 +60,8 @@ _MESSAGES: dict[Cause, str] = {
     "no roll": "the rotation axis is near the detector's edge, and opposite views share too little "
     "to show how far it leans (they suggest {value:.1f} degrees). Pass your stage's own lean as "
     "--rotation-axis-roll, or 0 if it is upright",
+    "few rows": "a roll of {value:g} degrees turns some rays of every slice out of the frame, and "
+    "no opposite view has them; choose more rows or slices, or pass --no-checks to solve anyway",
     "sideways": "the scan fits a horizontal rotation axis much better than a vertical one, as if "
     "the camera lay on its side; save the frames, flats and darks with their rows and columns "
     "swapped, or turned by 90 degrees",

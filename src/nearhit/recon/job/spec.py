@@ -9,6 +9,7 @@ import numpy as np
 import xxhash
 from msgspec.structs import replace
 
+from nearhit.checks.geometry.roll import measured_slices
 from nearhit.engine.partition import most_nodes
 from nearhit.engine.problem import Problem
 from nearhit.lamino.geometry import Geometry
@@ -30,6 +31,14 @@ FORMAT = 5
 an earlier format is converted once, so a release that lists a fault of the last one raises it."""
 _NEARLY_LEVEL = math.radians(5)
 _UNFITTED_BEAM = "; if the beam changed with no air in view to show it, pass --beam changing"
+_UNCHECKED_AXIS = (
+    "the scan doesn't show its rotation axis, so --rotation-axis was not checked; "
+    "--reconstruction-type try shows slices for a range of axes"
+)
+_UNMEASURED_CORNERS = (
+    "The roll turns some rays of the end slices out of the frame, and no opposite view has them, "
+    "so those slices have false features"
+)
 
 
 class Settled(msgspec.Struct, frozen=True):
@@ -47,6 +56,8 @@ class Settled(msgspec.Struct, frozen=True):
     """Under `--align`, those that the nodes found, on top of any that were given."""
     zoom: Zoom | None = None
     """The same as `grid` for a region's two solves, unless the whole volume is solved."""
+    axis_unchecked: bool = False
+    """Whether the checks could neither confirm nor refute the axis that was given."""
 
 
 class Identity(msgspec.Struct, frozen=True):
@@ -319,6 +330,23 @@ class JobSpec(msgspec.Struct, frozen=True):
         return range(max(-first, 0), min(depth - first, self.problem.geometry.nz))
 
     @property
+    def measured_slices(self) -> range | None:
+        """The volume's slices that are whole, if a roll leaves others partly unmeasured."""
+        kept, whole = self.written_slices, measured_slices(self.problem.geometry)
+        start, stop = max(kept.start, whole.start), min(kept.stop, whole.stop)
+        if not kept or range(start, stop) == kept:
+            return None
+        return range(self._first_solved + start, self._first_solved + stop)
+
+    @property
+    def geometry_notices(self) -> list[str]:
+        notices = [_UNCHECKED_AXIS] if self.settled and self.settled.axis_unchecked else []
+        if (whole := self.measured_slices) is not None:
+            which = f"only slices {whole.start} to {whole.stop - 1} are" if whole else "no slice is"
+            notices.append(f"{which} fully measured. {_UNMEASURED_CORNERS}")
+        return notices
+
+    @property
     def solved_volumes(self) -> tuple[VolumeSpec, ...]:
         """`volumes`, with the width that was solved and labelled with the settings used."""
         if self.settled is None:
@@ -340,6 +368,10 @@ class JobSpec(msgspec.Struct, frozen=True):
             used["release"] = self.release
         if self.settled.axis_assumed:
             used["rotation_axis_assumed"] = True
+        if self.settled.axis_unchecked:
+            used["rotation_axis_unchecked"] = True
+        if (whole := self.measured_slices) is not None:
+            used["measured_slices"] = [whole.start, whole.stop] if whole else [0, 0]
         if self.density_notice:
             used["mean_density_estimated"] = True
         return tuple(

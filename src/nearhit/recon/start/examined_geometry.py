@@ -45,7 +45,16 @@ def settle(spec: JobSpec, sampling: Sampling, ask: Ask) -> Settled:
         raise Unfit(Finding("short turn", missing).message())
     if asked.checks and not _made_a_full_turn(spec):
         _ask_about(asked, axis, verdict.roll)
-    return Settled(float(axis), float(verdict.roll), slab, verdict.axis is None)
+    settled = Settled(
+        float(axis),
+        float(verdict.roll),
+        slab,
+        axis_assumed=verdict.axis is None,
+        axis_unchecked=asked.checks and verdict.is_axis_unchecked,
+    )
+    if asked.checks and verdict.roll and spec.settle(settled).measured_slices == range(0):
+        raise Unfit(Finding("few rows", verdict.roll).message())
+    return settled
 
 
 def _made_a_full_turn(spec: JobSpec) -> bool:

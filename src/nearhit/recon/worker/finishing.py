@@ -162,6 +162,7 @@ class Finishing:
             beam = self.findings.beam.get() if spec.known_beam else None
         notices = [saving.notice, spec.density_notice, beam, notice, self.backend.notice]
         notices += [
+            *spec.geometry_notices,
             spec.region_notice,
             spec.initial_notice,
             _INITIAL_DROPPED * tally.initial_dropped,
