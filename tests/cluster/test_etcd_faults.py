@@ -1,7 +1,10 @@
 """An etcd that answers, but can't be used until someone sees to it."""
 
 import json
+import threading
 import urllib.request
+from contextlib import contextmanager
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
@@ -36,3 +39,38 @@ def test_a_full_etcd_says_so_and_is_used_again_once_it_has_room(tmp_path):
             registry.swap("key", 0, b"value")
         alarm("DEACTIVATE")
         assert EtcdRegistry(etcd.url, b"").swap("key", 0, b"value")
+
+
+@contextmanager
+def member_that_refuses(code, message):
+    """Its address. It answers with status 400 and that gRPC code."""
+
+    class Refusing(BaseHTTPRequestHandler):
+        def do_POST(self):
+            self.rfile.read(int(self.headers["Content-Length"]))
+            self.send_response(400)
+            self.end_headers()
+            self.wfile.write(json.dumps({"code": code, "message": message}).encode())
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Refusing) as server:
+        threading.Thread(target=server.serve_forever, args=(0.01,)).start()
+        try:
+            yield f"127.0.0.1:{server.server_port}"
+        finally:
+            server.shutdown()
+
+
+def test_a_learner_of_etcd_3_6_is_passed_by(tmp_path):
+    refusal = 9, "etcdserver: rpc not supported for learner"
+    with running_etcd(tmp_path, 1) as etcd, member_that_refuses(*refusal) as learner:
+        registry = EtcdRegistry(f"etcd://{learner},127.0.0.1:{etcd.ports[0]}", b"")
+        assert registry.swap("key", 0, b"value")
+        with pytest.raises(RegistryUnavailable, match="not supported for learner"):
+            EtcdRegistry(f"etcd://{learner}", b"", timeout=0.2).get("key")
+
+
+def test_a_request_that_etcd_calls_invalid_is_not_made_again():
+    with member_that_refuses(3, "etcdserver: request is too large") as member:
+        with pytest.raises(NearhitError, match="too large") as error:
+            EtcdRegistry(f"etcd://{member}", b"", timeout=600).get("key")
+        assert not isinstance(error.value, RegistryUnavailable)

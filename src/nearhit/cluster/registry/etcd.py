@@ -38,6 +38,8 @@ _MAX_OPERATIONS = 100  # etcd allows 128 in a transaction
 _TAGS = 256**TAG_SIZE - 1
 _MARKS = 4096
 _REFUSED = (400, 403)  # the request is wrong or forbidden, so no other member would take it
+_FAILED_PRECONDITION = re.compile(rb'"code": *9\b')
+"""Also status 400, but it is the member's state that is wrong, as a learner's is from etcd 3.6."""
 _WANTS_LOGIN = re.compile(rb"user name is empty|invalid auth token|revision of auth store is old")
 _DENIED = re.compile(rb"user name is empty|authentication failed|permission denied")
 _CLOSED = (ConnectionResetError, BrokenPipeError, ssl.SSLError, http.client.BadStatusLine)
@@ -310,6 +312,8 @@ class EtcdRegistry:
         if b"database space exceeded" in content:
             raise _Unusable(_FULL)
         reason = content[:200].decode(errors="replace").strip()
+        if _FAILED_PRECONDITION.search(content):
+            raise _Unusable(f"it refused a request: {reason}")
         if not self._user and _WANTS_LOGIN.search(content):
             reason = f"it needs a login; set {USER_VARIABLE} and {PASSWORD_VARIABLE}"
         elif status not in _REFUSED or _WANTS_LOGIN.search(content):
