@@ -43,7 +43,8 @@ def test_the_first_saves_state_does_not_stay_on_disk_with_the_data_term(tmp_path
     packs = list(tmp_path.glob("v.h5.work/nodes/node0/state/*/*.pack"))
     first = min(int(pack.name.split("-")[1]) for pack in packs)
     kept = sum(pack.stat().st_size for pack in packs if int(pack.name.split("-")[1]) == first)
-    assert first == 5 and 2 * needs.volume <= kept < 2 * needs.volume + needs.solver / 4  # padding
+    padding_and_parity = kept - 2 * needs.volume  # a state would add twice `needs.solver`
+    assert first == 5 and 0 <= padding_and_parity < needs.solver / 2
 
 
 @pytest.mark.parametrize(

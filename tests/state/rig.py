@@ -15,7 +15,7 @@ from nearhit.state import steps
 from nearhit.state.disks.service import StateService
 from nearhit.state.disks.store import PackStore
 from nearhit.state.ledger import Ledger
-from nearhit.state.packs import PAGE
+from nearhit.state.packs import end_of_tiles
 from nearhit.state.records import Receipt
 from nearhit.state.saves.recall import Recall
 from nearhit.state.saves.saver import Saver
@@ -178,5 +178,8 @@ def flip(path: Path, offset: int) -> None:
 
 
 def spoil(path: Path, offset: int) -> None:
-    """More damage than a pack's parity can mend."""
-    flip(path, offset), flip(path, offset + PAGE)
+    """Damage that the pack can't mend, since its parity is gone too."""
+    flip(path, offset)
+    content = path.read_bytes()
+    with open(path, "r+b") as file:
+        os.pwrite(file.fileno(), bytes(len(content) - end_of_tiles(content)), end_of_tiles(content))

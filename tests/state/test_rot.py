@@ -1,13 +1,17 @@
 """A copy that rots is mended while the other is sound, so that one crash then loses nothing."""
 
+import errno
+import os
 import shutil
 from pathlib import Path
 
 import numpy as np
 import pytest
 
+from nearhit.state import packs
 from nearhit.state.errors import StateLost
-from nearhit.state.packs import PAGE
+from nearhit.state.packs import PAGE, end_of_tiles
+from nearhit.state.parity import MOST_BAD_PAGES
 from nearhit.state.saves.guard import CopyGuard
 from nearhit.state.saves.idle_guard import IdleGuard
 from tests.state.rig import flip, spoil
@@ -124,8 +128,7 @@ def test_rot_in_a_packs_first_page_loses_nothing(saved, offset):
     rig.resume(repair=False)
 
 
-@pytest.mark.xfail(strict=True, raises=StateLost, reason="it looks like a later format")
-def test_nor_does_garbage_in_its_format_number_alone(saved):
+def test_garbage_in_a_packs_format_number_loses_nothing(saved):
     rig, _, data, _ = saved
     rotten, lost = rig.holders(data[0].pack)
     with open(rig.store(rotten).folder / data[0].pack, "r+b") as file:
@@ -133,16 +136,6 @@ def test_nor_does_garbage_in_its_format_number_alone(saved):
         file.write(b"junk")
     rig.wipe(lost)
     rig.resume(repair=False)
-
-
-def test_a_pack_of_a_later_format_is_refused(saved):
-    rig, _, data, _ = saved
-    store = rig.store(rig.holders(data[0].pack)[0])
-    with open(store.folder / data[0].pack, "r+b") as file:
-        file.seek(12)
-        file.write(b"\2")
-    with pytest.raises(OSError, match="not a pack of format 1"):
-        store.reader(data[0].pack)
 
 
 def test_worse_rot_in_different_tiles_of_both_copies_loses_nothing(saved):
@@ -158,9 +151,9 @@ def test_an_earlier_releases_pack_has_no_parity_and_its_rot_is_refused(saved):
     rig, _, data, _ = saved
     rotten, lost = rig.holders(data[0].pack)
     with open(path := rig.store(rotten).folder / data[0].pack, "r+b") as file:
+        file.truncate(end_of_tiles(path.read_bytes()))
         file.seek(16)
         file.write(bytes(PAGE - 16))
-        file.truncate(path.stat().st_size - PAGE)
     rig.wipe(lost)
     rig.resume(repair=False)
     flip(path, PAGE)
@@ -168,8 +161,68 @@ def test_an_earlier_releases_pack_has_no_parity_and_its_rot_is_refused(saved):
         rig.resume(repair=False)
 
 
-@pytest.mark.xfail(strict=True, raises=StateLost, reason="its parity mends only one page")
-def test_rot_in_two_places_and_a_crash_lose_nothing(saved):
-    rig, _, data, _ = saved
-    rig.wipe(rot(rig, data[0].pack))
-    rig.resume(repair=False)
+def only_copy(rig, sizes):
+    """Saves tiles of these sizes. Returns their last copy, and what loads and checks them."""
+    chance, (saver, *_, reader) = np.random.default_rng(1), rig.new_epoch()
+    tiles = {
+        str(n): chance.integers(256, size=size, dtype=np.uint8) for n, size in enumerate(sizes)
+    }
+    manifest = saver.commit(1, saver.secure(saver.stage(1, tiles, None)), b"")
+    kept, lost = (
+        rig.store(node).folder / manifest.tiles[0].pack for node in manifest.tiles[0].holders
+    )
+    lost.unlink()
+
+    def load():
+        for each in saver, reader:  # from its own disk, and from another node's
+            each.load(manifest, loaded := {name: np.zeros_like(t) for name, t in tiles.items()})
+            assert all(np.array_equal(loaded[name], tile) for name, tile in tiles.items())
+
+    return kept, load
+
+
+def rotten(content, pages):
+    damaged = bytearray(content)
+    for page in pages:
+        damaged[page * PAGE : (page + 1) * PAGE] = np.random.default_rng(page).bytes(PAGE)
+    return damaged
+
+
+@pytest.mark.parametrize("sizes", [[1], [PAGE + 1], [12_000] * 6, [700_001, 5], [2_200_000] * 3])
+def test_any_four_bad_pages_of_the_only_copy_are_mended(make_rig, sizes):
+    path, load = only_copy(make_rig("abc"), sizes)
+    content, chance = path.read_bytes(), np.random.default_rng(2)
+    tiles, pages = end_of_tiles(content) // PAGE, len(content) // PAGE
+    for in_parity in range(MOST_BAD_PAGES):
+        bad = [*chance.integers(1, tiles, MOST_BAD_PAGES - in_parity)]
+        path.write_bytes(rotten(content, [0, *bad, *chance.integers(tiles, pages, in_parity)]))
+        load()
+
+
+def test_each_block_mends_a_run_of_bad_pages_but_no_fifth_place(make_rig):
+    path, load = only_copy(make_rig("abc"), [2 * packs.BLOCK_SIZE])
+    content = path.read_bytes()
+    path.write_bytes(rotten(content, [*range(100, 124), *range(1500, 1524)]))
+    load()
+    path.write_bytes(rotten(content, range(100, 600, 100)))
+    with pytest.raises(StateLost, match="checksum"):
+        load()
+
+
+def test_sectors_that_cannot_be_read_are_mended(make_rig, monkeypatch):
+    path, load = only_copy(make_rig("abc"), [700_001])
+    bad = [0, 3 * PAGE, 90 * PAGE, end_of_tiles(path.read_bytes())]
+
+    def read_at(file, into, offset, read_at=packs.read_at):
+        if any(offset <= sector < offset + len(into) for sector in bad):
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
+        return read_at(file, into, offset)
+
+    monkeypatch.setattr(packs, "read_at", read_at)
+    load()
+
+
+@pytest.mark.parametrize("sizes", [[1], [2_097_153] * 5, [300_000] * 40])
+def test_a_packs_parity_is_within_the_room_that_is_planned_for_it(make_rig, sizes):
+    content = only_copy(make_rig("abc"), sizes)[0].read_bytes()
+    assert len(content) - end_of_tiles(content) <= packs.most_parity_bytes(sum(sizes))

@@ -1,17 +1,19 @@
 """Pack files: the tiles that one node staged at one time, in one file that is written once.
 
-A pack is a page with a magic string and a format number, then tiles that start on page boundaries.
-That page also says where they end, which up to 0.4.0 it didn't. There follows their parity, the XOR
-of their pages.
-It moves in blocks of a few megabytes, past the page cache where the file system allows it. That
-takes a fortieth of the CPU time of a buffered write, and leaves nothing in memory.
+A pack is a page that says what the file is, then tiles that start on page boundaries, and then the
+parity of each block of them (`parity.py`). Only the manifest vouches for a pack: any copy will do
+whose tiles match its checksums, whatever the rest of the file holds.
+
+A pack moves in blocks of a few megabytes, past the page cache where the file system allows it.
+That takes a fortieth of the CPU time of a buffered write, and leaves nothing in memory.
 """
 
 import mmap
 import os
 import struct
 import threading
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple, Self
@@ -21,19 +23,16 @@ import xxhash
 from nearhit.cluster.disk.direct import open_direct, read_at, write_at
 from nearhit.cluster.disk.files import sync_folder
 from nearhit.cluster.disk.space import reserve
-from nearhit.state._parity import fold
+from nearhit.state import parity
+from nearhit.state.parity import PAGE as PAGE
 from nearhit.state.steps import reached
 
-PAGE = 4096
 EXTENT_SIZE = 2 << 20
 BLOCK_SIZE = 4 << 20
 FORMAT = 1
-"""The next must differ from this in two bits or more, since one that flips is forgiven."""
+"""For people and tools. No reader heeds it, since the manifest has its own."""
 _MAGIC = b"nearhit pack"
 _HEADER = struct.Struct("<12sIQ")
-
-Read = Callable[[int, memoryview], None]
-"""Fills an aligned buffer of whole pages from that offset of one copy of a pack."""
 
 
 class Extent(NamedTuple):
@@ -85,29 +84,13 @@ def checksum(data: memoryview) -> int:
 
 
 def end_of_tiles(first_page: bytes | memoryview) -> int:
-    """Zero in a pack without a parity."""
+    """Zero in a pack that ends with them."""
     return int(_HEADER.unpack_from(first_page)[2])
 
 
-def flipped_bits(read: Read) -> bytearray:
-    """Those of a page in which a copy differs from its parity. It is read through."""
-    buffer = aligned_buffer()
-    read(0, buffer[:PAGE])
-    end, flipped = whole_pages(end_of_tiles(buffer)) + PAGE, bytearray(PAGE)
-    for offset in range(PAGE, end, BLOCK_SIZE):
-        read(offset, data := buffer[: end - offset])
-        fold(flipped, data)
-    return flipped
-
-
-def mend(extent: Extent, pages: memoryview, flipped: bytearray) -> bool:
-    """Undo damage to one of the extent's pages. Only its checksum can tell which."""
-    for start in range(0, extent.size if any(flipped) else 0, PAGE):
-        fold(page := pages[start:][:PAGE], flipped)
-        if checksum(pages[: extent.size]) == extent.checksum:
-            return True
-        fold(page, flipped)
-    return False
+def most_parity_bytes(size: int) -> int:
+    """Of a pack with so many bytes of tiles. Any two neighbouring blocks span over `BLOCK_SIZE`."""
+    return parity.most_parity_bytes(size, 2 * size // BLOCK_SIZE + 1)
 
 
 def whole_pages(size: int) -> int:
@@ -128,21 +111,50 @@ class PackReader:
     def __init__(self, path: Path) -> None:
         self._path = path
         self._file = open_direct(path, os.O_RDONLY)
-        try:
-            page = aligned_buffer(PAGE)
-            self.read(0, page)
-            magic, number, _ = _HEADER.unpack_from(page)
-            # Other damage to this page leaves the tiles as good as their checksums say.
-            if magic == _MAGIC and (number ^ FORMAT).bit_count() > 1:
-                raise OSError(f"{path} is not a pack of format {FORMAT}")
-        except OSError:
-            self.close()
-            raise
 
     def read(self, offset: int, into: memoryview) -> None:
         """Fill an aligned buffer of whole pages."""
         if read_at(self._file, into, offset) != len(into):
             raise OSError(f"{self._path} is cut short")
+
+    def read_mended(self, offset: int, into: memoryview) -> None:
+        """The same, but slowly, with the bad pages mended as far as the parity reaches."""
+        self._salvage(offset, into)
+        wanted, buffer = range(offset, offset + len(into)), aligned_buffer()
+        for index, shards in self._parity_of(wanted):
+            start, size = index.block
+            self._salvage(start, data := buffer[:size])
+            parity.mend(index, data, shards)
+            low, high = max(start, wanted.start), min(start + size, wanted.stop)
+            into[low - offset : high - offset] = data[low - start : high - start]
+
+    def _parity_of(self, wanted: range) -> Iterable[tuple[parity.Index, dict[int, memoryview]]]:
+        """For each block that holds some of those bytes, an index and the shards of its parity."""
+        found: dict[parity.Shards, tuple[parity.Index, dict[int, memoryview]]] = {}
+        for at, index in self._indexes():
+            block = index.block
+            if block.offset < wanted.stop and wanted.start < block.offset + block.size:
+                self._salvage(at + PAGE, shard := aligned_buffer(block.shard_bytes))
+                found.setdefault(block, (index, {}))[1][index.number] = shard
+        return found.values()
+
+    def _indexes(self) -> Iterator[tuple[int, parity.Index]]:
+        """Each intact one with its offset. The first page may be bad, so they are searched for."""
+        end, buffer = whole_pages(os.fstat(self._file).st_size), aligned_buffer()
+        for start in range(max(end - most_parity_bytes(end), PAGE), end, BLOCK_SIZE):
+            self._salvage(start, pages := buffer[: end - start])
+            for at in range(0, len(pages), PAGE):
+                if index := parity.Index.of(pages[at : at + PAGE]):
+                    yield start + at, index
+
+    def _salvage(self, offset: int, into: memoryview) -> None:
+        """Read those of these pages that can be read."""
+        try:
+            self.read(offset, into)
+        except OSError:
+            for at in range(0, len(into), PAGE):
+                with suppress(OSError):
+                    self.read(offset + at, into[at : at + PAGE])
 
     def close(self) -> None:
         os.close(self._file)
@@ -163,31 +175,40 @@ class PackWriter:
     def __init__(self, path: Path, partial: Path, size: int) -> None:
         self.partial = partial
         self._path = path
-        self._end, self._parity, self._folding = size, aligned_buffer(PAGE), threading.Lock()
+        self._end, self._appending = size, threading.Lock()
+        self._encoder = ThreadPoolExecutor(1, "parity")
+        """It works while the caller waits for the disk, and its thread ends when it is dropped."""
         _HEADER.pack_into(header := aligned_buffer(PAGE), 0, _MAGIC, FORMAT, size)
         self._details = {"folder": str(path.parent), "pack": path.name}
         self._file: int | None = open_direct(partial, os.O_WRONLY | os.O_CREAT)
         try:
             reached("pack.opened", **self._details)
-            reserve(self._file, size + PAGE)  # a full disk shows now, before anything is sent
+            # A full disk shows now, before anything is sent.
+            reserve(self._file, size + most_parity_bytes(size))
             self._write(0, header)
         except BaseException:
             self.close()
             raise
 
     def write(self, offset: int, data: memoryview) -> None:
-        """Write an aligned buffer of whole pages, each only once."""
-        fold(parity := bytearray(PAGE), data)
-        with self._folding:
-            fold(self._parity, parity)
-        self._write(offset, data)
+        """Write a block from an aligned buffer, and append its parity. Only once for each."""
+        encoding = self._encoder.submit(parity.encode, parity.Shards(offset, len(data)), data)
+        try:
+            self._write(offset, data)
+        finally:
+            wait([encoding])  # the buffer is the caller's
+        pages = aligned_buffer(len(content := encoding.result()))
+        pages[:] = content
+        with self._appending:
+            at, self._end = self._end, self._end + len(pages)
+        write_at(self._descriptor(), pages, at)
 
     def _write(self, offset: int, data: memoryview) -> None:
         reached("pack.writing", **self._details)
         write_at(self._descriptor(), data, offset)
 
     def finish(self) -> None:
-        write_at(self._descriptor(), self._parity, self._end)
+        os.ftruncate(self._descriptor(), self._end)
         reached("pack.written", **self._details)
         os.fsync(self._descriptor())
         reached("pack.synced", **self._details)

@@ -29,7 +29,7 @@ from nearhit.lamino.native.fft import fast_length
 from nearhit.lamino.operators.planes import Planes, piece_width
 from nearhit.recon.job.offloading import BAND_BUFFERS, Offloading
 from nearhit.stages.chain import Chain
-from nearhit.state.packs import PAGE
+from nearhit.state.packs import PAGE, most_parity_bytes
 from nearhit.team.groups import MOST_UNGROUPED
 from nearhit.team.socket_exchange import LEAST_LANES
 
@@ -289,7 +289,8 @@ class MemoryNeeds:
     @property
     def saves_disk(self) -> int:
         """Its own and a partner's copy of the data term and of two generations."""
-        return self.saves * 2 * (self.saved + self.solver + self.is_warm * self.volume)
+        tiles = self.saved + self.solver + self.is_warm * self.volume
+        return self.saves * 2 * (tiles + most_parity_bytes(tiles))
 
     def scratch_disk(self, budget: Budget) -> int:
         if budget.arrays is None:

@@ -9,19 +9,12 @@ from nearhit.state.disks.peers import Peers, cause
 from nearhit.state.disks.protocol import Disk
 from nearhit.state.disks.store import PackStore
 from nearhit.state.errors import StateLost
-from nearhit.state.packs import (
-    PAGE,
-    Block,
-    Extent,
-    Read,
-    aligned_buffer,
-    blocks,
-    flipped_bits,
-    mend,
-)
+from nearhit.state.packs import PAGE, Block, Extent, aligned_buffer, blocks
 from nearhit.wire import NotListening, Unauthenticated, WireError
 
 Source = PackStore | Disk
+Read = Callable[[int, memoryview], None]
+"""Fills an aligned buffer of whole pages from that offset of one copy of a pack."""
 
 
 class Gatherer:
@@ -39,6 +32,8 @@ class Gatherer:
         self._pack = pack
         self._untried = iter(sources)
         self._readers: dict[str, Read] = {}
+        self._menders: dict[str, Read] = {}
+        """Also of the copies that have failed a read, since that may be one bad sector."""
         self._problems: dict[str, str] = {}
         self.late: set[str] = set()
         """The nodes that did not answer in time, or whose connection broke."""
@@ -102,10 +97,11 @@ class Gatherer:
         self._stack.close()
 
     def _mend(self, extent: Extent, into: memoryview) -> bool:
-        for name, read in self._readers.items():
+        block = Block([extent])
+        for name in [name for name in self._menders if name not in self.late]:
             try:
-                read(extent.offset, pages := into[: Block([extent]).size])
-                if mend(extent, pages, flipped_bits(read)):
+                self._menders[name](extent.offset, pages := into[: block.size])
+                if not block.damaged(pages):
                     return True
             except OSError as error:
                 self._failed(name, error)
@@ -123,7 +119,7 @@ class Gatherer:
             if name in self._readers or name in self._problems:
                 continue
             try:
-                self._readers[name] = self._open(source)
+                self._readers[name], self._menders[name] = self._open(source)
             except FileNotFoundError:
                 continue
             except OSError as error:
@@ -131,11 +127,14 @@ class Gatherer:
                 continue
             yield name, self._readers[name]
 
-    def _open(self, source: Source) -> Read:
+    def _open(self, source: Source) -> tuple[Read, Read]:
+        """What reads that copy as it is, and what reads it mended."""
         if isinstance(source, PackStore):
-            return self._stack.enter_context(source.reader(self._pack)).read
+            reader = self._stack.enter_context(source.reader(self._pack))
+            return reader.read, reader.read_mended
         session = self._stack.enter_context(self._peers.session(source))
-        return partial(session.read, self._pack, trickle=self._trickle)
+        read = partial(session.read, self._pack, trickle=self._trickle)
+        return read, partial(read, mended=True)
 
 
 def is_intact(

@@ -14,6 +14,7 @@ from nearhit.wire.connection import Connection
 
 CONNECT_SECONDS = 2.0
 STALL_SECONDS = 10.0  # without a block moving
+_MENDING_SECONDS = 60.0  # the holder searches a twentieth of the pack for its parity
 FAN_OUT = 16
 _SHUNNED_SECONDS = 60.0
 _SLOWEST_SYNC = 10e6  # bytes a second
@@ -36,8 +37,11 @@ class Session:
         self._request(operation, seconds)
         return self._done(working)
 
-    def read(self, pack: str, offset: int, into: memoryview, trickle: bool = False) -> None:
-        self.call(protocol.Read(pack, offset, len(into), trickle), STALL_SECONDS)
+    def read(
+        self, pack: str, offset: int, into: memoryview, trickle: bool = False, mended: bool = False
+    ) -> None:
+        seconds = _MENDING_SECONDS if mended else STALL_SECONDS
+        self.call(protocol.Read(pack, offset, len(into), trickle, mended), seconds)
         self._connection.receive_into(into)
 
     def put(self, pack: str, size: int, contents: Iterable[tuple[Block, memoryview]]) -> None:

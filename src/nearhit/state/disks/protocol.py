@@ -66,6 +66,8 @@ class Read(_Message, frozen=True):
     size: Annotated[int, msgspec.Meta(gt=0, le=BLOCK_SIZE)]
     trickle: bool = False
     """For reading that goes on beside a solve."""
+    mended: bool = False
+    """Whether the holder is to mend its copy's bad pages by their parity."""
 
 
 class Restore(_Message, frozen=True):

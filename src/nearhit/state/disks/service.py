@@ -84,11 +84,11 @@ class StateService:
         store = PackStore(self._data_dir, request.run)
         peers = Peers(self._cluster.secret, request.run, request.epoch)
         match request.operation:
-            case protocol.Read(pack, offset, size, trickle):
+            case protocol.Read(pack, offset, size, trickle, mended):
                 if trickle:
                     connection.trickle()
                 with store.reader(pack) as reader:
-                    reader.read(offset, buffer[:size])
+                    (reader.read_mended if mended else reader.read)(offset, buffer[:size])
                 protocol.send(connection, Done(), buffer[:size])
                 return
             case protocol.Relay() as relay:
