@@ -38,7 +38,7 @@ the `release` that first held the entry and, if something has taken its place, `
 | [Checking the geometry](decisions/geometry/README.md) | 9 |
 | [The cache in users' solvers](decisions/own-solver/README.md) | 16 |
 | [The cache across nodes](decisions/cache-sharing/README.md) | 9 |
-| [Saving](decisions/saving/README.md) | 6 |
+| [Saving](decisions/saving/README.md) | 7 |
 | [Failures](decisions/failures/README.md) | 10 |
 | [Clusters and their machines](decisions/cluster/README.md) | 12 |
 | [The code and its tests](decisions/code/README.md) | 3 |
@@ -50,8 +50,8 @@ the `release` that first held the entry and, if something has taken its place, `
 | [Bugs of reuse in `recon`](bugs/reuse/README.md) | 23 |
 | [Bugs of the cache in users' solvers](bugs/own-solver/README.md) | 89 |
 | [Bugs of the cache across nodes](bugs/cache-sharing/README.md) | 20 |
-| [Bugs of saves and offloaded state](bugs/saves/README.md) | 52 |
-| [Bugs of clusters and their teams](bugs/cluster/README.md) | 55 |
+| [Bugs of saves and offloaded state](bugs/saves/README.md) | 53 |
+| [Bugs of clusters and their teams](bugs/cluster/README.md) | 56 |
 | [Bugs of commands, batches and outputs](bugs/commands/README.md) | 71 |
 | [Bugs of reading files](bugs/files/README.md) | 30 |
 | [Bugs of screening and correcting frames](bugs/screening/README.md) | 58 |
@@ -68,7 +68,6 @@ the `release` that first held the entry and, if something has taken its place, `
 | [slight-tilts-moved-faint-features](bugs/reuse/slight-tilts-moved-faint-features.md) | At tilts of 5 to 9°, or without TV, hits changed features of 300 millionths by up to 29% |
 | [small-jobs-paid-for-the-cache](bugs/reuse/small-jobs-paid-for-the-cache.md) | Small or very noisy jobs took up to 1.14 times as long as with `--no-cache` |
 | [planes-hid-a-light-slice](bugs/own-solver/planes-hid-a-light-slice.md) | The least singular value of an input's slices, or of its locations, shows a light slice after a transform; open where no client sees them together |
-| [rot-showed-only-at-a-recovery](bugs/saves/rot-showed-only-at-a-recovery.md) | Damage at rest showed only at a recovery, so one rotten copy and one crash lost a save |
 | [a-pin-at-the-scans-end-cost-views](bugs/screening/a-pin-at-the-scans-end-cost-views.md) | Screening left out sound views in which a dense pin was at the frame's side, and filled a level foil as a gap |
 | [a-settling-beam-passed-for-a-lean](bugs/screening/a-settling-beam-passed-for-a-lean.md) | An arc whose brightness runs from one extreme to another asks for the beam, and a full turn fits a lean beside a straight drift |
 | [a-shifted-bands-outer-rows-were-made-up](bugs/screening/a-shifted-bands-outer-rows-were-made-up.md) | A band keeps the rows beside it until its stripes, gaps and shifts have been dealt with |

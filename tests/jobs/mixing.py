@@ -98,7 +98,10 @@ class Epoch(BaseEpoch):
             stack.callback(self.pager.close)
             self._begin_saving(stack, self.pager, 1 << 20, self.state.nbytes)
             if self._record.saved:
-                self.iteration = self._saving.load(self._record, self._rows, 1).iteration
+                self.iteration = self._saving.open(self._record).iteration
+                rows = self._rows(Order.EVERYTHING if self.iteration else Order.DATA)
+                self._saving.load(rows, 1)
+                self._saving.take_over(rows, is_whole=True)
             else:
                 self.constant[:] = inputs()[self.mine]
             if not self._iterate(self, pool):

@@ -63,7 +63,8 @@ def test_the_least_memory_gives_the_same_volumes(
     assert needs.budget(needs.least_memory, "").window
     job = {"tv_weight": [1, 2], "remove_stripe_method": stripes}
     exact = solve(tmp_path, "exact.h5", no_cache=True, **job)
-    limited = solve(tmp_path, "limited.h5", memory=needs.least_memory, no_cache=True, **job)
+    tight = job | {"memory": needs.least_memory, "save_every": 2}
+    limited = solve(tmp_path, "limited.h5", no_cache=True, **tight)
     assert len(limited.saved) >= 2
     for volume, expected in zip(limited.volumes, exact.volumes, strict=True):
         assert distance(read(volume), read(expected)) < 1e-5

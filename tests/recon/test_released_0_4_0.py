@@ -81,6 +81,15 @@ def test_iterations_that_were_done_again_are_kept_after_a_failure(way, tmp_path,
         assert distance(read(path), read(path.replace("-out", "-whole"))) < 0.01
 
 
+def test_a_job_that_has_lost_its_data_term_is_iterated_again_on_this_releases():
+    packs = FOLDER.glob("exact-out.h5.work/nodes/*/state/*/*.pack")
+    for pack in [pack for pack in packs if pack.stat().st_size == 69_632]:  # the data term's
+        pack.unlink()
+    report = nearhit.reconstruct("raw/one.h5", out="exact-out.h5", **EXACT)
+    assert (report.resumed_from, report.discarded) == ([30], 30)
+    assert distance(read(report.volumes[0]), read("exact-whole.h5")) < 0.01
+
+
 def test_a_standing_cluster_finishes_its_job():
     local.up(FOLDER / "cluster", 2)
     try:

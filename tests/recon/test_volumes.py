@@ -45,7 +45,7 @@ def test_the_volume_is_the_sample_and_the_cache_keeps_it(tmp_path):
     assert exact_run.lookups == 0
     assert run.hit_rate > 0.11
     assert distance(cached, exact) <= 0.01
-    assert len(run.saved) >= 2
+    assert run.saved
     assert run.resumed_from == []
     assert sorted(path.name for path in tmp_path.iterdir()) == ["cached.h5", "exact.h5", "scan.h5"]
 

@@ -103,3 +103,19 @@ def test_a_crash_repeats_two_fifths_even_of_a_short_or_slowly_saving_job(cost, p
     started = [0, *saves(cost, pace, set_up=set_up), 80]
     longest = max(later - earlier for earlier, later in pairwise(started))
     assert (longest - 1) * pace + cost <= 0.4 * (set_up + 80 * pace)
+
+
+@pytest.mark.parametrize(("state_bytes", "most_seconds"), [(8, 2.5), (1 << 30, 0.0)])
+def test_a_finished_solve_hardly_waits_for_a_slow_save(monkeypatch, state_bytes, most_seconds):
+    now = [0.0]
+    monkeypatch.setattr(module, "awake", lambda: now[0])
+    monkeypatch.setattr(Team, "of", lambda _: Team([], [], []))
+    saver = Mock(team=[SimpleNamespace(host="a")])
+    saving = Saving(saver, Mock(rank=0), [], ITERATIONS, None, state_bytes)
+
+    def go_on_saving(seconds):
+        now[0] += seconds
+
+    saving._idle = Mock(is_set=lambda: False, wait=go_on_saving)
+    assert not saving.decide(ITERATIONS, urgent=False)
+    assert now[0] <= most_seconds and not saving.owes_a_save()

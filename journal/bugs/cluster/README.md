@@ -36,6 +36,7 @@
 | [a-suspension-ended-every-rank-but-the-first](a-suspension-ended-every-rank-but-the-first.md) | Suspending a launcher's job for over 10 s ended every rank but the first | 0.3.0 | fixed |
 | [a-worker-paused-at-the-start-cost-15-s](a-worker-paused-at-the-start-cost-15-s.md) | A worker that was paused when its job was submitted held the job up for 15 s, not 5 | 0.3.0 | fixed |
 | [an-early-signal-left-ranks-waiting](an-early-signal-left-ranks-waiting.md) | A signal in a launch's first second left the surviving ranks waiting for 30 s, and their roll behind | 0.3.0 | fixed |
+| [an-etcd-learner-ended-the-nodes](an-etcd-learner-ended-the-nodes.md) | A learner of etcd 3.6 answers with status 400, which ended nodes and jobs though other members served | 0.6.0 | fixed |
 | [an-offloading-job-queued-beside-idle-nodes](an-offloading-job-queued-beside-idle-nodes.md) | A job that offloads in any case starts on idle nodes | 0.5.0 | fixed |
 | [an-unreachable-node-gave-a-traceback](an-unreachable-node-gave-a-traceback.md) | `recon --cluster` ended in a traceback if the last node's name or network was out of reach | 0.3.0 | fixed |
 | [cluster-down-stopped-nothing-on-a-full-disk](cluster-down-stopped-nothing-on-a-full-disk.md) | On a full disk, `cluster down` stopped nothing | 0.3.0 | fixed |

@@ -11,6 +11,7 @@
 | [a-drain-took-a-save-without-a-leader-along](a-drain-took-a-save-without-a-leader-along.md) | The agents guard every save that no leader does, and a drain that can't move its copies fails | 0.5.0 | fixed |
 | [a-failed-job-handed-nothing-off](a-failed-job-handed-nothing-off.md) | A launcher's job that stopped with an error could not resume on other machines, and nothing said which it needed | 0.3.0 | fixed |
 | [a-failed-last-write-went-unseen](a-failed-last-write-went-unseen.md) | A failed write of offloaded state went unseen for 5 s, and the job saved what it had lost | 0.3.0 | fixed |
+| [a-finished-solve-waited-for-a-save](a-finished-solve-waited-for-a-save.md) | A solve that had done its iterations stood still for a save that it then deleted | 0.6.0 | fixed |
 | [a-full-disk-stopped-saves-during-a-drain](a-full-disk-stopped-saves-during-a-drain.md) | A save is committed once two disks hold it, and a draining node waits for it | 0.5.0 | fixed |
 | [a-job-gave-up-a-save-that-was-out-of-reach](a-job-gave-up-a-save-that-was-out-of-reach.md) | A job never starts again by itself; it waits or stops, and only --restart gives a save up | 0.5.0 | fixed |
 | [a-job-went-over-to-a-save-on-one-disk](a-job-went-over-to-a-save-on-one-disk.md) | A lost run's save gets its copies before a running job goes over to it | 0.5.0 | fixed |
@@ -48,7 +49,7 @@
 | [restarting-a-warm-start-on-a-full-disk-crashed](restarting-a-warm-start-on-a-full-disk-crashed.md) | The command that makes room knows the initial volume | 0.5.0 | fixed |
 | [restored-registry-loses-saves](restored-registry-loses-saves.md) | After a registry was restored, a job that had saved since could not resume | 0.3.0 | fixed |
 | [retired-nodes-counted-against-a-majority](retired-nodes-counted-against-a-majority.md) | No majority is counted, and a command whose save's holders stay away ends and names them | 0.5.0 | fixed |
-| [rot-showed-only-at-a-recovery](rot-showed-only-at-a-recovery.md) | Damage at rest showed only at a recovery, so one rotten copy and one crash lost a save | 0.3.0 | open |
+| [rot-showed-only-at-a-recovery](rot-showed-only-at-a-recovery.md) | Damage at rest showed only at a recovery, so one rotten copy and one crash lost a save | 0.3.0 | fixed |
 | [saves-assumed-small-pages-and-links-across-folders](saves-assumed-small-pages-and-links-across-folders.md) | Direct I/O and hard links each fall back in one place | 0.4.0 | fixed |
 | [saves-took-a-third-more-disk](saves-took-a-third-more-disk.md) | A job's saves took a third more disk than `plan` said, and `--memory` leaves some things out | 0.3.0 | fixed |
 | [short-and-slowly-saving-jobs-repeated-too-much](short-and-slowly-saving-jobs-repeated-too-much.md) | On several machines, a crash repeated over two fifths of a short job, or of one whose saves are slow | 0.3.0 | fixed |

@@ -1,6 +1,6 @@
 ---
 summary: Damage at rest showed only at a recovery, so one rotten copy and one crash lost a save
-status: open
+status: fixed
 release: 0.3.0
 ---
 
@@ -21,11 +21,25 @@ No file grows, and earlier packs open as before. The XOR is native, since agents
 **A later independent test**, which a model ran, zeroed one 4 KiB sector, which spans two stripes, and flipped a bit in a pack's first 16 bytes. Each lost the save. The parity is now a whole page after the tiles,
 so each pack grows by 4 KiB. A pack is refused for its first page only if that plainly names another format, since the checksums vouch for the tiles. Packs with the half-page parity open whole, but can't mend themselves.
 
-**What can't be mended.** Damage to two pages of the only copy, or a sector that can't be read. Any code has such a limit, short of a third copy: `--copies 3`.
+**What that could not mend.** Damage to two pages of the only copy, or a sector that can't be read. Any code has such a limit, short of a third copy: `--copies 3`.
 
 **Cost.** Each commit reads 8 bytes a voxel in the background, beside the 14 to 28 that the save writes.
 
 **Test.** `tests/state/test_rot.py`.
 
-**Open.** An independent retest, run by a model, found that garbage in a pack's format number alone has that copy refused. It can't be told from a later format, which must be refused.
-`test_nor_does_garbage_in_its_format_number_alone` is an expected failure.
+**A third independent test**, run by a model, lost a save to garbage in a pack's format number, and to two rotten bytes, each with the other disk gone. The pack was one of the data term, which the scan could have given again. Three changes in 0.6.0:
+
+| Cause | Fix |
+|---|---|
+| A pack vouched for itself, and garbage can't be told from a later format | No reader looks at the first page. The manifest has its own format number and the tiles' checksums |
+| One page of XOR served a whole pack, and an unreadable sector ruled out its copy | [Reed-Solomon parity](../../decisions/saving/reed-solomon-parity.md) for each block, with which the holder mends any four pages |
+| One lost extent of the data term failed the load | The data term is loaded first and by itself. If any rank lacks some, the team makes all of it again, and then loads the state |
+
+**Making the data term again.** It comes before the state's load, since the set-up and the state together may not fit in memory. The volume has the same bits as an undisturbed job's.
+
+- It is done only while a command attends. Otherwise a holder that is merely away would leave the job waiting for a command, where it now waits for the holder.
+- Another release may make another data term, so such a job repeats its iterations. Comparing the new rows with those that survived was rejected, since none need survive.
+- A warm start's lost volume is read from its file again.
+- A job under `--approximate-region` still stops: its data term needs a coarse solve, which comes before the save is opened.
+
+The tests are in `tests/recon/test_lost_data_term.py`.

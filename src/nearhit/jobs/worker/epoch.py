@@ -77,7 +77,8 @@ class BaseEpoch(ABC):
     """One worker's work with one team, from the last save until the job or the team ends.
 
     A kind of job writes `_run`, which makes its arrays and calls, in turn: `_begin_saving`;
-    `_saving.load` if the record has a save; `_iterate`; and `_suspend` or `_link.conclude`.
+    `open`, `load` and `take_over` of `_saving` if the record has a save; `_iterate`; and `_suspend`
+    or `_link.conclude`.
     """
 
     recoverable: tuple[type[BaseException], ...] = RECOVERABLE

@@ -31,6 +31,9 @@ from nearhit.team.mesh import PATIENCE, Mesh, MeshBroken
 log = logging.getLogger(__name__)
 
 LEAST = 2
+"""The saves that a job aims at, however short it is."""
+_WAIT_BEFORE_WRITING = 2.0
+"""The most seconds that a finished solve spends on those, since its end deletes them."""
 _RETRY_GAP = 2.0
 _SLOWEST_DISK = 20e6
 """Bytes a second. The solve stops waiting for a first save that runs slower than this."""
@@ -130,19 +133,47 @@ class Saving:
         if copies:
             self._saver.keep_copies(copies)
 
-    def load(
-        self, record: JobRecord, rows_for: Callable[[Order], SavedRows], cores: int
-    ) -> Manifest:
-        """Collective. Fill the rows from the last save. The leader restores its copies."""
+    def open(self, record: JobRecord) -> Manifest:
+        """Collective. The last save's manifest. There follow its loads, and then `take_over`."""
         mesh = self._mesh
         with self._cancelled_by_the_mesh():
             stored = b"" if mesh.rank else self._saver.read_manifest(record)
             stored = mesh.share(stored, bytes, ("manifest", 0, 0))
-            self.manifest = manifest = self._saver.open_saved(record, stored)
-            rows = rows_for(Order.EVERYTHING if manifest.iteration else Order.DATA)
+            self.manifest = self._saver.open_saved(record, stored)
+        return self.manifest
+
+    def load(self, rows: SavedRows, cores: int) -> None:
+        """Fill these rows from that save, or raise `StateLost`."""
+        manifest = self.manifest
+        assert manifest
+        with self._cancelled_by_the_mesh():
             rows.fill(manifest, lambda tiles: self._saver.load(manifest, tiles, cores))
+
+    def load_unless_lost(self, rows: SavedRows, cores: int, can_remake: Callable[[], bool]) -> bool:
+        """Collective. False if any rank's rows are lost, and the leader `can_remake` the arrays."""
+        loss = ""
+        try:
+            self.load(rows, cores)
+        except StateLost as error:
+            loss = str(error)
+        mesh = self._mesh
+        loss = next(filter(None, mesh.gather(loss, str)), "")
+        loss, is_final = mesh.share((loss, bool(loss) and not can_remake()), tuple[str, bool])
+        if is_final:
+            raise StateLost(loss)
+        if loss:
+            log.warning("making %s again. %s", " and ".join(rows.arrays), loss)
+        return not loss
+
+    def take_over(self, rows: SavedRows, is_whole: bool) -> None:
+        """Collective. Go on from the save that was loaded. The leader restores its copies.
+
+        Unless it `is_whole`, the next save holds everything.
+        """
+        manifest = self.manifest
+        assert manifest
         self._mesh.gather(None, None, ("loaded", 0, 0))
-        if rows.has_same_tiles(manifest):
+        if is_whole and rows.has_same_tiles(manifest):
             self._constant = [tile for tile in manifest.tiles if tile.name.startswith(CONSTANT)]
         if self._mesh.rank == 0:
             self._keep(manifest)
@@ -150,7 +181,6 @@ class Saving:
                 self.forget_data_term()
             if self._saver.can_save:
                 self._in_background(lambda: self._saver.repair(manifest))
-        return manifest
 
     def forget_data_term(self) -> None:
         """The one that was loaded has been replaced, so the next save holds everything."""
@@ -201,7 +231,9 @@ class Saving:
             missed = self._tried < iteration - iteration % self._every
             due = self._is_idle() and (missed or self._is_time_to_retry())
         elif last:
-            due = len(self.saved) < LEAST and self.wait() and len(self.saved) < LEAST
+            is_quick = self._schedule.cost < _WAIT_BEFORE_WRITING
+            due = is_quick and len(self.saved) < LEAST and self.wait(_WAIT_BEFORE_WRITING)
+            due &= len(self.saved) < LEAST
             gap = awake() - self._began
             due |= self._schedule.is_due_at_the_end(gap) and self._is_idle()
         elif not self._is_idle() or (self._delay and awake() - self._began < _RETRY_GAP):
@@ -244,12 +276,13 @@ class Saving:
         return awake() < self._began + self.patience
 
     def owes_a_save(self) -> bool:
-        """Whether the job should wait for the running save before it ends."""
-        return bool(self._every) or len(self.saved) < LEAST
+        """Whether the running save must be waited for before the volumes get their names."""
+        return bool(self._every) or not (self.saved or self.starts_from_zero)
 
-    def wait(self) -> bool:
+    def wait(self, seconds: float = math.inf) -> bool:
         """Wait for the running save, unless it has been much slower than saves should be."""
-        while awake() < self._began + self.patience and not self._idle.wait(LOOK_SECONDS):
+        until = min(self._began + self.patience, awake() + seconds)
+        while awake() < until and not self._idle.wait(LOOK_SECONDS):
             self._mesh.check()
         return self._is_idle()
 

@@ -5,6 +5,7 @@ import time
 from collections.abc import Callable
 from contextlib import AbstractContextManager, ExitStack, closing, suppress
 from functools import partial
+from importlib.metadata import version
 from operator import call
 from pathlib import Path
 from typing import Any
@@ -27,6 +28,7 @@ from nearhit.engine.store import BandStore
 from nearhit.engine.tally import Tally
 from nearhit.jobs.kinds import Seat
 from nearhit.jobs.queue.admission import Queue
+from nearhit.jobs.queue.attendance import is_attended
 from nearhit.jobs.records import JobRecords
 from nearhit.jobs.worker.cache_claim import claiming
 from nearhit.jobs.worker.epoch import RECOVERABLE, BaseEpoch
@@ -146,7 +148,10 @@ class Epoch(BaseEpoch):
         engine, backend = self._engine, self._backend
         if (initial := self._spec.initial) and not self._kept_start:
             read = stack.enter_context(self._files.initial(initial))
-            engine.start_from(start := self._spec.start(initial.place, read))
+            start = self._spec.start(initial.place, read)
+            if engine.tally.initial_dropped:
+                start.drop()
+            engine.start_from(start)
             if not engine.iteration:
                 if self._spec.request.checks and is_worse_than_zeros(engine, backend, start):
                     start.drop()
@@ -250,30 +255,54 @@ class Epoch(BaseEpoch):
 
     def _load(self) -> list[Refill]:
         """A saved data term needs no refills."""
-        backend, self._progress.state = self._backend, "loading"
-
-        def rows_for(order: Order) -> SavedRows:
-            manifest = self._saving.manifest
-            assert manifest
-            if has_start(manifest):
-                self._keep_start()
-            return self._rows(order if self._has_sound_state(manifest) else Order.DATA)
-
-        load = partial(self._saving.load, self._record, rows_for, backend.cores)
-        steps: list[Callable[[], Any]] = [backend.make_kernels, load]
+        backend, saving, self._progress.state = self._backend, self._saving, "loading"
         with backend.timer.timed("load"):
-            _, manifest = parallel_map(call, steps, 2 if backend.store.budget.roomy else None)
+            manifest = saving.open(self._record)
+        is_whole = self._load_lasting(manifest)
+        # Another release may make another data term, which the saved state does not solve.
+        is_foreign = not is_whole and self._spec.release != version("nearhit")
+        is_sound = self._has_sound_state(manifest) and not is_foreign
+        rows = self._rows(Order.STATE if is_sound and manifest.iteration else Order.NONE)
+        steps: list[Callable[[], Any]] = [
+            backend.make_kernels,
+            partial(saving.load, rows, backend.cores),
+        ]
+        with backend.timer.timed("load"):
+            parallel_map(call, steps, 2 if backend.store.budget.roomy else None)
+            saving.take_over(rows, is_whole)
         backend.note_load()
         # They stay in memory, so that the end needs no registry.
         if self._leads and not self._findings.samples.get() and manifest.findings.get(_SAMPLES):
             self._findings.samples.keep(manifest.findings[_SAMPLES])
         tally = msgspec.msgpack.decode(manifest.meta, type=Tally)
-        if self._has_sound_state(manifest):
+        if is_sound:
             self._engine.resume(manifest.iteration, tally)
         else:  # the engine learns of these iterations once it has its start again
             self._discarded = msgspec.structs.replace(tally, discarded=manifest.iteration)
         self._progress.iteration = manifest.iteration
         return []
+
+    def _load_lasting(self, manifest: Manifest) -> bool:
+        """The data term and a warm start's volume. False if the save has lost some of either.
+
+        The data term is then made again from the scan, before the state takes up the memory.
+        """
+        backend = self._backend
+
+        def can_remake() -> bool:
+            return not self._spec.zoom and is_attended(self._cluster, self._job)
+
+        def load(name: str, array: np.ndarray) -> bool:
+            rows = self._rows(Order.NONE)._replace(arrays={name: array})
+            with backend.timer.timed("load"):
+                return self._saving.load_unless_lost(rows, backend.cores, can_remake)
+
+        if not (is_whole := load(CONSTANT, backend.data_term)):
+            self._engine.sharpen(self._read())
+            self._progress.state = "loading"
+        if has_start(manifest) and not load(START, self._keep_start().rows):
+            self._kept_start, is_whole = None, False  # so it is read from its file
+        return is_whole
 
     def _has_sound_state(self, manifest: Manifest) -> bool:
         return not self._spec.iterates_again or manifest.findings.get(_FORMAT) == b"%d" % FORMAT

@@ -124,6 +124,7 @@ class Finishing:
                 if self.files.is_outdated(spec) or self.files.has_other_taker():
                     self.mesh.end("a later command asked for other volumes")
                     self.mesh.check()
+                self.saving.wait()  # the job now needs that save after all
                 raise
 
     def _name(

@@ -17,15 +17,21 @@ from nearhit.state.saves.placement import Placement, disk_of, live_disks
 
 
 @waits.on(waits.PEER)
-def available(cluster: Cluster, job: str, record: JobRecord, reachable: list[Member]) -> list[str]:
-    """What the last save needs that neither `reachable` nor a shared folder holds."""
+def available(
+    cluster: Cluster, job: str, record: JobRecord, reachable: list[Member], but: str | None = None
+) -> list[str]:
+    """What the last save needs that neither `reachable` nor a shared folder holds.
+
+    Tiles whose names begin with `but` are not needed.
+    """
     if record.saved is None:
         return []
     peers = Peers(cluster.secret, record.run, None)
     disks = [disk_of(member) for member in reachable if not member.cache_only]
     copies = Copies(peers, Placement(disks), cluster.folder)
     try:
-        return copies.missing(by_pack(copies.manifest(record.saved).tiles))
+        tiles = copies.manifest(record.saved).tiles
+        return copies.missing(by_pack(t for t in tiles if not (but and t.name.startswith(but))))
     except (StateLost, TimeoutError):
         return [PackContents(record.saved.manifest.pack, [record.saved.manifest]).describe()]
 
