@@ -13,6 +13,7 @@ import nearhit
 N = int(sys.argv[1]) if len(sys.argv) > 1 else 256
 ITERATIONS = 120
 SPARSITY = 1e-4  # what each step takes from every voxel
+DETAIL = 0.1  # the faintest contrast that matters, beside tracks of 1
 
 scan = {"angles": np.arange(N) * 360 / N, "lamino_angle": 30, "detector": (N, N), "slices": N // 8}
 A = nearhit.Projector(nearhit.Geometry(**scan))
@@ -60,7 +61,7 @@ exact, exact_seconds = solve(A.normal)
 with nearhit.connect(
     None, job="example", geometry=scan, tolerance=0.1, iterations=ITERATIONS
 ) as cache:
-    operator = cache.operator("normal", linear=True, solver="plain-fista", channels=None)
+    operator = cache.operator("normal", linear=True, solver="plain-fista", detail=DETAIL)
     volume, seconds = solve(operator.wrap(A.normal))
     hits = cache.stats()["hits_local"]
 

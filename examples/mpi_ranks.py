@@ -55,7 +55,7 @@ with nearhit.connect(
     node=nodes[world.rank % len(nodes)].name,
 ) as cache:
     volume = solve(
-        cache.operator("normal", linear=True, solver="plain-fista", channels=None).wrap(normal),
+        cache.operator("normal", linear=True, solver="plain-fista", detail=0.5).wrap(normal),
         cache.next_iteration,
     )
     stats = cache.stats()

@@ -18,7 +18,7 @@ import nearhit
 N = int(sys.argv[1]) if len(sys.argv) > 1 else 192
 SLICES, ITERATIONS = 12, 100
 ISTA = sys.argv[2:] == ["ista"]
-OPTIONS = {"solver": "fixed-step" if ISTA else "plain-fista", "channels": None, "blend": True}
+OPTIONS = {"solver": "fixed-step" if ISTA else "plain-fista", "detail": 0.5, "blend": True}
 world = MPI.COMM_WORLD
 N, rows = N - N % world.size, N // world.size
 mine = slice(world.rank * rows, (world.rank + 1) * rows)

@@ -40,7 +40,7 @@ with nearhit.connect(
     None, job="example", geometry={"n": N}, tolerance=0.1, iterations=ITERATIONS
 ) as cache:
     image, seconds = solve(
-        cached_linear_operator(cache, "normal", normal, solver="plain-fista", channels=None)
+        cached_linear_operator(cache, "normal", normal, solver="plain-fista", detail=0.5)
     )
     hits = cache.stats()["hits_local"]
 

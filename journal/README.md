@@ -36,7 +36,7 @@ the `release` that first held the entry and, if something has taken its place, `
 | [Reading a scan](decisions/reading/README.md) | 5 |
 | [Real instruments](decisions/instruments/README.md) | 6 |
 | [Checking the geometry](decisions/geometry/README.md) | 9 |
-| [The cache in users' solvers](decisions/own-solver/README.md) | 16 |
+| [The cache in users' solvers](decisions/own-solver/README.md) | 17 |
 | [The cache across nodes](decisions/cache-sharing/README.md) | 9 |
 | [Saving](decisions/saving/README.md) | 7 |
 | [Failures](decisions/failures/README.md) | 10 |
@@ -67,7 +67,6 @@ the `release` that first held the entry and, if something has taken its place, `
 | [faint-features-that-no-detector-finds](bugs/reuse/faint-features-that-no-detector-finds.md) | Reuse changed faint features in plain and light parts by 20 to 90%, and a plain region by 2.7%, so the limit is now low for every scan |
 | [slight-tilts-moved-faint-features](bugs/reuse/slight-tilts-moved-faint-features.md) | At tilts of 5 to 9°, or without TV, hits changed features of 300 millionths by up to 29% |
 | [small-jobs-paid-for-the-cache](bugs/reuse/small-jobs-paid-for-the-cache.md) | Small or very noisy jobs took up to 1.14 times as long as with `--no-cache` |
-| [planes-hid-a-light-slice](bugs/own-solver/planes-hid-a-light-slice.md) | The least singular value of an input's slices, or of its locations, shows a light slice after a transform; open where no client sees them together |
 | [a-pin-at-the-scans-end-cost-views](bugs/screening/a-pin-at-the-scans-end-cost-views.md) | Screening left out sound views in which a dense pin was at the frame's side, and filled a level foil as a gap |
 | [a-settling-beam-passed-for-a-lean](bugs/screening/a-settling-beam-passed-for-a-lean.md) | An arc whose brightness runs from one extreme to another asks for the beam, and a full turn fits a lean beside a straight drift |
 | [a-shifted-bands-outer-rows-were-made-up](bugs/screening/a-shifted-bands-outer-rows-were-made-up.md) | A band keeps the rows beside it until its stripes, gaps and shifts have been dealt with |

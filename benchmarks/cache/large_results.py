@@ -49,7 +49,9 @@ def solve(way: str, arrays: np.ndarray, barrier: Barrier, options: argparse.Name
     settings = {"job": "large", "geometry": {}, "iterations": options.iterations}
     client = None if way == "none" else nearhit.connect(None, tolerance=TOLERANCE, **settings)
     with client or nullcontext():
-        operator = client.operator("fft", linear=True, solver="fixed-step") if client else None
+        operator = (
+            client.operator("fft", linear=True, solver="fixed-step", detail=1.0) if client else None
+        )
         call = way_to_call(way, operator, transform)
         for i in range(options.iterations):
             heading = drift + np.float32(options.bend * i) * side if options.bend else drift

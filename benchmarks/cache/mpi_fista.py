@@ -98,7 +98,7 @@ def timed(way, truth, options):
 
     def wrap(name, function, solver):
         if cache:
-            return cache.operator(name, linear=True, solver=solver, channels=None).wrap(function)
+            return cache.operator(name, linear=True, solver=solver, detail=0.1).wrap(function)
         return function if options.os_sart else lambda x, location: function(x)
 
     with ExitStack() as stack:

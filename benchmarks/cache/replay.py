@@ -63,7 +63,7 @@ def replay(team: lockstep.Team, options: argparse.Namespace, way: str, name: str
                 "double",
                 linear=True,
                 solver="plain-fista" if "wrap" in how else "unchecked",
-                channels=None,
+                detail=1.0 if "wrap" in how else None,
             )
         call = way_to_call(how.removeprefix("private-"), operator, load)
         ends = time.perf_counter() - began

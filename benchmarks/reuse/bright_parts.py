@@ -119,12 +119,13 @@ class Solve:
     def through(self, way: str) -> Outcome:
         setting = self.setting
         options = {"tolerance": 0.1, "iterations": setting.iterations, "cost_rule": False}
+        detail = float(self._exact[self._sample].std())
         with nearhit.connect(None, job="bright", geometry=setting, **options) as cache:
             if way == "wrap":
-                cached = cache.operator("normal", linear=True, solver="plain-fista", channels=None)
+                cached = cache.operator("normal", linear=True, solver="plain-fista", detail=detail)
             else:
                 cached = cache.split_operator(
-                    "normal", None, solver="plain-fista", channels=None, blend=way == "blend"
+                    "normal", None, solver="plain-fista", detail=detail, blend=way == "blend"
                 )
             error = self._solve(cached.wrap(self._normal), cache.next_iteration) - self._exact
             hits = cache.stats()["hits_local"] / setting.iterations

@@ -33,6 +33,7 @@ from benchmarks.reuse.trials import on_each_core
 from nearhit.cache.operator import Operator
 
 DRIFT_LIMIT, ITERATIONS_LIMIT = 0.01, 0.2
+DETAIL = 0.3  # the faintest of the problems' discs
 TOLERANCES = (1e-3, 1e-2, 0.1, 1.0)
 _NO_NORMAL = ("ISTA with back", "SIRT", "Primal-dual", "Linearized", "LSQR", "Plug-and-play")
 SPLIT_FAMILIES = [name for name in FAMILIES if not name.startswith(_NO_NORMAL)]
@@ -130,16 +131,16 @@ def measure(
         cost_rule=False,
         memory=1 << 24,
     )
-    refused = False
+    refused, detail = False, None if solver == "unchecked" else DETAIL
     with client:
 
         def wrap(name: str, function: Callable, linear: bool = True) -> Callable:
             if split:
                 operator = client.split_operator(
-                    name, None, solver=solver, channels=None, blend=blend
+                    name, None, solver=solver, detail=detail, blend=blend
                 )
                 return _in_single_precision(operator.wrap(_on_image(function)))
-            whole = client.operator(name, linear, solver=solver, channels=None)
+            whole = client.operator(name, linear, solver=solver, detail=detail)
             if beside:
                 return _beside_another(whole.wrap(function))
             return _by_lookup(whole, function) if lookup else whole.wrap(function)

@@ -5,7 +5,7 @@
 Each solve draws its own operator, sample, solver, layout and way into the cache. Its unknown is two
 images, a part of which is 10 to 100,000 times lighter or plainer than the rest. One in five has no
 such part. Fails if any ends over 1% from its exact answer, or over 2% in that part with the mean
-removed, or gets the closing error.
+removed, or gets the closing error. The declared detail is that part's standard deviation.
 """
 
 import argparse
@@ -28,7 +28,7 @@ OPERATORS = ("few views", "many views", "ramp", "blur", "halo", "undersampled")
 PARTS = ("none", "none", "half", "quarter", "strip", "pocket", "lumps", "plain", "image", "sparse")
 SOLVERS = ("FISTA", "FISTA", "FISTA", "FISTA", "ISTA", "primal-dual", "ADMM")
 WAYS = ("wrap", "wrap", "wrap", "locations", "split", "unblended", "keys", "unwatched")
-LAYOUTS = ("first", "last", "flat", "flat last", "interleaved", "complex")
+LAYOUTS = ("first", "last", "flat", "interleaved", "interleaved", "complex")
 
 Apply = Callable[[np.ndarray], np.ndarray]
 
@@ -143,6 +143,7 @@ class Solve:
         self._data = self._normal(truth + noise).astype(dtype)
         self._scales = truth.max((1, 2), keepdims=True).astype(dtype)
         self._exact = self._solve(self._normal, lambda: None)
+        self.detail = float(self._exact[self._part].std()) or 1e-30
 
     def outcome(self) -> Outcome:
         setting, refused = self.setting, False
@@ -175,9 +176,9 @@ class Solve:
         if way == "wrap":
             return self._wrapped(cache, solver)
         if way == "locations":
-            one = cache.operator("n", True, solver=solver, channels=None).wrap(self._on_image)
+            one = cache.operator("n", True, solver=solver, detail=self.detail).wrap(self._on_image)
             return lambda x: np.array([one(image, location=z) for z, image in enumerate(x)])
-        options: dict[str, Any] = {"solver": solver, "channels": None}
+        options: dict[str, Any] = {"solver": solver, "detail": self.detail}
         options |= {"blend": way != "unblended", "watch": way != "unwatched"}
         if way != "keys":
             return cache.split_operator("n", None, **options).wrap(self._on_image)
@@ -202,42 +203,55 @@ class Solve:
         def first(x: np.ndarray) -> np.ndarray:
             return np.moveaxis(x.view(real).reshape(*shape[1:], 2), -1, 0)
 
-        pack, unpack, channels = {
-            "first": (np.ascontiguousarray, np.asarray, None),
-            "last": (last, first, None),
-            "flat": (np.ravel, lambda x: x.reshape(shape), None),
-            "flat last": (lambda x: last(x).ravel(), first, None),
-            "interleaved": (lambda x: last(x).ravel(), first, 2),
-            "complex": (lambda x: x[0] + 1j * x[1], first, "complex"),
+        pack, unpack = {
+            "first": (np.ascontiguousarray, np.asarray),
+            "last": (last, first),
+            "flat": (np.ravel, lambda x: x.reshape(shape)),
+            "interleaved": (lambda x: last(x).ravel(), first),
+            "complex": (lambda x: x[0] + 1j * x[1], first),
         }[self.setting.layout]
-        operator = cache.operator("n", True, solver=solver, channels=channels)
+        operator = cache.operator("n", True, solver=solver, detail=self.detail)
         wrapped = operator.wrap(lambda x: pack(self._normal(unpack(x))))
         return lambda x: unpack(wrapped(pack(x)))
 
-    def _prior(self, x: np.ndarray) -> np.ndarray:
-        if self.setting.prior == "L1":
-            return x - np.clip(x, -1e-5 * self._scales, 1e-5 * self._scales)
-        bounds = {"positive": (0, None), "box": (0, self._scales)}
-        return np.clip(x, *bounds.get(self.setting.prior, (-np.inf, None)))
-
     def _solve(self, normal: Apply, tick: Callable[[], None]) -> np.ndarray:
-        data, solver, scales = self._data, self.setting.solver, self._scales
-        x = ahead = pull = np.zeros_like(data)
-        dual = np.zeros((2, *data.shape), data.dtype)
-        for k in range(self.setting.iterations):
-            if solver == "ADMM":  # linearized, with `pull` as its scaled multiplier
-                ahead = ahead - 0.9 * (normal(ahead) - data + 0.1 * (ahead - x + pull))
-                x = self._prior(ahead + pull)
-                pull = pull + ahead - x
-            else:
-                last, x = x, self._prior(ahead - (normal(ahead) - data + pull))
-                ahead = x + k / (k + 3) * (x - last) if solver == "FISTA" else x
-            if solver == "primal-dual":  # with total variation
-                slopes = np.stack([np.roll(z := 2 * x - last, -1, axis) - z for axis in (1, 2)])
-                dual = np.clip(dual + slopes / 32, -1e-3 * scales, 1e-3 * scales)
-                pull = np.roll(dual[0], 1, 1) - dual[0] + np.roll(dual[1], 1, 2) - dual[1]
-            tick()
-        return x.astype(float)
+        how = self.setting.solver, self.setting.prior, self.setting.iterations
+        return iterate(normal, tick, self._data, self._scales, *how)
+
+
+def iterate(
+    normal: Apply,
+    tick: Callable[[], None],
+    data: np.ndarray,
+    scales: np.ndarray,
+    solver: str,
+    prior: str,
+    iterations: int,
+) -> np.ndarray:
+    """Solve for a stack of images, whose largest values are `scales`."""
+
+    def bounded(x: np.ndarray) -> np.ndarray:
+        if prior == "L1":
+            return x - np.clip(x, -1e-5 * scales, 1e-5 * scales)
+        bounds = {"positive": (0, None), "box": (0, scales)}
+        return np.clip(x, *bounds.get(prior, (-np.inf, None)))
+
+    x = ahead = pull = np.zeros_like(data)
+    dual = np.zeros((2, *data.shape), data.dtype)
+    for k in range(iterations):
+        if solver == "ADMM":  # linearized, with `pull` as its scaled multiplier
+            ahead = ahead - 0.9 * (normal(ahead) - data + 0.1 * (ahead - x + pull))
+            x = bounded(ahead + pull)
+            pull = pull + ahead - x
+        else:
+            last, x = x, bounded(ahead - (normal(ahead) - data + pull))
+            ahead = x + k / (k + 3) * (x - last) if solver == "FISTA" else x
+        if solver == "primal-dual":  # with total variation
+            slopes = np.stack([np.roll(z := 2 * x - last, -1, axis) - z for axis in (1, 2)])
+            dual = np.clip(dual + slopes / 32, -1e-3 * scales, 1e-3 * scales)
+            pull = np.roll(dual[0], 1, 1) - dual[0] + np.roll(dual[1], 1, 2) - dual[1]
+        tick()
+    return x.astype(float)
 
 
 def measure(setting: Setting) -> Outcome:

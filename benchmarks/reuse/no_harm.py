@@ -49,7 +49,7 @@ def wrapped(
     with nearhit.connect(
         None, job="no-harm", geometry={}, tolerance=0.1, iterations=iterations if told else None
     ) as cache:
-        transform = cache.operator("f", linear=True, solver=solver, channels=None).wrap(function)
+        transform = cache.operator("f", linear=True, solver=solver, detail=1.0).wrap(function)
         started = time.perf_counter()
         for i in range(iterations):
             for location in range(locations):
@@ -95,7 +95,7 @@ def split(size: int, locations: int, near: bool, told: bool) -> tuple[float, dic
             shape=shape,
             norm=2,
             solver="plain-fista",
-            channels=None,
+            detail=1.0,
         )
         started = time.perf_counter()
         for i in range(ITERATIONS):

@@ -99,8 +99,13 @@ class Trial:
         (volume,), seconds = self.solve_all([tv], [stage] if stage else [])
         return self.output(volume), seconds
 
-    def connect(self, streams: int = 1, blend: bool = False, **options: Any) -> tuple[Any, Any]:
-        """A cache of this process, and its split operator for the planes."""
+    def connect(
+        self, streams: int = 1, blend: bool = False, detail: float = 0.0, **options: Any
+    ) -> tuple[Any, Any]:
+        """A cache of this process, and its split operator for the planes.
+
+        The `detail` is by default the contrast of the faintest feature.
+        """
         n, planes = self.geometry.n, self.geometry.planes
         defaults = {
             "tolerance": DEFAULT_TOLERANCE,
@@ -119,7 +124,7 @@ class Trial:
             streams=streams,
             blend=blend,
             solver="plain-fista",
-            channels=None,
+            detail=detail or np.abs(self.true_contrasts).min(),
             watch=False,
         )
         return cache, split

@@ -17,9 +17,8 @@ def convex_prior(monkeypatch):
 @pytest.fixture
 def no_faint_part(monkeypatch, no_horizon, convex_prior):
     """Lifts the cap on errors, for tests of what happens after many hits, or after harmful ones."""
-    monkeypatch.setattr("nearhit.cache.keys.parts._levels", lambda x: np.full((3, len(x)), np.inf))
-    monkeypatch.setattr("nearhit.cache.keys.mixtures._WIDE", np.inf)
-    monkeypatch.setattr("nearhit.cache.policy.result_errors.FADING_CAP", np.inf)
+    monkeypatch.setattr("nearhit.cache.policy.result_errors.level", lambda _, fit, __: fit.norm)
+    monkeypatch.setattr("nearhit.cache.policy.result_errors._FADING_CAP", np.inf)
     monkeypatch.setattr("nearhit.cache.policy.result_errors._ROUNDED", 0.0)
     monkeypatch.setattr("nearhit.cache.policy.descent._OF_CHANGE", np.inf)
     monkeypatch.setattr("nearhit.cache.policy.descent.most_rounding", lambda *_: np.inf)

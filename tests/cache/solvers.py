@@ -2,8 +2,14 @@
 
 import numpy as np
 
+COARSE = 1e9
+"""The `detail=` that allows the most error. The input's own size then sets the cap."""
 SIZE = 2048
 SPECTRUM = 1 / (1 + np.arange(SIZE) / 4)
+
+
+def declared_as(solver):
+    return {"solver": solver, "detail": None if solver == "unchecked" else COARSE}
 
 
 def normal(x, location):

@@ -16,6 +16,7 @@ from nearhit.cache.policy.solver_path import SolverPath
 pytestmark = pytest.mark.usefixtures("one_blas_thread")
 each_way = pytest.mark.parametrize("way", ["wrap", "split", "unblended"])
 N = 32
+FAINT = 0.01  # the contrast in the faint half
 
 
 @pytest.fixture(autouse=True)
@@ -33,9 +34,9 @@ def fista(normal, data, iterations, prior=lambda x: x, step=1):
 
 
 @contextmanager
-def client(way, normal, iterations, solver="plain-fista"):
+def client(way, normal, iterations, detail=1.0):
     options = {"tolerance": 0.1, "iterations": iterations, "cost_rule": False}
-    declared = {"solver": solver, "channels": None}
+    declared = {"solver": "plain-fista", "detail": detail}
     with nearhit.connect(None, job="j", geometry={}, memory="16M", **options) as cache:
         if way == "wrap":
             yield cache.operator("n", linear=True, **declared).wrap(normal)
@@ -44,10 +45,10 @@ def client(way, normal, iterations, solver="plain-fista"):
             yield split.wrap(lambda x, _: normal(x))
 
 
-def cached(way, normal, data, iterations, told=True, **how):
+def cached(way, normal, data, iterations, told=True, detail=1.0, **how):
     """The answer, and each call's input and result."""
     calls = []
-    with client(way, normal, iterations if told else None) as apply:
+    with client(way, normal, iterations if told else None, detail) as apply:
         return fista(
             lambda x: calls.append((x, y := apply(x))) or y, data, iterations, **how
         ), calls
@@ -82,14 +83,17 @@ def drift_of_a_faint_half(solve):
 @pytest.mark.parametrize("way", ["wrap", "split"])
 @pytest.mark.parametrize("told", [True, False])
 def test_a_faint_half_keeps_its_course_under_a_threshold_about_a_known_background(way, told):
-    assert max(drift_of_a_faint_half(lambda *of, **how: cached(way, *of, told, **how)[0])) < 0.02
+    assert (
+        max(drift_of_a_faint_half(lambda *of, **how: cached(way, *of, told, FAINT, **how)[0]))
+        < 0.02
+    )
 
 
 @pytest.mark.parametrize("way", ["wrap", "split"])
 def test_one_that_goes_on_far_beyond_its_length_ends_on_course_or_in_an_error(way):
     def too_long(normal, data, iterations, prior):
         with suppress(nearhit.NearhitError):
-            with client(way, normal, 50) as apply:
+            with client(way, normal, 50, FAINT) as apply:
                 found = fista(apply, data, iterations, prior)
             return found
         return fista(normal, data, iterations, prior)
@@ -109,7 +113,7 @@ def test_a_long_second_solve_is_not_taken_for_that(way, calls_before):
 @pytest.mark.parametrize("split", [False, True])
 def test_nor_are_the_iterations_of_a_later_stage(split):
     options = {"tolerance": 0.1, "iterations": 40, "cost_rule": False}
-    declared = {"solver": "plain-fista", "channels": None}
+    declared = {"solver": "plain-fista", "detail": 1.0}
     with nearhit.connect(None, job="j", geometry={}, **options) as cache:
         make = cache.split_operator if split else cache.operator
         apply = make("n", None if split else True, **declared).wrap(lambda x, _=None: blur(x))
@@ -123,7 +127,10 @@ def test_nor_are_the_iterations_of_a_later_stage(split):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a first leg looks like a solve")
 def test_so_does_one_whose_solve_announces_each_leg_by_itself():
     def in_legs(normal, data, iterations, prior):
-        with client("wrap", normal, 50) as first, client("wrap", normal, range(50, 300)) as rest:
+        with (
+            client("wrap", normal, 50, FAINT) as first,
+            client("wrap", normal, range(50, 300), FAINT) as rest,
+        ):
             each = iter([first] * 50 + [rest] * 250)
             return fista(lambda x: next(each)(x), data, iterations, prior)
 
@@ -195,7 +202,7 @@ def test_chunks_without_locations_or_marks_do_not_bring_the_last_iterations_forw
     data = np.array([blur(grains(seed, 1)) * (-2) ** seed for seed in range(3)])
     options = {"tolerance": 0.1, "iterations": 150, "cost_rule": False}
     with nearhit.connect(None, job="j", geometry={}, **options) as cache:
-        apply = cache.operator("n", True, solver="plain-fista", channels=None).wrap(blur)
+        apply = cache.operator("n", True, solver="plain-fista", detail=1.0).wrap(blur)
         found = fista(lambda xs: np.array([*map(apply, xs)]), data, 99)
     np.testing.assert_array_equal(found, fista(lambda xs: np.array([*map(blur, xs)]), data, 99))
 
@@ -240,7 +247,9 @@ def drift_under_a_hard_threshold(seed):
 
     options = {"tolerance": 0.1, "iterations": 120, "cost_rule": False, "memory": "16M"}
     with nearhit.connect(None, job="j", geometry={}, **options) as cache:
-        answer = ista(cache.operator("n", linear=True, solver="fixed-step").wrap(normal))
+        answer = ista(
+            cache.operator("n", linear=True, solver="fixed-step", detail=1.0).wrap(normal)
+        )
     return np.std(answer - (exact := ista(normal))) / np.std(exact)
 
 

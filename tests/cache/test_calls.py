@@ -9,6 +9,7 @@ import scipy.sparse
 import nearhit
 from nearhit import NearhitError
 from nearhit.cache.values import members
+from tests.cache.solvers import COARSE
 
 X = np.random.default_rng(0).random((8, 8))
 
@@ -158,7 +159,7 @@ def test_plain_lookups_refuse_masked_arrays_and_declarations_are_checked(cache):
     with pytest.raises(NearhitError, match="'admm'"):
         cache.operator("g", solver="admm")
     with pytest.raises(NearhitError, match="declared differently"):
-        cache.operator("f", solver="plain-fista", channels=None)
+        cache.operator("f", solver="plain-fista", detail=COARSE)
 
 
 def test_tensors_come_back_as_tensors(cache, torch):
@@ -224,7 +225,7 @@ def test_a_hit_lies_in_memory_as_a_computed_result_does(cache, wrap, function):
 
 def test_a_blend_of_a_symmetric_operator_is_corrected_in_its_own_order(cache):
     weights, heading = np.random.default_rng(1).random((2, 8, 8))
-    wrapped = cache.operator("f", linear=True, solver="fixed-step").wrap(
+    wrapped = cache.operator("f", linear=True, solver="fixed-step", detail=COARSE).wrap(
         lambda x: np.asfortranarray(weights * x)
     )
     for i in range(20):

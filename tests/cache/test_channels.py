@@ -5,17 +5,15 @@ import pytest
 from scipy.ndimage import gaussian_filter
 
 import nearhit
-from nearhit.cache.adapters import cached_linear_operator
 
 SIDE = 48
-# The order of the axes `[channels, y, x]` in memory, the shape that the operator is given, and
-# `channels=`, where that is not their number.
+# The order of the axes `[channels, y, x]` in memory, and the shape that the operator is given.
 LAYOUTS = {
-    "stacked": ((0, 1, 2), (1, -1, SIDE, SIDE), 1),
-    "last axis": ((1, 2, 0), (1, SIDE, SIDE, -1), -1),
-    "interleaved": ((1, 2, 0), (1, -1), None),
-    "locations": ((0, 1, 2), (-1, SIDE, SIDE), 0),
-    "end to end": ((0, 1, 2), (1, -1), None),
+    "stacked": ((0, 1, 2), (1, -1, SIDE, SIDE)),
+    "last axis": ((1, 2, 0), (1, SIDE, SIDE, -1)),
+    "interleaved": ((1, 2, 0), (1, -1)),
+    "locations": ((0, 1, 2), (-1, SIDE, SIDE)),
+    "end to end": ((0, 1, 2), (1, -1)),
 }
 
 
@@ -45,15 +43,11 @@ def images(count, kind):
 
 
 def laid_out(channels, layout):
-    order, shape, _ = LAYOUTS[layout]
+    order, shape = LAYOUTS[layout]
     return np.ascontiguousarray(channels.transpose(order)).reshape(shape)
 
 
-def named(layout, count):
-    return count if LAYOUTS[layout][2] is None else LAYOUTS[layout][2]
-
-
-def drift_and_hits(way, layout, truth, capped=False, one_quantity=False, low=0):
+def drift_and_hits(way, layout, truth, capped=False, low=0):
     """The worst channel's drift with its mean removed, away from any margin."""
     order, seen = LAYOUTS[layout][0], np.random.default_rng(0).random((SIDE, SIDE)) < 0.5
 
@@ -78,8 +72,7 @@ def drift_and_hits(way, layout, truth, capped=False, one_quantity=False, low=0):
 
     options = {"tolerance": 0.1, "iterations": 100, "cost_rule": False, "memory": 1 << 26}
     with nearhit.connect(None, job="j", geometry={}, **options) as cache:
-        channels_given = None if one_quantity else named(layout, len(truth))
-        declared = {"solver": "plain-fista", "channels": channels_given}
+        declared = {"solver": "plain-fista", "detail": truth[:, 16:-8].std((1, 2)).min()}
         if way == "split":
             cached = solve(cache.split_operator("n", None, **declared).wrap(normal))
         else:
@@ -100,9 +93,8 @@ def test_a_faint_channel_keeps_its_course(layout, way, kind, count, capped):
 
 @pytest.mark.parametrize("layout", LAYOUTS)
 @pytest.mark.parametrize("way", ["wrap", "split"])
-def test_channels_that_are_alike_keep_their_hits(layout, way, monkeypatch):
+def test_channels_that_are_alike_keep_their_hits(layout, way):
     assert drift_and_hits(way, layout, images(5, "alike"))[0] < 0.02
-    monkeypatch.setattr("nearhit.cache.keys.mixtures._WIDE", np.inf)  # blurred lines are smooth
     drift, hits = drift_and_hits(way, layout, images(5, "alike"), low=-np.inf)
     assert drift < 0.02 and hits > 0.1
 
@@ -138,25 +130,17 @@ def test_other_faint_channels_along_a_long_axis_keep_their_course(way, layout, k
 def test_a_light_slice_of_one_quantity_keeps_its_course(way, layout, slices):
     truth = images(slices, "alike")
     truth[0] = 1e-3 * np.random.default_rng(0).standard_normal((SIDE, SIDE))
-    assert drift_and_hits(way, layout, truth, one_quantity=True)[0] < 0.02
+    assert drift_and_hits(way, layout, truth)[0] < 0.02
 
 
 def test_a_faint_location_keeps_its_course_among_many():
-    drift, _ = drift_and_hits(
-        "split", "locations", images(20, "dim"), one_quantity=True, low=-np.inf
-    )
+    drift, _ = drift_and_hits("split", "locations", images(20, "dim"), low=-np.inf)
     assert drift < 0.02
 
 
-@pytest.mark.parametrize("one_quantity", [False, True])
-def test_a_faint_location_keeps_its_course_under_a_bound(one_quantity):
-    drift, _ = drift_and_hits("split", "locations", images(20, "dim"), one_quantity=one_quantity)
+def test_a_faint_location_keeps_its_course_under_a_bound():
+    drift, _ = drift_and_hits("split", "locations", images(20, "dim"))
     assert drift < 0.02
-
-
-def test_a_faint_location_that_is_a_channel_sets_the_errors_of_all():
-    """The solver may mix the results."""
-    assert drift_and_hits("split", "locations", images(20, "dim"), low=-np.inf)[1] < 0.05
 
 
 PAIRS = {
@@ -169,10 +153,8 @@ PAIRS = {
 }
 
 
-@pytest.mark.parametrize(
-    ("layout", "channels"), [("parts", "complex"), ("last axis", 3), ("interleaved", 2)]
-)
-def test_a_channel_that_is_faint_at_one_location_keeps_its_course(layout, channels):
+@pytest.mark.parametrize("layout", PAIRS)
+def test_a_channel_that_is_faint_at_one_location_keeps_its_course(layout):
     (given, taken), seen = PAIRS[layout], np.random.default_rng(0).random((SIDE, SIDE, 1)) < 0.5
     truth, width = np.stack(np.split(images(8, "alike"), 2), -1), (0, 1.5, 1.5, 0)
     truth[1, ..., 1] /= 1000
@@ -189,7 +171,7 @@ def test_a_channel_that_is_faint_at_one_location_keeps_its_course(layout, channe
 
     options = {"tolerance": 0.1, "iterations": 80, "cost_rule": False, "memory": 1 << 26}
     with nearhit.connect(None, job="j", geometry={}, **options) as cache:
-        operator = cache.split_operator("n", None, solver="plain-fista", channels=channels)
+        operator = cache.split_operator("n", None, solver="plain-fista", detail=5e-4)
         wrapped = operator.wrap(lambda x, _: given(normal(taken(x)[None])[0]))
         cached, exact = solve(lambda x: taken(wrapped(given(x)))), solve(normal)
     assert np.std(cached - exact) < 0.02 * np.std(exact)
@@ -201,69 +183,11 @@ def test_a_sample_with_mere_noise_in_some_slices_or_one_part_keeps_its_course(ki
     truth[:7] = 0.5 + noise
     if kind == "complex noise":
         truth = np.complex64(truth[-1:] + 1j * noise[0])
-    assert drift_and_hits("wrap", "stacked", truth, one_quantity=True)[0] < 0.02
+    assert drift_and_hits("wrap", "stacked", truth)[0] < 0.02
 
 
 def test_one_complex_quantity_keeps_its_hits_although_it_is_nearly_real():
     noise = np.random.default_rng(0).normal(0, 1e-3, (SIDE, SIDE))
     truth = np.complex64(images(20, "alike")[-1:] + 1j * noise)
-    drift, hits = drift_and_hits("wrap", "stacked", truth, one_quantity=True, low=-np.inf)
+    drift, hits = drift_and_hits("wrap", "stacked", truth, low=-np.inf)
     assert drift < 0.02 and hits > 0.15
-
-
-def doubling(cache, way, **channels):
-    """Of a flat vector of 60 values."""
-    declared = {"solver": "plain-fista", **channels}
-    if way == "scipy":
-        return cached_linear_operator(cache, "n", 2 * np.eye(60), **declared).matvec
-    if way == "split":
-        wrapped = cache.split_operator("n", None, **declared).wrap(lambda x, _: 2 * x)
-        return lambda x: wrapped(x[None])[0]
-    operator = cache.operator("n", linear=True, **declared)
-
-    def by_lookup(x):
-        if (y := operator.lookup(x)) is None:
-            operator.put(x, y := 2 * x)
-        return y
-
-    return by_lookup if way == "lookup" else operator.wrap(lambda x: 2 * x)
-
-
-WAYS = ["wrap", "lookup", "split", "scipy"]
-OPTIONS = {"job": "j", "geometry": {}, "tolerance": 0.1, "cost_rule": False}
-
-
-@pytest.mark.parametrize("way", WAYS)
-def test_without_channels_only_identical_inputs_hit_and_one_warning_says_why(way, caplog):
-    start, heading = np.random.default_rng(0).random((2, 60), np.float32)
-    with nearhit.connect(None, **OPTIONS) as cache:
-        double = doubling(cache, way)
-        for i in [*range(40), 39, 39]:
-            x = start + 1e-4 * i * heading
-            np.testing.assert_array_equal(double(x), 2 * x)
-            cache.next_iteration()
-        assert cache.stats()["hits_local"] == 2
-    (warning,) = caplog.messages
-    assert "needs `channels=`" in warning
-
-
-@pytest.mark.parametrize("way", WAYS)
-@pytest.mark.parametrize("channels", [7, -1, "complex", "rgb", True, 2.0, (0, 1)], ids=str)
-def test_channels_that_do_not_fit_are_refused_by_the_first_call(way, channels):
-    with (
-        nearhit.connect(None, iterations=80, **OPTIONS) as cache,
-        pytest.raises(nearhit.NearhitError, match="channels="),
-    ):
-        doubling(cache, way, channels=channels)(np.zeros(60, np.float32))
-
-
-@pytest.mark.parametrize("axis", [3, -4])
-def test_an_axis_that_the_input_lacks_is_refused(axis):
-    declared = {"solver": "plain-fista", "channels": axis}
-    with nearhit.connect(None, iterations=80, **OPTIONS) as cache:
-        for operator in (
-            cache.operator("a", True, **declared),
-            cache.split_operator("b", None, **declared),
-        ):
-            with pytest.raises(nearhit.NearhitError, match=rf"channels={axis} .* \(2, 4, 8\)"):
-                operator.wrap(lambda x, _: x)(np.ones((2, 4, 8), np.float32))

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 import nearhit
+from tests.cache.solvers import COARSE
 
 torch = pytest.importorskip("torch")
 pytestmark = pytest.mark.filterwarnings("ignore:Dynamo does not know how to trace")
@@ -73,7 +74,7 @@ def test_a_compiled_step_can_call_a_split_operator():
 
 
 def filling(cache):
-    operator = cache.operator("f", linear=True, solver="fixed-step")
+    operator = cache.operator("f", linear=True, solver="fixed-step", detail=COARSE)
 
     def call(x):
         if (y := operator.lookup(x, 0)) is None:
@@ -86,7 +87,7 @@ def filling(cache):
 
 def split_by_hand(cache):
     layout = {"locations": 1, "rows": (0, 20), "shape": (20, 30)}
-    operator = cache.split_operator("f", None, solver="fixed-step", **layout)
+    operator = cache.split_operator("f", None, solver="fixed-step", detail=COARSE, **layout)
     out = np.zeros((1, 20, 30), np.float32)
 
     def call(x):

@@ -12,6 +12,7 @@ from benchmarks.reuse.problems import problem
 from nearhit.cache.solve.admission import Admission
 from nearhit.cache.split.operator import SplitOperator
 from nearhit.cache.split.payoff import Payoff
+from tests.cache.solvers import COARSE, declared_as
 
 SHAPE = 2, 8, 256
 GAINS = (1 / (1 + np.arange(2048) / 4)).reshape(SHAPE[1:]).astype(np.float32)
@@ -36,8 +37,8 @@ def exact(x, _=None):
 
 def through(cache, way, solver, **options):
     if way == "split":
-        return cache.split_operator("n", None, solver=solver, channels=None, blend=True).wrap(exact)
-    op = cache.operator("n", solver=solver, channels=None, **{"linear": True} | options)
+        return cache.split_operator("n", None, **declared_as(solver), blend=True).wrap(exact)
+    op = cache.operator("n", **declared_as(solver), **{"linear": True} | options)
 
     def look_up(x, location):
         if (y := op.lookup(x, location)) is None:
@@ -154,9 +155,9 @@ def test_an_operator_that_is_first_used_in_mid_solve_knows_the_iteration(way, de
 
 def as_plain_fista(cache, way, normal):
     if way != "wrap":
-        options = {"solver": "plain-fista", "channels": None, "blend": way == "split"}
+        options = {"solver": "plain-fista", "detail": COARSE, "blend": way == "split"}
         return cache.split_operator("n", None, **options).wrap(normal)
-    return cache.operator("n", linear=True, solver="plain-fista", channels=None).wrap(normal)
+    return cache.operator("n", linear=True, solver="plain-fista", detail=COARSE).wrap(normal)
 
 
 def closes_quietly(way, gains, data, high=np.inf, told=True):
@@ -550,7 +551,9 @@ def test_a_split_operator_repeats_its_answer_within_an_iteration(blend, between)
         return y
 
     with connect(iterations=150) as cache:
-        wrapped = cache.split_operator("n", None, solver="fixed-step", blend=blend).wrap(exact)
+        wrapped = cache.split_operator(
+            "n", None, solver="fixed-step", detail=COARSE, blend=blend
+        ).wrap(exact)
         assert drift(descend(apply, cache.next_iteration), descend(exact)) < 1e-3
     assert any(approximate)
 
@@ -559,7 +562,7 @@ def test_a_split_operator_repeats_its_answer_within_an_iteration(blend, between)
 @pytest.mark.parametrize("memory", [1 << 25, 1 << 22], ids=["room for all", "room for 33"])
 def test_a_split_operator_repeats_any_answer_of_an_iteration(blend, memory):
     with connect(memory=memory) as cache:
-        split = cache.split_operator("n", None, solver="fixed-step", blend=blend)
+        split = cache.split_operator("n", None, solver="fixed-step", detail=COARSE, blend=blend)
         wrapped, calls = split.wrap(exact), []
         cache.next_iteration()
         descend(lambda x: calls.append((x, y := wrapped(x))) or y)

@@ -6,6 +6,7 @@ from scipy import fft
 from scipy.ndimage import gaussian_filter
 
 import nearhit
+from tests.cache.solvers import COARSE
 
 START, HEADING, SIDE = np.random.default_rng(0).standard_normal((3, 1 << 16))
 
@@ -18,7 +19,9 @@ def beside_another(monkeypatch):
     with nearhit.connect(None, job="j", geometry={}, **options) as cache:
 
         def wrap(function):
-            wrapped = cache.operator("f", linear=True, solver="fixed-step").wrap(function)
+            wrapped = cache.operator("f", linear=True, solver="fixed-step", detail=COARSE).wrap(
+                function
+            )
             rng = np.random.default_rng(0)
 
             def call(x):

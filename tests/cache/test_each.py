@@ -2,16 +2,23 @@
 
 import itertools
 import math
+from dataclasses import replace
 
 import numpy as np
 import pytest
 
 from nearhit.cache.policy.each import MANY, ONE
-from nearhit.cache.policy.gates import CAUTIOUS, Gates, compare_results, fit_blends, inner_products
-from nearhit.cache.policy.result_errors import Faintest
+from nearhit.cache.policy.gates import (
+    CAUTIOUS,
+    CHECKED,
+    compare_results,
+    fit_blends,
+    inner_products,
+)
 from nearhit.cache.policy.reuse import ReusePolicy
 from nearhit.cache.policy.solver_path import SolverPath
 
+WIDE = replace(CHECKED, step=30.0, gain=30.0)  # so that one entry alone can hit often
 AWKWARD = (0.0, -0.0, 1.0, -2.5, 1e-300, 1e300, math.inf, -math.inf, math.nan)
 
 
@@ -30,11 +37,9 @@ def decisions(gates, linear, locations):
     stored, made = np.zeros((gates.depth, 64), np.float32), []
     shaped = (lambda value: value) if locations is None else (lambda value: np.array([value]))
     for done in range(400):
-        key = np.float32(base + 0.97**done * first + 0.95**done * second)
+        key = np.float32(base + (1 - 0.97**done) * first + (1 - 0.95**done) * second)
         fit = fit_blends(inner_products(shaped(key), shaped(stored)), 0.5, linear)
-        decision = policy.decide(
-            path, done, path.follow(shaped(key)), Faintest(fit.norm, fit.norm), fit
-        )
+        decision = policy.decide(path, done, path.follow(shaped(key)), math.inf, fit)
         made.append((bool(np.any(decision.reuse)), bool(np.any(decision.audited))))
         if not made[-1][0]:
             squares = compare_results(shaped(key / 2), shaped(stored / 2), fit.weights, fit.nearest)
@@ -43,7 +48,8 @@ def decisions(gates, linear, locations):
     return made
 
 
-@pytest.mark.parametrize(("gates", "linear"), [(Gates(), False), (Gates(), True), (CAUTIOUS, True)])
+@pytest.mark.parametrize(("gates", "linear"), [(WIDE, False), (CHECKED, True), (CAUTIOUS, True)])
+@pytest.mark.usefixtures("no_faint_part")
 def test_one_location_is_decided_as_an_array_of_one(gates, linear):
     made = decisions(gates, linear, None)
     assert made == decisions(gates, linear, 1)

@@ -9,6 +9,7 @@ import nearhit
 from nearhit.cache.keys.key import Sketch
 from nearhit.cache.solve.judge import Judge
 from nearhit.cache.solve.repeats import Repeats
+from tests.cache.solvers import COARSE
 
 ITERATIONS = 30
 
@@ -35,7 +36,7 @@ def solve(monkeypatch):
         """The time over that without the cache. Half of the locations are called twice."""
         random = np.random.default_rng(0)
         with nearhit.connect(None, job="j", geometry={}, tolerance=0.1) as cache:
-            op = cache.operator("f", linear=True, solver="fixed-step")
+            op = cache.operator("f", linear=True, solver="fixed-step", detail=COARSE)
 
             def lookup(x, location):
                 if (y := op.lookup(x, location)) is None:

@@ -107,8 +107,7 @@ def test_a_false_declaration_that_may_not_show_on_blur_does_no_harm(family):
 
 
 @pytest.mark.usefixtures("no_horizon")
-def test_a_solver_that_stops_as_it_restarts_is_noticed_on_closing(monkeypatch):
-    monkeypatch.setattr("nearhit.cache.keys.mixtures._WIDE", np.inf)  # or none of these hits
+def test_a_solver_that_stops_as_it_restarts_is_noticed_on_closing():
     ways = [("ramp-weighted", seed) for seed in range(302, 307)] + [
         ("tomography", 5, 0.1, True, False)
     ]

@@ -9,9 +9,10 @@ from scipy import fft
 import nearhit
 from benchmarks.reuse.trials import Case, Trial
 from nearhit.cache.operator_entries import OperatorEntries
+from tests.cache.solvers import COARSE
 
 N, ITERATIONS = 256, 80
-FISTA = {"solver": "plain-fista", "channels": None}
+FISTA = {"solver": "plain-fista", "detail": COARSE}
 
 
 @pytest.fixture(autouse=True)

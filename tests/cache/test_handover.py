@@ -11,7 +11,7 @@ from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
 from nearhit.cache.solve import handover
 from nearhit.cluster.launch import local
 from tests.cache.remote_rig import paused
-from tests.cache.solvers import drift, fista, normal
+from tests.cache.solvers import COARSE, drift, fista, normal
 from tests.cache.storage_rig import eventually, scrape
 
 CHUNKS, ITERATIONS = 3, 60
@@ -32,7 +32,7 @@ def solve(cluster, monkeypatch, request):
     monkeypatch.setattr("nearhit.cache.remote.fetch.FetchTimes.within", lambda *_: True)
     monkeypatch.setattr(handover, "_COST", 0.0)
 
-    def run(shift, solver="plain-fista", channels=None):
+    def run(shift, solver="plain-fista"):
         options = {
             "geometry": shift,
             "tolerance": 0.1,
@@ -47,7 +47,7 @@ def solve(cluster, monkeypatch, request):
                 for i in range(3)
             ]
             wrapped = [
-                cache.operator("n", True, solver=solver, channels=None).wrap(normal)
+                cache.operator("n", True, solver=solver, detail=COARSE).wrap(normal)
                 for cache in caches
             ]
             done = []

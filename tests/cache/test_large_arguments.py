@@ -8,6 +8,7 @@ import pytest
 import nearhit
 from nearhit.cache import identity
 from nearhit.cache.wrap import calls
+from tests.cache.solvers import COARSE, declared_as
 
 START, HEADING = np.random.default_rng(0).standard_normal((2, 4096))
 
@@ -25,7 +26,7 @@ def scaled(x, table):
 def test_one_changed_value_ends_every_kind_of_hit(solver, step):
     table = np.ones(1 << 18)
     with nearhit.connect(None, job="j", geometry={}, tolerance=0.1, cost_rule=False) as cache:
-        wrapped = cache.operator("f", linear=True, solver=solver).wrap(scaled)
+        wrapped = cache.operator("f", linear=True, **declared_as(solver)).wrap(scaled)
         for i in range(60):
             table[1], x = 1 + i // 20, START + step * i * HEADING
             error = wrapped(x, table, location="slow") - scaled(x, table)
@@ -50,7 +51,9 @@ def test_the_cache_steps_aside_from_the_cost_of_comparing_it(monkeypatch):
     monkeypatch.setattr(time, "perf_counter", lambda: clock[0])
     monkeypatch.setattr(calls, "fingerprint", hashing)
     with nearhit.connect(None, job="j", geometry={}, tolerance=0.1, iterations=80) as cache:
-        wrapped = cache.operator("f", linear=True, solver="fixed-step").wrap(function)
+        wrapped = cache.operator("f", linear=True, solver="fixed-step", detail=COARSE).wrap(
+            function
+        )
         for i in range(80):
             for p in range(4):
                 wrapped(np.roll(START, i), table, location=p)
@@ -99,7 +102,9 @@ UNSAMPLED = pytest.param(
 def test_one_member_of_a_long_container_tells_locations_apart(container):
     def hits(settings):
         with nearhit.connect(None, job="j", geometry={}, tolerance=0.1, cost_rule=False) as cache:
-            wrapped = cache.operator("f", linear=True, solver="fixed-step").wrap(lambda x, _: 2 * x)
+            wrapped = cache.operator("f", linear=True, solver="fixed-step", detail=COARSE).wrap(
+                lambda x, _: 2 * x
+            )
             for i in range(40):
                 for p in range(6):
                     wrapped(START + 1e-4 * i * HEADING, settings(p))

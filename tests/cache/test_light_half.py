@@ -8,7 +8,7 @@ import nearhit
 
 
 def cached(cache, way, normal):
-    fista = {"solver": "plain-fista", "channels": None}
+    fista = {"solver": "plain-fista", "detail": 1.0}
     if way == "wrap":
         return cache.operator("normal", linear=True, **fista).wrap(normal)
     split = cache.split_operator("normal", None, blend=True, **fista).wrap(lambda x, _: normal(x))

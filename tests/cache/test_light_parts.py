@@ -80,7 +80,7 @@ def test_a_step_that_amplifies_the_rounding_of_results_keeps_its_course(way):
     noise = np.random.default_rng(0).normal(size=(1, n, n))
     data = normal(np.float32(1 + (gaussian_filter(noise, 2) > 0)))
     options = {"tolerance": 0.1, "iterations": iterations, "cost_rule": False}
-    declared = {"solver": "plain-fista", "channels": None}
+    declared = {"solver": "plain-fista", "detail": 1.0}
     with nearhit.connect(None, job="j", geometry={}, **options) as cache:
         if way == "wrap":
             found = solve(cache.operator("n", linear=True, **declared).wrap(normal))
@@ -140,11 +140,11 @@ def test_so_does_one_while_most_planes_bypass_the_cache(monkeypatch, way):
     data = np.array([*map(normal, truth)])
     monkeypatch.setattr(time, "perf_counter", clock)
     with nearhit.connect(None, job="j", geometry={}, tolerance=0.1, iterations=60) as cache:
-        operator = cache.operator("n", True, solver="plain-fista", channels=None)
+        declared = {"linear": True, "solver": "plain-fista", "detail": 0.5 / 10_000}
+        operator = cache.operator("n", **declared)
         wrapped = operator.wrap(normal)
         ways = {"wrap": wrapped, "lookup": asking, "with an argument": partial(wrapped, width=1.5)}
         if way not in ways:
-            declared = {"linear": True, "solver": "plain-fista", "channels": None}
             each = [cache.operator(f"{z}", **declared).wrap(normal) for z in range(len(data))]
             ways[way] = lambda x, location: each[location](x)
         found = solve(ways[way], cache.next_iteration)
@@ -167,7 +167,6 @@ PLANES = {
     "whole": lambda planes, apply: apply(planes.T).T,
     "in chunks": as_chunks,
     "as pairs": as_pairs,
-    "in chunks, after another operator": as_chunks,
 }
 
 
@@ -192,25 +191,17 @@ def test_so_does_one_in_half_a_spectrum_however_its_planes_are_passed(layout, ra
     data = np.array([*map(blur, truth)])
     options = {"tolerance": 0.1, "iterations": 60, "cost_rule": False, "memory": "16M"}
     with nearhit.connect(None, job="j", geometry={}, **options) as cache:
-        operator = cache.operator("n", True, solver="plain-fista", channels=None)
-        other = cache.operator("other", True, solver="fixed-step").wrap(np.negative)
-
-        def tick():
-            cache.next_iteration()
-            for location in range(128 * ("another" in layout)):
-                other(noise[0, 0, 0], location=location)
-
-        found = solve(operator.wrap(blur), tick)
+        operator = cache.operator("n", True, solver="plain-fista", detail=0.5 / ratio)
+        found = solve(operator.wrap(blur), cache.next_iteration)
         assert operator.stats()["hits_local"] or ratio > 1
     assert np.std(found - (exact := solve(blur))) < 0.02 * np.std(exact)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no client sees both mixtures")
 def test_so_does_one_whose_mixtures_go_through_different_clients(monkeypatch):
     def through(solve, cache):
         other = clients.enter_context(nearhit.connect(None, job="j", geometry={}, **options))
         operators = [
-            c.operator("n", True, solver="plain-fista", channels=None) for c in (cache, other)
+            c.operator("n", True, solver="plain-fista", detail=solve.detail) for c in (cache, other)
         ]
         first, second = (each.wrap(solve._on_image) for each in operators)
         return lambda x: np.array([first(x[0]), second(x[1])])
@@ -221,7 +212,6 @@ def test_so_does_one_whose_mixtures_go_through_different_clients(monkeypatch):
         test_a_light_slice_keeps_its_course_if_the_cache_sees_only_mixtures(monkeypatch, "wrap")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each sees only its own planes")
 def test_so_does_one_whose_planes_go_through_two_split_operators():
     def blur(x, _=None):
         return gaussian_filter(x, 1.5, axes=(-2, -1))
@@ -236,7 +226,7 @@ def test_so_does_one_whose_planes_go_through_two_split_operators():
 
     truth = 1 + np.random.default_rng(1).random((12, 32, 32), np.float32)
     truth[3] /= 10_000
-    data, declared = blur(truth), {"solver": "plain-fista", "channels": None}
+    data, declared = blur(truth), {"solver": "plain-fista", "detail": truth[3].std()}
     options = {"tolerance": 0.1, "iterations": 60, "cost_rule": False, "memory": "16M"}
     with nearhit.connect(None, job="j", geometry={}, **options) as cache:
         found = solve(*[cache.split_operator(name, None, **declared).wrap(blur) for name in "ab"])

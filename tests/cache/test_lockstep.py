@@ -18,7 +18,7 @@ class Rank:
     """Its transform takes a second. The gates pass its third call, and at times its second."""
 
     def __init__(self, store, cost, random, can_hit):
-        context = Context(store, b"", 0.1, None, None, None, range(ITERATIONS), True)
+        context = Context(store, b"", 0.1, None, None, range(ITERATIONS), True)
         self.admission = Admission(context, Counts(), threading.Lock(), id, id, True)
         self.cost, self.random, self.can_hit, self.misses, self.hits = cost, random, can_hit, 0, []
 

@@ -9,6 +9,7 @@ import nearhit
 from nearhit.cache import operator_entries
 from nearhit.cache.native import _copy, _key
 from nearhit.cache.solve.inputs import RawInput
+from tests.cache.solvers import declared_as
 
 BATCHES = {  # their length, and the sizes that the inputs and the results take turns at
     "many results of 512 KB": (60, [2048], [1 << 17]),
@@ -47,7 +48,7 @@ def test_only_the_inputs_for_which_no_time_is_left_miss(batch, solver, iteration
     (count, inputs, results), random = BATCHES[batch], np.random.default_rng(0)
     options = {"tolerance": 0.1, "iterations": iterations, "cost_rule": False}
     with nearhit.connect(None, job="j", geometry={}, **options) as cache:
-        operator = cache.operator("f", solver=solver)
+        operator = cache.operator("f", **declared_as(solver))
         xs = [random.random(inputs[i % len(inputs)], "f") for i in range(count)]
         for i, x in enumerate(xs):
             assert operator.put(x, np.full(results[i % len(results)], i, "f"), location=i)
@@ -64,7 +65,7 @@ def test_only_the_inputs_for_which_no_time_is_left_miss(batch, solver, iteration
 def test_a_batch_of_misses_in_a_solve_ends_in_time_too(solver):
     options = {"tolerance": 0.1, "iterations": 9, "cost_rule": False}
     with nearhit.connect(None, job="j", geometry={}, **options) as cache:
-        operator = cache.operator("f", linear=True, solver=solver)
+        operator = cache.operator("f", linear=True, **declared_as(solver))
         xs = list(np.random.default_rng(0).random((60, 1 << 18), "f"))
         assert operator.lookup_many(xs, range(60)) == [None] * 60
         assert time.monotonic() < 0.005

@@ -11,6 +11,7 @@ import nearhit
 from nearhit import NearhitError
 from nearhit.cache.keys.key import Sketch
 from nearhit.cache.keys.scope import digest
+from tests.cache.solvers import declared_as
 
 TOLERANCE = 0.01
 RESULT = np.arange(6.0).reshape(2, 3)
@@ -240,11 +241,11 @@ def test_a_result_comes_back_in_the_order_in_which_it_was_put(x, copy, iteration
 def test_in_a_solve_the_tolerance_alone_is_not_enough_unless_unchecked(cache, x, said, solver):
     iterations = 80 if said == "iterations" else None
     with nearhit.connect(None, job="j", geometry={}, tolerance=0.1, iterations=iterations) as own:
-        early = own.operator("early", solver=solver)
+        early = own.operator("early", **declared_as(solver))
         early.put(x, RESULT)
         if not iterations:
             own.next_iteration()
-        late = own.operator("late", solver=solver)
+        late = own.operator("late", **declared_as(solver))
         late.put(x, RESULT)
         for op in (early, late):
             np.testing.assert_array_equal(op.lookup(x), RESULT)
@@ -267,7 +268,7 @@ def test_an_input_that_changed_since_its_lookup_is_put_under_its_new_key(cache, 
 @pytest.mark.parametrize("solver", [None, "unchecked"])
 @pytest.mark.parametrize("in_place", [False, True])
 def test_a_locations_new_result_replaces_its_old_ones(cache, x, solver, in_place):
-    op = cache.operator("f", linear=True, solver=solver)
+    op = cache.operator("f", linear=True, **declared_as(solver))
     for i in range(1, 20):
         for p in range(3):
             assert op.lookup(i * x, location=p) is None

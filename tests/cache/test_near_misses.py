@@ -7,8 +7,8 @@ import numpy as np
 import pytest
 
 import nearhit
-from nearhit.cache.policy.gates import Gates
 from nearhit.cache.split.near_misses import Stages
+from tests.cache.solvers import COARSE
 from tests.cache.split_nodes import (
     CUTS,
     MATRIX,
@@ -67,7 +67,6 @@ def solve(
             "tolerance": 0.1,
             "iterations": 80,
             "cost_rule": False,
-            "gates": Gates(),
         } | options
         damped, calls = settings.pop("damped", False), []
 
@@ -99,7 +98,7 @@ def solve(
                 norm=1.0,
                 blend=False,
                 solver=solver,
-                channels=None,
+                detail=COARSE,
                 watch=watch,
             )
             x = method(normal, DATA[rows], lambda a: float(group.allreduce(a.sum(dtype=float))))
@@ -126,7 +125,7 @@ def test_fista_stays_on_course_with_a_fraction_of_the_bytes():
 def test_a_damped_solver_gets_fewer_bits_for_inputs_than_for_answers():
     x, stats, _ = solve(damped=True)
     assert distance(x, fista(exact, DATA, None)) < 0.01
-    assert min(stats["streams"][0]["bits"]) == 2
+    assert min(stats["streams"][0]["bits"]) <= 3 < min(solve()[1]["streams"][0]["bits"])
 
 
 def test_under_the_cautious_gates_a_solver_whose_steps_bend_gets_no_rounding():

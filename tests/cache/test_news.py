@@ -14,6 +14,7 @@ from nearhit.cache.server.shard import Shard
 from nearhit.cluster.options import Programs
 from tests.cache.joining import joining
 from tests.cache.remote_rig import COUNT, MB
+from tests.cache.solvers import declared_as
 from tests.cache.storage_rig import costing, eventually, floats, get, scope, scrape
 
 
@@ -74,7 +75,7 @@ def test_a_solve_takes_anothers_result_for_its_very_input_once(tmp_path, monkeyp
         nearhit.connect(cluster, node="node0", **options) as first,
         nearhit.connect(cluster, node="node1", **options) as second,
     ):
-        operators = [cache.operator("f", True, solver=solver) for cache in (first, second)]
+        operators = [cache.operator("f", True, **declared_as(solver)) for cache in (first, second)]
         one, other = (each.wrap(lambda x: computed.append(x) or 2 * x) for each in operators)
         other(x, location=0)
         second.next_iteration()

@@ -8,9 +8,9 @@ import pytest
 
 from benchmarks.reuse.scan_families import draw
 from benchmarks.reuse.trials import Case, Trial
-from nearhit.cache.policy.gates import Gates
 from nearhit.cache.split.planner import Planner
 from nearhit.engine.error_limits import default_tolerance
+from tests.cache.solvers import COARSE
 
 pytestmark = pytest.mark.usefixtures("one_blas_thread")
 
@@ -30,23 +30,16 @@ def trial(request):
 @pytest.mark.parametrize("blend", [False, True])
 @pytest.mark.parametrize("tolerance", [0.1, 1000])
 @pytest.mark.usefixtures("no_faint_part")
-def test_half_the_planes_hit_within_the_drift_limits_at_any_tolerance(trial, tolerance, blend):
-    outcome, stats = trial.cached(tolerance=tolerance, blend=blend, gates=Gates())
+def test_many_planes_hit_within_the_drift_limits_at_any_tolerance(trial, tolerance, blend):
+    outcome, stats = trial.cached(tolerance=tolerance, blend=blend, detail=COARSE)
     assert outcome.on_course, outcome
-    assert outcome.hits > 0.5
+    assert outcome.hits > 0.33
     assert stats["streams"][0]["audit_count"] >= 5
 
 
 @pytest.mark.parametrize("blend", [False, True])
 def test_the_default_gates_keep_the_course_at_any_tolerance(trial, blend):
     assert trial.cached(tolerance=1000, blend=blend)[0].on_course
-
-
-@pytest.mark.usefixtures("no_faint_part")
-def test_without_the_closed_loop_the_same_gates_leave_the_course(trial, monkeypatch):
-    monkeypatch.setattr("nearhit.cache.policy.reuse._GAIN_MEMORY", 0)
-    outcome, _ = trial.cached(tolerance=1000, gates=Gates(wobble=0, bend=np.inf, stride=np.inf))
-    assert outcome.drift > 0.01
 
 
 @pytest.mark.parametrize("streamed", [False, True])

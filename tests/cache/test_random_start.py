@@ -26,7 +26,7 @@ def drift(seed, way):
 
     options = {"tolerance": 0.1, "iterations": 150, "cost_rule": False}
     with nearhit.connect(None, job="j", geometry={}, **options) as cache:
-        declared = {"solver": "plain-fista", "channels": None}
+        declared = {"solver": "plain-fista", "detail": 1e-3}
         if way == "wrap":
             cached = solve(cache.operator("n", linear=True, **declared).wrap(normal))
         else:

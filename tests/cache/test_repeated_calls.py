@@ -13,6 +13,7 @@ from nearhit.cache.solve.batch_clock import BatchClock
 from nearhit.cache.solve.offers import Offers
 from nearhit.cluster.launch import local
 from tests.cache.remote_rig import MB
+from tests.cache.solvers import COARSE
 
 X = np.random.default_rng(0).random(4096)
 JOB = {"geometry": {}, "tolerance": 0.1, "cost_rule": False}
@@ -172,7 +173,10 @@ def test_a_blend_of_own_and_borrowed_results_can_be_repeated(cluster, monkeypatc
     monkeypatch.setattr(Offers, "lasting", watched)
     options = JOB | {"job": f"mixed{copy}", "node": "node0", "iterations": 80}
     with nearhit.connect(cluster, **options) as one, nearhit.connect(cluster, **options) as other:
-        operators = [each.operator("f", linear=True, solver="fixed-step") for each in (one, other)]
+        operators = [
+            each.operator("f", linear=True, solver="fixed-step", detail=COARSE)
+            for each in (one, other)
+        ]
         calls, kept = [each.wrap(lambda x: gains * x, copy) for each in operators], []
         assert one.flush(20) and other.flush(20)
         stores = [each.context.store for each in operators]
@@ -193,7 +197,7 @@ def test_the_repeat_of_a_batchs_leftover_gets_no_near_hit(solver, monkeypatch):
     monkeypatch.setattr(BatchClock, "can_take_on", lambda *_: False)
     gains, x, last, t, near = (0.01 + 0.99 * X) ** 2, np.zeros_like(X), 0, 1, 0
     with nearhit.connect(None, job="j", iterations=80, **JOB) as cache:
-        operator = cache.operator("f", linear=True, solver=solver, channels=None)
+        operator = cache.operator("f", linear=True, solver=solver, detail=COARSE)
 
         def completed(y, location):
             if y is None:
@@ -213,7 +217,7 @@ def test_the_repeat_of_a_batchs_leftover_gets_no_near_hit(solver, monkeypatch):
 
 
 def test_a_repeat_stops_at_its_batchs_cutoff_and_keeps_its_answer(cache, monkeypatch):
-    operator = cache.operator("f", linear=True, solver="fixed-step")
+    operator = cache.operator("f", linear=True, solver="fixed-step", detail=COARSE)
     for i in range(40):
         cache.next_iteration()
         first = caller(operator, "lookup")(x := X + 1e-4 * i * X[::-1])

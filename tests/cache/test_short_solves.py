@@ -40,11 +40,11 @@ def test_a_short_fista_keeps_its_course_over_a_faint_sample(width, contrast, ite
         with nearhit.connect(None, job="j", geometry={}, **options) as cache:
             if way == "wrap":
                 operator = cache.operator(
-                    "normal", linear=True, solver="plain-fista", channels=None
+                    "normal", linear=True, solver="plain-fista", detail=contrast
                 )
             else:
                 operator = cache.split_operator(
-                    "normal", None, solver="plain-fista", channels=None, blend=way == "blend"
+                    "normal", None, solver="plain-fista", detail=contrast, blend=way == "blend"
                 )
             x = solve(operator.wrap(normal), cache.next_iteration if told else lambda: None)
         exact = solve(normal, lambda: None)
@@ -83,10 +83,10 @@ def test_fista_under_an_upper_bound_keeps_its_course_over_a_faint_sample(
     options = {"tolerance": 0.1, "iterations": iterations, "cost_rule": False}
     with nearhit.connect(None, job="j", geometry={}, **options) as cache:
         if way == "wrap":
-            operator = cache.operator("normal", linear=True, solver="plain-fista", channels=None)
+            operator = cache.operator("normal", linear=True, solver="plain-fista", detail=0.08)
         else:
             operator = cache.split_operator(
-                "normal", None, solver="plain-fista", channels=None, blend=way == "blend"
+                "normal", None, solver="plain-fista", detail=0.08, blend=way == "blend"
             )
         x = solve(operator.wrap(normal), cache.next_iteration)
     exact = solve(normal, lambda: None)

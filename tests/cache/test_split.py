@@ -2,22 +2,18 @@
 
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import replace
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 import nearhit
-from nearhit.cache.policy.gates import CHECKED, Gates
+from tests.cache.solvers import COARSE
 from tests.cache.thread_groups import Threads
 
 PLANES, NY, NX = 12, 20, 48
 SPECTRA = 1 / (1 + np.arange(NY * NX) / 4).reshape(NY, 1, NX) / (1 + np.arange(PLANES))[:, None]
 MATRIX = np.linalg.qr(np.random.default_rng(0).standard_normal((PLANES, PLANES)))[0].astype("f4")
-# This solve ends with long steps, and a few values make up its norm. Both lower the cap on errors,
-# so that the usual gates allow no hits in place. These, with `no_faint_part`, let tests reach them.
-GATES = replace(CHECKED, forgets=True)
 LEAST_HITS = {False: 0.25, True: 0.4}  # in place, and blending
 
 
@@ -39,7 +35,6 @@ def solve(
     shrinks=(0.0,),
     blend=False,
     solver="plain-fista",
-    channels=None,
     on_compute=lambda missed: None,
 ):
     """FISTA for each shrinkage. Returns the volumes, each node's misses, and node 0's figures."""
@@ -61,7 +56,8 @@ def solve(
             outs[stream, missed, :, 0] = exact.swapaxes(0, 1)[missed]
 
         settings = {"tolerance": 0.1, "iterations": 80, "cost_rule": False, "memory": 1 << 24}
-        settings |= {"gates": GATES if solver == "plain-fista" else None} | options(rank)
+        settings |= options(rank)
+        detail = settings.pop("detail", COARSE)
         with nearhit.connect(None, job="j", geometry={}, **settings) as cache:
             op = cache.split_operator(
                 "planes",
@@ -73,7 +69,7 @@ def solve(
                 streams=len(shrinks),
                 blend=blend,
                 solver=solver,
-                channels=None,
+                detail=detail,
             )
             for i in range(80):
                 meddle(rank, i, cache, outs)
@@ -110,7 +106,7 @@ def test_many_planes_hit_and_the_solve_stays_on_course(cuts, blend):
 
 
 def test_the_usual_gates_keep_a_solve_with_bright_values_far_closer(blend):
-    x, stats = solve(options=lambda rank: {"gates": None}, blend=blend)
+    x, stats = solve(blend=blend)
     assert drift(x) < 0.001
     assert not blend or stats["hits_local"] > 0.02 * stats["lookups"]
 
@@ -118,7 +114,7 @@ def test_the_usual_gates_keep_a_solve_with_bright_values_far_closer(blend):
 @pytest.mark.usefixtures("no_faint_part")
 def test_nodes_that_would_decide_differently_still_agree(blend):
     def options(rank):
-        return {"tolerance": 0.1 - 0.03 * rank, "gates": Gates(step=3 - rank)}
+        return {"tolerance": 0.1 - 0.03 * rank, "detail": 0.1 / (1 + rank)}
 
     x, stats = solve((0, 5, 12, NY), options, blend=blend)
     assert drift(x) < 0.01
@@ -218,7 +214,7 @@ def test_a_repeated_call_gets_its_own_streams_answer(blend, arrays):
         return out.copy()
 
     with nearhit.connect(None, job="j", geometry={}, tolerance=0.1, cost_rule=False) as cache:
-        op = cache.split_operator("n", None, solver="fixed-step", **layout)
+        op = cache.split_operator("n", None, solver="fixed-step", detail=COARSE, **layout)
         for _ in range(120):
             first = [apply(0), apply(1)]
             np.testing.assert_array_equal([apply(0), apply(1), apply(0)], [*first, first[0]])

@@ -10,11 +10,12 @@ import pytest
 import nearhit
 from benchmarks.reuse.families import SPLIT_FAMILIES, Setting, measure
 from benchmarks.reuse.solvers import FAMILIES
+from tests.cache.solvers import COARSE
 from tests.cache.split_nodes import CUTS, NX, NY, OPERATORS, PLANES, Node, distance, fista
 
 TRUTH = np.random.default_rng(2).random((PLANES, NY, NX // 2, 2), np.float32).view("F")[..., 0]
-STEADY = {"solver": "fixed-step"}
-FISTA = {"solver": "plain-fista", "channels": None}
+STEADY = {"solver": "fixed-step", "detail": COARSE}
+FISTA = {"solver": "plain-fista", "detail": COARSE}
 
 
 @pytest.fixture(autouse=True)
@@ -45,9 +46,7 @@ def on_nodes(work):
     [STEADY, STEADY | {"blend": True}, FISTA, FISTA | {"blend": False}],
     ids=str,
 )
-def test_a_wrapped_function_is_reused_over_nodes(truth, options, monkeypatch):
-    if options.get("blend") is False:  # or it has only near misses
-        monkeypatch.setattr("nearhit.cache.keys.mixtures._WIDE", np.inf)
+def test_a_wrapped_function_is_reused_over_nodes(truth, options):
     data = np.array(OPERATORS) @ truth
 
     def solve(normal, data):
@@ -168,8 +167,7 @@ def test_a_false_declaration_that_may_not_show_on_blur_does_no_harm(family):
 
 
 @pytest.mark.usefixtures("no_horizon")
-def test_a_solver_that_stops_as_it_restarts_is_noticed_on_closing(monkeypatch):
-    monkeypatch.setattr("nearhit.cache.keys.mixtures._WIDE", np.inf)  # or none of these hits
+def test_a_solver_that_stops_as_it_restarts_is_noticed_on_closing():
     ways = [("ramp-weighted", seed) for seed in range(302, 307)] + [
         ("tomography", 5, 0.1, True, False)
     ]

@@ -15,6 +15,7 @@ from nearhit.cache.keys.key import Sketch
 from nearhit.cache.policy.budget import ProbeSchedule
 from nearhit.cache.policy.counts import Counts
 from nearhit.cache.solve.admission import Admission
+from tests.cache.solvers import COARSE
 from tests.cache.storage_rig import eventually
 
 
@@ -31,9 +32,7 @@ class Client:
     """Its computations take a second. A location can hit after `warming` calls in a row."""
 
     def __init__(self, rounds, told, warming=2, declared=False):
-        context = Context(
-            Roomy(), b"", 0.1, None, None, None, range(rounds) if told else None, True
-        )
+        context = Context(Roomy(), b"", 0.1, None, None, range(rounds) if told else None, True)
         self.admission = Admission(
             context, Counts(), threading.Lock(), [].append, [].append, declared
         )
@@ -299,7 +298,7 @@ def test_a_solver_whose_first_steps_are_long_still_gets_its_hits(monkeypatch, ch
     start, heading = np.random.default_rng(0).random((2, chunks, 2048))
     options = {"tolerance": 0.1, "iterations": 80 if told else None}
     with nearhit.connect(None, job="j", geometry={}, **options) as cache:
-        wrapped = cache.operator("f", linear=True, solver="fixed-step").wrap(
+        wrapped = cache.operator("f", linear=True, solver="fixed-step", detail=COARSE).wrap(
             taking(0.1, lambda x: 2 * x)
         )
         for i in range(80):
@@ -323,7 +322,7 @@ def test_seconds_saved_is_what_the_caller_gained(monkeypatch, way):
         return 2 * x
 
     with nearhit.connect(None, job="j", geometry={}, tolerance=0.1, iterations=60) as cache:
-        op = cache.operator("f", linear=True, solver="fixed-step")
+        op = cache.operator("f", linear=True, solver="fixed-step", detail=COARSE)
         for i in range(60):
             xs = start + 1e-3 * i * heading
             found = op.lookup_many(xs, range(4)) if way == "batch" else []
@@ -357,7 +356,7 @@ def test_clients_in_lockstep_renew_their_results_in_the_same_iterations(monkeypa
 
     for late in (0, 1):
         with nearhit.connect(None, job="j", geometry={}, tolerance=0.1, iterations=40) as cache:
-            wrapped = cache.operator("f", linear=True, solver="plain-fista", channels=None).wrap(
+            wrapped = cache.operator("f", linear=True, solver="plain-fista", detail=COARSE).wrap(
                 compute
             )
             for i in range(40):
@@ -374,7 +373,7 @@ def test_a_split_operator_waits_for_hits_only_while_its_inputs_head_somewhere(mo
     start, heading, *noise = np.random.default_rng(0).standard_normal((82, 3, 8, 64), np.float32)
     with nearhit.connect(None, job="j", geometry={}, tolerance=0.001, iterations=80) as cache:
         layout = {"locations": 3, "rows": (0, 8), "shape": (8, 64), "blend": False}
-        split = cache.split_operator("f", None, solver="plain-fista", channels=None, **layout)
+        split = cache.split_operator("f", None, solver="plain-fista", detail=COARSE, **layout)
         for i in range(80):
             x = start + (noise[i] if jumping else i * heading)
             split.apply(split.keys_of(x), np.zeros_like(x), lambda missed: None)
@@ -402,7 +401,7 @@ def test_a_split_operator_gains_or_steps_aside(monkeypatch, solver, useful):
     start, heading, *noise = np.random.default_rng(0).standard_normal((82, 3, 8, 64), np.float32)
     with nearhit.connect(None, job="j", geometry={}, tolerance=0.1, iterations=80) as cache:
         apply = cache.split_operator(
-            "f", None, solver=solver, channels=None, blend=solver == "fixed-step"
+            "f", None, solver=solver, detail=COARSE, blend=solver == "fixed-step"
         ).wrap(double)
         for i in range(80):
             apply(start + (np.float32(1e-3 * i) * heading if useful else noise[i]))

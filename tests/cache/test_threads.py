@@ -12,8 +12,9 @@ from nearhit.cache.context import Context
 from nearhit.cache.policy.counts import Counts
 from nearhit.cache.solve.admission import Admission
 from nearhit.cache.store import EntryStore
+from tests.cache.solvers import COARSE
 
-STEADY = {"solver": "fixed-step"}
+STEADY = {"solver": "fixed-step", "detail": COARSE}
 
 
 @pytest.fixture
@@ -59,7 +60,7 @@ def test_a_round_ends_once_although_two_threads_see_its_end():
         def __exit__(self, *_):
             pass
 
-    context = Context(EntryStore(None, "j"), b"", 0.1, None, None, None, None, True)
+    context = Context(EntryStore(None, "j"), b"", 0.1, None, None, None, True)
     admission = Admission(context, Counts(), threading.Lock(), [].append, [].append, False)
     for site in "ab":
         admission.admit((site,), False)

@@ -8,6 +8,7 @@ import pytest
 
 import nearhit
 from nearhit.cache.keys.key import Sketch
+from tests.cache.solvers import COARSE
 
 INSTRUCTION = 5e-9  # seconds. With warm processor caches, 293 of the cache's took 1.8 µs.
 TOO_SHORT = pytest.mark.xfail(
@@ -61,7 +62,9 @@ def test_a_solve_without_hits_takes_at_most_a_twentieth_longer(monkeypatch, iter
     monkeypatch.setattr(Sketch, "encode", keyed)
     monkeypatch.setattr(time, "perf_counter", lambda: now[0])
     with nearhit.connect(None, job="j", geometry={}, tolerance=0.1, iterations=iterations) as cache:
-        wrapped = cache.operator("f", linear=True, solver="fixed-step").wrap(computed)
+        wrapped = cache.operator("f", linear=True, solver="fixed-step", detail=COARSE).wrap(
+            computed
+        )
         for _ in range(iterations):
             wrapped(rng.random(600), location=0)
             cache.next_iteration()

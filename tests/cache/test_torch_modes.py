@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 import nearhit
+from tests.cache.solvers import declared_as
 
 torch = pytest.importorskip("torch")
 
@@ -106,7 +107,7 @@ def test_a_split_operator_keeps_the_modes_apart(solver, marks):
         return (matrix @ torch.from_numpy(image)).float().numpy()
 
     with nearhit.connect(None, job="j", geometry={}, tolerance=0.1, cost_rule=False) as cache:
-        call = cache.split_operator("f", None, solver=solver).wrap(product)
+        call = cache.split_operator("f", None, **declared_as(solver)).wrap(product)
         for rough in [True] * 6 + [False] * 6 + [True, False] * 3:
             with torch.autocast("cpu", enabled=rough):
                 np.testing.assert_allclose(call(x), [product(each) for each in x], atol=1e-4)

@@ -14,12 +14,13 @@ from nearhit.cache.keys.geometry import identity_of
 from nearhit.cache.keys.scope import digest
 from nearhit.cache.policy import energy
 from nearhit.cache.split.near_misses import Stages
+from tests.cache.solvers import COARSE
 
 SHAPE = 1, 8, 256
 GAINS = (1 / (1 + np.arange(2048) / 4)).reshape(SHAPE).astype(np.float32)
 DATA = GAINS**1.75 * np.random.default_rng(0).random(SHAPE, np.float32)
 X = np.arange(1.0, 7.0)
-STEADY = {"solver": "fixed-step"}
+STEADY = {"solver": "fixed-step", "detail": COARSE}
 
 
 @pytest.fixture(autouse=True)

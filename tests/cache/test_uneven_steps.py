@@ -6,6 +6,7 @@ from scipy.ndimage import gaussian_filter
 
 import nearhit
 from benchmarks.reuse.problems import projection
+from tests.cache.solvers import COARSE
 
 N, ITERATIONS = 48, 60
 RADIUS = np.hypot(*np.indices((1, N, N))[1:] - (N - 1) / 2) / (N / 2)
@@ -41,10 +42,10 @@ def test_a_solver_with_longer_steps_at_the_edge_of_a_beam_keeps_its_course(way, 
     options = {"tolerance": 0.1, "iterations": ITERATIONS, "cost_rule": False}
     with nearhit.connect(None, job="j", geometry={}, **options) as cache:
         if way == "wrap":
-            operator = cache.operator("normal", linear=True, solver=solver, channels=None)
+            operator = cache.operator("normal", linear=True, solver=solver, detail=COARSE)
         else:
             operator = cache.split_operator(
-                "normal", None, solver=solver, channels=None, blend=way == "blend"
+                "normal", None, solver=solver, detail=COARSE, blend=way == "blend"
             )
         x, stats = solve(operator.wrap(normal), cache.next_iteration), cache.stats()
     exact = solve(normal, lambda: None)
@@ -67,7 +68,7 @@ def split_drift(normal, step, truth, rounds=True):
     options = {"tolerance": 0.1, "iterations": ITERATIONS, "cost_rule": False}
     with nearhit.connect(None, job="j", geometry={}, **options) as cache:
         operator = cache.split_operator(
-            "normal", None, solver="plain-fista", channels=None, blend=False
+            "normal", None, solver="plain-fista", detail=COARSE, blend=False
         )
         x = solve(operator.wrap(normal), cache.next_iteration)
         assert cache.stats()["near_misses"] or not rounds

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 import nearhit
-from nearhit import NearhitError
+from tests.cache.solvers import COARSE
 
 
 @pytest.fixture(autouse=True)
@@ -32,7 +32,7 @@ def test_a_true_fista_may_coast_in_a_missing_wedge():
         truth[13:40, 18:48] += 1
         data, x, ahead, t = normal(truth), 0 * truth, 0 * truth, 1.0
         with connect(iterations=80) as cache:
-            operator = cache.operator("normal", linear=True, solver="plain-fista", channels=None)
+            operator = cache.operator("normal", linear=True, solver="plain-fista", detail=COARSE)
             apply = operator.wrap(normal)
             for _ in range(80):
                 new = np.maximum(ahead - (apply(ahead) - data), 0)
@@ -58,14 +58,6 @@ def test_a_cached_property_may_refer_back_to_its_record():
         apply = cache.operator("f").wrap(lambda x, chunk: chunk.index * x)
         assert [apply(np.ones(3), chunk)[0] for chunk in Scan(2).chunks] == [0, 1]
     nearhit.connect(None, job="j", geometry=Scan(2).chunks[0].scan, tolerance=0.1).close()
-
-
-def test_fixed_step_refuses_channels_that_do_not_fit():
-    with connect() as cache:
-        operator = cache.operator("f", linear=True, solver="fixed-step", channels=0)
-        colours, offset = np.ones((3, 8, 8)), 1.5
-        with pytest.raises(NearhitError, match="channels"):
-            operator.wrap(lambda x: x[0] + x[1])((colours, offset))
 
 
 def test_an_ordered_dict_tells_a_tuple_from_a_list():

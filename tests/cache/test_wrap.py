@@ -9,7 +9,7 @@ from scipy.sparse.linalg import lsqr
 
 import nearhit
 from nearhit.cache.adapters import cached_linear_operator
-from tests.cache.solvers import SIZE, SPECTRUM, drift, fista, normal
+from tests.cache.solvers import COARSE, SIZE, SPECTRUM, drift, fista, normal
 
 
 @pytest.fixture(autouse=True)
@@ -30,7 +30,7 @@ def connect(tolerance=0.1, **options):
 )
 def test_a_solve_reuses_results_and_stays_on_course(tolerance, told, solver, iterations, least):
     with connect(tolerance, iterations=iterations) as cache:
-        wrapped = cache.operator("n", linear=True, solver=solver, channels=None).wrap(normal)
+        wrapped = cache.operator("n", linear=True, solver=solver, detail=COARSE).wrap(normal)
         x = fista(wrapped, cache.next_iteration if told else lambda: None)
         stats = cache.stats()
     assert drift(x, fista(normal)) < 0.01
@@ -40,7 +40,7 @@ def test_a_solve_reuses_results_and_stays_on_course(tolerance, told, solver, ite
 
 def test_threads_may_share_a_client():
     with connect() as cache, ThreadPoolExecutor(6) as pool:
-        wrapped = cache.operator("n", linear=True, solver="fixed-step").wrap(normal)
+        wrapped = cache.operator("n", linear=True, solver="fixed-step", detail=COARSE).wrap(normal)
         x = fista(wrapped, cache.next_iteration, chunks=24, each=pool.map)
         stats = cache.stats()
     assert drift(x, fista(normal, chunks=24)) < 0.01
@@ -51,7 +51,6 @@ def test_threads_may_share_a_client():
 @pytest.mark.parametrize("solver", ["fixed-step", "plain-fista"])
 @pytest.mark.usefixtures("no_horizon")
 def test_audits_catch_an_operator_that_is_not_what_its_history_says(solver, caplog, monkeypatch):
-    monkeypatch.setattr("nearhit.cache.keys.mixtures._WIDE", np.inf)  # the chunks are so alike
     rng = np.random.default_rng(1)
     start, heading = rng.random((2, SIZE))
     turned = False
@@ -60,7 +59,7 @@ def test_audits_catch_an_operator_that_is_not_what_its_history_says(solver, capl
         return x + (rng.random(SIZE) if turned else 0)
 
     with connect(iterations=70 if solver == "plain-fista" else None) as cache:
-        wrapped = cache.operator("t", linear=True, solver=solver, channels=None).wrap(treacherous)
+        wrapped = cache.operator("t", linear=True, solver=solver, detail=COARSE).wrap(treacherous)
         hits = []
         for i in range(70):
             turned = i >= 20
@@ -80,7 +79,7 @@ def test_locations_that_never_repeat_do_not_cost_the_others_their_hits():
     rng = np.random.default_rng(4)
     start, heading = rng.random((2, SIZE))
     with connect(iterations=40) as cache:
-        wrapped = cache.operator("f", linear=True, solver="plain-fista", channels=None).wrap(
+        wrapped = cache.operator("f", linear=True, solver="plain-fista", detail=COARSE).wrap(
             lambda x: 2 * x
         )
         for i in range(40):
@@ -178,7 +177,7 @@ def test_a_double_precision_solve_reaches_a_precision_that_keys_cannot_see(solve
 
     steps = descend(lambda x: gains * x)
     with connect(iterations=steps if solver == "plain-fista" else None) as cache:
-        wrapped = cache.operator("n", linear=True, solver=solver, channels=None).wrap(
+        wrapped = cache.operator("n", linear=True, solver=solver, detail=COARSE).wrap(
             lambda x: gains * x
         )
         assert descend(wrapped) <= 1.2 * steps
@@ -188,7 +187,7 @@ def test_a_double_precision_solve_reaches_a_precision_that_keys_cannot_see(solve
 def test_inputs_that_differ_by_less_than_the_keys_rounding_are_not_taken_for_equal(solver):
     rng = np.random.default_rng(5)
     with connect(iterations=60 if solver == "plain-fista" else None) as cache:
-        wrapped = cache.operator("d", linear=True, solver=solver, channels=None).wrap(np.diff)
+        wrapped = cache.operator("d", linear=True, solver=solver, detail=COARSE).wrap(np.diff)
         for background in [1e6] * 30 + [1e10] * 30:
             x = background + rng.random(SIZE)
             np.testing.assert_array_equal(wrapped(x), np.diff(x))
@@ -219,7 +218,7 @@ def test_dim_chunks_stay_on_course_beside_a_bright_one(solver, form):
     exact = solve(lambda _, function: lambda x, **_: function(x))
     with connect(iterations=100) as cache:
         x = solve(
-            lambda name, f: cache.operator(name, linear=True, solver=solver, channels=None).wrap(f)
+            lambda name, f: cache.operator(name, linear=True, solver=solver, detail=COARSE).wrap(f)
         )
         least = 0.1 if solver == "plain-fista" else 0.07
         assert cache.stats()["hits_local"] > least * cache.stats()["lookups"]
@@ -248,7 +247,9 @@ def test_a_line_search_that_has_never_failed_does_not_stall_at_a_hit(dtype, chun
 
     with connect() as cache:
         x = search(
-            cache.operator("n", linear=True, solver="fixed-step").wrap(lambda x: spectrum * x)
+            cache.operator("n", linear=True, solver="fixed-step", detail=COARSE).wrap(
+                lambda x: spectrum * x
+            )
         )
         assert cache.stats()["hits_local"] > 10 * chunks
     assert drift(x, search(lambda x, location: spectrum * x)) < 0.001
@@ -258,7 +259,7 @@ def test_a_line_search_that_has_never_failed_does_not_stall_at_a_hit(dtype, chun
 def test_calls_that_bypass_the_cache_are_not_taken_for_a_restart(caplog):
     start, heading = np.random.default_rng(8).random((2, SIZE))
     with connect(iterations=120) as cache:
-        operator = cache.operator("n", linear=True, solver="plain-fista", channels=None)
+        operator = cache.operator("n", linear=True, solver="plain-fista", detail=COARSE)
         wrapped = operator.wrap(normal)
         for i in range(120):
             wrapped(start + 1e-2 * 0.95**i * heading, 0)
@@ -273,7 +274,7 @@ def test_calls_that_bypass_the_cache_are_not_taken_for_a_restart(caplog):
 def test_a_declared_solver_that_stops_early_gets_an_error_that_names_the_declaration():
     cache = connect(iterations=120)
     fista(
-        cache.operator("n", True, solver="plain-fista", channels=None).wrap(normal),
+        cache.operator("n", True, solver="plain-fista", detail=COARSE).wrap(normal),
         cache.next_iteration,
         2,
         100,
@@ -285,14 +286,14 @@ def test_a_declared_solver_that_stops_early_gets_an_error_that_names_the_declara
 
 def test_an_error_in_a_declared_solver_is_not_hidden():
     with pytest.raises(KeyError), connect(iterations=120) as cache:
-        wrapped = cache.operator("n", True, solver="plain-fista", channels=None).wrap(normal)
+        wrapped = cache.operator("n", True, solver="plain-fista", detail=COARSE).wrap(normal)
         fista(wrapped, cache.next_iteration, 2, 60)
         raise KeyError
 
 
 def test_two_declared_solves_may_share_a_client():
     with connect(iterations=120) as cache:
-        wrapped = cache.operator("n", True, solver="plain-fista", channels=None).wrap(normal)
+        wrapped = cache.operator("n", True, solver="plain-fista", detail=COARSE).wrap(normal)
         for chunks in (2, 3):
             x = fista(wrapped, cache.next_iteration, chunks)
             assert drift(x, fista(normal, chunks=chunks)) < 0.01
@@ -303,7 +304,7 @@ def test_two_declared_solves_may_share_a_client():
 def test_a_call_that_is_repeated_within_an_iteration_gets_its_answer_and_is_no_step(solver):
     def solve(times):
         with connect(iterations=120) as cache:
-            wrapped = cache.operator("n", linear=True, solver=solver, channels=None).wrap(normal)
+            wrapped = cache.operator("n", linear=True, solver=solver, detail=COARSE).wrap(normal)
             cache.next_iteration()
 
             def apply(x, location):
@@ -322,7 +323,7 @@ def test_a_call_that_is_repeated_within_an_iteration_gets_its_answer_and_is_no_s
 def test_a_restart_must_show_at_more_than_one_of_many_locations(restarting, refused):
     start, heading = np.random.default_rng(9).random((2, 12, SIZE))
     cache = connect(iterations=60)
-    wrapped = cache.operator("n", linear=True, solver="plain-fista", channels=None).wrap(normal)
+    wrapped = cache.operator("n", linear=True, solver="plain-fista", detail=COARSE).wrap(normal)
     for i in range(60):
         for p in range(12):
             slowed = max(i - 40, 0) * (p >= 12 - restarting)
@@ -336,7 +337,7 @@ def test_a_restart_must_show_at_more_than_one_of_many_locations(restarting, refu
 def test_closing_again_does_not_raise_for_a_second_operator():
     with connect(iterations=500) as cache:
         for name in "ab":
-            wrapped = cache.operator(name, linear=True, solver="plain-fista", channels=None).wrap(
+            wrapped = cache.operator(name, linear=True, solver="plain-fista", detail=COARSE).wrap(
                 normal
             )
             fista(wrapped, cache.next_iteration, chunks=1)
@@ -348,7 +349,7 @@ def test_closing_again_does_not_raise_for_a_second_operator():
 def test_only_an_operator_that_may_be_symmetric_pays_for_the_correction(function, symmetric):
     start, heading = np.random.default_rng(0).standard_normal((2, 1 << 17)).view(complex)
     with connect() as cache:
-        operator = cache.operator("f", linear=True, solver="fixed-step")
+        operator = cache.operator("f", linear=True, solver="fixed-step", detail=COARSE)
         for i in range(5):
             operator.wrap(function)(start + 1e-4 * i * heading, location=0)
         assert operator._driver.admission.places[0,].symmetric == symmetric
@@ -363,7 +364,7 @@ def test_in_fista_a_chunk_that_hardly_moves_beside_the_rest_does_not_lag(
     def lags(others):
         with connect(iterations=40) as cache:
             wrapped, found = (
-                cache.operator("f", linear=True, solver="plain-fista", channels=None).wrap(
+                cache.operator("f", linear=True, solver="plain-fista", detail=COARSE).wrap(
                     lambda x: 2 * x
                 ),
                 [],

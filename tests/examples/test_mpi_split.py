@@ -22,7 +22,7 @@ mine = slice(*(0, 9, 9, 20)[world.rank : world.rank + 2])
 matrices = rng.standard_normal((7, 20, 20)).astype("f")
 x, step = rng.standard_normal((2, 7, 20, 5, 6), "f").view("F")
 with nearhit.connect(None, job="j", geometry={}, tolerance=0.1, cost_rule=False) as cache:
-    split = cache.split_operator("mix", world, solver="fixed-step")
+    split = cache.split_operator("mix", world, solver="fixed-step", detail=1.0)
     apply = split.wrap(lambda x, p: np.tensordot(matrices[p], x, 1))
     for _ in range(20):
         x = x + 0.01 * step

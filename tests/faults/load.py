@@ -33,6 +33,7 @@ TOLERANCE = 0.01
 TENANTS = [("first", 20.0), ("second", 20.0), ("first", 30.0)]
 """Jobs and tilts. All ask for the same inputs."""
 _SOLVERS = ("fixed-step", None)
+_COARSE = 1e9  # a detail that refuses no hit
 _STORY = struct.Struct("<IIIidd")  # producer, number, tenant, location (-1 if any), a, b
 _SUM = struct.Struct("<I")
 _INPUT_SIZE = 1024
@@ -117,7 +118,10 @@ class Client:
             for cache in caches
         ]
         self._gated = [
-            {solver: cache.operator(f"by {solver}", True, solver=solver) for solver in _SOLVERS}
+            {
+                solver: cache.operator(f"by {solver}", True, solver=solver, detail=_COARSE)
+                for solver in _SOLVERS
+            }
             for cache in caches
         ]
         shared = np.random.default_rng(options.seed)

@@ -71,10 +71,9 @@ def point(turn):
 
 
 def declared(cache, name, solver, linear=False):
-    try:
-        return cache.operator(name, linear=linear, solver=solver, channels=None)
-    except (TypeError, nearhit.NearhitError):  # earlier releases did this without the declaration
-        return cache.operator(name, linear=linear)
+    """The detail is so coarse that it refuses no hit, and the promises must hold all the same."""
+    detail = None if solver == "unchecked" else 1e9
+    return cache.operator(name, linear=linear, solver=solver, detail=detail)
 
 
 def puts_and_lookups(caches, me, clients, chance):

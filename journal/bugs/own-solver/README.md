@@ -52,7 +52,7 @@
 | [closing-raises-with-mpi4py-3](closing-raises-with-mpi4py-3.md) | With mpi4py 3.1, closing a cache that had a split operator raised `AttributeError`. | 0.3.0 | fixed |
 | [deadline-grew-with-size](deadline-grew-with-size.md) | A large lookup was given more than the promised 5 ms | 0.3.0 | fixed |
 | [equal-locations-of-two-types](equal-locations-of-two-types.md) | The locations 2 and 2.0 shared results, although a function can tell them apart | 0.5.0 | fixed |
-| [errors-were-capped-by-the-bright-parts](errors-were-capped-by-the-bright-parts.md) | One cap, from the faintest part of each input, replaces the detectors of dim parts in users' solvers; it costs a bounded FISTA most of its hits | 0.5.0 | fixed |
+| [errors-were-capped-by-the-bright-parts](errors-were-capped-by-the-bright-parts.md) | One cap, from the faintest part of each input, replaces the detectors of dim parts in users' solvers; it costs a bounded FISTA most of its hits | 0.5.0 | Replaced: Its search for the faintest part, by [be-told-the-detail](../../decisions/own-solver/be-told-the-detail.md) |
 | [every-tensor-result-was-copied](every-tensor-result-was-copied.md) | A wrapped PyTorch function took 1.10 to 1.17 times as long where reuse didn't pay | 0.3.0 | fixed |
 | [fixed-step-refuses-channels-that-it-ignored](fixed-step-refuses-channels-that-it-ignored.md) | A fixed-step program of 0.4.0 raises if its channels don't fit the input | 0.5.0 | fixed |
 | [hits-were-late-again-beside-a-thread](hits-were-late-again-beside-a-thread.md) | Without the patched bytecode, a wait for another thread as a lookup was entered went uncounted | 0.5.0 | fixed |
@@ -67,7 +67,7 @@
 | [near-misses-flush-small-results](near-misses-flush-small-results.md) | Near misses rounded results under about 1e-27 to zero, and a solve ended 33% off. | 0.3.0 | fixed |
 | [noise-passes-for-a-faint-channel](noise-passes-for-a-faint-channel.md) | A sample in a plain matrix, or a real image with complex noise, gets no hits under `"plain-fista"` | 0.3.0 | Replaced: The detection, by [channels-are-declared](../../decisions/own-solver/channels-are-declared.md) |
 | [plain-fista-gets-the-closing-error](plain-fista-gets-the-closing-error.md) | A true plain FISTA was told on closing that it had restarted or stopped early. | 0.3.0 | fixed |
-| [planes-hid-a-light-slice](planes-hid-a-light-slice.md) | The least singular value of an input's slices, or of its locations, shows a light slice after a transform; open where no client sees them together | 0.5.0 | open |
+| [planes-hid-a-light-slice](planes-hid-a-light-slice.md) | No plane of a transform shows a light slice, which ended up to 40% off; searching for it failed, and the user now declares the detail | 0.5.0 | Replaced: Its search, by [be-told-the-detail](../../decisions/own-solver/be-told-the-detail.md) |
 | [positional-only-location-raised](positional-only-location-raised.md) | `location=` raised `TypeError` for a function whose `location` is positional only | 0.3.0 | fixed |
 | [put-changes-tuples-and-tensors](put-changes-tuples-and-tensors.md) | `lookup` returned a tuple as one promoted array, and a tensor as an array. | 0.3.0 | fixed |
 | [put-ignored-pytorchs-settings](put-ignored-pytorchs-settings.md) | A result that was put under autocast was served to a lookup at full precision | 0.5.0 | fixed |

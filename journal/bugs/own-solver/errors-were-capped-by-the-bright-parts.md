@@ -2,6 +2,7 @@
 summary: One cap, from the faintest part of each input, replaces the detectors of dim parts in users' solvers; it costs a bounded FISTA most of its hits
 status: fixed
 release: 0.5.0
+replaced: Its search for the faintest part, by [be-told-the-detail](../../decisions/own-solver/be-told-the-detail.md)
 ---
 
 # Errors were capped by the bright parts
@@ -27,7 +28,7 @@ The common cause: the cap was a share of the input's norm, and was lowered only 
 ## The fix
 
 `cache/keys/parts.py` reads every value of each computed input, and finds the level of its faintest part. `cache/policy/result_errors.py` caps the errors of every declared solver by that, at every entry point.
-[The manual](../../../docs/tolerance.md#the-faintest-part) has the rule. The detectors of contrast, bulk, haze and channels are gone.
+The detectors of contrast, bulk, haze and channels are gone.
 
 Three things can't be seen in the values, and have their own terms:
 

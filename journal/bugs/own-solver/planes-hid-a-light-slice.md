@@ -1,10 +1,11 @@
 ---
-summary: The least singular value of an input's slices, or of its locations, shows a light slice after a transform; open where no client sees them together
-status: open
+summary: No plane of a transform shows a light slice, which ended up to 40% off; searching for it failed, and the user now declares the detail
+status: fixed
 release: 0.5.0
+replaced: Its search, by [be-told-the-detail](../../decisions/own-solver/be-told-the-detail.md)
 ---
 
-# Planes hid a light slice (partly open)
+# Planes hid a light slice
 
 - **Found by:** an independent test, which a model ran. It was a known issue.
 - **How it showed:** a truly declared solver gave the cache the planes of a transform along z. A slice that is 400 to 10,000 times lighter than the rest ended up to 30% off.
@@ -63,7 +64,7 @@ The test of like channels, which is such a volume, now switches this guard off f
 
 **Tests:** `test_so_does_one_in_half_a_spectrum_however_its_planes_are_passed` and `test_so_does_any_faint_slice`.
 
-## Still open
+## What the search could not do
 
 | Two clients with half of the planes each | Over 2% off, of 48 | Worst | Hits without a light slice |
 |---|---|---|---|
@@ -84,4 +85,8 @@ With no cache, changing last bits once moves 14 of those FISTAs by over 2%, so a
 
 The planes that a client sees in one iteration must outnumber the dense slices. They don't if ranks each wrap a few, or with over 128 dense slices. Two split operators see nothing of each other, and a flat vector shows its planes only if their size is guessed.
 A client's own calls are then those of a sample without a light slice, so only an end to all near hits, or an exchange between the clients, could keep it.
-The last tests of `test_light_parts.py`, and `test_so_does_one_whose_planes_are_one_flat_vector` are expected to fail.
+
+## The cure
+
+The search is gone, and near hits need [`detail=`](../../decisions/own-solver/be-told-the-detail.md). The last two tests of `test_light_parts.py` were expected failures, and pass.
+The flat vector's test measured the search itself. `test_a_light_slice_keeps_its_contrast_however_the_volume_is_cut` solves that case in its place.

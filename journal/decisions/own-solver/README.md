@@ -6,7 +6,8 @@
 | [a-common-beat](a-common-beat.md) | Ranks whose hits don't shorten their iterations hit on a common beat, and dear trials need more evidence | 0.4.0 | stands |
 | [a-hits-roofline](a-hits-roofline.md) | Memory bounds the gain on 2 ms calls, and over sockets a client spends on sharing only what a fetch could save | 0.4.0 | stands |
 | [arena-and-checksum](arena-and-checksum.md) | Each client owns its memory, and verifies as it copies | 0.1.0 | stands |
-| [channels-are-declared](channels-are-declared.md) | A FISTA names its channels with `channels=`, and none is detected | 0.4.0 | stands |
+| [be-told-the-detail](be-told-the-detail.md) | Near hits need `detail=`, which caps the norm of each error; the search for an input's faintest part is gone | 0.6.0 | stands |
+| [channels-are-declared](channels-are-declared.md) | A FISTA names its channels with `channels=`, and none is detected | 0.4.0 | Replaced: By [be-told-the-detail](be-told-the-detail.md) |
 | [cheap-calls](cheap-calls.md) | One loss budget and one probe schedule decide which calls use the cache | 0.2.0 | stands |
 | [evicting-by-the-cycle](evicting-by-the-cycle.md) | Keep a stable subset, where LRU would keep nothing useful | 0.1.0 | stands |
 | [exact-repeats](exact-repeats.md) | Inputs that repeat within an iteration skip the gates and have their own account, and trials go to the longest waiting | 0.4.0 | stands |

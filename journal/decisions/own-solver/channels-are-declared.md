@@ -1,7 +1,8 @@
 ---
 summary: A FISTA names its channels with `channels=`, and none is detected
-status: stands
+status: replaced
 release: 0.4.0
+replaced: By [be-told-the-detail](be-told-the-detail.md)
 ---
 # Channels are declared
 

@@ -10,7 +10,6 @@ from typing import Any
 from scipy.sparse.linalg import LinearOperator, aslinearoperator
 
 from nearhit.cache.client import Cache
-from nearhit.cache.keys.channels import NOT_GIVEN, Channels, NotGiven
 
 
 def cached_linear_operator(
@@ -19,15 +18,17 @@ def cached_linear_operator(
     operator: Any,
     location: Hashable = None,
     solver: str | None = None,
-    channels: Channels | NotGiven = NOT_GIVEN,
+    channels: object = None,
+    *,
+    detail: float | None = None,
 ) -> LinearOperator:
     """`operator` (a matrix or a `LinearOperator`) with its products reused where that pays.
 
     The forward and adjoint products are the cache's operators `name` and `name + ".H"`.
-    `solver` and `channels` are as for `Cache.operator`.
+    `solver`, `channels` and `detail` are as for `Cache.operator`, and hold for both.
     """
     exact = aslinearoperator(operator)
-    declare = functools.partial(cache.operator, linear=True, solver=solver, channels=channels)
+    declare = functools.partial(cache.operator, linear=True, solver=solver, detail=detail)
     forward = declare(name).wrap(exact.matvec)
 
     @functools.cache
@@ -37,7 +38,7 @@ def cached_linear_operator(
 
     return LinearOperator(
         exact.shape,
-        # SciPy may pass a column, in which `channels` would mean an axis.
+        # SciPy may pass a column, which would not match the same input as a vector.
         matvec=lambda x: forward(x.reshape(-1), location=location),
         rmatvec=lambda y: adjoint()(y.reshape(-1), location=location),
         # The columns of a block are unrelated inputs, and would read as enormous steps.

@@ -12,7 +12,6 @@ from typing import Any, Self, overload
 import numpy as np
 
 from nearhit.cache.context import UNCHARGED, Context
-from nearhit.cache.keys.channels import NOT_GIVEN, Channels, NotGiven
 from nearhit.cache.keys.geometry import identity_of, seed_of
 from nearhit.cache.keys.key import FOLDS, Sketch
 from nearhit.cache.keys.scope import digest
@@ -20,7 +19,6 @@ from nearhit.cache.mpi import MpiGroup, is_communicator
 from nearhit.cache.operator import Operator
 from nearhit.cache.operator_entries import Declaration, declare
 from nearhit.cache.policy.counts import Counts
-from nearhit.cache.policy.gates import Gates
 from nearhit.cache.split.function import SplitFunction
 from nearhit.cache.split.group import Group, OneNode
 from nearhit.cache.split.operator import SplitOperator
@@ -46,9 +44,7 @@ def connect(
     node: str | None = None,
     memory: int | str | None = None,
     iterations: int | range | None = None,
-    gates: Gates | None = None,
     cost_rule: bool = True,
-    key_folds: int = FOLDS,
 ) -> "Cache":
     """Open the cache for one job.
 
@@ -61,8 +57,8 @@ def connect(
         memory: bytes of results that this client may hold, or a size such as "16G".
         iterations: how many the solver will run, or their range if it resumes. A "plain-fista"
             needs this for near hits, and a "fixed-step" solver gets more with it.
-        gates, cost_rule, key_folds: for studies of the reuse rule. Without the cost rule, hits
-            don't depend on timing. Fewer folds than the default weaken the key's guarantee.
+        cost_rule: False never steps aside, so that hits don't depend on what calls cost. It is for
+            comparing a small case with its exact solve.
     """
     if not isinstance(job, str) or not job:
         raise NearhitError(f"job must be a name, not {job!r}")
@@ -74,8 +70,8 @@ def connect(
         raise NearhitError(f"iterations must be a whole number or a range, not {iterations!r}")
     if isinstance(memory, str):
         memory = parse_size(memory)
-    identity = identity_of(job, geometry, key_folds)
-    seed = seed_of(job, geometry, key_folds)
+    identity = identity_of(job, geometry, FOLDS)
+    seed = seed_of(job, geometry, FOLDS)
     if isinstance(cluster, str | os.PathLike):
         cluster = Cluster.open(os.fspath(cluster))
     return Cache(
@@ -83,9 +79,8 @@ def connect(
             store=EntryStore(cluster, job, node, None if memory is None else int(memory)),
             identity=identity,
             tolerance=float(tolerance),
-            sketch=Sketch(seed, key_folds),
+            sketch=Sketch(seed),
             gauge=Sketch(seed, 1),
-            gates=gates,
             iterations=iterations,
             cost_rule=cost_rule,
         )
@@ -109,7 +104,9 @@ class Cache:
         linear: bool = False,
         per_location: bool = True,
         solver: str | None = None,
-        channels: Channels | NotGiven = NOT_GIVEN,
+        channels: object = None,
+        *,
+        detail: float | None = None,
     ) -> Operator:
         """The operator of this name. One name stands for one function, on every node.
 
@@ -122,12 +119,11 @@ class Cache:
           of iterations and no restarts, which bears larger errors.
         - "unchecked": the tolerance is the only gate, and keeping a solve on course is up to you.
 
-        "plain-fista" also needs `channels`: the axis along which the input holds quantities of
-        different scale, their number in a flat vector, "complex" for its real and imaginary parts,
-        or None if it holds one quantity. If that or `connect`'s `iterations` is left out, only
-        identical inputs hit.
+        The first two also need `detail`: the faintest contrast that matters, in the units of the
+        input's values. It bounds the errors of hits. "plain-fista" needs `connect`'s `iterations`
+        too. Without them, only identical inputs hit. `channels` has no effect.
         """
-        declared = declare(name, linear, per_location, solver, channels, self._context)
+        declared = declare(name, linear, per_location, solver, detail, self._context)
         with self._lock:
             if (operator := self._operators.get(name)) is None:
                 if not self._has_room():
@@ -161,7 +157,7 @@ class Cache:
 
         Options:
             solver: as for `operator`. Without it, all data travels whole.
-            channels: as for `operator`, with the axes of `x[locations, rows, ...]`.
+            detail: as for `operator`, and equal on every node.
             norm: a bound on how much the operator amplifies any input; by default it is measured.
             blend: True stores results, blends them and shares them among the streams, which a
                 "fixed-step" solver needs for hits. False reuses each result where it lies. By
@@ -173,8 +169,9 @@ class Cache:
         """
         if name in self._operators:
             raise NearhitError(f"the operator {name!r} has already been declared")
-        solver, channels = options.pop("solver", None), options.pop("channels", NOT_GIVEN)
-        declared = declare(name, True, True, solver, channels, self._context)
+        solver, detail = options.pop("solver", None), options.pop("detail", None)
+        options.pop("channels", None)
+        declared = declare(name, True, True, solver, detail, self._context)
         if is_communicator(group):
             self._groups.append(group := MpiGroup(group))
         group = OneNode() if group is None else group
@@ -198,7 +195,7 @@ class Cache:
         blend: bool | None = None,
         watch: bool = True,
     ) -> SplitOperator:
-        blend = not declared.gates.forgets if blend is None else blend
+        blend = declared.gates.lag if blend is None else blend
         scope = digest(self._context.identity, declared.name, shape, rows)
         layout = SplitLayout(
             scope, locations, streams, rows[0], rows[1] - rows[0], shape, declared.gates.depth

@@ -10,18 +10,18 @@ import msgspec
 import numpy as np
 
 from nearhit.cache.context import Context
-from nearhit.cache.keys.channels import NOT_GIVEN, Channels, checked
 from nearhit.cache.keys.key import MARGIN
 from nearhit.cache.keys.scope import digest
 from nearhit.cache.local.entry import DEADLINE, Entry, StoreUsage
 from nearhit.cache.local.metadata import Metadata, describes_payload, read_metadata
 from nearhit.cache.policy.counts import Counts
 from nearhit.cache.policy.declaration import (
-    NO_CHANNELS,
+    NO_DETAIL,
     NO_ITERATIONS,
     PASSED_UP,
     PLAIN_FISTA,
     UNCHECKED,
+    checked_detail,
     gates_for,
     is_gated,
 )
@@ -63,7 +63,8 @@ class Declaration(NamedTuple):
     per_location: bool
     gates: Gates
     solver: str | None
-    channels: Channels
+    detail: float
+    """The faintest contrast that matters, in the input's units. Zero unless it is `gated`."""
     why_exact: str
     """The warning for an operator at which only identical inputs hit."""
 
@@ -83,19 +84,18 @@ def declare(
     linear: bool,
     per_location: bool,
     solver: str | None,
-    channels: object,
+    detail: object,
     context: Context,
 ) -> Declaration:
-    """Check what the user has said. A FISTA without its channels or length counts as undeclared."""
-    gates, why_exact = gates_for(solver, context.gates), PASSED_UP
-    if solver == PLAIN_FISTA and linear and channels is NOT_GIVEN:
-        solver, gates, why_exact = None, CAUTIOUS, NO_CHANNELS
+    """Check what the user has said. A solver that lacks what its gates need is undeclared."""
+    gates, contrast, why_exact = gates_for(solver), checked_detail(detail, solver), PASSED_UP
+    if is_gated(solver, linear) and not contrast:
+        solver, why_exact = None, NO_DETAIL
     if solver == PLAIN_FISTA and linear and not context.iterations:
-        solver, gates, why_exact = None, CAUTIOUS, NO_ITERATIONS
-    named = None if channels is NOT_GIVEN else checked(channels)
+        solver, why_exact = None, NO_ITERATIONS
     if not is_gated(solver, linear):
-        gates, named = CAUTIOUS, None
-    return Declaration(name, linear, per_location, gates, solver, named, why_exact)
+        gates, contrast = CAUTIOUS, 0.0
+    return Declaration(name, linear, per_location, gates, solver, contrast, why_exact)
 
 
 class OperatorEntries:

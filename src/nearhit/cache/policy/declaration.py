@@ -8,11 +8,12 @@ their step or stop. That can't be undone, so it is reported when the solve ends.
 """
 
 import math
+import sys
 from collections import deque
 from collections.abc import Callable
 from itertools import pairwise
+from numbers import Real
 
-from nearhit.cache.keys.channels import MEANING
 from nearhit.cache.keys.key import ROUNDING
 from nearhit.cache.policy.each import Each
 from nearhit.cache.policy.gates import CAUTIOUS, CHECKED, Gates
@@ -33,16 +34,16 @@ PLAIN_FISTA, FIXED_STEP, UNCHECKED = "plain-fista", "fixed-step", "unchecked"
 _CHOICES = (
     f"solver={FIXED_STEP!r} for ISTA, SIRT, primal-dual or ADMM without momentum or a branch on a "
     f"result, {PLAIN_FISTA!r} for FISTA with a fixed step and number of iterations and no "
-    f"restarts (with `channels=` and `iterations=`), or {UNCHECKED!r} to make the tolerance the "
+    f"restarts (with `iterations=`), or {UNCHECKED!r} to make the tolerance the "
     "only gate"
 )
 PASSED_UP = (
     "a nearly equal input was computed again, since only identical inputs hit unless the solver "
-    f"is declared. If one of them is true, give {_CHOICES}. The first two need a linear operator"
+    f"is declared. If one of them is true, give {_CHOICES}. The first two need a linear operator "
+    "and `detail=`"
 )
-NO_CHANNELS = (
-    f"only identical inputs hit, since solver={PLAIN_FISTA!r} needs `channels=`: {MEANING}"
-)
+_DETAIL = "the faintest contrast that matters to you, in the units of the input's values"
+NO_DETAIL = f"only identical inputs hit, since near hits need `detail=`: {_DETAIL}"
 NO_ITERATIONS = (
     f"only identical inputs hit, since solver={PLAIN_FISTA!r} needs the number of `iterations=` in "
     "`connect`: a solve that may go on for long can amplify any error"
@@ -50,6 +51,7 @@ NO_ITERATIONS = (
 HAS_MOMENTUM = "its solver has momentum that was not declared, so only identical inputs hit"
 RUNS_UP = "where its solver gathers speed as under momentum, only identical inputs hit"
 
+_LARGEST = sys.float_info.max
 _WEAK, _STRONGEST = 0.5, 0.75  # of the operator's norm
 _EXPANDING = 1.5  # a denoiser that lengthened steps this much would diverge
 _BEFORE, _AFTER = 5, 3  # steps that are compared, on each side of a fall
@@ -74,16 +76,34 @@ _FELT, _COASTING, _COASTING_SHARE = 6.0, 8, 0.15
 _SLOWING = 0.6  # of the last step; FISTA slows down before it turns back, and a search does not
 
 
-def gates_for(solver: str | None, fista: Gates | None) -> Gates:
-    """The gates for an operator that is declared to be used by `solver`.
-
-    `fista` replaces the usual gates for plain FISTA.
-    """
+def gates_for(solver: str | None) -> Gates:
+    """The gates for an operator that is declared to be used by `solver`."""
     if solver not in (None, PLAIN_FISTA, FIXED_STEP, UNCHECKED):
         raise NearhitError(
             f"solver={solver!r} is not known. Give {_CHOICES}. Leave it out for any other solver"
         )
-    return (fista or CHECKED) if solver == PLAIN_FISTA else CAUTIOUS
+    return CHECKED if solver == PLAIN_FISTA else CAUTIOUS
+
+
+def checked_detail(detail: object, solver: str | None) -> float:
+    """What the user gave as `detail=`, or zero if it was left out."""
+    if detail is None:
+        return 0.0
+    if getattr(detail, "shape", None) == () and hasattr(detail, "item"):  # as a tensor's maximum
+        detail = detail.item()
+    if (
+        isinstance(detail, bool)
+        or not isinstance(detail, Real)
+        or detail <= 0
+        or not detail <= _LARGEST
+    ):
+        raise NearhitError(f"detail must be one finite number above 0, not {detail!r}: {_DETAIL}")
+    if solver == UNCHECKED:
+        raise NearhitError(
+            f"solver={UNCHECKED!r} keeps no `detail=`, since the tolerance is its only gate. "
+            f"Leave that out, or declare the solver as {FIXED_STEP!r} or {PLAIN_FISTA!r}"
+        )
+    return float(detail)
 
 
 def is_gated(solver: str | None, linear: bool) -> bool:

@@ -8,8 +8,6 @@ With `k` an input's key and `kᵢ` the stored keys of its location:
 3. Step gate: `r` is small beside the solver's step, so errors shrink as the solve converges.
 4. Gain gate: so is `r × gain`, where `gain` is how much of the residual the operator passed on the
    last time that this location was computed.
-5. Ceiling: in FISTA, `r × gain` is also far under the cap on errors, however long the steps are.
-   Stale results make stiff modes ring until a gate stops them, and those have the highest gains.
 """
 
 from dataclasses import dataclass
@@ -40,46 +38,31 @@ class Fit(NamedTuple):
 
 @dataclass(frozen=True)
 class Gates:
-    """The constants of the rule. The defaults suit a FISTA whose regulariser removes errors.
+    """The constants of the rule. `journal/decisions/reuse/closed-loop.md` has the measurements."""
 
-    `journal/decisions/reuse/closed-loop.md` says how they were measured.
-    """
+    depth: int  # entries in a blend
+    step: float  # the step gate, in steps
+    gain: float  # the gain gate, in steps
+    bend: float  # both shut once a step differs from the last by this many times its length
+    stride: float  # a step that is long, as a share of the input, at the end
+    lag: bool
+    """Whether the solver has momentum. It then bears results that lag behind it, but keeps their
+    errors, and gains are shares of the operator's norm. Without it errors fade, and gains are
+    measured against the change in the result itself."""
 
-    depth: int = 2  # entries in a blend
-    step: float = 3.0  # the step gate, in steps
-    gain: float = 1.25  # the gain gate, in steps
-    wobble: float = 2.0  # how sharply both close when the solver's path stops being straight
-    bend: float = 2.0  # both shut once a step differs from the last by this many times its length
-    stride: float = 0.0027  # no step counts for more than this share of the input, at the end
-    blend_stride: float = 0.0013  # the same for blends, whose errors are oscillation, not mere lag
-    ceiling: float | None = 0.22  # on the error in a result, as a share of that cap
-    forgets: bool = True
-    """Whether early errors fade. Momentum with no regulariser that we know of amplifies them."""
-    lag: bool = True
-    """Whether the solver bears results that lag behind it. If so, gains are shares of the
-    operator's norm. If not, they are measured against the change in the result itself."""
-
-    def load(self, each: Many, fit: Fit, gain: Each, allowance: Each, cap: Each) -> Each:
+    def load(self, each: Many, fit: Fit, gain: Each, allowance: Each) -> Each:
         """How much of its allowance each blend would use. The gates admit loads up to 1."""
         # Keys can't show that a residual is smaller than their own rounding.
         residual = each.maximum(fit.residual, ROUNDING * fit.norm)
         if_passed_on = residual * each.maximum(1 / self.step, gain / self.gain)
-        load = if_passed_on / each.maximum(allowance, 1e-150)
-        if self.ceiling is None:
-            return load
-        ceiling = each.maximum(self.ceiling * cap, 1e-150)
-        return each.fmax(load, each.ratio(residual * gain, ceiling))
+        return if_passed_on / each.maximum(allowance, 1e-150)
 
 
 # For a fixed-step solver, and wherever FISTA's gates are withheld. Only blends pass them.
-CAUTIOUS = Gates(
-    depth=3, step=0.3, gain=0.4, bend=0.5, stride=0.01, blend_stride=0.01, ceiling=None, lag=False
-)
+CAUTIOUS = Gates(depth=3, step=0.3, gain=0.4, bend=0.5, stride=0.01, lag=False)
 # For a solver that is only declared to be plain FISTA. One with a stopping rule makes the same
 # calls until it stops, so errors stay well under a step, and leave the steps' lengths true.
-CHECKED = Gates(
-    depth=4, step=2.5, gain=0.35, stride=0.005, blend_stride=0.006, ceiling=None, forgets=False
-)
+CHECKED = Gates(depth=4, step=2.5, gain=0.35, bend=2.0, stride=0.005, lag=True)
 
 
 def inner_products(keys: np.ndarray, stored: np.ndarray) -> np.ndarray:

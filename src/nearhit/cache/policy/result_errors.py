@@ -1,4 +1,7 @@
-"""The cap on the error that a hit may leave: a share of the input's faintest part.
+"""The cap on the error that a hit may leave: a share of the detail that the user declares.
+
+The cache can't tell where an error will land, since its input may be a piece or a transform of the
+unknown. So the cap is on the error's norm, which neither changes.
 
 A solver without momentum partly forgets errors, so its cap is high, and on a blend's residual.
 Its prior need not be convex, though, so that has a second cap, which follows the whole input.
@@ -6,27 +9,25 @@ FISTA may have no regulariser, and then its momentum keeps every error in a resu
 
 Hits that alternate with misses are stable. Two in a row make FISTA's strongest directions ring, and
 the ringing spreads from bright parts into dim ones.
-`journal/bugs/own-solver/errors-were-capped-by-the-bright-parts.md` has the measurements.
+`journal/decisions/own-solver/be-told-the-detail.md` has the measurements.
 """
 
 import math
-from typing import NamedTuple
 
 from nearhit.cache.keys.key import ROUNDING
 from nearhit.cache.policy.each import Each
 from nearhit.cache.policy.gates import Fit
 from nearhit.cache.policy.solver_path import SolverPath
 
-FADING_CAP = 0.05
-"""The largest residual without momentum, as a share of the faintest part."""
+_MOST_VALUES = 64  # over which an error is taken to spread, however large the input
+_OF_INPUT = 0.1  # the highest level, as a share of the input's norm
+_FADING_CAP = 0.03  # of the level, for a residual without momentum
 _TIPPING = 3e-5  # the same as a share of the input; more can tip a value over a hard threshold
-_CAP = 0.008  # of the faintest part, for the error in FISTA's result
-_CLIPPED = 0.25  # of a swinging part: ADMM's answer is its input with a bound applied
+_CAP = 0.008  # of the level, for the error in FISTA's result
 _UNBLENDED = 0.4  # of the cap: one entry always lags the same way, so its errors add up
 _LEAST_GAIN = 0.03  # one miss can show far less than the next hit has
-_SPREADING = 0.05  # an operator with a higher gain leaves more of an error where it arose
 _IN_A_ROW = 1.5  # what a second hit adds to its error's weight
-_AMPLE = 0.1  # of an input's norm: a faintest part that bears a near miss's usual rounding
+_AMPLE = 0.1  # of an input's norm: a level that bears a near miss's usual rounding
 _SHRUNK, _START_FADES = 0.95, 0.05  # of the first norm that was seen; a power of time
 _ROUNDED = 3e-7  # of a result, in single precision
 _SLOWEST, _MEASURED_FROM = 6.0, 6  # see `follow`; the iteration
@@ -39,12 +40,14 @@ even a change in a last bit can so move a faint part by some percent, and no inp
 """
 
 
-class Faintest(NamedTuple):
-    """The norms that an input would have if all of it were at the levels of `keys/parts.py`."""
+def detail_norm(detail: float, values: int) -> float:
+    """The norm of an error that is as strong as the `detail`, in an input of so many `values`."""
+    return detail * math.sqrt(min(values, _MOST_VALUES))
 
-    shown: Each = 0.0
-    hidden: Each = 0.0
-    swinging: Each = math.inf
+
+def level(path: SolverPath, fit: Fit, detail: float) -> Each:
+    """The norm that the caps are shares of, given the `detail_norm`. It also bounds the drift."""
+    return path.each.fmin(_OF_INPUT * fit.norm, detail)
 
 
 def is_shrinking(path: SolverPath) -> bool:
@@ -70,34 +73,30 @@ def follow(path: SolverPath, iteration: int, fit: Fit) -> None:
         path.stretch = each.maximum(path.stretch, stretch)
 
 
-def contrast(path: SolverPath, fit: Fit, faintest: Faintest) -> float:
+def contrast(path: SolverPath, fit: Fit, level: Each) -> float:
     """The share of a near miss's usual rounding that all the locations can bear."""
     each = path.each
-    size = each.fmin(faintest.shown, _SPREADING * faintest.hidden)  # rounding may meet any gain
-    return float(each.least(each.fmin(each.ratio(size, _AMPLE * fit.norm), 1.0)))
+    return float(each.least(each.fmin(each.ratio(level, _AMPLE * fit.norm), 1.0)))
 
 
-def fading_load(path: SolverPath, fit: Fit, faintest: Faintest, may_jump: bool) -> Each:
-    """How much of the cap each blend would use where errors fade, and the prior `may_jump`."""
+def fading_load(path: SolverPath, fit: Fit, level: Each) -> Each:
+    """How much of the cap each blend would use where errors fade."""
     each = path.each
     residual = each.maximum(fit.residual, ROUNDING * fit.norm)
-    size = each.fmin(each.fmin(*faintest[:2]), _CLIPPED * faintest.swinging)
-    tipping = _TIPPING * fit.norm if may_jump else math.inf
-    return each.ratio(residual, each.fmin(FADING_CAP * size, tipping))
+    return each.ratio(residual, each.fmin(_FADING_CAP * level, _TIPPING * fit.norm))
 
 
-def lasting_load(path: SolverPath, fit: Fit, faintest: Faintest, gain: Each) -> Each:
+def lasting_load(path: SolverPath, fit: Fit, level: Each, gain: Each) -> Each:
     """The same in FISTA. `gain` is a share of the operator's norm."""
     each = path.each
     # No stable step makes an error larger than the residual that it came from.
     gain = each.maximum(gain, each.fmin(each.maximum(gain, _LEAST_GAIN) * path.stretch, 1.0))
-    size = each.fmin(faintest.shown, faintest.hidden * each.fmin(_SPREADING / gain, 1.0))
     error = fit.residual * gain * (1 + _IN_A_ROW * path.run**2)
-    return each.ratio(error, _CAP * size * each.where(fit.several, 1.0, _UNBLENDED))
+    return each.ratio(error, _CAP * level * each.where(fit.several, 1.0, _UNBLENDED))
 
 
-def rounding_load(path: SolverPath, fit: Fit, faintest: Faintest) -> Each:
+def rounding_load(path: SolverPath, fit: Fit, level: Each) -> Each:
     """The same for FISTA's later results, which are all rounded differently after any hit."""
     each = path.each
-    size = each.fmin(faintest.shown, path.weakest * fit.norm)
+    size = each.fmin(level, path.weakest * fit.norm)
     return each.ratio(_ROUNDED * fit.norm * path.stretch**_STRETCHED, _CAP * size)

@@ -15,7 +15,7 @@ itself but an *allowance*, which four measurements cut down:
   gates predicted cuts the allowance, and so does a solver that swerves after a hit. It recovers
   only through clean audits.
 
-Every hit must also keep the cap on `result_errors`, which follows the input's faintest part.
+Every hit must also keep the cap on `result_errors`, which follows the declared detail.
 
 A solver that is declared to be plain FISTA gets wider gates. It loses them for good if it turns
 out to restart, to search along lines, or to call the operator more than once in an iteration.
@@ -33,7 +33,6 @@ from nearhit.cache.policy import descent, result_errors
 from nearhit.cache.policy.declaration import DeclarationCheck, nears_a_restart
 from nearhit.cache.policy.each import ONE, Each
 from nearhit.cache.policy.gates import CAUTIOUS, Fit, Gates
-from nearhit.cache.policy.result_errors import Faintest
 from nearhit.cache.policy.solver_path import SolverPath
 
 AUDIT_SHARE = 0.01
@@ -54,6 +53,8 @@ _BESIDE, _SLOW = 0.3, 1e-3
 _FULL_CAP_AT = 20  # the iteration, where errors don't fade
 _USUAL_SOLVE = 150  # iterations; in a longer solve those errors grow for longer
 _SHORT_SOLVE = 60  # a shorter one ends with long steps, before it has made up for its last errors
+_INSENSITIVE_GAIN = 1.25  # the gain gate of a solver that scales its results far down
+_WOBBLE = 2.0  # a power: how sharply the gates close when the path stops being straight
 _DOUBTFUL = 0.1  # of full trust
 _OVERRUN = (
     "it is past the `iterations=` given to `connect`, so only identical inputs hit. Give each "
@@ -102,7 +103,7 @@ class ReusePolicy:
         self.gates, self._check = gates, check
         self.doubt: str | None = None  # the last reason to think that the declaration is wrong
         self._iterations = iterations or range(0)
-        self.opens = 0 if gates.forgets else len(self._iterations) - result_errors.HORIZON
+        self.opens = len(self._iterations) - result_errors.HORIZON if gates.lag else 0
         """The iterations that must be done before any result may be inexact."""
         self._norm, self._measures_norm = norm, not norm
         self.trust = 1.0
@@ -117,7 +118,7 @@ class ReusePolicy:
         path: SolverPath,
         done: int,
         travel: Each,
-        faintest: Faintest,
+        detail: float,
         fit: Fit,
         identical: bool = False,
         again: bool = False,
@@ -126,7 +127,7 @@ class ReusePolicy:
     ) -> Decision:
         """Judge the blends of a call that follows `done` iterations.
 
-        `travel` is from `course.follow`, summed over nodes.
+        `travel` is from `course.follow`, summed over nodes. `detail` is the inputs' `detail_norm`.
         `identical` says that the entry's input is known to have the same bytes, and `again`
         that these locations have already been called in this iteration. A solver that is
         `searching` along lines gets no approximate result. `pace` is the step of the unknown's
@@ -137,33 +138,31 @@ class ReusePolicy:
         restarted = self._check_declaration(path, done, travel, fit, again, searching)
         if self._gates_of(path).lag and (path.has_reused or (again and done >= _OPENING)):
             self._doubt_if(path, again, restarted and done >= _OPENING)
-        if done > len(self._iterations) and not self.gates.forgets:
+        if done > len(self._iterations) and self.gates.lag:
             self.doubt = _OVERRUN
         each, gates = path.each, self._gates_of(path)
-        contrast = result_errors.contrast(path, fit, faintest)
-        single, blend, cap, rounding = self._allowances(
-            path, iteration, travel, fit.norm, pace, contrast
-        )
+        level = result_errors.level(path, fit, detail)
+        contrast = result_errors.contrast(path, fit, level)
+        allowance, rounding = self._allowances(path, iteration, travel, fit.norm, pace, contrast)
         unit = self._norm if gates.lag else path.slope
         gain = each.ratio(path.gain, unit)
         # Where nothing has been measured, no error exceeds the norm, but any may exceed the slope.
         gain = each.where(each.isfinite(gain), gain, 1.0 if gates.lag else 1e6)
-        allowance = self.trust * each.where(fit.several, blend, single)
-        load = gates.load(each, fit, gain, allowance, cap)
-        on_faintest = self._load_on_faintest(path, done, fit, gain, faintest)
-        load = each.maximum(load, on_faintest)
+        load = gates.load(each, fit, gain, self.trust * allowance)
+        on_cap = self._load_on_cap(path, done, fit, gain, level)
+        load = each.maximum(load, on_cap)
         if self._check:
             load = each.maximum(load, descent.load(path, fit, each.sqrt(travel[0])))
-        is_shut = each.isfinite(fit.residual) > each.isfinite(on_faintest)
+        is_shut = each.isfinite(fit.residual) > each.isfinite(on_cap)
         rounding = rounding * (self.is_open(done) and not each.any(is_shut))
         passed = ((load <= 1) & (not searching)) | identical
         audited = self._choose_audits(path, passed, load)
         reuse = passed ^ audited
         path.reused = reuse & (not identical)
         path.has_reused |= gates.lag and bool(each.any(path.reused))
-        allowed = each.full(path.locations, 0.0) if identical else gates.gain * single * unit
+        allowed = each.full(path.locations, 0.0) if identical else gates.gain * allowance * unit
         is_known = gates.lag == self.gates.lag and path.seen_steps > gates.depth
-        excess = float(each.least(on_faintest)) if is_known and each.any(fit.several) else 0.0
+        excess = float(each.least(on_cap)) if is_known and each.any(fit.several) else 0.0
         return Decision(
             path, iteration, fit, reuse, audited, allowed, rounding, gates.lag, load, gain, excess
         )
@@ -211,13 +210,13 @@ class ReusePolicy:
 
     def is_open(self, done: int) -> bool:
         """Whether a result may be inexact after `done` iterations."""
-        return self.gates.forgets or self.opens <= done < len(self._iterations)
+        return not self.gates.lag or self.opens <= done < len(self._iterations)
 
     def fading(self, done: int) -> float:
         """How many times the cap on errors is allowed after `done` iterations, as they fade."""
         iteration = self._iterations.start + done + 1
         length = max(self._iterations.stop, iteration)
-        if self.gates.forgets:
+        if not self.gates.lag:
             return length / iteration
         share = min(length / _SHORT_SOLVE, 1.0) ** 2 * min(_USUAL_SOLVE / length, 1.0)
         # Momentum carries an error on for about as long as it has run.
@@ -246,14 +245,12 @@ class ReusePolicy:
             "least_straightness": self._least_straight,
         }
 
-    def _load_on_faintest(
-        self, path: SolverPath, done: int, fit: Fit, gain: Each, faintest: Faintest
-    ) -> Each:
+    def _load_on_cap(self, path: SolverPath, done: int, fit: Fit, gain: Each, level: Each) -> Each:
         """How much of the cap on `result_errors` each blend would use."""
         each, iteration = path.each, self._iterations.start + done
         sharpness = min((iteration + 1) / _FULL_CAP_AT, 1.0)  # at first, blur fills a light part
-        if self.gates.forgets:
-            load = result_errors.fading_load(path, fit, faintest, may_jump=not self.gates.lag)
+        if not self.gates.lag:
+            load = result_errors.fading_load(path, fit, level)
             return load / (self.trust * sharpness**2)
         result_errors.follow(path, iteration, fit)
         if not self.is_open(done) or result_errors.is_shrinking(path):
@@ -262,8 +259,8 @@ class ReusePolicy:
         last = len(self._iterations) - 1
         # What shows now may be streaks, which will have faded by the end.
         at_end = self.fading(last) * (iteration + 1) / self._iterations.stop
-        is_shut = result_errors.rounding_load(path, fit, faintest) > at_end
-        lasting = result_errors.lasting_load(path, fit, faintest, gain)
+        is_shut = result_errors.rounding_load(path, fit, level) > at_end
+        lasting = result_errors.lasting_load(path, fit, level, gain)
         return each.where(is_shut, np.inf, lasting / now)
 
     def _gates_of(self, path: SolverPath) -> Gates:
@@ -280,8 +277,8 @@ class ReusePolicy:
             restarted = self._check.follow(path, travel, size, self._norm, searching, again)
             self._check.follow_coasting(path, self._norm, self._iterations.start + done)
             self._check.follow_end(path, done)
-            if self._check.insensitive and self.gates.gain < Gates.gain:
-                self.gates = replace(self.gates, gain=Gates.gain)
+            if self._check.insensitive and self.gates.gain < _INSENSITIVE_GAIN:
+                self.gates = replace(self.gates, gain=_INSENSITIVE_GAIN)
             path.cautious |= searching
         else:  # a step of zero is the first after the path was interrupted
             restarted = path.each.any((path.step > 0) & (path.step < _RESTART * last))
@@ -306,8 +303,8 @@ class ReusePolicy:
         size: Each,
         pace: float,
         contrast: float,
-    ) -> list[Each]:
-        """For one entry and for a blend; the cap for one, and a near miss's rounding."""
+    ) -> tuple[Each, Each]:
+        """For a hit, and for a near miss's rounding."""
         each, gates = path.each, self._gates_of(path)
         where, fmin, ratio = each.where, each.fmin, each.ratio
         step, progress, turn = (self._pooled(path, row) for row in travel[:3])
@@ -321,24 +318,20 @@ class ReusePolicy:
         path.bend = each.maximum(bend, _BEND_MEMORY * path.bend)
         restarting = self._check and gates.lag and nears_a_restart(path, iteration)
         steady = moving & (path.bend <= gates.bend)
-        share = straightness**gates.wobble
+        share = straightness**_WOBBLE
         if restarting:
             share *= _BEFORE_A_RESTART if each is ONE else 0.0
         fading = self.fading(iteration - self._iterations.start)
         size = self._pooled(path, size * size) * fading
-        caps = gates.stride * size, gates.blend_stride * size
-        # A solve with such long steps will end unsettled, before its errors have faded.
-        counted = (
-            max(step, min(_BESIDE * pace, _SLOW * size / fading)) if pace and gates.lag else step
-        )
-        capped = [fmin(counted, cap * fmin(1.0, ratio(cap, step))) for cap in caps]
-        if not gates.forgets:  # the cap is then on `result_errors`
-            capped = [counted, counted]
+        cap = gates.stride * size
+        if not gates.lag:  # with such long steps it will end unsettled, before its errors fade
+            counted = fmin(step, cap * fmin(1.0, ratio(cap, step)))
+        else:  # the cap is then on `result_errors`
+            counted = max(step, min(_BESIDE * pace, _SLOW * size / fading)) if pace else step
         # Rounding is noise, not lag, and the next message makes up for it: no path is too bent.
-        rounding = _ROUNDING[gates.lag] * contrast * (caps[0] if gates.lag else size / fading)
+        rounding = _ROUNDING[gates.lag] * contrast * (cap if gates.lag else size / fading)
         rounding = where(moving, fmin(rounding, _ROUNDING[gates.lag] * step), rounding)
-        allowances = [where(steady, allowance * share, 0.0) for allowance in capped]
-        return [*allowances, caps[0], rounding]
+        return where(steady, counted * share, 0.0), rounding
 
     def _choose_audits(self, path: SolverPath, passed: Each, load: Each) -> Each:
         """Those of the `passed` with the highest loads, as many as are due."""

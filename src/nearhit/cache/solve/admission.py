@@ -21,7 +21,6 @@ from typing import Any
 import xxhash
 
 from nearhit.cache.context import Context
-from nearhit.cache.keys.planes import SURVEY_EVERY
 from nearhit.cache.policy.budget import (
     LONG_TRIAL,
     LOSS_SHARE,
@@ -83,7 +82,6 @@ class Admission:
         warn: Callable[[str], None],
         declared: bool,
         opening: int = 0,
-        others_survey: Callable[[int], bool] = lambda _: False,
     ) -> None:
         self.counts, self.lock, self._release, self._warn = counts, lock, release, warn
         self._cost_rule, self._announced = context.cost_rule, len(context.iterations or ())
@@ -95,7 +93,6 @@ class Admission:
         self.moving = False  # whether a location may arrive in a trial that another client began
         self.iteration = 0
         self.round = 0  # counts only the iterations that had a call
-        self.surveyed = -SURVEY_EVERY  # the round in which even bypassing inputs are sampled
         self.pace = 0.0  # the root-mean-square step of the last round's calls
 
         # Of this round:
@@ -117,7 +114,7 @@ class Admission:
         self._trial_loss = 0.0  # seconds until a location's first hit: the most of late
         self._repeats = Repeats()
         self._proven, self._proven_until = False, 0  # whether a trial is expected to be repaid
-        self._declared, self._opening, self._others_survey = declared, opening, others_survey
+        self._declared, self._opening = declared, opening
         self._scout: Location | None = None
         self._scouted = 0.0  # the share of the positions that stand in for it
         self._lockstep, self.timed_round = Lockstep(), -1
@@ -279,11 +276,6 @@ class Admission:
         if may_rest and place.schedule.wait_for(self.iteration, excess, opens) and has_scouted:
             self._scout = None
 
-    def plan_survey(self) -> None:
-        """The gates are in use, and the few locations on trial may not show a light slice."""
-        if self.round + 1 >= self.surveyed + SURVEY_EVERY:
-            self.surveyed = self.round + 1
-
     def invest(self, seconds: float) -> None:
         """Count a cost that is paid once, and so says nothing of the calls to come."""
         self.budget.record(spent=seconds)
@@ -398,8 +390,6 @@ class Admission:
 
     def _next_round(self) -> None:
         self.round, self.iteration = self.round + 1, self.iteration + 1
-        if self.iteration % SURVEY_EVERY == 0 and self._others_survey(self.iteration):
-            self.surveyed = self.round
         self.pace = math.sqrt(self.squared_steps / max(self.calls, 1))
         self._last_calls, self.calls, self.squared_steps = self.calls, 0, 0.0
         self._last_unknown, self._unknown, self._turned_away = self._unknown, {}, 0

@@ -13,7 +13,6 @@ from typing import Any
 import numpy as np
 
 from nearhit.cache.keys.key import Encoded
-from nearhit.cache.keys.planes import Planes
 from nearhit.cache.local.entry import Entry
 from nearhit.cache.local.metadata import Form, Metadata
 from nearhit.cache.operator_entries import OperatorEntries, deadline_for
@@ -65,7 +64,6 @@ class Driver:
         self._offers = Offers(entries)
         self.keeper = Keeper(entries, self._offers, self._policy)
         self._handover = Handover(entries, self._policy)
-        self._planes = Planes(self._declared.name, self._declared.gated, self._context.survey)
         self.admission = Admission(
             self._context,
             self._counts,
@@ -74,12 +72,9 @@ class Driver:
             self._warn_aside,
             gates.lag,
             OPENING if self._declared.gated else 0,
-            lambda now: self._declared.gated and self._planes.is_wanted_by_others(now),
         )
         first = (iterations or range(0)).start
-        self._judge = Judge(
-            self._declared, self._policy, self.admission, self.warn, first, self._planes
-        )
+        self._judge = Judge(self._declared, self._policy, self.admission, self.warn, first)
         self._touching = 0.0, 0.0  # the arena's seconds that have been counted
         self._sees_repeats = False  # of an input within one iteration
         self._warnings: set[str] = set()
@@ -116,20 +111,6 @@ class Driver:
             self._counts.near += bool(outcome.offer.entries)
         outcome.spent = time.perf_counter() - started
         return outcome
-
-    def admit(self, request: RawInput, unplaced: bool) -> Location | None:
-        """`Admission.admit`, followed by `survey`."""
-        place = self.admission.admit(request.site, unplaced)
-        self.survey(request, unplaced)
-        return place
-
-    def survey(self, request: RawInput, unplaced: bool) -> None:
-        """If this round is surveyed, sample an input whether or not the gates will see it."""
-        now, iteration = self.admission.round, self.admission.iteration
-        if self.admission.surveyed == now:
-            self._planes.survey(request.site, request.arrays, now, iteration)
-            if not unplaced:  # or only the gates can tell its chunks apart
-                self._planes.add(request.site, request.arrays, now)
 
     def pass_by(self, place: Location) -> None:
         """Count an admitted call that was not looked up after all."""
@@ -227,11 +208,6 @@ class Driver:
 
     def end(self, miss: Miss, seconds: float, spent: float) -> None:
         """Charge a miss, which has cost `spent` seconds since its lookup."""
-        if miss.decision and self._declared.gated:  # here, where no lookup waits for it
-            started = time.perf_counter()
-            self._planes.measure(self.admission.round, self.admission.iteration)
-            with self._lock:  # in full, or it would pass for a stall
-                self.admission.budget.record(spent=time.perf_counter() - started)
         if miss.decision:
             started = time.perf_counter()
             self._handover.leave(miss.place, miss.x, miss.place.streak)

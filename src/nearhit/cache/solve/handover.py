@@ -10,7 +10,6 @@ from collections import deque
 
 import msgspec
 
-from nearhit.cache.keys.parts import Shares
 from nearhit.cache.local.entry import Entry
 from nearhit.cache.operator_entries import OperatorEntries
 from nearhit.cache.policy.reuse import Lessons, ReusePolicy
@@ -35,7 +34,6 @@ class _Note(msgspec.Struct, array_like=True):
     searching: bool
     symmetric: bool
     seconds: tuple[float, ...]
-    faintest: Shares
     bears_lag: bool
     streak: int
 
@@ -109,7 +107,6 @@ class Handover:
                 place.search.seen,
                 bool(place.symmetric),
                 place.seconds,
-                place.faintest,
                 place.bears_lag,
                 streak,
             )
@@ -142,5 +139,5 @@ class Handover:
         place.search.seen |= note.searching
         place.symmetric &= note.symmetric
         place.seconds = place.seconds or note.seconds
-        place.faintest, place.bears_lag, place.streak = note.faintest, note.bears_lag, note.streak
+        place.bears_lag, place.streak = note.bears_lag, note.streak
         self._policy.take(note.lessons)

@@ -56,6 +56,7 @@ class Input:
     encoded: Encoded
     keyed: np.ndarray  # its arrays as one, until it has been looked up
     sketch: Sketch
+    unit: float  # the most that one unit of `keyed` stands for in any of its arrays
     _digest: bytes = b""
 
     @classmethod
@@ -63,16 +64,16 @@ class Input:
         """None if the input is not finite."""
         sketch, tolerance = entries.context.sketch, entries.context.tolerance
         if len(request.arrays) == 1:
-            (x,), identity = request.arrays, request.identity
+            (x,), identity, unit = request.arrays, request.identity, 1.0
             keyed = x if x.flags.c_contiguous else in_memory_order(x)
             encoded = sketch.encode(keyed, tolerance, request.scale)
         else:
-            x, encoded, scaling = _encode_together(request, sketch, tolerance)
+            x, encoded, scaling, unit = _encode_together(request, sketch, tolerance)
             keyed, identity = x, (*request.identity, scaling)
         if encoded is None:
             return None
         scope = entries.scope(x, name_of(request.location), encoded.exact, *identity)
-        return cls(request, scope, encoded, keyed, sketch)
+        return cls(request, scope, encoded, keyed, sketch, unit)
 
     def let_go(self) -> None:
         """Keep no array alive. Its `request` must be replaced before those are needed again."""
@@ -109,8 +110,8 @@ class Input:
 
 def _encode_together(
     request: RawInput, sketch: Sketch, tolerance: float
-) -> tuple[np.ndarray, Encoded | None, bytes]:
-    """Several arrays as one, its key, and a digest of how each was scaled.
+) -> tuple[np.ndarray, Encoded | None, bytes, float]:
+    """Several arrays as one, its key, a digest of how each was scaled, and the largest divisor.
 
     They are scaled to like sizes, or a bright one would hide the changes of a dim one. Powers of
     four seldom change, and lose no bits.
@@ -127,4 +128,5 @@ def _encode_together(
     unseen = any(not is_in_range(norm) and x.any() for x, norm in zip(floats, norms, strict=True))
     if encoded and (encoded.exact or unseen):
         encoded = sketch.exact(fingerprint(*request.arrays))
-    return x, encoded, digest(powers, [norm == 0 for norm in norms])
+    unit = max([2.0**power for power, norm in zip(powers, norms, strict=True) if norm], default=1.0)
+    return x, encoded, digest(powers, [norm == 0 for norm in norms]), unit

@@ -6,8 +6,6 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from nearhit.cache.keys.channels import check_fit
-from nearhit.cache.keys.planes import Planes
 from nearhit.cache.native._vectors import moments
 from nearhit.cache.operator_entries import Declaration
 from nearhit.cache.policy.declaration import (
@@ -18,7 +16,7 @@ from nearhit.cache.policy.declaration import (
     rules_out_swings,
 )
 from nearhit.cache.policy.each import Each
-from nearhit.cache.policy.result_errors import Faintest
+from nearhit.cache.policy.result_errors import detail_norm
 from nearhit.cache.policy.reuse import Decision, ReusePolicy
 from nearhit.cache.policy.solver_path import SolverPath
 from nearhit.cache.solve.admission import Admission
@@ -61,11 +59,9 @@ class Judge:
         admission: Admission,
         warn: Callable[[str], None],
         first_iteration: int,
-        planes: Planes,
     ) -> None:
         self._declared, self._policy, self._admission = declared, policy, admission
         self._warn, self._first_iteration = warn, first_iteration
-        self._planes = planes
         self.exact_only = declared.checked and not declared.gated
         """Whether only identical inputs hit: for want of a declaration, or since it is false."""
 
@@ -94,15 +90,12 @@ class Judge:
                 path,
                 admission.iteration,
                 travel,
-                Faintest(),
+                0.0,
                 offer.fit,
                 offer.identical,
                 searching=True,
             )
             return miss
-        if path.change is None:  # raise now, and not in mid-solve
-            for each in x.request.arrays:
-                check_fit(each.shape or (1,), each.dtype, self._declared.channels)
         place.search.follow(position)
         fading = policy.fading(admission.iteration)
         straight = path.seen_steps >= 2 and turn < _STRAIGHT * step
@@ -110,7 +103,7 @@ class Judge:
             gates = self._declared.gates
             # FISTA's gates wait for a smooth path. To store before then pays only in a scout.
             is_early = not (place.bears_lag or path.is_smooth or admission.has_many_locations)
-            caps = _CAPS if is_early or gates.forgets else _CAPS_OF_RESULTS
+            caps = _CAPS if is_early or not gates.lag else _CAPS_OF_RESULTS
             is_due = admission.iteration >= policy.opens - gates.depth
             short = step <= caps * gates.stride * norm * fading
             miss.promising = offer.identical or (is_due and step <= radius and (short or straight))
@@ -120,17 +113,10 @@ class Judge:
         only_watched = place.only_watched == admission.round
         # Chunks that take turns at one location would make the guessed iterations run ahead.
         only_watched |= self._declared.gates.lag and not (admission.told or path.seen_steps)
-        faintest = Faintest(*[norm * share for share in place.faintest])
-        if not exact:
-            site = id(path) if place.unplaced else x.request.site
-            self._planes.add(site, x.request.arrays, admission.round)
-            if place.unplaced and admission.surveyed == admission.round:
-                self._planes.survey(site, x.request.arrays, admission.round, admission.iteration)
-            admission.plan_survey()
-            shown = min(faintest.shown, self._planes.norm_for(x.request.arrays, norm))
-            faintest = faintest._replace(shown=shown)
+        # The key of an exact match is a hash, with no units.
+        detail = 0.0 if exact else detail_norm(self._declared.detail / x.unit, x.keyed.size)
         seen = offer.identical, again, waits, admission.pace
-        decision = policy.decide(path, admission.iteration, travel, faintest, offer.fit, *seen)
+        decision = policy.decide(path, admission.iteration, travel, detail, offer.fit, *seen)
         admission.wait_for(place, decision.excess, policy.opens)
         if decision.reuse and not offer.identical:
             if only_watched or decision.load > admission.bearable_load:

@@ -8,13 +8,13 @@ import numpy as np
 
 from nearhit.cache import values
 from nearhit.cache.keys.key import as_floats, distance
-from nearhit.cache.keys.parts import faintest_shares, weakest_share
 from nearhit.cache.local.entry import Entry
 from nearhit.cache.local.metadata import Form, Metadata
 from nearhit.cache.operator_entries import OperatorEntries, deadline_for
 from nearhit.cache.policy import energy
 from nearhit.cache.policy.gates import compare_results
 from nearhit.cache.policy.reuse import Decision, ReusePolicy
+from nearhit.cache.policy.weakness import weakest_share
 from nearhit.cache.solve.inputs import Input
 from nearhit.cache.solve.locations import UNPLACED_HISTORY, Location, Offer
 from nearhit.cache.solve.offers import Offers, are_alike
@@ -45,7 +45,6 @@ class Keeper:
                 return None
         elif decision:
             self._learn(x.request.location, offer, decision, key, x.encoded.exact)
-            self.measure(place, x)
             if self._declared.gates.lag and not x.encoded.exact:
                 decision.path.weakest = weakest_share(arrays)
         if place.unjudged == place.answered >= 0 and self._declared.gated and place.symmetric:
@@ -54,12 +53,6 @@ class Keeper:
         else:
             products = self._products(place, x, y, form, (key, size), offer)
         return y, Metadata(y.dtype.str, y.shape, key.tobytes(), x.digest(), form, products)
-
-    def measure(self, place: Location, x: Input) -> None:
-        """Find the input's faintest part, for the calls that follow. No lookup waits for this."""
-        if self._declared.gated and not x.encoded.exact and place.measured != x.digest():
-            place.faintest = faintest_shares(x.request.arrays, self._declared.channels)
-            place.measured = x.digest()
 
     def needs_input(self, place: Location) -> bool:
         """Whether `examine` reads the input, beside the result."""

@@ -8,7 +8,6 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from nearhit.cache.keys.parts import Shares
 from nearhit.cache.local.entry import Entry
 from nearhit.cache.local.metadata import Metadata
 from nearhit.cache.policy.budget import ProbeSchedule
@@ -89,8 +88,6 @@ class Location:
     alone_for: int = 0  # rounds in a row whose first calls were of one sequence
     leading: InputSequence | None = None  # that sequence
     squared_step: float = 0.0  # the last that was seen
-    faintest: Shares = 0.0, 0.0, 1.0  # the `faintest_shares` of its last miss
-    measured: bytes = b""  # the digest of that input
     symmetric: bool = True  # as far as its results have shown
     bears_lag: bool = False  # whether its last call had the gates for FISTA
 

@@ -36,7 +36,7 @@ class Pending:
     def look_up(self, entered: float, request: RawInput, copy: bool) -> tuple[Any, Hit | None]:
         """Follow a hit with the last look at the clock."""
         driver, outcome = self._driver, None
-        if place := driver.admit(request, request.location is None):
+        if place := driver.admission.admit(request.site, request.location is None):
             outcome = driver.ask(entered, place, request, copy)
         if isinstance(outcome, Hit):
             result = values.rebuilt(outcome.stored, outcome.form)
@@ -145,7 +145,7 @@ class Pending:
 
     def _admit_late(self, request: RawInput) -> bool:
         """Whether to store the result of an input that was left out. The gates have not seen it."""
-        place = self._driver.admit(request, request.location is None)
+        place = self._driver.admission.admit(request.site, request.location is None)
         if place and self._entries.declared.gated:
             self._driver.leave_unjudged(place)
             return False

@@ -16,20 +16,10 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from nearhit.cache.context import Context
-from nearhit.cache.keys.channels import check_fit
 from nearhit.cache.keys.key import RESOLUTION, accepted_distance, fingerprint
-from nearhit.cache.keys.parts import (
-    LEVELS,
-    as_terms,
-    faintest_levels,
-    least_of,
-    levels_of_whole,
-    summable,
-    weakest_level,
-)
 from nearhit.cache.local.codes import PIECE
 from nearhit.cache.operator_entries import Declaration
-from nearhit.cache.policy import energy, rounding
+from nearhit.cache.policy import energy, result_errors, rounding
 from nearhit.cache.policy.counts import Counts
 from nearhit.cache.policy.declaration import (
     FIXED_STEP,
@@ -40,10 +30,10 @@ from nearhit.cache.policy.declaration import (
 )
 from nearhit.cache.policy.gates import Fit, fit_blends, inner_products
 from nearhit.cache.policy.momentum import OPENING
-from nearhit.cache.policy.result_errors import Faintest, contrast
 from nearhit.cache.policy.reuse import Decision, ReusePolicy
 from nearhit.cache.policy.solver_path import SolverPath
 from nearhit.cache.policy.solver_watch import SolverWatch
+from nearhit.cache.policy.weakness import as_terms, least_of, weakest_level
 from nearhit.cache.split.bounded import BoundedBlends
 from nearhit.cache.split.group import Group, sums
 from nearhit.cache.split.near_misses import NearMisses, Stages, time_link
@@ -53,7 +43,6 @@ from nearhit.cache.split.results import InPlace, SplitLayout, Stored
 from nearhit.cache.split.stream import Stream
 from nearhit.cache.untraced import untraced
 from nearhit.cache.values import torch_modes
-from nearhit.errors import NearhitError
 
 log = logging.getLogger("nearhit.cache")
 
@@ -137,23 +126,14 @@ class SplitOperator:
         A fast function from `[m, n]` to `[locations, c, n]` can stand for the matrix. None, on
         every node alike, while the cache has stepped aside.
         """
-        if self._declared.channels is not None:
-            raise NearhitError(
-                f"the operator {self._name!r} has `channels=`, which can be measured only in "
-                "inputs that exist: call `keys_of` in place of `keys`"
-            )
         if not (self._asks_for_keys() or self._only_watches()):
             return None
         started = time.perf_counter()
         first = self._layout.first_row
         with np.errstate(all="ignore"):
             keys = self._context.sketch.of_rows(rows, first, pool)
-            before = np.square(keys, dtype=float).mean()
             keys = matrix(keys) if callable(matrix) else matrix.reshape(-1, len(keys)) @ keys
-            gain = np.sqrt(np.square(keys, dtype=float).mean() / before) if before else 1.0
         keys = keys.reshape(self._layout.locations, -1)
-        if self._gated:  # the matrix may carry an error at any location to the faintest part
-            keys = _with_levels(keys, self._levels(rows[None]), gain)
         if self._solver is None:  # each input is made of all the rows
             common = fingerprint(rows, keys if callable(matrix) else matrix)
             keys = _with_digests(keys, [common] * len(keys))
@@ -169,14 +149,6 @@ class SplitOperator:
         lines = inputs.reshape(-1).view(np.float32).reshape(len(inputs), layout.rows, layout.width)
         keys = self._context.sketch.of_rows(lines.swapaxes(0, 1), layout.first_row)
         keys = np.pad(keys, ((0, 0), (0, (layout.images - 1) * keys.shape[1])))
-        if self._gated:
-            channels, shape = self._declared.channels, (layout.shape[0], *inputs.shape[2:])
-            is_flat = inputs.ndim == 2 and channels not in (0, -2)
-            check_fit(shape if is_flat else (len(inputs), *shape), inputs.dtype, channels)
-            levels = self._levels(inputs)
-            if channels in (0, -inputs.ndim):  # the solver may mix them, and their errors
-                levels = levels.min(1, keepdims=True)
-            keys = _with_levels(keys, levels)
         if self._solver is None:
             keys = _with_digests(keys, list(map(fingerprint, inputs)))
         self._key_seconds = time.perf_counter() - started
@@ -213,17 +185,15 @@ class SplitOperator:
         is_exact = solve.repeats.is_full or self._only_watches()
         if solve.watch:
             solve.watch.count_call()
-        given, digests, levels = keys, None, np.zeros((LEVELS, 0))
+        given, digests = keys, None
         if keys is not None and self._solver is None:
             keys, digests = keys[:, :-_DIGEST], keys[:, -_DIGEST:]
-        elif keys is not None and self._gated:
-            keys, levels = keys[:, :-LEVELS], keys[:, -LEVELS:].T.astype(float)
         if is_exact or not (stages and self._gated):
             # This call renews results, but not the inputs that differences start from.
             solve.near = None
         elif keys is not None and not solve.near:
             self._start_near_misses(solve, out, stages)
-        decision = None if keys is None else self._decide(solve, keys, digests, levels, inputs)
+        decision = None if keys is None else self._decide(solve, keys, digests, inputs)
         if keys is None or decision is None:
             self._bypass(solve, count)
             compute(np.arange(count))
@@ -298,12 +268,6 @@ class SplitOperator:
             ],
         }
 
-    def _levels(self, inputs: np.ndarray) -> np.ndarray:
-        """Their `faintest_levels`, which are dear. Zeros while every result must be exact."""
-        if any(solve.policy.is_open(self._done(solve)) for solve in self._streams):
-            return faintest_levels(inputs, self._declared.channels)
-        return np.zeros((LEVELS, len(inputs)))
-
     def _done(self, solve: Stream) -> int:
         return max(len(solve.hits), self._iteration)
 
@@ -343,7 +307,6 @@ class SplitOperator:
         solve: Stream,
         keys: np.ndarray,
         digests: np.ndarray | None,
-        levels: np.ndarray,
         inputs: np.ndarray | None,
     ) -> Decision | None:
         """Sum what the nodes know, and ask the policy.
@@ -361,11 +324,10 @@ class SplitOperator:
             self._bounded = None
         elif self._bounded:
             products = self._bounded.measure(inputs, keys, now)
-        gram, travel, levels, retreat, moments, swing, changed, switched, *measured = sums(
+        gram, travel, retreat, moments, swing, changed, switched, *measured = sums(
             self._group,
             inner_products(keys, solve.results.keys),
             solve.path.follow(2 * keys[:, ::4]),  # a sample of each key is enough
-            summable(levels, self._layout.rows / self._layout.shape[0]),
             np.array(watch.line_search.measure(sample) if watch else []),
             watch.moments(keys) if watch else np.zeros(0),
             swings.measure(sample, now) if swings else np.zeros(0),
@@ -392,10 +354,10 @@ class SplitOperator:
         fit = fit_blends(gram, radius, linear=solve.results.blends)
         if not self._gated:
             return self._without_gates(solve, fit, changed)
-        sizes = levels_of_whole(levels) * math.sqrt(math.prod(self._layout.shape))
-        faintest = Faintest(np.minimum(sizes[0], fit.norm), *sizes[1:])
-        solve.contrast = contrast(solve.path, fit, faintest)
-        decide = partial(solve.policy.decide, solve.path, self._done(solve), travel, faintest, fit)
+        detail = result_errors.detail_norm(self._declared.detail, math.prod(self._layout.shape))
+        level = result_errors.level(solve.path, fit, detail)
+        solve.contrast = result_errors.contrast(solve.path, fit, level)
+        decide = partial(solve.policy.decide, solve.path, self._done(solve), travel, detail, fit)
         if not watch:
             return decide()
         if solve.path.turns_back(travel):
@@ -467,10 +429,3 @@ def _with_digests(keys: np.ndarray, digests: list[bytes]) -> np.ndarray:
     """Equal keys don't prove equal inputs, so each is followed by the bytes of a digest."""
     numbers = np.frombuffer(b"".join(digests), np.uint8).reshape(-1, _DIGEST)
     return np.concatenate([keys, numbers], axis=1)
-
-
-def _with_levels(keys: np.ndarray, levels: np.ndarray, gain: float = 1.0) -> np.ndarray:
-    """Each key is followed by its `faintest_levels`, which so reach the stream that they are of."""
-    with np.errstate(all="ignore"):
-        each = np.broadcast_to(gain * levels.T, (len(keys), LEVELS))
-        return np.concatenate([keys, each], axis=1, dtype=keys.dtype)

@@ -55,8 +55,6 @@ class Wrapper:
                 location = kwargs.get("location")
                 name = location if type(location) in OWN_NAMES else name_of(location)
                 place = admit((name,), location is None)
-                if admission.surveyed == admission.round:
-                    driver.survey(RawInput([x], location), location is None)
                 if place is None:
                     began = clock()
                     returned = [function(x) if alone else function(x, **kwargs)]
@@ -67,7 +65,7 @@ class Wrapper:
                 request, copying = RawInput([x], location), copy
             else:
                 call = Arguments(described, args, kwargs.copy())
-                place, request = driver.admit(call.request, call.unplaced), call.request
+                place, request = admit(call.request.site, call.unplaced), call.request
                 if call.incomparable:
                     driver.warn(_INCOMPARABLE, call.incomparable)
                 copying = copy and call.out is None  # what goes on to `out` is not copied twice
@@ -110,10 +108,6 @@ class Wrapper:
     def _compute(self, call: Arguments, miss: Miss | None) -> Any:
         if miss and self._driver.keeper.needs_input(miss.place) and call.overwrites_input():
             miss.x.request.copy_arrays()
-        if miss and miss.decision and miss.x.has_digest:  # now, as the function may change it
-            began = time.perf_counter()
-            self._driver.keeper.measure(miss.place, miss.x)
-            miss.spent += time.perf_counter() - began
         began = time.perf_counter()
         returned = call.compute()
         seconds = time.perf_counter() - began

@@ -1,0 +1,59 @@
+---
+summary: Near hits need `detail=`, which caps the norm of each error; the search for an input's faintest part is gone
+status: stands
+release: 0.6.0
+---
+
+# Be told the detail
+
+## The problem
+
+The cap on a hit's error followed the input's faintest part, which four surveys looked for: runs, squares, slabs and singular values.
+[No survey can work](../../bugs/own-solver/planes-hid-a-light-slice.md) where a client sees only some planes of a transform, and a light slice then ended 40% off.
+A model's study also timed the surveys at 53 to 59% of a miss's cost.
+
+## The choice
+
+The user gives the faintest contrast that matters. Without it, only identical inputs hit. The two caps stay as they were, but their level is now
+`detail × √min(values, 64)`, and at most a tenth of the input's norm, which keeps the drift under any detail.
+
+## Why the cap doesn't grow with the input
+
+The first guess was a cap on the root mean square, `detail × √values`. But errors gather where the dense parts are, and air or plain matrix dilutes their mean.
+`benchmarks.reuse.details` measures the largest change in the contrast of any square of two by two values, as a share of the detail. The limit is 10%.
+
+| Values counted | 173 FISTAs: hits | Worst contrast | 127 others: hits | Worst contrast |
+|---|---|---|---|---|
+| All | 6.8% | **21.9%**, a grain in air | 17.1% | 3.0% |
+| 4,096 | 6.3% | 6.9% | 16.6% | 1.9% |
+| 256 | 4.5% | 2.9% | 15.0% | 1.1% |
+
+So 4,096 seemed enough, which was the second wrong guess. Each plane along z holds a little of a bead, and their errors meet there again.
+These are beads in 48² pixels, under details of 1e-5 to 1e-2 of their density:
+
+| Planes | Worst contrast: 4,096 values | 64 values, and 3% in place of 5% without momentum |
+|---|---|---|
+| 2 | 4% | |
+| 32 | **14%** | |
+| 256 | **20%** in FISTA, **37%** in ISTA | 4% |
+
+| Not built | Why |
+|---|---|
+| Measuring how concentrated the input or its step is | A spectrum hides that, so it is another guess, and another pass at each miss |
+| Sharing one cap among an operator's locations | A client doesn't know the other clients' planes. It would allow more only under 64 locations |
+
+The price is that large inputs get few hits. A FISTA whose input has a norm of thousands of details gets next to none.
+
+## What the detail does not replace
+
+| Guard | Without it |
+|---|---|
+| The weakest runs of a result (`policy/weakness.py`) | Where the step makes up for weights of 1e-6 or 1e-7, near misses changed values by 12 to 44% of the detail, and drifted by 1.5%. It was deleted, and put back. It also shuts a FISTA whose results are a steep spectrum |
+| The watch for false declarations | Not tried: an error of any size can flip a line search or a restart |
+| The last 50 iterations of a FISTA | See below |
+
+A FISTA that announces a first leg of 50 iterations and runs 250 more on another client still ends 5 to 11% off in a faint half, under that half's true detail of 0.01.
+Changing the last bits of its data, with no cache, moves it by the same 5 to 11%. So no cap that allows a hit can mend that. Under a detail of 0.003 it has none.
+
+`connect` lost `gates=` and `key_folds=`, and the gates lost the ceiling and the second stride, which only those could reach.
+`cost_rule=False` stays, since a small trial needs it to show any hits. `cache/entering.py` stays, since without it a hit beside a busy thread [breaks the deadline](../../bugs/own-solver/hits-were-late-again-beside-a-thread.md).
