@@ -271,7 +271,8 @@ class Watch(Generic[Report]):
 
     def _wait_in_queue(self) -> None:
         """Say what the job waits for."""
-        waiting = self._queue.waiting()
+        parked = self._queue.parked()
+        waiting = [job for job in self._queue.waiting() if job not in parked]
         if self._job in waiting:
             ahead = waiting.index(self._job)
             reason = self._queue.shortage

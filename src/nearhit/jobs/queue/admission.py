@@ -33,6 +33,8 @@ class Ticket(msgspec.Struct, frozen=True):
     reservation: Reservation | None = None
     """None while it waits."""
     copies: int = LEAST_COPIES
+    is_parked: bool = False
+    """Whether it is solved and saved, and takes no room until a command comes for it."""
 
 
 class OutputTaken(NearhitError):
@@ -62,6 +64,10 @@ class Queue:
     def waiting(self) -> list[str]:
         return [ticket.job for ticket in self.tickets() if ticket.reservation is None]
 
+    def parked(self) -> set[str]:
+        """Those of the `waiting` that wait for a command, and not for room."""
+        return {ticket.job for ticket in self.tickets() if ticket.is_parked}
+
     def holdings(self, but: str) -> list[Holding]:
         return _holdings(self.tickets(), but)
 
@@ -85,13 +91,17 @@ class Queue:
         jobs.switch(self._cluster, on=admitted - active, off=(seen & active) - admitted)
         return tickets
 
-    def send_back(self, job: str) -> None:
+    def park(self, job: str) -> None:
+        """It keeps its outputs, and goes on when a command's ticket joins."""
+        self.send_back(job, is_parked=True)
+
+    def send_back(self, job: str, is_parked: bool = False) -> None:
         """Stop a job's workers and put it last. It will go on from its save."""
 
         def update(tickets: list[Ticket]) -> list[Ticket]:
             stopped = [ticket for ticket in tickets if ticket.job == job and ticket.reservation]
             rest = [ticket for ticket in tickets if ticket not in stopped]
-            return rest + [replace(ticket, reservation=None) for ticket in stopped]
+            return rest + [replace(t, reservation=None, is_parked=is_parked) for t in stopped]
 
         self._change(update)
         self.advance()
@@ -116,7 +126,7 @@ class Queue:
 
     def _admit(self, tickets: list[Ticket]) -> list[Ticket]:
         for place, ticket in enumerate(tickets):
-            if ticket.reservation is None:
+            if ticket.reservation is None and not ticket.is_parked:
                 outcome = self._reserve(ticket, _holdings(tickets, ticket.job))
                 if isinstance(outcome, str):
                     self.shortage = outcome
@@ -170,7 +180,7 @@ def _joined(tickets: list[Ticket], new: Ticket) -> list[Ticket]:
     if all(ticket.job != new.job for ticket in tickets):
         return [*tickets, new]
     return [
-        replace(t, outputs=new.outputs, nodes=new.nodes, copies=new.copies)
+        replace(t, outputs=new.outputs, nodes=new.nodes, copies=new.copies, is_parked=False)
         if t.job == new.job
         else t
         for t in tickets

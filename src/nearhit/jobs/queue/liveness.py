@@ -14,12 +14,13 @@ _FOR_A_BEAT = 1.0
 
 
 def statuses(cluster: Cluster) -> dict[str, str]:
-    """Each job's status in the ledger, or `queued` or `interrupted` if it is not really running."""
+    """Each job's status in the ledger, or else `queued`, `solved` or `interrupted`."""
     found: dict[str, str] = {job: each.status for job, each in list_jobs(cluster.registry).items()}
     unended = {job for job, status in found.items() if status == "running"}
     queued = unended.intersection(Queue(cluster).waiting())
     idle = unended - _alive(cluster, unended.intersection(jobs.active(cluster)))
-    return found | dict.fromkeys(idle, "interrupted") | dict.fromkeys(queued, "queued")
+    found |= dict.fromkeys(idle, "interrupted") | dict.fromkeys(queued, "queued")
+    return found | dict.fromkeys(unended & Queue(cluster).parked(), "solved")
 
 
 def _alive(cluster: Cluster, active: set[str]) -> set[str]:

@@ -24,6 +24,7 @@ def decode(stored: bytes, kind: type[list[Entry]]) -> list[Entry]:
 
 
 def admitted(record: RollingRecord) -> dict[str, bool]:
-    """For each job in the queue, whether it has its room."""
+    """For each job in the queue that wants room, whether it has it."""
     tickets = decode(record.read(), list[dict[str, Any]])
-    return {ticket["job"]: ticket["reservation"] is not None for ticket in tickets}
+    wanting = (ticket for ticket in tickets if not ticket.get("is_parked"))
+    return {ticket["job"]: ticket["reservation"] is not None for ticket in wanting}

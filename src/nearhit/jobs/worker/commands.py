@@ -5,6 +5,7 @@ whether the command is heard, by its beats or by bytes that move. A silent reque
 for a command that answers, since sending it again would otherwise just add to the queue.
 """
 
+import math
 import threading
 from collections.abc import Collection, Iterator, Sequence
 from contextlib import contextmanager, suppress
@@ -37,8 +38,8 @@ class Reply(NamedTuple):
     command: Address
 
 
-class CollectorGone(Exception):
-    """The `jobs collect` that was taking the volumes has ended, failed or fallen silent."""
+class CommandGone(Exception):
+    """The command that was taking the outputs has gone, which is no failure of the job."""
 
 
 class _LeftStalled(WireError):
@@ -65,7 +66,9 @@ class Commands:
         self._job_records, self._secret, self._mesh = job_records, secret, mesh
         self.addresses: Sequence[Address] = ()
         """As the orders last gave them, so that they are known while the registry is down."""
-        self.gave_up = False
+        self.gave_up = self.was_absent = False
+        self.longest_absence = math.inf
+        """Seconds without any command, after which `ask` raises `CommandGone`."""
         self.collector: Address | None = None
         """While it is set, `ask` turns to this command alone."""
         self._last: Address | None = None
@@ -96,6 +99,9 @@ class Commands:
             if self.collector:
                 return self._ask_collector(self.collector, request, payload)
             while not (reply := self.try_asking(request, payload, None)):
+                if self._silence() > self.longest_absence:
+                    self.was_absent = True
+                    raise CommandGone(WAITING)
                 if self._silence() > PATIENCE:
                     self.gave_up = True
                     raise NearhitError(f"gave up {WAITING}. Run the command again to go on.")
@@ -110,7 +116,7 @@ class Commands:
             return self._exchange(address, request, payload, None)
         except (WireError, NearhitError) as error:
             self._mesh.check()
-            raise CollectorGone(str(error)) from None
+            raise CommandGone(str(error)) from None
 
     def find_collector(self) -> Address | None:
         for address in self.addresses:
@@ -242,9 +248,10 @@ class Commands:
             self._leave_stalled_commands()
             if not (silent := self._silent_commands()):
                 continue
+            is_late = self._silence() > min(PATIENCE, self.longest_absence)
             if (collector := self.collector) and collector in silent:
                 self._hang_up(collector)
-            elif (other := self._one_that_answers(last=silent)) or self._silence() > PATIENCE:
+            elif (other := self._one_that_answers(last=silent)) or is_late:
                 for address in self._silent_commands():
                     self._last = other
                     self._hang_up(address)

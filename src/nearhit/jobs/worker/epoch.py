@@ -1,5 +1,6 @@
 """What one worker does in one epoch of any job: iterate and save in lockstep, and end in order."""
 
+import math
 import threading
 import time
 from abc import ABC, abstractmethod
@@ -16,6 +17,7 @@ from nearhit.cache.local.codes import Damaged
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
 from nearhit.jobs.kinds import Seat
+from nearhit.jobs.queue.admission import Queue
 from nearhit.jobs.records import WAITING, JobRecords, Orders, Progress, Settings
 from nearhit.jobs.worker import outside
 from nearhit.jobs.worker.link import Link
@@ -32,6 +34,9 @@ from nearhit.team.mesh import MeshBroken
 
 _BEAT = 0.2
 _RECENT = 10
+PARK_AFTER = 60.0
+"""Seconds for which a solved job keeps its nodes while it lacks a command."""
+_PARKING_SECONDS = 5.0
 
 RECOVERABLE = (
     MeshBroken,
@@ -181,7 +186,39 @@ class BaseEpoch(ABC):
                 return False
             if agreed[2]:
                 self._saving.wait_together()
+        if self._saving.can_save:
+            self._link.await_commands_for(PARK_AFTER)
         return True
+
+    def _park_if_unattended(self, pool: Executor) -> None:
+        """Collective, after `CommandGone`. Save the solved state, and give up the nodes.
+
+        The agents then end the workers. This returns if the job stays, or a command has come.
+        """
+        mesh, saving = self._mesh, self._saving
+        if not mesh.allreduce(np.array([self._link.has_awaited_commands()], np.int64))[0]:
+            return
+        last = self._solver.iteration
+        order, may_park = Order.NONE, self._leads and self._is_queued()
+        if may_park and saving.wait() and last not in saving.confirmed:
+            order = saving.decide(last, True)
+        if order := Order(mesh.share(int(order), int)):
+            self._save(last, order, self._notes() if self._leads else b"", pool)
+            saving.wait_until_idle()
+        if not mesh.share(may_park and last in saving.confirmed, bool):
+            self._link.await_commands_for(math.inf)
+        elif self._leads and not self._link.reaches_a_command():
+            with suppress(RegistryUnavailable):
+                self._post("waiting")  # so that the agents guard the save's copies
+                Queue(self._cluster).park(self._job)
+                mesh.ended.wait(_PARKING_SECONDS)
+            self._progress.state = "writing"
+
+    def _is_queued(self) -> bool:
+        """A private cluster's job is not, since its nodes end with its command."""
+        with suppress(RegistryUnavailable):
+            return Queue(self._cluster).holds(self._job)
+        return False
 
     def _vote(self, pace: Pace) -> list[float]:
         """What to save, whether to stop or to wait for saves, the copies, and who was slow."""

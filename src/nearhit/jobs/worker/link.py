@@ -58,6 +58,15 @@ class Link:
     def _on_new_command(self, orders: Orders) -> None:
         self._commands.addresses, self._orders = orders.relays, orders
 
+    def await_commands_for(self, seconds: float) -> None:
+        """After so long without any, a request raises `CommandGone`."""
+        self._commands.longest_absence = seconds
+
+    def has_awaited_commands(self) -> bool:
+        """Whether a request has raised so since the last call."""
+        was_absent, self._commands.was_absent = self._commands.was_absent, False
+        return was_absent
+
     def announce(self, progress: Progress) -> None:
         """Post it, or tell the commands themselves if the registry takes no writes."""
         if self.registry_is_down and self.tell(progress):

@@ -18,7 +18,7 @@ from nearhit.cluster.membership.member import Member
 from nearhit.errors import NearhitError
 from nearhit.jobs.messages import Ping
 from nearhit.jobs.records import JobRecords, Orders
-from nearhit.jobs.worker.commands import Commands
+from nearhit.jobs.worker.commands import CommandGone, Commands
 from nearhit.jobs.worker.link import Link
 from nearhit.lamino.solver.placing import Box
 from nearhit.parallel import split
@@ -126,7 +126,8 @@ class Files(Link):
             self._commands.collector = None
             collector = self._find_collector()
             if not (may_write := bool(collector) or self._orders.runs_alone):
-                self._commands.ask(Ping())
+                with suppress(CommandGone):
+                    self._commands.ask(Ping())
         chosen = self._mesh.share((collector, may_write), tuple[Address | None, bool])
         self._commands.collector, may_write = chosen
         return bool(may_write)

@@ -329,5 +329,6 @@ class Epoch(BaseEpoch):
         finishing = Finishing(
             self._cluster, self._job, self._record, self._team, self._mesh, self._backend,
             self._findings, self._saving, self._files, self._post,
+            partial(self._park_if_unattended, self._backend.local.pool),
         )  # fmt: skip
         finishing.run(self._spec, self._engine.figures())

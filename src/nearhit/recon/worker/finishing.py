@@ -17,7 +17,7 @@ from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.engine.tally import Tally
 from nearhit.errors import NearhitError
 from nearhit.jobs.team import Team
-from nearhit.jobs.worker.commands import CollectorGone
+from nearhit.jobs.worker.commands import CommandGone
 from nearhit.jobs.worker.saving import Saving
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.relay import Files
@@ -59,6 +59,7 @@ class Finishing:
     files: Files
     post: Callable[[str], None]
     """Announces the job's new state at once."""
+    park_if_unattended: Callable[[], None]
 
     def run(self, spec: JobSpec, tally: Tally) -> None:
         """Only the last step needs the registry, and the command need not wait for that."""
@@ -73,6 +74,7 @@ class Finishing:
             spec = replace(files.latest_spec().settle(spec.settled), doubt=doubt)
             if delivered := self._deliver(spec, tally, measure):
                 break
+            self.park_if_unattended()
             mesh.ended.wait(_RETRY_SECONDS)
         report, has_parts = delivered
         patience = awake() + silence.LONGEST_WITNESSED + _VERDICT_SECONDS
@@ -103,7 +105,7 @@ class Finishing:
             usage = mesh.gather((peak, mesh.bytes_sent, parts), _Usage)
         report = None
         if mesh.rank == 0 and all(kept is not None for _, _, kept in usage):
-            with suppress(CollectorGone):
+            with suppress(CommandGone):
                 named = self._name_once_saved(spec, drafts, measure())
                 named |= {path: doubt for _, _, kept in usage for path, doubt in kept.items()}
                 report = self._report(spec, tally, usage, measure(), named)

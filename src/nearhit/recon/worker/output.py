@@ -14,7 +14,7 @@ import numpy as np
 from nearhit.backends.host.backend import HostBackend
 from nearhit.cluster.membership.member import Member
 from nearhit.errors import NearhitError
-from nearhit.jobs.worker.commands import CollectorGone
+from nearhit.jobs.worker.commands import CommandGone
 from nearhit.parallel import parallel_map
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.parts import Parts
@@ -49,7 +49,7 @@ def begin(
         if spec.gathered and not mesh.rank:
             begun = list(map(files.begin, drafts, labelled_volumes(spec, findings)))
             begun = None if files.has_other_taker() else begun
-    except CollectorGone:
+    except CommandGone:
         begun = None
     except NearhitError:
         if not (files.is_outdated(spec) or files.has_other_taker()):
@@ -70,13 +70,13 @@ def write_and_measure(
 ) -> dict[str, str] | None:
     """Collective. Returns the doubt of each `NODE:PATH` that stays here.
 
-    None if the collect that was taking this node's rows has gone. Writing waits for disks and
+    None if the command that was taking this node's rows has gone. Writing waits for disks and
     measuring for the network, so they overlap where memory allows.
     """
     mine = [_Rows(backend, spec, volume) for volume in backend.volumes]
 
     def write() -> dict[str, str] | None:
-        with suppress(CollectorGone):
+        with suppress(CommandGone):
             for rows, draft, volume, due in zip(
                 mine, drafts, spec.solved_volumes, begun, strict=True
             ):

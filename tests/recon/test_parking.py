@@ -1,0 +1,96 @@
+"""A solved job that lacks its command gives up its nodes, and keeps its volume on two disks."""
+
+import os
+import signal
+
+import pytest
+
+import nearhit
+from nearhit.cluster import cluster_folder, jobs
+from nearhit.cluster.launch import local
+from nearhit.jobs.queue.admission import Queue
+from nearhit.jobs.queue.liveness import statuses
+from nearhit.jobs.records import JobRecords
+from nearhit.recon.command.collecting import collect
+from nearhit.state.ledger import list_jobs
+from tests.recon.jobs import TILT, distance, read, start_recon, wait_for
+from tests.recon.killed_commands import BLIND, at_start, finish
+
+ITERATIONS = 30
+OPTIONS = {"lamino_angle": TILT, "slices": 16, "iterations": ITERATIONS, "no_cache": True}
+IMPATIENT = "from nearhit.jobs.worker import epoch\nepoch.PARK_AFTER = 1.0\n"
+
+
+@pytest.fixture(scope="module")
+def wanted(scan, tmp_path_factory):
+    out = tmp_path_factory.mktemp("wanted") / "v.h5"
+    return read(nearhit.reconstruct(scan, out=out, nodes=1, **OPTIONS).volumes[0])
+
+
+@pytest.fixture
+def up(tmp_path, monkeypatch, gate):
+    """Its nodes can't see the output."""
+    at_start(tmp_path, monkeypatch, gate.code + BLIND + IMPATIENT)
+    return lambda nodes: local.private(tmp_path / "cluster", nodes)
+
+
+def leave(scan, out, cluster, gate):
+    def interrupt(progress):
+        if progress.iteration:
+            raise KeyboardInterrupt(progress.id)
+
+    cluster_folder.mark_standing(cluster.folder)
+    with gate.shut(5), pytest.raises(KeyboardInterrupt) as stopped:
+        nearhit.reconstruct(scan, out=out, cluster=cluster.spec, progress=interrupt, **OPTIONS)
+    return stopped.value.args[0]
+
+
+def wait_until_parked(cluster, job):
+    wait_for(lambda: statuses(cluster)[job] == "solved" and not jobs.active(cluster), "its parking")
+    assert list_jobs(cluster.registry)[job].saved_iteration == ITERATIONS
+    assert not Queue(cluster).holdings(but="")
+
+
+@pytest.mark.parametrize("by", ["its command", "a collect"])
+def test_a_parked_volume_outlasts_a_node_and_lets_later_jobs_run(
+    scan, wanted, tmp_path, gate, up, by
+):
+    with up(3) as cluster:
+        wait_until_parked(cluster, job := leave(scan, out := tmp_path / "v.h5", cluster, gate))
+        given = OPTIONS | {"cluster": cluster.spec}
+        nearhit.reconstruct(scan, out=tmp_path / "later.h5", **given | {"iterations": 2})
+        assert statuses(cluster)[job] == "solved"
+        os.kill(cluster.members()[0].pids.agent, signal.SIGKILL)
+        if by == "a collect":
+            report = collect(cluster.spec, job, str(out), False, lambda _: None)
+        else:
+            report = nearhit.reconstruct(scan, out=out, **given)
+    assert report.resumed_from[-1] == len(report.change) == ITERATIONS
+    assert distance(read(out), wanted) < 1e-5
+
+
+def test_a_paused_command_fetches_its_parked_volume_when_it_wakes(scan, wanted, tmp_path, gate, up):
+    with up(2) as cluster:
+        words = "--iterations", ITERATIONS, "--no-cache", "--cluster", cluster.spec
+        with gate.shut(5):
+            command = start_recon(scan, tmp_path / "v.h5", *words)
+            [job] = wait_for(lambda: list_jobs(cluster.registry), "the job")
+            progress = JobRecords(cluster.registry, job).progress
+            wait_for(lambda: progress.peek().iteration, "an iteration")
+            command.send_signal(signal.SIGSTOP)
+        try:
+            wait_until_parked(cluster, job)
+        finally:
+            command.send_signal(signal.SIGCONT)
+        finish(command)
+    assert distance(read(tmp_path / "v.h5"), wanted) < 1e-5
+
+
+def test_a_job_that_cannot_save_keeps_its_node(scan, wanted, tmp_path, gate, up):
+    with up(1) as cluster:
+        job = leave(scan, out := tmp_path / "v.h5", cluster, gate)
+        progress = JobRecords(cluster.registry, job).progress
+        first = wait_for(lambda: (now := progress.peek()).awaits_command and now.beat, "its wait")
+        wait_for(lambda: progress.peek().beat > first + 15, "three times its patience")
+        assert not nearhit.reconstruct(scan, out=out, cluster=cluster.spec, **OPTIONS).resumed_from
+    assert distance(read(out), wanted) < 1e-5
