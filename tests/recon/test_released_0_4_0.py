@@ -66,7 +66,6 @@ def test_a_resumed_job_loses_the_errors_of_its_earlier_cache():
 
 def test_a_resume_neither_screens_nor_reads_the_frames(tmp_path, monkeypatch):
     monkeypatch.delattr(NewJob, "_make")
-    monkeypatch.setattr(NewJob, "begin", lambda _: None)  # a small scan's, in case it is needed
     at_start(tmp_path, monkeypatch, "from nearhit.recon.job.relay import Files\ndel Files.frames")
     assert nearhit.reconstruct("raw/one.h5", out="weighted-out.h5", **CASES["weighted"]).saved
 

@@ -179,6 +179,7 @@ def recon(
     from nearhit.cli.lossy import lossy
     from nearhit.cli.progress import progress_bar, summary
     from nearhit.recon.api import parse_options, run
+    from nearhit.recon.command.caller import Caller
     from nearhit.recon.job import config
 
     options = parse_options(given)
@@ -192,7 +193,7 @@ def recon(
         progress_bar(cluster=options.cluster, noticed=noticed) as bar,
         config.Pending(write_config, asdict(source) | asdict(options)) as pending,
     ):
-        result = run(source, options, pending.watching(bar), began)
+        result = run(source, options, pending.watching(bar), Caller(began))
     if result:
         print(summary(result, noticed), file=lossy(sys.stdout), flush=True)
         result.raise_doubts()

@@ -7,7 +7,6 @@ from collections.abc import Callable, Iterable
 from contextlib import nullcontext
 from functools import partial
 from operator import call
-from pathlib import Path
 from typing import TYPE_CHECKING, Any, cast
 
 import msgspec
@@ -24,6 +23,7 @@ from nearhit.garbage import uncollected
 from nearhit.jobs.records import Progress, Watcher
 from nearhit.recon.command import background_call
 from nearhit.recon.command.begun_work import with_begun_work
+from nearhit.recon.command.caller import Caller
 from nearhit.recon.command.choose_cluster import awaits_hand_off, cluster_for, work_folder
 from nearhit.recon.command.full_disk import make_room
 from nearhit.recon.command.task_group import task_group
@@ -36,8 +36,6 @@ from nearhit.scans.source import FILE_FIELDS, ScanSource, as_path
 
 if TYPE_CHECKING:
     from numpy.typing import ArrayLike
-
-    from nearhit.recon.driver import AwaitTurn
 
 _ARRAYS = ("angles", "flats", "darks")
 
@@ -159,7 +157,7 @@ def _from_file(
         try:
             with parameter_files.Pending(write_config, used) as pending:
                 watch = pending.watching(progress or (lambda _: None))
-                return run(source, options, watch, began, background_call.run)
+                return run(source, options, watch, Caller(began), background_call.run)
         except background_call.DiskStalled as error:
             raise NearhitError(str(error)) from None
 
@@ -168,10 +166,8 @@ def run(
     source: ScanSource,
     options: Options,
     watcher: Watcher,
-    began: float,
+    caller: Caller,
     do: Callable[[Callable[[Watcher], Any], Watcher], Any] = call,
-    await_turn: "AwaitTurn" = lambda *_: False,
-    report_place: Callable[[RunReport], Path] | None = None,
 ) -> RunReport | None:
     """Tasks that come late are taken in by stopping at a save, and resuming with them.
 
@@ -197,13 +193,10 @@ def run(
                 if ready:
                     # Imported only now, so that the workers import NumPy at the same time.
                     with uncollected():
-                        from nearhit.recon.driver import drive
+                        from nearhit.recon.driver import Launch, drive
 
-                    step = partial(
-                        drive, ready, source, options,
-                        began=began, stop=stop, has_latecomers=group.has_latecomers, is_new=is_new,
-                        await_turn=await_turn, report_place=report_place,
-                    )  # fmt: skip
+                    launch = Launch(ready, stop, group.has_latecomers, is_new)
+                    step = partial(drive, source, options, launch, caller)
                     with stop.interrupting():
                         if report := do(step, watcher):
                             return cast(RunReport, report)

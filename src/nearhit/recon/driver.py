@@ -4,6 +4,7 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
@@ -15,6 +16,8 @@ from nearhit.jobs.client import reaching
 from nearhit.jobs.records import Progress, Watcher
 from nearhit.libc import trim_heaps
 from nearhit.recon.command import aliases, conflicts, exact_choice, found_shifts
+from nearhit.recon.command.begun_work import may_resume
+from nearhit.recon.command.caller import Caller
 from nearhit.recon.command.early_reading import EarlyReading
 from nearhit.recon.command.finding import Found, find_run
 from nearhit.recon.command.late_disks import LateDisks
@@ -34,101 +37,127 @@ from nearhit.scans.corrections import Corrections
 from nearhit.scans.scan import Scan
 from nearhit.scans.source import ScanSource
 
-AwaitTurn = Callable[[Cluster, Found], bool]
-"""Holds a screened job back until its batch has room for it. True if it may have waited."""
+
+class Launch(NamedTuple):
+    """The nodes on which a command runs its job, which may still be starting."""
+
+    ready: Callable[[], Cluster]
+    stop: StopSignal
+    has_latecomers: Callable[[], bool]
+    is_new: bool
+    """Whether it starts on this machine alone, in a new folder. No node can then help to screen."""
 
 
 def drive(
-    ready: Callable[[], Cluster],
-    source: ScanSource,
-    options: Options,
-    watcher: Watcher,
-    began: float,
-    stop: StopSignal,
-    has_latecomers: Callable[[], bool],
-    is_new: bool,
-    await_turn: AwaitTurn,
-    report_place: Callable[[RunReport], Path] | None,
+    source: ScanSource, options: Options, launch: Launch, caller: Caller, watcher: Watcher
 ) -> RunReport | None:
-    """None if the job has been stopped at a save, so that it can take in late tasks.
-
-    A cluster that `is_new` is starting on this machine alone. It has no stored job, which would
-    spare a large scan its screening, and no node that could help with that.
-    """
-    laps = Laps(began)
-    laps.end("imports")
-    check_report(source, options)
-    found_shifts.check_place(source, options)
+    """None if the job has been stopped at a save, so that it can take in late tasks."""
     with ExitStack() as stack:
-        stalls = stack.enter_context(StallWatch(source.path, options, watcher))
-        scan = stack.enter_context(open_any(source))
-        stamp = ScanStamp(scan)
-        start = stack.enter_context(given_initial(scan, options))
-        initial = start[0] if start else None
-        new = NewJob(scan, stamp, options, laps, initial)
-        if is_new or not scan.is_large:
+        command = _Command(stack, source, options, launch, caller, watcher)
+        found = command.find()
+        if report := found.report or command.submit_and_watch(found):
+            command.conclude(report)
+        return report
+
+
+class _Command:
+    """One command's steps, in order. What it opens stays open until `stack` is closed."""
+
+    def __init__(
+        self, stack: ExitStack, source: ScanSource, options: Options, launch: Launch,
+        caller: Caller, watcher: Watcher,
+    ) -> None:  # fmt: skip
+        self._stack, self._source, self._options = stack, source, options
+        self._launch, self._caller, self._watcher = launch, caller, watcher
+        self._began, self._laps = caller.began, Laps(caller.began)
+        self._laps.end("imports")
+        check_report(source, options)
+        found_shifts.check_place(source, options)
+        self._stalls = stack.enter_context(StallWatch(source.path, options, watcher))
+        self._scan = stack.enter_context(open_any(source))
+        self._stamp = ScanStamp(self._scan)
+        start = stack.enter_context(given_initial(self._scan, options))
+        self._initial = start[0] if start else None
+        self._initial_file = start[1] if start else None
+        self._new = NewJob(self._scan, self._stamp, options, self._laps, self._initial)
+        self._notices: list[str] = []
+
+    def find(self) -> Found:
+        """The stored job that this command asks for, or else a new one."""
+        scan, new, options, laps = self._scan, self._new, self._options, self._laps
+        if self._launch.is_new or not (scan.is_large or may_resume(options)):
             new.begin()  # while the nodes start, and in the same pass as a small scan's digest
         with new.refusal_first():
-            cluster = ready()
+            self._cluster = cluster = self._launch.ready()
             reaching.check_releases(cluster)
             laps.end("nodes")
             if scan.is_large:
-                early = EarlyReading(cluster, scan, stamp.text, options.nodes)
-                new.early_reading = stack.enter_context(closing(early))
-            with stamp.unchanged():
-                asked = Asked(cluster, scan, options, new.identity, initial)
+                early = EarlyReading(cluster, scan, self._stamp.text, options.nodes)
+                new.early_reading = self._stack.enter_context(closing(early))
+            with self._stamp.unchanged():
+                self._asked = asked = Asked(cluster, scan, options, new.identity, self._initial)
                 found = find_run(cluster, asked, new, options)
                 laps.end("submit")
-                while await_turn(cluster, found):
-                    began += laps.skip()
+                while self._caller.await_turn(cluster, found):
+                    self._began += laps.skip()
                     found = find_run(cluster, asked, new, options)
-        job, spec = found.job, found.spec
-        notices: list[str] = []
+        late = LateDisks(cluster, found.job, found.disks, asked, self._tell)
+        self._run = Run(cluster, found, options, late)
+        self._launch.stop.defer()
+        return found
 
-        def show(notice: str) -> None:
-            watcher(Progress(job, options.iterations, notice=notice))
-
-        def tell(notice: str) -> None:
-            notices.append(notice)
-            show(notice)
-
-        run = Run(cluster, found, options, LateDisks(cluster, job, found.disks, asked, tell))
+    def submit_and_watch(self, found: Found) -> RunReport | None:
+        run, spec, options, new = self._run, found.spec, self._options, self._new
         scan = new.scan_with(_corrections(spec))
-        stop.defer()
-        if (report := found.report) is None:
-            stack.enter_context(_naming_a_closer_tilt(scan, spec))
-            nodes = run.nodes()
-            run.check_thickness_is_known(scan)
-            run.check_tv_weights()
-            run.check_outputs(source.files)
-            notices += run.check_room(nodes)  # first, since the next may cancel a job
-            notices += conflicts.check_conflicts(cluster, asked, spec, job, options.restart)
-            given = start[1] if start and initial == spec.initial else None
-            relay = Relay(job, spec, ServedScan(scan, stamp, given))
-            run.on_other_run = lambda: relay.serve_instead(new.scan_with(_corrections(run.spec)))
-            stalls.follow(watch := stack.enter_context(run.serving(relay, watcher)))
-            run.submit(watch, aliases.alias_of(asked, spec))
-            trim_heaps()  # the screening's arrays, which the nodes here have more use for
-            laps.end("submit")
-            first = [*_corrections(run.spec).describe(), *notices, *_notices(run.spec, options)]
-            for notice in filter(None, [*first, run.spec.region_notice]):
-                show(notice)
-            if not (report := watch.until_done(stop, has_latecomers)):
-                return None
+        self._stack.enter_context(_naming_a_closer_tilt(scan, spec))
+        self._check(scan)
+        given = self._initial_file if self._initial == spec.initial else None
+        relay = Relay(run.job, spec, ServedScan(scan, self._stamp, given))
+        run.on_other_run = lambda: relay.serve_instead(new.scan_with(_corrections(run.spec)))
+        self._stalls.follow(watch := self._stack.enter_context(run.serving(relay, self._watcher)))
+        run.submit(watch, aliases.alias_of(self._asked, spec))
+        trim_heaps()  # the screening's arrays, which the nodes here have more use for
+        self._laps.end("submit")
+        first = [*_corrections(run.spec).describe(), *self._notices, *_notices(run.spec, options)]
+        for notice in filter(None, [*first, run.spec.region_notice]):
+            self._show(notice)
+        if report := watch.until_done(self._launch.stop, self._launch.has_latecomers):
             run.conclude(report, relay)
-            report.notices += notices + _notices(run.spec, options)
-            laps.end("team", watch.started_at)
-            report.phases = laps.seconds | report.phases
+            report.notices += self._notices + _notices(run.spec, options)
+            self._laps.end("team", watch.started_at)
+            report.phases = self._laps.seconds | report.phases
+        return report
+
+    def conclude(self, report: RunReport) -> None:
+        run, options, place = self._run, self._options, self._caller.report_place
         spec, corrections = run.spec, _corrections(run.spec)
         report.notices += [notice for notice in spec.notices if notice not in report.notices]
         report.left_out = list(corrections.left_out)
         report.notices += corrections.describe() + run.saves_out_of_reach()
         found_shifts.deliver(report, spec, options)
-        report.seconds = time.monotonic() - began
+        report.seconds = time.monotonic() - self._began
         if options.report:
-            _write_report(report_place(report) if report_place else Path(options.report), report)
+            _write_report(place(report) if place else Path(options.report), report)
         run.clean_up()
-    return report
+
+    def _check(self, scan: Scan) -> None:
+        """All that can refuse the job comes before the check that may cancel another."""
+        run, nodes = self._run, self._run.nodes()
+        run.check_thickness_is_known(scan)
+        run.check_tv_weights()
+        run.check_outputs(self._source.files)
+        self._notices += run.check_room(nodes)
+        self._notices += conflicts.check_conflicts(
+            self._cluster, self._asked, run.spec, run.job, self._options.restart
+        )
+
+    def _show(self, notice: str) -> None:
+        self._watcher(Progress(self._run.job, self._options.iterations, notice=notice))
+
+    def _tell(self, notice: str) -> None:
+        """Now, and in the report."""
+        self._notices.append(notice)
+        self._show(notice)
 
 
 @contextmanager

@@ -30,6 +30,7 @@ from nearhit.recon.batch import finished
 from nearhit.recon.batch.messages import Ended, FromLane, Outcome, Ready, Running, Task
 from nearhit.recon.batch.room import room_for
 from nearhit.recon.command import background_call
+from nearhit.recon.command.caller import Caller
 from nearhit.recon.command.finding import Found
 from nearhit.recon.job.modes import check_modes
 from nearhit.recon.job.run_report import DoubtfulVolume, RunReport
@@ -75,7 +76,8 @@ def _reconstruct(task: Task, batch: _Batch) -> Outcome:
     check_modes(msgspec.structs.asdict(source) | msgspec.structs.asdict(options))
     if earlier := background_call.run(lambda _: finished.earlier_outcome(source, options), watch):
         return earlier
-    report = api.run(source, options, watch, began, background_call.run, await_turn, report_place)
+    caller = Caller(began, await_turn, report_place)
+    report = api.run(source, options, watch, caller, background_call.run)
     if not report:
         return Outcome(source.path, "helped")
     if report.doubts:

@@ -7,7 +7,9 @@ from msgspec.structs import replace
 
 from nearhit.cluster.cluster_folder import holds_cluster
 from nearhit.cluster.handle import Cluster
+from nearhit.cluster.registry.etcd_url import is_url
 from nearhit.errors import NearhitError
+from nearhit.recon.command.choose_cluster import work_folder
 from nearhit.recon.job.options import Options
 
 
@@ -28,9 +30,14 @@ def with_begun_work(options: Options) -> Options:
     return options
 
 
+def may_resume(options: Options) -> bool:
+    """Whether the command's cluster or work folder has an unfinished job for these outputs."""
+    return not options.restart and _has_begun(options.cluster or str(work_folder(options)), options)
+
+
 def _has_begun(folder: str, options: Options) -> bool:
     with suppress(OSError, NearhitError):  # its command may be removing it
-        if holds_cluster(Path(folder).expanduser()):
+        if is_url(folder) or holds_cluster(Path(folder).expanduser()):
             from nearhit.recon.command.conflicts import jobs_making  # it imports NumPy
 
             return bool(jobs_making(Cluster.open(folder, as_it_is=True), options))

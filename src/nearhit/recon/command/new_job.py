@@ -78,7 +78,7 @@ class NewJob:
         try:
             yield
         except NearhitError as error:
-            if self._refusal and error.__cause__ is not self._refusal:
+            if self._refusal and error is not self._refusal:
                 raise self._refusal from None
             raise
 

@@ -1,0 +1,21 @@
+"""What a batch may add to a command. Light to import."""
+
+from collections.abc import Callable
+from pathlib import Path
+from typing import TYPE_CHECKING, NamedTuple
+
+from nearhit.cluster.handle import Cluster
+from nearhit.recon.job.run_report import RunReport
+
+if TYPE_CHECKING:
+    from nearhit.recon.command.finding import Found
+
+
+class Caller(NamedTuple):
+    """The program or the batch that runs a command."""
+
+    began: float
+    """On the monotonic clock."""
+    await_turn: Callable[[Cluster, "Found"], bool] = lambda *_: False
+    """Holds a screened job back until its batch has room for it. True if it may have waited."""
+    report_place: Callable[[RunReport], Path] | None = None
