@@ -62,6 +62,7 @@ def check_resumes(line, wanted, resumed_from=(SAVED_ITERATION,)):
     report = json.loads(Path("resumed.json").read_text())
     discarded = SAVED_ITERATION * ("--tolerance" in line)  # cached iterations are done again
     assert (set(report["resumed_from"]), report["discarded"]) == (set(resumed_from), discarded)
+    assert not report["lookups"]
     for ours, theirs in zip(report["volumes"], wanted, strict=True):
         assert distance(read(ours), read(theirs)) < MOST_EXACT_DISTANCE
 

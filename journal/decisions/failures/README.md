@@ -7,6 +7,7 @@
 | [fault-testing](fault-testing.md) | Record system calls, and hold the job at a gate | 0.1.0 | stands |
 | [jobs-that-nobody-watches](jobs-that-nobody-watches.md) | Agents look after jobs that have no worker or command | 0.1.0 | stands |
 | [nodes-that-come-and-go](nodes-that-come-and-go.md) | The team stops at a save to take on nodes that repay it, and to let drained ones go | 0.4.0 | stands |
+| [parking-a-solved-job](parking-a-solved-job.md) | A solved job that lacks its command saves its last iteration and gives up its nodes, until a command or a collect fetches the volume | 0.6.0 | stands |
 | [promises-from-outside](promises-from-outside.md) | Check the promises again with only what a user has | 0.1.0 | stands |
 | [quiet-failures](quiet-failures.md) | Any thread's error, or a standstill, ends the epoch | 0.2.0 | stands |
 | [recovery-without-a-coordinator](recovery-without-a-coordinator.md) | Any worker may start the next epoch | 0.1.0 | Replaced: Its turns and probes, by [many-peers](../cluster/many-peers.md) |

@@ -60,6 +60,8 @@ from nearhit.state.records import Manifest, copies_to_keep
 from nearhit.state.saves.saver import is_linked
 
 _SAMPLES = "samples"
+_KEPT_OF_DISCARDED = "change", "iteration_seconds", "repaired_pixels", "shortening"
+"""The hits of iterations that are done again say nothing of the volume."""
 _FORMAT = "format"
 """Among a manifest's findings: that of the job when its state was saved."""
 
@@ -278,7 +280,8 @@ class Epoch(BaseEpoch):
         if is_sound:
             self._engine.resume(manifest.iteration, tally)
         else:  # the engine learns of these iterations once it has its start again
-            self._discarded = msgspec.structs.replace(tally, discarded=manifest.iteration)
+            kept = {name: getattr(tally, name) for name in _KEPT_OF_DISCARDED}
+            self._discarded = Tally(discarded=manifest.iteration, **kept)
         self._progress.iteration = manifest.iteration
         return []
 
