@@ -8,7 +8,18 @@ from nearhit.cluster.launch import stop_signal
 from nearhit.garbage import uncollected
 
 
+def _start_again_in_utf_8() -> None:
+    """An ASCII locale says nothing of other characters, so names and text are taken as UTF-8.
+
+    Python settles that as it starts. The variable passes it on to the command's children.
+    """
+    command = [sys.executable, "-X", "utf8", *sys.orig_argv[1:]]
+    os.execve(sys.executable, command, {**os.environ, "PYTHONUTF8": "1"})
+
+
 def main() -> None:
+    if sys.getfilesystemencoding() == "ascii":
+        _start_again_in_utf_8()
     succeeded = False
 
     def leave_at_once() -> None:

@@ -1,5 +1,6 @@
 """The error that commands show to users without a traceback."""
 
+import os
 from collections.abc import Iterator
 from contextlib import contextmanager
 
@@ -14,12 +15,16 @@ class NearhitError(Exception):
 
 @contextmanager
 def refusing_other_encodings() -> Iterator[None]:
-    """Explain why a name from the command line or the file system could not go into a record."""
+    """Explain why a name from the command line or the file system could not go into a record,
+    or a name from a file or a program could not be passed to the file system."""
     try:
         yield
     except UnicodeEncodeError as error:
         if error.encoding != "utf-8":
-            raise
+            raise NearhitError(
+                f"{error.object[-300:]!a} can't be written in this locale's encoding "
+                f"({error.encoding}); set PYTHONUTF8=1 in the environment, or use a UTF-8 locale"
+            ) from None
         raise NearhitError(
             f"{error.object[-300:]} is not UTF-8, which nearhit needs of the names that it "
             "records; rename it, for example with convmv"
@@ -31,3 +36,4 @@ def check_recordable(*names: str) -> None:
     with refusing_other_encodings():
         for name in names:
             name.encode()
+            os.fsencode(name)

@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+import sys
 
 import numpy as np
 import pytest
@@ -11,6 +12,7 @@ from tests.recon.jobs import TILT, command, read, simulate
 
 SMALL = ("--lamino-angle", TILT, "--slices", 8, "--iterations", 2, "--nodes", 1)
 LATIN = os.fsdecode(b"caf\xe9")
+ASCII = "export LC_ALL=C PYTHONUTF8=0 PYTHONCOERCECLOCALE=0; unset PYTHONIOENCODING"
 
 
 @pytest.fixture
@@ -56,6 +58,30 @@ def test_a_name_that_no_record_can_hold_is_refused(run, tmp_path, words):
     assert done.returncode == 1
     [line] = done.stderr.splitlines()
     assert line.startswith(b"error: ") and b"caf\\xe9" in line and b"not UTF-8" in line
+
+
+def test_accented_names_in_a_parameter_file_work_in_an_ascii_locale(run, tmp_path):
+    os.link(tmp_path / "scan.h5", tmp_path / "pièce.h5")
+    (tmp_path / "run.toml").write_text('scan = "pièce.h5"\nout = "échantillon.h5"\n', "utf-8")
+    done = run("recon", "--config", "run.toml", *SMALL, "--write-config", "é.toml", before=ASCII)
+    assert done.returncode == 0, done.stderr
+    assert read(tmp_path / "échantillon.h5").any()
+    assert "échantillon.h5" in (tmp_path / "é.toml").read_text("utf-8")
+
+
+def test_a_result_is_printed_to_an_output_that_takes_only_ascii(run, tmp_path):
+    os.link(tmp_path / "scan.h5", tmp_path / "pièce.h5")
+    done = run("info", "pièce.h5", before="export PYTHONIOENCODING=ascii")
+    assert b"pi\\xe8ce.h5" in done.stdout, done.stderr
+
+
+@pytest.mark.parametrize("given", ["config='run.toml'", "out='\\xe9.h5'"])
+def test_a_program_in_an_ascii_locale_is_told_why_a_name_is_refused(tmp_path, given):
+    (tmp_path / "run.toml").write_text('out = "é.h5"\n', "utf-8")
+    call = f"import nearhit; nearhit.reconstruct('scan.h5', lamino_angle=20, {given})"
+    line = ["sh", "-c", f'{ASCII}; exec "$@"', "sh", sys.executable, "-c", call]
+    last = subprocess.run(line, cwd=tmp_path, capture_output=True).stderr.splitlines()[-1]
+    assert b"NearhitError" in last and b"PYTHONUTF8=1" in last
 
 
 def test_such_a_name_is_read_and_printed(run, tmp_path):

@@ -345,3 +345,36 @@ def test_falling_angles_before_the_counter_settle_the_order(tmp_path, radians):
     assert_reads_as(made, tmp_path)
     made.degrees -= degrees[0]
     assert_reads_as(made, tmp_path, angle_step=-15.0)
+
+
+@pytest.mark.parametrize(
+    ("dark", "flat"),
+    [
+        ("di000000.tif", "io000000.tif"),
+        ("scan_0000.tif", "scan_0001.tif"),
+        ("scan_0026.tif", "scan_0027.tif"),
+        ("scan_0000.tif", "scan_0010.tif"),
+        ("di/a_0.tif", "io/a_0.tif"),
+    ],
+)
+@pytest.mark.parametrize("below", ["", "frames/"])
+def test_files_that_options_name_are_no_projections(tmp_path, dark, flat, below):
+    made = make(24)
+    names = [name for n in range(2, 28) if (name := f"scan_{n:04d}.tif") not in (dark, flat)]
+    frames = dict(zip(names, made.frames, strict=False))
+    frames |= {dark: made.darks.mean(axis=0), flat: made.flats.mean(axis=0)}
+    for name, frame in frames.items():
+        (path := tmp_path / "scan" / below / name).parent.mkdir(parents=True, exist_ok=True)
+        tifffile.imwrite(path, frame.astype("u2"))
+    (tmp_path / "link").symlink_to(tmp_path / "scan" / below)
+    named = {"dark_file_name": tmp_path / "link" / dark, "flat_file_name": tmp_path / "link" / flat}
+    assert_reads_as(made, tmp_path / "scan", angle_step=15.0, **named)
+
+
+def test_a_named_folder_of_flats_is_no_rival_for_the_projections(tmp_path, made):
+    write_tiffs(tmp_path / "rock", made.frames, "a_{}.tif")
+    named = {
+        "flat_file_name": write_tiffs(tmp_path / "io", made.flats, "a_{}.tif"),
+        "dark_file_name": write_tiffs(tmp_path / "di", made.darks, "a_{}.tif"),
+    }
+    assert_reads_as(made, tmp_path, angle_step=30.0, **named)

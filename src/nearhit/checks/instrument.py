@@ -5,6 +5,7 @@ import math
 import numpy as np
 from msgspec.structs import replace
 
+from nearhit.checks.declared_source import check_parallel_beam
 from nearhit.checks.declared_turns import check_declared_turns
 from nearhit.checks.screening.screen import screen
 from nearhit.checks.screening.sweep import Readers, read_here
@@ -37,6 +38,7 @@ def corrected(
     given_shifts(scan)  # a mistake in the file need not wait for the screening
     if checks:
         check_declared_turns(scan)
+        check_parallel_beam(scan)
     scan = screen(scan, checks, fingerprint, tilt, readers)
     corrections = scan.source.corrections or Corrections()
     notes = [f"took {value} from {origin}" for value, origin in declared]

@@ -62,7 +62,8 @@ def main() -> None:
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     sys.argv[1:] = map(move_login_to_environment, sys.argv[1:])  # so that no message can show it
     if isinstance(sys.stdout, io.TextIOWrapper):
-        sys.stdout.reconfigure(errors="surrogateescape")  # a file's name is printed as it is
+        is_utf_8 = sys.stdout.encoding == "utf-8"  # then a file's name is printed as it is
+        sys.stdout.reconfigure(errors="surrogateescape" if is_utf_8 else "backslashreplace")
     sys.stdout, sys.stderr = explained(sys.stdout), lossy(sys.stderr)
     try:
         with limits.heeding(), refusing_other_encodings():

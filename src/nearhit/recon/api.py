@@ -246,6 +246,8 @@ def parse_options(given: dict[str, Any]) -> Options:
 def _plain(name: str, value: Any) -> Any:
     if name in FILE_FIELDS and value is not None:
         return as_path(name, value)
+    if name in PATH_OPTIONS and isinstance(value, str | os.PathLike):
+        value = as_path(name, value)
     if isinstance(value, os.PathLike):
         value = os.fspath(value)
     if name in ("report", "cluster") and isinstance(value, str):

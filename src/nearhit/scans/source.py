@@ -7,7 +7,7 @@ from typing import Literal
 import msgspec
 
 from nearhit import waits
-from nearhit.errors import NearhitError, check_recordable
+from nearhit.errors import NearhitError, check_recordable, refusing_other_encodings
 from nearhit.scans.corrections import Corrections
 
 AngleUnits = Literal["degrees", "radians"]
@@ -127,7 +127,8 @@ class ScanSource(msgspec.Struct, frozen=True):
 def as_path(field: str, value: object) -> str:
     """A program's argument that must name a file."""
     if isinstance(value, str | bytes | os.PathLike):
-        return os.fsdecode(value)
+        with refusing_other_encodings():
+            return os.fsdecode(os.fsencode(value))
     name = "scan" if field == "path" else field
     raise NearhitError(
         f"{name} must be a file's path, not {type(value).__name__}. Only reconstruct takes "

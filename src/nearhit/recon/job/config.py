@@ -53,7 +53,7 @@ def read(file: str | os.PathLike[str], more: Mapping[str, Any] | None = None) ->
     def anchored(name: str, given: str) -> str:
         if not given or "\0" in given:
             raise NearhitError(f"`{key_of(name)}` names no file; give a path or remove the line")
-        return os.path.join(_folder(path) or os.getcwd(), os.path.expanduser(given))
+        return os.path.join(_folder(path) or os.getcwd(), os.path.expanduser(as_path(name, given)))
 
     for key, value in _load(path).items():
         try:

@@ -1,4 +1,4 @@
-"""What an HDF5 file declares about the instrument: its moves, energy and distance."""
+"""What an HDF5 file declares about the instrument: its moves, energy and distances."""
 
 import math
 from collections.abc import Iterator
@@ -53,7 +53,30 @@ def read_instrument(
     distances += [f"{detector}/distance" for detector in detectors]
     distances += ["/measurement/instrument/detector/distance"]
     energy, distance = first(energies, _KEV), first(distances, MICROMETRES)
-    return Instrument(tuple(moves), energy, distance, tuple(turns))
+    sources = [
+        place
+        for entry in (*entries, "/measurement")
+        for place in _source_distances(file, f"{entry}/instrument")
+    ]
+    declared = (_read(file, place, MICROMETRES, projections) for place in sources)
+    source = next((each for each in declared if each and np.nan_to_num(each.values).any()), None)
+    return Instrument(tuple(moves), energy, distance, tuple(turns), source)
+
+
+def _source_distances(file: h5py.File, instrument: str) -> Iterator[str]:
+    """The places that may say how far away the instrument's source is."""
+    if not isinstance(home := hdf5.child(file, instrument), h5py.Group):
+        return
+    for name in home:
+        group, source = hdf5.child(home, name), f"{instrument}/{name}"
+        if not isinstance(group, h5py.Group):
+            continue
+        if name == "source" or hdf5.text(group.attrs.get("NX_class", "")) == "NXsource":
+            yield f"{source}/distance"
+            for path in (*on_chain(file, source), *in_groups(file, source)):
+                node = hdf5.child(file, path)
+                if node is not None and _is_along(node, _BEAM) and _kind(node) != "rotation":
+                    yield path
 
 
 def _read(

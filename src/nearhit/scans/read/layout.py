@@ -60,6 +60,8 @@ class Instrument:
     """From the sample to the detector."""
     rotations: tuple[Quantity, ...] = ()
     """Of the sample and the detector, about other axes than the upright one."""
+    source_distance: Quantity | None = None
+    """From the sample to the source, with either sign."""
 
 
 @dataclass(frozen=True)

@@ -84,15 +84,30 @@ def _frames(files: list[Path], source: ScanSource) -> Frames | None:
     return Frames.of(TiffStack(files, name, oriented=source.flip is None))
 
 
-def read_references(path: Path, role: str, source: ScanSource) -> Frames:
-    """The flats or darks in a file or folder that was named as holding them."""
+def _reference_files(path: Path, role: str) -> list[Path]:
     files = files_in(path)
     roles = _by_role(files)
-    mixed = roles["flat"] or roles["dark"]
-    frames = _frames(roles[role] if mixed else files, source)
+    return roles[role] if roles["flat"] or roles["dark"] else files
+
+
+def read_references(path: Path, role: str, source: ScanSource) -> Frames:
+    """The flats or darks in a file or folder that was named as holding them."""
+    frames = _frames(_reference_files(path, role), source)
     if frames is None:
         raise NearhitError(f"{path} holds no TIFF files of {role}s")
     return frames
+
+
+def _named_references(source: ScanSource) -> list[Path]:
+    """The files that options name as flats or darks."""
+    named = {"flat": source.flat_file_name, "dark": source.dark_file_name}
+    return [f for role, path in named.items() if path for f in _reference_files(Path(path), role)]
+
+
+def _without(files: list[Path], others: list[Path]) -> list[Path]:
+    """The files that are none of the others, by whatever link they are reached."""
+    real = set(map(os.path.realpath, others))
+    return [file for file in files if not real or os.path.realpath(file) not in real]
 
 
 def _sub_folders(path: Path) -> list[Path]:
@@ -116,8 +131,15 @@ def _folders_in(path: Path) -> list[Path]:
     return found
 
 
-def _add_sub_folders(path: Path, roles: dict[str, list[Path]]) -> None:
-    """Fill the roles that no file in `path` has from the folders in it."""
+def _add_sub_folders(path: Path, roles: dict[str, list[Path]], taken: list[Path]) -> None:
+    """Fill the roles that no file in `path` has from the folders in it.
+
+    The `taken` files are no projections.
+    """
+
+    def free_in(folder: Path) -> list[Path]:
+        return _without(files_in(folder), taken)
+
     folders = _folders_in(path)
     for_both = {f for f in folders if all(name_words(f) & _WORDS[r] for r in ("dark", "flat"))}
     for role in ("dark", "flat"):
@@ -133,20 +155,18 @@ def _add_sub_folders(path: Path, roles: dict[str, list[Path]]) -> None:
     if own and not loose and (len(_series(own)) < len(own) or inspect(own[0]).count > 1):
         return  # a series or a multi-page file, unlike a lone preview
     named = [folder for folder in folders if name_words(folder) & _WORDS["projection"]]
-    if not any(map(files_in, named)):
+    if not any(map(free_in, named)):
         # Any other folder may hold them, unless a series here outnumbers its files.
-        most = max(map(len, _series(files_in(path))), default=1)
-        named = [
-            f for f in folders if len(files_in(f)) > most and not name_words(f) & _VOLUME_WORDS
-        ]
+        most = max(map(len, _series(free_in(path))), default=1)
+        named = [f for f in folders if len(free_in(f)) > most and not name_words(f) & _VOLUME_WORDS]
         if len(named) > 1:
             raise NearhitError(
                 f"the projections may be in any of {', '.join(map(str, named))}; name that folder "
                 "as the scan, with --flat-file-name, --dark-file-name and --angles-file"
             )
     inside = _by_role([file for folder in named for file in files_in(folder)])
-    if inside["projection"]:
-        roles["projection"] = inside["projection"]
+    if projections := _without(inside["projection"], taken):
+        roles["projection"] = projections
         if loose:
             roles[loose] = roles[loose] or own
         for role in ("dark", "flat"):
@@ -197,9 +217,11 @@ def read_layout(
 ) -> Layout:
     """`angles` gives those of so many projections, which may show the order of the files."""
     roles = _by_role(files_in(path))
+    taken = _named_references(source) if path.is_dir() else []
+    roles["projection"] = _without(roles["projection"], taken)
     if path.is_dir():
-        _add_sub_folders(path, roles)
-    if not roles["projection"] and (others := _series(files_in(path))):
+        _add_sub_folders(path, roles, taken)
+    if not roles["projection"] and (others := _series(_without(files_in(path), taken))):
         roles["projection"] = max(others, key=len)  # a sample whose name has a word such as `dark`
         for role in ("flat", "dark"):
             roles[role] = sorted(set(roles[role]) - set(roles["projection"]))
@@ -234,6 +256,8 @@ def read_layout(
     if first + numbered != named:
         notes.append("ordered the files by the number in their names that counts them")
     references = roles["flat"] + roles["dark"]
+    beside = (f for f in taken if path.resolve() in f.parent.resolve().joinpath(f.name).parents)
+    references += beside  # whose numbers are no holes in the series
     numbers = (
         frame_numbers(first + numbered, references) if len(projections) == len(named) else None
     )
@@ -243,7 +267,7 @@ def read_layout(
         _frames(wanted["flat"], source),
         None if source.dark_path == NO_DARKS else _frames(wanted["dark"], source),
         flips=projections.stack.flips,
-        missing_file=first_missing(numbered, roles["flat"] + roles["dark"], source.angle_step),
+        missing_file=first_missing(numbered, references, source.angle_step),
         frame_numbers=numbers,
         notes=tuple(notes),
     )
