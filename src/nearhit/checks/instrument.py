@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from nearhit.checks.declared_source import check_parallel_beam
 from nearhit.checks.declared_turns import check_declared_turns
+from nearhit.checks.raw_phase import check_raw_phase
 from nearhit.checks.screening.screen import screen
 from nearhit.checks.screening.sweep import Readers, read_here
 from nearhit.errors import NearhitError
@@ -39,6 +40,7 @@ def corrected(
     if checks:
         check_declared_turns(scan)
         check_parallel_beam(scan)
+        check_raw_phase(scan, fingerprint)
     scan = screen(scan, checks, fingerprint, tilt, readers)
     corrections = scan.source.corrections or Corrections()
     notes = [f"took {value} from {origin}" for value, origin in declared]

@@ -1,0 +1,188 @@
+"""Phase that was given as attenuation, but is still wrapped or has each view's offset and ramp.
+
+Ptychography and holography leave those in. They are no line integrals, so they spoil the volume.
+"""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from nearhit.errors import NearhitError
+from nearhit.scans.frames import in_threads
+from nearhit.scans.prepare.pixel_values import spread_over
+from nearhit.scans.scan import Scan
+
+_PERIODS = {2 * math.pi: "2π", 360.0: "360"}
+_FEWEST_WRAPS = 16  # pairs of neighbouring pixels
+_MOST_BYTES = 256 << 20  # of projections, which are all searched for wraps
+_PLACES_IN_A_JOB = 16  # at each of which three views of neighbouring angles are compared
+_PLACES_IN_A_TRIAL = 3
+_PATCHES = 8  # along each side of a frame
+_PLANE_OVER_REST = 3  # a ratio of root mean squares
+_HARMLESS_SHARE = 0.02  # of the sample's root mean square
+_BEAM_WOBBLE = 0.02  # the attenuation that a moving X-ray beam may feign at a frame's edge
+_BEAM_DRIFT = 0.05  # the same over a whole scan
+_BEAM_FLICKER = 0.15  # the attenuation that it may feign all over, from one view to the next
+_SHARE_OF_VIEWS = 0.25
+
+
+def check_raw_phase(scan: Scan, for_a_job: bool = True) -> None:
+    """Stop if frames that are stated to be attenuation are phase that needs more preparation."""
+    if scan.source.normalised != "attenuation":
+        return
+    triples = _neighbouring_views(
+        scan.angles, _PLACES_IN_A_JOB if for_a_job else _PLACES_IN_A_TRIAL
+    )
+    frames = scan.projections
+    size = len(frames) * math.prod(frames.frame_shape) * frames.stack.dtype.itemsize
+    views = range(len(frames)) if for_a_job and size <= _MOST_BYTES else np.unique(triples).tolist()
+
+    def measure(view: int) -> tuple[np.ndarray, np.ndarray]:
+        frame = frames.read(view, view + 1)[0].astype(np.float32)
+        with np.errstate(all="ignore"):
+            frame[~np.isfinite(frame)] = np.nan
+            return np.array([_steps(frame, period) for period in _PERIODS]), _patch_means(frame)
+
+    measured = dict(zip(views, in_threads(measure, list(views)), strict=True))
+    steps = np.sum([steps for steps, _ in measured.values()], axis=0)
+    for name, counts in zip(_PERIODS.values(), steps.tolist(), strict=True):
+        if _is_wrapped(*counts):
+            raise _error(scan, f"wrapped phase: neighbouring pixels jump by {name}", "Unwrap it")
+    if min(frames.frame_shape) < _PATCHES or not len(triples):
+        return
+    patches = np.array([[measured[view][1] for view in triple] for triple in triples.tolist()])
+    if fault := _offsets_and_ramps(patches):
+        remedy = "Take each view's offset and ramp out, so that air is 0 in all of them"
+        raise _error(scan, f"phase with {fault}", remedy)
+
+
+def _error(scan: Scan, content: str, remedy: str) -> NearhitError:
+    return NearhitError(
+        f"the frames of {scan.source.path} seem to hold {content}. As attenuation they would give a "
+        f"wrong volume. {remedy}, or pass --no-checks to solve the frames as they are"
+    )
+
+
+def _neighbouring_views(angles: np.ndarray, places: int) -> np.ndarray:
+    """`[place, 3]`: views that follow one another in angle, at places spread over the scan."""
+    order = np.argsort(angles, kind="stable")
+    firsts = spread_over(len(order) - 2, places) if len(order) > 2 else []
+    return order[np.array(firsts, int)[:, None] + np.arange(3)]
+
+
+def _steps(frame: np.ndarray, period: float) -> list[int]:
+    """How many steps between neighbours are of about half a period, nearly one, just one and more.
+
+    A step to or from a value that many such pixels share is a mask's or a dead pixel's.
+    """
+    if not np.fmax.reduce(frame, axis=None) - np.fmin.reduce(frame, axis=None) > 0.9 * period:
+        return [0] * 4
+    pairs = []
+    for one, next_ in (frame[1:], frame[:-1]), (frame[:, 1:], frame[:, :-1]):
+        steep = np.abs(one - next_) > period / 2
+        pairs.append(np.sort([one[steep], next_[steep]], axis=0))
+    low, high = np.concatenate(pairs, axis=1)
+    free = ~(_is_shared(low) | _is_shared(high))
+    counts, _ = np.histogram((high - low)[free] / period, [0.5, 0.6, 0.9, 0.98, 1.005, 1.1])
+    return list(counts[[0, 2, 3, 4]])
+
+
+def _is_shared(values: np.ndarray) -> np.ndarray:
+    """A pixel has four neighbours, so its own value comes four times at most."""
+    _, which, counts = np.unique(values, return_inverse=True, return_counts=True)
+    return np.asarray(counts[which] > max(4, len(values) // 2))
+
+
+def _is_wrapped(half: int, nearly: int, just: int, more: int) -> bool:
+    """A wrap's step is a period less the true step, so such steps pile up below one period.
+
+    An opaque edge or a dead pixel gives steps of any size.
+    """
+    wraps = nearly + just
+    return wraps >= _FEWEST_WRAPS and wraps > max(2 * half, 10 * more) and just > wraps / 50
+
+
+def _patch_means(frame: np.ndarray) -> np.ndarray:
+    """`[row, column]`, with NaN for a patch that is partly masked, by NaN or by zeros."""
+    rows, columns = (size // _PATCHES for size in frame.shape)
+    if not rows * columns:
+        return np.full((_PATCHES, _PATCHES), np.nan)
+    patches = frame[: rows * _PATCHES, : columns * _PATCHES]
+    patches = patches.reshape(_PATCHES, rows, _PATCHES, columns)
+    known = np.count_nonzero(np.nan_to_num(patches), axis=(1, 3))
+    means = np.nansum(patches, axis=(1, 3), dtype=np.float64) / known
+    return np.where(known > 0.9 * rows * columns, means, np.nan)
+
+
+def _offsets_and_ramps(patches: np.ndarray) -> str:
+    """What `[place, view, row, column]` shows, in words, or an empty string."""
+    whole = np.ones((_PATCHES, _PATCHES), bool)
+    rim = ~np.pad(whole[1:-1, 1:-1], 1)
+    middles = patches[:, 1]
+    sample = np.median([_Plane.fitted(middle, whole).rest for middle in middles])
+    harmless = _HARMLESS_SHARE * sample
+
+    # The sample turns smoothly, and a stage that jitters adds only the sample's own slopes.
+    bends = (patches[:, 0] - 2 * middles + patches[:, 2]) / math.sqrt(6)
+    jumps = [
+        _Plane.fitted(bend, whole, np.gradient(middle))
+        for bend, middle in zip(bends, middles, strict=True)
+    ]
+    if (size := np.median([jump.clear_ramp for jump in jumps])) > max(harmless, _BEAM_WOBBLE):
+        return f"a ramp that changes from view to view, by about {size:.2g} at the frame's edge"
+
+    # Attenuation is never negative, so a slope that passes below zero is no wedge of matter.
+    rims = [_Plane.fitted(middle, rim) for middle in middles]
+    levels = [each.offset + side * each.ramp for each in rims for side in (-1, 1)]
+    size = np.quantile([each.clear_ramp for each in rims], 1 - _SHARE_OF_VIEWS)
+    if min(size, -min(levels), max(levels)) > max(harmless, _BEAM_DRIFT):
+        return f"a ramp: the air around the sample slopes, by about {size:.2g} at the frame's edge"
+
+    sides = middles[:, :, [0, -1]]  # air there shows each offset
+    has_air = np.median(np.ma.masked_invalid(sides).std(axis=(1, 2)).filled(np.inf)) < harmless
+    size = np.median([jump.clear_offset for jump in jumps])
+    if size > max(harmless, _BEAM_FLICKER) and not has_air:
+        return f"an offset that changes from view to view, by about {size:.2g}"
+    return ""
+
+
+@dataclass(frozen=True)
+class _Plane:
+    """A plane's value in the frame's middle, its rise to the edge, and the misfit that it leaves."""
+
+    offset: float = 0.0
+    ramp: float = 0.0
+    rest: float = 0.0
+
+    @classmethod
+    def fitted(
+        cls, values: np.ndarray, chosen: np.ndarray, others: Sequence[np.ndarray] = ()
+    ) -> "_Plane":
+        """To the `chosen` patches. It gets only the slope that the `others` can't explain."""
+        chosen = chosen & np.isfinite([values, *others]).all(axis=0)
+        if chosen.sum() < 2 * _PATCHES:
+            return cls()
+        slopes = np.array(np.meshgrid(*[np.linspace(-1, 1, _PATCHES)] * 2))[:, chosen]
+        level = np.ones(chosen.sum())
+        terms = [level, *(other[chosen] for other in others)]
+
+        def fit(terms: list[np.ndarray]) -> tuple[float, float]:
+            basis = np.transpose(terms)
+            amounts = np.linalg.lstsq(basis, values[chosen], rcond=None)[0]
+            return amounts[0], np.var(values[chosen] - basis @ amounts)
+
+        explained = fit(terms)[1] - (rest := fit([*terms, *slopes])[1])
+        ramp = math.sqrt(max(explained, 0) / slopes.var())
+        return cls(fit([level, *slopes])[0], ramp, math.sqrt(rest))
+
+    @property
+    def clear_ramp(self) -> float:
+        """The ramp, or 0 if it hardly stands out from the rest."""
+        return self.ramp * (self.ramp / math.sqrt(3) > _PLANE_OVER_REST * self.rest)
+
+    @property
+    def clear_offset(self) -> float:
+        """The offset's size, or 0 if it hardly stands out from the rest."""
+        return abs(self.offset) * (abs(self.offset) > _PLANE_OVER_REST * self.rest)
