@@ -52,9 +52,9 @@ the `release` that first held the entry and, if something has taken its place, `
 | [Bugs of the cache across nodes](bugs/cache-sharing/README.md) | 20 |
 | [Bugs of saves and offloaded state](bugs/saves/README.md) | 53 |
 | [Bugs of clusters and their teams](bugs/cluster/README.md) | 56 |
-| [Bugs of commands, batches and outputs](bugs/commands/README.md) | 71 |
-| [Bugs of reading files](bugs/files/README.md) | 30 |
-| [Bugs of screening and correcting frames](bugs/screening/README.md) | 58 |
+| [Bugs of commands, batches and outputs](bugs/commands/README.md) | 72 |
+| [Bugs of reading files](bugs/files/README.md) | 32 |
+| [Bugs of screening and correcting frames](bugs/screening/README.md) | 60 |
 | [Bugs of finding and checking the geometry](bugs/geometry/README.md) | 34 |
 | [Bugs of the solver and its memory](bugs/solver/README.md) | 38 |
 | [Bugs of upgrades](bugs/upgrades/README.md) | 20 |
@@ -77,10 +77,10 @@ the `release` that first held the entry and, if something has taken its place, `
 | [faults-that-look-like-a-sample](bugs/screening/faults-that-look-like-a-sample.md) | Faults of the beam, the exposure or the references give a wrong volume that no screening can find |
 | [fringed-scans-passed-in-silence](bugs/screening/fringed-scans-passed-in-silence.md) | Most fringed scans got a poor volume without a word; light above the open beam, chosen in neighbouring views, now shows them without knowing the noise |
 | [paganins-filter-drew-on-cropped-rows](bugs/screening/paganins-filter-drew-on-cropped-rows.md) | A band's phase filter ends its rows where they leave the least halo |
+| [raw-phase-was-taken-for-attenuation](bugs/screening/raw-phase-was-taken-for-attenuation.md) | Phase that was wrapped, or had each view's offset and ramp, was solved as attenuation |
 | [rows-that-go-dark-are-solved-as-sample](bugs/screening/rows-that-go-dark-are-solved-as-sample.md) | Rows, columns or blocks that were dark, bright or frozen in only some frames were solved as part of the sample |
 | [spare-slices-gave-a-steady-beam-false-gains](bugs/screening/spare-slices-gave-a-steady-beam-false-gains.md) | The beam's fit lets layers change freely, since tying them together feigned gains whenever the slab was thicker than the plate |
 | [stripe-removal-enlarges-the-beam-fits-error](bugs/screening/stripe-removal-enlarges-the-beam-fits-error.md) | A sorting stripe filter turns a fitted beam's tiny errors into another volume, which is no further from the truth |
-| [zingers-in-the-mean-flat](bugs/screening/zingers-in-the-mean-flat.md) | A zinger in one flat or dark went into the mean, and made a ring |
 | [align-left-a-slow-wobble](bugs/geometry/align-left-a-slow-wobble.md) | A thin mesh is aligned again in a window with less binning; two cures for wide untilted samples failed |
 | [blur-lowers-the-tilt](bugs/geometry/blur-lowers-the-tilt.md) | Behind blurring optics, a small dense sample's true tilt is stopped, and a lower one is named |
 | [rolls-and-an-axis-hid-in-the-mean-view](bugs/geometry/rolls-and-an-axis-hid-in-the-mean-view.md) | The roll is also sought in views that keep their mean, which can refute a half turn's false axis too |

@@ -6,6 +6,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from nearhit.checks import instrument
 from nearhit.checks.screening import screen as screening
 from nearhit.checks.screening.screen import screen
 from nearhit.errors import NearhitError
@@ -231,14 +232,11 @@ def test_a_zinger_in_one_flat_or_dark_stays_out_of_the_mean(tmp_path, kind):
 
 def response_of(path, made):
     with open_scan(ScanSource(str(write_exchange(path, made)))) as scan:
-        references = screen(scan).references()
+        references = instrument.corrected(scan).references()
         return references.frame(references.response)
 
 
-ALONE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no other flat shows it")
-
-
-@pytest.mark.parametrize("count", [pytest.param(1, marks=ALONE), 2, 3])
+@pytest.mark.parametrize("count", [1, 2, 3])
 @pytest.mark.parametrize("added", [9000, 40_000])
 def test_a_wide_zinger_stays_out_of_few_flats(tmp_path, count, added):
     made = scan_with(flats=[1] * count)

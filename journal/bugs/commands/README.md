@@ -34,6 +34,7 @@
 | [a-sweep-killed-between-its-renames](a-sweep-killed-between-its-renames.md) | A resumed sweep neither starts from its own result nor keeps an old pixel size | 0.5.0 | fixed |
 | [a-sweep-split-a-dotted-name](a-sweep-split-a-dotted-name.md) | Weights and rows were put before a name's last dot, even if no format followed it. | 0.5.0 | fixed |
 | [a-virtual-scan-crashed-the-commands-exit](a-virtual-scan-crashed-the-commands-exit.md) | With a virtual dataset, `info` and `recon` did their work and then died of a segmentation fault | 0.3.0 | fixed |
+| [accents-in-an-ascii-locale](accents-in-an-ascii-locale.md) | An accented path in a parameter file gave a traceback in an ASCII locale | 0.6.0 | fixed |
 | [align-replaced-its-own-shifts-file](align-replaced-its-own-shifts-file.md) | Found shifts never take the place of the run's own --shifts-file | 0.5.0 | fixed |
 | [an-earlier-commands-machine-split-the-volume](an-earlier-commands-machine-split-the-volume.md) | A job whose command had once run on another node's machine could never write its volume | 0.3.0 | fixed |
 | [an-exact-volume-was-labelled-with-a-tolerance](an-exact-volume-was-labelled-with-a-tolerance.md) | A job that was solved exactly by default labelled its volume with a tolerance of 0.1 | 0.3.0 | fixed |

@@ -2,6 +2,7 @@
 
 | Entry | Summary | Release | Status |
 | --- | --- | --- | --- |
+| [a-cone-beam-was-solved-as-parallel](a-cone-beam-was-solved-as-parallel.md) | A file that declared a near source was solved as if its beam were parallel | 0.6.0 | fixed |
 | [a-declared-tilt-that-changes-was-ignored](a-declared-tilt-that-changes-was-ignored.md) | A second rotation that a NeXus file declares stops the run if it moves the image | 0.5.0 | fixed |
 | [a-step-that-turns-was-undone-as-fixed](a-step-that-turns-was-undone-as-fixed.md) | A sideways move that was seen at only one angle is undone only if the other views confirm it | 0.5.0 | fixed |
 | [angle-tables](angle-tables.md) | Angle files were read as other numbers | 0.3.0 | fixed |
@@ -14,6 +15,7 @@
 | [hdf5-tracebacks](hdf5-tracebacks.md) | Odd or damaged HDF5 metadata, or over 1,000 source files, ended in a traceback | 0.3.0 | fixed |
 | [holes-shift-angles](holes-shift-angles.md) | A hole in the frames shifted every later angle | 0.3.0 | fixed |
 | [missing-mapped-parts](missing-mapped-parts.md) | Missing parts of virtual and external datasets were read as zeros | 0.3.0 | fixed |
+| [named-references-counted-as-projections](named-references-counted-as-projections.md) | TIFF files that options named as the flat and the dark still counted as projections | 0.6.0 | fixed |
 | [new-checks-refused-sound-files](new-checks-refused-sound-files.md) | The new checks of holes, angle tables and unwritten angles refused some sound files | 0.3.0 | fixed |
 | [oblong-pixels](oblong-pixels.md) | Pixels that were declared oblong were recorded as cubes | 0.3.0 | fixed |
 | [odd-tiff-names-were-stopped](odd-tiff-names-were-stopped.md) | Sound TIFF scans, numbered in blocks or named with a temperature or a time, were refused with `--angle-step` | 0.3.0 | fixed |

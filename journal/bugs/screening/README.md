@@ -49,14 +49,16 @@
 | [one-damaged-dark-displaced-the-others](one-damaged-dark-displaced-the-others.md) | One torn or half-level dark made screening leave out all the sound ones | 0.3.0 | fixed |
 | [paganins-filter-drew-on-cropped-rows](paganins-filter-drew-on-cropped-rows.md) | A band's phase filter ends its rows where they leave the least halo | 0.5.0 | open |
 | [paganins-filter-saw-only-the-chosen-rows](paganins-filter-saw-only-the-chosen-rows.md) | A band is read with the rows that its phase filter reaches | 0.5.0 | fixed |
+| [raw-phase-was-taken-for-attenuation](raw-phase-was-taken-for-attenuation.md) | Phase that was wrapped, or had each view's offset and ramp, was solved as attenuation | 0.6.0 | open |
 | [rims-of-starved-shadows](rims-of-starved-shadows.md) | Pixels without light at the rim of a shadow stay dark, and are not repaired from lit neighbours | 0.4.0 | fixed |
 | [rows-that-go-dark-are-solved-as-sample](rows-that-go-dark-are-solved-as-sample.md) | Rows, columns or blocks that were dark, bright or frozen in only some frames were solved as part of the sample | 0.3.0 | open |
 | [saturated-air-taken-for-gaps](saturated-air-taken-for-gaps.md) | Saturated air was taken for a detector gap, and one overexposed frame or pixel misled screening | 0.3.0 | fixed |
 | [scans-without-flats-were-doubted-for-fringes](scans-without-flats-were-doubted-for-fringes.md) | The views' spectrum decides on declared fringes, however few flats there are | 0.5.0 | fixed |
 | [slightly-bright-air-stayed](slightly-bright-air-stayed.md) | Air that was 1 to 3% brighter than the flats lowered the density | 0.5.0 | fixed |
 | [spare-slices-gave-a-steady-beam-false-gains](spare-slices-gave-a-steady-beam-false-gains.md) | The beam's fit lets layers change freely, since tying them together feigned gains whenever the slab was thicker than the plate | 0.5.0 | open |
+| [spots-of-several-pixels](spots-of-several-pixels.md) | Bright spots of several pixels stayed in the projections; a few views now settle a rule that each frame applies by itself | 0.6.0 | fixed |
 | [stripe-removal-enlarges-the-beam-fits-error](stripe-removal-enlarges-the-beam-fits-error.md) | A sorting stripe filter turns a fitted beam's tiny errors into another volume, which is no further from the truth | 0.5.0 | open |
 | [the-matching-flats-were-left-out](the-matching-flats-were-left-out.md) | The flats that matched the scan were left out, and brighter ones kept | 0.3.0 | fixed |
 | [two-plates-taken-for-a-decay](two-plates-taken-for-a-decay.md) | Two plates on a short arc were "corrected" as a decay, and a curved decay behind a plate was followed wrongly | 0.3.0 | Replaced: By [fitting-the-beam](../../decisions/reading/fitting-the-beam.md) |
 | [vo-all-fails-on-sound-scans](vo-all-fails-on-sound-scans.md) | `--remove-stripe-method vo-all` failed on a smooth rod, and made NaN of phase data | 0.3.0 | fixed |
-| [zingers-in-the-mean-flat](zingers-in-the-mean-flat.md) | A zinger in one flat or dark went into the mean, and made a ring | 0.3.0 | open |
+| [zingers-in-the-mean-flat](zingers-in-the-mean-flat.md) | A zinger in one flat or dark went into the mean, and made a ring | 0.3.0 | fixed |

@@ -10,6 +10,7 @@ from nearhit.checks.declared_turns import check_declared_turns
 from nearhit.checks.raw_phase import check_raw_phase
 from nearhit.checks.screening.screen import screen
 from nearhit.checks.screening.sweep import Readers, read_here
+from nearhit.checks.stray_spots import with_spots
 from nearhit.errors import NearhitError
 from nearhit.questions import Answer, ask, together
 from nearhit.scans.corrections import Corrections
@@ -67,11 +68,9 @@ def corrected(
         corrections = replace(corrections, shifts=table, followed=followed)
     room, notes = _room_to_align(scan) if aligns else 0, [*corrections.notes, *notes]
     changed = replace(corrections, phase_length=length, notes=tuple(notes), room_to_align=room)
-    return (
-        scan
-        if changed == (scan.source.corrections or Corrections())
-        else scan.with_corrections(changed)
-    )
+    if changed != (scan.source.corrections or Corrections()):
+        scan = scan.with_corrections(changed)
+    return with_spots(scan, fingerprint)
 
 
 def as_listed(source: ScanSource, flips: tuple[bool, bool], shifts: np.ndarray) -> np.ndarray:

@@ -60,8 +60,8 @@ def check_raw_phase(scan: Scan, for_a_job: bool = True) -> None:
 
 def _error(scan: Scan, content: str, remedy: str) -> NearhitError:
     return NearhitError(
-        f"the frames of {scan.source.path} seem to hold {content}. As attenuation they would give a "
-        f"wrong volume. {remedy}, or pass --no-checks to solve the frames as they are"
+        f"the frames of {scan.source.path} seem to hold {content}. As attenuation they would give "
+        f"a wrong volume. {remedy}, or pass --no-checks to solve the frames as they are"
     )
 
 
@@ -150,7 +150,7 @@ def _offsets_and_ramps(patches: np.ndarray) -> str:
 
 @dataclass(frozen=True)
 class _Plane:
-    """A plane's value in the frame's middle, its rise to the edge, and the misfit that it leaves."""
+    """A plane's value in the frame's middle, its rise to the edge, and its misfit."""
 
     offset: float = 0.0
     ramp: float = 0.0

@@ -24,6 +24,15 @@ class LeftOut(msgspec.Struct, frozen=True):
     reason: str
 
 
+class Spots(msgspec.Struct, frozen=True):
+    """Which bright spots of several pixels are filled in the projections."""
+
+    floor: float
+    """Those above this transmission."""
+    noise: float
+    """That of the open beam, above which they must stand out."""
+
+
 class Corrections(msgspec.Struct, frozen=True):
     """The changes that make a scan usable. A clean scan has none."""
 
@@ -52,6 +61,9 @@ class Corrections(msgspec.Struct, frozen=True):
     """If the logarithm's bias is removed: the transmission of one photon in a prepared pixel."""
     flat_bias: float = 0.0
     """With `photon`: what the mean flat's noise adds to every attenuation."""
+    spots: Spots | None = None
+    spotted_references: bool = False
+    """Whether bright spots are also taken out of a lone flat or dark, and of many in one pixel."""
 
     @property
     def spare_rows(self) -> int:

@@ -19,7 +19,7 @@ from nearhit.scans.phase_filter import phase_filter
 from nearhit.scans.prepare import stripes
 from nearhit.scans.prepare.foreign_rows import without_foreign_rows
 from nearhit.scans.prepare.pixel_values import why_no_flats
-from nearhit.scans.prepare.references import References, measure_references, with_more_rows
+from nearhit.scans.prepare.references import References, Strays, measure_references, with_more_rows
 from nearhit.scans.read.angles import projection_angles
 from nearhit.scans.read.layout import Layout
 from nearhit.scans.source import ScanSource, absolute, selected_range
@@ -162,13 +162,18 @@ class Scan:
         """The same scan with these corrections. It is open for as long as this one."""
         scan = Scan(msgspec.structs.replace(self.source, corrections=corrections), self.layout)
         scan._content = self._content
-        if (scan.rows_read, corrections.left_out, corrections.dead) == (
-            self.rows_read,
-            self._corrections.left_out,
-            self._corrections.dead,
-        ):
+        if scan._basis_of_references() == self._basis_of_references():
             scan._references = self._references
         return scan
+
+    def _basis_of_references(self) -> tuple[object, ...]:
+        corrections = self._corrections
+        return (
+            self.rows_read,
+            corrections.left_out,
+            corrections.dead,
+            corrections.spotted_references,
+        )
 
     def read_raw(self, start: int, stop: int) -> np.ndarray:
         """The chosen projections `start` to `stop`, unflipped, in the rows of `references`."""
@@ -179,9 +184,10 @@ class Scan:
         if self._references is None:
             frames = self.projections, self.flats, self.darks
             dead = self._corrections.dead
-            found = measure_references(*frames, self._view, dead)
+            strays: Strays = "all" if self._corrections.spotted_references else "largest"
+            found = measure_references(*frames, self._view, dead, strays)
             if self.rows_read != self._rows:
-                found = with_more_rows(found, self.rows_read, *frames, self._view, dead)
+                found = with_more_rows(found, self.rows_read, *frames, self._view, dead, strays)
                 if length := self._phase_length():
                     spread = np.linspace(0, len(self.numbers) - 1, _VIEWS_BESIDE).astype(int)
                     views = (self.read_raw(at, at + 1)[0] for at in spread.tolist())
@@ -220,6 +226,8 @@ class Scan:
             digest.update(repr(corrections.dark_light).encode())
         if corrections.dead:
             digest.update(repr(corrections.dead).encode())
+        if corrections.spots or corrections.spotted_references:
+            digest.update(repr((corrections.spots, corrections.spotted_references)).encode())
         if any(changes):
             digest.update(msgspec.msgpack.encode(changes))
         return digest.hexdigest()

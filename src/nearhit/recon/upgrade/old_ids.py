@@ -217,7 +217,7 @@ class OldJob:
             down, across = (slice(None, None, -1 if flip else 1) for flip in scan.layout.flips)
             corrected = scan.with_corrections(corrections)
             frames = corrected.projections, corrected.flats, corrected.darks
-            means = measure_references(*frames, (down, across), corrections.dead, zingers=True)
+            means = measure_references(*frames, (down, across), corrections.dead, "none")
             fields = {name: getattr(means, name) for name in ("dark", "response", "shape", "noise")}
             values = scan.projections.stack.dtype.str.encode() + msgspec.msgpack.encode(fields)
         else:

@@ -13,6 +13,7 @@ from nearhit.scans.corrections import Corrections, ShiftTable
 from nearhit.scans.prepare.pixel_values import equal_to
 from nearhit.scans.prepare.references import References
 from nearhit.scans.prepare.repair import BlankFrame, Repairer
+from nearhit.scans.prepare.spots import remove_spots
 from nearhit.scans.source import ScanSource
 from nearhit.stages.chain import Chain, Stage
 from nearhit.stages.phase import Paganin
@@ -77,14 +78,9 @@ def rows_mixed(source: ScanSource) -> int:
 
 
 class Preparer:
-    """Turns a scan's raw frames into attenuation. It needs no file, and threads may share one.
+    """Turns a scan's raw frames into attenuation. It needs no file, and threads may share one."""
 
-    Unless it `keeps_noise`, it fills every pixel without light, as releases up to 0.4.0 did.
-    """
-
-    def __init__(
-        self, source: ScanSource, references: References, keeps_noise: bool = True
-    ) -> None:
+    def __init__(self, source: ScanSource, references: References) -> None:
         self._source = source
         self.chain = chain_for(source)
         self._factor = source.bin_factor
@@ -109,7 +105,7 @@ class Preparer:
             dark = references.frame(references.dark)
             if light := self._corrections.dark_light:
                 dark, response = dark - light * response, (1 + light) * response
-            if keeps_noise and is_averaged(source) and (bias := references.variance) > _HARMLESS:
+            if is_averaged(source) and (bias := references.variance) > _HARMLESS:
                 response = response * (1 + bias)  # the mean of a noisy flat's inverse is too large
             self._dark = np.where(dead, np.float32(0), dark)
             self._gain = 1 / np.where(dead, np.float32(1), response)
@@ -118,7 +114,7 @@ class Preparer:
         self._dead = dead
         gaps = bool(self._corrections.gap_values or self._corrections.dead)
         fringes = self._corrections.phase_length > 0
-        averaged = keeps_noise and (is_averaged(source) or self._corrections.photon > 0)
+        averaged = is_averaged(source) or self._corrections.photon > 0
         self._repairer = Repairer(dead, references.noise, self._take_log, gaps, fringes, averaged)
 
     def prepare(self, raw: np.ndarray, first: int | None = None) -> tuple[np.ndarray, int]:
@@ -140,14 +136,27 @@ class Preparer:
         for start in range(0, count, step):
             batch, target = raw[start : start + step], out[start : start + step]
             frames = target if scratch is None else scratch[: len(batch)]
-            self._correct(batch, frames, (first or 0) + start)
-            try:
-                repaired += self._repairer.repair(frames)
-            except BlankFrame as blank:
-                raise self._blank(None if first is None else first + start + blank.index) from None
+            repaired += self._mend(batch, frames, None if first is None else first + start)
             if (frames := self.chain.attenuation(frames, (first or 0) + start)) is not target:
                 frames.take(kept, 1, target, "clip")
         return out, repaired
+
+    def mended(self, raw: np.ndarray, first: int) -> np.ndarray:
+        """The frames as they enter the chain: corrected and repaired, but unbinned."""
+        frames = np.empty((raw := raw[:, self._lit]).shape, np.float32)
+        self._mend(raw, frames, first)
+        return frames
+
+    def _mend(self, raw: np.ndarray, out: np.ndarray, first: int | None) -> int:
+        """Correct and repair into `out`, and count the pixels that were repaired."""
+        self._correct(raw, out, first or 0)
+        try:
+            repaired = self._repairer.repair(out)
+        except BlankFrame as blank:
+            raise self._blank(None if first is None else first + blank.index) from None
+        if spots := self._corrections.spots:
+            repaired += sum(remove_spots(frame, spots, not self._take_log) for frame in out)
+        return repaired
 
     def _kept(self, rows: int) -> np.ndarray:
         """Among so many binned rows, the chosen and the spare ones. The outermost may repeat."""

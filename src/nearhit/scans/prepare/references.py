@@ -1,6 +1,7 @@
 """The mean flat and dark, in a form that can be sent to nodes that don't see the files."""
 
 from dataclasses import replace
+from typing import Literal
 
 import msgspec
 import numpy as np
@@ -9,10 +10,19 @@ from nearhit.errors import NearhitError
 from nearhit.scans.corrections import Block
 from nearhit.scans.frames import Frames, in_threads, thread_count
 from nearhit.scans.prepare.pixel_values import few_of, find_gaps
+from nearhit.scans.prepare.spotted_references import (
+    mean_without_spots,
+    median_frame,
+    mend_lone_dark,
+    mend_lone_flat,
+)
 
 _ZINGER, _LEAST_ZINGER = 8, 20  # times the usual gap between the two largest values, and counts
 _MOST_ZINGERS = 0.02  # of the pixels
 LIT = 0.1  # of the chosen rows' light: a dimmer row is outside the beam
+
+Strays = Literal["none", "largest", "all"]
+"""Which stray bright values the means leave out. `largest` is each pixel's, if it stands out."""
 
 
 class References(msgspec.Struct, frozen=True):
@@ -63,15 +73,15 @@ def measure_references(
     darks: Frames | None,
     view: tuple[slice, slice],
     dead: tuple[Block, ...] = (),
-    zingers: bool = False,
+    strays: Strays = "largest",
 ) -> References:
-    """`view` turns a stored frame the right way round. With `zingers`, the means keep those."""
+    """`view` turns a stored frame the right way round."""
     if flats is None:
         if not dead:
             return References()
         response = _without(dead, np.ones(projections.frame_shape, "<f4"), projections.rows)
         return References(b"", response[view].tobytes(), projections.frame_shape)
-    dark, response, first_flats = _dark_and_response(projections, flats, darks, zingers)
+    dark, response, first_flats = _dark_and_response(projections, flats, darks, strays)
     if np.count_nonzero(response > 0) * 4 < response.size * 3:
         raise NearhitError(
             f"the flats in {flats.stack.name} are no brighter than the darks over much of the "
@@ -94,6 +104,7 @@ def with_more_rows(
     darks: Frames | None,
     view: tuple[slice, slice],
     dead: tuple[Block, ...],
+    strays: Strays,
 ) -> References:
     """From the chosen rows' `own` references to those of more `rows`, which may lack a beam."""
     chosen = np.isin(rows, projections.rows)
@@ -107,7 +118,7 @@ def with_more_rows(
         lit = (np.isfinite(frames[0]) & ~gaps).mean(axis=1) > 0.5
     else:
         darks = darks and replace(darks, rows=rows)
-        mean, response, _ = _dark_and_response(projections, wider, darks, zingers=False)
+        mean, response, _ = _dark_and_response(projections, wider, darks, strays)
         response[gaps] = 0
         light = np.median(np.nan_to_num(response), axis=1)
         dark, lit = mean[view].tobytes(), light > LIT * np.median(light[chosen])
@@ -119,17 +130,21 @@ def with_more_rows(
 
 
 def _dark_and_response(
-    projections: Frames, flats: Frames, darks: Frames | None, zingers: bool
+    projections: Frames, flats: Frames, darks: Frames | None, strays: Strays
 ) -> tuple[np.ndarray, np.ndarray, list[np.ndarray]]:
     """Also the first two flats."""
     dark = under_flats = np.zeros(flats.frame_shape, "<f4")
     if darks is not None:
         own, others = darks_for(projections, darks), darks_for(flats, darks)
-        dark = _mean(darks.only(own), zingers)[0]
-        under_flats = dark if (own == others).all() else _mean(darks.only(others), zingers)[0]
-    flat, first_flats = _mean(flats, zingers)
-    with np.errstate(invalid="ignore"):
+        dark = _mean(darks.only(own), strays)[0]
+        under_flats = dark if (own == others).all() else _mean(darks.only(others), strays)[0]
+    flat, first_flats = _mean(flats, strays)
+    with np.errstate(all="ignore"):
+        if strays == "all" and darks is not None and len(darks) == 1:
+            mend_lone_dark(dark, flat)
         response = flat - under_flats
+        if strays == "all" and len(flats) == 1:
+            mend_lone_flat(response, median_frame(projections) - dark)
     return dark, response, first_flats
 
 
@@ -139,11 +154,13 @@ def _without(dead: tuple[Block, ...], response: np.ndarray, rows: range) -> np.n
     return response
 
 
-def _mean(frames: Frames, zingers: bool) -> tuple[np.ndarray, list[np.ndarray]]:
+def _mean(frames: Frames, strays: Strays) -> tuple[np.ndarray, list[np.ndarray]]:
     """The mean, and the first two frames.
 
     Summed in one order on any number of cores, so that the bits are always the same.
     """
+    if strays == "all" and len(frames) > 2:
+        return mean_without_spots(frames), list(frames.read(0, 2))
     total, first = np.zeros(frames.frame_shape, np.float64), list[np.ndarray]()
     top, second = np.full((2, *frames.frame_shape), -np.inf, np.float32)
     batches, step = frames.batches(), thread_count()
@@ -156,7 +173,7 @@ def _mean(frames: Frames, zingers: bool) -> tuple[np.ndarray, list[np.ndarray]]:
                     np.maximum(top, frame, out=top, casting="unsafe")
                 first = [*first, *batch[:2]][:2]
     mean = total / len(frames)
-    if len(frames) > 1 and not zingers:
+    if len(frames) > 1 and strays != "none":
         hit = (_zingers if len(frames) > 2 else zingers_of_two)(top, second)
         mean[hit] = (total[hit] - top[hit]) / (len(frames) - 1)
     return mean.astype("<f4"), first

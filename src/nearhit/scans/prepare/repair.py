@@ -116,7 +116,7 @@ class Repairer:
 def _may_be_noise(frames: np.ndarray, indices: np.ndarray, least: float) -> np.ndarray:
     """Which of these dim or bright pixels may be so by chance. `least` is the flats' noise."""
     values, numbers = frames.reshape(-1)[indices], indices // frames[0].size
-    noise = np.maximum([_noise_of(frame) for frame in frames], least)[numbers]
+    noise = np.maximum([noise_of(frame) for frame in frames], least)[numbers]
     around = _neighbours(frames, indices)
     around.sort(axis=1)
     lowest, low, high = around[:, 0], around[:, _SHADOW - 1], np.fmax.reduce(around, axis=1)
@@ -129,8 +129,8 @@ def _may_be_noise(frames: np.ndarray, indices: np.ndarray, least: float) -> np.n
     return np.asarray(has_light & ~dropped & (values <= 1 + _HOT_DEVIATIONS * noise))
 
 
-def _noise_of(frame: np.ndarray) -> float:
-    """A frame may have had less light than the flats, or come without any."""
+def noise_of(frame: np.ndarray) -> float:
+    """The deviation from pixel to pixel. A frame may have had less light than any flats."""
     with np.errstate(all="ignore"):
         bends = np.abs(np.diff(frame[:: max(1, len(frame) // 64)], 2))
     bends = bends[np.isfinite(bends)]

@@ -1,0 +1,45 @@
+---
+summary: Bright spots of several pixels stayed in the projections; a few views now settle a rule that each frame applies by itself
+status: fixed
+release: 0.6.0
+---
+
+# Bright spots of several pixels stayed in
+
+**Found by** a review by a model. With spots of 2×2 pixels in 0.2% of the frame, as in a measured neutron scan, the volume was 39% too dense, with no note.
+
+**Cause.** A hot pixel had to outshine its second brightest neighbour, and the open beam by a quarter. A spot's pixels vouch for one another, and behind a dense sample even a single one stays under the open beam.
+
+**Options.** One frame can't tell a spot from a pore or a fringe's focus, but the next view can.
+
+| Design | Why not, or why |
+|---|---|
+| Each node compares every frame with its two neighbours | A large frame is a batch of its own, so all is read and decoded three times, also in clean scans. A node's first and last views need another node's frames |
+| Screening lists the spots, since it sees every pixel | 16 million entries for an everyday scan, in the job's record |
+| A wider ring in every frame, always | It fills pores and foci, and costs every scan time |
+| **A few views settle a rule, and each frame applies it** | Chosen. A clean scan is prepared bit for bit as before, and no frame depends on how views are shared out |
+
+**The rule** (`scans/prepare/spots.py`). A pixel is a peak if it outshines the second brightest of a square ring of radius 2, 3, 4 or 6: by a quarter, six deviations of noise and three times the ring's spread. Peaks and their flanks are interpolated.
+
+**Settling it** (`checks/stray_spots.py`). 8 million pixels are searched: 3 to 128 views. Their neighbours are read only if a peak is found. The job stores the lowest of five brightnesses above which
+a third of the peaks outshine all larger parts of their frame, and hardly more of them come again in both neighbouring views than chance explains. Holes that line up in a few views don't count.
+
+| | Before | Now |
+|---|---|---|
+| The volume's error in that scan; 0.071 without spots | 39% too dense | 0.072 |
+| Sound scans that are altered, of 800 with few photons, fringes, pores and lone flats | 0 | 0, and neither measured scan |
+| Preparing a pixel of 1024×592, in ns of a busy core: a clean scan | 2.4 | 2.3, and 0.06 s of one core for the search |
+| With spots in 0.001% of the pixels | 3.0 | 3.9, and 0.7 s |
+| In 0.2% | 5.3 | 10, and 0.7 s |
+
+Spots that are dimmer than the open beam cost another 2.4 ns, since every pixel is then compared with four others.
+
+**What failed.**
+
+- Taking any peak as evidence altered 25 of 400 sound scans: among a million pixels of few photons, some reach six deviations. Evidence now needs ten, and a tenth of the beam.
+- The smallest clear ring lies on the flank of a blurred spot, and left a halo. A larger ring is now taken if it is darker.
+- Mirroring the frame at its edges put a spot on its own ring.
+
+**Limits.** Spots that lie on one another's rings stay: with blurred spots over 1% of the frame, the frames' error is 1.3 to 1.8 times the noise. So do spots in scans of under about ten photons a pixel, and spots that are dimmer than the sample's own bright points.
+
+**Tests.** `tests/scans/test_stray_spots.py`.

@@ -1,0 +1,83 @@
+"""Flats and darks whose bright spots the mean's own test misses: in a lone frame, or in many.
+
+A stray ray's spot is in one frame. A bright spot of the scintillator, or a hot pixel, is in all.
+"""
+
+import numpy as np
+
+from nearhit.scans.frames import Frames
+from nearhit.scans.prepare import spots
+from nearhit.scans.prepare.pixel_values import few_of
+from nearhit.scans.prepare.repair import noise_of
+
+_FRAMES_IN_A_MEDIAN = 5
+_NOISE_DEVIATIONS = 6
+_LEAST_RISE = 0.1  # of a pixel's usual value
+_LEAST_COUNTS = 20
+_LEAST_RATIO = 1.15  # of a lone flat's spot to its ring
+_FLATS_SHARE = 0.6  # of a spot in the ratio of flat to projections, that must be in the flat
+_HEAVY_TAILS = 2  # a ratio of few counts strays so much further than normal noise
+_RING_RADIUS = 3
+_SLOPE_PIXELS = 7
+_SMOOTHINGS = 100
+_LARGEST_RATIO = 1e3
+
+
+def median_frame(frames: Frames) -> np.ndarray:
+    """The median of a few of them."""
+    few = np.nan_to_num(few_of(frames, _FRAMES_IN_A_MEDIAN).astype("f4"), posinf=0, neginf=0)
+    return np.asarray(np.median(few, axis=0))
+
+
+def mean_without_spots(frames: Frames) -> np.ndarray:
+    """Of three frames or more. Each pixel's leaves out all values far above its median."""
+    usual = median_frame(frames)
+    total, count = np.zeros(usual.shape), np.zeros(usual.shape, np.int32)
+    for at in range(len(frames)):
+        rise = (frame := frames.read(at, at + 1)[0]) - usual
+        rise -= np.nanmedian(rise[:: max(1, len(rise) // 64)])  # the beam's change
+        least = max(_NOISE_DEVIATIONS * noise_of(rise), _LEAST_COUNTS * (frame.dtype.kind != "f"))
+        kept = ~(rise > np.maximum(least, _LEAST_RISE * np.abs(usual)))
+        total += np.where(kept, frame, 0)
+        count += kept
+    return np.where(count, total / np.maximum(count, 1), usual).astype("<f4")
+
+
+def mend_lone_dark(dark: np.ndarray, flat: np.ndarray) -> None:
+    """Fill the spots that the flat lacks, in place."""
+    if not (beam := np.nanmedian(flat - dark)) > 0 or min(dark.shape) < spots.SMALLEST_SIDE:
+        return
+    level = np.nanmedian(dark)
+    light = np.nan_to_num((dark - level) / beam, posinf=0, neginf=0)
+    peaks = spots.find_peaks(light, 0)
+    indices = np.ravel_multi_index((peaks.rows, peaks.columns), dark.shape)
+    half = (peaks.values - peaks.levels) * beam / 2
+    in_flat = flat.flat[indices] - spots.ring_medians(flat, indices, _RING_RADIUS)
+    is_stray = half > np.maximum(in_flat, _NOISE_DEVIATIONS / 2 * noise_of(flat))
+    indices = spots.fill_spots(light, peaks.only(is_stray))
+    dark.flat[indices] = level + beam * light.flat[indices]
+
+
+def mend_lone_flat(response: np.ndarray, passed: np.ndarray) -> None:
+    """Fill the spots that the projections lack, in place.
+
+    `response` is the flat, and `passed` the projections' median, both less the dark. Their ratio is
+    free of the pixels' gain. A spot in it is the flat's, or the shadow of a part on the axis.
+    """
+    from scipy.ndimage import uniform_filter  # slow to import, and seldom needed
+
+    is_lit = (passed > 0) & (response > 0) & np.isfinite(response)
+    if not is_lit.any() or min(response.shape) < spots.SMALLEST_SIDE:
+        return
+    ratio = np.divide(response, passed, out=np.zeros_like(response), where=is_lit)
+    ratio = np.minimum(ratio / np.median(ratio[is_lit]), _LARGEST_RATIO)
+    # The sample's slopes would hide a weak spot.
+    detail = ratio / np.exp(uniform_filter(np.log(np.where(is_lit, ratio, 1)), _SLOPE_PIXELS))
+    peaks = spots.find_peaks(detail, _HEAVY_TAILS * noise_of(detail), ratio=_LEAST_RATIO)
+    indices = np.ravel_multi_index((peaks.rows, peaks.columns), ratio.shape)
+    in_flat = response.flat[indices] / spots.ring_medians(response, indices, _RING_RADIUS)
+    is_stray = (in_flat > (peaks.values / peaks.levels) ** _FLATS_SHARE) & (peaks.levels > 0)
+    indices = spots.fill_spots(detail, peaks.only(is_stray))
+    with_spots = ratio.flat[indices]
+    spots.smooth_over(ratio, indices, _SMOOTHINGS)
+    response.flat[indices] *= ratio.flat[indices] / with_spots
