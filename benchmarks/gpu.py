@@ -1,4 +1,4 @@
-"""An iteration on one GPU, exact and with two thirds of hits, on a random data term.
+"""An iteration on one GPU, exact and with the planes taking turns, on a random data term.
 
     python -m benchmarks.gpu 1024 2048
 
@@ -10,6 +10,7 @@ import sys
 import time
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager
+from itertools import product
 from pathlib import Path
 
 import numpy as np
@@ -17,18 +18,18 @@ import numpy as np
 from nearhit.backends.choice import backend_for
 from nearhit.backends.cuda.gridding import gains_bytes
 from nearhit.backends.host.hardware import Hardware
-from nearhit.cache.policy.rounding import Bits
-from nearhit.cache.split.planner import Plan
+from nearhit.cache.turns.ungated import strict_turns
 from nearhit.cluster.resources import machine_cores
 from nearhit.engine.backend import Step
 from nearhit.engine.budget import Budget
 from nearhit.engine.store import BandStore
 from nearhit.lamino.geometry import make_geometry
+from nearhit.lamino.solver.momentum import momentum
 from nearhit.team.alone import Alone
 
 
 @contextmanager
-def random_backend(n: int, views: int = 1500) -> Iterator:
+def random_backend(n: int, cached: bool, views: int = 1500) -> Iterator:
     height = math.ceil(n * math.sin(math.radians(20)) + n / 4 * math.cos(math.radians(20)))
     g = make_geometry(np.arange(views) * 2 * np.pi / views, 20, height, n, None, n // 4, 0.5)
     team, cores = Alone(), machine_cores()
@@ -38,7 +39,7 @@ def random_backend(n: int, views: int = 1500) -> Iterator:
         row = np.random.default_rng(0).random((g.nz, 2 * n), np.float32)
         for y in range(n):
             backend.data_term[y] = row[:, y : y + n]
-        backend.prepare(cached=True)
+        backend.prepare(cached)
         yield backend
 
 
@@ -53,31 +54,31 @@ def report(name: str, iteration: Callable[[int], object], moved: float) -> None:
     print(f"  {name:16}{median:8.1f} ms ({least:.1f} to {most:.1f}), {rate}", flush=True)
 
 
-def time_iterations(backend) -> None:
+def time_iterations(backend, cached: bool) -> None:
     g, step = backend.geometry, Step(1 / backend.lipschitz, 0.01 / backend.lipschitz, True)
-    volume, planes, every = 4 * g.n**2 * g.nz, 8 * g.n**2 * g.planes, np.arange(g.planes)
+    volume, planes = 4 * g.n**2 * g.nz, 8 * g.n**2 * g.planes
     missed = 11 * planes + g.planes * gains_bytes(backend.planes.operator)
-    passes = backend.exact(0, step)
-    passes.step(0, 1.0)
+    passes = backend.cached(0, step) if cached else backend.exact(0, step)
+    plans = dict(strict_turns(g.planes, range(2, 14), 8, momentum))
 
     def exact(done: int) -> None:
         passes.convolve()
         passes.step(done, 1.0)
 
     def with_hits(done: int) -> None:
-        passes.step(done, 1.0, Plan(every[done % 3 :: 3], Bits(8, 8), np.full(g.planes, 0.3)))
+        passes.convolve(plans[done])
+        passes.step(done, 1.0, None)
 
-    report("exact", exact, 11 * volume + planes + missed)
-    passes = backend.release()
-    passes = backend.cached(0, step)
-    passes.convolve(Plan(every, Bits(32, 32), np.zeros(g.planes), fresh=True))
-    report("two thirds hit", with_hits, 12 * volume + planes + (missed + 2 * planes) / 3)
+    if cached:
+        report("half hit", with_hits, 15 * volume + 2 * planes + (missed + 8 * planes) / 2)
+    else:
+        report("exact", exact, 11 * volume + planes + missed)
 
 
 if __name__ == "__main__":
-    for size in map(int, sys.argv[1:]):
-        with random_backend(size) as backend:
+    for size, cached in product(map(int, sys.argv[1:]), (False, True)):
+        with random_backend(size, cached) as backend:
             if not backend.node.placement.holds_all:
                 sys.exit(f"{size} does not fit this GPU")
             print(f"{size}²×{size // 4}: kernels {backend.timer.seconds['kernels']:.1f} s")
-            time_iterations(backend)
+            time_iterations(backend, cached)

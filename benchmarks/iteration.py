@@ -1,8 +1,8 @@
 """Time the phases of one iteration in memory, on one node with every core.
 
-    python -m benchmarks.iteration 1024 --missed 0.33 --bits 4 --bits 8 --exact
+    python -m benchmarks.iteration 1024 --exact
 
-The misses are given, not planned, so the figures don't depend on a scan or on the rule for hits.
+All planes take turns, without a gate, so the figures don't depend on a scan.
 Each is the median of some iterations, in milliseconds.
 """
 
@@ -19,12 +19,13 @@ from threadpoolctl import threadpool_limits
 
 from nearhit.backends.cpu.backend import CpuBackend
 from nearhit.backends.host.hardware import Hardware
-from nearhit.cache.policy.rounding import Bits
-from nearhit.cache.split.planner import Plan
+from nearhit.cache.policy.rounding import WHOLE
+from nearhit.cache.turns.ungated import strict_turns
 from nearhit.engine.backend import Step
 from nearhit.engine.budget import Budget
 from nearhit.engine.store import BandStore
 from nearhit.lamino.geometry import Geometry, make_geometry
+from nearhit.lamino.solver.momentum import momentum
 from nearhit.team.alone import Alone
 
 
@@ -64,14 +65,14 @@ def time_exact(geometry: Geometry, repeats: int) -> None:
         report("exact", backend, iterate, repeats)
 
 
-def time_cached(geometry: Geometry, missed: float, widths: list[int], repeats: int) -> None:
+def time_cached(geometry: Geometry, repeats: int) -> None:
     backend, step = prepared(geometry, cached=True)
-    passes, random = backend.cached(0, step), np.random.default_rng(0)
+    passes = backend.cached(0, step)
+    plans = strict_turns(geometry.planes, range(2 + repeats), WHOLE, momentum)
 
-    def iterate(done: int, bits: int) -> None:
-        planes = random.permutation(geometry.planes)
-        planes = np.sort(planes[: round(missed * len(planes))] if done else planes)
-        passes.convolve(Plan(planes, Bits(bits, bits), np.zeros(geometry.planes), not done))
+    def iterate(_: int) -> None:
+        done, plan = next(plans)
+        passes.convolve(plan)
         with backend.timer.timed("cache"):
             assert passes.are_sound()
         passes.step(done, 1.0, None)
@@ -79,16 +80,14 @@ def time_cached(geometry: Geometry, missed: float, widths: list[int], repeats: i
             assert np.isfinite(passes.measure().keys).all()
 
     with closing(backend):
-        iterate(0, max(widths))
-        for bits in widths:
-            report(f"{bits} bits", backend, lambda done, bits=bits: iterate(done, bits), repeats)
+        iterate(0)
+        iterate(1)
+        report("half hit", backend, iterate, repeats)
 
 
 def main(
     size: int,
     slices: Annotated[int, typer.Option(help="By default a quarter of the size.")] = 0,
-    missed: Annotated[float, typer.Option(help="The share of the planes.")] = 1 / 3,
-    bits: Annotated[list[int] | None, typer.Option(help="Of a miss's values.")] = None,
     exact: Annotated[bool, typer.Option(help="Also time an exact iteration.")] = False,
     repeats: int = 5,
 ) -> None:
@@ -96,7 +95,7 @@ def main(
     angles = np.arange(size) * 2 * np.pi / size
     geometry = make_geometry(angles, 20, size, size, slices=slices or size // 4, weighting=0.5)
     print(f"{size}²x{geometry.nz}, {geometry.planes} planes")
-    time_cached(geometry, missed, bits or [8], repeats)
+    time_cached(geometry, repeats)
     if exact:
         time_exact(geometry, repeats)
 

@@ -18,7 +18,6 @@ from nearhit.recon.job.memory import MemoryNeeds
 from nearhit.team.mesh import Mesh
 
 SEED = xxhash.xxh3_64_intdigest(b"job")
-OWNERS = 8  # among which streamed misses are evened out
 
 
 @contextmanager
@@ -59,6 +58,4 @@ def one_node(
         engine = stack.enter_context(on_mesh(mesh, hardware, problem, survey, data_term, budget))
         engine.backend.planes.is_streaming = streamed
         engine.make_solves()
-        for solve in engine.solves if streamed and problem.tolerance is not None else ():
-            solve.planner.owners = np.arange(problem.geometry.planes) % OWNERS
         yield engine

@@ -16,7 +16,8 @@
 #endif
 
 #define PORT_NAME "nearhit.port"
-enum { PIECE = 128, MOST_CHUNKS = 12 }; /* of 128 bytes, in the spans of a piece */
+enum { PIECE = 128, MOST_CHUNKS = 14 }; /* of 128 bytes, in the spans of a piece */
+enum { MOMENTUM = 2 * PIECE };           /* from a piece's values to their momentum */
 
 typedef struct {
     int64_t place;
@@ -36,6 +37,7 @@ typedef struct Port {
      * There are none only if the port lacks the place. */
     int (*touches)(const struct Port *, Where, int pieces, Span spans[2]);
     Py_ssize_t places, rows, pieces;
+    int takes_momentum; /* whether `pass` also reads a piece at `values + MOMENTUM` */
 } Port;
 
 /* The port in a capsule, or NULL for any other object. */

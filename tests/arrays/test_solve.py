@@ -61,8 +61,9 @@ def test_it_gives_the_commands_volume(name, tmp_path, tallies):
     )  # fmt: skip
     exact = nearhit.solve(frames, g, no_cache=True)
     np.testing.assert_array_equal(exact, read(tmp_path / "v.h5"), strict=True)
-    assert 0 < distance(nearhit.solve(frames, g), exact) < 0.01
-    assert not tallies[0].lookups and tallies[1].hit_rate > 0.1
+    drift = distance(nearhit.solve(frames, g), exact)
+    assert not tallies[0].lookups and tallies[1].lookups
+    assert (0 < drift < 0.01 and tallies[1].hit_rate > 0.1) if g.lamino_angle else not drift
 
 
 def test_it_inverts_the_projector():

@@ -8,7 +8,6 @@ import nearhit
 from benchmarks.reuse.bright_parts import WAYS, Setting, Solve
 from benchmarks.reuse.one_node import one_node
 from benchmarks.reuse.trials import Case, Trial
-from nearhit.engine.tally import Tally
 from nearhit.lamino.solver.survey import Survey, survey, tv_threshold
 
 pytestmark = pytest.mark.usefixtures("one_blas_thread")
@@ -227,19 +226,6 @@ def test_markers_count_although_a_weak_weighting_clears_their_blur_late():
 def test_an_ordinary_sample_keeps_its_hits_without_the_floor(phantom):
     outcome, tally = Trial(Case(phantom, nonnegative=False)).in_recon()
     assert outcome.on_course and outcome.hits > 0.08 and not tally.discarded, outcome
-
-
-@pytest.mark.parametrize("tilt", [0, 20])
-@pytest.mark.parametrize("bright", [0, 10_000])
-def test_an_earlier_releases_cached_iterations_are_done_again_beside_markers(tilt, bright):
-    trial, tally = among_markers(64, 173, tilt=tilt, bright=bright, iterations=40), Tally()
-    with one_node(trial.problem(), trial.survey, trial.data_term) as engine:
-        for _ in range(20):
-            engine.iterate()
-        engine.stop()
-        engine.resume(20, tally)
-        engine.restart_if_harmed()
-    assert tally.discarded == (20 if bright else 0)
 
 
 def test_an_ordinary_solve_does_not_start_again():

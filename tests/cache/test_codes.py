@@ -96,19 +96,6 @@ def test_a_value_that_is_not_finite_is_neither_hidden_nor_spread(value, bits, ke
             assert np.isfinite(values).all()
 
 
-@each_table
-def test_a_packed_table_holds_the_bytes_of_a_whole_one(kept_bits):
-    chosen, whole, packed = [2, 0], End(200, kept_bits), End(200, kept_bits)
-    kept = packed.kept[chosen]
-    for seed in 1, 2:
-        values, codes = random(200, seed), new_codes(200, 4, chosen)
-        expected, update = values.copy(), packed.table.update(chosen)
-        pass_rows(expected, whole.table.update(chosen).holder(whole.kept, codes), write=True)
-        pass_rows(values, update.holder(kept, codes, packed=True), write=True)
-        update.check("the packed table")
-        assert np.array_equal(values, expected) and np.array_equal(kept, whole.kept[chosen])
-
-
 def test_a_reader_adds_another_of_any_width():
     some, others = new_codes(70, 3, [0, 1]), new_codes(70, 12, [1])
     for seed, codes in enumerate((some, others)):
@@ -180,15 +167,11 @@ def test_what_an_owner_rounds_away_comes_with_its_later_answers(bits):
         owed.answer(triple, given, reply, *kept, fresh=False)
 
 
-def test_an_answer_takes_back_the_lead_of_the_one_before():
-    given, reply = (Codes(new_codes(70, WHOLE).array[:1], 70, WHOLE) for _ in "ab")
-    kept = np.zeros((ROWS, owed.owed_bytes(70)), np.uint8), np.zeros(owed.notes_shape(ROWS))
-    wanted, result = np.zeros((2, 1, ROWS, 70))
-    for seed, lead in enumerate([0.3, 0.2, 0, 0.4, 0]):
-        pass_rows(x := random(70, seed)[:1], given.writer(), write=False)
-        owed.answer(owed.on_array(len, random(70)[0]), given, reply, *kept, not seed, lead)
-        wanted, result = wanted + x, result + opened(reply)
-        assert abs(result - wanted - lead * x).max() < 1e-4 * abs(x).max()
+def test_an_adder_gives_a_transient_share_on_top_and_does_not_keep_it():
+    end, first, second = End(70, WHOLE), random(70, 1), random(70, 2)
+    for values in (given := [first.copy(), second.copy()]):
+        pass_rows(values, end.table.update().adder(end.kept, transient=0.25), write=True)
+    np.testing.assert_allclose(given, [1.25 * first, first + 1.25 * second], atol=1e-5)
 
 
 def test_arrays_that_do_not_match_are_refused():
@@ -202,7 +185,7 @@ def test_arrays_that_do_not_match_are_refused():
         lambda: codes._replace(slots=codes.slots.astype(np.int64)).reader(),
         lambda: codes._replace(array=codes.array.repeat(2, 2)[..., ::2]).reader(),
         lambda: codes.reader(codes._replace(array=codes.array[:, 1:]).reader()),
-        lambda: update.answerer(end.kept, codes, np.zeros(ROWS), 0),
+        lambda: update.answerer(end.kept, codes, np.zeros(ROWS)),
         lambda: update.sender(end.kept[1:], codes),
         lambda: update.sender(end.kept[:, 1:], codes),
         lambda: update.adder(end.kept[..., 1:]),
@@ -253,18 +236,3 @@ def test_units_hide_no_value_that_is_not_finite(value):
     values[1, 2, 3] = value
     pass_rows(values, codes._replace(units=np.float32([1, 1e30, 1])).writer(), write=False)
     assert not np.isfinite(opened(codes)[1, 2]).all()
-
-
-@pytest.mark.parametrize("bits", [3, 8])
-def test_a_holder_keeps_the_sum_of_its_codes(bits):
-    """A `sender`'s roundings would add up to several counts."""
-    end, codes, x = End(PIECE, 16), new_codes(PIECE, bits), random(PIECE)
-    total = np.zeros(x.shape)
-    for turn in range(100):
-        x += random(PIECE, turn, 0.002)
-        pass_rows(x.copy(), end.table.update().holder(end.kept, codes), write=True)
-        total += opened(codes)
-    pass_rows(held := np.zeros_like(x), end.table.update().adder(end.kept), write=True)
-    count = abs(x).max() / 32767
-    assert abs(held - total).max() <= count
-    assert abs(total - x).max() <= 2 * count + 0.01 / 2**bits

@@ -7,27 +7,29 @@ import numpy as np
 import pytest
 
 from nearhit.cache.local.codes import WHOLE, Damaged
-from nearhit.cache.split.allowance import FIRST_HIT, Allowance, Moment
-from nearhit.cache.split.owners import evened_hits
-from nearhit.cache.split.planner import Planner
+from nearhit.cache.turns.allowance import Allowance
+from nearhit.cache.turns.gate import FIRST_LEAD, Gate
+from nearhit.cache.turns.ledger import KeyLedger
+from nearhit.cache.turns.planner import Planner
+from nearhit.lamino.solver.momentum import momentum
 
 PLANES, SIZE, ITERATIONS = 48, 256, 60
 RNG = np.random.default_rng(0)
-START, DIRECTION = RNG.standard_normal((2, PLANES, SIZE))
+START, DIRECTION, WOBBLE = RNG.standard_normal((3, PLANES, SIZE))
 SPEEDS = np.geomspace(0.005, 0.0002, PLANES)[:, None]
-OWNERS = np.arange(PLANES) // 12  # so that the first has most of the misses
+MAY_REST = np.arange(PLANES) >= 4
 
 both_routes = pytest.mark.parametrize("early", [False, True], ids=["in time", "early"])
 
 
 def steady(iteration):
-    return START + iteration * SPEEDS * DIRECTION
+    return START + iteration * SPEEDS * DIRECTION + 1e-5 * (-1) ** iteration * WOBBLE
 
 
-def jumping(iteration):
-    """From iteration 20 on, one slow plane after another jumps, as no earlier key foretells."""
-    jumped = PLANES - np.arange(PLANES)[:, None] <= (iteration - 17) // 3
-    return steady(iteration) + 0.006 * jumped * START[::-1]
+def ringing(planes, size):
+    """From iteration 31 on, as no earlier key foretells."""
+    rings = np.isin(range(PLANES), planes)[:, None]
+    return lambda i: steady(i) + (i > 30) * size * (-1) ** i * rings * WOBBLE
 
 
 class Round(NamedTuple):
@@ -37,13 +39,11 @@ class Round(NamedTuple):
     plans: list
 
 
-def planned(
-    inputs, tolerance, early, owners=OWNERS, spoilt=None, damping=1, faintest=1, meddle=None
-):
-    """The rounds, and one node's audits. `spoilt` says when and where large errors begin."""
-    allowance = Allowance(faintest * SIZE**0.5, damping)
-    planners = [Planner(PLANES, tolerance, 1.0, allowance, owners) for _ in "ab"]
-    entries, answers, rounds = np.zeros((PLANES, SIZE)), np.zeros((2, PLANES)), []
+def planned(inputs, tolerance, early, damping=1, faintest=1, meddle=None, rounds=True, links=True):
+    """The rounds by their iteration, and one node's audits."""
+    allowance = Allowance(faintest * SIZE**0.5, damping) if rounds else None
+    planners = [Planner(Gate(MAY_REST), tolerance, momentum, 1.0, allowance, links) for _ in "ab"]
+    ledger, answers, found, last = KeyLedger((PLANES, SIZE)), np.zeros((2, PLANES)), {}, 0
     for iteration in range(1, ITERATIONS):
         x, planned_early = inputs(iteration).astype(np.float32), planners[0].early
         shares = zip(planners, np.split(x, 2, 1), (answers, 0 * answers), strict=True)
@@ -51,77 +51,77 @@ def planned(
         totals = total, meddle(iteration, total.copy()) if meddle else total
         more, _ = (p.judge(t, iteration, early) for p, t in zip(planners, totals, strict=True))
         plans = [plan for plan in (planned_early, more) if plan]
-        places = np.concatenate([[], *(plan.missed for plan in plans)]).astype(int)
+        places = np.concatenate([plan.missed for plan in plans])
         assert len(set(places)) == len(places), "a plane is computed twice"
-        missed, apart = np.isin(range(PLANES), places), np.linalg.norm(x - entries, axis=1)
+        missed, apart = np.isin(range(PLANES), places), np.linalg.norm(x - ledger.entries, axis=1)
         assert np.array_equal(planners[0].hits[-1], ~missed)
         caught_up = np.setdiff1d(places, planned_early.missed if planned_early else places)
         scale = np.linalg.norm(x) / np.sqrt(PLANES)
-        rounds.append(Round(apart / scale, missed, caught_up, plans))
-        entries[missed] = x[missed]
-        answers = np.array([0.1 * apart, 0.1 * np.linalg.norm(x, axis=1)]) ** 2 * missed
-        if spoilt and 0 <= iteration - spoilt[0] < 6:
-            answers[0, spoilt[1]] = answers[1, spoilt[1]]
-    return rounds, planners[0].audits
+        found[iteration] = Round(apart / scale, missed, caught_up, plans)
+        ledger = KeyLedger(x.shape) if plans[0].fresh else ledger
+        sent = ledger.settle(plans[-1].turn, x, x - last) if plans[-1].turn else np.zeros(PLANES)
+        answers, last = 0.01 * np.array([sent, np.vecdot(x, x) * missed]), x
+    return found, planners[0].audits
 
 
-def hit_rate(rounds):
-    return 1 - np.mean([each.missed for each in rounds])
-
-
-@both_routes
-@pytest.mark.parametrize("owners", [None, OWNERS], ids=["shared", "owned"])
-@pytest.mark.parametrize("inputs", [steady, jumping])
-@pytest.mark.parametrize("tolerance", [0.002, 0.003, 0.004])
-def test_no_plane_is_reused_outside_the_tolerance(tolerance, inputs, owners, early):
-    rounds, _ = planned(inputs, tolerance, early, owners)
-    used = np.concatenate([each.apart[~each.missed] for each in rounds])
-    assert 0.5 * tolerance < used.max() <= tolerance
-    assert hit_rate(rounds[FIRST_HIT:]) > 0.25
-    loose, _ = planned(inputs, 1000, early, owners)
-    assert max(each.apart[~each.missed].max(initial=0) for each in loose) > tolerance
-
-
-def test_a_wrong_early_plan_is_made_good_and_a_right_one_needs_nothing():
-    assert not any(len(each.caught_up) for each in planned(steady, 0.005, True)[0])
-    assert sum(len(each.caught_up) for each in planned(jumping, 0.005, True)[0]) >= 5
+def hits(rounds, first=0):
+    """`[iteration, plane]`"""
+    return np.array([~each.missed for number, each in rounds.items() if number >= first])
 
 
 @both_routes
-@pytest.mark.parametrize("owners", [None, OWNERS], ids=["shared", "owned"])
-def test_a_result_that_changed_more_than_foreseen_is_reported_and_not_reused(owners, early):
-    plane = PLANES - 1
-    rounds, audits = planned(steady, 0.1, early, owners)
+@pytest.mark.parametrize("rounds", [False, True], ids=["whole", "rounded"])
+def test_even_and_odd_planes_take_turns_and_a_hit_follows_only_a_lead(early, rounds):
+    found, audits = planned(steady, 0.1, early and rounds, rounds=rounds)
+    assert not hits(found)[:FIRST_LEAD].any()
+    for iteration in range(FIRST_LEAD + 2, ITERATIONS):
+        rests = ~found[iteration].missed
+        assert np.array_equal(rests, MAY_REST & ((np.arange(PLANES) + iteration) % 2 == 1))
+        assert np.array_equal(rests, found[iteration - 1].plans[-1].turn.leads)
+        assert not len(found[iteration].caught_up)
     assert len(audits) > 10 and max(change for _, change in audits) < 0.02
-    for before, each in pairwise(rounds):
-        assert each.missed[~before.missed].all(), "a hit is not checked by the next iteration"
-    at = next(n for n in range(30, 40) if rounds[n - 1].missed[plane])
-    spoilt, audits = planned(steady, 0.1, early, owners, (at, plane))
-    assert dict(audits)[at] == pytest.approx(1)
-    after = slice(at + early, at + 6)
-    assert all(each.missed[plane] for each in spoilt[after])
-    assert not all(each.missed[plane] for each in rounds[after])
+
+
+def test_planes_that_are_not_rounded_go_past_their_entries_until_they_can_lead():
+    found, _ = planned(steady, 0.1, False, rounds=False)
+    turns = [each.plans[0].turn is not None for each in found.values()]
+    assert turns == [iteration >= FIRST_LEAD - 1 for iteration in found]
+    assert {each.plans[0].bits for each in found.values()} == {(WHOLE, WHOLE)}
+    rough, _ = planned(ringing(range(PLANES), 0.01), 0.1, False, rounds=False)
+    assert rough[31].plans[0].turn and not any(rough[i].plans[0].turn for i in range(32, 60))
 
 
 @both_routes
-def test_an_answer_leads_by_less_than_half_and_only_after_hits(early):
-    rounds, _ = planned(steady, 0.1, early)
-    for before, each in pairwise(rounds):
-        for plan in each.plans:
-            assert np.array_equal(plan.leads > 0, ~before.missed) and plan.leads.max() < 0.5
+@pytest.mark.parametrize("tolerance", [0.001, 0.002, 0.003])
+def test_no_plane_is_reused_outside_the_tolerance(tolerance, early):
+    rounds, _ = planned(steady, tolerance, early)
+    used = np.concatenate([each.apart[~each.missed] for each in rounds.values()])
+    assert 0.3 * tolerance < used.max() <= tolerance
+    assert hits(rounds, 20).mean() > 0.15
+    loose, _ = planned(steady, 1000, early)
+    assert max(each.apart[~each.missed].max(initial=0) for each in loose.values()) > 0.002
 
 
 @both_routes
-def test_a_faint_part_takes_the_hits_but_only_makes_the_rounding_finer(early):
-    usual, faint = (planned(steady, 0.1, early, faintest=each)[0] for each in (1, 1e-4))
-    assert hit_rate(faint[10:]) == 0 < 0.45 < hit_rate(usual[FIRST_HIT:])
-    for coarse, fine in zip(usual[30].plans[0].bits, faint[30].plans[0].bits, strict=True):
-        assert coarse < fine < WHOLE
+@pytest.mark.parametrize("size", [1e-4, 0.01], ids=["over the median", "over the limit"])
+def test_planes_that_ring_miss_at_once_and_the_others_go_on(size, early):
+    rounds, _ = planned(ringing([20, 21], size), 0.1, early)
+    assert not hits(rounds, 32)[:, 20:22].any()
+    assert hits(rounds, 32)[:, 22:].mean() == 0.5
+    caught_up = np.concatenate([each.caught_up for each in rounds.values()])
+    assert (0 < len(caught_up) <= 2) == early and set(caught_up) <= {20, 21}
 
 
 @both_routes
 def test_a_solve_that_rings_gets_no_hits(early):
-    assert hit_rate(planned(lambda i: steady(i % 2), 0.1, early)[0]) == 0
+    assert not hits(planned(lambda i: steady(i % 2) + 0.001 * (i % 2), 0.1, early)[0]).any()
+
+
+@both_routes
+def test_a_faint_part_makes_the_rounding_finer(early):
+    usual, faint = (planned(steady, 0.1, early, faintest=each)[0] for each in (1, 1e-4))
+    for coarse, fine in zip(usual[30].plans[0].bits, faint[30].plans[0].bits, strict=True):
+        assert coarse < fine < WHOLE
 
 
 @both_routes
@@ -142,43 +142,18 @@ def test_nodes_whose_plans_differ_find_out_with_the_next_sum(early):
 @pytest.mark.parametrize("value", [0, 1e-20, 1e25, np.nan])
 def test_inputs_beyond_the_range_of_keys_are_never_reused(value, early):
     with np.errstate(all="ignore"):
-        assert hit_rate(planned(lambda i: value * steady(i), 0.1, early)[0]) == 0
+        assert not hits(planned(lambda i: value * steady(i), 0.1, early)[0]).any()
 
 
 @both_routes
 def test_an_undamped_solve_rounds_finely_and_often_starts_afresh(early):
     rounds, _ = planned(steady, 0.1, early, damping=0)
-    assert min(min(plan.bits) for each in rounds for plan in each.plans) >= 8
-    fresh = [n for n, each in enumerate(rounds) if any(plan.fresh for plan in each.plans)]
-    assert fresh == [0, 16, 32, 48] and all(rounds[n].missed.all() for n in fresh)
+    assert min(min(plan.bits) for each in rounds.values() for plan in each.plans) >= 8
+    fresh = [n for n, each in rounds.items() if any(plan.fresh for plan in each.plans)]
+    assert {later - earlier for earlier, later in pairwise(fresh)} == {16} and len(fresh) == 4
+    assert all(rounds[n].missed.all() for n in fresh)
 
 
-def test_only_misses_that_are_nearly_or_just_due_move_to_even_out_the_owners():
-    busy, idle, lost = [5, 1.2, 1.1, 1.4], [0.9, 0.1, 0.6, 0.2], [np.inf, np.nan, np.inf]
-    load = np.r_[np.array([busy[:3], idle[:3], lost]).T.ravel(), busy[3], idle[3]]
-    missed = ~evened_hits(load, np.arange(len(load)) % 3)
-    assert missed[0::3].tolist() == [True, True, False, True]
-    assert missed[1::3].tolist() == [True, False, False, False]
-    assert missed[2::3].all()
-    assert np.array_equal(evened_hits(load, np.zeros(len(load), int)), load <= 1)
-
-
-@pytest.mark.parametrize("value", [np.inf, np.nan])
-def test_however_busy_its_owner_a_plane_outside_the_tolerance_is_missed(value):
-    load = np.r_[np.full(12, value), np.zeros(36)]
-    assert np.array_equal(evened_hits(load, OWNERS), load == 0)
-
-
-def test_a_hit_counts_for_more_at_either_end_of_a_solve_and_in_a_short_one():
-    def load(iteration, iterations):
-        at, one = Moment(iteration, iterations - 1 - iteration), np.ones(1)
-        return Allowance(1.0).loads(one, 0.1 * one, one, at, step=1e9)[0]
-
-    assert load(2, 80) > 4 * load(40, 80) < load(79, 80)
-    assert 4 * load(40, 80) < load(78, 79) == load(39, 40) < load(19, 20)
-
-
-def test_only_planes_that_have_owners_are_rounded_part_by_part():
-    for owners in None, OWNERS:
-        plan = planned(steady, 0.1, False, owners)[0][30].plans[0]
-        assert (plan.errors is None) == (owners is None)
+@pytest.mark.parametrize("links", [False, True])
+def test_only_planes_that_cross_links_are_rounded_part_by_part(links):
+    assert (planned(steady, 0.1, False, links=links)[0][30].plans[0].errors is not None) == links

@@ -161,7 +161,7 @@ def test_without_a_card_the_error_names_the_cause(monkeypatch, stand_in):
         ("tv_step", "step of TV"),
         ("columns", "convolution"),
         ("add_parts", "key"),
-        ("rows_back_keeping", "small solve"),
+        ("pay_planes", "small solve"),
         ("answer_plane", "small solve"),
     ],
 )

@@ -17,13 +17,14 @@ from nearhit.backends.cuda.placement import Placement
 from nearhit.backends.cuda.programs import row_bytes
 from nearhit.backends.cuda.spectra import CardSpectra
 from nearhit.cache.local.codes import Codes, code_bytes, pass_rows
-from nearhit.cache.policy.rounding import WHOLE, WIDTHS, Bits
-from nearhit.cache.split.planner import Plan
+from nearhit.cache.policy.rounding import WHOLE, WIDTHS
+from nearhit.cache.turns.ungated import strict_turns
 from nearhit.engine.backend import Step
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.operators.planes import Planes, from_pieces, piece_width
 from nearhit.lamino.operators.spectra import to_spectra
 from nearhit.lamino.operators.ztransform import z_matrix
+from nearhit.lamino.solver.momentum import momentum
 from tests.cuda.rig import on_card, opened, to_host
 from tests.recon.jobs import distance
 
@@ -88,9 +89,8 @@ def some_steps(kind, g):
         found["sums"] = np.array(exact.step(1, 0.8))
         cached = backend.cached(0, step)
         found["loaded keys"] = cached.measure().keys
-        for done in 2, 3, 4:
-            missed, leads = np.arange(0, g.planes, done - 1), np.full(g.planes, done / 4 - 0.5)
-            cached.convolve(Plan(missed[::-1], Bits(WHOLE, WHOLE), leads, fresh=done == 2))
+        for done, plan in strict_turns(g.planes, range(2, 6), WHOLE, momentum):
+            cached.convolve(plan)
             cached.step(done, 1.0, None)
             measures = cached.measure()
         found |= {"keys": measures.keys, "answers": measures.answers[0]}
@@ -102,8 +102,8 @@ def some_steps(kind, g):
 def test_steps_are_the_cpus(g):
     found, expected = some_steps(on_card(), g), some_steps(CpuBackend, g)
     assert np.allclose(found["sums"], expected["sums"], rtol=1e-4)
-    for name in expected:
-        assert distance(found[name], expected[name]) < 2e-4, name
+    for name in expected:  # the two round a ledger's debt differently, which shows in one answer
+        assert distance(found[name], expected[name]) < (3e-3 if name == "answers" else 2e-4), name
 
 
 def test_a_wide_plane_is_convolved_as_on_the_cpu(card):
@@ -149,15 +149,16 @@ def test_codes_are_those_of_the_cpu(card, bits):
     codec, width = Codec(card, g), piece_width(g.n)
     plane, zero = random(g.n, g.n, 2), card.zeros((1,), "i")
     codes = card.empty((1, g.n, code_bytes(width, bits)))
-    held, taken, checks = (card.zeros(plane.shape, "f") for _ in range(3))
+    ledgers, taken, checks = (card.zeros((g.n, g.n, size), "f") for size in (4, 2, 2))
+    terms = card.array(next(strict_turns(1, range(1), bits, momentum))[1].turn.terms(), "f")
     grid, shared = codec.grid(g.n, 1), (0, g.n, 1, zero, codes, bits)
-    codec.send(grid, card.array(plane, "f"), *shared, held, True, checks)
+    codec.pay(grid, card.array(plane, "f"), *shared, None, terms, ledgers, True, checks)
     codec.take(grid, taken, *shared, True, None, None)
     pieces = np.empty((1, g.n, width), "f")
     pass_rows(pieces, Codes(to_host(card, codes), width, bits).reader(), write=True)
     decoded = from_pieces(pieces[0]).swapaxes(1, 2)
     assert distance(decoded, plane) < 1.8 / 2**bits
-    assert all(np.array_equal(to_host(card, each), decoded) for each in (held, taken))
+    assert all(np.array_equal(to_host(card, each)[..., :2], decoded) for each in (ledgers, taken))
 
 
 def test_copies_take_any_strides_and_size(card):

@@ -13,10 +13,10 @@ from benchmarks.reuse.trials import Case, Trial
 from nearhit.backends.cuda.placement import full_room, least_room
 from nearhit.backends.errors import DeviceUnfit
 from nearhit.cache.local.codes import Damaged
-from nearhit.cache.policy.rounding import Bits
-from nearhit.cache.split.planner import Plan
+from nearhit.cache.turns.ungated import strict_turns
 from nearhit.engine.backend import Step
 from nearhit.engine.iteration import Engine
+from nearhit.lamino.solver.momentum import momentum
 from tests.cuda.rig import AMPLE, on_card, on_nodes, opened, to_host
 from tests.recon.hooks import hit_early
 from tests.recon.jobs import distance
@@ -103,7 +103,6 @@ def test_a_cached_solve_hits_as_on_the_cpu_and_stays_on_course(nodes, way, monke
 def test_entries_that_stay_on_the_host_change_no_bit(nodes, way, share):
     """With plans of its own, so that it has hits, leads and rounding under any rule."""
     trial = trial_of(SMALL)
-    every = np.arange(trial.geometry.planes)
 
     def node(room, way, team):
         with opened(on_card(room), trial.geometry, team, way) as backend:
@@ -112,9 +111,8 @@ def test_entries_that_stay_on_the_host_change_no_bit(nodes, way, share):
             backend.prepare(cached=True)
             assert (backend.node.placement.shares["owed"] < 1) == (room < AMPLE)
             passes = backend.cached(0, Step(1 / backend.lipschitz, 1e-5, True))
-            for done, missed in enumerate([every, every, every[1::2], None, every[::3]]):
-                plan = Plan(missed, Bits(3, 5), np.full(len(every), done / 10), fresh=not done)
-                passes.convolve(None if missed is None else plan)
+            for done, plan in strict_turns(trial.geometry.planes, range(5), 5, momentum):
+                passes.convolve(plan)
                 team.allreduce(np.array(passes.step(done, 1.0, None)))
             return backend.volumes[0].copy()
 
@@ -152,9 +150,8 @@ def test_too_little_room_is_refused():
 
 def test_no_large_array_crosses_the_bus_of_one_card(stand_in):
     moved = []
-    solve(
-        iterations=5, each=lambda _: moved.append(stand_in.counts["up"] + stand_in.counts["down"])
-    )
+    counts = stand_in.counts
+    solve(iterations=5, tolerance=None, each=lambda _: moved.append(counts["up"] + counts["down"]))
     g = trial_of(SMALL).geometry
     assert 0 < moved[3] - moved[2] < 2048 * g.nz + 1024 * g.planes
 
@@ -168,28 +165,25 @@ def test_the_cache_spares_the_bus_of_several_cards(stand_in):
     assert moved() < 0.6 * moved(tolerance=None)
 
 
-def test_the_card_has_its_next_planes_before_the_host_waits_for_a_step(stand_in, monkeypatch):
-    wait, queued, convolved = stand_in.Event.synchronize, {}, [0]
-
-    def noting(event):
-        queued.setdefault(stand_in.counts["tv_step"], stand_in.counts["columns"])
-        wait(event)
-
-    monkeypatch.setattr(stand_in.Event, "synchronize", noting)
-    solve(iterations=6, each=lambda _: convolved.append(stand_in.counts["columns"]))
-    checks = stand_in.counts["tv_step"] - 6
-    assert all(queued[checks + step] == convolved[step] > convolved[step - 1] for step in (3, 4, 5))
-
-
 @pytest.mark.parametrize(
     ("share", "one_host", "is_cached"),
-    [(1, True, True), (0.8, True, False), (0.8, False, True), (0, False, False)],
+    [(1, True, True), (0.72, True, False), (0.72, False, True), (0, False, False)],
 )
 def test_entries_must_fit_the_card_or_between_machines_the_host(share, one_host, is_cached):
-    problem = trial_of(SMALL).problem()
-    with opened(on_card(room_for(share)), problem.geometry, one_host=one_host) as backend:
-        assert (backend.suited(problem) == problem) == is_cached
-        assert ("solved exactly" in backend.notice) != is_cached
+    problem = replace(trial_of(SMALL).problem(), cache_must_pay=True)
+
+    def node(team):
+        with opened(on_card(room_for(share, 2)), problem.geometry, team, one_host=one_host) as own:
+            return own.suited(problem) == problem, "solved exactly" in own.notice
+
+    assert on_nodes(2, node) == [(is_cached, not is_cached)] * 2
+
+
+@pytest.mark.parametrize("must_pay", [False, True], ids=["on", "auto"])
+def test_one_card_solves_exactly_unless_the_cache_is_asked_for(must_pay):
+    problem = replace(trial_of(SMALL).problem(), cache_must_pay=must_pay)
+    with opened(on_card(), problem.geometry) as backend:
+        assert (backend.suited(problem).tolerance is None) == must_pay
 
 
 def flip_a_bit(rows):
@@ -207,10 +201,9 @@ def swap_two_rows(rows):
 @pytest.mark.parametrize(
     ("nodes", "entry", "what"),
     [
-        (1, lambda route: route._planes[5], "a plane's result"),
-        (1, lambda route: route._exact.take(0)[0], "last result"),
+        (1, lambda route: route._results.take(0)[0], "a plane's result"),
         (2, lambda route: route._results.take(0)[0], "a plane's result"),
-        (2, lambda route: route._held.take(0)[0], "last input"),
+        (2, lambda route: route._held.take(0)[0], "ledger"),
         (2, lambda route: route._owed.take(0)[0], "had to answer"),
     ],
 )

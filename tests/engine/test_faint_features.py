@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 import nearhit
+from benchmarks.reuse.bead_plates import on_route, plate
 from benchmarks.reuse.trials import Case, Trial
 from nearhit.engine.payoff import ALWAYS_CACHE_VARIABLE
 from nearhit.scans.volumes.drift import CONTRAST_LIMIT, SAMPLE_DRIFT_LIMIT, measure_drift
@@ -56,10 +57,11 @@ def test_they_keep_it_in_a_noisy_scan_under_any_usual_weight(
     geometry = nearhit.Geometry(scan.degrees, 6, frames.shape[1:], 24, scan.axis)
     volume, exact = (
         nearhit.solve(frames, geometry, iterations, tv_weight=tv, allow_negative=True, **how)
-        for how in ({"tolerance": 0.099}, {"no_cache": True})
+        for how in ({"cache": "on"}, {"no_cache": True})
     )
-    outcome = trial.judge(volume, 0, 0, exact)
-    assert outcome.local or tv > 1  # the default weight uses the cache
+    assert np.array_equal(volume, exact), "so slight a tilt got hits"
+    outcome = trial.in_recon(streamed=True)[0] if tv <= 1 else trial.judge(volume, 0, 0, exact)
+    assert outcome.local or tv > 1  # the default weight is rounded between machines
     assert outcome.contrast < CONTRAST_LIMIT, outcome
     assert outcome.local < 30e-6, outcome  # rounding decides whether it lands on a feature
 
@@ -85,13 +87,17 @@ def test_they_keep_it_under_a_slight_tilt_or_without_tv(case, most):
     assert outcome.contrast < CONTRAST_LIMIT and 1e6 * outcome.local < most, outcome
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="streaks all but cancel one")
-def test_they_keep_it_among_the_streaks_of_beads():
-    assert (
-        Trial(Case("beads", dose=7531655.4385, bright=15, seed=9185, **SHARP))
-        .in_recon()[0]
-        .on_course
-    )
+@pytest.mark.parametrize(
+    "case",
+    [Case("beads", dose=7531655.4385, bright=15, seed=9185, **SHARP), plate("cube", 2)],
+    ids=str,
+)
+def test_they_keep_it_among_the_streaks_of_beads(case):
+    """Unrepaid hits put the first 29% off, and turns that start on a rough path the second 12%."""
+    trial = Trial(case)
+    for route in "whole", "resumed":
+        outcome = on_route(trial, route)
+        assert outcome.contrast < 0.07 and outcome.hits > 0.12, outcome
 
 
 def test_a_plain_crop_of_a_sample_with_dense_grains_keeps_the_limit_by_itself():

@@ -11,9 +11,9 @@ import pytest
 
 from benchmarks.reuse.trials import Case, Trial
 from nearhit.backends.cpu.misses import Misses, NearMisses
-from nearhit.cache.local.codes import Damaged, Table, pass_rows
+from nearhit.cache.local.codes import LEDGER, PIECE, Damaged, Table, kept_bytes, pass_rows
 from nearhit.cache.policy.rounding import Bits
-from nearhit.cache.split import planner
+from nearhit.cache.turns.planner import Planner
 from nearhit.engine import reuse
 from nearhit.lamino.operators.planes import Planes, from_pieces
 from nearhit.team.mesh import MeshBroken
@@ -82,7 +82,7 @@ def test_odd_sizes(case, nodes, way):
     volumes, tally = on_team(trial, way, nodes)
     assert distance(volumes[0], exact(trial)) < 0.01
     assert len(tally.hits) == case.iterations
-    assert tally.near_misses == tally.lookups - tally.hits_local
+    assert tally.near_misses == (way != "shared") * (tally.lookups - tally.hits_local)
 
 
 @every_way
@@ -96,28 +96,42 @@ def test_a_step_that_is_too_long_is_shortened_as_in_the_exact_solve(way, monkeyp
     assert distance(cached.volumes, whole.volumes) < 0.01
 
 
+def entries_of(passes):
+    """This node's rows of the planes that the results are for."""
+    entries, rows = passes.entries, []
+    for band in entries.held_rows.bands(read=True, write=False):
+        pieces = band.reshape(*band.shape[:2], -1, kept_bytes(PIECE, LEDGER))[..., : 4 * PIECE]
+        rows.append(pieces.copy().view(np.float32).reshape(*band.shape[:2], -1))
+    return np.concatenate(rows, 1)
+
+
 @pytest.mark.parametrize("way", ["shared", "streamed"])
 @pytest.mark.parametrize("wrongly", [False, True], ids=["", "planned wrongly"])
 def test_by_the_true_planes_no_hit_is_outside_the_tolerance(way, wrongly, monkeypatch):
     """So fine a tolerance is the tightest gate."""
-    trial, tolerance = trial_of(USUAL), 0.004
-    monkeypatch.setattr(planner, "_MARGIN", 10.0 if wrongly else planner._MARGIN)
+    trial, tolerance, decide = trial_of(USUAL), 0.004, Planner._decide
     g = trial.geometry
     inputs = np.zeros((31, g.n, g.nz, g.n), np.float32)
+    entries = np.zeros((31, g.planes, g.n, 2 * g.n), np.float32)
+
+    def boldly(planner, inputs):
+        is_early = inputs is not planner._inputs
+        return decide(planner, inputs._replace(radius=inputs.radius * (10 if is_early else 1)))
 
     def note(engine, iteration):
         inputs[iteration, engine.backend.local.rows] = engine.backend.states[0].ahead
+        if engine.solves:  # a plane that is about to hit is not being sent, and so is at rest
+            entries[iteration, :, engine.backend.local.rows] = entries_of(engine.solves[0].passes)
 
+    monkeypatch.setattr(Planner, "_decide", boldly if wrongly else decide)
     volumes, tally = on_team(trial, way, each=note, tolerance=tolerance)
-    entries, worst = 0, 0
-    for volume, hits in zip(inputs[1:], tally.hits[1:], strict=False):
-        planes = np.einsum("pcz,yzx->pcyx", trial.operator.z.matrix, volume).reshape(g.planes, -1)
+    worst = 0
+    for volume, held, hits in zip(inputs[1:], entries[1:], tally.hits[1:], strict=False):
+        planes = np.einsum("pcz,yzx->pycx", trial.operator.z.matrix, volume)
+        gaps = (planes - [from_pieces(plane) for plane in held]).reshape(g.planes, -1)
         hit, usual = np.array(list(hits)) == "1", np.linalg.norm(planes) / np.sqrt(g.planes)
-        apart = np.linalg.norm(planes - entries, axis=1) / usual
-        worst = max(worst, apart[hit].max(initial=0))
-        entries = np.where(hit[:, None], entries, planes)
-    assert 0.5 * tolerance < worst <= tolerance
-    assert tally.near_misses == tally.lookups - tally.hits_local  # every catch-up was computed
+        worst = max(worst, np.linalg.norm(gaps[hit], axis=1).max(initial=0) / usual)
+    assert 0.3 * tolerance < worst <= tolerance
     assert distance(volumes[0], exact(trial)) < 0.005
 
 
@@ -133,7 +147,7 @@ def slow_node(monkeypatch):
 
 @between_machines
 def test_a_slow_nodes_answers_are_added_to_every_band_once(way, monkeypatch):
-    """Once the leads are taken back, a finely rounded total is the gradient at the held inputs."""
+    """A finely rounded total is the gradient at the held inputs."""
     trial, g = trial_of(USUAL), trial_of(USUAL).geometry
     total = np.zeros_like(trial.data_term)
     held = np.zeros((g.planes, g.n, 2 * g.n), np.float32)
@@ -143,18 +157,14 @@ def test_a_slow_nodes_answers_are_added_to_every_band_once(way, monkeypatch):
 
     def each(engine, iteration):
         local = engine.backend.local
-        if iteration == 26:
-            engine.solves[0].planner._tolerance = 0
         if iteration == 30:
             engine.backend.arrays()  # which brings the rows on disk up to date
             entries = engine.solves[0].passes.entries
             total[local.rows] = values_of(entries.gradient, entries.gradient_rows)
-            bands = entries.held_rows.bands(read=True, write=False)
-            for rows, band in zip(local.cuts, bands, strict=True):
-                held[:, local.rows][:, rows] = values_of(entries.held, band, (0, rows.start))
+            held[:, local.rows] = entries_of(engine.solves[0].passes)
 
     tally = on_team(trial, way, each=each).tally
-    assert tally.hit_rate > 0.1 and "1" not in "".join(tally.hits[-2:])
+    assert tally.hit_rate > 0.1
     planes, gradient = np.array([from_pieces(plane) for plane in held]), np.empty_like(total)
     for kernel, plane in zip(trial.operator.kernels, planes, strict=True):
         trial.operator.planes.apply(kernel, plane)
@@ -203,6 +213,9 @@ def test_an_offloaded_solve_sends_as_little_and_waits_for_all_no_more_often():
 )
 @pytest.mark.parametrize("what", ["total", "input", "owner"])
 def test_a_damaged_entry_is_computed_again(where, bits, what, way, caplog):
+    if (what, way) == ("owner", "shared"):
+        what = "debt"  # whole answers leave nothing owed
+
     def damage(engine, iteration):
         if (iteration, engine.team.rank) != (15, 1):
             return
@@ -210,8 +223,9 @@ def test_a_damaged_entry_is_computed_again(where, bits, what, way, caplog):
         solve.drain()
         if what == "total":
             solve.entries.gradient_rows[5, 2, where] ^= bits
-        for band in solve.entries.held_rows.bands(read=True, write=True) if what == "input" else ():
-            band[:, 0, where] ^= bits
+        if what in ("input", "debt"):
+            for band in solve.entries.held_rows.bands(read=True, write=True):
+                band[:, 0, 4 * PIECE * (what == "debt") :][:, where] ^= bits
         for owed in solve.entries.owed.values() if what == "owner" else ():
             owed[5, where] ^= bits
 
@@ -225,7 +239,7 @@ def test_a_damaged_entry_is_computed_again(where, bits, what, way, caplog):
 
 def test_damage_between_the_check_and_the_step_is_not_built_on_either(monkeypatch):
     def late(solve):
-        solve.passes.entries.gradient_rows[5, 2, 7] ^= len(solve.planner.hits) == 3
+        solve.passes.entries.gradient_rows[5, 2, 7] ^= len(solve.planner.hits) == 6
         return False
 
     monkeypatch.setattr(reuse.CachedSolve, "_is_damaged", late)

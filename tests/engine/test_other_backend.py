@@ -1,6 +1,6 @@
 """The engine on a backend that shares none of the CPU's passes, state, entries or exchange.
 
-It is built as one for a single accelerator would be: a hit leaves its plane's result in place.
+It keeps the planes' ledgers as it keeps those of their keys, and leaves a hit's result in place.
 """
 
 import msgspec
@@ -9,6 +9,7 @@ import pytest
 
 from benchmarks.reuse.trials import Case, Trial
 from nearhit.cache.keys.key import Sketch
+from nearhit.cache.turns.ledger import KeyLedger
 from nearhit.engine.backend import Measures, Sums
 from nearhit.engine.iteration import Engine
 from nearhit.engine.phases import PhaseTimer
@@ -69,16 +70,28 @@ class Exact:
 
 
 class InPlace(Exact):
-    key_size, owners, sends_early = 2 * SKETCH.size, None, False
-    drain = nothing
+    key_size, rounds, crosses_links, sends_early = 2 * SKETCH.size, False, False, False
+    drain, inputs = nothing, 0
 
     def convolve(self, more):
-        results = self.operator.work.reshape(len(self.operator.work), -1)
-        before, self.answers = results.copy(), np.zeros((2, len(results)))
-        if more:
-            self.compute(more.missed)
-            new, old = results[more.missed], before[more.missed]
-            self.answers[:, more.missed] = np.square([new - old, new], dtype=float).sum(2)
+        operator, work = self.operator, self.operator.work
+        self.answers = np.zeros((2, len(work)))
+        if not more:
+            return
+        operator.z.forward(self.ahead, operator.every_plane, inputs := np.empty_like(work))
+        last, self.inputs = self.inputs, inputs.reshape(len(work), -1)
+        if not more.turn:
+            return self.compute(more.missed)
+        if more.fresh:
+            self.ledger, self.results = KeyLedger(self.inputs.shape), np.zeros_like(work)
+        before = self.ledger.entries.copy()
+        self.ledger.settle(more.turn, self.inputs, self.inputs - last)
+        changes = (self.ledger.entries - before).reshape(work.shape)
+        for plane in more.missed:
+            operator.planes.apply(operator.kernels[plane], changes[plane])
+        self.convolved += len(more.missed)
+        self.results += changes
+        work[...] = self.results + more.turn.transient * changes
 
     def are_sound(self):
         return True

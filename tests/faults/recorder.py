@@ -301,7 +301,7 @@ def _(module):
     @around(module.Cached, "finished")
     def _(finished, self, band):
         """The rows of the total that the step has used, even if it postpones their write."""
-        if RIG in os.environ:
+        if RIG in os.environ and band.total is not None:
             self.used_damage |= _is_off(self, band.total, band.rows)
         finished(self, band)
 
@@ -349,6 +349,10 @@ def _(module):
         reach("reuse", total)
         sums = step(self, *arguments, **options)
         changed = vars(fista).pop("taken") != recorded
+        if not passes._has_total:  # an exact step, which neither has hits nor leaves a total
+            assert not self.planner.hits or not self.planner.hits[-1].any()
+            vars(passes).pop("recorded", None)
+            return sums
         _record_total(passes)
         if recorded is not None and self.planner._since_fresh > 1:  # near misses build on it too
             is_off, hits = int(changed or passes.used_damage), int(self.planner.hits[-1].sum())

@@ -11,7 +11,7 @@ from pathlib import Path
 from nearhit.backends.cpu.entries import Entries
 from nearhit.cache.local.codes import Damaged
 from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
-from nearhit.cache.split import allowance
+from nearhit.cache.turns import gate
 from nearhit.engine import error_limits
 from nearhit.engine.iteration import Engine
 from nearhit.jobs.worker.saving import Saving
@@ -38,7 +38,10 @@ def steps(folder):
 
 def hit_early(set_attribute):
     """Far looser limits than users get, so that a brief solve takes the paths of hits too."""
-    set_attribute(allowance, "FIRST_HIT", 5)
+    set_attribute(gate, "FIRST_LEAD", 5)
+    set_attribute(gate, "_ROUGHEST", 0.05)
+    set_attribute(error_limits, "_STIFF_WAVES", 2.0)
+    set_attribute(error_limits, "_LEAST_SHARE_TO_REST", 0.0)
     set_attribute(error_limits, "_DETAIL", 0.02)
     set_attribute(error_limits, "_USUAL_ITERATIONS", 1)
 

@@ -67,7 +67,7 @@ def test_beside_dense_markers_a_job_rounds_finely_and_repeats_nothing(way, tmp_p
     exact = solve(tmp_path, "exact.h5", no_cache=True, **job)
     hooks.use(monkeypatch, tmp_path, way)
     run = solve(tmp_path, "cached.h5", **job)
-    assert run.near_misses and len(run.change) == len(run.hits) == 24
+    assert bool(run.near_misses) == (way != "shared") and len(run.change) == len(run.hits) == 24
     assert_contrasts_are_kept(simulator, run, exact)
 
 
@@ -163,7 +163,7 @@ def test_a_job_that_needs_its_node_outlasts_repeated_damage(damage, tmp_path, mo
 def test_a_job_saves_its_way_past_entries_that_are_always_damaged_in_use(tmp_path, monkeypatch):
     simulate(tmp_path / "scan.h5", size=32, slices=8)
     exact = solve(tmp_path, "exact.h5", slices=8, no_cache=True)
-    hooks.use(monkeypatch, tmp_path, "shared", damage=(7,), again=True, unseen=True)
+    hooks.use(monkeypatch, tmp_path, "streamed", damage=(7,), again=True, unseen=True)
     run = solve(tmp_path, "cached.h5", slices=8, save_every=5)
     assert run.resumed_from[0] == 5 < run.resumed_from[-1]
     assert all("did not match its checksum" in each.reason for each in run.recoveries)
@@ -198,7 +198,7 @@ def test_a_sweep_of_a_wide_sample_stays_on_course(sweep, way, tmp_path, monkeypa
     assert (len(hooks.steps(tmp_path)) > 24) == (kind == "refilled")
     assert run.misfit == pytest.approx(exact.misfit, rel=0.02)
     assert run.lookups + run.bypassed == 2 * len("".join(run.hits))  # without the rough solve's
-    assert run.near_misses == run.lookups - run.hits_local > 0
+    assert run.hits_local and run.near_misses == (way != "shared") * (run.lookups - run.hits_local)
 
 
 def test_a_streamed_job_reports_its_idle_time_and_no_late_answers(tmp_path, monkeypatch):
@@ -228,5 +228,5 @@ def test_idle_time_is_what_nobody_used_of_a_nodes_cores(own, idle, unused, monke
 )
 def test_damage_between_the_check_and_the_step_needs_no_rollback(tmp_path, monkeypatch):
     simulate(tmp_path / "scan.h5", size=32, slices=8)
-    hooks.use(monkeypatch, tmp_path, "shared", damage=(3,), unseen=True)
+    hooks.use(monkeypatch, tmp_path, "streamed", damage=(3,), unseen=True)
     assert not solve(tmp_path, "volume.h5", slices=8, iterations=6, save_every=2).recoveries

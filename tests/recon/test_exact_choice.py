@@ -162,13 +162,3 @@ def test_so_does_one_whose_registry_was_lost(began_cached, tmp_path, gate, monke
     monkeypatch.setenv(ALWAYS_CACHE_VARIABLE, "1" * (not began_cached))
     run = solve(tmp_path, iterations=1500)
     assert run.resumed_from and run.cache == began_cached
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the low limit leaves too few hits")
-def test_a_job_on_one_machine_is_exact_or_has_enough_hits_to_pay(tmp_path):
-    """`journal/bugs/reuse/small-jobs-paid-for-the-cache.md` derives the share from measured
-    costs.
-    """
-    write(tmp_path, 320)
-    run = solve(tmp_path)
-    assert not run.cache or run.hit_rate >= 0.35

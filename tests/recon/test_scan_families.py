@@ -9,12 +9,9 @@ from benchmarks.reuse.samples import PLAIN_SAMPLES, Case, simulator_of
 from benchmarks.reuse.scan_families import FAMILIES, draw
 from benchmarks.reuse.trials import Trial
 
-LEAST_HITS = dict.fromkeys(FAMILIES, 0.14) | {
-    "grains": 0.05,
-    "low-dose": 0.09,
-    "high-dose": 0.1,
-    "dense-markers": 0.05,
-}
+REFUSED = ("grains", "untilted", "hidden-parts", "dense-markers")
+"""These seeds have no tilt, or could hide a far lighter part."""
+LEAST_HITS = dict.fromkeys(FAMILIES, 0.2) | dict.fromkeys(REFUSED, 0)
 """At 128 pixels. Larger scans get more."""
 
 
@@ -28,7 +25,7 @@ def test_each_family_keeps_its_course_its_hits_and_its_rounding(family, seed):
         outcome, tally = trial.in_recon(streamed=streamed)
         assert outcome.on_course and outcome.hits >= LEAST_HITS[family], outcome
         assert not tally.discarded
-        assert tally.near_misses == tally.lookups - tally.hits_local
+        assert tally.near_misses == streamed * (tally.lookups - tally.hits_local)
 
 
 @pytest.mark.parametrize("dose", [25, 200])

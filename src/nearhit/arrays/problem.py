@@ -1,12 +1,11 @@
 """From the arguments of `nearhit.solve` to the engine's problem, by the rules of `recon`."""
 
 import numpy as np
-from msgspec.structs import replace
 
 from nearhit.arrays.instrument import Frames, axis_of
 from nearhit.checking import BadArgument, count, number
 from nearhit.engine.error_limits import check_tv_weights, tolerance_for
-from nearhit.engine.payoff import uses_cache
+from nearhit.engine.payoff import chosen
 from nearhit.engine.problem import Problem
 from nearhit.errors import NearhitError
 from nearhit.lamino.solver.grid import solved_geometry
@@ -43,10 +42,9 @@ def make_problem(
         check_tv_weights(found, weights)
     except NearhitError as error:
         raise BadArgument(str(error).replace("--tv-weight", "tv_weight")) from None
-    exact = Problem(solved, weights, int(iterations), not allow_negative, None)
-    if mode == "off" or not uses_cache(exact, found, mode == "on", over_sockets=False):
-        return exact, found
-    return replace(exact, tolerance=tolerance_for(tolerance, iterations)), found
+    tolerance = None if mode == "off" else tolerance_for(tolerance, iterations)
+    problem = Problem(solved, weights, int(iterations), not allow_negative, tolerance)
+    return chosen(problem, found, mode == "on", over_sockets=False), found
 
 
 def _not_negative(name: str, value: float) -> float:

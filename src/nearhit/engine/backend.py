@@ -9,7 +9,7 @@ from typing import NamedTuple, Protocol
 
 import numpy as np
 
-from nearhit.cache.split.planner import Plan
+from nearhit.cache.turns.planner import Plan
 from nearhit.engine.phases import PhaseTimer
 
 
@@ -75,8 +75,15 @@ class CachedPasses(Protocol):
     def key_size(self) -> int: ...
 
     @property
-    def owners(self) -> np.ndarray | None:
-        """The node that computes each plane, or None if any node can take any plane."""
+    def rounds(self) -> bool:
+        """Whether planes cross a link, a bus or a disk, so that rounding them pays.
+
+        Otherwise they are never rounded, and a plan may go past the entries.
+        """
+
+    @property
+    def crosses_links(self) -> bool:
+        """Whether planes go to other nodes, which a piece's unused bits are not sent to."""
 
     @property
     def sends_early(self) -> bool:

@@ -11,11 +11,12 @@ from collections.abc import Sequence
 import numpy as np
 
 from nearhit.cache.policy.gates import DEFAULT_TOLERANCE
-from nearhit.cache.split.allowance import Allowance
+from nearhit.cache.turns.allowance import Allowance
+from nearhit.cache.turns.gate import Gate
 from nearhit.engine.problem import Problem
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import Geometry, is_full_turn
-from nearhit.lamino.solver.survey import DEFAULT_TV_WEIGHT, DEFAULT_WEIGHTING, Survey
+from nearhit.lamino.solver.survey import DEFAULT_TV_WEIGHT, Survey
 
 _DETAIL = 0.001
 """Of the densest shade: the attenuation of which errors may be a small share, in any scan."""
@@ -38,8 +39,17 @@ _LIGHTEST_BODY, _IN_A_HIDDEN_BODY = 3e-5, 0.15
 shade; and the share of the detail for it."""
 _LEVEL = math.radians(5)  # a smaller tilt counts as none
 _USUAL_WAVES, _SOFTEST = 7.0, 2.0
-_STIFF_WAVES, _STIFF_SHARE = 6.0, 0.4
-"""Planes with fewer waves across the slab never hit, as far as they are at most that share."""
+_STIFF_WAVES = 5.0
+"""Planes with fewer waves across the slab never rest. Their turns would ring."""
+_STIFF_SHARE = 0.25
+_LEAST_STIFF_WAVES = 2.5
+"""In a thin slab the stiff planes are only that share, as far as this allows."""
+_LEAST_SHARE_TO_REST = 0.35
+"""With a smaller share of the detail, no plane does."""
+_PERIODS, _IN_PERIODS = (1.3, 2.0), (0.6, 1.0)
+"""The planes' period over the slab's thickness, and the share of the roughness for it. Under 2, as
+in a cube, some patterns show only in even planes or only in odd ones. Nothing offsets
+their rests."""
 _FEW_VIEWS, _ENOUGH_VIEWS = 0.3, 150  # for each column, and for any detector
 _MOST_HELD = 3.0
 """TV's weight times noise over peak, up to which the dual's 16 bits are fine enough for the solve
@@ -58,6 +68,17 @@ def default_tolerance(iterations: int) -> float:
     return max(float(f"{share * DEFAULT_TOLERANCE:.2g}"), NO_HITS_TOLERANCE)
 
 
+def gate(problem: Problem, survey: Survey, tv_weight: float) -> Gate:
+    """For the planes of one solve. No tolerance opens it further."""
+    g = problem.geometry
+    share = share_of_detail(g, survey, problem.iterations, tv_weight)
+    waves = _waves(g)
+    stiff_waves = min(_STIFF_WAVES, max(_STIFF_SHARE * waves[-1], _LEAST_STIFF_WAVES))
+    may_rest = (waves >= stiff_waves) & (share >= _LEAST_SHARE_TO_REST)
+    overlap = float(np.interp(g.period / (g.nz * math.cos(g.tilt)), _PERIODS, _IN_PERIODS))
+    return Gate(may_rest, share * overlap)
+
+
 def allowance(problem: Problem, survey: Survey, tv_weight: float) -> Allowance:
     """For the planes of one solve. No tolerance makes it larger."""
     g, is_tilted = problem.geometry, not is_level(problem.geometry)
@@ -67,10 +88,8 @@ def allowance(problem: Problem, survey: Survey, tv_weight: float) -> Allowance:
     return Allowance(
         shade / _longest_ray(g) * math.sqrt(g.n**2 * g.nz * math.cos(g.tilt) / g.planes),
         damping=min(tv_weight / DEFAULT_TV_WEIGHT, 1.0),
-        rings=not is_tilted or g.weighting < DEFAULT_WEIGHTING,
         is_blind=is_tilted or _lacks_views(g),
         softness=_softness(g) if is_tilted else 1.0,
-        may_hit=_may_hit(g),
     )
 
 
@@ -91,11 +110,6 @@ def share_of_detail(geometry: Geometry, survey: Survey, iterations: int, tv_weig
 
 def is_level(geometry: Geometry) -> bool:
     return abs(geometry.tilt) < _LEVEL
-
-
-def is_even(survey: Survey) -> bool:
-    """Whether the scan shows no part that is far denser than another."""
-    return 0 < survey.shades.densest <= _EVEN_RANGE * survey.shades.faintest
 
 
 def check_tv_weights(survey: Survey, tv_weights: Sequence[float]) -> None:
@@ -133,15 +147,6 @@ def _softness(geometry: Geometry) -> np.ndarray:
     """Under a tilt, planes with more waves are less stiff, and their errors average out over a
     feature."""
     return np.minimum(np.sqrt((1 + _waves(geometry)) / _USUAL_WAVES), _SOFTEST)
-
-
-def _may_hit(geometry: Geometry) -> np.ndarray | bool:
-    """For each plane. Hits make the stiffest ring. Without a tilt, they also move the streaks of
-    missing views, which fill whole slices."""
-    if is_level(geometry):
-        return not _lacks_views(geometry)
-    waves = _waves(geometry)
-    return np.asarray(waves >= min(_STIFF_WAVES, _STIFF_SHARE * waves[-1]))
 
 
 def _lacks_views(geometry: Geometry) -> bool:

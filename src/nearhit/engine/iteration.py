@@ -8,9 +8,10 @@ from contextlib import contextmanager
 import msgspec
 import numpy as np
 
-from nearhit.engine import error_limits, step_size
+from nearhit.engine import step_size
 from nearhit.engine.backend import Backend, Start, Step, Sums
 from nearhit.engine.exact import ExactSolve
+from nearhit.engine.payoff import Race
 from nearhit.engine.problem import Problem
 from nearhit.engine.reuse import CachedSolve
 from nearhit.engine.tally import Tally
@@ -48,6 +49,8 @@ class Engine:
         self._start: Start | None = None
         self._turns = 0  # the steps in a row that have turned back
         self._is_judged = False
+        self._race = Race()
+        self._lap: tuple[float, bool] | None = None  # the last iteration's, for the race
 
     @property
     def last_iteration(self) -> int:
@@ -95,6 +98,8 @@ class Engine:
     def resume(self, iteration: int, tally: Tally) -> None:
         """Go on from a state that has been loaded into the backend, given its `figures`."""
         self.iteration, self.tally = iteration, tally
+        if tally.left_cache:
+            self.stop()
 
     def run(self, each: Callable[[int], object] = lambda iteration: None) -> Tally:
         """Iterate to the end, calling `each` after every iteration. Returns the `figures`."""
@@ -113,27 +118,19 @@ class Engine:
         done = self.iteration - tally.discarded
         mine = self._step(done)
         self.iteration += 1
-        sums, votes = self._agree(mine, vote(), done + 1)
+        sums, votes = self._agree(mine, [self._lap[0] if self._lap else 0.0, *vote()], done + 1)
         if not np.isfinite(sums).all():
             raise NearhitError(f"the volume stopped being finite in iteration {self.iteration}")
         tally.change.append(math.sqrt(sums[0].change / sums[0].size) if sums[0].size else 0.0)
         self._check_step_size(sums, is_first=not done)
         tally.iteration_seconds.append(time.perf_counter() - began)
-        return votes
+        self._watch_payoff(float(votes[0]))
+        return votes[1:]
 
     def restart(self) -> None:
         """Discard the iterations so far."""
         self.tally.discarded = self.iteration
         self._reset()
-
-    def restart_if_harmed(self) -> None:
-        """For a loaded state that was made under looser gates, whose errors stay to the end."""
-        if self.problem.tolerance is None or self.iteration == self.tally.discarded:
-            return
-        is_sound = self.tally.shortening is not None or not is_doubtful(self.problem.geometry)
-        is_sound &= error_limits.is_even(self._survey)
-        if not is_sound:
-            self.restart()
 
     def stop(self) -> None:
         """Give up the solves' entries, and keep only their states."""
@@ -154,7 +151,7 @@ class Engine:
 
     def _new_solve(self, number: int) -> ExactSolve | CachedSolve:
         step = self._step_for(self._weights[number])
-        if self.problem.tolerance is None:
+        if self.problem.tolerance is None or self.tally.left_cache:
             return ExactSolve(self.backend.exact(number, step))
         return CachedSolve(self.problem, self._survey, self.backend, self.team, number, step)
 
@@ -191,6 +188,23 @@ class Engine:
                 solve.judge(each, done, self.problem.iterations)
         self._is_judged = True
         return others
+
+    def _watch_payoff(self, seconds: float) -> None:
+        """Leave the cache if it loses, given the nodes' total for the iteration before this one."""
+        cached = [solve for solve in self.solves if isinstance(solve, CachedSolve)]
+        if self.tally.left_cache and not cached:
+            self._counted.bypassed += len(self.solves) * self.problem.geometry.planes
+            self._counted.hits.append("0" * self.problem.geometry.planes)
+        if not (cached and self.problem.cache_must_pay):
+            self._lap = None
+            return
+        if self._lap:
+            self._race.note(seconds, self._lap[1])
+        has_used_entries = any(solve.has_used_entries for solve in cached)
+        self._lap = self.tally.iteration_seconds[-1], has_used_entries
+        if self._race.is_lost and not self.is_done:
+            self.stop()
+            self.tally.left_cache = True
 
     def _check_step_size(self, sums: list[Sums], is_first: bool) -> None:
         """Restart with a measured step, if the angles or the summed `sums` call for it."""

@@ -26,8 +26,12 @@ class Partition:
     """The projections that every node reads."""
 
     def owner_of(self, planes: np.ndarray) -> np.ndarray:
-        """Planes are dealt out in turn, since the low ones miss most often."""
-        return planes % len(self.rows)
+        """Planes are dealt out in rounds, since the low ones miss most often.
+
+        Every node gets even and odd ones in turn, since either kind rests as a whole.
+        """
+        nodes = len(self.rows)
+        return (planes + planes // nodes * (nodes % 2 == 0)) % nodes
 
     @classmethod
     def of(cls, geometry: Geometry, nodes: int) -> "Partition":

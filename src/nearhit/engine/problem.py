@@ -15,6 +15,8 @@ class Problem(msgspec.Struct, frozen=True):
     nonnegative: bool
     tolerance: float | None
     """None for the exact solve."""
+    cache_must_pay: bool = False
+    """Whether the solve goes on exactly once the cache proves slower. See `payoff`."""
 
     @property
     def direct(self) -> bool:

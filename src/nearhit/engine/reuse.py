@@ -10,11 +10,12 @@ import math
 import numpy as np
 
 from nearhit.cache.local.codes import WHOLE
-from nearhit.cache.split.planner import Plan, Planner
+from nearhit.cache.turns.planner import Plan, Planner
 from nearhit.engine import error_limits
 from nearhit.engine.backend import Backend, Step, Sums
 from nearhit.engine.problem import Problem
 from nearhit.engine.tally import Tally
+from nearhit.lamino.solver.momentum import momentum
 from nearhit.lamino.solver.survey import Survey
 from nearhit.team.base import Team
 
@@ -35,19 +36,21 @@ class CachedSolve:
     ) -> None:
         g, weight = problem.geometry, problem.tv_weights[number]
         assert problem.tolerance is not None
-        self.passes = backend.cached(number, step)
+        self.passes = passes = backend.cached(number, step)
         self.planner = Planner(
-            g.planes,
+            error_limits.gate(problem, survey, weight),
             problem.tolerance,
+            momentum,
             norm=backend.lipschitz * math.cos(g.tilt),
-            allowance=error_limits.allowance(problem, survey, weight),
-            owners=self.passes.owners,
-            bits_are_cheap=self.passes.owners is None and not self.passes.sends_early,
+            allowance=error_limits.allowance(problem, survey, weight) if passes.rounds else None,
+            cross_links=passes.crosses_links,
         )
         self._team, self._timer, self._planes = team, backend.timer, g.planes
         self._more: Plan | None = None  # what the true keys add to the early plan
         self._early: Plan | None = None  # for the coming step; the last step was given it
         self._steps = self._steps_from_zero = self._near_misses = 0
+        self.has_used_entries = False
+        """Whether the last step did. Otherwise it was an exact one."""
 
     def step(self, done: int, shortening: float, from_zero: bool) -> Sums:
         """Take the step that follows `done` others. One `from_zero` has no input to look up."""
@@ -56,8 +59,8 @@ class CachedSolve:
         plans = self._compute_misses()
         self._steps, self._steps_from_zero = self._steps + 1, self._steps_from_zero + from_zero
         self._near_misses += sum(len(plan.missed) for plan in plans if plan.bits.inputs < WHOLE)
-        early = self.planner.early
-        self._early = early if early and early.missed.size else None
+        self.has_used_entries = any(plan.turn for plan in plans)
+        self._early = self.planner.early
         return self.passes.step(done, shortening, self._early)
 
     def measure(self) -> np.ndarray:
@@ -114,7 +117,7 @@ class CachedSolve:
 
     def _is_damaged(self) -> bool:
         """Whether any node has a damaged entry, which this step would build on."""
-        if not self.planner.hits:
+        if not self.planner.hits or (self._more and not self._more.turn):
             return False
         with self._timer.timed("cache"):
             damaged = not self.passes.are_sound()

@@ -35,7 +35,7 @@ class Tally(msgspec.Struct):
     initial_dropped: bool = False
     """Whether it began from zeros, since they fit the scan better than its initial volume."""
     left_cache: bool = False
-    """Whether an earlier release solved a part of it without the cache."""
+    """Whether the solve has gone on exactly, since the cache did not pay."""
 
     @property
     def hit_rate(self) -> float:

@@ -2,7 +2,7 @@
 
 The gradient is linear in the planes' results, so the node keeps only their total, less the data
 term, in its own rows of the volume. An answer is added to it, and a hit adds nothing. For each
-plane the node also holds the input that its result is for. See `cache/split/owed.py`.
+plane the node also holds its rows of a ledger. See `cache/turns/ledger.py` and `split/owed.py`.
 """
 
 import weakref
@@ -14,7 +14,7 @@ import numpy as np
 
 from nearhit.backends.host.node_planes import NodePlanes
 from nearhit.backends.host.node_rows import NodeRows
-from nearhit.cache.local.codes import WHOLE, Table
+from nearhit.cache.local.codes import LEDGER, WHOLE, Table
 from nearhit.cache.split import owed
 from nearhit.lamino.operators.planes import piece_width
 from nearhit.parallel import parallel_map, split, threads_of
@@ -27,7 +27,7 @@ class Entries:
     They are made in the order in which they deserve memory.
     """
 
-    def __init__(self, local: NodeRows, planes: NodePlanes) -> None:
+    def __init__(self, local: NodeRows, planes: NodePlanes, rounds: bool) -> None:
         g, pager = local.geometry, local.store.pager
         rows, owners = length(local.rows), planes.owners
         self.width = piece_width(g.n)
@@ -36,11 +36,11 @@ class Entries:
         self.gradient_rows = local.store.array(
             "gradient", (rows, g.nz, self.gradient.row_bytes), "u1"
         )
-        self.held = Table(g.planes, self.width, WHOLE)
+        self.held = Table(g.planes, self.width, LEDGER)
         shape, block = (g.planes, rows, self.held.row_bytes), local.store.budget.held_block
         self.held_rows = pager.banded("held", shape, np.uint8, local.cuts, None, block)
         each = g.n, owed.owed_bytes(self.width)
-        self.owed = planes.exchange.table("owed", owners, each, np.uint8)
+        self.owed = planes.exchange.table("owed", owners, each, np.uint8) if rounds else {}
         self.met_damage = False
         """Whether this node has, in any entry, since the last fresh start."""
         self.held_rows.forgive(note := self._noting())

@@ -153,9 +153,12 @@ class Fista:
         self._postponed = [*self._postponed, this] if this.bands else []
         return Sums(*sums.tolist())
 
-    def each_band(self, read: Callable[[Band], None]) -> None:
-        """Show `read` each band in turn, as the last step left it. It may use only `ahead`."""
-        self._replay(range(len(self.domain.cuts)), read, write=False)
+    def each_band(self, read: Callable[[Band], None], with_volume: bool = False) -> None:
+        """Show `read` each band in turn, as the last step left it.
+
+        It may use only `ahead`, unless the bands are to come `with_volume`.
+        """
+        self._replay(range(len(self.domain.cuts)), read, write=False, needed=1 + with_volume)
 
     def catch_up(self) -> None:
         """Write the steps that were postponed. Not collective."""
@@ -175,13 +178,16 @@ class Fista:
         order: Sequence[int],
         total: np.ndarray | None,
         data_term: np.ndarray | None,
-        only_ahead: bool = False,
+        needed: int | None = None,
     ) -> Iterator[tuple[Callable[[int], Band], Callable[[Band, bool], None]]]:
-        """Functions that take the band of this number, and give it back, changed or not."""
+        """Functions that take the band of this number, and give it back, changed or not.
+
+        Of the state's arrays, only so many may be `needed`.
+        """
         domain, state = self.domain, self.state
         changing = [*state.arrays.values(), *([] if total is None else [total])]
         arrays = changing + ([] if data_term is None else [data_term])
-        arrays = arrays[:1] if only_ahead else arrays
+        arrays = arrays[:needed]
         steps = [[array[domain.cuts[number]] for array in arrays] for number in order]
         step_of = {number: step for step, number in enumerate(order)}
         taken: dict[int, Band] = {}
@@ -190,7 +196,7 @@ class Fista:
             if number not in taken:
                 domain.check()
                 rows, parts = domain.cuts[number], iter(pipeline.take(step_of[number]))
-                parts = chain(parts, state.views(rows)[1:])  # in case they were left out
+                parts = chain(parts, state.views(rows)[len(arrays) :])  # in case they were left out
                 own = State((length(rows), *state.shape[1:]), lambda *_: next(parts))
                 kept, data = (None if each is None else next(parts) for each in (total, data_term))
                 taken[number] = Band(number, rows, own, kept, data)
@@ -244,11 +250,13 @@ class Fista:
         first_row = max(int(BEFORE in sides), *map(store.pager.rows_in_memory, arrays))
         return range(sum(cut.start < first_row for cut in cuts), len(cuts) - (AFTER in sides))
 
-    def _replay(self, numbers: range, read: Callable[[Band], None], write: bool) -> None:
+    def _replay(
+        self, numbers: range, read: Callable[[Band], None], write: bool, needed: int | None = None
+    ) -> None:
         total = self._postponed[0].recipe.gradient.total if self._postponed else None
         most = self._slots(total, None)
         with (
-            self._pass(numbers, total, None, only_ahead=not self._postponed) as (take, give),
+            self._pass(numbers, total, None, None if self._postponed else needed) as (take, give),
             self._stages.chain(map(take, numbers), [*self._replays()], most) as bands,
         ):
             for band in bands:

@@ -28,7 +28,7 @@ from nearhit.backends.host.node_rows import NodeRows
 from nearhit.cache.local.codes import Codes, Damaged, Port, code_bytes, slots_of, spread, squeeze
 from nearhit.cache.policy.rounding import Bits
 from nearhit.cache.split import owed
-from nearhit.cache.split.planner import Plan
+from nearhit.cache.turns.planner import Plan
 from nearhit.engine.budget import PLANE_SLOTS, STREAMED_COPIES
 from nearhit.lamino.operators.planes import from_pieces, to_pieces
 from nearhit.lamino.scratch import scratch
@@ -68,7 +68,7 @@ class Misses:
         self._leaving = deque[tuple[int, list[Future[None]]]]()  # bytes of rows, and their messages
         self._blocks: Iterator[np.ndarray] = iter(())
         self._empty: Callable[..., np.ndarray] = np.empty
-        self.has_begun = False
+        self.has_begun = self.needs_volume = False
         own = self.planes[self._owners == local.team.rank].tolist()
         self._tables = [table for table in (node.kernels, owing) if table]
         steps = {plane: [table[plane] for table in self._tables] for plane in own}
@@ -79,6 +79,8 @@ class Misses:
         self._visits = Visits(pipeline, len(self._on_disk))
 
     answers: Stack
+    needs_volume: bool
+    """Whether the lines that it is given must have the volume beside `ahead`."""
     trip: Trip | None
     """If they are streamed."""
 
@@ -206,11 +208,14 @@ class Misses:
 
 
 class NearMisses(Misses):
-    """Planes that travel as differences from their entries."""
+    """Planes that travel as the changes to their entries, which their ledgers call for."""
 
     def __init__(self, local: NodeRows, node: NodePlanes, plan: Plan, entries: Entries) -> None:
         super().__init__(local, node, plan.missed, entries.owed)
-        self.plan, self._entries = plan, entries
+        assert plan.turn
+        self.plan, self._entries, self._terms = plan, entries, plan.turn.terms()
+        self.transient = plan.turn.transient
+        self.needs_volume = bool(plan.turn.needs_push[plan.missed].any())
         out, back = plan.bits
         # An offloaded solve's answers must fit their inputs' place, should it have to stack them.
         self._use_bits(Bits(max(out, back) if local.store.is_on_disk else out, back))
@@ -277,8 +282,8 @@ class NearMisses(Misses):
         self, rows: slice, lines: Lines, held: Any, block: np.ndarray, pool: Executor | None
     ) -> None:
         codes = Codes(block, self._entries.width, self._bits.inputs, self._slots, self._units(0))
-        kept, packed = held
-        port: Any = self._update.holder(kept, codes, (0, rows.start), packed)
+        (kept, packed), origin = held, (0, rows.start)
+        port: Any = self._update.payer(kept, codes, self._terms, self.needs_volume, origin, packed)
         super()._make(rows, lines, held, port, pool)
         if self._update.damaged.any():
             self._entries.met_damage = True
@@ -286,7 +291,7 @@ class NearMisses(Misses):
     def _operate(
         self, plane: int, source: np.ndarray, target: np.ndarray, tables: list[np.ndarray]
     ) -> None:
-        operator, entries, (kernel, owing) = self._node.operator, self._entries, tables
+        operator, entries, (kernel, *owing) = self._node.operator, self._entries, tables
         with suppress(IndexError):
             self.when_busy.pop()()
 
@@ -303,10 +308,9 @@ class NearMisses(Misses):
         difference = Codes(source[None], entries.width, self._bits.inputs)
         unit = self._units(1, slice(plane, plane + 1))
         reply = Codes(target[None], entries.width, self._bits.answers, units=unit)
-        lead = float(self.plan.leads[plane])
-        kept = owing, entries.notes[plane]
+        kept = owing[0] if entries.owed else None, entries.notes[plane]
         try:
-            squares = owed.answer(operate, difference, reply, *kept, self.plan.fresh, lead)
+            squares = owed.answer(operate, difference, reply, *kept, self.plan.fresh)
             self.squares[:, plane] = squares
         except Damaged:  # the answer lacks only what an earlier one's rounding lost
             entries.met_damage = True

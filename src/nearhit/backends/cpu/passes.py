@@ -18,7 +18,7 @@ from nearhit.backends.host.node_planes import NodePlanes
 from nearhit.backends.host.node_rows import NodeRows
 from nearhit.cache.keys.key import Sketch
 from nearhit.cache.local.codes import WHOLE, Codes
-from nearhit.cache.split.planner import Plan
+from nearhit.cache.turns.planner import Plan
 from nearhit.engine.backend import Measures, Sums
 from nearhit.lamino.operators.planes import piece_width
 from nearhit.parallel import in_rounds
@@ -50,7 +50,7 @@ class Stepper:
         """
         misses.begin_stack(max(room, 0))
         with self.local.timed("forward"):
-            self.fista.each_band(partial(_make, misses, self.local.pool))
+            self.fista.each_band(partial(_make, misses, self.local.pool), misses.needs_volume)
         misses.exchange(taken=max(-room, 0))
 
     def step(
@@ -132,19 +132,24 @@ class Cached:
         self._stack = stack
         self._stepper, self._local, self._planes = stepper, stepper.local, stepper.planes
         self.state, self._room, self._sketch = stepper.fista.state, room, Sketch(seed)
-        self.entries = Entries(self._local, self._planes)
+        self.crosses_links = self._planes.is_streaming
+        self.rounds = self.crosses_links or self._local.store.is_on_disk
+        self.entries = Entries(self._local, self._planes, self.rounds)
         self._stream_room = StreamRoom(room)
         self.key_size = 2 * self._sketch.size
-        self.owners = self._planes.owners if self._planes.is_streaming else None
         self.sends_early = self._local.store.is_on_disk or (self._planes.is_streaming and room > 0)
         self._keys: list[np.ndarray] = []  # of the rows of `ahead`, for each slab and z
         self._coming: NearMisses | None = None  # planned early for the coming step
         self._used: list[NearMisses] = []  # by the step between `convolve` and `measure`
+        self._whole: Misses | None = None  # in their place, for a step that goes past the entries
         self._has_total = False
 
     def convolve(self, more: Plan | None) -> None:
         early = self._coming
         self._stepper.await_turn()
+        if more and not more.turn:
+            self._whole = Misses(self._local, self._planes)
+            return self._stepper.compute(self._whole, self._stack)
         if early and not early.has_begun:
             self._stepper.compute(early, self._stack)
         elif early and not early.trip:
@@ -181,6 +186,9 @@ class Cached:
 
     def step(self, done: int, shortening: float, early: Plan | None) -> Sums:
         entries, stepper, used, local = self.entries, self._stepper, self._used, self._local
+        if not self.rounds and not used:
+            return self._step_past_entries(done, shortening)
+        transient = max((misses.transient for misses in used), default=0.0)
         fresh = not self._has_total or any(misses.plan.fresh for misses in used)
         update = entries.gradient.update(fresh=fresh)
         self._has_total = True
@@ -190,7 +198,7 @@ class Cached:
             update.check("the total of the planes' results")
 
         def adder(total: np.ndarray, first_row: int) -> object:
-            return update.adder(total, (first_row, 0))
+            return update.adder(total, (first_row, 0), transient)
 
         def retire(replayed: range) -> None:
             for misses in used:
@@ -222,6 +230,13 @@ class Cached:
         if isinstance(self._planes.exchange, SocketExchange):
             self._planes.exchange.recycler.release()
         self._stepper.fista.catch_up()
+
+    def _step_past_entries(self, done: int, shortening: float) -> Sums:
+        """An exact step, which only measures the keys."""
+        used, stepper = [self._whole] if self._whole else [], self._stepper
+        self._whole, self._has_total, self._keys = None, False, []
+        gradient = Gradient(partial(_results, self._local, used), stepper.data_term)
+        return stepper.step(done, shortening, gradient, WHOLE, self)
 
     def _start_following(self) -> None:
         stacks, store = self._planes.stacks, self._local.store

@@ -35,7 +35,7 @@ from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.operators.planes import Planes
 from nearhit.team.base import Team
 
-_HOST_ENTRIES = 1.5
+_HOST_ENTRIES = 2.0
 """The room that the host's budget has for entries, in the size of the solves' planes."""
 
 
@@ -88,9 +88,11 @@ class CudaBackend(HostBackend):
         """
         if problem.tolerance is None or problem.direct:
             return problem
+        if self.team.size == 1 and problem.cache_must_pay:  # a cached plane would cross the bus
+            return replace(problem, tolerance=None)
         exact, cached = (self._place(len(problem.tv_weights), each) for each in (False, True))
         fits = cached.entries_away <= _HOST_ENTRIES
-        fits &= cached.traffic <= exact.traffic or not self._one_host
+        fits &= cached.traffic <= exact.traffic or not (self._one_host and problem.cache_must_pay)
         self._lacks_entries = bool(self.team.allreduce(np.array([int(not fits)]))[0])
         return replace(problem, tolerance=None) if self._lacks_entries else problem
 
@@ -167,7 +169,7 @@ class CudaBackend(HostBackend):
     def _new_route(self, entries: Entries | None) -> Route:
         assert self.node
         if self.node.placement.in_place:
-            return InPlace(self.node, entries)
+            return InPlace(self.node)
         return Exchanged(self.node, self.planes, entries)
 
     def _shared_route(self) -> Route:

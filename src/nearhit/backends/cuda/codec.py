@@ -16,9 +16,9 @@ _PIECES, _LANES = 32, 8  # of a block, and of each piece
 class Codec:
     def __init__(self, card: Card, g: Geometry) -> None:
         self._card, self._n, program = card, g.n, Program(card, ["entries.cu"], grid_sizes(g))
-        self.keep, self.send, self.answer, self.take = (
+        self.send, self.pay, self.answer, self.take = (
             program.kernel(name, _PIECES * _LANES, 4 * _PIECES * _LANES)
-            for name in ("keep_results", "send_planes", "answer_plane", "take_planes")
+            for name in ("send_planes", "pay_planes", "answer_plane", "take_planes")
         )
         self.only_plane = card.zeros((1,), np.int32)
         """The `wanted` planes of an array that holds one."""

@@ -49,9 +49,10 @@ class CardDft:
         period = g.period / math.cos(g.tilt)
         return cls(card, g.nz, g.nz // 2, period, plane_scales(g), g.n, row_bytes(g))
 
-    def forward(self, rows: Array, planes: Array, wanted: Array) -> None:
-        """Write the `wanted` planes of `ahead`."""
-        self._forward((self._blocks, len(rows)), rows, planes, wanted, len(wanted), *self._tables)
+    def forward(self, rows: Array, planes: Array, wanted: Array, part: int = 0) -> None:
+        """Write the `wanted` planes of `ahead`, or of another `part` of the state."""
+        grid = self._blocks, len(rows)
+        self._forward(grid, rows, part, planes, wanted, len(wanted), *self._tables)
 
     def descend(
         self,

@@ -1,8 +1,8 @@
 """The route of planes that cross the host, to their owners' cards and back.
 
-It is for several workers, and for one whose card can't hold the planes. With the cache they travel
-as rounded differences, as `cache/split/owed.py` describes. The cards do the rounding, so it saves
-time on the bus as well as on the network.
+It is for several workers, for one whose card can't hold the planes, and for any cached solve.
+With the cache they travel as rounded differences, as `cache/split/owed.py` describes. The cards do
+the rounding, so it saves time on the bus as well as on the network.
 """
 
 import threading
@@ -14,11 +14,12 @@ import numpy as np
 
 from nearhit.backends.cuda.card import Array
 from nearhit.backends.cuda.codec import Codec
-from nearhit.backends.cuda.fista import CardNode
+from nearhit.backends.cuda.fista import CardNode, Results
 from nearhit.backends.cuda.gridding import LANES
 from nearhit.backends.cuda.paged import Paged
 from nearhit.backends.cuda.passes import CardPlan, Entries
-from nearhit.backends.cuda.state import ahead_of
+from nearhit.backends.cuda.placement import LEDGER_BYTES
+from nearhit.backends.cuda.state import VOLUME, ahead_of
 from nearhit.backends.host.node_planes import NodePlanes
 from nearhit.cache.local.codes import code_bytes
 from nearhit.lamino.operators.planes import piece_width
@@ -31,14 +32,14 @@ class Exchanged:
 
     def __init__(self, node: CardNode, planes: NodePlanes, entries: Entries | None) -> None:
         self._node, self._stacks, self._entries = node, planes.stacks, entries
-        self.owners = planes.owners if node.local.team.size > 1 else None
         self._card, self._geometry = node.card, node.local.geometry
         self._codec = Codec(node.card, self._geometry)
         self._lanes = threading.Semaphore(LANES)
         self._answered: tuple[CardPlan, Stack] | None = None
         if entries:
-            self._results, self._held = entries.of_rows("results"), entries.of_rows("held")
-            self._held_checks = entries.new_checks("a plane's last input")
+            self._results = entries.of_rows("results", 8)
+            self._held = entries.of_rows("held", LEDGER_BYTES)
+            self._held_checks = entries.new_checks("a plane's ledger")
             self._owed, self._owed_checks = entries.of_owned("what an owner had to answer", None)
 
     def compute(self, state: Paged, plan: CardPlan) -> None:
@@ -53,12 +54,9 @@ class Exchanged:
             self._stacks.each_plane(stack, partial(self._work, plan), stack, plan.missed)
         self._answered = plan, stack
 
-    def results(self, order: list[int]) -> Iterator[Array]:
-        answered, self._answered, entries = self._answered, None, self._entries
-        if not answered:
-            yield from map(self._results.take, order)
-            return
-        plan, stack = answered
+    def results(self, order: list[int]) -> Iterator[Results]:
+        assert self._answered
+        (plan, stack), self._answered, entries = self._answered, None, self._entries
         sums = (entries.result_checks.array, entries.squares.array) if entries else (None, None)
         for band, block in self._blocks(stack, order, write=False):
             planes = self._results.take(band) if entries else self._new_band(band)
@@ -67,19 +65,27 @@ class Exchanged:
             self._codec.take(grid, planes, *which, codes, plan.bits, plan.fresh, *sums)
             if entries:
                 self._results.give(band, planes)
-            yield planes
+            changes = self._card.zeros(planes.shape) if plan.transient else None
+            if plan.transient:
+                self._codec.take(grid, changes, *which, codes, plan.bits, True, None, None)
+            yield Results(planes, changes, plan.transient)
         if entries:
             self._results.flush()
 
     def _send_band(self, state: Paged, plan: CardPlan, band: int, block: np.ndarray) -> None:
         planes, codes = self._new_band(band), self._card.empty(block.shape)
-        self._node.depth.forward(ahead_of(state, band), planes, plan.wanted)
-        held, checks = (self._held.take(band), self._held_checks) if self._entries else (None, None)
-        grid, which = self._layout(band, plan)
-        self._codec.send(grid, planes, *which, codes, plan.bits, held, plan.fresh, checks)
-        self._card.download(codes, block)
+        rows, (grid, which) = ahead_of(state, band, plan.needs_volume), self._layout(band, plan)
+        self._node.depth.forward(rows, planes, plan.wanted)
         if self._entries:
+            held, volume = self._held.take(band), None
+            if plan.needs_volume:
+                self._node.depth.forward(rows, volume := self._new_band(band), plan.wanted, VOLUME)
+            ledger = volume, plan.terms, held, plan.fresh, self._held_checks
+            self._codec.pay(grid, planes, *which, codes, plan.bits, *ledger)
             self._held.give(band, held)
+        else:
+            self._codec.send(grid, planes, *which, codes, plan.bits)
+        self._card.download(codes, block)
 
     def _work(self, plan: CardPlan, p: int, source: np.ndarray, target: np.ndarray) -> None:
         with self._lanes:
@@ -91,11 +97,11 @@ class Exchanged:
         grid, coded = self._codec.grid(n, 1), (self._codec.only_plane, codes, plan.bits)
         normal.of_plane(plane, p)
         if not self._entries:
-            self._codec.send(grid, plane, 0, n, 1, *coded, None, True, None)
+            self._codec.send(grid, plane, 0, n, 1, *coded)
             return codes
         owed = self._owed.take(place := normal.batch_of(p), () if plan.fresh else None)
         sums = self._owed_checks[p], self._entries.squares.array[p]
-        self._codec.answer(grid, plane, *coded, owed, float(plan.leads[p]), plan.fresh, *sums)
+        self._codec.answer(grid, plane, *coded, owed, plan.fresh, *sums)
         self._owed.give(place, owed)
         return codes
 

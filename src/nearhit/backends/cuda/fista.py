@@ -7,6 +7,7 @@ node takes its gradient step first, so that its rows travel while the others tak
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
@@ -23,8 +24,14 @@ from nearhit.engine.step_size import sampled_heights
 from nearhit.lamino.solver.momentum import momentum
 from nearhit.team.mesh import Mesh
 
-Results = Callable[[list[int]], Iterator[Array | None]]
-"""For each of these bands in turn, its rows of the planes' results. None stands for zeros."""
+
+class Results(NamedTuple):
+    """A band's rows of the planes' results. None stands for zeros."""
+
+    planes: Array | None
+    changes: Array | None = None
+    """What this step has added to them, of which a `transient` share counts on top."""
+    transient: float = 0.0
 
 
 @dataclass
@@ -57,11 +64,14 @@ class CardFista:
         self,
         done: int,
         shortening: float,
-        results: Results,
+        results: Callable[[list[int]], Iterator[Results]],
         checks: Array | None = None,
         keys: Array | None = None,
     ) -> None:
-        """Take step `done`. It adds the results' checksum to `checks`, and the new `keys`."""
+        """Take step `done`, with the `results` of the bands that it asks for.
+
+        It adds the results' checksum to `checks`, and the new `keys`.
+        """
         node, state, (size, threshold, nonnegative) = self.node, self.state, self._step
         settings = shortening * threshold, momentum(done), nonnegative
         halos, last = _Halos(node), len(node.cuts) - 1
@@ -70,12 +80,14 @@ class CardFista:
 
         def rows_of(wanted: int) -> Array:
             while wanted not in descended:
-                band, planes = next(coming)
+                band, (planes, changes, transient) = next(coming)
                 descended[band], data = state.take(band), self._data_term.take(band)
                 rows = state.inner(descended[band])
                 node.depth.descend(
                     planes, rows, data, shortening * size, checks, node.cuts[band].start
                 )
+                if transient:
+                    node.depth.descend(changes, rows, None, transient * shortening * size)
             return descended[wanted]
 
         if halos.has_after:

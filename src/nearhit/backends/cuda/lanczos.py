@@ -1,5 +1,7 @@
 """The card's passes for `host/lanczos.py`. Its `now` is the state's `ahead`."""
 
+from collections.abc import Callable, Iterator
+
 from nearhit.backends.cuda.fista import CardNode, Results
 from nearhit.backends.cuda.paged import Paged
 from nearhit.backends.cuda.passes import CardPlan, Route, no_results
@@ -15,9 +17,11 @@ def measure_norm(node: CardNode, state: Paged, data_term: Paged, route: Route) -
     sums, plan = CardSums(node.card, (2,)), CardPlan.exact(node.card, node.local.geometry.planes)
     order = list(range(len(node.cuts)))
 
-    def combine(matrix: tuple[float, ...], results: Results = no_results) -> list[float]:
+    def combine(
+        matrix: tuple[float, ...], results: Callable[[list[int]], Iterator[Results]] = no_results
+    ) -> list[float]:
         """Add the `results` to `before`, and mix the two. Gives `now · now` and `now · before`."""
-        for band, planes in zip(order, results(order), strict=True):
+        for band, (planes, _, _) in zip(order, results(order), strict=True):
             array = state.take(band)
             if planes is not None:
                 node.depth.descend(planes, state.inner(array), None, -1, part=VOLUME)

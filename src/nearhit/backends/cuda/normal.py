@@ -6,16 +6,15 @@ from concurrent.futures import Executor
 import numpy as np
 
 from nearhit.backends.cuda.card import Array, Card
-from nearhit.backends.cuda.codec import Codec
 from nearhit.backends.cuda.gridding import CardGridder, Pixels, gains_bytes, padded_size
 from nearhit.backends.cuda.paged import Paged
 from nearhit.backends.cuda.placement import Placement
-from nearhit.backends.cuda.programs import FftProgram, blocks_for
+from nearhit.backends.cuda.programs import FftProgram
 from nearhit.backends.host.node_rows import NodeRows
 from nearhit.lamino.operators.planes import Planes
 from nearhit.spans import batches
 
-_PASSES = "rows_forward", "columns", "rows_back", "rows_back_keeping"
+_PASSES = "rows_forward", "columns", "rows_back"
 
 
 class Normal:
@@ -30,7 +29,6 @@ class Normal:
         self._begun_by = {int(owned[cut.start]): n for n, cut in enumerate(self.batches)}
         self._only_plane = card.zeros((1,), np.int32)
         if not operator.convolves:
-            self._keep = Codec(card, operator.geometry).keep
             return
         n, each = operator.geometry.n, gains_bytes(operator)
         symmetries = {"PAIRED": int(operator.paired), "MIRRORED": int(operator.mirrored)}
@@ -47,14 +45,11 @@ class Normal:
             self._only_gains = card.empty((each,))
             self._gridder.make_gains(0, self._only_gains)
 
-    def of_batch(
-        self, planes: Array, batch: int, chosen: np.ndarray, wanted: Array, keeping: tuple = ()
-    ) -> None:
-        """Apply it to the `chosen` ones of a batch, among all `planes`. The card has `wanted`.
-
-        `keeping` are the arguments of `keeper.h`, if the results are to be kept.
-        """
-        self._apply(planes, self._geometry.planes, 0, chosen, wanted, batch, keeping)
+    def of_batch(self, planes: Array, batch: int, wanted: Array) -> None:
+        """Apply it to a batch, among all `planes`. The card has their numbers as `wanted`."""
+        self._apply(
+            planes, self._geometry.planes, 0, self.owned[self.batches[batch]], wanted, batch
+        )
 
     def of_plane(self, plane: Array, p: int) -> None:
         """Apply it to plane `p` alone, which must be the first of its batch. For any thread."""
@@ -72,7 +67,6 @@ class Normal:
         chosen: np.ndarray,
         wanted: Array,
         batch: int,
-        keeping: tuple = (),
     ) -> None:
         """`planes` holds `count` planes from number `start` on, and `wanted` counts from there."""
         n = self._geometry.n
@@ -80,20 +74,18 @@ class Normal:
             with self._lock:
                 for p in chosen.tolist():
                     self._gridder.normal(p, Pixels(planes, 2 * n * (p - start), 2 * n * count))
-            if keeping:
-                self._keep((blocks_for(n * n, len(chosen)), len(chosen)), planes, wanted, *keeping)
             return
         if self._geometry.tilt:
             first = int(self.owned[self.batches[batch].start]) - start
             gains = self._gains.take(batch, np.searchsorted(self.owned, chosen)), first
         else:
             gains = self._only_gains, -1
-        (forward, columns, *backs), shared = self._passes, (wanted, self._work, self._roots)
+        (forward, columns, back), shared = self._passes, (wanted, self._work, self._roots)
         rows, frequencies = ((size // self._lines, len(chosen)) for size in (n, self._size))
         with self._lock:
             forward(rows, planes, count, *shared)
             columns(frequencies, *gains, self._factors[start:], *shared)
-            backs[bool(keeping)](rows, planes, count, *shared, *keeping)
+            back(rows, planes, count, *shared)
 
     def _new_gains(self, local: NodeRows, pool: Executor | None, size: int, share: float) -> Paged:
         gains = Paged.new("kernels", self._card, local.store, pool, self.batches, size, share)

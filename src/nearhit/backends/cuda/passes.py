@@ -7,12 +7,12 @@ from typing import Protocol
 import numpy as np
 
 from nearhit.backends.cuda.card import Array, Card
-from nearhit.backends.cuda.fista import CardFista, CardNode
+from nearhit.backends.cuda.fista import CardFista, CardNode, Results
 from nearhit.backends.cuda.paged import Paged
 from nearhit.backends.cuda.state import ahead_of
 from nearhit.backends.cuda.sums import CardSums, Checksums
 from nearhit.cache.policy.rounding import WHOLE, Bits
-from nearhit.cache.split.planner import Plan
+from nearhit.cache.turns.planner import Plan
 from nearhit.engine.backend import Measures, Sums
 
 
@@ -20,27 +20,26 @@ class CardPlan:
     """A plan, with what kernels need of it on the card. Making it waits for the card."""
 
     def __init__(self, card: Card, plan: Plan) -> None:
-        self.missed, self.leads, self.fresh = np.sort(plan.missed), plan.leads, plan.fresh
+        self.missed, self.fresh, turn = plan.missed, plan.fresh, plan.turn
         self.bits = int(max(plan.bits))  # the answers take the inputs' place
         self.wanted = card.array(self.missed, np.int32)
-        self.card_leads = card.array(plan.leads, np.float32)
+        self.terms = card.array(turn.terms(), np.float32) if turn else None
+        self.transient = turn.transient if turn else 0.0
+        self.needs_volume = bool(turn and turn.needs_push.any())
 
     @classmethod
     def exact(cls, card: Card, planes: int) -> "CardPlan":
-        return cls(card, Plan(np.arange(planes), Bits(WHOLE, WHOLE), np.zeros(planes), fresh=True))
+        return cls(card, Plan(np.arange(planes), Bits(WHOLE, WHOLE), None, fresh=True))
 
 
 class Route(Protocol):
     """How planes get to their normal operator, and their results to the step."""
 
-    @property
-    def owners(self) -> np.ndarray | None: ...
-
     def compute(self, state: Paged, plan: CardPlan) -> None:
         """Collective. Apply the operator to these planes of `ahead`."""
 
-    def results(self, order: list[int]) -> Iterator[Array]:
-        """As `fista.Results`, once every plane has been computed."""
+    def results(self, order: list[int]) -> Iterator[Results]:
+        """For each of these bands in turn, once every plane has been computed."""
 
 
 class Entries:
@@ -57,10 +56,10 @@ class Entries:
         self._checks.append(Checksums(self._node.card, self._geometry.planes, what))
         return self._checks[-1].array
 
-    def of_rows(self, name: str) -> Paged:
+    def of_rows(self, name: str, pixel_bytes: int) -> Paged:
         """This node's rows of every plane."""
         node, g = self._node, self._geometry
-        return self._paged(name, node.local.pool, node.cuts, 8 * g.planes * g.n)
+        return self._paged(name, node.local.pool, node.cuts, pixel_bytes * g.planes * g.n)
 
     def of_owned(self, what: str, pool: Executor | None) -> tuple[Paged, Array]:
         """Each plane that this node owns, and their checks."""
@@ -72,14 +71,12 @@ class Entries:
         for sums in self.squares, self.result_checks, *self._checks:
             sums.close()
 
-    def check(self, plans: list[CardPlan]) -> None:
-        """Raise `Damaged` if that step, which had these plans, has built on a damaged entry."""
-        for plan in plans:
-            if plan.fresh or self._node.placement.in_place:
-                self.result_checks.forget(plan.missed)
+    def check(self, plan: CardPlan | None) -> None:
+        """Raise `Damaged` if that step, which had this plan, has built on a damaged entry."""
+        if plan:
+            for checks in (self.result_checks, *self._checks) if plan.fresh else ():
+                checks.forget(plan.missed)
             for checks in self._checks:
-                if plan.fresh:
-                    checks.forget(plan.missed)
                 checks.check_each(plan.missed)
         self.result_checks.check_total()
 
@@ -88,9 +85,9 @@ class Entries:
         return Paged.new(name, node.card, node.local.store, pool, cuts, size, share)
 
 
-def no_results(order: list[int]) -> Iterator[None]:
+def no_results(order: list[int]) -> Iterator[Results]:
     """Those of a volume of zeros."""
-    return (None for _ in order)
+    return (Results(None) for _ in order)
 
 
 class CardExact:
@@ -115,11 +112,10 @@ class CardExact:
 
 
 class CardCached:
-    """Only the planes that miss are computed.
+    """Only the planes that miss are computed."""
 
-    Planes that stay on the card are planned early. The card begins them straight after its step,
-    and so has work while the host takes in that step's sums and plans the next.
-    """
+    rounds = True
+    crosses_links = sends_early = False
 
     def __init__(
         self, fista: CardFista, route: Route, await_turn: Callable[[], None], entries: Entries
@@ -127,9 +123,7 @@ class CardCached:
         self._fista, self.route, self._await_turn, self._entries = fista, route, await_turn, entries
         self._node, self._local = fista.node, fista.node.local
         self.key_size = 2 * self._node.kernels.sketch.size
-        self.owners, self.sends_early = route.owners, self._node.placement.in_place
-        self._plans: list[CardPlan] = []  # of the coming step
-        self._has_results = False
+        self._plan: CardPlan | None = None  # of the coming step
         self._keys: np.ndarray | None = None
         self._answers = np.zeros((2, self._local.geometry.planes))
 
@@ -137,7 +131,8 @@ class CardCached:
         with self._local.timed("gpu"):
             self._await_turn()
             if more:
-                self._compute(CardPlan(self._node.card, more))
+                self._plan = CardPlan(self._node.card, more)
+                self.route.compute(self._fista.state, self._plan)
 
     def are_sound(self) -> bool:
         """A pass only to find out would take a tenth of an iteration. The step itself checks."""
@@ -150,17 +145,14 @@ class CardCached:
         """The card works in order, so the step follows its answers."""
 
     def step(self, done: int, shortening: float, early: Plan | None) -> Sums:
-        card, entries, plans, self._plans = self._node.card, self._entries, self._plans, []
-        results = self.route.results if self._has_results else no_results
+        card, entries, plan, self._plan = self._node.card, self._entries, self._plan, None
+        results = self.route.results if plan else no_results
         with self._local.timed("gpu"):
-            coming, keys = early and CardPlan(card, early), self._new_keys()
+            keys = self._new_keys()
             self._fista.step(done, shortening, results, entries.result_checks.array, keys)
             entries.close()
-            new_keys = card.download_soon(keys)
-            if coming:
-                self._compute(coming)
-            self._keys, self._answers[:] = new_keys(), entries.squares.values().T
-        entries.check(plans)
+            self._keys, self._answers[:] = card.download_soon(keys)(), entries.squares.values().T
+        entries.check(plan)
         return Sums(*self._fista.sums.values().tolist())
 
     def measure(self) -> Measures:
@@ -169,11 +161,6 @@ class CardCached:
 
     def drain(self) -> None:
         """Nothing is under way but on the card, which reuses memory only in order."""
-
-    def _compute(self, plan: CardPlan) -> None:
-        self.route.compute(self._fista.state, plan)
-        self._plans.append(plan)
-        self._has_results = True
 
     def _new_keys(self) -> Array:
         return self._node.card.zeros((self._local.geometry.nz, self.key_size // 2), np.float32)

@@ -13,22 +13,27 @@ from nearhit.cache.local.codes import WHOLE, code_bytes
 from nearhit.lamino.operators.planes import Planes, piece_width
 from nearhit.spans import batches, length, shifted
 
+LEDGER_BYTES = 16
+"""Of a plane's pixel: see `entries.cu`."""
 _USABLE = 0.93  # of the free memory; the rest is for kernels' code, cuFFT's plans and gaps
 _MOST_ROWS, _MOST_BATCH = 128, 16
 _BAND_SHARE, _BATCH_SHARE = 0.08, 0.03
-_USUAL_MISSES, _USUAL_BITS, _AHEAD_SHARE = 0.8, 12, 4 / 14
+_USUAL_MISSES = 0.65
+_USUAL_BITS = 12
+_AHEAD_SHARE = 4 / 14
 _STATE_BANDS = 6
 """In a step: up to two last bands, the present one's old and new rows, the next band, and
 one on its way back to the host."""
-_PLANE_BANDS = 4
-"""Of planes that cross the host: new ones, their codes, their entries, and entries going back."""
+_PLANE_BANDS = 7
+"""Of planes that cross the host: new ones, the volume's, their codes, and two each for their
+ledgers and for those going back."""
 
 
 class Placement(NamedTuple):
     """Made by `place`."""
 
     in_place: bool
-    """Whether the planes stay on the card. Otherwise they cross the host to their owners."""
+    """Whether an exact solve's planes stay on the card. Others cross the host to their owners."""
     cuts: list[slice]
     """The bands of rows. If planes cross the host, each lies within one of the host's."""
     batch: int
@@ -83,7 +88,7 @@ def place(
         band = batch = 1
     left = max(usable - _working(operator, band, batch, solves), 0)
     results = planes * (solves if cached else 1)
-    in_place = rows == g.n and results <= left
+    in_place = rows == g.n and not cached and results <= left
     left -= in_place * results
     bands = [
         shifted(each, cut.start)
@@ -92,8 +97,8 @@ def place(
     ]
     sizes = {
         "state": solves * (rows + len(bands) * sum(MARGINS)) * row_bytes(g),
-        "results": (cached and not in_place) * results,
-        "held": (cached and not in_place) * results,
+        "results": cached * results,
+        "held": cached * results * LEDGER_BYTES // 8,
         "data": 4 * rows * g.nz * g.n,
         "owed": cached * solves * owned * plane,
         "kernels": owned * gains * bool(g.tilt),
@@ -101,7 +106,7 @@ def place(
     shares = {}
     for name, size in sizes.items():
         shares[name], left = min(left / size, 1.0) if size else 1.0, max(left - size, 0)
-    holds_all = min(shares.values()) == 1 and (in_place or rows < g.n)
+    holds_all = min(shares.values()) == 1 and (in_place or cached or rows < g.n)
     away = {name: size * (1 - shares[name]) for name, size in sizes.items()}
     missed, width = (_USUAL_MISSES, _USUAL_BITS / WHOLE) if cached else (1.0, 1.0)
     read = solves * (away["data"] + missed * away["kernels"]) + away["state"] * _AHEAD_SHARE
@@ -118,9 +123,9 @@ def _per_row(operator: Planes) -> int:
 
 
 def _per_plane(operator: Planes) -> int:
-    """Of a batch: its rows' spectra, its gains, and its last results both coming and going."""
+    """Of a batch: its rows' spectra and its gains."""
     n = operator.geometry.n
-    return 8 * n * padded_size(n) + gains_bytes(operator) + 2 * 8 * n**2
+    return 8 * n * padded_size(n) + gains_bytes(operator)
 
 
 def _working(operator: Planes, band: int, batch: int, solves: int) -> int:

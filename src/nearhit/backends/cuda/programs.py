@@ -47,7 +47,7 @@ class Program:
     def __init__(self, card: Card, names: list[str], sizes: dict, code: str = "") -> None:
         self._card, self._threads, self._shared = card, _THREADS, 0
         constants = [f"#define {name} {value}" for name, value in {**sizes, "SLOTS": SLOTS}.items()]
-        parts = *map(_text, ("cuda.h", "common.h", "keeper.h")), code, *map(_text, names)
+        parts = *map(_text, ("cuda.h", "common.h")), code, *map(_text, names)
         self.source = "\n".join([*constants, *parts])
 
     def kernel(self, name: str, threads: int = 0, shared: int = 0) -> Launch:

@@ -17,13 +17,13 @@ from nearhit.backends.host.backend import HostBackend
 from nearhit.backends.host.data_term import DataTerm
 from nearhit.backends.host.hardware import Hardware
 from nearhit.cache.local.codes import Damaged
-from nearhit.cache.policy.rounding import Bits
-from nearhit.cache.split.planner import Plan
+from nearhit.cache.turns.ungated import strict_turns
 from nearhit.engine.backend import Step
 from nearhit.engine.budget import Budget
 from nearhit.engine.store import BandStore
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.operators.planes import Planes
+from nearhit.lamino.solver.momentum import momentum
 from nearhit.team.alone import Alone
 
 _GEOMETRY = make_geometry(np.arange(12) * np.pi / 6, 20, 10, 12, 6.3, 6, weighting=0.5)
@@ -60,33 +60,34 @@ def checked_card(number: int) -> Card:
 
 
 def _check(card: Card) -> None:
-    expected = _small_solve(CpuBackend)
-    for room in _AMPLE_ROOM, least_room(Planes(_GEOMETRY)):
+    for room, is_cached in (_AMPLE_ROOM, False), (least_room(Planes(_GEOMETRY)), True):
+        expected = _small_solve(CpuBackend, is_cached)
         try:
-            found = _small_solve(partial(CudaBackend, card, room))
+            found = _small_solve(partial(CudaBackend, card, room), is_cached)
         except Damaged:
             found = [each * np.nan for each in expected]
         for pair in zip(found, expected, strict=True):
             check_close(card, "a small solve", *pair)
 
 
-def _small_solve(new_backend: Callable[..., HostBackend]) -> list[np.ndarray]:
-    """The volume and its keys after two exact steps, and three with hits, rounding and leads."""
+def _small_solve(new_backend: Callable[..., HostBackend], is_cached: bool) -> list[np.ndarray]:
+    """The volume after two exact steps. If it `is_cached`, four turns follow, and give keys too."""
     store, planes = BandStore(Budget.unlimited(1), Path()), _GEOMETRY.planes
     with closing(new_backend(_GEOMETRY, Alone(), store, Hardware([1]))) as backend:
         backend.allocate(1)
         data_term = DataTerm(backend)
         data_term.transform(_Views())
         data_term.backproject()
-        backend.prepare(cached=True)
+        backend.prepare(is_cached)
         exact = backend.exact(0, step := Step(1 / backend.lipschitz, 1e-3, True))
         exact.step(0, 1.0)
         exact.convolve()
         exact.step(1, 1.0)
+        if not is_cached:
+            return [backend.volumes[0].copy()]
         cached = backend.cached(0, step)
-        for done in 2, 3, 4:
-            missed, leads = np.arange(0, planes, done - 1), np.full(planes, (done - 2) / 4)
-            cached.convolve(Plan(missed, Bits(16, 16), leads, fresh=done == 2))
+        for done, plan in strict_turns(planes, range(2, 6), 16, momentum):
+            cached.convolve(plan)
             cached.step(done, 1.0, None)
             keys = cached.measure().keys
         return [backend.volumes[0].copy(), keys]

@@ -19,9 +19,9 @@ _TX, _TZ, _MARCH, _SLICES = 34, 15, 32, 16
 _DUAL_UNIT, _LEAST_WEIGHT = 32767, 1e-33  # as in `tv.h`
 
 
-def ahead_of(state: Paged, band: int) -> Array:
-    """A band's rows, for a pass that reads only `ahead`."""
-    return state.inner(state.take(band, parts=[AHEAD]))
+def ahead_of(state: Paged, band: int, with_volume: bool = False) -> Array:
+    """A band's rows, for a pass that reads only `ahead`, and perhaps the volume."""
+    return state.inner(state.take(band, parts=[AHEAD, VOLUME] if with_volume else [AHEAD]))
 
 
 class StateKernels:

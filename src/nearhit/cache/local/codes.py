@@ -19,7 +19,9 @@ from nearhit.cache.native import _codes
 from nearhit.cache.policy.rounding import WHOLE
 
 PIECE = 128
-_OPEN, _SEND, _ANSWER, _ADD, _HOLD = range(5)
+LEDGER = 48
+"""The bits of a table that is a ledger: a float entry, and a byte each for its debt and mark."""
+_OPEN, _SEND, _ANSWER, _ADD, _PAY = range(5)
 _NO_CODES = 0, None, None, None
 _NO_TABLE = 0, None, None, 0, None, (0, 0), False
 _FIRST = np.zeros(1, np.int32)
@@ -38,7 +40,7 @@ def code_bytes(width: int, bits: int) -> int:
 
 def kept_bytes(width: int, bits: int) -> int:
     """Of one row of a table."""
-    return math.ceil(width / PIECE) * (PIECE // 8 * bits + (4 if bits == WHOLE else 8))
+    return math.ceil(width / PIECE) * (PIECE // 8 * bits + {WHOLE: 4, LEDGER: 12}.get(bits, 8))
 
 
 def slots_of(chosen: np.ndarray, places: int) -> np.ndarray:
@@ -80,11 +82,11 @@ class Codes(NamedTuple):
         return self._port(_SEND, _NO_TABLE, None, None)
 
     def _port(
-        self, action: int, table: tuple, figures: np.ndarray | None, also: Port, lead: float = 0.0
+        self, action: int, table: tuple, figures: np.ndarray | None, also: Port, push: bool = False
     ) -> Port:
         shape = len(self.slots), self.array.shape[1], math.ceil(self.width / PIECE)
         codes = self.bits, self.array, self.slots, self.units
-        return _codes.port(action, shape, codes, table, (figures, lead), also)
+        return _codes.port(action, shape, codes, table, (figures, 0.0, push), also)
 
 
 class Table:
@@ -124,29 +126,40 @@ class Update:
         """`codes = round(values - kept)`, `kept += codes`, and `values = kept`."""
         return codes._port(_SEND, self._arguments(kept, origin), None, None)
 
-    def holder(
-        self, kept: np.ndarray, codes: Codes, origin: tuple[int, int] = (0, 0), packed: bool = False
+    def payer(
+        self,
+        kept: np.ndarray,
+        codes: Codes,
+        terms: np.ndarray,
+        takes_momentum: bool,
+        origin: tuple[int, int] = (0, 0),
+        packed: bool = False,
     ) -> Port:
-        """A `sender` whose receiver keeps no copy, and so can't repeat the roundings of `kept`.
+        """Settles a `LEDGER` by each place's float32 `terms` (`turns/ledger.py`), into `codes`.
 
-        In a table of 16 bits, the codes are multiples of its unit, which leaves nothing to round.
+        Unless it `takes_momentum`, that counts as zero.
         If `packed`, `kept` holds only the codes' places, in their slots.
         """
         table = self._arguments(kept, origin, len(codes.slots) if packed else None)
-        return codes._port(_HOLD, table, None, None)
+        return codes._port(_PAY, table, terms, None, takes_momentum)
 
-    def adder(self, kept: np.ndarray, origin: tuple[int, int] = (0, 0)) -> Port:
-        """`kept += values`, and `values = kept`."""
+    def adder(
+        self, kept: np.ndarray, origin: tuple[int, int] = (0, 0), transient: float = 0.0
+    ) -> Port:
+        """`kept += values`, and `values = kept + transient * values`."""
         shape = len(kept), kept.shape[1], math.ceil(self._table.width / PIECE)
-        return _codes.port(_ADD, shape, _NO_CODES, self._arguments(kept, origin), (None, 0.0), None)
+        table = self._arguments(kept, origin)
+        return _codes.port(_ADD, shape, _NO_CODES, table, (None, transient, False), None)
 
-    def answerer(self, kept: np.ndarray, codes: Codes, figures: np.ndarray, lead: float) -> Port:
-        """For one place: `codes = round(kept + (1 + lead) values)`, and `kept += values - codes`.
+    def answerer(self, kept: np.ndarray | None, codes: Codes, figures: np.ndarray) -> Port:
+        """For one place: `codes = round(kept + values)`, and `kept += values - codes`.
 
+        Codes that are `WHOLE` leave nothing over, and so need no `kept`.
         It adds the values' squares to `figures[0]`, and a signed sample of one value in `PIECE` to
         `figures[1 + row]`. With a set of `figures` for each piece of a row, threads may share it.
         """
-        return codes._port(_ANSWER, self._arguments(kept, (0, 0)), figures, None, lead)
+        table = _NO_TABLE if kept is None else self._arguments(kept, (0, 0))
+        return codes._port(_ANSWER, table, figures, None)
 
     def check(self, what: str) -> None:
         if self.damaged.any():

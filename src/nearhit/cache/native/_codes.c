@@ -5,9 +5,10 @@
 #include "../../ports.h"
 #include "crc32c.h"
 
-enum { OPEN, SEND, ANSWER, ADD, HOLD };
+enum { OPEN, SEND, ANSWER, ADD, PAY };
 enum { CODES, SLOTS, KEPT, VERSIONS, DAMAGED, FIGURES, UNITS, ARRAYS };
-enum { WHOLE = 32, RUN = 8, TINY = 0x05000000, NARROWER = 0x8000, MANTISSA = 0x7FFFFF };
+enum { WHOLE = 32, RUN = 8, TINY = 0x05000000, NARROWER = 0x8000 };
+enum { LEDGER = 48 }; /* the bits of a ledger's value: see `ledger.h` */
 
 #define EACH_VALUE for (int i = 0; i < PIECE; i++)
 #define NEAREST 12582912.0f /* adding it to a float leaves the nearest integer in the low bits */
@@ -33,7 +34,7 @@ typedef struct Coder {
     int action, bits, kept_bits;
     int packed; /* whether the table's bytes are in the order of the codes' slots */
     uint32_t version;
-    float lead;               /* the share of its values that ANSWER pays in advance */
+    float transient;          /* the share of its values that ADD gives on top, and doesn't keep */
     Where origin;             /* of this port's arrays in the whole table */
     const struct Coder *also; /* more codes, for OPEN to add */
     Pieces codes, kept;
@@ -45,7 +46,7 @@ typedef struct Coder {
 INLINE size_t code_bytes(int bits) { return bits == WHOLE ? 4 * PIECE : 2 + PIECE / 8 * bits; }
 
 /* A piece of an entry is integers and their unit, or floats. A checksum follows either. */
-INLINE size_t kept_bytes(int bits) { return PIECE / 8 * bits + (bits == WHOLE ? 4 : 8); }
+INLINE size_t kept_bytes(int bits) { return PIECE / 8 * bits + (bits == WHOLE ? 4 : bits == LEDGER ? 12 : 8); }
 
 INLINE Pieces pieces_of(const Py_buffer *view, size_t bytes) {
     return view->obj ? (Pieces){view->buf, view->strides[0], view->strides[1], bytes} : (Pieces){0};
@@ -113,8 +114,8 @@ INLINE int width_in(uint32_t head, int room) { return head & NARROWER ? Py_MIN((
 
 /* Codes are the top 16 bits of a unit, then levels that count units from the lowest. `values`
  * become what `decode` will give, bit for bit: a level times a unit fits a float's 24 bits, so it
- * doesn't matter which products a compiler fuses. They are multiples of `grid`, a power of two or 0. */
-INLINE void encode(const Coder *c, Where at, float *restrict values, char *codes, float grid) {
+ * doesn't matter which products a compiler fuses. */
+INLINE void encode(const Coder *c, Where at, float *restrict values, char *codes) {
     if (c->bits == WHOLE) {
         EACH_VALUE ((Float *)codes)[i] = values[i];
         return;
@@ -125,8 +126,6 @@ INLINE void encode(const Coder *c, Where at, float *restrict values, char *codes
     const float half = (1 << bits) * 0.5f, middle = half - 0.5f;
     const uint32_t cut = is_narrower ? 0xFFFFF : 0xFFFF;
     Word unit = {.value = bits ? top * (1.001f / half) : 0};
-    if (unit.value && unit.value < 256 * grid) /* a larger one is a multiple once it is cut */
-        unit.value = 2 * grid * (1 + (int)(unit.value / (2 * grid)));
     unit.bits = unit.bits < TINY ? 0 : (Py_MIN(unit.bits, 0x7FC00000u) + cut) & INT32_MAX & ~cut;
     const float inverse = unit.bits ? 1 / unit.value : 0;
     EACH_VALUE {
@@ -183,9 +182,8 @@ INLINE void load_kept(const char *kept, float *restrict values, const int bits) 
     }
 }
 
-INLINE void store_kept(char *kept, const float *restrict values, const int bits, const int on_grid) {
-    float unit = bits == WHOLE ? 1 : largest(values) * (1 / (bits == 16 ? 32767.0f : 127.0f));
-    if (on_grid && unit == unit) unit = (Word){((Word){.value = unit}.bits + MANTISSA) & ~MANTISSA}.value;
+INLINE void store_kept(char *kept, const float *restrict values, const int bits) {
+    const float unit = bits == WHOLE ? 1 : largest(values) * (1 / (bits == 16 ? 32767.0f : 127.0f));
     const float inverse = unit > 1e-35f ? 1 / unit : 0;
     EACH_VALUE {
         uint32_t count = (Word){.value = values[i] * inverse + NEAREST}.bits;
@@ -214,26 +212,27 @@ INLINE int update(const Coder *c, Where at, float *restrict given, const int act
     const Py_ssize_t slot = action == ADD ? 0 : slot_of(c, at);
     if (slot < 0) return 0;
     char *codes = address(&c->codes, slot, at), *kept = kept_at(c, at);
-    const int on_grid = action == HOLD && bits == 16;
     const char *before = bits && is_sound(c, at, kept, bits) ? kept : zeros;
     load_kept(before, old, bits ? bits : WHOLE);
     if (action == ANSWER) {
         double *figures = (double *)c->views[FIGURES].buf + at.piece * c->figures_apart;
-        const float sample = given[(at.row * 37u + at.piece * 59u) % PIECE], lead = c->lead;
+        const float sample = given[(at.row * 37u + at.piece * 59u) % PIECE];
         figures[0] += sum_of_squares(given), figures[1 + at.row] += mix(at.piece) & 1 ? sample : -sample;
-        EACH_VALUE old[i] += given[i], values[i] = old[i] + lead * given[i];
-        encode(c, at, values, codes, 0);
+        EACH_VALUE values[i] = old[i] += given[i];
+        encode(c, at, values, codes);
         EACH_VALUE values[i] = old[i] - values[i];
     } else if (action != ADD) {
         EACH_VALUE values[i] = given[i] - old[i];
-        encode(c, at, values, codes, on_grid ? *(const Float *)(before + 2 * PIECE) : 0);
+        encode(c, at, values, codes);
     }
     if (action != ANSWER) {
         __asm__("" : "+m"(old)); /* or only one end might fuse its product with this sum */
-        EACH_VALUE given[i] = values[i] = (action == ADD ? given : values)[i] + old[i];
+        const float transient = c->transient;
+        EACH_VALUE values[i] = (action == ADD ? given : values)[i] + old[i];
+        EACH_VALUE given[i] = action == ADD && transient ? values[i] + transient * given[i] : values[i];
     }
     if (!bits) return 1;
-    store_kept(kept, values, bits, on_grid);
+    store_kept(kept, values, bits);
     *(uint32_t *)(kept + kept_bytes(bits) - 4) = checksum(c, at, c->version, kept, bits);
     return 1;
 }
@@ -246,9 +245,10 @@ INLINE int update_any(const Port *port, Where at, float *values, const int actio
 }
 
 FOR_EACH_CPU static int pass_send(const Port *p, Where at, float *v) { return update_any(p, at, v, SEND); }
-FOR_EACH_CPU static int pass_hold(const Port *p, Where at, float *v) { return update_any(p, at, v, HOLD); }
 FOR_EACH_CPU static int pass_answer(const Port *p, Where at, float *v) { return update_any(p, at, v, ANSWER); }
 FOR_EACH_CPU static int pass_add(const Port *p, Where at, float *v) { return update_any(p, at, v, ADD); }
+
+#include "ledger.h"
 
 FOR_EACH_CPU static int pass_open(const Port *port, Where at, float *values) {
     _Alignas(64) float more[PIECE];
@@ -286,13 +286,14 @@ static int is_usable(const Coder *c) {
     const Py_buffer *v = c->views;
     const Port *p = &c->port;
     int usable = c->action != ANSWER || v[FIGURES].len == 8 * (1 + p->rows) * (c->figures_apart ? p->pieces : 1);
+    if (c->action == PAY) usable &= c->kept_bits == LEDGER && v[FIGURES].len == (Py_ssize_t)sizeof(Terms) * p->places;
     if (c->action != ADD) {
         usable &= 1ull << c->bits % 64 & 0x10001157Cull && holds(v + CODES, p, code_bytes(c->bits));
         usable &= v[SLOTS].len == 4 * p->places && (!v[UNITS].obj || v[UNITS].len == 4 * p->places);
         for (Py_ssize_t i = 0; usable && i < p->places; i++) usable = ((int32_t *)v[SLOTS].buf)[i] < v[CODES].shape[0];
     }
     if (c->kept_bits)
-        usable = usable && (c->kept_bits == 8 || c->kept_bits == 16 || c->kept_bits == WHOLE) &&
+        usable = usable && (c->kept_bits == 8 || c->kept_bits == 16 || c->kept_bits == WHOLE || c->action == PAY) &&
                  holds(v + KEPT, p, kept_bytes(c->kept_bits)) && !(c->packed && c->action == ADD) &&
                  v[KEPT].shape[0] == (c->packed ? v[CODES].shape[0] : p->places) &&
                  v[DAMAGED].len == p->places && v[VERSIONS].len == 4 * p->places;
@@ -303,16 +304,17 @@ static PyObject *port(PyObject *self, PyObject *args) {
     Coder *c = PyMem_Calloc(1, sizeof(Coder));
     PyObject *capsule = c ? PyCapsule_New(c, PORT_NAME, release) : PyErr_NoMemory(), *a[ARRAYS], *also;
     int made = capsule && PyArg_ParseTuple(
-        args, "i(nnn)(iOOO)(iOOIO(Li)p)(Of)O", &c->action, &c->port.places, &c->port.rows, &c->port.pieces,
+        args, "i(nnn)(iOOO)(iOOIO(Li)p)(Ofp)O", &c->action, &c->port.places, &c->port.rows, &c->port.pieces,
         &c->bits, a + CODES, a + SLOTS, a + UNITS, &c->kept_bits, a + KEPT, a + VERSIONS, &c->version,
-        a + DAMAGED, &c->origin.place, &c->origin.row, &c->packed, a + FIGURES, &c->lead, &also);
+        a + DAMAGED, &c->origin.place, &c->origin.row, &c->packed, a + FIGURES, &c->transient,
+        &c->port.takes_momentum, &also);
     for (int i = 0; made && i < ARRAYS; i++)
         made = a[i] == Py_None ||
                !PyObject_GetBuffer(a[i], c->views + i, i == CODES || i == KEPT ? PyBUF_STRIDED : PyBUF_CONTIG);
     if (made) {
         c->also = (const Coder *)port_of(c->held = Py_NewRef(also));
         c->port.pass = c->action == OPEN ? pass_open : c->action == SEND ? pass_send
-                       : c->action == HOLD ? pass_hold : c->action == ANSWER ? pass_answer : pass_add;
+                       : c->action == PAY ? pass_pay : c->action == ANSWER ? pass_answer : pass_add;
         c->port.touches = touches;
         c->figures_apart = c->views[FIGURES].ndim == 2 ? 1 + c->port.rows : 0;
     }
@@ -337,7 +339,7 @@ static PyObject *pass_rows(PyObject *self, PyObject *args) {
     const Port *ports[2] = {port_of(first), port_of(second)};
     int usable = ports[0] && view.ndim == 3 && !strcmp(view.format, "f") && (view.shape[2] < 2 || view.strides[2] == 4);
     for (int i = 0; i < 2 && usable && ports[i]; i++)
-        usable = ports[i]->places == view.shape[0] && ports[i]->rows == view.shape[1] &&
+        usable = !ports[i]->takes_momentum && ports[i]->places == view.shape[0] && ports[i]->rows == view.shape[1] &&
                  ports[i]->pieces == (view.shape[2] + PIECE - 1) / PIECE;
     if (!usable) return PyErr_Format(PyExc_ValueError, "the values do not match the ports");
     Py_BEGIN_ALLOW_THREADS

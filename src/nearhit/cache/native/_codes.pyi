@@ -7,7 +7,7 @@ def port(
     shape: tuple[int, int, int],
     codes: tuple[Any, ...],
     kept: tuple[Any, ...],
-    answer: tuple[np.ndarray | None, float],
+    more: tuple[np.ndarray | None, float, bool],
     also: object,
     /,
 ) -> object: ...

@@ -2,12 +2,12 @@
 
 The operator is linear, and both ends remember what has been sent:
 
-1. Each node sends `d = round(x - held)` for its rows, and adds `d` to `held`.
-2. The owner computes `r = N d + owed`, answers `a = round(r + lead N d)`, and keeps `owed = r - a`.
+1. Each node sends a rounded change `d` of its rows of the entry, `held`, and adds `d` to that.
+2. The owner computes `r = N d + owed`, answers `a = round(r)`, and keeps `owed = r - a`.
 3. Each node adds `a` to its rows of the result.
 
 So the result is always `N held - owed`. Rounding errors don't add up, since each end carries its
-own into the next message. A lead is taken back in the same way.
+own into the next message.
 """
 
 from collections.abc import Callable
@@ -36,21 +36,21 @@ def answer(
     operate: Operate,
     difference: Codes,
     reply: Codes,
-    owed: np.ndarray,
+    owed: np.ndarray | None,
     notes: np.ndarray,
     fresh: bool,
-    lead: float = 0.0,
 ) -> tuple[float, float]:
     """Answer one location. Returns the squared norms of the answer and, roughly, of its result.
 
-    `owed[rows, owed_bytes]` and `notes` start as zeros.
+    `owed[rows, owed_bytes]` and `notes` start as zeros. A whole reply needs no `owed`.
     `fresh` says that the nodes start again from zero.
-    `lead` is the share of the answer to add in advance. Raises `Damaged`.
+    Raises `Damaged`.
     """
     notes[1 : None if fresh else 2] = 0
     update = Table(1, reply.width, _BITS, notes.view(np.uint32)[:1]).update(fresh=fresh)
     figures = np.zeros((-(-reply.width // PIECE), len(notes) - 1))
-    operate(difference.reader(), update.answerer(owed[None], reply, figures, lead))
+    kept = None if owed is None else owed[None]
+    operate(difference.reader(), update.answerer(kept, reply, figures))
     notes[1:] += figures.sum(0)
     update.check("what an owner had still to answer")
     return float(notes[1]), PIECE * float(notes[2:] @ notes[2:])

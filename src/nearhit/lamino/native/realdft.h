@@ -4,6 +4,7 @@
  * Two real columns travel as one complex column, whose frequencies -p and p give plane p of both.
  *
  * The planes may be a port, whose pieces are the real and the imaginary parts of 64 columns.
+ * One that takes the momentum also gets the planes of a state's `ahead` less its volume.
  */
 enum { PAIR = 2 * LANES, GROUP = 128, PAIR_GROUP = GROUP / PAIR };
 enum { FAR = 32 << 20 }; /* bytes: planes that span this much are streamed past the caches */
@@ -19,6 +20,7 @@ typedef struct {
     const Port *port; /* in place of the planes */
     cvec *work;
     const float **chunks;
+    float *momentum; /* a group's two pieces of each plane that is used */
     const int32_t *used, *unused; /* the planes to work on, and the positions that they leave empty */
     idx used_count, unused_count;
     int streaming; /* the planes */
@@ -29,7 +31,7 @@ typedef struct {
 } Dft;
 
 /* Room for `used` and `unused`. */
-INLINE int32_t *lists(const Dft *z) { return (int32_t *)(z->work + PAIR_GROUP * z->pitch); }
+INLINE int32_t *lists(const Dft *z) { return (int32_t *)(z->momentum + PIECE * z->pitch); }
 
 /* Reads ((radices, twiddles, before, after, positions, gains), work, rows, planes, (counter, few, end)). */
 static Dft take_dft(Arrays *a, PyObject *description, Mode mode) {
@@ -55,8 +57,10 @@ static Dft take_dft(Arrays *a, PyObject *description, Mode mode) {
     require(a, !z.gains || filter->shape[0] == z.fft.length, "tables");
     z.counter = TAKE(a, counter, WRITE, "q", 1, 1)->buf, z.groups = (z.n + GROUP - 1) / GROUP;
     require(a, z.few > 0 && z.end >= 0 && z.end <= z.rows.count * z.groups, "groups");
-    z.work = take_work(a, work, (GROUP + 4 + 8 * MOST_CHUNKS) * z.pitch);
+    z.work = take_work(a, work, (GROUP + PIECE + 4 + 8 * MOST_CHUNKS) * z.pitch);
+    z.momentum = (float *)(z.work + PAIR_GROUP * z.pitch);
     z.chunks = (const float **)(lists(&z) + 4 * z.pitch);
+    require(a, !z.port || !z.port->takes_momentum || (mode == FORWARD && z.rows.x), "momentum");
     return z;
 }
 
@@ -123,46 +127,64 @@ NOT_INLINED void transform_panels(const Dft *z, idx width, Mode mode, Upcoming u
     request_the_rest(&upcoming);
 }
 
-INLINE void load_slices(const Dft z, idx y, idx first, const idx width) {
+/* Those of `ahead`, or of its `momentum`. */
+INLINE void load_slices(const Dft z, idx y, idx first, const idx width, const int momentum) {
     const char *line = at(z.rows.ahead, y, 0);
     for (idx k = 0, step = z.rows.ahead->strides[1]; k < z.nz; k++, line += step) {
-        EACH_PANEL (z, width) panel[k] = load_pair((const float *)line + first, x, width);
+        const float *volume = momentum ? (const float *)at(z.rows.x, y, k) + first : NULL;
+        EACH_PANEL (z, width) {
+            const cvec value = load_pair((const float *)line + first, x, width);
+            panel[k] = momentum ? sub(value, load_pair(volume, x, width)) : value;
+        }
         if (z.gains) EACH_PANEL (z, width) panel[k] = times(panel[k], z.before + 2 * k);
     }
 }
 
-INLINE void expect_slices(Upcoming *u, const Dft *z, idx y, idx first) {
-    const char *line = at(z->rows.ahead, y, 0);
-    for (idx k = 0, step = z->rows.ahead->strides[1]; k < z->nz; k++, line += step)
+INLINE void expect_slices(Upcoming *u, const Dft *z, const Py_buffer *rows, idx y, idx first) {
+    const char *line = at(rows, y, 0);
+    for (idx k = 0, step = rows->strides[1]; k < z->nz; k++, line += step)
         expect(u, (const float *)line + first, GROUP);
+}
+
+/* Takes a plane out of the transformed panels, into a port's `pieces` or else into its `lines`. */
+INLINE void store_plane(const Dft z, idx plane, const idx width, float *pieces, float *lines) {
+    const idx up = z.count - 1 + plane, down = z.count - 1 - plane;
+    const idx high = z.positions[up], low = z.positions[down];
+    const float after[] = {z.after[2 * up], z.after[2 * up + 1], z.after[2 * down], z.after[2 * down + 1]};
+    if (z.port && width < GROUP) memset(pieces, 0, 2 * PIECE * sizeof(float));
+    EACH_PANEL (z, width) {
+        cvec a = times(panel[high], after), b = times(panel[low], after + 2);
+        cvec parts[2] = {add(a, b), {a.im - b.im, b.re - a.re}};
+        UNROLLED for (int part = 0; part < 2; part++) {
+            float *line = z.port ? NULL : lines + part * z.n;
+            if (z.port) store_pair(in_pieces(pieces, x) + part * 64, 0, PAIR, parts[part]);
+            else if (!z.streaming) store_pair(line, x, width, parts[part]);
+            else stream(line + x, parts[part].re), stream(line + x + LANES, parts[part].im);
+        }
+    }
 }
 
 INLINE void forward_group(const Dft *dft, idx y, idx first, Group next, const idx width) {
     const Dft z = *dft; /* which the stores below cannot alias */
-    load_slices(z, y, first, width);
+    const int takes_momentum = z.port && z.port->takes_momentum;
     Upcoming upcoming = {z.chunks};
     for (idx i = 0; i < MIN(z.used_count, z.count) && !z.streaming; i++)
         expect_group(&upcoming, &z, z.used[i], y, first);
-    if (next.y >= 0) expect_slices(&upcoming, &z, next.y, next.first);
+    if (takes_momentum) {
+        load_slices(z, y, first, width, 1);
+        transform_panels(dft, width, FORWARD, upcoming);
+        for (idx i = 0; i < z.used_count; i++) store_plane(z, z.used[i], width, z.momentum + 2 * PIECE * i, NULL);
+        upcoming = (Upcoming){z.chunks};
+        if (next.y >= 0) expect_slices(&upcoming, &z, z.rows.x, next.y, next.first);
+    }
+    load_slices(z, y, first, width, 0);
+    if (next.y >= 0) expect_slices(&upcoming, &z, z.rows.ahead, next.y, next.first);
     transform_panels(dft, width, FORWARD, upcoming);
-    _Alignas(64) float pieces[2 * PIECE];
+    _Alignas(64) float pieces[MOMENTUM + 2 * PIECE];
     for (idx i = 0; i < z.used_count; i++) {
-        const idx plane = z.used[i], up = z.count - 1 + plane, down = z.count - 1 - plane;
-        const idx high = z.positions[up], low = z.positions[down];
-        const float after[] = {z.after[2 * up], z.after[2 * up + 1], z.after[2 * down], z.after[2 * down + 1]};
-        float *lines = z.port ? NULL : (float *)at(z.planes, plane, y) + first;
-        if (z.port && width < GROUP) memset(pieces, 0, sizeof(pieces));
-        EACH_PANEL (z, width) {
-            cvec a = times(panel[high], after), b = times(panel[low], after + 2);
-            cvec parts[2] = {add(a, b), {a.im - b.im, b.re - a.re}};
-            UNROLLED for (int part = 0; part < 2; part++) {
-                float *line = z.port ? NULL : lines + part * z.n;
-                if (z.port) store_pair(in_pieces(pieces, x) + part * 64, 0, PAIR, parts[part]);
-                else if (!z.streaming) store_pair(line, x, width, parts[part]);
-                else stream(line + x, parts[part].re), stream(line + x + LANES, parts[part].im);
-            }
-        }
-        if (z.port) pass_group(&z, plane, y, first, pieces);
+        store_plane(z, z.used[i], width, pieces, z.port ? NULL : (float *)at(z.planes, z.used[i], y) + first);
+        if (takes_momentum) memcpy(pieces + MOMENTUM, z.momentum + 2 * PIECE * i, 2 * PIECE * sizeof(float));
+        if (z.port) pass_group(&z, z.used[i], y, first, pieces);
     }
 }
 
@@ -210,7 +232,7 @@ INLINE void adjoint_group(const Dft *dft, idx y, idx first, Group next, const id
     const Dft z = *dft;
     load_planes(z, y, first, width);
     Upcoming upcoming = {z.chunks};
-    expect_slices(&upcoming, &z, y, first);
+    expect_slices(&upcoming, &z, z.rows.ahead, y, first);
     for (idx k = 0; k < z.nz && d.data_term; k++) expect(&upcoming, (float *)at(d.data_term, y, k) + first, GROUP);
     Span spans[2];
     for (int i = d.sum ? d.sum->touches(d.sum, (Where){y, 0, first / PIECE}, 1, spans) : 0; i--;)
@@ -242,6 +264,8 @@ static PyObject *py_dft_forward(PyObject *self, PyObject *args) {
     Dft z = take_dft(&a, description, FORWARD);
     Py_buffer *list = take_indices(&a, wanted, ANY, z.count);
     if (a.failed || !list->len) return finish(&a);
+    require(&a, !z.port || !z.port->takes_momentum || 2 * list->shape[0] <= z.pitch, "planes");
+    if (a.failed) return finish(&a);
     z.used = list->buf, z.used_count = list->shape[0];
     z.streaming = z.planes && z.count * z.planes->strides[0] >= FAR && is_aligned(z.planes, MAX(PAIR, 16));
     PyThreadState *thread = PyEval_SaveThread();

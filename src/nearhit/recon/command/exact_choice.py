@@ -1,9 +1,9 @@
-"""Where the cache can't pay, a new job is solved exactly. No clock takes part in that choice."""
+"""Where the cache can't pay, a new job is solved exactly."""
 
 from msgspec.structs import replace
 
 from nearhit.cluster.membership.member import Member
-from nearhit.engine.payoff import has_strong_tv, uses_cache
+from nearhit.engine.payoff import chosen, has_strong_tv
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.spec import JobSpec
 
@@ -22,9 +22,9 @@ def exact_unless_reuse_pays(spec: JobSpec, options: Options, nodes: list[Member]
     solved = (zoom.coarse, zoom.fine) if (zoom := spec.zoom) else (spec.problem.geometry,)
     problems = [replace(spec.problem, geometry=geometry) for geometry in solved]
     is_asked_for = options.cache == "on"
-    if any(uses_cache(each, spec.survey, is_asked_for, over_sockets) for each in problems):
-        return spec
-    return replace(spec, problem=replace(spec.problem, tolerance=None))
+    choices = [chosen(each, spec.survey, is_asked_for, over_sockets) for each in problems]
+    choice = next((each for each in choices if each.tolerance is not None), choices[0])
+    return replace(spec, problem=replace(choice, geometry=spec.problem.geometry))
 
 
 def notices(spec: JobSpec, options: Options) -> list[str]:

@@ -9,7 +9,7 @@ import numpy as np
 from nearhit.alignment.plan import Plan
 from nearhit.backends.host import state
 from nearhit.cache.keys.key import FOLDS, WIDTH
-from nearhit.cache.local.codes import WHOLE, code_bytes, kept_bytes
+from nearhit.cache.local.codes import LEDGER, WHOLE, code_bytes, kept_bytes
 from nearhit.cache.split.owed import owed_bytes
 from nearhit.checks.geometry.sampling import Sampling, is_arc
 from nearhit.cluster.resources import size_text
@@ -63,8 +63,9 @@ _CONVOLVING, _GRIDDING = 2.2, 2.2
 
 _CACHED_SLACK = 8 << 20
 """A large cached solve was measured just over the other figures."""
-_KEYS = 3
-"""For each plane of a solve: its entry's, its input's and its step's. Planning takes as many."""
+_KEYS = 5
+"""For each plane of a solve: its ledger's two, its input's and two differences of that in time.
+Planning takes as many."""
 _USUAL_MISSES, _USUAL_BITS, _FIRST_BITS = 0.8, 12, 16
 _SLACK = 1.025
 """For what the allocator keeps, and for small arrays that grow with the large ones."""
@@ -215,7 +216,7 @@ class MemoryNeeds:
             planes=8 * g.planes * rows * g.n,
             solver=solves * rows * g.nz * g.n * state.VOXEL_BYTES,
             totals=cached * solves * rows * g.nz * kept_bytes(g.n, WHOLE),
-            held=cached * solves * g.planes * rows * kept_bytes(width, WHOLE),
+            held=cached * solves * g.planes * rows * kept_bytes(width, LEDGER),
             owed=solves * owned * owed,
             keys=cached * (solves + 1) * (_KEYS * 2 * g.planes + g.nz) * 4 * FOLDS * WIDTH,
             kernels=bool(solves) * owned * kernel,

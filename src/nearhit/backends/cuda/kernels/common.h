@@ -27,10 +27,14 @@ INLINE unsigned long long mix(unsigned long long z) {
 /* A pixel's term in a checksum, which is NH, the hash of UMAC (RFC 4418), less its value for zeros.
  * Over random keys, two different arrays have equal sums with a chance of at most 2^-32, whatever
  * they hold. Each pixel's key is its own output of SplitMix64. Terms may be added in any order. */
-INLINE Check check_of(cf a, unsigned plane, unsigned y, unsigned x) {
+INLINE Check check_of(unsigned a, unsigned b, unsigned plane, unsigned y, unsigned x) {
     const Check key = mix(((Check)(plane + 1) << 32 | y << 16 | x) * 0x9E3779B97F4A7C15ull);
     const unsigned low = key, high = key >> 32;
-    return (Check)(__float_as_uint(a.x) + low) * (__float_as_uint(a.y) + high) - (Check)low * high;
+    return (Check)(a + low) * (b + high) - (Check)low * high;
+}
+
+INLINE Check check_of(cf a, unsigned plane, unsigned y, unsigned x) {
+    return check_of(__float_as_uint(a.x), __float_as_uint(a.y), plane, y, x);
 }
 
 /* Adds every thread's value to sum `number`, which has SLOTS parts so that blocks seldom collide. */

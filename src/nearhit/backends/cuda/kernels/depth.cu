@@ -11,14 +11,14 @@ enum { PAIRS = WIDTH / 2, LAST = PLANES - 1, HALF = CHIRP ? PLANES : N / 2 + 1 }
 #define SIGNED(f) FREQUENCY((f) < 0 ? N + (f) : (f))
 #endif
 
-/* Writes only the `wanted` planes, so the others keep their last results. */
-KERNEL(LINES * THREADS, BLOCKS) z_forward(const char *__restrict__ rows, float4 *__restrict__ planes,
+/* Writes only the `wanted` planes of `ahead` or, if `part` is 1, of the volume. */
+KERNEL(LINES * THREADS, BLOCKS) z_forward(const char *__restrict__ rows, int part, float4 *__restrict__ planes,
                                           const int *__restrict__ wanted, int count, const cf *__restrict__ factors,
                                           const cf *roots, const cf *chirps, const cf *gains) {
     SHARED(cf, cells);
     const int y = blockIdx.y, pair = blockIdx.x * LINES + LINE;
     const bool is_real = PAIRS % LINES == 0 || pair < PAIRS;
-    const cf *column = (const cf *)(rows + (idx)y * ROW_BYTES) + (is_real ? pair : 0);
+    const cf *column = (const cf *)(rows + (idx)y * ROW_BYTES) + part * DEPTH * PAIRS + (is_real ? pair : 0);
 #if CHIRP
     descend(cells, roots, [&](int z, int more) {
         return z + more < DEPTH ? column[(z + more) * PAIRS] * chirps[z + more] : cf{0, 0};

@@ -5,19 +5,6 @@
  * entries count as zeros.
  */
 
-/* For results that no convolution has made. */
-KERNEL(256, 4) keep_results(cf *__restrict__ planes, const int *wanted, KEEPING) {
-    const int plane = wanted[blockIdx.y];
-    Keeper keeper = {plane, leads[plane], fresh != 0};
-    exact += (idx)(plane - first) * WIDTH * WIDTH;
-    _Pragma("unroll 4") EACH_ITEM(i, WIDTH * WIDTH) {
-        const unsigned y = (unsigned)i / WIDTH, x = (unsigned)i % WIDTH;
-        cf &result = planes[((idx)y * PLANES + plane) * WIDTH + x];
-        result = keeper.keep(result, exact[i], y, x);
-    }
-    keeper.finish(checks, result_checks, squares);
-}
-
 /* Codes are [wanted plane, row, piece], as `_codes.c` has them. Eight lanes share a piece of 64
  * pixels, and each has every eighth: first their real parts, then the imaginary ones. */
 enum { PIECES = (WIDTH + 63) / 64, WHOLE = 32 };
@@ -82,27 +69,58 @@ INLINE void unpack(const Lane &lane, float *values, const char *codes, int bits)
     }
 }
 
-/* Step 1 of `owed.py`. If `held` is null, the planes are sent as they are. */
+/* The planes as they are. */
 KERNEL(256, 3) send_planes(const cf *__restrict__ planes, int top, int rows, int count, const int *wanted, char *codes,
-                           int bits, cf *__restrict__ held, int fresh, Check *checks) {
+                           int bits) {
     const Lane lane = own_lane(top, rows, count, wanted, bits);
     float values[16] = {};
-    cf old[8] = {};
+    EACH_PIXEL values[r] = planes[lane.row + x].x, values[r + 8] = planes[lane.row + x].y;
+    pack(lane, values, codes, bits);
+}
+
+/* A pixel's ledger (`turns/ledger.py`). Its debt and mark keep the upper halves of their floats. */
+struct Ledger {
+    cf entry;
+    unsigned debt, mark;
+
+    METHOD Check check(const Lane &lane, int x) const {
+        return lane.check(entry, x) + check_of(debt, mark, PLANES + lane.plane, lane.y, x);
+    }
+};
+
+INLINE unsigned narrowed(cf a) { return (__float_as_uint(a.x) + 0x8000) >> 16 | ((__float_as_uint(a.y) + 0x8000) & 0xFFFF0000u); }
+INLINE cf widened(unsigned a) { return {__uint_as_float(a << 16), __uint_as_float(a & 0xFFFF0000u)}; }
+
+/* Step 1 of `owed.py`, by each plane's `terms`. Without the planes of the `volume`, there is no push. */
+KERNEL(256, 2) pay_planes(const cf *__restrict__ planes, int top, int rows, int count, const int *wanted, char *codes,
+                          int bits, const cf *__restrict__ volume, const float *terms, Ledger *__restrict__ ledgers,
+                          int fresh, Check *checks) {
+    const Lane lane = own_lane(top, rows, count, wanted, bits);
+    const float *t = terms + 15 * lane.plane;
+    float values[16] = {};
+    cf entry[8] = {}, debt[8] = {}, mark[8] = {};
     Check read = 0, written = 0;
     EACH_PIXEL {
-        if (held && !fresh) old[r] = held[lane.row + x], read += lane.check(old[r], x);
-        const cf change = planes[lane.row + x] - old[r];
-        values[r] = change.x, values[r + 8] = change.y;
+        const Ledger old = fresh ? Ledger{} : ledgers[lane.row + x];
+        const cf input = planes[lane.row + x], gap = input - old.entry;
+        const cf push = volume ? input - volume[lane.row + x] : cf{0, 0};
+        const auto sum = [&](const float *f) { return gap * f[0] + push * f[1] + widened(old.debt) * f[2] + widened(old.mark) * f[3]; };
+        const cf change = sum(t);
+        read += old.check(lane, x), values[r] = change.x, values[r + 8] = change.y;
+        entry[r] = old.entry, debt[r] = sum(t + 5), mark[r] = sum(t + 10);
     }
     pack(lane, values, codes, bits);
-    if (!held) return;
-    EACH_PIXEL written += lane.check(held[lane.row + x] = old[r] + cf{values[r], values[r + 8]}, x);
+    EACH_PIXEL {
+        const cf change = {values[r], values[r + 8]};
+        const Ledger next = {entry[r] + change, narrowed(debt[r] + change * t[9]), narrowed(mark[r] + change * t[14])};
+        ledgers[lane.row + x] = next, written += next.check(lane, x);
+    }
     add_up(checks, 2 * lane.plane, read), add_up(checks, 2 * lane.plane + 1, written);
 }
 
 /* Step 2, for one plane. */
 KERNEL(256, 3) answer_plane(const cf *__restrict__ plane, const int *zero, char *codes, int bits,
-                            cf *__restrict__ owed, float lead, int fresh, Check *checks, double *squares) {
+                            cf *__restrict__ owed, int fresh, Check *checks, double *squares) {
     const Lane lane = own_lane(0, WIDTH, 1, zero, bits);
     float values[16] = {}, changes = 0;
     cf due[8] = {};
@@ -110,7 +128,7 @@ KERNEL(256, 3) answer_plane(const cf *__restrict__ plane, const int *zero, char 
     EACH_PIXEL {
         const cf change = plane[lane.row + x], old = fresh ? cf{0, 0} : owed[lane.row + x];
         read += lane.check(old, x), changes += squared(change), due[r] = old + change;
-        values[r] = due[r].x + lead * change.x, values[r + 8] = due[r].y + lead * change.y;
+        values[r] = due[r].x, values[r + 8] = due[r].y;
     }
     pack(lane, values, codes, bits);
     EACH_PIXEL written += lane.check(owed[lane.row + x] = due[r] - cf{values[r], values[r + 8]}, x);

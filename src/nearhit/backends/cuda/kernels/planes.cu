@@ -48,31 +48,16 @@ KERNEL(LINES * THREADS, BLOCKS) columns(const float *__restrict__ gains, int fir
     ascend(cells, roots, [&](int y, int more, cf value) { (values + y * STRIP)[more * STRIP] = value; });
 }
 
-template <class Store> INLINE void row_back(const cf *__restrict__ work, unsigned y, const cf *roots, Store store) {
+KERNEL(LINES * THREADS, BLOCKS) rows_back(cf *__restrict__ planes, int count, const int *wanted,
+                                          const cf *__restrict__ work, const cf *roots) {
     SHARED(cf, cells);
+    const unsigned y = blockIdx.x * LINES + LINE;
+    cf *row = ROW(y);
     EACH(b, R1 * R2) {
         cf a[R3];
         const cf *first = &WORK(y, b);
         UNROLLED for (int k = 0; k < R3; k++) a[k] = conjugate(LATER(first, k));
         dft_3(a), put(cells, b, a);
     }
-    ascend(cells, roots, store);
-}
-
-KERNEL(LINES * THREADS, BLOCKS) rows_back(cf *__restrict__ planes, int count, const int *wanted,
-                                          const cf *__restrict__ work, const cf *roots) {
-    const unsigned y = blockIdx.x * LINES + LINE;
-    cf *row = ROW(y);
-    row_back(work, y, roots, [&](int x, int more, cf value) { (row + x)[more] = value; });
-}
-
-KERNEL(LINES * THREADS, BLOCKS) rows_back_keeping(cf *__restrict__ planes, int count, const int *wanted,
-                                                  const cf *__restrict__ work, const cf *roots, KEEPING) {
-    const int y = blockIdx.x * LINES + LINE, plane = wanted[blockIdx.y];
-    cf *row = ROW(y), *last = exact + ((idx)(plane - first) * LENGTH + y) * LENGTH;
-    Keeper keeper = {plane, leads[plane], fresh != 0};
-    row_back(work, y, roots, [&](int x, int more, cf value) {
-        (row + x)[more] = keeper.keep(value, (last + x)[more], y, x + more);
-    });
-    keeper.finish(checks, result_checks, squares);
+    ascend(cells, roots, [&](int x, int more, cf value) { (row + x)[more] = value; });
 }

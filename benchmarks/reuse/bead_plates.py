@@ -1,0 +1,95 @@
+"""How far reuse moves faint features beside dense beads, which is its hardest sample.
+
+    python -m benchmarks.reuse.bead_plates [KIND=COUNT ...] [--seed 0] [--routes whole rounded]
+
+Each seed draws the dose and the beads' density. The features have 300 millionths of the plate's
+density. Each scan is solved in this process: exactly, and through the cache on each route.
+`whole` is that of one machine, `rounded` that between machines, `offloaded` that on a disk, and
+`resumed` is `rounded` with the entries lost twice. Fails if a feature is over 10% off.
+"""
+
+import argparse
+import sys
+from functools import partial
+
+import numpy as np
+
+from benchmarks.reuse.one_node import one_node
+from benchmarks.reuse.trials import Case, Outcome, Trial, on_each_core
+from nearhit.recon.job.memory import MemoryNeeds
+from nearhit.scans.volumes.drift import CONTRAST_LIMIT
+
+KINDS = {
+    "small": {"size": 128, "angles": 96, "slices": 24},
+    "deep": {"size": 192, "angles": 144, "slices": 64},
+    "cube": {"size": 128, "angles": 96, "slices": 128},
+    "large-cube": {"size": 256, "angles": 192, "slices": 256},
+    "medium": {"size": 384, "angles": 288, "slices": 96},
+    "large": {"size": 512, "angles": 384, "slices": 128},
+    "huge": {"size": 1024, "angles": 768, "slices": 256},
+}
+ROUTES = ("whole", "rounded", "offloaded", "resumed")
+_USUAL_COUNTS = ("small=400", "deep=120", "cube=60")
+_RESUMED_AFTER = (23, 50)  # iterations
+
+
+def plate(kind: str, seed: int) -> Case:
+    dose, bright = np.random.default_rng([seed, *kind.encode()]).random(2).tolist()
+    drawn = {"dose": round(1e4 * 1e3**dose), "bright": round(5 * 6**bright, 1), "seed": seed}
+    return Case("beads", contrast=3e-4, **drawn, **KINDS[kind])
+
+
+def on_route(trial: Trial, route: str) -> Outcome:
+    problem, memory = trial.problem(), None
+    if route == "offloaded":
+        memory = MemoryNeeds.of(trial.geometry, 1, 1).least_memory
+    streamed = route in ("rounded", "resumed")
+    with one_node(problem, trial.survey, trial.data_term, streamed, memory) as engine:
+
+        def lose_entries(iteration: int) -> None:
+            if route == "resumed" and iteration in _RESUMED_AFTER:
+                engine.stop()
+
+        hits = engine.run(lose_entries).hit_rate
+        return trial.judge(trial.output(engine.backend.volumes[0]), hits, 0)
+
+
+def measure(routes: list[str], case: Case) -> list[Outcome]:
+    trial = Trial(case)
+    return [on_route(trial, route) for route in routes]
+
+
+def _row(kind: str, route: str, outcomes: list[Outcome]) -> str:
+    hits, _, _, contrast, _, local = np.array(outcomes).T
+    cells = [kind, route, len(outcomes), f"{np.median(hits):.0%}"]
+    cells += [f"{1e6 * np.median(local):.0f} ({1e6 * local.max():.0f})", f"{contrast.max():.1%}"]
+    cells += [np.count_nonzero(contrast > share * CONTRAST_LIMIT) for share in (0.5, 1)]
+    return "| " + " | ".join(map(str, cells)) + " |"
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("counts", nargs="*", default=_USUAL_COUNTS, help=f"of {', '.join(KINDS)}")
+    parser.add_argument("--seed", type=int, default=0, help="of each kind's first scan")
+    parser.add_argument("--routes", nargs="+", choices=ROUTES, default=list(ROUTES[:2]))
+    parser.add_argument("--at-once", type=int, help="scans; by default one for each core")
+    options = parser.parse_args()
+    counts = [each.split("=") for each in options.counts]
+    scans = [(k, plate(k, options.seed + i)) for k, count in counts for i in range(int(count))]
+    cases, found = [case for _, case in scans], {}
+    results = on_each_core(partial(measure, options.routes), cases, options.at_once)
+    for (kind, case), outcomes in zip(scans, results, strict=True):
+        for route, outcome in zip(options.routes, outcomes, strict=True):
+            found.setdefault((kind, route), []).append(outcome)
+            if outcome.contrast > CONTRAST_LIMIT / 2:
+                print(f"{case}, {route}: {outcome}", flush=True)
+    print(
+        "| Plates | Route | Scans | Median hits | Local change in millionths: median (most) "
+        "| Worst contrast | Over 5% | Over 10% |\n" + "|---" * 8 + "|"
+    )
+    print("\n".join(_row(*key, outcomes) for key, outcomes in found.items()))
+    sys.exit(not all(outcome.on_course for each in found.values() for outcome in each))
+
+
+if __name__ == "__main__":
+    main()

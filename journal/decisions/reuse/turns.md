@@ -1,0 +1,82 @@
+---
+summary: Even and odd planes take turns to hit, and a ledger for each plane repays the errors of its hits, which keeps faint features beside beads
+status: stands
+release: 0.6.0
+---
+
+# Turns, and a ledger for each plane
+
+## The problem
+
+Version 0.5.0 held a result for one iteration if its lag was under an absolute limit, and never made good the error. Momentum carries such an error on for the rest of the solve.
+[Faint features beside beads changed by up to 29%](../../bugs/reuse/slight-tilts-moved-faint-features.md). The only limit that held them left 3% of hits, and a chip of sharp, regular cells got 3% under the usual one.
+
+Two prototypes by a model, in NumPy and in one process, left that curve. On 60 bead plates of 192²×64 with features of 300 millionths:
+
+| | Hits | Median local change, millionths | Plates with a feature over 10% off |
+|---|---|---|---|
+| 0.5.0 | 25% | 65 | 8 |
+| Neighbours take turns, with a ledger for each plane | 36% | 36 | 0 |
+| Strict parity, with the ledgers as volumes | a parity rests in 84% of iterations | 35 | 0 |
+
+They also found that planes which rest together diverge, that lives of three fail 20 of 120 plates, and that an error left unrepaid in iteration 60 ends 8 times as large as a repaid one.
+
+## Where the ledger lives
+
+We took strict parity from the second, and the ledger for each plane from the first. That was decided by counting, and the ledger of volumes was not built.
+Bytes are for each voxel of a slab with 2.1 plane values a voxel.
+
+| Ledger | Kept, one machine | Kept, with rounding | Forward transforms | Catch |
+|---|---|---|---|---|
+| 0.5.0's entries | 12.7 | 12.7 | 1 | |
+| Volumes for each parity | 12 | 20 | 2: the parity and the stiff planes | Rounding is by plane, so it needs a second, carried table, and the stiff planes a third. One ringing plane stops its whole parity |
+| Each plane, settled in every iteration | 15 | 19 | 1 | Needs the last input as a volume, and a hit reads and writes its ledger |
+| **Each plane, catching up after a rest** | **12.8** | **17.2** | **2: the input and its momentum** | Grows with the planes, so thin slabs pay more |
+
+The last has one mechanism for every plane and every route, a hit touches nothing, and what is rounded away enters the debt. The input before the rest follows from the state and one stored mark.
+The entry stays in floats and moves by exactly what is sent, so a byte each is enough for the debt and the mark.
+
+We tried to drop the mark, by leading with the volume's step in place of the input's. With the same gains the mean local change on seven plates and cubes rose from 33 to 146. Nine trials of a search reached 46, with one feature 23% off.
+
+## Cubes
+
+With the prototypes' constants, 1 of 7 cubes of 128³ failed (11.6%), and local changes reached 159. From five waves and without a gate, cubes diverged.
+
+We first guessed that their planes were stiffer. They are softer: 0.39 of the norm at eight waves, against 0.45 to 0.75 in slabs.
+The cause is the period. Even planes alone span the slab only if the period is twice its thickness. A cube's is 1.25 times, so some patterns show only in one parity, and nothing offsets their rests.
+A linear model of one pattern gives the largest stable eigenvalue:
+
+| Gains on gap, step, debt; transient | Seen by both parities | Seen by one | Mean local change, 7 cubes; 4 deep plates |
+|---|---|---|---|
+| 0.60, 0.96, 0.80; 0.15 (the prototypes') | 0.66 | 0.34 | 29; 25 |
+| 0.60, 0.80, 0.80; 0.15 | 0.79 | 0.40 | 52; 36 |
+| 0.63, 0.57, 0.93; 0.22 | 0.90 | 0.46 | 85; 58 |
+| 0.56, 0.70, 0.76; 0.13 | 1.00 | 0.51 | 96; 64 |
+
+So the stablest gains were the worst. They leave a mean error while the input moves steadily. That is zero if `2 (1 + t) = a (1.5 + t) + b + c (0.5 + t) / (1 + β)`, for gains a, b and c and the transient t,
+and the errors above follow their distance from this surface. On it, six more settings gave 30 to 50 on the small cubes, and 48 to 86 on two of 256³.
+We chose 0.53, 0.98, 0.92 and 0.08. That lowered the error by 4 to 18% on four kinds of plate.
+
+The gate did more. Each change is by itself, on 7 cubes, from a mean local change of 54 at 34% of hits:
+
+| Change | Hits | Mean local change | Kept |
+|---|---|---|---|
+| Limit of roughness 0.6% for 1.2% | 33% | 29 | 0.5% in slabs, 0.3% in cubes |
+| First lead in iteration 18; 24, for 14 | 32%; 29% | 28; 25 | No: the gate delays only the scans that need it |
+| Stiff up to 14; 24 waves, for 8 | 31%; 24% | 36; 30 | No |
+| No rule for ringing; 1.6 times the median for 2.5 | 35%; 32% | 62; 57 | 2.5 |
+| At a limit of 0.6%, no hits in the last 4 iterations | 31% | 26 | No |
+| At that limit, stiff up to 4 waves | 34% | 32 | 5 waves |
+
+Bead plates have a roughness of 0.5 to 1.2% until iteration 22, where most ordinary scans have under 0.45%. On 28 cubes, a limit of 0.3% for 0.6% took the worst contrast from 9.1% to 4.6%, and the hits from 33% to 27%.
+Little more is to be had: with only 6% of hits the local change was still 22, and the data term's last bit gives 3 to 10.
+
+## Resumes
+
+Ledgers are not saved. Dropping the debts once, in iteration 20 or 50, gave mean local changes of 28 and 29, against 33 undisturbed. It costs the hits of about four iterations, in which the keys' history builds up again.
+
+## What else changed
+
+- Planes were dealt to owners by their number modulo the nodes. With an even team, half of it would idle in every iteration. Each round of the deal now starts one node later.
+- Planes that stay in one machine's memory are not rounded, so their owners owe nothing. Until a plane can lead, those steps are exact ones.
+- A card has one cached route, through the host. The route that kept results in place would have needed a second ledger kernel.

@@ -1,0 +1,1 @@
+"""Reuse by turns: which locations of a FISTA solve rest, and how their errors are repaid."""
