@@ -6,13 +6,14 @@ import tracemalloc
 import numpy as np
 import pytest
 
-from benchmarks import layered_scans, plain_scans, varied_scans
+from benchmarks import layered_scans, plain_scans, thin_slabs, varied_scans
 from benchmarks.geometry_checks import right_geometry, verdict
 from nearhit.checks.geometry.examine import Given
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.simulation import projector
 from nearhit.lamino.simulation.projector import Kind, shapes
 from nearhit.recon.job.memory import MemoryNeeds
+from tests.lamino.open_cases import still
 from tests.lamino.samples import balls
 from tests.lamino.views import TURN, seen
 from tests.recon.jobs import distance
@@ -43,6 +44,14 @@ def test_half_the_slices_stop_and_all_of_them_go_on(seed):
     scan = layered_scans.make(seed)
     assert finding(scan, 0.5).cause == "slab"
     assert finding(scan) is None
+
+
+@pytest.mark.parametrize("seed", [1, 3, *still("noise hides the outermost cells", 0, 2)])
+def test_three_slices_too_few_at_each_face_stop_a_wide_plate_of_cells(seed):
+    right = right_geometry(scan := thin_slabs.cells(seed))
+    assert finding(scan) is None
+    found = finding(scan, 1 - 5.9 / right.slab[0])
+    assert found and found.cause == "slab"
 
 
 def test_a_sample_off_centre_is_told_so_and_offered_no_number_of_slices():

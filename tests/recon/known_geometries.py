@@ -4,6 +4,7 @@ import math
 
 import h5py
 import numpy as np
+import pytest
 
 import nearhit
 from nearhit.lamino.simulation import projector
@@ -35,6 +36,13 @@ def write(path, sample, tilt=25, height=56, width=96, axis=48.0, roll=0.0, degre
 def solve(scan, tilt=25, name="v.h5", **options):
     options = {"normalised": "attenuation", "nodes": 2, "no_cache": True} | options
     return nearhit.reconstruct(scan, lamino_angle=tilt, out=scan.with_name(name), **options)
+
+
+def stop_of(path, tilt, **options):
+    """The message of a job that must stop."""
+    with pytest.raises(nearhit.NearhitError) as stop:
+        nearhit.reconstruct(path, lamino_angle=tilt, out=path.with_name("v.h5"), nodes=1, **options)
+    return str(stop.value)
 
 
 def error(report, sample):

@@ -5,7 +5,7 @@ import re
 import pytest
 
 from benchmarks.geometry_checks import make, right_geometry
-from benchmarks.slab_hints import stop_of
+from tests.recon.known_geometries import stop_of
 
 
 def test_the_tilt_that_is_named_for_a_noisy_foil_is_close(tmp_path):

@@ -18,14 +18,16 @@ One or two stripes of 1 to 10 columns were added to fresh scans, as stuck column
 
 | Before, and now | No axis found | A found axis over 0.7 columns off | The true axis stopped |
 |---|---|---|---|
-| Discs with grains, in 1 to 16 rows | 21, 14 (14) | 14, 1 (0) | 1, 0 (0) |
-| Plain shapes | 24, 21 (18) | 14, 5 (0) | 6, 4 (0) |
-| Textured samples | 2, 2 (2) | 0, 0 (0) | 0, 0 (0) |
+| Discs with grains, in 1 to 16 rows | 21, 15 (14) | 14, 2 (0) | 1, 0 (0) |
+| Plain shapes | 24, 21 (18) | 14, 4 (0) | 6, 2 (0) |
+| Textured samples, under the first form | 2, 2 (2) | 0, 0 (0) | 0, 0 (0) |
 
-Of the 150 scans without stripes, one plain shape lost its axis, and is asked for it. The rest of the plain shapes' errors were not traced.
+The counts without stripes did not change. The rest of the plain shapes' errors were not traced.
 
 **What failed.** The first form had no test of motion, and took thin pins near the axis for stripes. Of 50 such scans it gave 19 a false stop that they had not had, and one an axis a column off. Asking that a stripe stand out in 95% of the views, and by more than it varies, did not prevent that.
 With the test of motion, none of 200 pins gets a new false stop. Thirteen are asked for their axis, and two have it 0.4 columns off where they had 0.04.
+
+A round rim's phase fringe then passed for a stripe, and filling it hid that half the slices cut the rim. So a stripe must also exceed the step between its two flanks. The figures are from before that.
 
 **Not built.** Ignoring the columns beside the rival axis would mend one stripe, but two stripes mirror each other about their midpoint. A running median of the mean view alone
 would also take out the ghosts of a half turn, which whole views exist to put back. The median over the views keeps those.

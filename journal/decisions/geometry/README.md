@@ -6,8 +6,9 @@
 | [asking-for-the-slab](asking-for-the-slab.md) | The user gives the sample's thickness | 0.2.0 | stands |
 | [axis-of-a-lattice](axis-of-a-lattice.md) | Play down a lattice's frequencies when looking for the axis | 0.1.0 | Replaced: Its search for specks, by [checking-the-tilt](checking-the-tilt.md) |
 | [checking-the-tilt](checking-the-tilt.md) | Check the given tilt, and ask for an axis that the scan doesn't show | 0.2.0 | stands |
+| [guard-layers](guard-layers.md) | No thickness is suggested; a given slab is solved with guard layers from two halves of the views, and stops if they share structure there | 0.6.0 | stands |
 | [misfit-without-a-solve](misfit-without-a-solve.md) | Compare geometries by how well pairs of views agree | 0.1.0 | Replaced: Its slab, by [asking-for-the-slab](asking-for-the-slab.md); its fallback axis, by [checking-the-tilt](checking-the-tilt.md) |
 | [settling-the-geometry](settling-the-geometry.md) | The first leader settles the geometry, once | 0.1.0 | Replaced: Its slab, by [asking-for-the-slab](asking-for-the-slab.md); its fallback axis, by [checking-the-tilt](checking-the-tilt.md) |
 | [sharpness-of-trial-slices](sharpness-of-trial-slices.md) | Rank trial slices by how sparse their gradients are | 0.1.0 | stands |
-| [suggesting-the-slab](suggesting-the-slab.md) | The stop for a missing thickness names the outermost shoulders of the fine structure's energy by depth, widened by a short solve | 0.4.0 | stands |
+| [suggesting-the-slab](suggesting-the-slab.md) | The stop for a missing thickness names the outermost shoulders of the fine structure's energy by depth, widened by a short solve | 0.4.0 | replaced |
 | [tilt-from-two-halves](tilt-from-two-halves.md) | How `try_lamino` finds the tilt of small and faint scans | 0.1.0 | stands |

@@ -1,9 +1,11 @@
 ---
 summary: The stop for a missing thickness names the outermost shoulders of the fine structure's energy by depth, widened by a short solve
-status: stands
+status: replaced
 release: 0.4.0
 ---
 # Suggesting the slab
+
+**Replaced** by [guard layers](guard-layers.md). Only the chart of the energy by depth is left.
 
 A tilted job stops until it is given a thickness, and reading one took a backprojection and a viewer. The stop now names a range. The command finds it by itself, from the
 examination's small copy with up to 512 views, so no job is stored and no volume is written.

@@ -18,6 +18,7 @@ from nearhit.checks.geometry.examiner import (
     Ask,
     Compare,
     Depths,
+    Guards,
     LeanNear,
     Look,
     Outline,
@@ -26,6 +27,7 @@ from nearhit.checks.geometry.examiner import (
 )
 from nearhit.checks.geometry.faint_tilt import rounder_tilt, sharper_tilt
 from nearhit.checks.geometry.finding import Finding
+from nearhit.checks.geometry.guards import CUT_SHARE
 from nearhit.checks.geometry.order import spans_radians
 from nearhit.checks.geometry.outline import Estimate
 from nearhit.checks.geometry.overlap import Lean, is_lopsided
@@ -149,8 +151,7 @@ class _Examination:
                 self._look("end", "broad")
                 finding = self._faint_tilt(where)
             finding = finding or self._thicker(where, views) or self._doubted(where, stated)
-            if not finding and given.slab and given.tilt and not self._is_clipped:
-                finding = Finding("slab") if self._second.needs_more_depth(where) else None
+            finding = finding or self._cut_at_a_face(where)
         return Verdict(axis, roll, finding or self._unsettled_roll(lean, roll), is_unchecked)
 
     def _best(self, stated: Compare) -> tuple[Attempt, Finding | None]:
@@ -462,6 +463,13 @@ class _Examination:
             if energy.peaks_beyond(self._sampling.shape[0]):
                 return Finding("beyond")
         return None
+
+    def _cut_at_a_face(self, where: Where) -> Finding | None:
+        """Whether structure lies just beyond a face, where the focus takes it for blur."""
+        if not (self._given.slab and where.tilt) or self._is_clipped:
+            return None
+        [[overhang]] = self._ask([Guards(*where, self._slab_rows(where.tilt))])
+        return Finding("slab") if overhang > CUT_SHARE else None
 
     def _slab_rows(self, tilt: float) -> tuple[float, float]:
         """Where the given slab's faces cross the axis, in rows of the copy from the pivot's."""

@@ -13,7 +13,7 @@ from typing import Literal
 import msgspec
 import numpy as np
 
-from nearhit.checks.geometry import order, outline, overlap, span
+from nearhit.checks.geometry import guards, order, outline, overlap, span
 from nearhit.checks.geometry.agreement import (
     Agreement,
     Curve,
@@ -127,7 +127,15 @@ class Foretell(msgspec.Struct, frozen=True, tag=True):
     axis: float
     given_tilt: float
     rows: tuple[float, float] | None
-    spare: int = 0
+
+
+class Guards(msgspec.Struct, frozen=True, tag=True):
+    """Gives the `guards.overhang` of a slab between these rows from the pivot's."""
+
+    tilt: float
+    roll: float
+    axis: float
+    rows: tuple[float, float]
 
 
 class Sideways(msgspec.Struct, frozen=True, tag=True):
@@ -159,7 +167,9 @@ class Look(msgspec.Struct, frozen=True, tag=True):
     at: Sign
 
 
-Task = Compare | Depths | Outline | Sharpness | Foretell | Sideways | Ends | LeanNear | Look
+Task = (
+    Compare | Depths | Outline | Sharpness | Foretell | Guards | Sideways | Ends | LeanNear | Look
+)
 Ask = Callable[[list[Task]], list[list[float]]]
 """Has the tasks done, in any order and anywhere, and gives their results in order."""
 
@@ -184,7 +194,7 @@ class Examiner:
 
     def do(self, tasks: list[Task]) -> list[list[float]]:
         """Small solves come in rounds of their own. Each needs the memory of the spectra."""
-        if tasks and all(isinstance(task, Foretell) for task in tasks):
+        if tasks and all(isinstance(task, Foretell | Guards) for task in tasks):
             if self._has_spectra:
                 del self._moving, self._agreement
                 self._facing, self._has_spectra = {}, False
@@ -236,6 +246,10 @@ class Examiner:
             return self._ends(task)
         if isinstance(task, Foretell):
             return self._foretell(task)
+        if isinstance(task, Guards):
+            rows = self._row + task.rows[0], self._row + task.rows[1]
+            turns = math.radians(task.tilt), math.radians(task.roll)
+            return [guards.overhang(self._views, self._sampling.angles, *turns, task.axis, rows)]
         if isinstance(task, Compare):
             how = task.pairs, task.rival, task.mean_view, task.whole, task.lift, task.steadied
             curve = self.curve(task.tilt, task.roll, *how)
@@ -257,7 +271,7 @@ class Examiner:
         last = self._sampling.shape[0] - 1
         low, high = np.add(self._row, task.rows) if task.rows else (0, last)
         tilt, is_cut = math.radians(task.given_tilt), bool(self._cut_at)
-        refit = Refit(self._views, self._sampling.angles, (low, high), is_cut, tilt, task.spare)
+        refit = Refit(self._views, self._sampling.angles, (low, high), is_cut, tilt)
         if not refit.is_enough:
             return []
         found = refit.misfits(math.radians(task.tilt), math.radians(task.roll), task.axis)

@@ -67,11 +67,11 @@ _MESSAGES: dict[Cause, str] = {
     "swapped, or turned by 90 degrees",
     "slab": "the sample reaches outside the slices to be solved, which would give false features: "
     "they are too few, or the sample lies off centre (--slices N takes the middle N). "
-    "Run --reconstruction-type fbp without slices, rows or binning, and find the first and last "
-    "slices in which anything is sharp, however faint; add any plain layer that you know of. "
-    "Pass the first as --lamino-start-row and one past the last as --lamino-end-row (counted "
-    "from 0), in place of --slices N. "
-    "Or pass --slices all. If the slices are right, check --lamino-angle",
+    "Add slices on each side, up to the thickness that you know the sample to have, with any plain "
+    "layer. A run without --slices draws where the structure lies, and --reconstruction-type fbp "
+    "shows it. Off centre, pass the first slice as --lamino-start-row and one past the last as "
+    "--lamino-end-row (counted from 0). Or pass --slices all. "
+    "If the slices are right, check --lamino-angle",
     "beyond": "the sharpest structure in view meets the rotation axis above or below the frame, "
     "outside the slices to be solved, so the volume would show a sample where there is only air. "
     "--slices all doesn't reach it either. If you passed --start-row and --end-row, choose rows "

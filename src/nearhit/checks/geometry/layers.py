@@ -10,8 +10,8 @@ import numpy as np
 
 from nearhit.checks.geometry import _layers
 
-_LANES = 16  # layers in a vector
-_VECTOR = 4 * _LANES  # bytes
+LANES = 16  # layers in a vector
+_VECTOR = 4 * LANES  # bytes
 
 
 class Layers:
@@ -24,9 +24,9 @@ class Layers:
         self, shape: tuple[int, int], layers: range, reach: int, sin: float, axis: float
     ) -> None:
         (width, height), self._count, self._side = shape, len(layers), 2 * reach + 1
-        self._groups = math.ceil(len(layers) / _LANES)
+        self._groups = math.ceil(len(layers) / LANES)
         rows = np.arange(height + len(layers) - 1) - layers[-1]
-        self._padded = width, len(rows) + self._groups * _LANES
+        self._padded = width, len(rows) + self._groups * LANES
         self._detector = slice(len(layers) - 1, len(rows))
         ends = (np.add.outer([-0.5, 0.5], rows) / (sin or 1e-9)).clip(-reach, reach)
         lengths = ends[1] - ends[0]
@@ -41,8 +41,8 @@ class Layers:
 
     def zeros(self) -> np.ndarray:
         """An empty volume, whose vectors don't straddle the cache's lines."""
-        shape = self._groups, self._side, self._side, _LANES
-        room = np.zeros(math.prod(shape) + _LANES, np.float32)
+        shape = self._groups, self._side, self._side, LANES
+        room = np.zeros(math.prod(shape) + LANES, np.float32)
         return room[-room.ctypes.data % _VECTOR // 4 :][: math.prod(shape)].reshape(shape)
 
     def forward(self, volume: np.ndarray, angles: np.ndarray) -> np.ndarray:
@@ -54,7 +54,7 @@ class Layers:
         volume, padded = self.zeros(), np.zeros((len(angles), *self._padded), np.float32)
         padded[..., self._detector] = views
         self._add(angles, volume, padded, backwards=True)
-        volume[-1, ..., self._count - (self._groups - 1) * _LANES :] = 0
+        volume[-1, ..., self._count - (self._groups - 1) * LANES :] = 0
         return volume
 
     def _add(

@@ -14,7 +14,6 @@ from nearhit.stages.roll import upright
 
 _COLUMNS, _VIEWS, _VOXELS, _WEIGHTS = 80, 96, 1_000_000, 2_000_000  # the most
 _FEWEST_COLUMNS, _FEWEST_ROWS, _FEWEST_VIEWS = 20, 6, 32
-_FEWEST_LAYERS = 6  # in a thinner slab, spare ones help to mimic sharp edges between two rows
 _REACH_IN_VIEW, _REACH = 0.55, 2.0  # widths from the axis
 _HELD_OUT = 4  # one view in so many
 _STRIPS = 4  # of a view, since a lattice shows in only a few views
@@ -28,7 +27,6 @@ class Refit:
 
     The sample lies between `rows` of the views, where its faces cross the axis. If the detector
     cuts its shadow, it reaches as far as the rays of about this `tilt` do. Angles are in radians.
-    `spare` layers are added beyond each face.
     """
 
     def __init__(
@@ -38,7 +36,6 @@ class Refit:
         rows: tuple[float, float],
         is_cut: bool,
         tilt: float,
-        spare: int = 0,
     ) -> None:
         count, height, width = views.shape
         low, high = rows
@@ -50,13 +47,13 @@ class Refit:
         self.factor = f = math.ceil(max(width / _COLUMNS, (voxels / _VOXELS) ** (1 / 3)))
         self._reach = math.ceil(reach / f) + 1
         first, end = round(self._binned(low)), round(self._binned(high)) + 1
-        self._layers = range(first - spare, end + spare)
+        self._layers = range(first, end)
         self._shape = width // f, height // f
         weights = self._shape[0] * 2 * (2 * self._reach + height // f + end - first)
         count = min(count, _VIEWS, max(_WEIGHTS // weights, _FEWEST_VIEWS))
         self.is_enough = (
             count >= _FEWEST_VIEWS and width // f >= _FEWEST_COLUMNS and height // f >= _FEWEST_ROWS
-        ) and (not spare or end - first >= _FEWEST_LAYERS)
+        )
         chosen = around_the_arc(angles)[0][np.arange(count) * len(angles) // count]
         is_held = np.arange(count) % _HELD_OUT == _HELD_OUT // 2
         chosen, self._fitted = np.r_[chosen[~is_held], chosen[is_held]], int(np.sum(~is_held))
@@ -73,7 +70,7 @@ class Refit:
         )
         # The mean view holds the detector's flaws, so neither the data nor the model keeps it.
         views -= views[: self._fitted].mean(axis=0)
-        across, down = _filters(views)
+        across, down = whitening_filters(views)
         layers = Layers(self._shape, self._layers, self._reach, math.sin(tilt), self._binned(axis))
         views = across @ views @ down
         left, held = views[: self._fitted].copy(), views[self._fitted :]
@@ -109,7 +106,7 @@ def _by_strip(views: np.ndarray) -> np.ndarray:
     return np.concatenate([each.sum(axis=(1, 2), dtype=np.float64) for each in strips])
 
 
-def _filters(views: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+def whitening_filters(views: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
     """Across and down `[view, col, row]`. They whiten a sample's spectrum, and damp mere noise."""
     _, width, height = views.shape
     (ku, across), (kv, down) = _cosines(width), _cosines(height)

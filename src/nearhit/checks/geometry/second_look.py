@@ -17,10 +17,8 @@ from nearhit.checks.geometry.sampling import Sampling
 _SURE, _SURE_IF_VAST = 4.0, 3.0  # standard errors
 _VAST = 0.2  # of the views' energy. A lattice gains that in so few views that it is never sure
 # Of the misfit, or of what is foretold if that is less:
-_SHOWN_GAIN, _NEAR_GAIN, _DEPTH_GAIN, _FAR_GAIN = 0.01, 0.03, 0.1, 0.2
+_SHOWN_GAIN, _NEAR_GAIN, _FAR_GAIN = 0.01, 0.03, 0.2
 _STEEPER_GAIN = 0.07  # a steeper tilt also makes up for what the model lacks, such as hardening
-_SPARE = 2  # layers beyond each face. More would add more noise than they explain
-_BLUR = 0.008  # of the views' energy: what they may gain from blurring optics, or sharp edges
 _CONFIRMED = 0.6  # of that energy may be left. A slab in the air leaves 0.8 or more
 _LEAST_SHIFT, _STEP = 0.012, 0.025  # of the tilt's sine
 _MOST_STEPS = 5
@@ -61,13 +59,6 @@ class SecondLook:
             return True
         _, slab = self._scan
         return slab is not None and self.prefers(given, given._replace(tilt=-given.tilt))
-
-    def needs_more_depth(self, given: Where) -> bool:
-        """Whether structure lies just beyond a face, where the focus takes it for blur."""
-        unknown = [] if given in self._known else [Foretell(*given, *self._scan)]
-        spare, *found = map(np.array, self._ask([Foretell(*given, *self._scan, _SPARE), *unknown]))
-        own = self._known[given] = found[0] if found else self._known[given]
-        return _beats(spare, own, _DEPTH_GAIN) and bool(own.mean() - spare.mean() > _BLUR)
 
     def nearby_tilt(self, given: Where, shown: float | None) -> Finding | None:
         """One that is also near the tilt at which the views agree best, if they have `shown` it."""

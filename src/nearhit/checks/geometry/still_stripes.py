@@ -37,13 +37,15 @@ def _striped_columns(views: np.ndarray) -> np.ndarray:
     smooth = np.array([np.median(each, axis=1) for each in windows])
     least, usual, most = np.quantile(profiles - smooth, [_SPARED_SHARE, 0.5, 1 - _SPARED_SHARE], 0)
     stripes = np.maximum(least, -most)
-    levels = np.ptp(np.median(smooth, axis=0))
-    stands_out = stripes > max(_LEAST_CONTRAST * levels, _LEAST_DEVIATIONS * np.median(abs(usual)))
+    levels = np.median(smooth, axis=0)
+    noise = np.median(abs(usual))
+    stands_out = stripes > max(_LEAST_CONTRAST * np.ptp(levels), _LEAST_DEVIATIONS * noise)
     is_striped = np.convolve(stands_out, np.ones(3), "same") > 0
     motion = profiles.std(axis=0)
     for first, stop in np.flatnonzero(np.diff(is_striped, prepend=0, append=0)).reshape(-1, 2):
         # A pin near the axis stands out in every view too, but its edges move.
         beside = np.r_[motion[:first][-_FLANK_COLUMNS:], motion[stop:][:_FLANK_COLUMNS]]
         is_still = len(beside) and motion[first:stop].max() < _MOST_MOTION * np.median(beside)
-        is_striped[first:stop] = is_still
+        step = np.ptp(levels[max(first - 1, 0) : stop + 1])  # a round rim's fringe lies at one
+        is_striped[first:stop] = is_still and stripes[first:stop].max() > step
     return is_striped

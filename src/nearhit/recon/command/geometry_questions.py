@@ -1,41 +1,45 @@
 """The questions about a scan's geometry, for a command that stops before the nodes examine it."""
 
-import os
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
-import numpy as np
 from msgspec.structs import replace
 
-from nearhit.checks.geometry.examiner import Examiner
-from nearhit.checks.geometry.sampling import Sampling
-from nearhit.errors import NearhitError
-from nearhit.parallel import parallel_map
+from nearhit.checks.geometry.examine import Verdict
 from nearhit.questions import ask_all
-from nearhit.recon.command.slab_hint import slab_hint
+from nearhit.recon.command.depth_chart import chart, find_depths
+from nearhit.recon.command.small_copies import SmallCopies, small_copies
 from nearhit.recon.job.spec import JobSpec
-from nearhit.recon.start.examined_geometry import settle
-from nearhit.scans.prepare.preparer import Preparer
+from nearhit.recon.start.examined_geometry import Unfit, given_by, settled_by
 from nearhit.scans.scan import Scan
 
-_MOST_THREADS = 8
+_BY_EYE = "--reconstruction-type fbp shows in which slices the structure lies"
+_ABOUT_THE_CHART = (
+    "Take N from what you know of the sample. The chart shows where it lies, but not how thick it "
+    "is: plain and faint layers leave no trace, and too few slices make a wide sample too dense"
+)
 
 
 def ask_about_geometry(scan: Scan, spec: JobSpec) -> None:
     """Ask for a missing thickness, and what the nodes would."""
-    with suppress(NearhitError):  # a refusal may come from an open question, so it is the nodes'
-        _examine_here(scan, spec)
-    if question := spec.thickness_question:
-        ask_all([replace(question, advice=slab_hint(scan, spec))])
+    question, advice = spec.thickness_question, _BY_EYE
+    is_judged = spec.request.checks and not spec.request.aligns  # only nodes have aligned views
+    with small_copies(scan) as copies:
+        if copies.sampling.is_enough and (is_judged or question):
+            verdict = copies.examine(given_by(spec))
+            if is_judged:
+                with suppress(Unfit):  # it may come from an open question, so it is the nodes'
+                    settled_by(spec, verdict)
+            if question:
+                advice = _advice(copies, spec, verdict)
+    if question:
+        ask_all([replace(question, advice=advice)])
 
 
-def _examine_here(scan: Scan, spec: JobSpec) -> None:
-    """Only the nodes have aligned views."""
-    sampling = Sampling(scan.angles, scan.height, scan.width)
-    if spec.request.aligns or not (spec.request.checks and sampling.is_enough):
-        return
-    preparer = Preparer(scan.source, scan.references())
-    with ThreadPoolExecutor(min(len(os.sched_getaffinity(0)), _MOST_THREADS)) as pool:
-        views = sampling.views.tolist()
-        copy = parallel_map(lambda view: sampling.shrink(preparer.view(scan, view)), views, pool)
-        settle(spec, sampling, Examiner(sampling, np.array(copy), pool).do)
+def _advice(copies: SmallCopies, spec: JobSpec, verdict: Verdict) -> str:
+    asked = spec.request
+    if verdict.finding and not asked.aligns:
+        return f"{_BY_EYE}. But first: {verdict.finding.message(asked.column)}"
+    if verdict.axis is None or not copies.sampling.is_tall:
+        return _BY_EYE
+    depths = find_depths(copies, asked.tilt, verdict.axis, verdict.roll, spec.survey.is_wide)
+    return f"{_ABOUT_THE_CHART}\n\n{chart(depths)}" if depths else _BY_EYE

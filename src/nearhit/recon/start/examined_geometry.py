@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from nearhit.checks.geometry.examine import Given, examine
+from nearhit.checks.geometry.examine import Given, Verdict, examine
 from nearhit.checks.geometry.examiner import Ask
 from nearhit.checks.geometry.finding import Finding
 from nearhit.checks.geometry.sampling import Sampling, usual_step
@@ -17,17 +17,19 @@ class Unfit(NearhitError):
     """The checks have refused a geometry."""
 
 
-@together()
 def settle(spec: JobSpec, sampling: Sampling, ask: Ask) -> Settled:
     """Raises if the job must stop."""
+    return settled_by(spec, examine(sampling, given_by(spec), ask))
+
+
+def given_by(spec: JobSpec) -> Given:
     asked, g = spec.request, spec.problem.geometry
-    assert asked
     slab = g.nz - 2 * g.rim, g.z_offset
     # A backprojection's slices don't depend on one another, so they may cut the sample.
     may_cut = (
         asked.checks and not spec.problem.direct and slab[0] < default_slices(g.height, asked.tilt)
     )
-    given = Given(
+    return Given(
         asked.tilt,
         asked.axis,
         asked.roll,
@@ -36,7 +38,12 @@ def settle(spec: JobSpec, sampling: Sampling, ask: Ask) -> Settled:
         is_cropped=spec.cropped,
         is_off_middle=spec.off_middle,
     )
-    verdict = examine(sampling, given, ask)
+
+
+@together()
+def settled_by(spec: JobSpec, verdict: Verdict) -> Settled:
+    """Raises if the verdict stops the job, or leaves a question."""
+    asked, g = spec.request, spec.problem.geometry
     if verdict.finding and asked.checks:
         raise Unfit(verdict.finding.message(asked.column))
     axis = g.axis if verdict.axis is None else verdict.axis
@@ -48,7 +55,7 @@ def settle(spec: JobSpec, sampling: Sampling, ask: Ask) -> Settled:
     settled = Settled(
         float(axis),
         float(verdict.roll),
-        slab,
+        (g.nz - 2 * g.rim, g.z_offset),
         axis_assumed=verdict.axis is None,
         axis_unchecked=asked.checks and verdict.is_axis_unchecked,
     )

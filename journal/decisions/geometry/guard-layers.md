@@ -1,0 +1,55 @@
+---
+summary: No thickness is suggested; a given slab is solved with guard layers from two halves of the views, and stops if they share structure there
+status: stands
+release: 0.6.0
+---
+
+# Guard layers, and no suggested slab
+
+**Problem.** The stop for a missing thickness [named a slab to paste](suggesting-the-slab.md). In an independent test, run by a model, it was too thin in 23 of 24 ordinary scans, and the wide ones then read 5 to 85% too dense with no warning.
+Structure ends before a sample does: cells don't touch a face, and a substrate has none. Over ten rules had not changed that. And the checks passed those slabs.
+
+**Decision.** The stop names no number, and keeps its chart. The rules for faces, the short solve that widened them and their benchmark are deleted.
+A slab that the user gives is solved with five guard layers beyond each face, on 80 columns of the small copy around the axis. The odd and the even views are solved apart, by four steps of conjugate gradients.
+The product of the two volumes is each layer's energy without the noise's. The run stops if the first two guards hold over a quarter of the energy just inside that face.
+
+This replaces the two held-out solves with and without spare layers. Those bin the whole view, so that a slab of 16 slices had too few layers to be tested. The crop keeps the copy's resolution.
+
+## Options
+
+On 62 textured scans and 12 wide plates of cells. "Sound" is the largest share under a true slab. "Stopped" counts shares over 0.2 with 3 slices too few at each face.
+
+| Volume | Sound | Stopped, textured | Stopped, cells |
+|---|---|---|---|
+| One step, which is a filtered backprojection | 0.40 | 42 | 11 |
+| Three steps | 0.16 | 40 | 11 |
+| Six steps | 0.15 | 40 | 11 |
+| Three steps, judged only from a whole layer beyond the face | 0.04 | 33 | 8 |
+| Three steps, and only detail under one pixel of blur | 0.31 | 41 | 10 |
+| Three steps, each face alone in 16 layers, so that a thick slab costs no more | 0.51 | 45 | 10 |
+
+A face alone lacks the layers that explain the rest of the view, so the whole slab is solved, binned to at most 37 layers.
+
+## Gain
+
+Scans that any check stops, with the spare layers and with the guards in their place:
+
+| Seeds 820000 to 820044 | Scans | True slab | Less 3 slices at each face | Half |
+|---|---|---|---|---|
+| Wide plates of cells | 15 | 0, 0 | 4, 10 | 15, 15 |
+| `layered_scans` | 41 | 0, 0 | 27, 30 | 29, 31 |
+| `varied_scans` | 38 | 0, 0 | 12, 23 | 33, 36 |
+| `plain_scans` | 43 | 3, 3 | | |
+
+Keeping the spare layers too would have stopped one more half slab. The guards take 0.4 s of one core, and the spare layers took 0.25 s.
+
+## Wrong guesses
+
+- **That an empty layer's product is zero.** It is negative, by up to a quarter of the peak: the odd and the even views' streaks are opposite. The median of the outer guards is added back.
+  That level is uneven, which stopped two sound scans, so a guard must also exceed half of it. It is never taken as positive, or a slab that is five layers too thin would set its own zero.
+- **That 3% of the strongest layer rules out ghosts.** At 11° and 12° a lattice and a foil left 6% beside a faint face. The limit is 8%. It was raised after the seeds above had been seen, so their column of true slabs is not a fresh test.
+
+## Still open
+
+A plain layer leaves no trace, and a layer of a tenth of the contrast has 1% of the energy. In noise, the outermost cells of a plate don't show either (`test_three_slices_too_few_at_each_face…` has two expected failures).
+The guards have the copy's resolution, so a thin slab in large frames is judged coarsely. An unbinned window would need a second reading of the scan.
