@@ -40,3 +40,11 @@ Whether a save's state may be used is noted in its manifest. Storing the last in
 - A job of 0.4.0 or earlier whose frames today's screening would correct otherwise, or whose survey missed an outer part, used to stop. It now goes on with a note, like a finished volume of that release.
 - All wide samples of 0.2.0 and earlier are doubted, and all untilted blurs of 0.4.0, although five of the nine that were measured were within 0.3%.
 - A collect no longer takes the pixel size from the scan.
+
+## One prepared job
+
+`JobSpec.settle` used to return another `JobSpec`, so its `problem` was the expected geometry in some functions and the solved one in others, and nothing told which.
+The specification is now only what the command stored. `PreparedJob` joins it with the geometry that the nodes stored, and has all that follows from both: the iterated problem, the crop, the volumes' labels.
+Reading, solving and delivering take that type, so the type checker refuses an unexamined job there. The queue sizes a job before its examination by `PreparedJob.expected`.
+
+Nothing stored changed for this. Storing the crop and the labels too was considered, but they are arithmetic on stored numbers, and a later command may change the paths and the pixel size.

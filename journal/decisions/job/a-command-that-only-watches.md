@@ -1,0 +1,47 @@
+---
+summary: What still ties a job to its command, and the order in which to cut it; only the end of the job has been freed so far
+status: stands
+release: 0.6.0
+---
+# A command that only watches
+
+This is a design. Of it, only [parking](../failures/parking-a-solved-job.md) and [the collect](../../bugs/commands/a-signalled-collect-kept-its-output.md) are built, and nothing below has been measured.
+
+## What the command still does inside a job
+
+| Step | Why it is there | If the command is lost then |
+|---|---|---|
+| Screens and surveys the scan | The grid, and so the queue's reservation, follow from the survey | Nothing is stored yet |
+| Serves the mean flat and dark | It has measured them | The leader measures them, if it sees the scan |
+| Serves frames, and vouches for the files' stamp | Nodes may not see the scan | The job waits |
+| Vouches for every row of `--initial` | Its digest is in the job's identity | The job waits, even if the nodes see the file |
+| Makes the drafts' folder | That the nodes see it proves a shared disk | Nothing: it is made at submission |
+| Takes the rows | Nodes may not see the output | The job is parked |
+| Writes the report and the found shifts | They are its own outputs | The same command writes them later |
+
+## The design
+
+**Submit the request, and not the screened job.** The stored job is then the source, the options, the identity and the outputs. Screening and the survey become a finding, as the settled geometry is.
+The identity needs nothing that screening finds, so a command can already find its job without screening.
+
+**Screening is the first step of the first epoch.** [That was refused once](screening-with-idle-nodes.md), for two reasons that have since weakened:
+
+- *Every refusal would become a failed job.* The examination's questions already reach the command as values, and a run that fails without a save is cancelled.
+- *The check for room follows from the survey.* `Sizing` is asked again as a run finds things out, and `Queue.renew` moves a reservation. So admit a request for the memory of screening, and renew it for the solve.
+  A job that then doesn't fit beside the others must go back to the head of the queue, not to its end. That is the one new rule.
+
+Screening's passes are already lists of pieces with a pluggable reader. The leader would run the command's present code, with the team as its readers and each piece at the rank that will backproject those frames.
+The two modules of early reading, their invitation and the worker's head start then go, which is about 400 lines.
+
+**A source and a sink are objects.** A source gives raw frames and references, from the file or from a command. A sink takes blocks and names the volume: in a file, through a command, or as parts on the nodes.
+`Files` is both today, and `out_on_nodes` is a flag where it should be the third sink. Only where the command alone sees the scan does it read, and then it only sends frames, each once, which the nodes keep for both screening and backprojection.
+
+**Overlap.** A view's transform needs its final correction, which needs all views' statistics. But the beam's gains are a constant for each view after the logarithm, and leaving a view out changes only weights.
+So spectra could be made as frames arrive, and mended afterwards. Repairs of pixels and shifts can't be, and [solving on a guess](solving-on-a-guess.md) has figures on starting before the geometry is known.
+
+## The order
+
+1. Sources and sinks as objects. It changes no behaviour.
+2. The request as the stored job, with a new format. Earlier jobs convert by moving their corrections and survey into the finding.
+3. Screening in the epoch, and the deletion of early reading. A private cluster of one machine now screens while its nodes start, which this would lose: time it first.
+4. Overlap, only if a trace on many machines still shows the reading outside the budget.
