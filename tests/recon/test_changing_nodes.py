@@ -28,9 +28,10 @@ from nearhit.jobs.records import JobRecords, Orders, Progress, Settings
 from nearhit.jobs.team import Team
 from nearhit.lamino.geometry import make_geometry
 from nearhit.recon.command import late_disks, same_request
+from nearhit.recon.job.prepared import PreparedJob
 from nearhit.recon.job.run_report import RunReport
 from nearhit.recon.queue import lost_runs
-from nearhit.recon.queue.capacity import SpecSizing, needs_of, team_for
+from nearhit.recon.queue.capacity import JobSizing, needs_of, team_for
 from nearhit.recon.queue.lost_finish import note_if_finished
 from nearhit.recon.upgrade import convert
 from nearhit.recon.upgrade.faults import Fault, Remedy
@@ -532,7 +533,10 @@ def spec(scan, nodes, gate):
 
 def test_jobs_that_offload_in_any_case_start_on_idle_nodes(spec, tmp_path, monkeypatch):
     four = [Member(name=name, host=name, machine_memory=64 << 30) for name in "abcd"]
-    four = [replace(node, memory=needs_of(spec, four[:2]).memory - 1) for node in four]
+    four = [
+        replace(node, memory=needs_of(PreparedJob.expected(spec), four[:2]).memory - 1)
+        for node in four
+    ]
     monkeypatch.setattr("nearhit.jobs.queue.room.solving_nodes", lambda _: four)
     queue = Queue(cluster := Cluster.open(tmp_path / "other", create=True))
     for job in "xyz":
@@ -543,11 +547,11 @@ def test_jobs_that_offload_in_any_case_start_on_idle_nodes(spec, tmp_path, monke
 
 def test_a_node_that_would_make_all_offload_is_left_out(spec):
     large = [Member(name=name, host=name, memory=64 << 30) for name in "ab"]
-    least = needs_of(spec, [*large, large[0]]).least_memory
+    least = needs_of(PreparedJob.expected(spec), [*large, large[0]]).least_memory
     small = [Member(name=name, host=name, memory=least) for name in "cde"]
-    assert team_for(spec, large + small[:1], 9) == large + small[:1]
-    assert best_team(SpecSizing(spec), large + small[:1], 9) == large
-    assert best_team(SpecSizing(spec), large + small, 9) == large + small
+    assert team_for(PreparedJob.expected(spec), large + small[:1], 9) == large + small[:1]
+    assert best_team(JobSizing(PreparedJob.expected(spec)), large + small[:1], 9) == large
+    assert best_team(JobSizing(PreparedJob.expected(spec)), large + small, 9) == large + small
 
 
 def test_nodes_that_return_leave_no_third_copies(scan, nodes):

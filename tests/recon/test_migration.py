@@ -40,9 +40,9 @@ CASES = {
 }
 REFUSED = {"slices": 16, "rotation_axis": 32.0, "normalised": "attenuation", "no_cache": True}
 NO_EXAMINATION = """
-from nearhit.recon.job.spec import JobSpec
+from nearhit.recon.job import prepared
 from nearhit.recon.worker import examination
-del examination.settle, JobSpec._choose_geometry
+del examination.settle, prepared._choose_geometry
 """
 
 

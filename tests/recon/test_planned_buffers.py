@@ -59,6 +59,7 @@ def spec_of(is_converted, geometry, tolerance):
     spec.problem, spec.chain = Problem(geometry, (1.0,), 80, True, tolerance), Chain()
     spec.source = ScanSource("scan.h5")
     spec.request = Mock(aligns=False, weighs_rays=False)
+    spec.spec, spec.geometry = spec, geometry  # it stands for the prepared job too
     return spec
 
 

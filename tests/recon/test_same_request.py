@@ -24,8 +24,9 @@ from nearhit.recon.job import identity
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.initial import given_initial
 from nearhit.recon.job.options import Options
+from nearhit.recon.job.prepared import PreparedJob
 from nearhit.recon.job.scan_stamp import ScanStamp
-from nearhit.recon.job.spec import JobSpec, Settled
+from nearhit.recon.job.spec import Settled
 from nearhit.scans import open_scan
 from nearhit.scans import scan as scans
 from nearhit.scans.content import content
@@ -334,10 +335,10 @@ def test_a_resumed_run_keeps_its_survey_and_its_corrections(cluster, command):
 
 def test_a_settled_grid_outlasts_another_choice(command, monkeypatch):
     spec = command().spec
-    solved = spec.settle(Settled(15.5, 0.0, (8, 0)))
+    solved = PreparedJob.of(spec, Settled(15.5, 0.0, (8, 0)))
     stored = msgspec.msgpack.decode(msgspec.msgpack.encode(solved.settled), type=Settled)
-    monkeypatch.setattr(JobSpec, "_choose_geometry", None)
-    assert spec.settle(stored) == solved
+    monkeypatch.setattr("nearhit.recon.job.prepared._choose_geometry", None)
+    assert PreparedJob.of(spec, stored) == solved
 
 
 def test_a_rewritten_part_of_a_numbered_series_makes_another_job(command, tmp_path):

@@ -12,6 +12,7 @@ from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local
 from nearhit.cluster.membership.member import Member
 from nearhit.jobs.records import JobRecords
+from nearhit.recon.job.prepared import PreparedJob
 from nearhit.recon.queue import capacity
 from nearhit.recon.upgrade.formats import read_spec
 from nearhit.state.ledger import Ledger, list_jobs
@@ -96,10 +97,11 @@ def test_a_node_with_too_little_memory_is_never_chosen(scan, tmp_path, monkeypat
     def node(name, cores=1, memory=None):
         return Member(name=name, host=name, cores=cores, memory=memory)
 
-    least = capacity.needs_of(spec, [node("x")] * 3).least_memory
+    prepared = PreparedJob.expected(spec)
+    least = capacity.needs_of(prepared, [node("x")] * 3).least_memory
     tight = [node(name, memory=least) for name in "xyz"]
-    assert capacity.team_for(spec, [node("small", memory=least - 1), *tight], 3) == tight
-    assert capacity.team_for(spec, tiny := [node(n, memory=1) for n in "xy"], 3) == tiny
+    assert capacity.team_for(prepared, [node("small", memory=least - 1), *tight], 3) == tight
+    assert capacity.team_for(prepared, tiny := [node(n, memory=1) for n in "xy"], 3) == tiny
 
 
 @pytest.mark.parametrize(

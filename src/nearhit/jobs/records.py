@@ -111,7 +111,7 @@ class JobRecords:
     """One job's posted values in the registry."""
 
     def __init__(self, registry: Registry, job: str) -> None:
-        self._registry, self.job = registry, job
+        self.registry, self.job = registry, job
         self.ledger = Ledger(registry, job)
         self.hurried_ledger = Ledger(registry, job, patience=0)
         self.progress = PostedValue(registry, f"progress/{job}", Progress)
@@ -124,29 +124,29 @@ class JobRecords:
     def report(self, record: JobRecord, kind: type[Value]) -> PostedValue[Value]:
         """That of the record's epoch, which a leader that was dropped can't replace."""
         key = f"reports/{self.job}/{record.run}.{record.epoch}"
-        return DurableValue(self._registry, key, kind, self._shared_key("reports", record))
+        return DurableValue(self.registry, key, kind, self._shared_key("reports", record))
 
     def collected(self, record: JobRecord) -> PostedValue[bool]:
         """Whether a command has had the report, which stays for any other that is attached."""
         key = f"collected/{self.job}/{record.run}"
-        return PostedValue(self._registry, key, bool, self._shared_key("collected", record))
+        return PostedValue(self.registry, key, bool, self._shared_key("collected", record))
 
     def _shared_key(self, kind: str, record: JobRecord) -> str:
         """A record that lists no ended runs may date from when all of a job's runs had one key."""
         return "" if record.ended else f"{kind}/{self.job}"
 
     def endpoint(self, node: str) -> PostedValue[Endpoint]:
-        return PostedValue(self._registry, f"seats/{self.job}/{node}", Endpoint)
+        return PostedValue(self.registry, f"seats/{self.job}/{node}", Endpoint)
 
     def delete_report(self, run: str) -> None:
         """Once a later run has taken its place."""
         for kind in ("reports", "collected"):
-            self._registry.delete(f"{kind}/{self.job}/{run}")
+            self.registry.delete(f"{kind}/{self.job}/{run}")
 
     def delete_working_records(self, run: str) -> None:
         """Those that only the workers of an unfinished job read."""
         self._delete(*_WORKING)
-        self._registry.delete(finding_key(run, ""))
+        self.registry.delete(finding_key(run, ""))
 
     def forget_processes(self) -> None:
         """Where its workers and commands listen."""
@@ -157,4 +157,4 @@ class JobRecords:
 
     def _delete(self, *kinds: str) -> None:
         for kind in kinds:
-            self._registry.delete(f"{kind}/{self.job}")  # ids are of one length
+            self.registry.delete(f"{kind}/{self.job}")  # ids are of one length

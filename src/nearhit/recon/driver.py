@@ -29,6 +29,7 @@ from nearhit.recon.command.serving import Relay, ServedScan
 from nearhit.recon.command.stall_watch import StallWatch
 from nearhit.recon.job.initial import given_initial
 from nearhit.recon.job.options import Options
+from nearhit.recon.job.prepared import PreparedJob
 from nearhit.recon.job.run_report import RunReport
 from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.job.spec import JobSpec
@@ -119,7 +120,7 @@ class _Command:
         trim_heaps()  # the screening's arrays, which the nodes here have more use for
         self._laps.end("submit")
         first = [*_corrections(run.spec).describe(), *self._notices, *_notices(run.spec, options)]
-        for notice in filter(None, [*first, run.spec.region_notice]):
+        for notice in filter(None, [*first, PreparedJob.expected(run.spec).region_notice]):
             self._show(notice)
         if report := watch.until_done(self._launch.stop, self._launch.has_latecomers):
             run.conclude(report, relay)

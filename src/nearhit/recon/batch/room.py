@@ -6,6 +6,7 @@ from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch.roll_call import place_in_launch
 from nearhit.engine.partition import most_nodes
 from nearhit.recon.job.options import Options
+from nearhit.recon.job.prepared import PreparedJob
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.queue import capacity
 from nearhit.state.records import LEAST_COPIES
@@ -22,7 +23,7 @@ def room_for(cluster: Cluster, spec: JobSpec, options: Options) -> int:
     if options.memory or place_in_launch() or not (nodes := capacity.solving_nodes(cluster)):
         return 0
     team = nodes[: options.nodes][: most_nodes(spec.problem.geometry)]
-    needs = capacity.needs_of(spec, team)
+    needs = capacity.needs_of(PreparedJob.expected(spec), team)
     count = capacity.memory_left(team, nodes)[0] / needs.useful_memory
     if not options.cluster and (output := capacity.output_disk(spec)):
         if count < _WITH_THE_NEXT_SCAN:

@@ -27,8 +27,9 @@ from nearhit.recon.command.finding import Found
 from nearhit.recon.command.run import Run
 from nearhit.recon.command.serving import Collector
 from nearhit.recon.job import identity
-from nearhit.recon.job.findings import as_solved
+from nearhit.recon.job.findings import prepared_job
 from nearhit.recon.job.options import Options
+from nearhit.recon.job.prepared import PreparedJob
 from nearhit.recon.job.run_report import RunReport
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.queue.capacity import fits, team_for
@@ -88,7 +89,7 @@ def collect(place: str, job: str, out: str, overwrite: bool, watcher: Watcher) -
     )
     if is_private:
         options = _within_earlier_limits(
-            options, cluster, as_solved(cluster.registry, spec, record)
+            options, cluster, prepared_job(cluster.registry, spec, record)
         )
     found_shifts.check_place(spec.source, options)
     with (
@@ -102,7 +103,7 @@ def collect(place: str, job: str, out: str, overwrite: bool, watcher: Watcher) -
     return report
 
 
-def _within_earlier_limits(options: Options, cluster: Cluster, spec: JobSpec) -> Options:
+def _within_earlier_limits(options: Options, cluster: Cluster, prepared: PreparedJob) -> Options:
     """Nodes that had one machine and a `--memory` get it again, unless the job doesn't fit in it.
 
     That of ranks says nothing here.
@@ -111,7 +112,7 @@ def _within_earlier_limits(options: Options, cluster: Cluster, spec: JobSpec) ->
     if len({node.host for node in nodes}) != 1 or not (memory := nodes[0].memory):
         return options
     nodes = [node for node in nodes if node.memory == memory]
-    if not fits(spec, team_for(spec, nodes, spec.most_nodes)):
+    if not fits(prepared, team_for(prepared, nodes, prepared.spec.most_nodes)):
         return options
     return replace(options, memory=memory, nodes=len(nodes))
 

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from nearhit.cluster.membership.member import Member
 from nearhit.engine.payoff import chosen, has_strong_tv
 from nearhit.recon.job.options import Options
+from nearhit.recon.job.prepared import PreparedJob
 from nearhit.recon.job.spec import JobSpec
 
 _EXACT = (
@@ -19,7 +20,11 @@ _STRONG_TV = (
 def exact_unless_reuse_pays(spec: JobSpec, options: Options, nodes: list[Member]) -> JobSpec:
     """The job keeps its id, so a stored run of the same command goes on as it began."""
     over_sockets = len({n.host for n in nodes}) != 1 or any(n.memory for n in nodes)
-    solved = (zoom.coarse, zoom.fine) if (zoom := spec.zoom) else (spec.problem.geometry,)
+    solved = (
+        (zoom.coarse, zoom.fine)
+        if (zoom := PreparedJob.expected(spec).zoom)
+        else (spec.problem.geometry,)
+    )
     problems = [replace(spec.problem, geometry=geometry) for geometry in solved]
     is_asked_for = options.cache == "on"
     choices = [chosen(each, spec.survey, is_asked_for, over_sockets) for each in problems]

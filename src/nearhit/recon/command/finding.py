@@ -11,6 +11,7 @@ from nearhit.recon.command import aliases, conflicts, decisions
 from nearhit.recon.command.decisions import Step
 from nearhit.recon.command.new_job import NewJob
 from nearhit.recon.command.same_request import Asked
+from nearhit.recon.job.findings import prepared_job
 from nearhit.recon.job.lost_report import report_without_figures
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.run_report import RunReport
@@ -113,7 +114,8 @@ def _report_of(found: Found, job_records: JobRecords) -> RunReport | None:
         return None
     report = job_records.report(record, RunReport).peek()
     if not spec.out_on_nodes:
-        return report or report_without_figures(found.job, spec, record)
+        prepared = prepared_job(job_records.registry, spec, record)
+        return report or report_without_figures(found.job, prepared, record)
     if report:
         report.volumes = list(map(found.disks.locate, report.volumes))
         report.doubts = {found.disks.locate(part): why for part, why in report.doubts.items()}

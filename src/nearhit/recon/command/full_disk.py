@@ -49,6 +49,7 @@ def _cancel_own_jobs(cluster: Cluster, source: ScanSource, options: Options) -> 
     from nearhit.recon.command.same_request import Asked
     from nearhit.recon.job.identity import identity_of
     from nearhit.recon.job.initial import given_initial
+    from nearhit.recon.job.prepared import PreparedJob
     from nearhit.recon.job.synthetic import open_any
     from nearhit.recon.queue import capacity
     from nearhit.scans.volumes.target import check_replaceable
@@ -65,7 +66,7 @@ def _cancel_own_jobs(cluster: Cluster, source: ScanSource, options: Options) -> 
         if options.slices:
             capacity.check_thickness(spec.problem.geometry)
         if options.memory:
-            capacity.check_any_team_fits(spec, options.memory, options.nodes)
+            capacity.check_any_team_fits(PreparedJob.expected(spec), options.memory, options.nodes)
         check_tv_weights(spec.survey, spec.problem.tv_weights)
         for volume in spec.gathered:
             check_replaceable(volume)

@@ -15,6 +15,7 @@ from nearhit.recon.command.few_views import look_at_views
 from nearhit.recon.command.same_request import named
 from nearhit.recon.job.identity import identity_of, job_id
 from nearhit.recon.job.options import Options, given_column, parse_region
+from nearhit.recon.job.prepared import PreparedJob
 from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.job.slab_rows import written_slab
 from nearhit.recon.job.spec import Identity, JobSpec, Request, Settled
@@ -135,14 +136,14 @@ def make_job(
     )
     frame_rows = scan.layout.projections.stack.shape[1]
     # Labelled so, the volumes need no remaking if the nodes settle on these defaults.
-    expected = spec.settle(Settled(axis, roll or 0.0, slab or (nz, z_offset)))
+    expected = PreparedJob.of(spec, Settled(axis, roll or 0.0, slab or (nz, z_offset)))
     # An axis that is found near the edge can double the volume's width.
     if request.region and (column is not None or max(request.region) > 2 * scan.width):
-        request.region.check(expected.problem.geometry)
+        request.region.check(expected.geometry)
     spec = msgspec.structs.replace(
         spec,
-        problem=expected.problem,
-        volumes=expected.solved_volumes,
+        problem=msgspec.structs.replace(problem, geometry=expected.geometry),
+        volumes=expected.volumes,
         out_on_nodes=options.out_on_nodes,
         notices=(fringes,) if fringes else (),
         doubt="" if options.allow_negative else fringes,

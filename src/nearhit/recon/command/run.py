@@ -24,10 +24,10 @@ from nearhit.recon.command import conflicts
 from nearhit.recon.command.finding import Found
 from nearhit.recon.command.late_disks import LateDisks
 from nearhit.recon.command.serving import Relay
-from nearhit.recon.job.findings import Alias, Findings, as_solved
+from nearhit.recon.job.findings import Alias, Findings, prepared_job
 from nearhit.recon.job.options import Options
+from nearhit.recon.job.prepared import PreparedJob
 from nearhit.recon.job.run_report import RunReport
-from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.queue.capacity import check_nodes, output_disk
 from nearhit.recon.queue.drafts import abandon_drafts
 from nearhit.recon.queue.lost_runs import prepare_drafts
@@ -110,18 +110,16 @@ class Run:
                     )
 
     def check_thickness_is_known(self, scan: Scan) -> None:
-        if self.as_solved().thickness_question:
+        if self.spec.thickness_question and not self.prepared().is_examined:
             # Only a stop needs its imports.
             from nearhit.recon.command.geometry_questions import ask_about_geometry
 
             with together():
                 ask_about_geometry(scan, self.spec)
 
-    def as_solved(self) -> JobSpec:
+    def prepared(self) -> PreparedJob:
         """With the geometry that the nodes have settled, if the job goes on from there."""
-        if self._resumed:
-            return as_solved(self._cluster.registry, self.spec, self._resumed)
-        return self.spec
+        return prepared_job(self._cluster.registry, self.spec, self._resumed)
 
     def check_tv_weights(self) -> None:
         """A job that has begun may go on."""
@@ -135,7 +133,7 @@ class Run:
         if not self._resumed:
             check_copies(self._copies, len(nodes))
         team = nodes[: self._most_nodes]
-        return check_nodes(self._cluster, self.as_solved(), team, others, resumes, self._copies)
+        return check_nodes(self._cluster, self.prepared(), team, others, resumes, self._copies)
 
     def _ticket(self) -> Ticket | None:
         if not self._options.cluster:

@@ -6,6 +6,7 @@ import msgspec
 
 from nearhit.cluster.registry.base import Registry
 from nearhit.questions import Question
+from nearhit.recon.job.prepared import PreparedJob
 from nearhit.recon.job.spec import JobSpec, Settled
 from nearhit.state.ledger import ALIAS, finding_key
 from nearhit.state.records import JobRecord
@@ -81,6 +82,7 @@ class Findings:
         self.alias = _Finding(registry, finding_key(run, ALIAS), Alias)
 
 
-def as_solved(registry: Registry, spec: JobSpec, record: JobRecord) -> JobSpec:
-    """`spec` with the geometry that the nodes have settled, or as it is if they have not yet."""
-    return spec.settle(Findings(registry, record.run).settled.get())
+def prepared_job(registry: Registry, spec: JobSpec, record: JobRecord | None) -> PreparedJob:
+    """As that run's nodes have settled it, or as it is expected if they have not yet."""
+    settled = spec.settled or (record and Findings(registry, record.run).settled.get())
+    return PreparedJob.of(spec, settled) if settled else PreparedJob.expected(spec)

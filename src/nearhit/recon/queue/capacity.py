@@ -27,6 +27,7 @@ from nearhit.jobs.queue.room import (
 )
 from nearhit.lamino.geometry import Geometry
 from nearhit.recon.job.memory import Instrument, MemoryNeeds
+from nearhit.recon.job.prepared import PreparedJob
 from nearhit.recon.job.region_memory import needs_with_zoom
 from nearhit.recon.job.spec import FORMAT, JobSpec
 from nearhit.scans.prepare.preparer import rows_beside
@@ -40,8 +41,8 @@ _MOST_UNSEEN = 4
 """A slab may be this many times as thick as all that the detector can see."""
 
 
-def needs_of(spec: JobSpec, team: list[Member], any_roll: bool = False) -> MemoryNeeds:
-    return _on(team, _needs(spec, len(team), max(node.cores for node in team), any_roll))
+def needs_of(prepared: PreparedJob, team: list[Member], any_roll: bool = False) -> MemoryNeeds:
+    return _on(team, _needs(prepared, len(team), max(node.cores for node in team), any_roll))
 
 
 def with_disks(needs: MemoryNeeds, disks: int) -> MemoryNeeds:
@@ -54,32 +55,32 @@ def _on(nodes: list[Member], needs: MemoryNeeds) -> MemoryNeeds:
     return needs.with_encryption() if any(node.encrypts for node in nodes) else needs
 
 
-class SpecSizing(NamedTuple):
+class JobSizing(NamedTuple):
     """A reconstruction's `Sizing`."""
 
-    spec: JobSpec
+    prepared: PreparedJob
 
     @property
     def leeway(self) -> int:
-        return _LEEWAY * _is_earlier(self.spec)
+        return _LEEWAY * _is_earlier(self.prepared.spec)
 
     def needs(self, nodes: int, cores: int, encrypts: bool, disks: int) -> MemoryNeeds:
-        needs = _needs(self.spec, nodes, cores)
+        needs = _needs(self.prepared, nodes, cores)
         return with_disks(needs.with_encryption() if encrypts else needs, disks)
 
     def disk(self, team: list[Member], disks: int, memory: int, copies: int) -> int:
-        needs = with_disks(needs_of(spec := self.spec, team), disks)
-        budget = budget_within(spec, needs, memory, team[0])
-        parts = spec.out_on_nodes * _output_bytes(spec) // len(team)
+        needs = with_disks(needs_of(prepared := self.prepared, team), disks)
+        budget = budget_within(prepared, needs, memory, team[0])
+        parts = prepared.spec.out_on_nodes * _output_bytes(prepared.spec) // len(team)
         return saves_disk(needs, copies) + needs.scratch_disk(budget) + parts
 
 
-def fits(spec: JobSpec, team: list[Member]) -> bool:
-    return team_choice.fits(SpecSizing(spec), team)
+def fits(prepared: PreparedJob, team: list[Member]) -> bool:
+    return team_choice.fits(JobSizing(prepared), team)
 
 
-def team_for(spec: JobSpec, nodes: list[Member], most: int) -> list[Member]:
-    return team_choice.team_for(SpecSizing(spec), nodes, most)
+def team_for(prepared: PreparedJob, nodes: list[Member], most: int) -> list[Member]:
+    return team_choice.team_for(JobSizing(prepared), nodes, most)
 
 
 def output_disk(spec: JobSpec) -> OutputDisk | None:
@@ -91,27 +92,27 @@ def output_disk(spec: JobSpec) -> OutputDisk | None:
 
 
 def agree_on_budget(
-    cluster: Cluster, job: str, spec: JobSpec, team: list[Member], mesh: Mesh
+    cluster: Cluster, job: str, prepared: PreparedJob, team: list[Member], mesh: Mesh
 ) -> Budget:
     """Collective. The job's reservation sets it, or else the node with the least memory."""
-    mine = Queue(cluster).renew(job, SpecSizing(spec), team) if mesh.rank == 0 else 0
+    mine = Queue(cluster).renew(job, JobSizing(prepared), team) if mesh.rank == 0 else 0
     limit, (_, tightest) = mesh.share(mine, int), memory_left(team, team)
-    needs = needs_of(spec, team)
+    needs = needs_of(prepared, team)
     if mesh.size == 1:
         needs = with_disks(needs, len(solving_nodes(cluster)))
-    return budget_within(spec, needs, limit, tightest)
+    return budget_within(prepared, needs, limit, tightest)
 
 
-def _with_leeway(spec: JobSpec, needs: MemoryNeeds, limit: int) -> int:
+def _with_leeway(prepared: PreparedJob, needs: MemoryNeeds, limit: int) -> int:
     """An earlier release's job goes on a little over its limit. Beyond that, it is refused."""
     is_near = limit < needs.least_memory <= limit + _LEEWAY
-    return needs.least_memory if is_near and _is_earlier(spec) else limit
+    return needs.least_memory if is_near and _is_earlier(prepared.spec) else limit
 
 
-def _lean_if_earlier(spec: JobSpec, needs: MemoryNeeds) -> MemoryNeeds:
+def _lean_if_earlier(prepared: PreparedJob, needs: MemoryNeeds) -> MemoryNeeds:
     """Earlier releases planned less for a tall job, which can go on without its spare buffers."""
     lean = replace(needs, is_lean=True)
-    return lean if lean.least_memory < needs.least_memory and _is_earlier(spec) else needs
+    return lean if lean.least_memory < needs.least_memory and _is_earlier(prepared.spec) else needs
 
 
 def _is_earlier(spec: JobSpec) -> bool:
@@ -126,9 +127,9 @@ def corner_share(geometry: Geometry, any_roll: bool = False) -> float:
     return 0.0 if corners is None else float(corners.mean())
 
 
-def _needs(spec: JobSpec, nodes: int, cores: int, any_roll: bool = False) -> MemoryNeeds:
-    asked, problem, zoom = spec.request, spec.problem, spec.zoom
-    moves = bool(asked.aligns or spec.shifts or zoom)
+def _needs(prepared: PreparedJob, nodes: int, cores: int, any_roll: bool = False) -> MemoryNeeds:
+    asked, problem, zoom = prepared.spec.request, prepared.problem, prepared.zoom
+    moves = bool(asked.aligns or prepared.shifts or zoom)
 
     def needs_of(geometry: Geometry, solves: int) -> MemoryNeeds:
         needs = MemoryNeeds.of(
@@ -137,30 +138,34 @@ def _needs(spec: JobSpec, nodes: int, cores: int, any_roll: bool = False) -> Mem
             cores,
             solves,
             problem.tolerance is not None,
-            spec.source.remove_stripe_method != "none",
-            spec.gaps + corner_share(problem.geometry, any_roll),
-            spec.source.bin_factor,
-            spec.decoding,
+            prepared.spec.source.remove_stripe_method != "none",
+            prepared.spec.gaps + corner_share(prepared.geometry, any_roll),
+            prepared.spec.source.bin_factor,
+            prepared.spec.decoding,
             Instrument(
-                spec.chain, moves, asked.aligns, asked.weighs_rays, rows_beside(spec.source)
+                prepared.chain,
+                moves,
+                asked.aligns,
+                asked.weighs_rays,
+                rows_beside(prepared.spec.source),
             ),
         )
-        return _lean_if_earlier(spec, needs)
+        return _lean_if_earlier(prepared, needs)
 
     solves = 0 if problem.direct else len(problem.tv_weights)
-    needs = needs_with_zoom(needs_of, problem.geometry, solves, zoom, nodes)
-    return replace(needs, is_warm=bool(spec.initial))
+    needs = needs_with_zoom(needs_of, prepared.geometry, solves, zoom, nodes)
+    return replace(needs, is_warm=bool(prepared.spec.initial))
 
 
-def share_of(spec: JobSpec, team: list[Member], node: Member) -> tuple[int, int]:
+def share_of(prepared: PreparedJob, team: list[Member], node: Member) -> tuple[int, int]:
     """The most memory that a job takes on one `node` of its team, and what that node has."""
     whole = node.memory or memory_left([n for n in team if n.host == node.host], team)[0]
-    return min(needs_of(spec, team).useful_memory, memory_left(team, team)[0]), whole
+    return min(needs_of(prepared, team).useful_memory, memory_left(team, team)[0]), whole
 
 
-def budget_within(spec: JobSpec, needs: MemoryNeeds, limit: int, node: Member) -> Budget:
+def budget_within(prepared: PreparedJob, needs: MemoryNeeds, limit: int, node: Member) -> Budget:
     whose = "--memory" if node.memory else f"the share of its machine that {node.name} has"
-    return needs.budget(_with_leeway(spec, needs, limit), whose)
+    return needs.budget(_with_leeway(prepared, needs, limit), whose)
 
 
 def saves_disk(needs: MemoryNeeds, copies: int) -> int:
@@ -169,7 +174,7 @@ def saves_disk(needs: MemoryNeeds, copies: int) -> int:
 
 def check_nodes(
     cluster: Cluster,
-    spec: JobSpec,
+    prepared: PreparedJob,
     team: list[Member],
     others: Sequence[Holding],
     resumes: bool,
@@ -181,39 +186,42 @@ def check_nodes(
     """
     nodes = solving_nodes(cluster)
     names = {node.name for node in team}
-    team = team_for(spec, [*team, *(node for node in nodes if node.name not in names)], len(team))
-    needs = with_disks(needs_of(spec, team), len(nodes))
+    team = team_for(
+        prepared, [*team, *(node for node in nodes if node.name not in names)], len(team)
+    )
+    needs = with_disks(needs_of(prepared, team), len(nodes))
     limit, tightest = memory_left(team, nodes)
     try:
-        budget_within(spec, needs, limit, tightest)
+        budget_within(prepared, needs, limit, tightest)
     except NearhitError as refusal:
-        is_open = spec.request.roll is None and not spec.settled
-        least = needs_of(spec, team, any_roll=is_open).least_memory
+        is_open = prepared.spec.request.roll is None and not prepared.is_examined
+        least = needs_of(prepared, team, any_roll=is_open).least_memory
         more = f" If the nodes find a roll, it may need {size_text(least)}."
         more *= least > needs.least_memory
-        raise NearhitError(f"{refusal}{more}{spec.region_advice}") from None
+        raise NearhitError(f"{refusal}{more}{prepared.region_advice}") from None
     if not resumes:  # or else its own files take up the space
-        _check_disks(cluster, spec, team, limit, copies, others)
+        _check_disks(cluster, prepared, team, limit, copies, others)
     notice = (
-        f"this job from nearhit {spec.release} may now take {size_text(needs.least_memory)} on "
-        f"each node, which is {size_text(needs.least_memory - limit)} over its limit"
+        f"this job from nearhit {prepared.spec.release} may now take "
+        f"{size_text(needs.least_memory)} on each node,"
+        f" which is {size_text(needs.least_memory - limit)} over its limit"
     )
     return [notice] * (needs.least_memory > limit)
 
 
-def check_any_team_fits(spec: JobSpec, memory: int, nodes: int | None) -> None:
+def check_any_team_fits(prepared: PreparedJob, memory: int, nodes: int | None) -> None:
     """Before the nodes are known. The most of them, with a core each, need the least."""
-    _needs(spec, nodes or spec.most_nodes, 1).budget(memory, "--memory")
+    _needs(prepared, nodes or prepared.spec.most_nodes, 1).budget(memory, "--memory")
 
 
 def must_share_files(
-    spec: JobSpec, team: list[Member], budget: Budget, copies: int, is_saved: bool
+    prepared: PreparedJob, team: list[Member], budget: Budget, copies: int, is_saved: bool
 ) -> bool:
     """For the leader, before its team has used the disk: whether a team on one device lacks the
     room for saves of separate `copies`. If the job `is_saved`, one of them has its room already."""
     if len({node.host for node in team}) > 1:
         return False
-    needs, folder = needs_of(spec, team), team[0].data_dir
+    needs, folder = needs_of(prepared, team), team[0].data_dir
     needed = len(team) * (saves_disk(needs, copies) + needs.scratch_disk(budget))
     needed -= len(team) * is_saved * needs.saved
     try:
@@ -223,24 +231,28 @@ def must_share_files(
     except OSError:
         return False
     with suppress(OSError):  # the nodes may not see the volume's folder
-        output = output_disk(spec)
-        needed += _output_bytes(spec) * (not output or output.device == device)
+        output = output_disk(prepared.spec)
+        needed += _output_bytes(prepared.spec) * (not output or output.device == device)
     return needs.saves and needed > free
 
 
 def _check_disks(
     cluster: Cluster,
-    spec: JobSpec,
+    prepared: PreparedJob,
     team: list[Member],
     limit: int,
     copies: int,
     others: Sequence[Holding],
 ) -> None:
     """Refuse a job that some disk has no room for, and say what would fit."""
-    nodes, output, needs = solving_nodes(cluster), output_disk(spec), needs_of(spec, team)
+    nodes, output, needs = (
+        solving_nodes(cluster),
+        output_disk(prepared.spec),
+        needs_of(prepared, team),
+    )
 
     def use(team: list[Member], limit: int, output: OutputDisk | None) -> list[DiskUse]:
-        mine = Holding(reserve(SpecSizing(spec), team, 1, limit, copies), output)
+        mine = Holding(reserve(JobSizing(prepared), team, 1, limit, copies), output)
         return disk_use(cluster, nodes, mine, others)
 
     def full(disks: list[DiskUse]) -> DiskUse | None:
@@ -260,14 +272,14 @@ def _check_disks(
     if team[0].memory and not full(use(team, needs.useful_memory, output)):
         ways.append(f"allow --memory {size_text(needs.useful_memory)}")
     alone = team[:1], memory_left(team[:1], nodes)[0]
-    if is_one_disk and needs.saves and fits(spec, team[:1]) and not full(use(*alone, output)):
+    if is_one_disk and needs.saves and fits(prepared, team[:1]) and not full(use(*alone, output)):
         ways.append("pass --nodes 1, which saves nothing")
     elif not is_one_disk and disk.name != OUTPUT_DISK:
         ways.append("use more machines")
     raise NearhitError(
         f"this job needs {size_text(disk.needed)} on {disk.name}, which has {size_text(disk.free)} "
         f"free. {', '.join(ways)}, or raise --binning by 1, which needs about an eighth."
-        + spec.region_advice
+        + prepared.region_advice
     )
 
 

@@ -7,8 +7,9 @@ from nearhit.jobs.queue.attendance import is_attended
 from nearhit.jobs.queue.room import solving_nodes
 from nearhit.jobs.records import JobRecords
 from nearhit.recon.job import parts
-from nearhit.recon.job.findings import as_solved
+from nearhit.recon.job.findings import prepared_job
 from nearhit.recon.job.lost_report import report_of_paths, report_without_figures
+from nearhit.recon.job.prepared import PreparedJob
 from nearhit.recon.job.run_report import RunReport
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.queue.lost_runs import is_whole
@@ -25,16 +26,17 @@ def note_if_finished(cluster: Cluster, record: JobRecord) -> JobRecord:
     job_records = JobRecords(cluster.registry, job := job_of(record.run))
     if not record.needs_state or _may_be_finishing(cluster, job_records, record):
         return record
-    spec = as_solved(cluster.registry, read_spec(job_records.ledger.spec(record)), record)
+    spec = read_spec(job_records.ledger.spec(record))
+    prepared = prepared_job(cluster.registry, spec, record)
     if spec.out_on_nodes:
         disks = Recall(cluster, job, solving_nodes(cluster))
         epoch = max(record.epoch, _last_to_write(disks, record.run))
-        report = _from_parts(spec, record, disks, epoch)
+        report = _from_parts(prepared, record, disks, epoch)
     elif all(staging.is_published(volume, record.run) for volume in spec.gathered):
-        epoch, report = record.epoch, report_without_figures(job, spec, record)
+        epoch, report = record.epoch, report_without_figures(job, prepared, record)
     else:
         return record
-    return _note(job_records, spec, record, epoch, report) if report else record
+    return _note(job_records, prepared, record, epoch, report) if report else record
 
 
 def was_finished_before(spec: JobSpec, record: JobRecord, disks: Recall) -> bool:
@@ -49,15 +51,18 @@ def note_if_finished_before(cluster: Cluster, record: JobRecord, disks: Recall) 
     if not (epoch := _last_to_write(disks, record.run)):
         return record
     job_records = JobRecords(cluster.registry, job_of(record.run))
-    spec = as_solved(cluster.registry, read_spec(job_records.ledger.spec(record)), record)
-    report = was_finished_before(spec, record, disks) and _from_parts(spec, record, disks, epoch)
-    return _note(job_records, spec, record, epoch, report) if report else record
+    spec = read_spec(job_records.ledger.spec(record))
+    prepared = prepared_job(cluster.registry, spec, record)
+    report = was_finished_before(spec, record, disks) and _from_parts(
+        prepared, record, disks, epoch
+    )
+    return _note(job_records, prepared, record, epoch, report) if report else record
 
 
 def _note(
-    job_records: JobRecords, spec: JobSpec, record: JobRecord, epoch: int, report: RunReport
+    job_records: JobRecords, prepared: PreparedJob, record: JobRecord, epoch: int, report: RunReport
 ) -> JobRecord:
-    report.shifts = list(spec.shifts) if spec.settled else []
+    report.shifts = list(prepared.shifts) if prepared.is_examined else []
     posted = job_records.report(record.without_team(epoch), RunReport)
     if not posted.peek():
         posted.post(report)
@@ -78,10 +83,12 @@ def _last_to_write(disks: Recall, run: str) -> int:
     return max((held.part_runs.get(run, 0) for held in disks.by_node.values()), default=0)
 
 
-def _from_parts(spec: JobSpec, record: JobRecord, disks: Recall, epoch: int) -> RunReport | None:
+def _from_parts(
+    prepared: PreparedJob, record: JobRecord, disks: Recall, epoch: int
+) -> RunReport | None:
     """If that epoch has named them all."""
     if not (paths := parts.of_whole_volume(disks.by_node, record.run, epoch)):
         return None
-    stems = {bare_name(Path(volume.path)) for volume in spec.volumes}
+    stems = {bare_name(Path(volume.path)) for volume in prepared.spec.volumes}
     doubted = {path for path in paths if bare_name(Path(path)).rpartition("_y")[0] not in stems}
-    return report_of_paths(job_of(record.run), spec, record, paths, doubted)
+    return report_of_paths(job_of(record.run), prepared, record, paths, doubted)

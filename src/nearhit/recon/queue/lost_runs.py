@@ -11,7 +11,8 @@ from nearhit.cluster.handle import Cluster
 from nearhit.errors import NearhitError
 from nearhit.jobs.queue.room import solving_nodes
 from nearhit.jobs.records import JobRecords
-from nearhit.recon.job.findings import Alias, as_solved
+from nearhit.recon.job.findings import Alias, prepared_job
+from nearhit.recon.job.prepared import PreparedJob
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.queue import capacity
 from nearhit.recon.queue.drafts import abandon_drafts
@@ -67,7 +68,7 @@ def go_over(cluster: Cluster, job: str, review: Review) -> None:
             disks.restore_copies(lost)
         if not (spec and _is_ahead(cluster, lost)):  # both can take long
             continue
-        if not _fits(cluster, as_solved(cluster.registry, spec, record), record):
+        if not _fits(cluster, prepared_job(cluster.registry, spec, record), record):
             continue
         volumes = read_spec(ledger.spec(record)).gathered
         ledger.store_spec(msgspec.json.encode(spec), lost)
@@ -95,12 +96,15 @@ def _is_ahead(cluster: Cluster, lost: JobRecord) -> bool:
     return not any(staging.is_published(volume, record.run) for volume in volumes)
 
 
-def _fits(cluster: Cluster, spec: JobSpec, record: JobRecord) -> bool:
+def _fits(cluster: Cluster, prepared: PreparedJob, record: JobRecord) -> bool:
     """A cached run needs more memory than an exact one."""
     orders = JobRecords(cluster.registry, job_of(record.run)).orders.peek()
-    most = min((orders.settings.nodes if orders else None) or spec.most_nodes, spec.most_nodes)
-    team = capacity.team_for(spec, solving_nodes(cluster), most)
-    return bool(team) and capacity.fits(spec, team)
+    most = min(
+        (orders.settings.nodes if orders else None) or prepared.spec.most_nodes,
+        prepared.spec.most_nodes,
+    )
+    team = capacity.team_for(prepared, solving_nodes(cluster), most)
+    return bool(team) and capacity.fits(prepared, team)
 
 
 def review_without_scan(spec: JobSpec, disks: Recall, lost: JobRecord) -> JobSpec | None:

@@ -10,20 +10,22 @@ from nearhit.backends.host.zooming import CoarseTerm, Shadows
 from nearhit.engine.iteration import Engine
 from nearhit.engine.problem import Problem
 from nearhit.lamino.solver.zoom import ROUGH_ITERATIONS
+from nearhit.recon.job.prepared import PreparedJob
 from nearhit.recon.job.relay import Files
-from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.start.data_term import reading, stripe_filter
 
 _FROM_ZERO = 80
 """The fewest iterations if the region starts from a volume, and so needs fewer itself."""
 
 
-def cast_shadows(backend: HostBackend, spec: JobSpec, files: Files, shadows: Shadows) -> None:
+def cast_shadows(
+    backend: HostBackend, prepared: PreparedJob, files: Files, shadows: Shadows
+) -> None:
     """Collective. Solve the whole sample on this backend's coarse grid, and fill `shadows`."""
-    engine = Engine(backend.suited(_problem(spec)), spec.survey, backend, backend.team)
-    with reading(backend, spec, files, last_use=False) as views:
+    engine = Engine(backend.suited(_problem(prepared)), prepared.spec.survey, backend, backend.team)
+    with reading(backend, prepared, files, last_use=False) as views:
         term = CoarseTerm(backend, views, views.to_refill(), shadows)
-        term.transform(term.views, stripe_filter(spec), spec.known_beam)
+        term.transform(term.views, stripe_filter(prepared), prepared.known_beam)
         refills = term.backproject()
     engine.sharpen(refills, engine.problem.tv_weights[0])
     del refills  # they hold a volume
@@ -31,12 +33,12 @@ def cast_shadows(backend: HostBackend, spec: JobSpec, files: Files, shadows: Sha
     term.cast()
 
 
-def _problem(spec: JobSpec) -> Problem:
+def _problem(prepared: PreparedJob) -> Problem:
     """With the weight that gives TV the same share of the objective as on the whole fine grid."""
-    whole, zoom = spec.problem, spec.zoom
+    whole, zoom = prepared.problem, prepared.zoom
     assert zoom
     weight = median(whole.tv_weights) / math.pow(zoom.factor, 1 - zoom.coarse.weighting)
-    iterations = max(whole.iterations, _FROM_ZERO if spec.initial else 0)
+    iterations = max(whole.iterations, _FROM_ZERO if prepared.spec.initial else 0)
     if zoom.factor == 1:
         iterations = min(iterations, ROUGH_ITERATIONS)
     return replace(whole, geometry=zoom.coarse, tv_weights=(weight,), iterations=iterations)

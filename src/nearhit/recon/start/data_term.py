@@ -15,8 +15,8 @@ from nearhit.lamino.solver import margin
 from nearhit.lamino.solver.misfit import Probe
 from nearhit.lamino.solver.view_lines import ViewLines
 from nearhit.recon.job.findings import Findings
+from nearhit.recon.job.prepared import PreparedJob
 from nearhit.recon.job.relay import Files, FrameSource
-from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.start.gaps import Gaps, sample_in_solve, sample_in_views, spread_views
 from nearhit.scans.content import added, content_part
 from nearhit.scans.prepare.preparer import Preparer
@@ -29,46 +29,46 @@ class _Projections:
     """This node's prepared projections, numbered from its first."""
 
     def __init__(
-        self, backend: HostBackend, spec: JobSpec, frames: FrameSource, preparer: Preparer
+        self, backend: HostBackend, job: PreparedJob, frames: FrameSource, preparer: Preparer
     ) -> None:
         self._backend, self._frames, self._preparer = backend, frames, preparer
         self.angles = backend.local.angles
-        self._spec, self._geometry = spec, (g := spec.problem.geometry)
-        self.raw_pixels = preparer.raw_pixels or g.height * g.width * spec.source.bin_factor**2
+        self._job, self._geometry = job, (g := job.geometry)
+        self.raw_pixels = preparer.raw_pixels or g.height * g.width * job.spec.source.bin_factor**2
         self.detector = g.height + 2 * preparer.spare_rows, g.width
-        self._chain = spec.chain
+        self._chain = job.chain
         self.repaired: dict[int, int] = {}
         self.content: list[np.ndarray] = []
         self._gaps: tuple[Gaps, margin.Coarse] | None = None
 
     def to_refill(self) -> Distrust | None:
         """Starved rays, and gaps for which the small solve is too coarse to have the last word."""
-        spec, g = self._spec, self._geometry
+        job, g = self._job, self._geometry
         gaps = self._gaps[0] if self._gaps and self._gaps[0].needs_refill else None
 
         def shares(view: int, frame: np.ndarray) -> np.ndarray:
-            starved = rays.distrust(frame) if spec.request.weighs_rays else np.zeros_like(frame)
+            starved = rays.distrust(frame) if job.spec.request.weighs_rays else np.zeros_like(frame)
             return np.maximum(starved, gaps.placed_mask(self._chain, view) > 0.5 if gaps else 0)
 
-        if spec.request.weighs_rays:
+        if job.spec.request.weighs_rays:
             return Distrust(np.ones((g.height, g.width), bool), shares)
-        shifts = np.divide(spec.shifts, spec.source.bin_factor)
+        shifts = np.divide(job.shifts, job.spec.source.bin_factor)
         return Distrust(gaps.ever_filled(g, shifts), shares) if gaps else None
 
     def solve_for_gaps(self) -> None:
         """Collective. From now on, wide gaps are filled from what other views saw."""
         backend, g = self._backend, self._geometry
-        corners, factor = corners_to_fill(g), self._spec.source.bin_factor
-        band = self._preparer.spare_rows, [down / factor for _, down in self._spec.shifts]
+        corners, factor = corners_to_fill(g), self._job.spec.source.bin_factor
+        band = self._preparer.spare_rows, [down / factor for _, down in self._job.shifts]
         gaps = Gaps(self._missing([0]), corners, *band)
         if gaps.has_blocks:  # the shadow of something opaque may be one, until it moves
             gaps = Gaps(self._missing(spread_views(g)) | gaps.lines, corners, *band)
         if gaps.wide or corners is not None:
             with backend.timer.timed("margin"):
-                pool, beam = backend.planes.pool, self._spec.known_beam
+                pool, beam = backend.planes.pool, self._job.known_beam
                 self._gaps = gaps, gaps.solve(g, self, self.angles, backend.team, pool, beam)
-        if self._spec.request.checks and (own := gaps.in_band()).thick:
-            own.check(g, self._sample(), self._spec.source.path)
+        if self._job.spec.request.checks and (own := gaps.in_band()).thick:
+            own.check(g, self._sample(), self._job.spec.source.path)
 
     def _missing(self, views: Iterable[int]) -> np.ndarray:
         """Collective. The pixels that measured nothing in any of these views."""
@@ -105,7 +105,9 @@ class _Projections:
         return frames
 
     def read(self, batch: slice) -> np.ndarray:
-        prepared, self.repaired[batch.start] = self._prepare(batch, bool(self._spec.identity.files))
+        prepared, self.repaired[batch.start] = self._prepare(
+            batch, bool(self._job.spec.identity.files)
+        )
         return prepared
 
     def _prepare(self, batch: slice, digest: bool = False) -> tuple[np.ndarray, int]:
@@ -123,20 +125,20 @@ class _Projections:
 
 @contextmanager
 def reading(
-    backend: HostBackend, spec: JobSpec, files: Files, last_use: bool
+    backend: HostBackend, job: PreparedJob, files: Files, last_use: bool
 ) -> Iterator[_Projections]:
     """Collective. This node's projections, with their gaps filled."""
     with backend.timer.timed("read"):
         preparer = files.preparer(last_use)
         with files.frames() as frames:
-            projections = _Projections(backend, spec, frames, preparer)
+            projections = _Projections(backend, job, frames, preparer)
             projections.solve_for_gaps()
             yield projections
 
 
-def stripe_filter(spec: JobSpec) -> Callable[[np.ndarray], None] | None:
+def stripe_filter(job: PreparedJob) -> Callable[[np.ndarray], None] | None:
     """What cleans one row's sinogram, if the job removes stripes."""
-    method, angles = spec.source.remove_stripe_method, np.array(spec.problem.geometry.angles)
+    method, angles = job.spec.source.remove_stripe_method, np.array(job.geometry.angles)
 
     def clean(sinogram: np.ndarray) -> None:
         remove_stripes(method, sinogram[:, None], angles)
@@ -146,7 +148,7 @@ def stripe_filter(spec: JobSpec) -> Callable[[np.ndarray], None] | None:
 
 def compute_data_term(
     backend: HostBackend,
-    spec: JobSpec,
+    job: PreparedJob,
     files: Files,
     findings: Findings,
     shadows: Shadows | None = None,
@@ -155,18 +157,18 @@ def compute_data_term(
 
     Returns how many of this node's pixels were repaired, and the refills that are still to be made.
     """
-    g, team, beam = backend.geometry, backend.team, spec.known_beam
+    g, team, beam = backend.geometry, backend.team, job.known_beam
     with backend.timer.timed("read"):
-        with reading(backend, spec, files, last_use=True) as projections:
+        with reading(backend, job, files, last_use=True) as projections:
             distrusted = projections.to_refill()
             fine = shadows and FineTerm(backend, projections, distrusted, shadows)
-            data_term = fine or DataTerm(backend, spec.problem.direct, distrusted)
+            data_term = fine or DataTerm(backend, job.problem.direct, distrusted)
             views = fine.views if fine else projections
-            samples, lines = data_term.transform(views, stripe_filter(spec), beam)
+            samples, lines = data_term.transform(views, stripe_filter(job), beam)
             refills = fine.backproject() if fine else []  # its weights come from the frames
         samples = team.allreduce(samples)
         lines = team.allreduce(lines.view(np.float32)).view(np.complex64)
-        if spec.identity.files:
+        if job.spec.identity.files:
             content = team.allreduce(added(projections.content))
             if team.rank == 0:
                 findings.content.keep(content.tobytes())

@@ -10,6 +10,7 @@ from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import default_slices, is_full_turn, missing_arc
 from nearhit.questions import Answer, together
 from nearhit.questions import ask as ask_user
+from nearhit.recon.job.prepared import PreparedJob
 from nearhit.recon.job.spec import JobSpec, Request, Settled
 
 
@@ -59,7 +60,7 @@ def settled_by(spec: JobSpec, verdict: Verdict) -> Settled:
         axis_assumed=verdict.axis is None,
         axis_unchecked=asked.checks and verdict.is_axis_unchecked,
     )
-    if asked.checks and verdict.roll and spec.settle(settled).measured_slices == range(0):
+    if asked.checks and verdict.roll and PreparedJob.of(spec, settled).measured_slices == range(0):
         raise Unfit(Finding("few rows", verdict.roll).message())
     return settled
 

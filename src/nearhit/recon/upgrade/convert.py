@@ -4,7 +4,7 @@ import msgspec
 from msgspec.structs import replace
 
 from nearhit.cluster.registry.base import Registry
-from nearhit.recon.job.findings import Findings
+from nearhit.recon.job.findings import prepared_job
 from nearhit.recon.job.spec import FORMAT, JobSpec
 from nearhit.recon.upgrade.faults import FAULTS, Remedy
 from nearhit.recon.upgrade.stored import StoredJob
@@ -30,8 +30,7 @@ def converted(
     """
     if (fields := msgspec.json.decode(stored))["format"] == FORMAT:
         return spec
-    solved = spec.settle(Findings(registry, record.run).settled.get())
-    job = StoredJob(solved, fields, registry, record.run)
+    job = StoredJob(prepared_job(registry, spec, record), fields, registry, record.run)
     found = _faults(job, has_files, is_finished=record.status == "done")
     began, notices = f"nearhit {spec.release} began this job", list(spec.notices)
     if record.status != "done":

@@ -72,7 +72,7 @@ def _binned_starved_pixels(job: StoredJob) -> bool:
 
 
 def _shifted_chosen_rows(job: StoredJob) -> bool:
-    return bool(job.field("cropped")) and any(down for _, down in job.spec.shifts)
+    return bool(job.field("cropped")) and any(down for _, down in job.prepared.shifts)
 
 
 def _aligned_without_a_guide(job: StoredJob) -> bool:
@@ -179,7 +179,7 @@ FAULTS = (
         (0, 4),
         Remedy.TELL,
         "it approximated the region unasked, which may be 2 to 14% from the whole volume",
-        lambda job: job.spec.zoom and not job.field("identity.options.approximate_region"),
+        lambda job: job.prepared.zoom and not job.field("identity.options.approximate_region"),
     ),
     Fault(
         (0, 5),

@@ -61,6 +61,12 @@ def read_spec(stored: bytes) -> JobSpec:
     return msgspec.convert(fields, JobSpec)
 
 
+def is_of_another_release(spec: JobSpec) -> bool:
+    from importlib.metadata import version  # it would delay every worker's start
+
+    return spec.is_converted or spec.release != version("nearhit")
+
+
 def is_due(registry: Registry, job: str) -> bool:
     with suppress(UnknownJob):
         return read_spec(Ledger(registry, job).spec()).format < FORMAT

@@ -116,11 +116,11 @@ class OldJob:
         """Those releases stored the axis, the roll and the slab, and worked out the grid anew."""
         spec, g = self._spec, self._spec.problem.geometry
         if spec.format == 1:
-            return spec.settle(Settled(g.axis, 0.0, (g.nz, g.z_offset), grid=g))
+            return _with_settled(spec, Settled(g.axis, 0.0, (g.nz, g.z_offset)), g)
         if not (settled := self._findings.settled.get()):
             return spec
         grid = self._geometry(settled.axis, settled.roll, settled.slab, is_settled=True)
-        return spec.settle(replace(settled, grid=msgspec.convert(grid, Geometry)))
+        return _with_settled(spec, settled, msgspec.convert(grid, Geometry))
 
     def _id_of_format_1(self) -> str:
         """It took the middle column and the whole depth, and corrected nothing."""
@@ -256,6 +256,11 @@ class OldJob:
         if read := self._findings.content.get():
             return read == content(scan)
         return is_untouched and not record.saved
+
+
+def _with_settled(spec: JobSpec, settled: Settled, grid: Geometry) -> JobSpec:
+    settled = replace(settled, grid=replace(grid, angles=()))
+    return replace(spec, problem=replace(spec.problem, geometry=grid), settled=settled)
 
 
 def _refusal(record: JobRecord) -> str:

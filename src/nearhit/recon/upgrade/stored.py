@@ -6,17 +6,22 @@ import msgspec
 
 from nearhit.cluster.registry.base import Registry
 from nearhit.lamino.geometry import Geometry
+from nearhit.recon.job.prepared import PreparedJob
 from nearhit.recon.job.spec import JobSpec
 from nearhit.state.ledger import finding_key
 
 
 class StoredJob(NamedTuple):
-    spec: JobSpec
+    prepared: PreparedJob
     """With the geometry that its nodes settled, if they got that far."""
     fields: dict[str, Any]
     """The specification's JSON, with all that today's structures no longer have."""
     registry: Registry
     run: str
+
+    @property
+    def spec(self) -> JobSpec:
+        return self.prepared.spec
 
     @property
     def release(self) -> tuple[int, ...]:
@@ -25,7 +30,7 @@ class StoredJob(NamedTuple):
 
     @property
     def geometry(self) -> Geometry:
-        return self.spec.problem.geometry
+        return self.prepared.geometry
 
     def field(self, path: str) -> Any:
         """By its stored name, such as `source.mends.beam`. None if the job has none."""

@@ -5,7 +5,6 @@ import time
 from collections.abc import Callable
 from contextlib import AbstractContextManager, ExitStack, closing, suppress
 from functools import partial
-from importlib.metadata import version
 from operator import call
 from pathlib import Path
 from typing import Any
@@ -49,6 +48,7 @@ from nearhit.recon.start.data_term import compute_data_term
 from nearhit.recon.start.fresh_memory import touch_snapshot, touch_state
 from nearhit.recon.start.initial_check import is_worse_than_zeros
 from nearhit.recon.start.kept_start import KeptStart
+from nearhit.recon.upgrade.formats import is_of_another_release
 from nearhit.recon.worker import device_errors, unrecorded
 from nearhit.recon.worker.examination import Examination
 from nearhit.recon.worker.file_stalls import FileStalls
@@ -93,17 +93,19 @@ class Epoch(BaseEpoch):
         ):
             return self._mesh.barrier()
         warm_up(self._orders.settings.device, self._mesh, self._hosts)
-        self._spec = self._examination.run(self._files)
+        self._prepared = self._examination.run(self._files)
         self._work(time.perf_counter() - began)
 
     def _work(self, examining: float) -> None:
-        mesh, problem = self._mesh, self._spec.solved
+        mesh, problem = self._mesh, self._prepared.problem
         with ExitStack() as stack:
             stack.push(self._end_on_failure)
             scratch = Path(self._node.data_dir) / "scratch" / self._job
             self._shed_small_nodes()
-            budget = agree_on_budget(self._cluster, self._job, self._spec, self._team.members, mesh)
-            share = share_of(self._spec, self._team.members, self._node)
+            budget = agree_on_budget(
+                self._cluster, self._job, self._prepared, self._team.members, mesh
+            )
+            share = share_of(self._prepared, self._team.members, self._node)
             stack.enter_context(claiming(self._cluster, self._node, *share))
             is_short_of_disk = mesh.share(self._leads and self._is_short_of_disk(budget), bool)
             store = stack.enter_context(closing(BandStore(budget, scratch)))
@@ -150,7 +152,7 @@ class Epoch(BaseEpoch):
         engine, backend = self._engine, self._backend
         if (initial := self._spec.initial) and not self._kept_start:
             read = stack.enter_context(self._files.initial(initial))
-            start = self._spec.start(initial.place, read)
+            start = self._prepared.start(initial.place, read)
             if engine.tally.initial_dropped:
                 start.drop()
             engine.start_from(start)
@@ -175,24 +177,29 @@ class Epoch(BaseEpoch):
         if record.saved and not is_linked(record.saved, store):
             return False
         is_saved = bool(record.saved and record.saved.iteration)
-        return must_share_files(self._spec, self._team.members, budget, copies, is_saved)
+        return must_share_files(self._prepared, self._team.members, budget, copies, is_saved)
 
     def _cast_shadows(
         self, store: BandStore, scratch: Path, phases: dict[str, float]
     ) -> Shadows | None:
         """Collective. A region's coarse solve, whose shadows are kept in the region's `store`."""
-        spec, mesh, budget, began = self._spec, self._mesh, store.budget, time.perf_counter()
-        if not (spec.zoom and budget.coarse):
+        prepared, mesh, budget, began = (
+            self._prepared,
+            self._mesh,
+            store.budget,
+            time.perf_counter(),
+        )
+        if not (prepared.zoom and budget.coarse):
             return None
-        angles = Partition.of(spec.zoom.fine, mesh.size).angles[mesh.rank]
+        angles = Partition.of(prepared.zoom.fine, mesh.size).angles[mesh.rank]
         on_disk = any(each.window for each in (budget, budget.coarse))
-        shadows = Shadows(Exterior(spec.problem.geometry, spec.zoom), angles, store, on_disk)
+        shadows = Shadows(Exterior(prepared.geometry, prepared.zoom), angles, store, on_disk)
         with ExitStack() as stack:
             own = stack.enter_context(closing(BandStore(budget.coarse, scratch)))
-            backend = stack.enter_context(closing(self._new_backend(spec.zoom.coarse, own)))
+            backend = stack.enter_context(closing(self._new_backend(prepared.zoom.coarse, own)))
             stack.push(self._end_on_failure)
             self._progress.state = "reading"
-            cast_shadows(backend, spec, self._files, shadows)
+            cast_shadows(backend, prepared, self._files, shadows)
         phases["coarse"] = time.perf_counter() - began
         return shadows
 
@@ -213,7 +220,7 @@ class Epoch(BaseEpoch):
     def _shed_small_nodes(self) -> None:
         """The examination may have found that the job needs more than this team was chosen for."""
         team = self._team.members
-        if len(team_for(self._spec, team, len(team))) < len(team):
+        if len(team_for(self._prepared, team, len(team))) < len(team):
             self._mesh.end("some nodes have too little memory for the geometry that was found")
             self._mesh.check()
 
@@ -249,7 +256,7 @@ class Epoch(BaseEpoch):
     def _read(self) -> list[Refill]:
         self._progress.state = "reading"
         repaired, refills = compute_data_term(
-            self._backend, self._spec, self._files, self._findings, self._shadows
+            self._backend, self._prepared, self._files, self._findings, self._shadows
         )
         self._shadows = None
         self._engine.tally.repaired_pixels = int(self._mesh.allreduce(np.array([repaired]))[0])
@@ -262,7 +269,7 @@ class Epoch(BaseEpoch):
             manifest = saving.open(self._record)
         is_whole = self._load_lasting(manifest)
         # Another release may make another data term, which the saved state does not solve.
-        is_foreign = not is_whole and self._spec.release != version("nearhit")
+        is_foreign = not is_whole and is_of_another_release(self._spec)
         is_sound = self._has_sound_state(manifest) and not is_foreign
         rows = self._rows(Order.STATE if is_sound and manifest.iteration else Order.NONE)
         steps: list[Callable[[], Any]] = [
@@ -293,7 +300,7 @@ class Epoch(BaseEpoch):
         backend = self._backend
 
         def can_remake() -> bool:
-            return not self._spec.zoom and is_attended(self._cluster, self._job)
+            return not self._prepared.zoom and is_attended(self._cluster, self._job)
 
         def load(name: str, array: np.ndarray) -> bool:
             rows = self._rows(Order.NONE)._replace(arrays={name: array})
@@ -334,4 +341,4 @@ class Epoch(BaseEpoch):
             self._findings, self._saving, self._files, self._post,
             partial(self._park_if_unattended, self._backend.local.pool),
         )  # fmt: skip
-        finishing.run(self._spec, self._engine.figures())
+        finishing.run(self._prepared, self._engine.figures())

@@ -25,6 +25,7 @@ from nearhit.parallel import parallel_map, split
 from nearhit.questions import OpenQuestions
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.memory import ENCRYPTION, examining_threads
+from nearhit.recon.job.prepared import PreparedJob
 from nearhit.recon.job.relay import Files
 from nearhit.recon.job.spec import JobSpec, Settled
 from nearhit.recon.start.examined_geometry import settle
@@ -66,11 +67,11 @@ class Examination:
         self._examiners = range(min(mesh.size, _MOST_EXAMINERS))
         self._rounds, self._copies = count(), count()
 
-    def run(self, files: Files) -> JobSpec:
+    def run(self, files: Files) -> PreparedJob:
         """Collective. The job as it is to be solved."""
         asked, mesh, g = self._asked, self._mesh, self._asked.problem.geometry
         if asked.settled:
-            return asked
+            return PreparedJob.of(asked, asked.settled)
         request = asked.request
         settled = self._findings.settled.get() if mesh.rank == 0 else None
         is_moot = not (request.checks or request.aligns or None in (request.axis, request.roll))
@@ -78,7 +79,7 @@ class Examination:
             given = Settled(g.axis, request.roll or 0.0, (g.nz - 2 * g.rim, g.z_offset))
             settled = self._keep(given)
         if settled := mesh.share(settled, Settled | None):
-            return asked.settle(settled)
+            return PreparedJob.of(asked, settled)
         asked.check_thickness_is_known()
         try:
             settled = self._settle(asked, files)
@@ -86,13 +87,15 @@ class Examination:
             self._findings.questions.renew(list(stop.questions))
             raise
         if settled:
-            settling.check_room(self._cluster, self._job, asked, asked.settle(settled), self._team)
+            settling.check_room(
+                self._cluster, self._job, PreparedJob.of(asked, settled), self._team
+            )
             settled = self._keep(settled)
-        return asked.settle(mesh.share(settled, Settled))
+        return PreparedJob.of(asked, mesh.share(settled, Settled))
 
     def _keep(self, settled: Settled) -> Settled:
         """With its grid, so that no later release chooses another."""
-        return self._findings.settled.keep(self._asked.settle(settled).settled or settled)
+        return self._findings.settled.keep(PreparedJob.of(self._asked, settled).settled)
 
     def _settle(self, spec: JobSpec, files: Files) -> Settled | None:
         """Collective. Only the leader gets the result."""

@@ -8,7 +8,6 @@ from dataclasses import dataclass
 from functools import cache
 
 import msgspec
-from msgspec.structs import replace
 
 from nearhit.backends.host.backend import HostBackend
 from nearhit.clock import awake
@@ -20,9 +19,10 @@ from nearhit.jobs.team import Team
 from nearhit.jobs.worker.commands import CommandGone
 from nearhit.jobs.worker.saving import Saving
 from nearhit.recon.job.findings import Findings
+from nearhit.recon.job.prepared import PreparedJob
 from nearhit.recon.job.relay import Files
 from nearhit.recon.job.run_report import RunReport
-from nearhit.recon.job.spec import Initial, JobSpec
+from nearhit.recon.job.spec import Initial
 from nearhit.recon.worker import device_errors, unrecorded
 from nearhit.recon.worker.misfit import Measured, measure_volumes
 from nearhit.recon.worker.output import begin, write_and_measure
@@ -61,18 +61,18 @@ class Finishing:
     """Announces the job's new state at once."""
     park_if_unattended: Callable[[], None]
 
-    def run(self, spec: JobSpec, tally: Tally) -> None:
+    def run(self, prepared: PreparedJob, tally: Tally) -> None:
         """Only the last step needs the registry, and the command need not wait for that."""
-        mesh, files, doubt = self.mesh, self.files, spec.doubt
+        mesh, files, doubt = self.mesh, self.files, prepared.spec.doubt
 
         @cache
         def measure() -> list[Measured]:
-            found = measure_volumes(self.backend, spec, self.findings)
+            found = measure_volumes(self.backend, prepared, self.findings)
             return [each._replace(doubt=each.doubt or doubt) for each in found]
 
         while True:
-            spec = replace(files.latest_spec().settle(spec.settled), doubt=doubt)
-            if delivered := self._deliver(spec, tally, measure):
+            prepared = PreparedJob(files.latest_spec(), prepared.settled)
+            if delivered := self._deliver(prepared, tally, measure):
                 break
             self.park_if_unattended()
             mesh.ended.wait(_RETRY_SECONDS)
@@ -85,10 +85,10 @@ class Finishing:
                 unrecorded.keep(mesh, self.record, self.team, report, has_parts)
             return bool(is_lost)
 
-        files.conclude(self.record, report, self.post, not spec.out_on_nodes, keep_parts)
+        files.conclude(self.record, report, self.post, not prepared.spec.out_on_nodes, keep_parts)
 
     def _deliver(
-        self, spec: JobSpec, tally: Tally, measure: Callable[[], list[Measured]]
+        self, prepared: PreparedJob, tally: Tally, measure: Callable[[], list[Measured]]
     ) -> tuple[RunReport | None, bool] | None:
         """Collective. The leader's report, and whether this node keeps parts.
 
@@ -96,23 +96,26 @@ class Finishing:
         """
         backend, mesh, files = self.backend, self.mesh, self.files
         with backend.timer.timed("write"):
-            drafts = [Draft(volume, self.record.run, self.record.epoch) for volume in spec.volumes]
-            if (begun := begin(mesh, spec, files, self.findings, drafts)) is None:
+            drafts = [
+                Draft(volume, self.record.run, self.record.epoch)
+                for volume in prepared.spec.volumes
+            ]
+            if (begun := begin(mesh, prepared, files, self.findings, drafts)) is None:
                 return None
             node = self.team.members[mesh.rank]
-            parts = write_and_measure(backend, mesh, node, spec, files, measure, drafts, begun)
+            parts = write_and_measure(backend, mesh, node, prepared, files, measure, drafts, begun)
             peak = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss << 10
             usage = mesh.gather((peak, mesh.bytes_sent, parts), _Usage)
         report = None
         if mesh.rank == 0 and all(kept is not None for _, _, kept in usage):
             with suppress(CommandGone):
-                named = self._name_once_saved(spec, drafts, measure())
+                named = self._name_once_saved(prepared, drafts, measure())
                 named |= {path: doubt for _, _, kept in usage for path, doubt in kept.items()}
-                report = self._report(spec, tally, usage, measure(), named)
+                report = self._report(prepared, tally, usage, measure(), named)
         return (report, bool(parts)) if mesh.share(report is not None, bool) else None
 
     def _name_once_saved(
-        self, spec: JobSpec, drafts: list[Draft], measured: list[Measured]
+        self, prepared: PreparedJob, drafts: list[Draft], measured: list[Measured]
     ) -> dict[str, str]:
         with self.backend.timer.timed("last save"):
             if self.saving.owes_a_save():
@@ -121,9 +124,13 @@ class Finishing:
             with suppress(RegistryUnavailable):
                 self.post("finishing")
             try:
-                return self._name(drafts, measured, spec.initial) if spec.gathered else {}
+                return (
+                    self._name(drafts, measured, prepared.spec.initial)
+                    if prepared.spec.gathered
+                    else {}
+                )
             except NearhitError:
-                if self.files.is_outdated(spec) or self.files.has_other_taker():
+                if self.files.is_outdated(prepared.spec) or self.files.has_other_taker():
                     self.mesh.end("a later command asked for other volumes")
                     self.mesh.check()
                 self.saving.wait()  # the job now needs that save after all
@@ -153,7 +160,7 @@ class Finishing:
 
     def _report(
         self,
-        spec: JobSpec,
+        prepared: PreparedJob,
         tally: Tally,
         usage: list[_Usage],
         measured: list[Measured],
@@ -162,12 +169,12 @@ class Finishing:
         saving, notice = self.saving, next((each.notice for each in measured if each.notice), "")
         beam = None
         with suppress(RegistryUnavailable):
-            beam = self.findings.beam.get() if spec.known_beam else None
-        notices = [saving.notice, spec.density_notice, beam, notice, self.backend.notice]
+            beam = self.findings.beam.get() if prepared.known_beam else None
+        notices = [saving.notice, prepared.density_notice, beam, notice, self.backend.notice]
         notices += [
-            *spec.geometry_notices,
-            spec.region_notice,
-            spec.initial_notice,
+            *prepared.geometry_notices,
+            prepared.region_notice,
+            prepared.initial_notice,
             _INITIAL_DROPPED * tally.initial_dropped,
         ]
         if not self.backend.steps_on_host:
@@ -175,22 +182,22 @@ class Finishing:
         return RunReport(
             **msgspec.structs.asdict(tally),
             job=self.job,
-            scan=spec.source.path,
+            scan=prepared.spec.source.path,
             volumes=list(named),
             doubts={path: doubt for path, doubt in named.items() if doubt},
-            iterations=spec.problem.iterations,
+            iterations=prepared.problem.iterations,
             saved=saving.confirmed,
             resumed_from=[recovery.iteration for recovery in self.team.recoveries],
             recoveries=self.team.recoveries,
             save_seconds=saving.seconds,
             nodes=self.mesh.size,
             device="cpu" if self.backend.steps_on_host else "cuda",
-            cache=spec.problem.tolerance is not None,
-            shifts=list(spec.shifts),
+            cache=prepared.problem.tolerance is not None,
+            shifts=list(prepared.shifts),
             misfit=measured[0].misfit,
             noise_misfit=measured[0].noise_misfit,
             residuals=list(measured[0].residuals),
-            parameters=dict(spec.solved_volumes[0].parameters),
+            parameters=dict(prepared.volumes[0].parameters),
             phases=dict(self.backend.timer.seconds),
             peak_memory=max(peak for peak, _, _ in usage),
             bytes_sent=sum(sent for _, sent, _ in usage),

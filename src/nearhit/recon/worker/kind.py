@@ -7,10 +7,10 @@ from nearhit.backends.errors import DeviceFailed
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.registry.base import Registry
 from nearhit.jobs.kinds import Job, Seat, Sizing
-from nearhit.recon.job.findings import as_solved
+from nearhit.recon.job.findings import prepared_job
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.queue import drafts, lost_finish, lost_runs
-from nearhit.recon.queue.capacity import SpecSizing
+from nearhit.recon.queue.capacity import JobSizing
 from nearhit.recon.upgrade import formats
 from nearhit.state.records import JobRecord
 from nearhit.state.saves.recall import Recall
@@ -26,7 +26,7 @@ class Reconstruction(Job):
         return cls(formats.read_spec(stored))
 
     def sizing(self, registry: Registry, record: JobRecord | None) -> Sizing:
-        return SpecSizing(as_solved(registry, self.spec, record) if record else self.spec)
+        return JobSizing(prepared_job(registry, self.spec, record))
 
     def run_epoch(self, seat: Seat) -> None:
         from nearhit.recon.worker.epoch import Epoch  # commands and agents have no use for it

@@ -18,9 +18,9 @@ from nearhit.jobs.worker.commands import CommandGone
 from nearhit.parallel import parallel_map
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.parts import Parts
+from nearhit.recon.job.prepared import PreparedJob
 from nearhit.recon.job.read_frames import labelled_volumes
 from nearhit.recon.job.relay import Files, RelayedWriter, VolumeSink
-from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.worker.misfit import Measured
 from nearhit.scans.volumes import staging, writing
 from nearhit.scans.volumes.spec import VolumeSpec, tagged
@@ -39,20 +39,20 @@ _BLOCK_COPIES = 4
 
 
 def begin(
-    mesh: Mesh, spec: JobSpec, files: Files, findings: Findings, drafts: list[Draft]
+    mesh: Mesh, prepared: PreparedJob, files: Files, findings: Findings, drafts: list[Draft]
 ) -> list[bool] | None:
     """Collective. Which drafts are to be written. None if a command has come or gone meanwhile."""
-    if spec.gathered and not files.choose_taker():
+    if prepared.spec.gathered and not files.choose_taker():
         return None
     begun: list[bool] | None = []
     try:
-        if spec.gathered and not mesh.rank:
-            begun = list(map(files.begin, drafts, labelled_volumes(spec, findings)))
+        if prepared.spec.gathered and not mesh.rank:
+            begun = list(map(files.begin, drafts, labelled_volumes(prepared, findings)))
             begun = None if files.has_other_taker() else begun
     except CommandGone:
         begun = None
     except NearhitError:
-        if not (files.is_outdated(spec) or files.has_other_taker()):
+        if not (files.is_outdated(prepared.spec) or files.has_other_taker()):
             raise
         begun = None
     return mesh.share(begun, list[bool] | None)  # type: ignore[no-any-return]
@@ -62,7 +62,7 @@ def write_and_measure(
     backend: HostBackend,
     mesh: Mesh,
     node: Member,
-    spec: JobSpec,
+    prepared: PreparedJob,
     files: Files,
     measure: Callable[[], list[Measured]],
     drafts: list[Draft],
@@ -73,19 +73,17 @@ def write_and_measure(
     None if the command that was taking this node's rows has gone. Writing waits for disks and
     measuring for the network, so they overlap where memory allows.
     """
-    mine = [_Rows(backend, spec, volume) for volume in backend.volumes]
+    mine = [_Rows(backend, prepared, volume) for volume in backend.volumes]
 
     def write() -> dict[str, str] | None:
         with suppress(CommandGone):
-            for rows, draft, volume, due in zip(
-                mine, drafts, spec.solved_volumes, begun, strict=True
-            ):
+            for rows, draft, volume, due in zip(mine, drafts, prepared.volumes, begun, strict=True):
                 if due and length(rows.place):
                     files.write(draft, partial(rows.write, volume, rows.place.start))
             return {}
         return None
 
-    if spec.gathered:
+    if prepared.spec.gathered:
         steps: list[Callable[[], Any]] = [measure, write]
         unlimited = node.memory is None and backend.store.budget.window is None
         _, written = parallel_map(lambda step: step(), steps, 2 if unlimited else None)
@@ -94,7 +92,7 @@ def write_and_measure(
     doubts = mesh.share([each.doubt for each in measured], list[str])
     volumes = [
         msgspec.structs.replace(volume, path=doubtful_name(Path(volume.path))) if doubt else volume
-        for volume, doubt in zip(spec.solved_volumes, doubts, strict=True)
+        for volume, doubt in zip(prepared.volumes, doubts, strict=True)
     ]
     parts = _write_parts(node, volumes, mine, drafts[0])
     mesh.barrier()  # no part replaces an earlier one until all are whole
@@ -106,9 +104,9 @@ def write_and_measure(
 class _Rows:
     """This node's rows of one solved volume, cropped to what is written."""
 
-    def __init__(self, backend: HostBackend, spec: JobSpec, solved: np.ndarray) -> None:
-        self._backend, self._solved, self._slices = backend, solved, spec.written_slices
-        held, (crop, self._columns) = backend.local.rows, spec.crop
+    def __init__(self, backend: HostBackend, prepared: PreparedJob, solved: np.ndarray) -> None:
+        self._backend, self._solved, self._slices = backend, solved, prepared.written_slices
+        held, (crop, self._columns) = backend.local.rows, prepared.crop
         first = max(held.start, crop.start)
         self._kept = slice(first, max(first, min(held.stop, crop.stop)))
         self.place = shifted(self._kept, -crop.start)

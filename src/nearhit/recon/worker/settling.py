@@ -11,6 +11,7 @@ from nearhit.cluster.handle import Cluster, Member
 from nearhit.errors import NearhitError
 from nearhit.jobs.queue.admission import Queue
 from nearhit.jobs.records import JobRecords
+from nearhit.recon.job.prepared import PreparedJob
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.queue.capacity import check_nodes
 from nearhit.scans.corrections import ShiftTable
@@ -39,23 +40,22 @@ def align(
             f"the views can't be aligned: {found.doubt}. Check --lamino-angle and --slices, give "
             "--rotation-axis, or pass --shifts-file in place of --align"
         )
-    shifts = found.shifts * spec.source.bin_factor + (spec.shifts or 0.0)
+    shifts = found.shifts * spec.source.bin_factor + (PreparedJob.expected(spec).shifts or 0.0)
     return tuple(map(tuple, shifts.round(FOUND_DECIMALS).tolist()))
 
 
-def check_room(
-    cluster: Cluster, job: str, asked: JobSpec, solved: JobSpec, team: list[Member]
-) -> None:
+def check_room(cluster: Cluster, job: str, prepared: PreparedJob, team: list[Member]) -> None:
     """An axis that is found near the edge widens the grid that the command checked."""
-    if region := asked.request.region:
-        region.check(solved.problem.geometry)
-    g = solved.problem.geometry
-    if g.n > asked.problem.geometry.n or g.rim or (asked.zoom and not solved.zoom):
-        # It has checked its own disk, which the nodes may not see.
-        solved = replace(solved, volumes=solved.solved_volumes if solved.out_on_nodes else ())
+    spec, g, expected = prepared.spec, prepared.geometry, PreparedJob.expected(prepared.spec)
+    if region := spec.request.region:
+        region.check(g)
+    if g.n > expected.geometry.n or g.rim or (expected.zoom and not prepared.zoom):
+        # The command has checked its own disk, which the nodes may not see.
+        spec = replace(spec, volumes=prepared.volumes if spec.out_on_nodes else ())
+        prepared = PreparedJob(spec, prepared.settled)
         orders, others = (
             JobRecords(cluster.registry, job).orders.peek(),
             Queue(cluster).holdings(job),
         )
         copies = copies_to_keep(orders.settings.copies if orders else None, None)
-        check_nodes(cluster, solved, team, others, resumes=False, copies=copies)
+        check_nodes(cluster, prepared, team, others, resumes=False, copies=copies)
