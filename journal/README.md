@@ -32,7 +32,7 @@ the `release` that first held the entry and, if something has taken its place, `
 | [When a result may be reused](decisions/reuse/README.md) | 13 |
 | [An iteration of `recon`](decisions/iteration/README.md) | 19 |
 | [State larger than memory](decisions/offloading/README.md) | 8 |
-| [The start and the end of a job](decisions/job/README.md) | 17 |
+| [The start and the end of a job](decisions/job/README.md) | 18 |
 | [Reading a scan](decisions/reading/README.md) | 5 |
 | [Real instruments](decisions/instruments/README.md) | 6 |
 | [Checking the geometry](decisions/geometry/README.md) | 10 |

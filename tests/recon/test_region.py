@@ -3,17 +3,20 @@
 import json
 import subprocess
 
+import msgspec
 import numpy as np
 import pytest
 
 import nearhit
 from nearhit.cli.html.page import render
+from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.solver.zoom import Region, plan_zoom, why_whole
 from nearhit.recon.command import make_job
 from nearhit.recon.job.spec import Request
 from nearhit.scans.volumes.reading import open_volume
+from nearhit.state.ledger import Ledger, list_jobs
 from tests.recon import hooks
 from tests.recon.jobs import TILT, command, distance, read, simulate
 
@@ -123,9 +126,13 @@ def test_a_job_that_began_as_an_approximation_resumes_and_says_so(
     with monkeypatch.context() as patch, pytest.raises(nearhit.NearhitError, match="test stopped"):
         patch.setattr(make_job, "Request", lambda *some, may_zoom, **more: Request(*some, **more))
         solve(wide, tmp_path / "v.h5", **options)
+    registry = Cluster.open(tmp_path / "v.h5.work").registry
+    [ledger] = (Ledger(registry, job) for job in list_jobs(registry))
+    earlier = msgspec.json.decode(ledger.spec()) | {"format": 3, "release": "0.4.0"}
+    ledger.store_spec(msgspec.json.encode(earlier))
     volume, report = solve(wide, tmp_path / "v.h5", **options)
     assert report.resumed_from == [4] and np.array_equal(volume, short)
-    assert "began as an approximation" in "".join(report.notices)
+    assert "approximated the region unasked" in "".join(report.notices)
 
 
 def test_an_initial_volume_of_another_sample_does_no_harm(wide, whole, tmp_path):
