@@ -4,6 +4,7 @@ from decimal import Decimal
 
 import numpy as np
 import pytest
+from scipy.ndimage import gaussian_filter
 
 import nearhit
 from benchmarks.reuse.details import CUTS, Setting, Solve
@@ -32,7 +33,7 @@ def cache():
 @pytest.mark.parametrize("cut", CUTS)
 @pytest.mark.parametrize("solver", ["FISTA", "ISTA"])
 def test_a_light_slice_keeps_its_contrast_however_the_volume_is_cut(cut, solver):
-    for ratio in 10, 100, 1000:
+    for ratio in 10, 1000, 10_000:
         outcome = Solve(Setting("light slice", cut, ratio, 1.0, "tomography", solver)).outcome()
         assert outcome.on_course, (ratio, outcome)
         assert outcome.hits > 0.02 or ratio > 10 or (solver, cut) in NO_HITS, outcome
@@ -139,3 +140,19 @@ def test_a_detail_may_be_any_kind_of_number(cache, detail):
 def test_an_unchecked_solver_is_refused_a_detail_that_it_would_not_keep(cache, way):
     with pytest.raises(nearhit.NearhitError, match="keeps no `detail=`"):
         doubling(cache, way, solver="unchecked", detail=1e-3)
+
+
+UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="one doesn't see the mean")
+
+
+@pytest.mark.parametrize("cut", ["planes", pytest.param("two clients", marks=UNSEEN)])
+def test_a_detail_under_the_solvers_own_rounding_keeps_its_contrast(cut, monkeypatch):
+    def alike_slices(setting, rng):
+        grains = gaussian_filter(rng.normal(size=(13, 32, 32)), (0, 2, 2)) > 0
+        return 1 + grains[0] + 3 / setting.ratio * (grains[1:] + 0.3 * rng.random((12, 32, 32)))
+
+    monkeypatch.setattr("benchmarks.reuse.details._sample", alike_slices)
+    for seed in range(4):
+        assert (outcome := Solve(Setting(cut=cut, ratio=1e4, seed=seed)).outcome()).on_course, (
+            outcome
+        )

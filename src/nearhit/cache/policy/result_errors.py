@@ -100,3 +100,11 @@ def rounding_load(path: SolverPath, fit: Fit, level: Each) -> Each:
     each = path.each
     size = each.fmin(level, path.weakest * fit.norm)
     return each.ratio(_ROUNDED * fit.norm * path.stretch**_STRETCHED, _CAP * size)
+
+
+def precision_load(largest: float) -> float:
+    """The same for the solver's own rounding, given its largest input as a multiple of the detail.
+
+    A hit anywhere changes that rounding everywhere, as where one plane holds the slices' mean.
+    """
+    return _ROUNDED * largest / _CAP

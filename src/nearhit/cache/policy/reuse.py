@@ -112,6 +112,7 @@ class ReusePolicy:
         self._audit_count = self._alarms = self._swerves = 0
         self._worst = 0.0
         self._least_straight = 1.0
+        self._largest = 0.0  # norm of any input so far, over its `detail_norm`
 
     def decide(
         self,
@@ -141,6 +142,8 @@ class ReusePolicy:
         if done > len(self._iterations) and self.gates.lag:
             self.doubt = _OVERRUN
         each, gates = path.each, self._gates_of(path)
+        if detail:
+            self._largest = max(self._largest, float(each.most(fit.norm)) / detail)
         level = result_errors.level(path, fit, detail)
         contrast = result_errors.contrast(path, fit, level)
         allowance, rounding = self._allowances(path, iteration, travel, fit.norm, pace, contrast)
@@ -259,7 +262,8 @@ class ReusePolicy:
         last = len(self._iterations) - 1
         # What shows now may be streaks, which will have faded by the end.
         at_end = self.fading(last) * (iteration + 1) / self._iterations.stop
-        is_shut = result_errors.rounding_load(path, fit, level) > at_end
+        rounding = result_errors.rounding_load(path, fit, level)
+        is_shut = each.maximum(rounding, result_errors.precision_load(self._largest)) > at_end
         lasting = result_errors.lasting_load(path, fit, level, gain)
         return each.where(is_shut, np.inf, lasting / now)
 
