@@ -114,11 +114,24 @@ def test_the_usual_gates_keep_a_solve_with_bright_values_far_closer(blend):
 @pytest.mark.usefixtures("no_faint_part")
 def test_nodes_that_would_decide_differently_still_agree(blend):
     def options(rank):
-        return {"tolerance": 0.1 - 0.03 * rank, "detail": 0.1 / (1 + rank)}
+        return {"tolerance": 0.1 - 0.03 * rank}
 
     x, stats = solve((0, 5, 12, NY), options, blend=blend)
     assert drift(x) < 0.01
     assert stats["hits_local"] > 0
+
+
+def test_the_least_of_the_nodes_details_counts():
+    def hits(*details):
+        options = [{"detail": each} for each in details]
+        return solve((0, 9, NY), options.__getitem__, blend=True)[1]["streams"][0]["hits"]
+
+    assert hits(COARSE, 1e-3) == hits(1e-3, 1e-3) != hits(COARSE, COARSE)
+
+
+def test_a_detail_that_one_node_lacks_is_refused_on_all():
+    with pytest.raises(nearhit.NearhitError, match="not on rank 1"):
+        solve((0, 9, NY), lambda rank: {"detail": None if rank else COARSE})
 
 
 @pytest.mark.usefixtures("no_faint_part")

@@ -17,10 +17,38 @@ A model's study also timed the surveys at 53 to 59% of a miss's cost.
 The user gives the faintest contrast that matters. Without it, only identical inputs hit. The two caps stay as they were, but their level is now
 `detail × √min(values, 64)`, and at most a tenth of the input's norm, which keeps the drift under any detail.
 
+## What it gains
+
+All on fresh seeds, without stepping aside. *Contrast* is the largest change at any square of two by two values, as a share of the detail. Its limit is 10%.
+The first table has 27 FISTAs to a row, with one light slice among 12, whose planes are a flat vector or are shared by two clients or split operators. The detail is 0.3 of that slice's density.
+
+| Times lighter | 0.5.0: hits | Worst contrast | Now: hits | Worst contrast |
+|---|---|---|---|---|
+| 10 | 11% | 0.2% | 14% | 0.2% |
+| 100 | 12% | 2.7% | 10% | 0.7% |
+| 1,000 | 12% | **25%** | 1% | 2.9% |
+| 10,000 | 11% | **260%** | 0 | 0 |
+
+| Sweep | 0.5.0 | Now |
+|---|---|---|
+| `details`, 600 solves: hits of FISTA, ISTA, ADMM, primal-dual | 2.5%, 9%, 7%, 3% | 3%, 16%, 13%, 6% |
+| Its worst contrast: FISTA, others | 7.4%, 3.0% | 6.1%, 1.1% |
+| `light_parts`, 1,000 solves: worst drift over the light part | 1.74%, on other seeds | 0.23% |
+| `families`, 520 solves: hits of FISTA, ISTA, primal-dual | 6%, 18%, 9% | 8%, 18%, 14% |
+
+The drawn volumes seldom hold the case that 0.5.0 got wrong, so neither release left the limits in those sweeps. The first two were run before the rule on the largest input, below.
+
+| A miss through `wrap` beyond its function, in ms of CPU | 64 KB | 512 KB | 4 MB |
+|---|---|---|---|
+| `"fixed-step"`: 0.5.0, now | 0.8–1.4, 0.4–0.6 | 5.5–8.6, 1.0–1.3 | 18–23, 5.5–6.3 |
+| `"plain-fista"`: 0.5.0, now | 0.9–1.7, 0.7–0.8 | 6.0–7.8, 1.5–1.7 | 21–27, 7.9–9.0 |
+
+Those are three runs in turn on a busy machine, over eight locations of 128 columns.
+
 ## Why the cap doesn't grow with the input
 
 The first guess was a cap on the root mean square, `detail × √values`. But errors gather where the dense parts are, and air or plain matrix dilutes their mean.
-`benchmarks.reuse.details` measures the largest change in the contrast of any square of two by two values, as a share of the detail. The limit is 10%.
+These are the seeds of `benchmarks.reuse.details` that chose the constants:
 
 | Values counted | 173 FISTAs: hits | Worst contrast | 127 others: hits | Worst contrast |
 |---|---|---|---|---|
@@ -44,12 +72,20 @@ These are beads in 48² pixels, under details of 1e-5 to 1e-2 of their density:
 
 The price is that large inputs get few hits. A FISTA whose input has a norm of thousands of details gets next to none.
 
+## A detail under the solver's own rounding
+
+Slices that are alike put nearly all of their norm into one plane. That plane was shut for its rounding, but the small ones hit, and any hit changes the rounding of the whole solve.
+With details of 1e-5 to 1e-4 of the density, 10 of 150 solves in single precision changed the contrast by 12 to 140%. Now an operator's largest input shuts all of its locations.
+
+**Still open:** 6 of them remain, in which another client or split operator has the large plane. In five, the uncached solve is itself 2 to 7 details from that in double precision, and the cached one is nearer.
+A cap on the residual without its gain might see that noise, but would end most hits in small inputs. It was not tried.
+
 ## What the detail does not replace
 
 | Guard | Without it |
 |---|---|
 | The weakest runs of a result (`policy/weakness.py`) | Where the step makes up for weights of 1e-6 or 1e-7, near misses changed values by 12 to 44% of the detail, and drifted by 1.5%. It was deleted, and put back. It also shuts a FISTA whose results are a steep spectrum |
-| The watch for false declarations | Not tried: an error of any size can flip a line search or a restart |
+| The watch for false declarations | Not tried: an error of any size can flip a line search or a restart. So the detail doesn't end that known issue, although none of 520 falsely declared solves went off course in silence |
 | The last 50 iterations of a FISTA | See below |
 
 A FISTA that announces a first leg of 50 iterations and runs 250 more on another client still ends 5 to 11% off in a faint half, under that half's true detail of 0.01.

@@ -157,7 +157,7 @@ class Cache:
 
         Options:
             solver: as for `operator`. Without it, all data travels whole.
-            detail: as for `operator`, and equal on every node.
+            detail: as for `operator`. The least of the nodes' counts.
             norm: a bound on how much the operator amplifies any input; by default it is measured.
             blend: True stores results, blends them and shares them among the streams, which a
                 "fixed-step" solver needs for hits. False reuses each result where it lies. By

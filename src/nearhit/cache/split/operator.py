@@ -43,6 +43,7 @@ from nearhit.cache.split.results import InPlace, SplitLayout, Stored
 from nearhit.cache.split.stream import Stream
 from nearhit.cache.untraced import untraced
 from nearhit.cache.values import torch_modes
+from nearhit.errors import NearhitError
 
 log = logging.getLogger("nearhit.cache")
 
@@ -82,6 +83,7 @@ class SplitOperator:
         self._context, self._group, self._layout = context, group, layout
         solver, gates, self._declared = declared.solver, declared.gates, declared
         self._name, self._solver, self._gated = declared.name, solver, declared.gated
+        self._detail = _least_detail(group, declared)
         self._warnings: set[str] = set()
         if declared.why_exact != PASSED_UP:
             self._warn(declared.why_exact)
@@ -354,7 +356,7 @@ class SplitOperator:
         fit = fit_blends(gram, radius, linear=solve.results.blends)
         if not self._gated:
             return self._without_gates(solve, fit, changed)
-        detail = result_errors.detail_norm(self._declared.detail, math.prod(self._layout.shape))
+        detail = result_errors.detail_norm(self._detail, math.prod(self._layout.shape))
         level = result_errors.level(solve.path, fit, detail)
         solve.contrast = result_errors.contrast(solve.path, fit, level)
         decide = partial(solve.policy.decide, solve.path, self._done(solve), travel, detail, fit)
@@ -423,6 +425,17 @@ class SplitOperator:
         room = np.array([float(Stored.fits(self._context, self._layout))])
         fits = self._group.allreduce(room)[0] == self._group.size
         return Stored(self._context, self._layout) if fits else None
+
+
+def _least_detail(group: Group, declared: Declaration) -> float:
+    """Collective. Each node may have judged by its own rows, but all must decide alike."""
+    details = group.allreduce(declared.detail * (np.arange(group.size) == group.rank))
+    if details.any() and not details.all():
+        raise NearhitError(
+            f"the operator {declared.name!r} has `solver=` and `detail=` on some ranks, but not on "
+            f"rank {details.argmin()}. Declare it alike on all"
+        )
+    return float(details.min())
 
 
 def _with_digests(keys: np.ndarray, digests: list[bytes]) -> np.ndarray:
