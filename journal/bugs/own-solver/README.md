@@ -67,7 +67,7 @@
 | [near-misses-flush-small-results](near-misses-flush-small-results.md) | Near misses rounded results under about 1e-27 to zero, and a solve ended 33% off. | 0.3.0 | fixed |
 | [noise-passes-for-a-faint-channel](noise-passes-for-a-faint-channel.md) | A sample in a plain matrix, or a real image with complex noise, gets no hits under `"plain-fista"` | 0.3.0 | Replaced: The detection, by [channels-are-declared](../../decisions/own-solver/channels-are-declared.md) |
 | [plain-fista-gets-the-closing-error](plain-fista-gets-the-closing-error.md) | A true plain FISTA was told on closing that it had restarted or stopped early. | 0.3.0 | fixed |
-| [planes-hid-a-light-slice](planes-hid-a-light-slice.md) | No plane of a transform shows a light slice, which ended up to 40% off; searching for it failed, and the user now declares the detail | 0.5.0 | Replaced: Its search, by [be-told-the-detail](../../decisions/own-solver/be-told-the-detail.md) |
+| [planes-hid-a-light-slice](planes-hid-a-light-slice.md) | No plane of a transform shows a light slice, which ended up to 40% off; searching for it failed, and the user now declares the detail; open only for one under the solver's own rounding | 0.5.0 | Replaced: Its search, by [be-told-the-detail](../../decisions/own-solver/be-told-the-detail.md) |
 | [positional-only-location-raised](positional-only-location-raised.md) | `location=` raised `TypeError` for a function whose `location` is positional only | 0.3.0 | fixed |
 | [put-changes-tuples-and-tensors](put-changes-tuples-and-tensors.md) | `lookup` returned a tuple as one promoted array, and a tensor as an array. | 0.3.0 | fixed |
 | [put-ignored-pytorchs-settings](put-ignored-pytorchs-settings.md) | A result that was put under autocast was served to a lookup at full precision | 0.5.0 | fixed |
