@@ -1,4 +1,4 @@
-"""The volumes, reports and standing clusters of each release open in this one.
+"""The volumes, reports and standing clusters of the first four releases open in this one.
 
 The archive holds a scan, and a folder for each release's commit. In it are that release's
 `--no-cache` volume in each format, its `run.json`, and a cluster that was stopped after its job had
@@ -21,7 +21,12 @@ from tests.recon.jobs import distance, read
 
 ARCHIVE = Path(__file__).with_name("stored-by-each-release.tar.xz")
 FOLDER = Path("/tmp/nearhit-stored")
-JOBS = {"6e24116": "b5be47e3e3688d1c", "a86eac3": "46981503fa2157ba", "50e5989": "bb4fd07cf6209b34"}
+JOBS = {
+    "6e24116": "b5be47e3e3688d1c",
+    "a86eac3": "46981503fa2157ba",
+    "50e5989": "bb4fd07cf6209b34",
+    "3bf9bc0": "d839efb7149e62b1",
+}
 COMMAND = "recon ../scan.h5 --lamino-angle 20 --slices 8 --iterations 400 --nodes 2"
 
 pytestmark = pytest.mark.parametrize("release", JOBS)
@@ -37,7 +42,7 @@ def test_a_standing_cluster_finishes_its_job(release):
             run(folder, "cluster down cluster")
         report = json.loads((folder / "run.json").read_text())
         assert (report["job"], report["resumed_from"]) == (JOBS[release], [100])
-        assert report["discarded"] == 100  # they were cached
+        assert report["discarded"] == (0 if release == "3bf9bc0" else 100)  # the others were cached
         assert distance(read(folder / "volume.h5"), read(folder / "exact.h5")) < 1e-3
 
 
@@ -57,7 +62,7 @@ def test_a_report_keeps_its_figures_and_makes_a_page(release, tmp_path):
         text = (stored / release / "run.json").read_text()
         today = json.loads(msgspec.json.encode(msgspec.json.decode(text, type=RunReport)))
         changed = {name for name, value in json.loads(text).items() if today.get(name) != value}
-        dropped = set() if release == "50e5989" else {"seconds_saved"}  # an estimate
+        dropped = set() if release in ("50e5989", "3bf9bc0") else {"seconds_saved"}  # an estimate
         assert changed == dropped
         run(stored / release, "report run.json")
         assert today["job"] in (stored / release / "run.html").read_text()
