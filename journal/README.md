@@ -41,7 +41,7 @@ the `release` that first held the entry and, if something has taken its place, `
 | [Saving](decisions/saving/README.md) | 7 |
 | [Failures](decisions/failures/README.md) | 11 |
 | [Clusters and their machines](decisions/cluster/README.md) | 12 |
-| [The code and its tests](decisions/code/README.md) | 3 |
+| [The code and its tests](decisions/code/README.md) | 4 |
 
 ## Bugs
 
@@ -56,7 +56,7 @@ the `release` that first held the entry and, if something has taken its place, `
 | [Bugs of reading files](bugs/files/README.md) | 32 |
 | [Bugs of screening and correcting frames](bugs/screening/README.md) | 60 |
 | [Bugs of finding and checking the geometry](bugs/geometry/README.md) | 34 |
-| [Bugs of the solver and its memory](bugs/solver/README.md) | 38 |
+| [Bugs of the solver and its memory](bugs/solver/README.md) | 39 |
 | [Bugs of upgrades](bugs/upgrades/README.md) | 20 |
 | [Bugs of the tests](bugs/tests/README.md) | 11 |
 

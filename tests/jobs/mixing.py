@@ -14,9 +14,8 @@ import numpy as np
 
 from nearhit.jobs.kinds import Job
 from nearhit.jobs.worker.epoch import BaseEpoch
-from nearhit.jobs.worker.saved_rows import CONSTANT, SavedRows
-from nearhit.jobs.worker.saving import Order
-from nearhit.parallel import split
+from nearhit.state.arrays import Array, Saves
+from nearhit.state.node_arrays import NodeArrays
 from nearhit.state.offload.pager import Pager
 
 ROWS, COLUMNS, PRIME = 12, 50, 1_000_003
@@ -83,37 +82,33 @@ class Mixing(Job):
         Epoch(seat, self.spec).run()
 
 
+CONSTANT = Array("inputs", inputs().shape, np.int64, saves=Saves.ONCE)
+STATE = Array("mixed", inputs().shape, np.int64, saves=Saves.ALWAYS)
+
+
 class Epoch(BaseEpoch):
     """It is its own `Solver`."""
 
     def __init__(self, seat, spec):
         super().__init__(seat, spec.iterations)
         self.iteration, self.last_iteration, self.hold = 0, spec.iterations, Path(spec.hold)
-        self.mine = split(ROWS, seat.mesh.size)[seat.mesh.rank]
-        self.constant, self.state = np.zeros((2, *inputs()[self.mine].shape), np.int64)
         self.pager = Pager(Path(self._node.data_dir, "scratch", seat.job), None)
+        self.arrays = NodeArrays(self.pager, seat.mesh.size, seat.mesh.rank)
+        self.constant, self.state = map(self.arrays.allocate, (CONSTANT, STATE))
 
     def _run(self):
         with ExitStack() as stack, ThreadPoolExecutor(1) as pool:
             stack.callback(self.pager.close)
-            self._begin_saving(stack, self.pager, 1 << 20, self.state.nbytes)
+            self._begin_saving(stack, self.arrays, 1 << 20)
             if self._record.saved:
-                self.iteration = self._saving.open(self._record).iteration
-                rows = self._rows(Order.EVERYTHING if self.iteration else Order.DATA)
-                self._saving.load(rows, 1)
-                self._saving.take_over(rows, is_whole=True)
+                self.iteration = self._saving.resume(self._record, 1).iteration
             else:
-                self.constant[:] = inputs()[self.mine]
+                self.constant[:] = inputs()[self.arrays.region(CONSTANT)]
             if not self._iterate(self, pool):
                 return self._suspend()
             resumed = [recovery.iteration for recovery in self._team.recoveries]
             report = Report(self.total(), self._mesh.size, resumed)
             self._link.conclude(self._record, report if self._leads else None, self._post)
-
-    def _rows(self, order):
-        arrays = {"state": self.state} if Order.STATE in order else {}
-        arrays |= {CONSTANT: self.constant} if Order.DATA in order else {}
-        return SavedRows(arrays, self.mine, ROWS, self.pager)
 
     def total(self):
         return int(self._mesh.allreduce(np.array([self.state.sum()]))[0])

@@ -22,6 +22,7 @@ from nearhit.state.errors import DiskFailed
 from nearhit.state.ledger import Ledger
 from nearhit.team.mesh import Mesh, MeshBroken
 from tests.recon.jobs import TILT
+from tests.recon.save_rig import arrays_of
 
 
 @pytest.mark.parametrize("name", ["chip.h5", ".v.h5"])
@@ -115,7 +116,7 @@ def test_a_team_that_stops_for_a_save_says_why_and_not_for_ever(monkeypatch):
     monkeypatch.setattr(saving.Team, "of", lambda _: saving.Team([], [], []))
     monkeypatch.setattr(saving, "CopyGuard", Mock())
     saver, stalled = Mock(team=[], waiting_for="the disk of b"), threading.Event()
-    saves = saving.Saving(saver, Mesh(0, ["a"]), [], 10, None, 8)
+    saves = saving.Saving(saver, Mesh(0, ["a"]), [], 10, None, arrays_of(8))
     saves.patience = 0
     saves._in_background(stalled.wait)
     with pytest.raises(MeshBroken, match="waiting for the disk of b"):

@@ -139,7 +139,7 @@ def large(tmp_path_factory):
     return path, MemoryNeeds.of(geometry, 2, 1)
 
 
-@pytest.mark.parametrize("limit", ["least_memory", "iterating_memory", "memory"])
+@pytest.mark.parametrize("limit", ["least_memory", "iterating_memory", "memory", "sharing_memory"])
 def test_all_of_a_nodes_processes_stay_within_its_memory(large, limit, tmp_path):
     scan, needs = large
     limit = getattr(needs, limit)
@@ -168,6 +168,13 @@ def test_a_backprojection_needs_no_room_for_a_solve(tmp_path):
     for name, limit in (("free.h5", {}), ("least.h5", {"memory": size_text(needs.least_memory)})):
         nearhit.reconstruct(tmp_path / "scan.h5", out=tmp_path / name, **job, **limit)
     assert distance(read(tmp_path / "least.h5"), read(tmp_path / "free.h5")) < 1e-5
+
+
+def test_a_limit_with_room_for_it_lets_one_machines_nodes_share_their_planes(tmp_path):
+    simulate(tmp_path / "scan.h5", size=96, slices=SLICES)
+    job = {"no_cache": True, "nodes": 2, "iterations": 40}
+    free = solve(tmp_path, "free.h5", **job)
+    assert solve(tmp_path, "limited.h5", memory="100G", **job).bytes_sent < 2 * free.bytes_sent
 
 
 def test_too_little_memory_or_disk_is_refused_before_the_solve(tmp_path, monkeypatch):

@@ -4,7 +4,6 @@ from itertools import pairwise
 from types import SimpleNamespace
 from unittest.mock import Mock
 
-import numpy as np
 import pytest
 
 from nearhit.jobs.failures import Failures
@@ -12,7 +11,7 @@ from nearhit.jobs.team import Recovery, Team
 from nearhit.jobs.worker import saving as module
 from nearhit.jobs.worker.saving import Saving
 from nearhit.state.errors import SaveDelayed
-from tests.recon.save_rig import saves
+from tests.recon.save_rig import arrays_of, saves
 
 ITERATIONS = 100
 SET_UP = 10
@@ -30,7 +29,7 @@ def job(monkeypatch):
         monkeypatch.setattr(Team, "of", lambda _: team or Team([], [], []))
         tried = []
 
-        def commit(iteration, tiles, meta):
+        def commit(iteration, *_):
             tried.append(iteration)
             now[0] += 1.0
             if iteration in failing:
@@ -41,12 +40,11 @@ def job(monkeypatch):
         saver.secure_all = lambda packs: [SimpleNamespace(name=p.tile, size=8) for p in packs]
         mesh = Mock(rank=0, gather=lambda mine, *_: [mine])
         now[0] = -SET_UP
-        saving = Saving(saver, mesh, [], ITERATIONS, every, 8)
+        saving = Saving(saver, mesh, [], ITERATIONS, every, arrays_of(8))
         for iteration in range(1, ITERATIONS):
             now[0], saver.can_save = float(iteration), iteration not in one_disk
             if order := saving.decide(iteration, urgent=False):
-                tiles = {part.name.lower(): np.zeros(1) for part in order}
-                saving.start(iteration * (order != order.DATA), order, tiles, b"", Mock())
+                saving.start(iteration * (order != order.DATA), order, b"", Mock())
                 saving.wait_until_idle()
         return tried, saving.saved
 
@@ -111,7 +109,7 @@ def test_a_finished_solve_hardly_waits_for_a_slow_save(monkeypatch, state_bytes,
     monkeypatch.setattr(module, "awake", lambda: now[0])
     monkeypatch.setattr(Team, "of", lambda _: Team([], [], []))
     saver = Mock(team=[SimpleNamespace(host="a")])
-    saving = Saving(saver, Mock(rank=0), [], ITERATIONS, None, state_bytes)
+    saving = Saving(saver, Mock(rank=0), [], ITERATIONS, None, arrays_of(state_bytes))
 
     def go_on_saving(seconds):
         now[0] += seconds

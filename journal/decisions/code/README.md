@@ -2,6 +2,7 @@
 
 | Entry | Summary | Release | Status |
 | --- | --- | --- | --- |
+| [declared-arrays](declared-arrays.md) | Each large array is declared once, and allocation, saves and the memory plan follow from that | 0.6.0 | stands |
 | [declared-waits](declared-waits.md) | Code is marked with what it waits for; watchdogs no longer go by modules' names | 0.4.0 | stands |
 | [engine](engine.md) | One engine decides, and a backend, a team and a band store do the work, in a worker and in `nearhit.solve` alike | 0.4.0 | stands |
 | [the-runtime-of-jobs](the-runtime-of-jobs.md) | The queue, election, epochs and saves are a package that knows a job only through one class; a reconstruction is its first kind | 0.6.0 | stands |

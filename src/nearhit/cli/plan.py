@@ -174,6 +174,8 @@ def plan(
         ("least_saves_disk", saves_disk(needs, 1), "  at least, on one machine"),
         ("scratch_disk", needs.scratch_disk(budget), "disk for offloaded state"),
     ]
+    if needs.sharing_memory and not may_span_machines:
+        rows.insert(3, ("sharing_memory", needs.sharing_memory, "  with shared memory"))
     if device == "cuda":
         from nearhit.backends.cuda.placement import full_room, least_room
         from nearhit.lamino.operators.planes import Planes

@@ -17,7 +17,7 @@ LEAST_SLOTS = 3
 PLANE_SLOTS = 2
 """For each thread, the planes whose kernels and owed results are in use or on their way."""
 
-_ANY = 1 << 62
+ANY_ROOM = 1 << 62
 
 
 class Threads(NamedTuple):
@@ -34,9 +34,9 @@ class Threads(NamedTuple):
 class Exchanges(NamedTuple):
     """Each phase's bytes for the planes of a stack on disk, on their way to an owner and back."""
 
-    setup: int = _ANY
-    planes: int = _ANY
-    misfit: int = _ANY
+    setup: int = ANY_ROOM
+    planes: int = ANY_ROOM
+    misfit: int = ANY_ROOM
 
 
 @dataclass(frozen=True)
@@ -63,14 +63,14 @@ class Budget:
     overlaps: bool = True
     """Whether a stack has spare buffers, so that the disk moves one block while another is used."""
     exchanges: Exchanges = Exchanges()  # noqa: RUF009
-    rows_kept: int = _ANY
+    rows_kept: int = ANY_ROOM
     """The most rows in memory of a state or its total. Only the others' writes can wait."""
     postponed: int = 0
     """How many steps in a row may leave the rows on disk as they are, to be replayed later."""
-    kernels: int = _ANY
-    data: int = _ANY
+    kernels: int = ANY_ROOM
+    data: int = ANY_ROOM
     """For the data term. A cached solve reads it only when it starts."""
-    stack: int = _ANY
+    stack: int = ANY_ROOM
     """For an iteration's stacked planes."""
     streams: int = 0
     """For its streamed planes."""

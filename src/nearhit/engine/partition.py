@@ -6,6 +6,7 @@ import numpy as np
 
 from nearhit.lamino.geometry import Geometry
 from nearhit.parallel import split
+from nearhit.state.arrays import Dealt
 
 LEAST_ROWS = 2
 """Of a node: the TV step of a row depends on so many before it."""
@@ -30,8 +31,7 @@ class Partition:
 
         Every node gets even and odd ones in turn, since either kind rests as a whole.
         """
-        nodes = len(self.rows)
-        return (planes + planes // nodes * (nodes % 2 == 0)) % nodes
+        return Dealt.owners(planes, len(self.rows))
 
     @classmethod
     def of(cls, geometry: Geometry, nodes: int) -> "Partition":

@@ -5,7 +5,6 @@ from pathlib import Path
 from typing import TypeVar
 
 import numpy as np
-from numpy.typing import DTypeLike
 
 from nearhit.engine.budget import WINDOWS_AHEAD, Budget
 from nearhit.spans import batches
@@ -17,7 +16,7 @@ Item = TypeVar("Item")
 
 
 class BandStore:
-    """Holds arrays in memory as far as the budget allows, and the rest in files in `folder`.
+    """Its `pager` holds arrays in memory as far as the budget allows, and the rest in `folder`.
 
     A pass goes through them a *band* of rows at a time. In memory there is one band.
     """
@@ -29,21 +28,6 @@ class BandStore:
     def is_on_disk(self) -> bool:
         """Whether the state is, at least in part."""
         return bool(self.budget.window)
-
-    def array(self, name: str, shape: tuple[int, ...], dtype: DTypeLike) -> np.ndarray:
-        """A zeroed array. Those that the budget names have their own share of the memory.
-
-        If it is partly on disk, its rows are padded.
-        """
-        budget = self.budget
-        own = {"data": budget.data, "kernels": budget.kernels, "notes": 1 << 62}
-        rows = shape[0] if name in (*own, "owed") else budget.rows_kept
-        mirrored = name == "gradient"  # postponed steps need it, so its damage can't be a miss
-        return self.pager.array(name, shape, dtype, own.get(name), rows=rows, mirrored=mirrored)
-
-    def cold_array(self, name: str, shape: tuple[int, ...], dtype: DTypeLike) -> np.ndarray:
-        """One that no iteration reads, and so gets no memory while the state lacks some."""
-        return self.pager.array(name, shape, dtype, 0 if self.is_on_disk else None)
 
     def bands(self, rows: int) -> list[slice]:
         """The bands of so many rows. If there are several, the last has two rows.

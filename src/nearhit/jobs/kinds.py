@@ -79,6 +79,8 @@ class Job(ABC):
     """The paths that it writes, for the user."""
     home: str = ""
     """The cluster's folder in which it was submitted, if a copy of that must be told from it."""
+    remade: tuple[str, ...] = ()
+    """The arrays that it makes again if its save loses them, provided that a command attends."""
 
     @classmethod
     @abstractmethod

@@ -44,6 +44,21 @@ class Tile(msgspec.Struct, frozen=True, array_like=True):
         ]
 
 
+def array_of(tile: Tile) -> str:
+    """The name of the declared array that it is a tile of."""
+    return tile.name.rpartition("-")[0]
+
+
+class SavedArray(NamedTuple):
+    """A declared array as a save holds it. Its tiles are numbered in C order."""
+
+    name: str
+    shape: tuple[int, ...]
+    dtype: str
+    grid: tuple[int, ...]
+    """Into how many even tiles each axis is cut."""
+
+
 class Manifest(msgspec.Struct, frozen=True):
     """Everything that a job needs in order to go on from `iteration`."""
 
@@ -54,6 +69,7 @@ class Manifest(msgspec.Struct, frozen=True):
     format: int = FORMAT
     findings: dict[str, bytes] = {}
     """Those that the job can't do without, but that are too large for every disk's receipt."""
+    arrays: list[SavedArray] = []
 
 
 class Saved(msgspec.Struct, frozen=True):

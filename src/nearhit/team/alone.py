@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import DTypeLike
 
 from nearhit.parallel import parallel_map, threads_of
+from nearhit.state.arrays import Array
 from nearhit.state.offload.pager import in_memory
 from nearhit.team.exchange import Allocate, Spread, Work, skewed
 
@@ -42,10 +43,8 @@ class LocalExchange:
         shape = spans[-1].stop, *tail
         return Spread(skewed(layers, shape, dtype, lambda size: in_memory((size,), "u1")), spans)
 
-    def table(
-        self, name: str, owners: np.ndarray, shape: tuple[int, ...], dtype: DTypeLike
-    ) -> dict[int, np.ndarray]:
-        return dict(enumerate(self._allocate(name, (len(owners), *shape), dtype)))
+    def table(self, array: Array, room: int | None = None) -> dict[int, np.ndarray]:
+        return dict(enumerate(self._allocate(array, room)))
 
     def each(self, owners: np.ndarray, task: Callable[[int], None]) -> None:
         layers = iter(range(len(owners)))

@@ -14,9 +14,12 @@ from typing import Protocol
 import numpy as np
 from numpy.typing import DTypeLike
 
+from nearhit.state.arrays import Array
+
 Work = Callable[[int, np.ndarray, np.ndarray], None]
 """Takes a layer's number, its source and its target, which may be the same array."""
-Allocate = Callable[[str, tuple[int, ...], DTypeLike], np.ndarray]
+Allocate = Callable[[Array, int | None], np.ndarray]
+"""Makes this node's part of an array, with so many bytes of memory if it has its own."""
 
 _SKEW = 5 * 64
 """Bytes between planes, so that one pixel of each falls in a different set of the CPU cache."""
@@ -41,10 +44,8 @@ class Exchange(Protocol):
     ) -> Spread:
         """A zeroed array whose layers have the shape `(spans[-1].stop, *tail)`."""
 
-    def table(
-        self, name: str, owners: np.ndarray, shape: tuple[int, ...], dtype: DTypeLike
-    ) -> dict[int, np.ndarray]:
-        """A zeroed array for each plane that can be given to this node."""
+    def table(self, array: Array, room: int | None = None) -> dict[int, np.ndarray]:
+        """Of an array that is `Dealt`, each layer that can be given to this node, zeroed."""
 
     def each(self, owners: np.ndarray, task: Callable[[int], None]) -> None:
         """Call `task` once for each layer, on some node."""

@@ -13,6 +13,7 @@ from numpy.typing import DTypeLike
 
 from nearhit.libc import HUGE_PAGE, map_aligned, memfd_create, populate_huge
 from nearhit.parallel import parallel_map, threads_of
+from nearhit.state.arrays import Array
 from nearhit.team.exchange import Spread, Work, skewed
 from nearhit.team.mesh import Mesh, MeshBroken
 from nearhit.team.shared_sums import SharedSums
@@ -40,10 +41,8 @@ class SharedExchange:
         whole = skewed(layers, (spans[-1].stop, *tail), dtype, self._bytes)
         return Spread(whole[:, spans[self._mesh.rank]], spans, whole)
 
-    def table(
-        self, name: str, owners: np.ndarray, shape: tuple[int, ...], dtype: DTypeLike
-    ) -> dict[int, np.ndarray]:
-        return dict(enumerate(skewed(len(owners), shape, dtype, self._bytes)))
+    def table(self, array: Array, room: int | None = None) -> dict[int, np.ndarray]:
+        return dict(enumerate(skewed(array.shape[0], array.shape[1:], array.dtype, self._bytes)))
 
     def each(self, owners: Sized, task: Callable[[int], None]) -> None:
         """Each layer goes to the first thread of any node that is free."""

@@ -12,6 +12,7 @@ from numpy.typing import DTypeLike
 
 from nearhit.parallel import parallel_map
 from nearhit.spans import length
+from nearhit.state.arrays import Array, Dealt
 from nearhit.state.offload.pager import in_memory
 from nearhit.team.exchange import Allocate, Spread, Work, in_groups
 from nearhit.team.lateness import Lateness
@@ -56,11 +57,9 @@ class SocketExchange:
             self.recycler.release()
         return Spread(local, spans)
 
-    def table(
-        self, name: str, owners: np.ndarray, shape: tuple[int, ...], dtype: DTypeLike
-    ) -> dict[int, np.ndarray]:
-        mine = self._own(owners)
-        return dict(zip(mine, self._allocate(name, (len(mine), *shape), dtype), strict=True))
+    def table(self, array: Array, room: int | None = None) -> dict[int, np.ndarray]:
+        mine = Dealt().indices(array.shape, self._mesh.size, self._mesh.rank)
+        return dict(zip(mine, self._allocate(array, room), strict=True))
 
     def each(self, owners: np.ndarray, task: Callable[[int], None]) -> None:
         parallel_map(task, self._own(owners), self._pool)

@@ -12,10 +12,11 @@ from functools import partial
 
 import numpy as np
 
+from nearhit.backends.host.arrays import SolveArrays
 from nearhit.backends.host.node_planes import NodePlanes
 from nearhit.backends.host.node_rows import NodeRows
 from nearhit.cache.local.codes import LEDGER, WHOLE, Table
-from nearhit.cache.split import owed
+from nearhit.engine.budget import ANY_ROOM
 from nearhit.lamino.operators.planes import piece_width
 from nearhit.parallel import parallel_map, split, threads_of
 from nearhit.spans import length
@@ -28,19 +29,14 @@ class Entries:
     """
 
     def __init__(self, local: NodeRows, planes: NodePlanes, rounds: bool) -> None:
-        g, pager = local.geometry, local.store.pager
-        rows, owners = length(local.rows), planes.owners
+        g, pager, declared = local.geometry, local.store.pager, SolveArrays(local.geometry)
         self.width = piece_width(g.n)
-        self.notes = planes.exchange.table("notes", owners, owed.notes_shape(g.n), np.float64)
-        self.gradient = Table(rows, g.n, WHOLE)
-        self.gradient_rows = local.store.array(
-            "gradient", (rows, g.nz, self.gradient.row_bytes), "u1"
-        )
-        self.held = Table(g.planes, self.width, LEDGER)
-        shape, block = (g.planes, rows, self.held.row_bytes), local.store.budget.held_block
-        self.held_rows = pager.banded("held", shape, np.uint8, local.cuts, None, block)
-        each = g.n, owed.owed_bytes(self.width)
-        self.owed = planes.exchange.table("owed", owners, each, np.uint8) if rounds else {}
+        self.notes = planes.exchange.table(declared.notes, ANY_ROOM)
+        self.gradient = Table(length(local.rows), g.n, WHOLE)
+        self.gradient_rows = local.allocate(declared.gradient)
+        self.held, block = Table(g.planes, self.width, LEDGER), local.store.budget.held_block
+        self.held_rows = local.arrays.allocate_banded(declared.held, local.cuts, block)
+        self.owed = planes.exchange.table(declared.owed) if rounds else {}
         self.met_damage = False
         """Whether this node has, in any entry, since the last fresh start."""
         self.held_rows.forgive(note := self._noting())

@@ -64,7 +64,8 @@ class Paged:
         resident = bands_within(cuts, share)
         away = cuts[resident:]
         first, shape = away[0].start if away else 0, (sum(map(length, away)), item_bytes)
-        homes = [store.array(name, shape, np.uint8)] if away else []
+        rows = store.budget.rows_kept
+        homes = [store.pager.array(name, shape, np.uint8, rows=rows)] if away else []
         return cls(card, store, pool, cuts, item_bytes, resident, homes, first)
 
     def blank(self, band: int) -> Array:

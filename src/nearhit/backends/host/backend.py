@@ -7,6 +7,7 @@ from typing import Protocol
 
 import numpy as np
 
+from nearhit.backends.host.arrays import SolveArrays
 from nearhit.backends.host.binding import own_cores
 from nearhit.backends.host.hardware import Hardware
 from nearhit.backends.host.node_planes import NodePlanes
@@ -56,6 +57,7 @@ class HostBackend(Backend):
         seed: int = 0,
     ) -> None:
         self.geometry, self.team, self.store, self._seed = geometry, team, store, seed
+        self.declared = SolveArrays(geometry)
         self.cores, self.timer = hardware.cores[team.rank], PhaseTimer()
         self._is_limited, budget = hardware.is_limited, store.budget
         together = hardware.one_host and not budget.window
@@ -68,7 +70,8 @@ class HostBackend(Backend):
             for_rows = PhasedPool(min(self.cores, budget.threads.rows), "rows", self._own)
         partition = Partition.of(geometry, team.size)
         self.local = NodeRows(geometry, partition, team, store, for_rows, self.timer)
-        may_share = together and not (hardware.is_limited or hardware.sockets_only)
+        has_room = hardware.may_map_team or not hardware.is_limited
+        may_share = together and has_room and not hardware.sockets_only
         self.planes = NodePlanes(self.local, pool, hardware, may_share, not self.steps_on_host)
         self._shape = length(self.local.rows), geometry.nz, geometry.n
         self.use_threads(budget.threads.setup)
@@ -135,8 +138,12 @@ class HostBackend(Backend):
         self.planes.use_threads(threads)
 
     def allocate(self, solves: int) -> None:
-        self.data_term = self.store.array("data", self._shape, np.float32)
-        self.states = [State(self._shape, self.store.array, str(each)) for each in range(solves)]
+        self.data_term = self.local.allocate(self.declared.data_term, self.store.budget.data)
+        self.states = [self._new_state(solve) for solve in range(solves)]
+
+    def _new_state(self, solve: int) -> State:
+        parts = map(self.local.allocate, self.declared.state(solve))
+        return State(self._shape, lambda *_: next(parts), str(solve))
 
     def prepare(self, cached: bool) -> None:
         """The set-up's planes and scratch make way for the entries."""

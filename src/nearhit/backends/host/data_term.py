@@ -153,8 +153,7 @@ class DataTerm:
     ) -> Stack:
         """This node's projections as `[row, angle, column]`, after `clean`."""
         g, stacks = self._backend.geometry, self._backend.planes.stacks
-        angles, (height, width) = self._backend.local.partition.angles, views.detector
-        held = stacks.new("projections", height, angles, cuts, (width,), np.float32)
+        held = stacks.new(self._backend.declared.projections(*views.detector), cuts)
 
         def store(batch: slice, out: np.ndarray) -> None:
             frames, span = views.read(batch), shifted(batch, self._backend.local.angles.start)

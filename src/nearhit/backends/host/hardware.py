@@ -12,6 +12,8 @@ class Hardware(NamedTuple):
     one_host: bool = True
     """Whether all of the nodes are on one machine."""
     is_limited: bool = False
-    """Whether this node has a memory limit. It then maps no shared pages, which no node owns."""
+    """Whether this node has a memory limit."""
+    may_map_team: bool = False
+    """Whether that limit has room for the whole team's planes, which shared memory maps."""
     sockets_only: bool = False
     """Whether to use sockets even where memory could be shared."""

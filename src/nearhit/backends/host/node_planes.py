@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from nearhit.backends.host.arrays import SolveArrays
 from nearhit.backends.host.hardware import Hardware
 from nearhit.backends.host.node_rows import NodeRows
 from nearhit.backends.host.plane_stacks import PlaneStacks
@@ -22,7 +23,7 @@ class NodePlanes:
     ) -> None:
         """With `by_owner`, even workers that share memory work only on their own planes."""
         self._local, self._cores, self.pool = local, hardware.cores, pool
-        self.exchange = open_exchange(local.team, pool, local.store.array, may_share, by_owner)
+        self.exchange = open_exchange(local.team, pool, local.allocate, may_share, by_owner)
         self.is_streaming = isinstance(self.exchange, SocketExchange) and local.team.size > 1
         """Whether planes cross links, so that they are best sent as soon as they are made."""
         self.stacks = PlaneStacks(self.exchange, local)
@@ -51,7 +52,8 @@ class NodePlanes:
 
     def new_kernels(self) -> None:
         """Collective. The caller must call `make_kernel` for each plane."""
-        self.kernels = self.exchange.table("kernels", self.owners, self.operator.kernel_shape, "f4")
+        array = SolveArrays(self._local.geometry).kernels(self.operator)
+        self.kernels = self.exchange.table(array, self._local.store.budget.kernels)
         self._has_kernels = True
 
     def make_kernel(self, plane: int) -> None:

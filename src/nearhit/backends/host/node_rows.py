@@ -13,6 +13,8 @@ from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.operators.ztransform import ZTransform
 from nearhit.parallel import PhasedPool, parallel_map, split, threads_of
 from nearhit.spans import length
+from nearhit.state.arrays import Array, Rows
+from nearhit.state.node_arrays import NodeArrays
 from nearhit.team.base import Team
 from nearhit.team.stacks import Stack
 
@@ -35,6 +37,16 @@ class NodeRows:
         self.rows, self.angles = partition.rows[team.rank], partition.angles[team.rank]
         self.team, self.store, self._timer = team, store, timer
         self.pool, self.cuts = pool, store.bands(length(self.rows))
+        self.arrays = NodeArrays(store.pager, team.size, team.rank)
+
+    def allocate(self, array: Array, room: int | None = None) -> np.ndarray:
+        """This node's part, zeroed. Without a `room` of its own, it shares the state's."""
+        if room is not None:
+            return self.arrays.allocate(array, room)
+        if array.is_cold:  # it gets no memory while the state lacks some
+            return self.arrays.allocate(array, 0 if self.store.is_on_disk else None)
+        is_stepped = array.layout == Rows()
+        return self.arrays.allocate(array, rows=self.store.budget.rows_kept if is_stepped else None)
 
     def stream(
         self, items: Sequence[Item], views_of: Callable[[Item], list[np.ndarray]]

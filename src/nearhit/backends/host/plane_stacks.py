@@ -8,8 +8,11 @@ from functools import partial
 import numpy as np
 from numpy.typing import DTypeLike
 
+from nearhit.backends.host.arrays import SolveArrays
 from nearhit.backends.host.node_rows import NodeRows
+from nearhit.parallel import split
 from nearhit.spans import length
+from nearhit.state.arrays import Array, Rows
 from nearhit.state.packs import whole_pages
 from nearhit.team.exchange import Exchange, Spread, Work, in_groups
 from nearhit.team.groups import MOST_UNGROUPED
@@ -33,24 +36,19 @@ class PlaneStacks:
         self._last: tuple[tuple, Stack] | None = None
         self._memory: Spread | None = None
 
-    def new(
-        self,
-        name: str,
-        layers: int,
-        spans: Sequence[slice],
-        cuts: Sequence[slice],
-        tail: tuple[int, ...],
-        dtype: DTypeLike,
-    ) -> Stack:
-        """A stack for the set-up. This node holds its one of `spans`, and works on it in `cuts`."""
+    def new(self, array: Array, cuts: Sequence[slice]) -> Stack:
+        """A stack for the set-up, shared along its second axis. This node works on it in `cuts`."""
+        assert array.layout == Rows(1)
+        name, layers, tail, dtype = array.name, array.shape[0], array.shape[2:], array.dtype
+        spans = split(array.shape[1], self._team.size)
         if not self._local.store.is_on_disk:
             return InMemory(self.exchange.spread(layers, spans, tail, dtype), cuts)
         return self._on_disk(name, layers, spans, cuts, tail, dtype, 0, 0)
 
     def planes(self) -> Stack:
         """`of_rows` for every plane, whole."""
-        g = self._local.geometry
-        return self.of_rows(g.planes, (2, g.n), np.float32)
+        array = SolveArrays(self._local.geometry).planes
+        return self.of_rows(array.shape[0], array.shape[2:], array.dtype)
 
     def of_rows(
         self, layers: int, tail: tuple[int, ...], dtype: DTypeLike, room: int | None = None

@@ -18,7 +18,6 @@ from nearhit.backends.host.plane_stacks import AtOwners
 from nearhit.engine.iteration import Refill
 from nearhit.lamino.operators import spectra
 from nearhit.parallel import parallel_map
-from nearhit.spans import length
 from nearhit.team.stacks import Stack
 
 _WHOLE = np.float32(255)  # a share of 1, as a byte
@@ -90,8 +89,7 @@ class _Margin:
 
     def __init__(self, backend: HostBackend, detector: Stack | AtOwners) -> None:
         self._backend, self._gridder = backend, backend.gridder(backend.planes.operator)
-        shape = (length(backend.local.rows), backend.geometry.nz, backend.geometry.n)
-        self._coarse = backend.store.cold_array("fill", shape, np.float32)
+        self._coarse = backend.local.allocate(backend.declared.margin_fill)
         backend.planes.stacks.each_plane(
             detector, self._backproject, planes := backend.planes.stacks.planes()
         )
@@ -124,9 +122,8 @@ class _OnDetector:
         self._backend, self._detector, g = backend, detector, backend.geometry
         self._gridder = backend.gridder(backend.planes.operator)
         self._mask = spectra.pad(g, distrusted.anywhere[None])[0] > 0
-        shape = length(backend.local.angles), int(self._mask.sum())
-        self._filled = backend.store.cold_array("gaps", shape, np.float32)
-        self._shares = backend.store.cold_array("distrust", shape, np.uint8)
+        fills = backend.declared.pixel_fills(int(self._mask.sum()))
+        self._filled, self._shares = map(backend.local.allocate, fills)
 
         def begin(angle: int, view: np.ndarray) -> None:
             padded = spectra.from_spectra(g, view)

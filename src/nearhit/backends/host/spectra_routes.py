@@ -24,11 +24,8 @@ class StackedSpectra:
     """They are all made first, in memory or on disk."""
 
     def __init__(self, backend: HostBackend, work: Work, cuts: list[slice]) -> None:
-        self._backend, self._work, g = backend, work, backend.geometry
-        angles, tail = backend.local.partition.angles, (g.padded_width,)
-        self.spectra = backend.planes.stacks.new(
-            "spectra", g.planes, angles, cuts, tail, np.complex64
-        )
+        self._backend, self._work = backend, work
+        self.spectra = backend.planes.stacks.new(backend.declared.spectra, cuts)
 
     def bands(self) -> Iterator[np.ndarray]:
         return self.spectra.bands(read=False, write=True)

@@ -4,6 +4,7 @@ from collections.abc import Callable
 
 import numpy as np
 
+from nearhit.backends.host.arrays import SolveArrays
 from nearhit.backends.host.backend import HostBackend
 from nearhit.backends.host.data_term import DataTerm, Views
 from nearhit.backends.host.refill import Distrust, each_view, planes_of_volume
@@ -106,8 +107,7 @@ class CoarseTerm(DataTerm):
         planes, stacks = planes_of_volume(backend), backend.planes.stacks
         kept = shadows.whole[:1].nbytes + shadows.inside[:1].nbytes
         cuts = backend.store.windows(length(local.angles), 8 * g.planes * g.padded_width + kept)
-        angles, tail = local.partition.angles, (g.padded_width,)
-        detector = stacks.new("spectra", g.planes, angles, cuts, tail, np.complex64)
+        detector = stacks.new(SolveArrays(g).spectra, cuts)
         stacks.each_plane(planes, work, detector)
         each_view(backend, detector, keep, [shadows.whole, shadows.inside])
 

@@ -26,7 +26,6 @@ from nearhit.jobs.worker.canvass import Canvasser, Seats
 from nearhit.jobs.worker.election import Election
 from nearhit.jobs.worker.election_steps import Event, Instruction, Join, Leave, State, Worker
 from nearhit.jobs.worker.listener import Listener
-from nearhit.jobs.worker.saved_rows import CONSTANT
 from nearhit.state.errors import Fenced
 from nearhit.state.ledger import Ledger
 from nearhit.state.records import JobRecord
@@ -219,7 +218,7 @@ class Elector:
         cluster, job = self._cluster, self._job
         up = [node for node in cluster.members() if node.up]
         missing = available(cluster, job, record, reachable)
-        remade = CONSTANT if missing and is_attended(cluster, job) else None  # it has their source
+        remade = self.stored.remade if missing and is_attended(cluster, job) else ()
         if not (missing := missing and available(cluster, job, record, up, but=remade)):
             return steps.SaveChecked([])
         self.stored.note_if_finished(cluster, record)

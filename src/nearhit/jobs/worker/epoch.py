@@ -22,12 +22,11 @@ from nearhit.jobs.records import WAITING, JobRecords, Orders, Progress, Settings
 from nearhit.jobs.worker import outside
 from nearhit.jobs.worker.link import Link
 from nearhit.jobs.worker.outside import Outside, Party
-from nearhit.jobs.worker.saved_rows import SavedRows
 from nearhit.jobs.worker.saving import Order, Saving
 from nearhit.jobs.worker.standstill import Standstill
 from nearhit.state.errors import DiskFailed, Fenced, SaveDelayed, StateLost, TransferFailed
 from nearhit.state.ledger import Ledger
-from nearhit.state.offload.pager import Pager
+from nearhit.state.node_arrays import NodeArrays
 from nearhit.state.records import counts_as_saved
 from nearhit.state.saves.saver import Saver
 from nearhit.team.mesh import MeshBroken
@@ -81,9 +80,9 @@ class Pace:
 class BaseEpoch(ABC):
     """One worker's work with one team, from the last save until the job or the team ends.
 
-    A kind of job writes `_run`, which makes its arrays and calls, in turn: `_begin_saving`;
-    `open`, `load` and `take_over` of `_saving` if the record has a save; `_iterate`; and `_suspend`
-    or `_link.conclude`.
+    A kind of job writes `_run`, which allocates its declared arrays and calls, in turn:
+    `_begin_saving`; `_saving.resume` if the record has a save; `_iterate`; and `_suspend` or
+    `_link.conclude`.
     """
 
     recoverable: tuple[type[BaseException], ...] = RECOVERABLE
@@ -123,9 +122,9 @@ class BaseEpoch(ABC):
     @abstractmethod
     def _run(self) -> None: ...
 
-    @abstractmethod
-    def _rows(self, order: Order) -> SavedRows:
-        """This node's arrays that a save holds."""
+    def _before_saving(self) -> None:
+        """Bring the arrays that are always saved up to date."""
+        return None
 
     def _notes(self) -> bytes:
         """What the leader keeps in a save's manifest."""
@@ -146,21 +145,21 @@ class BaseEpoch(ABC):
         return ""
 
     def _begin_saving(
-        self, stack: ExitStack, pager: Pager, snapshot: int, state_bytes: int, gathers: bool = False
+        self, stack: ExitStack, arrays: NodeArrays, snapshot: int, gathers: bool = False
     ) -> Saver:
         """`snapshot` bytes may hold a save while it travels. A job that `gathers` its state into
         one output may save at its end, in case the writing fails."""
         settings = self._orders.settings
         saver = Saver(
             self._cluster, self._job, self._record.epoch, self._node, self._team.members,
-            pager, snapshot, settings.copies,
+            arrays.pager, snapshot, settings.copies,
         )  # fmt: skip
         stack.callback(saver.close)
         # Again, to unblock every thread before the stack's callbacks wait for them.
         stack.push(self._end_on_failure)
         self._saving = Saving(
             saver, self._mesh, self._record.saves, self._progress.iterations,
-            settings.save_every, state_bytes, gathers, self._changes,
+            settings.save_every, arrays, gathers, self._changes,
         )  # fmt: skip
         self._started = True
         return saver
@@ -233,7 +232,9 @@ class BaseEpoch(ABC):
 
     def _save(self, iteration: int, order: Order, notes: bytes, pool: Executor) -> None:
         with self._timed("stage"):
-            self._saving.start(iteration, order, self._rows(order).tiles(), notes, pool)
+            if Order.STATE in order:
+                self._before_saving()
+            self._saving.start(iteration, order, notes, pool)
 
     def _suspend(self) -> None:
         if self._leads:

@@ -7,7 +7,7 @@ import logging
 import math
 import threading
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator
 from concurrent.futures import Executor
 from contextlib import contextmanager
 from enum import IntFlag
@@ -20,9 +20,11 @@ from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.jobs.regrouping import Changes, Regrouping
 from nearhit.jobs.team import Team
 from nearhit.jobs.worker.save_schedule import LONGEST_GAP, Schedule
-from nearhit.jobs.worker.saved_rows import CONSTANT, SavedRows
+from nearhit.state.arrays import Saves
 from nearhit.state.errors import Fenced, SaveDelayed, StateLost
-from nearhit.state.records import JobRecord, Manifest, Tile
+from nearhit.state.node_arrays import NodeArrays, Part
+from nearhit.state.records import JobRecord, Manifest, Tile, array_of
+from nearhit.state.saves import tiling
 from nearhit.state.saves.guard import LOOK_SECONDS, SCRUB_SECONDS, CopyGuard
 from nearhit.state.saves.saver import Saver, Staged
 from nearhit.team.ending import Ending
@@ -37,8 +39,6 @@ _WAIT_BEFORE_WRITING = 2.0
 _RETRY_GAP = 2.0
 _SLOWEST_DISK = 20e6
 """Bytes a second. The solve stops waiting for a first save that runs slower than this."""
-_WITH_DATA = 1.5
-"""About how many times as large a save is if it also holds the data term."""
 _ONE_DISK = "only one node has a disk, so nothing counts as saved"
 _SAVED, _WHY, _BECAUSE = "saved", "why not saved", "not saved because"
 
@@ -48,11 +48,15 @@ class Order(IntFlag):
 
     NONE = 0
     STATE = 1
+    """The arrays that are always saved."""
     DATA = 2
-    """Alone, it is a save of iteration 0, at which the state was zero, or the saved start."""
+    """Those that are saved once. Alone, it is a save of iteration 0, which has no state yet."""
     EVERYTHING = STATE | DATA
     REGROUP = 4
     """The team then waits for the save, and ends the epoch."""
+
+
+_SAVES = {Order.STATE: Saves.ALWAYS, Order.DATA: Saves.ONCE}
 
 
 @waits.on(waits.PEER)
@@ -66,11 +70,12 @@ class Saving:
         saved: list[int],
         iterations: int,
         every: int | None,
-        state_bytes: int,
+        arrays: NodeArrays,
         gathers_volume: bool = True,
         changes: Changes | None = None,
     ) -> None:
-        self._saver, self._mesh = saver, mesh
+        self._saver, self._mesh, self._arrays = saver, mesh, arrays
+        state_bytes = sum(part.values.nbytes for part in self.parts(Order.STATE))
         self.iterations, self._every = iterations, every
         self.starts_from_zero = True
         """If not, the job must have a save before it writes, since it may replace its start."""
@@ -79,7 +84,8 @@ class Saving:
         """The iteration of the last save that was begun."""
         self.seconds: list[float] = []
         self._delay = "" if saver.can_save else _ONE_DISK
-        self._constant: list[Tile] = []
+        self._lasting: list[Tile] | None = None
+        """Leader: the tiles that the next save carries over. None if it must write them."""
         self.manifest: Manifest | None = None
         """Of the save that is loaded, and on the leader of each later one."""
         self._idle = threading.Event()
@@ -88,7 +94,6 @@ class Saving:
         self.patience = 10 + state_bytes / _SLOWEST_DISK
         """Seconds after which a save is overdue."""
         machines = len({node.host for node in saver.team})
-        self._state_bytes = state_bytes
         self._schedule = Schedule(state_bytes, machines, gathers_volume, self._began)
         team = Team.of(saver.record)
         self._left_out, self._failures = team.left_out, team.failures
@@ -142,18 +147,33 @@ class Saving:
             self.manifest = self._saver.open_saved(record, stored)
         return self.manifest
 
-    def load(self, rows: SavedRows, cores: int) -> None:
-        """Fill these rows from that save, or raise `StateLost`."""
+    def resume(self, record: JobRecord, cores: int) -> Manifest:
+        """Collective. Fill the saved arrays from the last save: `open`, `load` and `take_over`."""
+        manifest = self.open(record)
+        self.load(self.parts(Order.EVERYTHING if manifest.iteration else Order.DATA), cores)
+        self.take_over(is_whole=True)
+        return manifest
+
+    def parts(self, order: Order) -> list[Part]:
+        """This node's, of what such a save writes."""
+        return self._arrays.saved(*(_SAVES[each] for each in order if each in _SAVES))
+
+    def load(self, parts: list[Part], cores: int) -> None:
+        """Fill these parts from that save, or raise `StateLost`."""
         manifest = self.manifest
         assert manifest
-        with self._cancelled_by_the_mesh():
-            rows.fill(manifest, lambda tiles: self._saver.load(manifest, tiles, cores))
 
-    def load_unless_lost(self, rows: SavedRows, cores: int, can_remake: Callable[[], bool]) -> bool:
-        """Collective. False if any rank's rows are lost, and the leader `can_remake` the arrays."""
+        def load(tiles: tiling.Tiles) -> None:
+            self._saver.load(manifest, tiles, cores)
+
+        with self._cancelled_by_the_mesh():
+            tiling.fill(parts, manifest, load, self._arrays.pager)
+
+    def load_unless_lost(self, name: str, cores: int, can_remake: Callable[[], bool]) -> bool:
+        """Collective. False if some of that array is lost, and the leader `can_remake` it."""
         loss = ""
         try:
-            self.load(rows, cores)
+            self.load([part for part in self.parts(Order.DATA) if part.array.name == name], cores)
         except StateLost as error:
             loss = str(error)
         mesh = self._mesh
@@ -162,10 +182,10 @@ class Saving:
         if is_final:
             raise StateLost(loss)
         if loss:
-            log.warning("making %s again. %s", " and ".join(rows.arrays), loss)
+            log.warning("making %s again. %s", name, loss)
         return not loss
 
-    def take_over(self, rows: SavedRows, is_whole: bool) -> None:
+    def take_over(self, is_whole: bool) -> None:
         """Collective. Go on from the save that was loaded. The leader restores its copies.
 
         Unless it `is_whole`, the next save holds everything.
@@ -173,18 +193,28 @@ class Saving:
         manifest = self.manifest
         assert manifest
         self._mesh.gather(None, None, ("loaded", 0, 0))
-        if is_whole and rows.has_same_tiles(manifest):
-            self._constant = [tile for tile in manifest.tiles if tile.name.startswith(CONSTANT)]
-        if self._mesh.rank == 0:
-            self._keep(manifest)
-            if self._saver.should_save_anew(self._constant):
-                self.forget_data_term()
-            if self._saver.can_save:
-                self._in_background(lambda: self._saver.repair(manifest))
+        if self._mesh.rank:
+            return
+        self._keep(manifest)
+        lasting = [part.array for part in self.parts(Order.DATA)]
+        if is_whole and tiling.as_saved(manifest, lasting) == [*map(tiling.described, lasting)]:
+            tiles = self._lasting_of(manifest.tiles)
+            self._lasting = None if self._saver.should_save_anew(tiles) else tiles
+        if self._saver.can_save:
+            self._in_background(lambda: self._saver.repair(manifest))
 
-    def forget_data_term(self) -> None:
-        """The one that was loaded has been replaced, so the next save holds everything."""
-        self._constant = []
+    def _lasting_of(self, tiles: list[Tile]) -> list[Tile]:
+        names = {part.array.name for part in self.parts(Order.DATA)}
+        return [tile for tile in tiles if array_of(tile) in names]
+
+    @property
+    def _needed(self) -> Order:
+        """What a save of the present iteration must write."""
+        return Order.EVERYTHING if self._lasting is None else Order.STATE
+
+    def save_lasting_anew(self) -> None:
+        """The arrays that are saved once have changed, so the next save holds everything."""
+        self._lasting = None
 
     def regroup(
         self,
@@ -216,11 +246,12 @@ class Saving:
         last = iteration == self.iterations
         if not (last or urgent) and (regrouping := self._due_regrouping(iteration)):
             redo = self._schedule.seconds_to_redo(iteration, max(self.saved, default=None))
-            if redo < self._state_bytes * (1 if self._constant else _WITH_DATA) / regrouping.rate:
+            size = sum(part.values.nbytes for part in self.parts(self._needed))
+            if redo < size / regrouping.rate:
                 self._mesh.end_with(regrouping.ending)
-            return Order.REGROUP | (Order.STATE if self._constant else Order.EVERYTHING)
+            return Order.REGROUP | self._needed
         if self._guard.lost and self._is_idle() and awake() - self._began > _RETRY_GAP:
-            self._constant = []  # the nodes still have everything in memory
+            self._lasting = None  # the nodes still have everything in memory
             return Order.EVERYTHING
         needs_its_start = last and not (self.saved or self.starts_from_zero)
         if urgent or needs_its_start or (self._every and iteration % self._every == 0):
@@ -243,12 +274,12 @@ class Saving:
             due = self._schedule.is_due(iteration, self.iterations, gap, owed)
             if not due and not self.saved:
                 return Order.DATA
-            due |= not self._constant
+            due |= self._lasting is None
             due |= self._is_time_to_retry()
         if not due:
             return Order.NONE
         renews = self._saver.has_surplus and self._retry_after is None and not (last or urgent)
-        return Order.STATE if self._constant and not renews else Order.EVERYTHING
+        return Order.EVERYTHING if renews else self._needed
 
     def _due_regrouping(self, iteration: int) -> Regrouping | None:
         if not self._regrouping and awake() >= self._regroups_from:
@@ -316,11 +347,10 @@ class Saving:
         self,
         iteration: int,
         order: Order,
-        tiles: Mapping[str, np.ndarray],
         meta: bytes,
         pool: Executor,
     ) -> None:
-        """Every rank calls this on the leader's order. The solver may change `tiles` afterwards."""
+        """Every rank calls this on the leader's order. Then its arrays may change again."""
         if Order.REGROUP in order:
             self._clear_the_way()
         self._began, self._tried = awake(), iteration
@@ -328,23 +358,20 @@ class Saving:
         self._retry_after = min(pause, LONGEST_GAP)
         staged: list[list[Staged]] | str
         try:
-            staged = self._stage(iteration, tiles, pool)
+            staged = self._stage(iteration, order, pool)
         except (OSError, SaveDelayed) as error:
             staged = self._blame(error)
         self._in_background(lambda: self._complete(iteration, order, staged, meta))
         if Order.REGROUP in order:
             self._end_after_saving(iteration)
 
-    def _stage(
-        self, iteration: int, tiles: Mapping[str, np.ndarray], pool: Executor
-    ) -> list[list[Staged]]:
-        """The data term has packs of its own, or it would keep this state on disk to the end."""
-        lasting = {name: tile for name, tile in tiles.items() if name.startswith(CONSTANT)}
-        passing = {name: tile for name, tile in tiles.items() if name not in lasting}
+    def _stage(self, iteration: int, order: Order, pool: Executor) -> list[list[Staged]]:
+        """What lasts has packs of its own, or it would keep this state on disk to the end."""
         groups: list[list[Staged]] = []
         try:
-            for some in filter(None, (lasting, passing)):
-                groups.append(self._saver.stage_all(iteration, some, pool))
+            for kind in (Order.DATA, Order.STATE):
+                if tiles := tiling.tiles_of(self.parts(order & kind)):
+                    groups.append(self._saver.stage_all(iteration, tiles, pool))
         except BaseException:
             _release(groups)
             raise
@@ -396,18 +423,18 @@ class Saving:
             return
         if failures := [part for part in parts if isinstance(part, str)]:
             raise SaveDelayed(failures[0])
-        carried = [] if Order.DATA in order else self._constant
-        if not (carried or Order.DATA in order):
+        if (carried := [] if Order.DATA in order else self._lasting) is None:
             raise SaveDelayed("the data term must be saved again")
         tiles = [*carried, *(tile for part in parts for tile in part)]
-        self._keep(self._saver.commit(iteration, tiles, meta))
-        self._constant = [tile for tile in tiles if tile.name.startswith(CONSTANT)]
+        arrays = [tiling.described(part.array) for part in self.parts(order | Order.DATA)]
+        self._keep(self._saver.commit(iteration, tiles, meta, arrays))
+        self._lasting = self._lasting_of(tiles)
         self.saved.append(iteration)
         self.seconds.append(awake() - self._began)
         self._delay, self._retry_after, self._is_stuck = "", None, False
-        sizes = [(tile.size, tile.name.startswith(CONSTANT)) for tile in parts[0]]
-        self._state_bytes = sum(size for size, once in sizes if not once) or self._state_bytes
-        self._schedule.cost = self.seconds[-1] * self._state_bytes / sum(size for size, _ in sizes)
+        if written := sum(tile.size for tile in parts[0]):
+            state_bytes = sum(part.values.nbytes for part in self.parts(Order.STATE))
+            self._schedule.cost = self.seconds[-1] * state_bytes / written
         self.patience = max(4 * self._schedule.cost, 5.0)
 
     def _keep(self, manifest: Manifest) -> None:
@@ -462,8 +489,7 @@ class Saving:
                 except (OSError, SaveDelayed, RegistryUnavailable) as error:
                     self._delay = f"saves are delayed: {error}"
                 except StateLost as error:
-                    # The constant tiles are still in memory, so the next save writes them anew.
-                    self._constant = []
+                    self._lasting = None  # the nodes still have them, for the next save
                     self._delay = f"saves are delayed: {error}"
             self._ended = awake()
             self._idle.set()

@@ -7,10 +7,9 @@ from typing import NamedTuple
 import numpy as np
 
 from nearhit.alignment.plan import Plan
-from nearhit.backends.host import state
+from nearhit.backends.host.arrays import SolveArrays
 from nearhit.cache.keys.key import FOLDS, WIDTH
-from nearhit.cache.local.codes import LEDGER, WHOLE, code_bytes, kept_bytes
-from nearhit.cache.split.owed import owed_bytes
+from nearhit.cache.local.codes import code_bytes
 from nearhit.checks.geometry.sampling import Sampling, is_arc
 from nearhit.cluster.resources import size_text
 from nearhit.engine.budget import (
@@ -29,6 +28,7 @@ from nearhit.lamino.native.fft import fast_length
 from nearhit.lamino.operators.planes import Planes, piece_width
 from nearhit.recon.job.offloading import BAND_BUFFERS, Offloading
 from nearhit.stages.chain import Chain
+from nearhit.state.arrays import Array, most_bytes
 from nearhit.state.packs import PAGE, most_parity_bytes
 from nearhit.team.groups import MOST_UNGROUPED
 from nearhit.team.socket_exchange import LEAST_LANES
@@ -45,8 +45,6 @@ _ROW_THREAD = 6 << 20
 """A block of a save on its way to or from the disk, and the scratch of TV and the z transform."""
 _FRAMES_PER_THREAD, _REFERENCES = 6, 3
 _FRAMES_BESIDE_STAGES = 2
-_WITH_SHARES = 1.25
-"""A pixel that is filled again has a byte beside its float."""
 _HALO_BYTES = 64
 """For each voxel of a row: TV's fronts, the halos, and the copies that these differ from."""
 _BEFORE_THE_SOLVE = 130 << 20
@@ -104,6 +102,7 @@ class _Binning(NamedTuple):
 class MemoryNeeds:
     """Bytes on the node that has the most rows."""
 
+    nodes: int
     rows: int
     layers: int
     """The number of planes."""
@@ -179,10 +178,14 @@ class MemoryNeeds:
         nodes = min(nodes, most_nodes(g))
         rows = math.ceil(g.n / nodes)
         lanes = LEAST_LANES * (1 + (nodes > MOST_UNGROUPED))  # a node relays as much as it owns
-        angles, owned = math.ceil(len(g.angles) / nodes), math.ceil(g.planes / nodes)
+        declared = SolveArrays(g)
+
+        def size(*arrays: Array) -> int:
+            return most_bytes(arrays, nodes)
+
         operator, width = Planes(g), piece_width(g.n)
-        plane, kernel = 8 * g.n**2, 4 * math.prod(operator.kernel_shape)
-        owed = cached * g.n * owed_bytes(width)
+        plane, kernels = 8 * g.n**2, declared.kernels(operator)
+        tables = most_bytes([kernels, *[declared.owed] * cached], g.planes)  # of one plane
         spectrum = 8 * len(g.angles) * g.padded_width
         frame = 4 * max(g.height, g.padded_height) * max(g.width, g.padded_width)
         largest = max(plane, spectrum, frame)
@@ -204,27 +207,28 @@ class MemoryNeeds:
         )
         libraries += binning.references
         libraries += cached * min(_CACHED_SLACK, rows * g.nz * g.n // 2)
-        spectra = g.planes * angles * 8 * g.padded_width
+        spectra = size(declared.spectra)
         refilled = 1.0 if instrument.weighs_rays or (gaps and instrument.moves) else gaps
-        in_gaps = bool(refilled) * spectra + int(_WITH_SHARES * refilled * angles * frame)
+        in_gaps = bool(refilled) * spectra + size(*declared.pixel_fills(int(refilled * frame / 4)))
         whole = (lanes + BAND_BUFFERS + 2) * largest
         return cls(
+            nodes=nodes,
             rows=rows,
             layers=g.planes,
             solves=solves,
-            volume=4 * rows * g.nz * g.n,
-            planes=8 * g.planes * rows * g.n,
-            solver=solves * rows * g.nz * g.n * state.VOXEL_BYTES,
-            totals=cached * solves * rows * g.nz * kept_bytes(g.n, WHOLE),
-            held=cached * solves * g.planes * rows * kept_bytes(width, LEDGER),
-            owed=solves * owned * owed,
+            volume=size(declared.data_term),
+            planes=size(declared.planes),
+            solver=solves * size(*declared.state(0)),
+            totals=cached * solves * size(declared.gradient),
+            held=cached * solves * size(declared.held),
+            owed=cached * solves * size(declared.owed),
             keys=cached * (solves + 1) * (_KEYS * 2 * g.planes + g.nz) * 4 * FOLDS * WIDTH,
-            kernels=bool(solves) * owned * kernel,
+            kernels=bool(solves) * size(kernels),
             first_misses=bool(solves) * g.planes * rows * first,
             usual_misses=int(solves * (_USUAL_MISSES if cached else 1) * g.planes * rows * usual),
             spectra=spectra,
-            frames=stripes * angles * 4 * (g.height + instrument.more_rows) * g.width,
-            fill=bool(solves) * (g.refilled * 4 * rows * g.nz * g.n + in_gaps),
+            frames=stripes * size(declared.projections(g.height + instrument.more_rows, g.width)),
+            fill=bool(solves) * (g.refilled * size(declared.margin_fill) + in_gaps),
             saves=nodes > 1 and solves > 0,
             cached=cached,
             cores=cores,
@@ -232,7 +236,7 @@ class MemoryNeeds:
             row_thread=_ROW_THREAD,
             plane_thread=(convolving if operator.convolves else gridding + 2 * plane)
             + lanes * g.n * first,
-            paged_plane=PLANE_SLOTS * (kernel + owed) + (BAND_BUFFERS + 1) * g.n * usual,
+            paged_plane=PLANE_SLOTS * tables + (BAND_BUFFERS + 1) * g.n * usual,
             exchanging=Exchanges(whole, g.n * (lanes * first + (BAND_BUFFERS + 1) * usual), whole),
             frame_thread=reading,
             setup_thread=max(filtering, gridding, reading) + (lanes + 1) * largest,
@@ -278,8 +282,20 @@ class MemoryNeeds:
     @property
     def useful_memory(self) -> int:
         """With this much, everything is in memory at once."""
-        streams = int(STREAMED_COPIES * self.first_misses)
-        return self.memory + self.saves * self.volume + streams + self.cores * self.setup_thread
+        return self._without_streams + int(STREAMED_COPIES * self.first_misses)
+
+    @property
+    def sharing_memory(self) -> int:
+        """With a limit of this much, nodes on one machine exchange planes in shared memory.
+
+        Each then maps those of all, which count against its limit though they exist only once.
+        """
+        mapped = self.spectra + self.planes + self._stack + self.kernels + self.owed
+        return self._without_streams + (self.nodes - 1) * mapped if self.nodes > 1 else 0
+
+    @property
+    def _without_streams(self) -> int:
+        return self.memory + self.saves * self.volume + self.cores * self.setup_thread
 
     @property
     def least_memory(self) -> int:

@@ -28,6 +28,10 @@ class _RegionNeeds(MemoryNeeds):
         return max(super().useful_memory, self.coarse.useful_memory)
 
     @property
+    def sharing_memory(self) -> int:
+        return max(super().sharing_memory, self.coarse.sharing_memory)
+
+    @property
     def least_memory(self) -> int:
         return max(super().least_memory, self.coarse.least_memory)
 

@@ -16,7 +16,7 @@ class KeptStart:
         store, first = backend.store, self._first
         self.slices_at_once = first.shape[1]
         memory = first.nbytes if store.budget.roomy and not is_limited else 0
-        self.rows = store.pager.array("start", first.shape, first.dtype, memory)
+        self.rows = backend.local.allocate(backend.declared.start, memory)
 
     def take(self) -> None:
         """From the first solve, which must be at its start."""

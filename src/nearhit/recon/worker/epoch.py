@@ -15,6 +15,7 @@ import xxhash
 
 from nearhit.backends.choice import backend_for, warm_up
 from nearhit.backends.errors import DeviceFailed, DeviceUnfit
+from nearhit.backends.host.arrays import DATA_TERM, START
 from nearhit.backends.host.backend import HostBackend
 from nearhit.backends.host.hardware import Hardware
 from nearhit.backends.host.zooming import Shadows
@@ -32,7 +33,6 @@ from nearhit.jobs.records import JobRecords
 from nearhit.jobs.worker.cache_claim import claiming
 from nearhit.jobs.worker.epoch import RECOVERABLE, BaseEpoch
 from nearhit.jobs.worker.idleness import Idleness
-from nearhit.jobs.worker.saved_rows import CONSTANT, START, SavedRows, has_start
 from nearhit.jobs.worker.saving import Order
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.solver.exterior import Exterior
@@ -42,7 +42,13 @@ from nearhit.recon.job.early_frames import EarlyFrames
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.relay import Files
 from nearhit.recon.job.spec import FORMAT, JobSpec
-from nearhit.recon.queue.capacity import agree_on_budget, must_share_files, share_of, team_for
+from nearhit.recon.queue.capacity import (
+    agree_on_budget,
+    must_share_files,
+    needs_of,
+    share_of,
+    team_for,
+)
 from nearhit.recon.start.coarse_solve import cast_shadows
 from nearhit.recon.start.data_term import compute_data_term
 from nearhit.recon.start.fresh_memory import touch_snapshot, touch_state
@@ -57,6 +63,7 @@ from nearhit.recon.worker.pace import Pace
 from nearhit.recon.worker.previews import Previews
 from nearhit.state.disks.store import PackStore
 from nearhit.state.records import Manifest, copies_to_keep
+from nearhit.state.saves import tiling
 from nearhit.state.saves.saver import is_linked
 
 _SAMPLES = "samples"
@@ -120,9 +127,8 @@ class Epoch(BaseEpoch):
                 mesh.barrier()  # or a quick node's planes might reach the coarse solve's exchange
             stack.push(self._end_on_failure)  # before the backend waits for its threads
             self._engine = Engine(backend.suited(problem), self._spec.survey, backend, mesh)
-            state_bytes = sum(array.nbytes for array in backend.arrays().values())
             gathers = bool(self._spec.gathered)
-            saver = self._begin_saving(stack, store.pager, budget.snapshot, state_bytes, gathers)
+            saver = self._begin_saving(stack, backend.local.arrays, budget.snapshot, gathers)
             saver.shares_files = is_short_of_disk
             self._previews.show(backend)
             stack.callback(self._previews.hide)
@@ -162,7 +168,7 @@ class Epoch(BaseEpoch):
                     engine.start_from(start)
                     engine.tally.initial_dropped = True
                 self._keep_start().take()
-                self._saving.forget_data_term()
+                self._saving.save_lasting_anew()
         if self._kept_start:
             engine.start_from(self._kept_start)
 
@@ -205,11 +211,12 @@ class Epoch(BaseEpoch):
 
     def _new_backend(self, geometry: Geometry, store: BandStore) -> HostBackend:
         """Collective."""
-        members = self._team.members
+        members, limit = self._team.members, self._node.memory
         hardware = Hardware(
             [member.cores for member in members],
             one_host=len({member.host for member in members}) == 1,
-            is_limited=self._node.memory is not None,
+            is_limited=limit is not None,
+            may_map_team=(limit or 0) >= needs_of(self._prepared, members).sharing_memory,
             sockets_only=bool(os.environ.get(SOCKETS_ONLY_VARIABLE)),
         )
         seed = xxhash.xxh3_64_intdigest(self._job.encode())
@@ -244,14 +251,8 @@ class Epoch(BaseEpoch):
     def _notice(self) -> str:
         return self._stalls.notice
 
-    def _rows(self, order: Order) -> SavedRows:
-        arrays = dict(self._backend.arrays()) if Order.STATE in order else {}
-        if Order.DATA in order:
-            arrays[CONSTANT] = self._backend.data_term
-            if self._kept_start:
-                arrays[START] = self._kept_start.rows
-        local = self._backend.local
-        return SavedRows(arrays, local.rows, local.geometry.n, local.store.pager)
+    def _before_saving(self) -> None:
+        self._backend.arrays()  # which fetches them from a GPU, and makes postponed steps
 
     def _read(self) -> list[Refill]:
         self._progress.state = "reading"
@@ -271,14 +272,14 @@ class Epoch(BaseEpoch):
         # Another release may make another data term, which the saved state does not solve.
         is_foreign = not is_whole and is_of_another_release(self._spec)
         is_sound = self._has_sound_state(manifest) and not is_foreign
-        rows = self._rows(Order.STATE if is_sound and manifest.iteration else Order.NONE)
+        state = saving.parts(Order.STATE if is_sound and manifest.iteration else Order.NONE)
         steps: list[Callable[[], Any]] = [
             backend.make_kernels,
-            partial(saving.load, rows, backend.cores),
+            partial(saving.load, state, backend.cores),
         ]
         with backend.timer.timed("load"):
             parallel_map(call, steps, 2 if backend.store.budget.roomy else None)
-            saving.take_over(rows, is_whole)
+            saving.take_over(is_whole)
         backend.note_load()
         # They stay in memory, so that the end needs no registry.
         if self._leads and not self._findings.samples.get() and manifest.findings.get(_SAMPLES):
@@ -302,16 +303,18 @@ class Epoch(BaseEpoch):
         def can_remake() -> bool:
             return not self._prepared.zoom and is_attended(self._cluster, self._job)
 
-        def load(name: str, array: np.ndarray) -> bool:
-            rows = self._rows(Order.NONE)._replace(arrays={name: array})
+        def load(name: str) -> bool:
             with backend.timer.timed("load"):
-                return self._saving.load_unless_lost(rows, backend.cores, can_remake)
+                return self._saving.load_unless_lost(name, backend.cores, can_remake)
 
-        if not (is_whole := load(CONSTANT, backend.data_term)):
+        if not (is_whole := load(DATA_TERM)):
             self._engine.sharpen(self._read())
             self._progress.state = "loading"
-        if has_start(manifest) and not load(START, self._keep_start().rows):
-            self._kept_start, is_whole = None, False  # so it is read from its file
+        if START in tiling.names_in(manifest):  # earlier releases saved none
+            self._keep_start()
+            if not load(START):  # so it is read from its file
+                backend.local.arrays.stop_saving(START)
+                self._kept_start, is_whole = None, False
         return is_whole
 
     def _has_sound_state(self, manifest: Manifest) -> bool:

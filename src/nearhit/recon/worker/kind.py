@@ -4,6 +4,7 @@ from functools import partial
 from typing import Self
 
 from nearhit.backends.errors import DeviceFailed
+from nearhit.backends.host.arrays import DATA_TERM, START
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.registry.base import Registry
 from nearhit.jobs.kinds import Job, Seat, Sizing
@@ -20,6 +21,7 @@ class Reconstruction(Job):
     def __init__(self, spec: JobSpec) -> None:
         self.spec, self.iterations, self.most_nodes = spec, spec.problem.iterations, spec.most_nodes
         self.outputs, self.home = tuple(volume.path for volume in spec.volumes), spec.home
+        self.remade = () if spec.request.region and spec.request.may_zoom else (DATA_TERM, START)
 
     @classmethod
     def load(cls, stored: bytes) -> Self:

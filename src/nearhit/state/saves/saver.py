@@ -10,7 +10,7 @@ tiles over from the previous one. What it doesn't list, and is older than it, is
 
 import threading
 from collections import Counter
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from concurrent.futures import Executor
 from contextlib import contextmanager, suppress
 from functools import partial
@@ -40,6 +40,7 @@ from nearhit.state.records import (
     PackContents,
     Receipt,
     Saved,
+    SavedArray,
     Tile,
     by_pack,
     copies_to_keep,
@@ -220,8 +221,10 @@ class Saver:
         self._reached("save.secured", staged.iteration, pack=staged.pack, holders=staged.holders)
         return [replace(tile, holders=staged.holders).sealed() for tile in staged.tiles]
 
-    def commit(self, iteration: int, tiles: list[Tile], meta: bytes) -> Manifest:
-        """Make `tiles` and `meta` the job's last save, and delete what it replaces.
+    def commit(
+        self, iteration: int, tiles: list[Tile], meta: bytes, arrays: Sequence[SavedArray] = ()
+    ) -> Manifest:
+        """Make the `tiles` of these `arrays` and `meta` the job's last save, and delete the former.
 
         Tiles that are carried over from an earlier save may have rotted, so they are verified.
         """
@@ -229,7 +232,14 @@ class Saver:
             raise SaveDelayed("a list of tiles was damaged on its way")
         if repeated := [name for name, n in Counter(t.name for t in tiles).items() if n > 1]:
             raise ValueError(f"A save can't have two tiles named {repeated[0]}")
-        manifest = Manifest(iteration, self._epoch, list(tiles), meta, findings=self.large_findings)
+        manifest = Manifest(
+            iteration,
+            self._epoch,
+            list(tiles),
+            meta,
+            findings=self.large_findings,
+            arrays=[*arrays],
+        )
         carried = [tile for tile in tiles if not is_pack_of(tile.pack, self._epoch, iteration)]
         if carried and (damaged := self._copies(refresh=True).damaged(by_pack(carried))):
             with self._committing, self._waiting("second copies"), suppress(FewerCopies):

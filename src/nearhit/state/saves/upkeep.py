@@ -1,6 +1,7 @@
 """Asking the disks about a job's saves, and deleting them, from outside its team."""
 
 from collections import Counter
+from collections.abc import Container
 from contextlib import suppress
 
 from nearhit import waits
@@ -11,18 +12,18 @@ from nearhit.state.disks.peers import CONNECT_SECONDS, FAN_OUT, Peers
 from nearhit.state.disks.store import shared_stores
 from nearhit.state.errors import StateLost
 from nearhit.state.ledger import Ledger, may_delete
-from nearhit.state.records import JobRecord, PackContents, Saved, by_pack
+from nearhit.state.records import JobRecord, PackContents, Saved, array_of, by_pack
 from nearhit.state.saves.copies import Copies
 from nearhit.state.saves.placement import Placement, disk_of, live_disks
 
 
 @waits.on(waits.PEER)
 def available(
-    cluster: Cluster, job: str, record: JobRecord, reachable: list[Member], but: str | None = None
+    cluster: Cluster, job: str, record: JobRecord, reachable: list[Member], but: Container[str] = ()
 ) -> list[str]:
     """What the last save needs that neither `reachable` nor a shared folder holds.
 
-    Tiles whose names begin with `but` are not needed.
+    The arrays that are named in `but` are not needed.
     """
     if record.saved is None:
         return []
@@ -31,7 +32,7 @@ def available(
     copies = Copies(peers, Placement(disks), cluster.folder)
     try:
         tiles = copies.manifest(record.saved).tiles
-        return copies.missing(by_pack(t for t in tiles if not (but and t.name.startswith(but))))
+        return copies.missing(by_pack(t for t in tiles if array_of(t) not in but))
     except (StateLost, TimeoutError):
         return [PackContents(record.saved.manifest.pack, [record.saved.manifest]).describe()]
 

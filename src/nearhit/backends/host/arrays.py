@@ -1,0 +1,96 @@
+"""Every large array of a solve on the host. The backend allocates these, and the plan sums them."""
+
+from dataclasses import dataclass
+from functools import cached_property
+
+import numpy as np
+
+from nearhit.backends.host import state
+from nearhit.cache.local.codes import LEDGER, WHOLE, kept_bytes
+from nearhit.cache.split.owed import notes_shape, owed_bytes
+from nearhit.lamino.geometry import Geometry
+from nearhit.lamino.operators.planes import Planes, piece_width
+from nearhit.state.arrays import Array, Dealt, Rows, Saves
+
+DATA_TERM = "data"
+START = "data.start"
+
+
+@dataclass(frozen=True)
+class SolveArrays:
+    """Volumes are `[y, z, x]` and shared by rows. Frames are shared by their angles."""
+
+    geometry: Geometry
+
+    @cached_property
+    def _volume(self) -> tuple[int, int, int]:
+        return self.geometry.n, self.geometry.nz, self.geometry.n
+
+    @property
+    def data_term(self) -> Array:
+        return Array(DATA_TERM, self._volume, np.float32, saves=Saves.ONCE)
+
+    def state(self, solve: int) -> list[Array]:
+        return state.declared(self._volume, str(solve))
+
+    @property
+    def start(self) -> Array:
+        """A warm start's volume, since the solve may begin again."""
+        return Array(START, self._volume, np.float32, saves=Saves.ONCE, is_cold=True)
+
+    def kernels(self, operator: Planes) -> Array:
+        return Array("kernels", (self.geometry.planes, *operator.kernel_shape), np.float32, Dealt())
+
+    @property
+    def gradient(self) -> Array:
+        """A cached solve's total of the results. Postponed steps can't do without it."""
+        n, nz, _ = self._volume
+        return Array("gradient", (n, nz, kept_bytes(n, WHOLE)), np.uint8, is_mirrored=True)
+
+    @property
+    def held(self) -> Array:
+        """Its ledger of each plane."""
+        g = self.geometry
+        return Array(
+            "held", (g.planes, g.n, kept_bytes(piece_width(g.n), LEDGER)), np.uint8, Rows(1)
+        )
+
+    @property
+    def owed(self) -> Array:
+        """What the rounding of each plane's answers has lost."""
+        g = self.geometry
+        return Array("owed", (g.planes, g.n, owed_bytes(piece_width(g.n))), np.uint8, Dealt())
+
+    @property
+    def notes(self) -> Array:
+        """What an owner notes with that. They are small, and never offloaded."""
+        g = self.geometry
+        return Array("notes", (g.planes, *notes_shape(g.n)), np.float64, Dealt())
+
+    @property
+    def planes(self) -> Array:
+        """All of a volume's, whole. Its memory also serves each iteration's stack."""
+        g = self.geometry
+        return Array("planes", (g.planes, g.n, 2, g.n), np.float32, Rows(1))
+
+    @property
+    def spectra(self) -> Array:
+        g = self.geometry
+        return Array("spectra", (g.planes, len(g.angles), g.padded_width), np.complex64, Rows(1))
+
+    def projections(self, rows: int, columns: int) -> Array:
+        """As sinograms, which are held only to remove stripes."""
+        return Array("projections", (rows, len(self.geometry.angles), columns), np.float32, Rows(1))
+
+    @property
+    def margin_fill(self) -> Array:
+        """The part of the data term that comes from the columns beside the detector."""
+        return Array("fill", self._volume, np.float32, is_cold=True)
+
+    def pixel_fills(self, pixels: int) -> tuple[Array, Array]:
+        """For so many distrusted pixels of each view: their last fill, and its share as a byte."""
+        shape = len(self.geometry.angles), pixels
+        return (
+            Array("gaps", shape, np.float32, is_cold=True),
+            Array("distrust", shape, np.uint8, is_cold=True),
+        )
