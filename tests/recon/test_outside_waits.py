@@ -31,7 +31,7 @@ from nearhit.jobs.worker.commands import Commands
 from nearhit.recon.job import relay_messages
 from nearhit.recon.job.parts import Parts
 from nearhit.recon.job.run_report import RunReport
-from nearhit.recon.worker import unrecorded
+from nearhit.recon.worker import kept_parts
 from nearhit.state.ledger import Ledger, list_jobs
 from nearhit.team.mesh import Mesh
 from nearhit.wire.server import Server
@@ -207,7 +207,7 @@ def test_a_kept_report_counts_unless_a_later_team_had_its_nodes(tmp_path, later_
     def begin(names):
         members = [SimpleNamespace(name=name, data_dir=tmp_path / name) for name in names]
         raised = ledger.raise_epoch(ledger.read(), b"")
-        return unrecorded.has_finished(cluster, Mesh(0, names[:1]), raised, Team(members, [], []))
+        return kept_parts.has_finished(cluster, Mesh(0, names[:1]), raised, Team(members, [], []))
 
     assert not begin(["a", "b"])
     (parts := Parts(tmp_path / "a")).declare(record.run, 1)

@@ -55,7 +55,7 @@ from nearhit.recon.start.fresh_memory import touch_snapshot, touch_state
 from nearhit.recon.start.initial_check import is_worse_than_zeros
 from nearhit.recon.start.kept_start import KeptStart
 from nearhit.recon.upgrade.formats import is_of_another_release
-from nearhit.recon.worker import device_errors, unrecorded
+from nearhit.recon.worker import device_errors, kept_parts
 from nearhit.recon.worker.examination import Examination
 from nearhit.recon.worker.file_stalls import FileStalls
 from nearhit.recon.worker.finishing import Finishing
@@ -95,7 +95,7 @@ class Epoch(BaseEpoch):
             return_freed_arrays()
         else:
             keep_freed_arrays()
-        if self._spec.out_on_nodes and unrecorded.has_finished(
+        if self._spec.out_on_nodes and kept_parts.has_finished(
             self._cluster, self._mesh, self._record, self._team
         ):
             return self._mesh.barrier()
