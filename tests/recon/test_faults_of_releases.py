@@ -36,6 +36,7 @@ DOUBTS = {  # words of the doubt: the last release, what both jobs have, the fau
     "changing beam": ("0.4.0", {"source.mends": {"beam": [0.9]}}, WIDE, {}),
     "dense part": ("0.4.0", WIDE, LEVEL, {}),
     "without photons": ("0.4.0", {"source.binning": 1}, {"survey.noise": 0.25}, {}),
+    "logarithm": ("0.5.0", {"survey.peak": 1.0}, {"survey.noise": 0.2}, {"survey.noise": 0.1}),
     "phase filter": ("0.4.0", {"source.mends": {"phase_length": 3.0}}, BAND, {}),
     "vertical shifts": ("0.4.0", {"source.mends": {"shifts": [[0.0, 2.0]]}}, BAND, {}),
     "--align": ("0.4.0", {"request.aligns": True, "request.axis": 32.0}, LEVEL, {}),

@@ -39,6 +39,8 @@ _NEARLY_LEVEL = math.radians(5)
 _BLUR_REACH = 4  # sigmas
 _STARVED_NOISE = 0.3
 """Of an unbinned pixel's attenuation. At the ten photons that give it, some pixels get none."""
+_MATERIAL_BIAS = 0.01
+"""Of the attenuation through the thickest parts, which is several times the mean."""
 _FULL_TURN_GAP = math.radians(10)
 _HALF_TURN_GAP = math.radians(170)
 
@@ -69,6 +71,12 @@ def _binned_starved_pixels(job: StoredJob) -> bool:
     factor = 2 ** (job.field("source.binning") or 0)
     has_counts = job.field("source.normalised") != "attenuation"
     return factor > 1 and has_counts and factor * job.field("survey.noise") > _STARVED_NOISE
+
+
+def _has_a_biased_logarithm(job: StoredJob) -> bool:
+    """The bias is half the attenuation's variance."""
+    bias, peak = job.field("survey.noise") ** 2 / 2, job.field("survey.peak")
+    return not job.field("source.normalised") and bias > _MATERIAL_BIAS * peak
 
 
 def _shifted_chosen_rows(job: StoredJob) -> bool:
@@ -180,6 +188,12 @@ FAULTS = (
         Remedy.TELL,
         "it approximated the region unasked, which may be 2 to 14% from the whole volume",
         lambda job: job.prepared.zoom and not job.field("identity.options.approximate_region"),
+    ),
+    Fault(
+        (0, 5),
+        Remedy.DOUBT,
+        "it left in the bias of the logarithm of so few photons, which raises the density",
+        _has_a_biased_logarithm,
     ),
     Fault(
         (0, 5),
