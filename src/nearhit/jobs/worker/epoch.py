@@ -208,10 +208,8 @@ class BaseEpoch(ABC):
             self._link.await_commands_for(math.inf)
         elif self._leads and not self._link.reaches_a_command():
             with suppress(RegistryUnavailable):
-                self._post("waiting")  # so that the agents guard the save's copies
                 Queue(self._cluster).park(self._job)
                 mesh.ended.wait(_PARKING_SECONDS)
-            self._progress.state = "writing"
 
     def _is_queued(self) -> bool:
         """A private cluster's job is not, since its nodes end with its command."""
