@@ -33,8 +33,8 @@ def finish(self, draft, finish=Files.finish, **options):
 Files.finish = finish
 """
 BLIND_NODES = """
-from nearhit.recon.job import relay
-relay.open_initial = lambda path, opened=relay.open_initial: opened(path + ".elsewhere")
+from nearhit.recon.start import inputs
+inputs.open_initial = lambda path, opened=inputs.open_initial: opened(path + ".elsewhere")
 """
 
 

@@ -5,7 +5,7 @@ release: 0.6.0
 ---
 # A command that only watches
 
-This is a design. Of it, only the sinks, [parking](../failures/parking-a-solved-job.md) and [the collect](../../bugs/commands/a-signalled-collect-kept-its-output.md) are built, and nothing below has been measured.
+This is a design. Of it, only the source and the sinks, [parking](../failures/parking-a-solved-job.md) and [the collect](../../bugs/commands/a-signalled-collect-kept-its-output.md) are built, and nothing below has been measured.
 
 ## What the command still does inside a job
 
@@ -33,15 +33,14 @@ The identity needs nothing that screening finds, so a command can already find i
 Screening's passes are already lists of pieces with a pluggable reader. The leader would run the command's present code, with the team as its readers and each piece at the rank that will backproject those frames.
 The two modules of early reading, their invitation and the worker's head start then go, which is about 400 lines.
 
-**A source is an object, as a sink is.** `recon/worker/sinks.py` has the sinks: files, written directly or through a command, and parts on the nodes. A source would give raw frames and references, from the file or from a command.
-`Files` still holds that, beside the requests that the files' sink makes. Only where the command alone sees the scan does it read, and then it only sends frames, each once, which the nodes keep for both screening and backprojection.
+**The source and the sinks are objects.** `recon/start/inputs.py` gives raw frames and references, from the file or from a command. `recon/worker/sinks.py` has files, written directly or through a command, and parts on the nodes.
+Only where the command alone sees the scan does it read, and then it only sends frames, each once, which the nodes keep for both screening and backprojection.
 
 **Overlap.** A view's transform needs its final correction, which needs all views' statistics. But the beam's gains are a constant for each view after the logarithm, and leaving a view out changes only weights.
 So spectra could be made as frames arrive, and mended afterwards. Repairs of pixels and shifts can't be, and [solving on a guess](solving-on-a-guess.md) has figures on starting before the geometry is known.
 
 ## The order
 
-1. The source as an object. It changes no behaviour.
-2. The request as the stored job, with a new format. Earlier jobs convert by moving their corrections and survey into the finding.
-3. Screening in the epoch, and the deletion of early reading. A private cluster of one machine now screens while its nodes start, which this would lose: time it first.
-4. Overlap, only if a trace on many machines still shows the reading outside the budget.
+1. The request as the stored job, with a new format. Earlier jobs convert by moving their corrections and survey into the finding.
+2. Screening in the epoch, and the deletion of early reading. A private cluster of one machine now screens while its nodes start, which this would lose: time it first.
+3. Overlap, only if a trace on many machines still shows the reading outside the budget.

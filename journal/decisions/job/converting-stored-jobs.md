@@ -35,6 +35,18 @@ The tests read the stored JSON, so today's structures may drop a field without b
 
 Whether a save's state may be used is noted in its manifest. Storing the last inherited iteration in the job, as before, fails when a late disk brings a further save of the earlier release.
 
+## Real jobs of 0.4.0
+
+That release was built again, and its jobs on simulated chips of 128 and 160 pixels were stopped and then resumed by this one:
+
+| Job | 0.4.0 to the end | Resumed |
+|---|---|---|
+| Started from another sample's volume | 2.5% from a new job's volume | The same as a new job's |
+| Cached | | The same as that release's exact volume |
+| Untilted, with `--detector-blur` | | Written as doubtful |
+
+Nodes of 0.5.0 still spoke today's protocol, though their workers can't read today's jobs. Its version was raised, so that a command names them.
+
 ## What was given up
 
 - A job of 0.4.0 or earlier whose frames today's screening would correct otherwise, or whose survey missed an outer part, used to stop. It now goes on with a note, like a finished volume of that release.

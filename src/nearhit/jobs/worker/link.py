@@ -22,20 +22,20 @@ class Link:
 
     def __init__(self, job_records: JobRecords, secret: bytes, mesh: Mesh) -> None:
         self._job_records, self._mesh = job_records, mesh
-        self._commands = Commands(job_records, secret, mesh)
+        self.commands = Commands(job_records, secret, mesh)
         self._orders = Orders(Settings())
         self.registry_is_down = False
         """When `follow` last tried it."""
 
     @property
     def notice(self) -> str:
-        return self._commands.notice
+        return self.commands.notice
 
     def command_unheard_for(self) -> float:
-        return self._commands.unheard_for
+        return self.commands.unheard_for
 
     def reaches_a_command(self) -> bool:
-        return self._commands.any_answers()
+        return self.commands.any_answers()
 
     def reaches_the_registry(self) -> bool:
         with suppress(RegistryUnavailable):
@@ -56,15 +56,15 @@ class Link:
         return orders
 
     def _on_new_command(self, orders: Orders) -> None:
-        self._commands.addresses, self._orders = orders.relays, orders
+        self.commands.addresses, self._orders = orders.relays, orders
 
     def await_commands_for(self, seconds: float) -> None:
         """After so long without any, a request raises `CommandGone`."""
-        self._commands.longest_absence = seconds
+        self.commands.longest_absence = seconds
 
     def has_awaited_commands(self) -> bool:
         """Whether a request has raised so since the last call."""
-        was_absent, self._commands.was_absent = self._commands.was_absent, False
+        was_absent, self.commands.was_absent = self.commands.was_absent, False
         return was_absent
 
     def announce(self, progress: Progress) -> None:
@@ -80,10 +80,10 @@ class Link:
     def tell(self, news: msgspec.Struct, epoch: int = 0) -> bool:
         """The progress or the report. Returns whether any command has heard it."""
         request = Announce(final=not isinstance(news, Progress), epoch=epoch)
-        return self._commands.tell_all(request, msgspec.json.encode(news))
+        return self.commands.tell_all(request, msgspec.json.encode(news))
 
     def tell_failure(self, why: str, epoch: int) -> None:
-        self._commands.tell_all(Failing(why, epoch), b"")
+        self.commands.tell_all(Failing(why, epoch), b"")
 
     def conclude(
         self,

@@ -11,19 +11,19 @@ from nearhit.engine.iteration import Engine
 from nearhit.engine.problem import Problem
 from nearhit.lamino.solver.zoom import ROUGH_ITERATIONS
 from nearhit.recon.job.prepared import PreparedJob
-from nearhit.recon.job.relay import Files
 from nearhit.recon.start.data_term import reading, stripe_filter
+from nearhit.recon.start.inputs import Inputs
 
 _FROM_ZERO = 80
 """The fewest iterations if the region starts from a volume, and so needs fewer itself."""
 
 
 def cast_shadows(
-    backend: HostBackend, prepared: PreparedJob, files: Files, shadows: Shadows
+    backend: HostBackend, prepared: PreparedJob, inputs: Inputs, shadows: Shadows
 ) -> None:
     """Collective. Solve the whole sample on this backend's coarse grid, and fill `shadows`."""
     engine = Engine(backend.suited(_problem(prepared)), prepared.spec.survey, backend, backend.team)
-    with reading(backend, prepared, files, last_use=False) as views:
+    with reading(backend, prepared, inputs, last_use=False) as views:
         term = CoarseTerm(backend, views, views.to_refill(), shadows)
         term.transform(term.views, stripe_filter(prepared), prepared.known_beam)
         refills = term.backproject()

@@ -16,8 +16,8 @@ from nearhit.lamino.solver.misfit import Probe
 from nearhit.lamino.solver.view_lines import ViewLines
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.prepared import PreparedJob
-from nearhit.recon.job.relay import Files, FrameSource
 from nearhit.recon.start.gaps import Gaps, sample_in_solve, sample_in_views, spread_views
+from nearhit.recon.start.inputs import FrameSource, Inputs
 from nearhit.scans.content import added, content_part
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.prepare.stripes import remove_stripes
@@ -125,12 +125,12 @@ class _Projections:
 
 @contextmanager
 def reading(
-    backend: HostBackend, job: PreparedJob, files: Files, last_use: bool
+    backend: HostBackend, job: PreparedJob, inputs: Inputs, last_use: bool
 ) -> Iterator[_Projections]:
     """Collective. This node's projections, with their gaps filled."""
     with backend.timer.timed("read"):
-        preparer = files.preparer(last_use)
-        with files.frames() as frames:
+        preparer = inputs.preparer(last_use)
+        with inputs.frames() as frames:
             projections = _Projections(backend, job, frames, preparer)
             projections.solve_for_gaps()
             yield projections
@@ -149,7 +149,7 @@ def stripe_filter(job: PreparedJob) -> Callable[[np.ndarray], None] | None:
 def compute_data_term(
     backend: HostBackend,
     job: PreparedJob,
-    files: Files,
+    inputs: Inputs,
     findings: Findings,
     shadows: Shadows | None = None,
 ) -> tuple[int, list[Refill]]:
@@ -159,7 +159,7 @@ def compute_data_term(
     """
     g, team, beam = backend.geometry, backend.team, job.known_beam
     with backend.timer.timed("read"):
-        with reading(backend, job, files, last_use=True) as projections:
+        with reading(backend, job, inputs, last_use=True) as projections:
             distrusted = projections.to_refill()
             fine = shadows and FineTerm(backend, projections, distrusted, shadows)
             data_term = fine or DataTerm(backend, job.problem.direct, distrusted)

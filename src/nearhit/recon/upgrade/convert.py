@@ -45,7 +45,7 @@ def converted(
         spec = replace(spec, problem=replace(spec.problem, tolerance=None), iterates_again=True)
     doubts = [spec.doubt] if spec.doubt else []
     if doubted := found[Remedy.DOUBT]:
-        doubts.append(f"{began}, and {'; and '.join(doubted)}. Solving it afresh avoids that")
+        doubts.append(f"{began}, and {'; and '.join(doubted)}. Pass --overwrite to solve afresh")
     notices, doubt = list(dict.fromkeys(notices)), ". Also, ".join(doubts)
     return replace(spec, format=FORMAT, is_converted=True, notices=tuple(notices), doubt=doubt)
 

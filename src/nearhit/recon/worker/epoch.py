@@ -53,6 +53,7 @@ from nearhit.recon.start.coarse_solve import cast_shadows
 from nearhit.recon.start.data_term import compute_data_term
 from nearhit.recon.start.fresh_memory import touch_snapshot, touch_state
 from nearhit.recon.start.initial_check import is_worse_than_zeros
+from nearhit.recon.start.inputs import Inputs
 from nearhit.recon.start.kept_start import KeptStart
 from nearhit.recon.upgrade.formats import is_of_another_release
 from nearhit.recon.worker import device_errors, kept_parts
@@ -81,7 +82,8 @@ class Epoch(BaseEpoch):
         cluster, job, record, team, mesh, _, early = seat
         early = early if isinstance(early, EarlyFrames) else None
         job_records, node = JobRecords(cluster.registry, job), team.members[mesh.rank]
-        self._files = Files(spec, job_records, cluster.secret, mesh, node, early)
+        self._files = Files(spec, job_records, cluster.secret, mesh, node)
+        self._inputs = Inputs(spec, self._files.commands, mesh, node, early)
         super().__init__(seat, spec.problem.iterations, self._files)
         self._spec, self._hosts = spec, [member.host for member in team.members]
         self._findings = Findings(cluster.registry, record.run)
@@ -100,7 +102,7 @@ class Epoch(BaseEpoch):
         ):
             return self._mesh.barrier()
         warm_up(self._orders.settings.device, self._mesh, self._hosts)
-        self._prepared = self._examination.run(self._files)
+        self._prepared = self._examination.run(self._inputs)
         self._work(time.perf_counter() - began)
 
     def _work(self, examining: float) -> None:
@@ -157,7 +159,7 @@ class Epoch(BaseEpoch):
     def _warm_start(self, stack: ExitStack) -> None:
         engine, backend = self._engine, self._backend
         if (initial := self._spec.initial) and not self._kept_start:
-            read = stack.enter_context(self._files.initial(initial))
+            read = stack.enter_context(self._inputs.initial(initial))
             start = self._prepared.start(initial.place, read)
             if engine.tally.initial_dropped:
                 start.drop()
@@ -205,7 +207,7 @@ class Epoch(BaseEpoch):
             backend = stack.enter_context(closing(self._new_backend(prepared.zoom.coarse, own)))
             stack.push(self._end_on_failure)
             self._progress.state = "reading"
-            cast_shadows(backend, prepared, self._files, shadows)
+            cast_shadows(backend, prepared, self._inputs, shadows)
         phases["coarse"] = time.perf_counter() - began
         return shadows
 
@@ -257,7 +259,7 @@ class Epoch(BaseEpoch):
     def _read(self) -> list[Refill]:
         self._progress.state = "reading"
         repaired, refills = compute_data_term(
-            self._backend, self._prepared, self._files, self._findings, self._shadows
+            self._backend, self._prepared, self._inputs, self._findings, self._shadows
         )
         self._shadows = None
         self._engine.tally.repaired_pixels = int(self._mesh.allreduce(np.array([repaired]))[0])

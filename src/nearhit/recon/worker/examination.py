@@ -26,9 +26,9 @@ from nearhit.questions import OpenQuestions
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.memory import ENCRYPTION, examining_threads
 from nearhit.recon.job.prepared import PreparedJob
-from nearhit.recon.job.relay import Files
 from nearhit.recon.job.spec import JobSpec, Settled
 from nearhit.recon.start.examined_geometry import settle
+from nearhit.recon.start.inputs import Inputs
 from nearhit.recon.worker import settling
 from nearhit.scans.corrections import ShiftTable
 from nearhit.scans.prepare.preparer import chain_for
@@ -67,7 +67,7 @@ class Examination:
         self._examiners = range(min(mesh.size, _MOST_EXAMINERS))
         self._rounds, self._copies = count(), count()
 
-    def run(self, files: Files) -> PreparedJob:
+    def run(self, inputs: Inputs) -> PreparedJob:
         """Collective. The job as it is to be solved."""
         asked, mesh, g = self._asked, self._mesh, self._asked.problem.geometry
         if asked.settled:
@@ -82,7 +82,7 @@ class Examination:
             return PreparedJob.of(asked, settled)
         asked.check_thickness_is_known()
         try:
-            settled = self._settle(asked, files)
+            settled = self._settle(asked, inputs)
         except OpenQuestions as stop:
             self._findings.questions.renew(list(stop.questions))
             raise
@@ -97,13 +97,13 @@ class Examination:
         """With its grid, so that no later release chooses another."""
         return self._findings.settled.keep(PreparedJob.of(self._asked, settled).settled)
 
-    def _settle(self, spec: JobSpec, files: Files) -> Settled | None:
+    def _settle(self, spec: JobSpec, inputs: Inputs) -> Settled | None:
         """Collective. Only the leader gets the result."""
         g = spec.problem.geometry
         sampling = Sampling(np.array(g.angles), g.height, g.width)
-        shifts = self._align(spec, files) if spec.request.aligns else ()
+        shifts = self._align(spec, inputs) if spec.request.aligns else ()
         if sampling.is_enough:
-            settled = self._examine(spec, sampling, files, chain_for(spec.source, shifts))
+            settled = self._examine(spec, sampling, inputs, chain_for(spec.source, shifts))
         else:
             settled = None if self._mesh.rank else settle(spec, sampling, lambda _: [])
         self._give_back_memory()
@@ -114,14 +114,14 @@ class Examination:
         if self._node.memory:
             trim_heaps()
 
-    def _align(self, spec: JobSpec, files: Files) -> ShiftTable:
+    def _align(self, spec: JobSpec, inputs: Inputs) -> ShiftTable:
         """Collective. Every view's shift, which the leader finds from copies of a few at a time."""
         g, chain, shifts = spec.problem.geometry, chain_for(spec.source), None
         plan = Plan(np.array(g.angles), g.height, g.width)
 
         def copies() -> Iterator[np.ndarray]:
             for views in plan.batches():
-                mine = self._shrink(views, plan.factor, files, chain)
+                mine = self._shrink(views, plan.factor, inputs, chain)
                 self._mesh.barrier()  # until the leader has room for them
                 yield self._collect(views, mine, range(1))
 
@@ -129,7 +129,7 @@ class Examination:
             if not (asked := self._mesh.share(asked, _CUT)):
                 return None
             window, views = asked[0], np.array(asked[1])
-            mine = self._read(views, window.shape, window.of, files, chain)
+            mine = self._read(views, window.shape, window.of, inputs, chain)
             return self._collect(views, mine, range(1))
 
         def cut(window: Window, views: np.ndarray) -> np.ndarray:
@@ -145,11 +145,11 @@ class Examination:
         return cast(ShiftTable, self._mesh.share(shifts, ShiftTable))
 
     def _examine(
-        self, spec: JobSpec, sampling: Sampling, files: Files, chain: Chain
+        self, spec: JobSpec, sampling: Sampling, inputs: Inputs, chain: Chain
     ) -> Settled | None:
         views = sampling.views
         copy = self._collect(
-            views, self._shrink(views, sampling.factor, files, chain), self._examiners
+            views, self._shrink(views, sampling.factor, inputs, chain), self._examiners
         )
         if self._mesh.rank not in self._examiners:
             return None
@@ -172,23 +172,23 @@ class Examination:
         spans = split(len(self._asked.problem.geometry.angles), self._mesh.size)
         return [slice(*np.searchsorted(views, [at.start, at.stop])) for at in spans]
 
-    def _shrink(self, views: np.ndarray, factor: int, files: Files, chain: Chain) -> np.ndarray:
+    def _shrink(self, views: np.ndarray, factor: int, inputs: Inputs, chain: Chain) -> np.ndarray:
         """Collective. This node's share of these views, binned."""
         g = self._asked.problem.geometry
         shape = g.height // factor, g.width // factor
-        return self._read(views, shape, lambda frame: binned_by(frame, factor), files, chain)
+        return self._read(views, shape, lambda frame: binned_by(frame, factor), inputs, chain)
 
     def _read(
         self, views: np.ndarray, shape: tuple[int, int], keep: Callable[[np.ndarray], np.ndarray],
-        files: Files, chain: Chain,
+        inputs: Inputs, chain: Chain,
     ) -> np.ndarray:  # fmt: skip
         """Collective. What to `keep` of each view in this node's share."""
-        preparer = files.preparer()
+        preparer = inputs.preparer()
         mine = views[self._shares(views)[self._mesh.rank]].tolist()
         small = np.empty((len(mine), *shape), np.float32)
         if not mine:
             return small
-        with files.frames() as frames:
+        with inputs.frames() as frames:
 
             def shrink(at: int) -> None:
                 self._mesh.check()
