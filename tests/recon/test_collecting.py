@@ -1,5 +1,6 @@
 """`jobs collect` writes a job's volume after its command and its scan have been lost."""
 
+import json
 import os
 import shutil
 import signal
@@ -298,6 +299,34 @@ def test_a_collect_that_ends_as_it_writes_costs_the_job_no_epoch(
         wait_for(lambda: ledger.read().status == "done", "the job's end")
         assert ledger.read().epoch == 1
     assert not other.exists() and distance(read(own), wanted) < 1e-5
+
+
+DYING_COMMAND = """
+import json, os, sys
+import nearhit
+from nearhit.scans.volumes import writing
+writing.{step} = lambda *_: os.kill(os.getpid(), 9)
+nearhit.reconstruct(sys.argv[1], out=sys.argv[2], cluster=sys.argv[3], **json.loads(sys.argv[4]))
+"""
+
+
+@pytest.mark.parametrize("step", ["Writer.write", "finish"])
+def test_a_lone_node_keeps_its_volume_if_its_command_dies_while_writing(
+    scan, wanted, tmp_path, monkeypatch, step
+):
+    at_start(tmp_path, monkeypatch, BLIND)
+    (lost := tmp_path / "lost").mkdir()
+    with local.private(tmp_path / "cluster", 1) as cluster:
+        cluster_folder.mark_standing(cluster.folder)
+        words = shutil.copy(scan, lost), lost / "v.h5", cluster.spec, json.dumps(OPTIONS)
+        program = DYING_COMMAND.format(step=step)
+        assert subprocess.run([sys.executable, "-c", program, *words]).returncode == -9
+        shutil.rmtree(lost)
+        [job] = list_jobs(cluster.registry)
+        report = collecting.collect(
+            cluster.spec, job, str(tmp_path / "v.h5"), False, lambda _: None
+        )
+    assert not report.recoveries and distance(read(tmp_path / "v.h5"), wanted) < 1e-5
 
 
 def test_a_stopped_job_that_a_lost_collect_started_writes_nothing(scan, wanted, tmp_path, gate):

@@ -136,6 +136,8 @@ class Files(Link):
                 write_and_commit(relayed := RelayedWriter(self.commands, draft, self._connections))
             except NearhitError:
                 if not self._mesh.ended.is_set() and self._commands_lack(draft):
+                    if self.commands.find_collector():
+                        raise CommandGone("a collect has come in the command's place") from None
                     self._mesh.end("the volume was begun on another machine than its command's")
                     self._mesh.check()
                 raise

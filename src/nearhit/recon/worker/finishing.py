@@ -100,7 +100,9 @@ class Finishing:
             try:
                 return sink.name(prepared, measured)
             except NearhitError:
-                if self.files.is_outdated(prepared.spec) or self.files.has_other_taker():
+                if self.files.has_other_taker():
+                    raise CommandGone("a collect has come in the command's place") from None
+                if self.files.is_outdated(prepared.spec):
                     self.mesh.end("a later command asked for other volumes")
                     self.mesh.check()
                 self.saving.wait()  # the job now needs that save after all
