@@ -10,6 +10,8 @@ density. Each scan is solved in this process: exactly, and through the cache on 
 
 import argparse
 import sys
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from functools import partial
 
 import numpy as np
@@ -25,26 +27,27 @@ KINDS = {
     "cube": {"size": 128, "angles": 96, "slices": 128},
     "large-cube": {"size": 256, "angles": 192, "slices": 256},
     "medium": {"size": 384, "angles": 288, "slices": 96},
-    "large": {"size": 512, "angles": 384, "slices": 128},
-    "huge": {"size": 1024, "angles": 768, "slices": 256},
+    "large": {"size": 512, "angles": 256, "slices": 128},
+    "huge": {"size": 1024, "angles": 384, "slices": 256},
 }
 ROUTES = ("whole", "rounded", "offloaded", "resumed")
 _USUAL_COUNTS = ("small=400", "deep=120", "cube=60")
+_CONTRAST = 3e-4
 _RESUMED_AFTER = (23, 50)  # iterations
 
 
 def plate(kind: str, seed: int) -> Case:
     dose, bright = np.random.default_rng([seed, *kind.encode()]).random(2).tolist()
     drawn = {"dose": round(1e4 * 1e3**dose), "bright": round(5 * 6**bright, 1), "seed": seed}
-    return Case("beads", contrast=3e-4, **drawn, **KINDS[kind])
+    return Case("beads", contrast=_CONTRAST, **drawn, **KINDS[kind])
 
 
-def on_route(trial: Trial, route: str) -> Outcome:
+def on_route(trial: Trial, route: str, cores: int = 1) -> Outcome:
     problem, memory = trial.problem(), None
     if route == "offloaded":
-        memory = MemoryNeeds.of(trial.geometry, 1, 1).least_memory
+        memory = MemoryNeeds.of(trial.geometry, 1, cores).least_memory
     streamed = route in ("rounded", "resumed")
-    with one_node(problem, trial.survey, trial.data_term, streamed, memory) as engine:
+    with one_node(problem, trial.survey, trial.data_term, streamed, memory, cores) as engine:
 
         def lose_entries(iteration: int) -> None:
             if route == "resumed" and iteration in _RESUMED_AFTER:
@@ -54,9 +57,10 @@ def on_route(trial: Trial, route: str) -> Outcome:
         return trial.judge(trial.output(engine.backend.volumes[0]), hits, 0)
 
 
-def measure(routes: list[str], case: Case) -> list[Outcome]:
-    trial = Trial(case)
-    return [on_route(trial, route) for route in routes]
+def measure(routes: list[str], cores: int, case: Case) -> list[Outcome]:
+    with ThreadPoolExecutor(cores) as pool:
+        trial = Trial(case, pool if cores > 1 else None)
+    return [on_route(trial, route, cores) for route in routes]
 
 
 def _row(kind: str, route: str, outcomes: list[Outcome]) -> str:
@@ -73,11 +77,13 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=0, help="of each kind's first scan")
     parser.add_argument("--routes", nargs="+", choices=ROUTES, default=list(ROUTES[:2]))
     parser.add_argument("--at-once", type=int, help="scans; by default one for each core")
+    parser.add_argument("--cores", type=int, default=1, help="for each scan")
+    parser.add_argument("--contrast", type=float, default=_CONTRAST, help="of the features")
     options = parser.parse_args()
     counts = [each.split("=") for each in options.counts]
     scans = [(k, plate(k, options.seed + i)) for k, count in counts for i in range(int(count))]
-    cases, found = [case for _, case in scans], {}
-    results = on_each_core(partial(measure, options.routes), cases, options.at_once)
+    cases, found = [replace(case, contrast=options.contrast) for _, case in scans], {}
+    results = on_each_core(partial(measure, options.routes, options.cores), cases, options.at_once)
     for (kind, case), outcomes in zip(scans, results, strict=True):
         for route, outcome in zip(options.routes, outcomes, strict=True):
             found.setdefault((kind, route), []).append(outcome)

@@ -84,7 +84,7 @@ def test_a_cached_sweep_stays_on_course(scan, first, warm, tmp_path, monkeypatch
     hooks.use(monkeypatch, tmp_path, way)
     job = {"iterations": 6, "tv_weight": [2, 1], "tolerance": 0.1}
     _, report = solve(scan, tmp_path / "v.h5", initial=first, **job)
-    assert report.cache and report.near_misses
+    assert report.cache and report.lookups and bool(report.near_misses) == (way != "shared")
     assert distance(read(report.volumes[1]), warm) < 0.005
 
 

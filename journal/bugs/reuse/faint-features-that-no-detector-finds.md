@@ -30,3 +30,17 @@ In a NumPy copy of the solver, a dual of floats took a last bit's effect from 12
 and a solve with 17% of hits holds hundreds of planes. Nor can such a scan be singled out, since its light part is far under the noise of any view.
 
 **Tests:** `tests/engine/test_faint_features.py`, and `test_the_faintest_features_keep_their_contrast`, of which three cases were expected to fail.
+
+## With turns, and a finer dual
+
+[Turns](../../decisions/reuse/turns.md) repay the errors of hits, so we tried the finer dual again: in a NumPy solver under the product's own planner, with 24% of hits.
+Cells are the worst change of contrast from the data term's last bit, and from the cache.
+
+| TV's dual | The scan above | Another seed | A bead cube of 128³ |
+|---|---|---|---|
+| 16 bits | 13.0%, 0.8% | 1.0%, 2.4% | 1.1%, 2.4% |
+| 20 bits | 0.4%, 24.7% | 0.1%, 2.8% | 0.8%, 4.1% |
+| Floats | 1.7%, 17.9% | 0.1%, 2.9% | 0.7%, 3.2% |
+
+The 0.8% is chance again. Twenty bits would mend the reference, but the cache's local change is the same for every width: 4.3 millionths in the first scan, whose features have 1.5, and 38 in the cube.
+The last bit's is also the same, at 1.4 and about 10. So the dual's rounding is not what amplifies errors. A float dual would add 6 bytes to the state's 14 and change the exact solve's bits, and was not built.

@@ -1,6 +1,6 @@
 ---
 summary: Small or very noisy jobs took up to 1.14 times as long as with `--no-cache`
-status: open
+status: fixed
 release: 0.3.0
 ---
 
@@ -53,3 +53,12 @@ The only rule that would hold is to turn reuse off on one machine altogether.
 
 At 512²×128, 23% of hits gave 1.24. Even if a hit cost nothing and misses were all of the time, 1.05 would take 35% of hits.
 `test_a_job_on_one_machine_is_exact_or_has_enough_hits_to_pay` asks for that, and is expected to fail.
+
+## A race
+
+No count tells where the cache pays, since that depends on the cores and their memory. So the solve now measures it (`engine/payoff.py`).
+With [turns](../../decisions/reuse/turns.md), the steps before the first lead are exact ones on one machine, which gives their time for nothing. The nodes' seconds join each iteration's sum.
+If the median of five or more steps with hits is no shorter, or no plane has led after 32 steps, all nodes go on exactly. That costs seven steps through the ledgers, and the keys until then.
+
+The earlier clock chose a route for each iteration, and gave 6% or 61% of hits by chance. This one decides once, only ever towards the exact solve, and a save keeps its decision. `--cache on` has no clock.
+Between machines and on a disk there is no race, since an exact step would move five times the bytes. The test above went with the count that it asked for. Tests: `tests/engine/test_payoff.py`.

@@ -61,7 +61,7 @@ The gate did more. Each change is by itself, on 7 cubes, from a mean local chang
 
 | Change | Hits | Mean local change | Kept |
 |---|---|---|---|
-| Limit of roughness 0.6% for 1.2% | 33% | 29 | 0.5% in slabs, 0.3% in cubes |
+| Limit of roughness 0.6% for 1.2% | 33% | 29 | 0.3% in cubes, and at first 0.5% in slabs |
 | First lead in iteration 18; 24, for 14 | 32%; 29% | 28; 25 | No: the gate delays only the scans that need it |
 | Stiff up to 14; 24 waves, for 8 | 31%; 24% | 36; 30 | No |
 | No rule for ringing; 1.6 times the median for 2.5 | 35%; 32% | 62; 57 | 2.5 |
@@ -71,9 +71,21 @@ The gate did more. Each change is by itself, on 7 cubes, from a mean local chang
 Bead plates have a roughness of 0.5 to 1.2% until iteration 22, where most ordinary scans have under 0.45%. On 28 cubes, a limit of 0.3% for 0.6% took the worst contrast from 9.1% to 4.6%, and the hits from 33% to 27%.
 Little more is to be had: with only 6% of hits the local change was still 22, and the data term's last bit gives 3 to 10.
 
+A level limit of 0.5% cost a chip and a chip of regular cells, both of 512 pixels at 20°, all hits in iterations 22 to 33, where their roughness rises to 0.9%. They had 31% and 28%, at local changes of 3 to 11.
+So in slabs the limit rises to 1% between iterations 20 and 24.
+
+At first one limit served for leads and for rests. In cubes some plane hovered at it, and 27 to 36 of 80 early plans were called off in part, each for another pass over the state.
+With half as much again for a plane that has led already, 1 to 3 were. The mean local change of 15 cubes was then 22.
+
 ## Resumes
 
 Ledgers are not saved. Dropping the debts once, in iteration 20 or 50, gave mean local changes of 28 and 29, against 33 undisturbed. It costs the hits of about four iterations, in which the keys' history builds up again.
+
+## Scans that get no hits
+
+Short solves, dense markers, very light parts, slight tilts and weak TV had a lower limit in 0.5.0, and the prototypes did worse than that on them: 378 to 1,336 millionths against 74 beside dense markers.
+So they now get no hits, where some had 2 to 15%. A scan of grains then sent 28.8% of the exact solve's bytes, against 26.8%.
+But such a solve repays an input's rounding in its very next miss. Rounding those 2.5 times as coarsely saved 1 to 8% of the bytes on six such scans. Five had local changes of 0.9 to 5.5, against 0.8 to 4.5, and dense markers 306 against 293.
 
 ## What else changed
 

@@ -181,7 +181,8 @@ def plan(
         from nearhit.lamino.operators.planes import Planes
 
         operator, owned = Planes(geometry), -(-geometry.planes // nodes)
-        room = full_room(operator, needs.rows, owned, tv_weights, is_cached)
+        on_card = is_cached and (nodes > 1 or cache == "on")  # one GPU solves exactly by default
+        room = full_room(operator, needs.rows, owned, tv_weights, on_card)
         rows.append(("gpu_memory", room, "GPU memory for full speed"))
         rows.append(("least_gpu_memory", least_room(operator, tv_weights), "least GPU memory"))
     output = tv_weights * 4 * area * (geometry.nz - 2 * rim)

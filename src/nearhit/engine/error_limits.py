@@ -46,10 +46,9 @@ _LEAST_STIFF_WAVES = 2.5
 """In a thin slab the stiff planes are only that share, as far as this allows."""
 _LEAST_SHARE_TO_REST = 0.35
 """With a smaller share of the detail, no plane does."""
-_PERIODS, _IN_PERIODS = (1.3, 2.0), (0.6, 1.0)
-"""The planes' period over the slab's thickness, and the share of the roughness for it. Under 2, as
-in a cube, some patterns show only in even planes or only in odd ones. Nothing offsets
-their rests."""
+_PERIODS = (1.3, 2.0)
+"""The planes' period over the slab's thickness: a cube's, and that from which the even planes alone
+span the slab, as do the odd ones."""
 _FEW_VIEWS, _ENOUGH_VIEWS = 0.3, 150  # for each column, and for any detector
 _MOST_HELD = 3.0
 """TV's weight times noise over peak, up to which the dual's 16 bits are fine enough for the solve
@@ -75,8 +74,8 @@ def gate(problem: Problem, survey: Survey, tv_weight: float) -> Gate:
     waves = _waves(g)
     stiff_waves = min(_STIFF_WAVES, max(_STIFF_SHARE * waves[-1], _LEAST_STIFF_WAVES))
     may_rest = (waves >= stiff_waves) & (share >= _LEAST_SHARE_TO_REST)
-    overlap = float(np.interp(g.period / (g.nz * math.cos(g.tilt)), _PERIODS, _IN_PERIODS))
-    return Gate(may_rest, share * overlap)
+    overlap = float(np.interp(g.period / (g.nz * math.cos(g.tilt)), _PERIODS, (0, 1)))
+    return Gate(may_rest, share, overlap)
 
 
 def allowance(problem: Problem, survey: Survey, tv_weight: float) -> Allowance:

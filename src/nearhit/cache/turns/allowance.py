@@ -22,6 +22,8 @@ _USUAL_LENGTH = 80  # iterations; a shorter solve counts as the end of one so lo
 _AT_THE_END = 5.0  # ringing's extra weight
 _DYING = 4.5  # the iterations in which ringing dies down
 _WHITE_GAIN = 0.1  # that which an input's rounding meets
+_WITHOUT_HITS = 2.5
+"""A factor on an input's error if no location ever rests. The next miss then repays all of it."""
 _OWN_SHARE = 0.12  # of an input's difference: the most that its rounding may lose
 _WEAKEST_DAMPING = 0.01
 
@@ -57,7 +59,7 @@ class Allowance:
     softness: np.ndarray | float = 1.0
     """For each location, a factor on the errors that it may have."""
 
-    def errors(self, distance: np.ndarray, at: Moment, step: float) -> np.ndarray:
+    def errors(self, distance: np.ndarray, at: Moment, step: float, may_hit: bool) -> np.ndarray:
         """What rounding may lose of entries' changes of these norms, and of their answers.
 
         `step` is the root mean square over the locations. The operator weakens an input's error.
@@ -67,4 +69,5 @@ class Allowance:
         allowed = min(_SHARE_OF_STEP * step, lasting) / math.sqrt(at.ending)
         allowed *= (_BLIND if self.is_blind else 1.0) * max(self.damping, _WEAKEST_DAMPING)
         answers = np.broadcast_to(allowed * self.softness, distance.shape)
-        return np.array([np.minimum(answers / _WHITE_GAIN, _OWN_SHARE * distance), answers])
+        inputs = answers / _WHITE_GAIN * (1.0 if may_hit else _WITHOUT_HITS)
+        return np.array([np.minimum(inputs, _OWN_SHARE * distance), answers])

@@ -59,7 +59,7 @@ class _Inputs(NamedTuple):
     distance: np.ndarray  # of each from its entry
     step: np.ndarray  # the norm of each one's last
     radius: float  # the distance that the tolerance allows
-    smooth: np.ndarray  # as the gate has it
+    smooth: gate.Verdict
 
 
 class Planner:
@@ -136,7 +136,7 @@ class Planner:
             np.maximum(gap, least),
             np.maximum(step, least),
             accepted_distance(self._tolerance * scale, scale),
-            self._gate.smooth(iteration, roughness / scale),
+            self._gate.judge(iteration, roughness / scale),
         )
         planned = self.early
         plan = self._confirm(planned, now) if planned else self._decide(now)
@@ -170,7 +170,7 @@ class Planner:
             self.audits.append((iteration, float(np.max(change[audited] / size[audited]))))
 
     def _may_rest(self, inputs: _Inputs) -> np.ndarray:
-        return np.asarray(inputs.smooth & (inputs.distance <= inputs.radius))
+        return np.asarray(inputs.smooth.to_rest & (inputs.distance <= inputs.radius))
 
     def _confirm(self, planned: Plan, inputs: _Inputs) -> Plan:
         """The misses that the true keys add to an early plan, with the iteration's whole turn."""
@@ -188,7 +188,7 @@ class Planner:
     def _decide(self, inputs: _Inputs) -> Plan:
         (iteration, left), last = inputs.at, self._turn
         rests = last.leads & self._may_rest(inputs) if last else self._none
-        able = inputs.smooth & (inputs.step <= inputs.radius) & (left > 0)
+        able = inputs.smooth.to_lead & (inputs.step <= inputs.radius) & (left > 0)
         if not self._allowance and able.mean() < _LEAST_LEADING and not (last and last.leads.any()):
             return Plan(np.arange(self._count), Bits(WHOLE, WHOLE), None)
         if not last:
@@ -207,7 +207,8 @@ class Planner:
         if not (self._allowance and len(places)):
             return Plan(places, Bits(WHOLE, WHOLE), turn)
         distance = np.maximum(inputs.distance, (1 + turn.leads) * inputs.step)
-        errors = self._allowance.errors(distance, inputs.at, math.sqrt(np.mean(inputs.step**2)))
+        step, may_hit = math.sqrt(np.mean(inputs.step**2)), bool(self._gate.may_rest.any())
+        errors = self._allowance.errors(distance, inputs.at, step, may_hit)
         bits = self._bits(distance[missed], self._gain[missed], errors[:, missed])
         if not self._cross_links or max(bits) == WHOLE:
             return Plan(places, bits, turn)
