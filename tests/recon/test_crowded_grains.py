@@ -26,13 +26,14 @@ GRAINS = [
 ]
 
 
-def density_of(half_widths, parts, arc, seed=0):
+def density_of(half_widths, parts, arc, width="unknown", seed=0):
     """The body's, over the truth."""
     sample = np.r_[shapes(Kind.CYLINDER, [0, 0, -0.5], [*half_widths, 4], 0.001), parts]
     degrees = np.linspace(0, arc, 91, endpoint=False)
     frames = project(sample, np.radians(degrees), 0.0, 12, 64, 32.0)
     frames += np.random.default_rng(seed).normal(0, 0.003, frames.shape)
-    volume = nearhit.solve(frames, nearhit.Geometry(degrees, 0, (12, 64), 8, 32.0), no_cache=True)
+    geometry = nearhit.Geometry(degrees, 0, (12, 64), 8, 32.0)
+    volume = nearhit.solve(frames, geometry, no_cache=True, sample_width=width)
     is_near_a_part = binary_dilation(sample_rows(parts, 64, 8).swapaxes(0, 1), iterations=3)
     return volume[~is_near_a_part & (np.hypot(*np.mgrid[-32:32, -32:32]) < 28)].mean() / 0.001
 
@@ -48,11 +49,10 @@ def test_nor_do_the_shadows_of_a_block_that_are_too_faint_to_be_bridged():
     assert density_of([80, 80], block, 360) == pytest.approx(1, abs=0.15)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the body is taken to be far wider")
 def test_crowded_grains_leave_a_wide_body_its_density():
     grains = shapes(Kind.ELLIPSOID, GRAINS, 2.5, 0.10439)
     for seed in range(3):
-        assert density_of([99.21, 99.21], grains, 180, seed) == pytest.approx(1, abs=0.15)
+        assert density_of([99.21, 99.21], grains, 180, 198, seed) == pytest.approx(1, abs=0.15)
 
 
 @pytest.mark.xfail(strict=True, raises=nearhit.DoubtfulVolume, reason="the pin raises the misfit")
@@ -60,4 +60,4 @@ def test_a_sound_volume_beside_a_far_pin_is_not_doubted(tmp_path):
     centres, sizes = [[0, 0, -0.5], [66.4, 39, -0.5]], [[73.2, 73.2, 8], [4.06, 4.06, 8]]
     sample = shapes(Kind.CYLINDER, centres, sizes, [0.003, 0.25])
     scan = write(tmp_path / "s.h5", sample, 4, 28, degrees=np.arange(180.0))
-    solve(scan, 4, rotation_axis=48, slices=16, nodes=1)
+    solve(scan, 4, rotation_axis=48, slices=16, sample_width=146, nodes=1)

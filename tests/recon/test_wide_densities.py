@@ -31,8 +31,9 @@ def test_grains_in_air_or_on_a_plate_go_on(tmp_path, sample):
 def test_an_untilted_volume_records_whether_its_mean_density_is_an_estimate(
     tmp_path, half_width, is_estimated
 ):
-    report = solve(scan_of(tmp_path, plate(half_width), 0, 8), 0, rotation_axis=32, iterations=5)
-    assert any("is an estimate" in notice for notice in report.notices) == is_estimated
+    scan = scan_of(tmp_path, plate(half_width), 0, 8)
+    report = solve(scan, 0, rotation_axis=32, iterations=5, sample_width="unknown")
+    assert any("densities are relative" in notice for notice in report.notices) == is_estimated
     with open_volume(report.volumes[0]) as volume:
         assert volume.parameters.get("mean_density_estimated", False) == is_estimated
 
@@ -40,9 +41,8 @@ def test_an_untilted_volume_records_whether_its_mean_density_is_an_estimate(
 def test_so_does_that_of_a_light_plate_beside_dense_grains(tmp_path):
     sheet = projector.shapes(projector.Kind.BOX, [0, 0, -0.5], [64, 64, 24], 0.0005)
     grains = projector.shapes(projector.Kind.ELLIPSOID, [[10, 0, 0], [-5, 12, 0]], 6, 0.3)
-    report = solve(
-        scan_of(tmp_path, np.r_[sheet, grains], 0, 48), 0, rotation_axis=32, iterations=5
-    )
+    scan = scan_of(tmp_path, np.r_[sheet, grains], 0, 48)
+    report = solve(scan, 0, rotation_axis=32, iterations=5, sample_width="unknown")
     assert report.parameters.get("mean_density_estimated")
 
 
@@ -76,7 +76,7 @@ def test_a_light_sample_keeps_its_density_beside_a_dense_pin(
     centres, sizes = [[0, 0, -0.5], [reach, 0, -0.5]], [[56, 56, 8], [radius, radius, 8]]
     sample = projector.shapes(projector.Kind.CYLINDER, centres, sizes, [0.001, density])
     scan = write(tmp_path / "s.h5", sample, tilt, 20 + 2 * tilt)
-    volume = read(solve(scan, tilt, rotation_axis=48, slices=16).volumes[0])
+    volume = read(solve(scan, tilt, rotation_axis=48, slices=16, sample_width=112).volumes[0])
     y, x = np.mgrid[-48:48, -48:48]
     body = (np.hypot(y, x - reach) > radius + 7) & (np.hypot(y, x) < 40)
     assert volume[4:12, body].mean() == pytest.approx(0.001, rel=0.1)
@@ -85,7 +85,8 @@ def test_a_light_sample_keeps_its_density_beside_a_dense_pin(
 def test_so_does_an_untilted_one_whose_slices_are_not_given(tmp_path):
     sizes, densities = [[56, 56, 8], [3, 3, 8]], [0.001, 0.7]
     sample = projector.shapes(projector.Kind.CYLINDER, np.zeros((2, 3)), sizes, densities)
-    volume = read(solve(write(tmp_path / "s.h5", sample, 0, 20), 0, rotation_axis=48).volumes[0])
+    scan = write(tmp_path / "s.h5", sample, 0, 20)
+    volume = read(solve(scan, 0, rotation_axis=48, sample_width=112).volumes[0])
     radius = np.hypot(*np.mgrid[-48:48, -48:48])
     assert volume[6:14, (radius > 10) & (radius < 40)].mean() == pytest.approx(0.001, rel=0.1)
 

@@ -4,6 +4,7 @@ import numpy as np
 
 from nearhit.arrays.instrument import Frames, axis_of
 from nearhit.checking import BadArgument, count, number
+from nearhit.checks.outline import ask_for_outline, check_outline
 from nearhit.engine.error_limits import check_tv_weights, tolerance_for
 from nearhit.engine.payoff import chosen
 from nearhit.engine.problem import Problem
@@ -11,6 +12,7 @@ from nearhit.errors import NearhitError
 from nearhit.lamino.solver.grid import solved_geometry
 from nearhit.lamino.solver.survey import Survey
 from nearhit.recon.job.options import MOST_BLUR, MOST_ITERATIONS, cache_mode
+from nearhit.scans.sample_width import outline_of
 
 
 def make_problem(
@@ -23,6 +25,8 @@ def make_problem(
     no_cache: bool,
     tolerance: float | None,
     detector_blur: float,
+    sample_width: float | str | None,
+    pixel_size: float | None,
 ) -> tuple[Problem, Survey]:
     """The problem, and the survey of a few of the frames from which its grid was chosen."""
     if count("iterations", iterations) > MOST_ITERATIONS:
@@ -39,12 +43,22 @@ def make_problem(
         solved = solved_geometry(
             found, angles, tilt, geometry.detector, axis, slab, weighting, blur=blur
         )
+        solved = replace(solved, outline=outline_of(sample_width, pixel_size))
+        check_outline(solved.outline, found, tilt, solved.width)
         check_tv_weights(found, weights)
     except NearhitError as error:
-        raise BadArgument(str(error).replace("--tv-weight", "tv_weight")) from None
+        raise BadArgument(_with_keywords(str(error))) from None
+    if sample_width is None:
+        ask_for_outline(found, tilt)
     tolerance = None if mode == "off" else tolerance_for(tolerance, iterations)
     problem = Problem(solved, weights, int(iterations), not allow_negative, tolerance)
     return chosen(problem, found, mode == "on", over_sockets=False), found
+
+
+def _with_keywords(message: str) -> str:
+    for name in ("tv_weight", "sample_width", "pixel_size"):
+        message = message.replace("--" + name.replace("_", "-"), name)
+    return message
 
 
 def _not_negative(name: str, value: float) -> float:

@@ -46,6 +46,7 @@ def solve(
     initial: ArrayLike | None = None,
     device: str = "cpu",
     *,
+    sample_width: float | str | None = None,
     weighting: float = DEFAULT_WEIGHTING,
     allow_negative: bool = False,
     cache: str = "auto",
@@ -73,6 +74,7 @@ def solve(
     The keywords mean what `recon`'s options do, and the volume is the one that `recon` writes.
     `shifts` is an array `[view, (columns, rows)]` in place of `--shifts-file`.
     `photons` is what a pixel counts in the open beam, and removes the bias of their logarithm.
+    Under 5° of tilt, a wide sample raises `OpenQuestions` unless it has its `sample_width`.
     Neither the frames nor the geometry are screened. The solve uses all of this process's cores.
     What does not fit in `memory`, by default all that is free, is kept in files in `work_dir`.
     With `device="cuda"` it also uses the first GPU. That has not yet run on one, but only emulated.
@@ -84,7 +86,8 @@ def solve(
     check_geometry(geometry)
     chain = phase_chain(
         retrieve_phase_method, energy=energy, propagation_distance=propagation_distance,
-        pixel_size=pixel_size, retrieve_phase_delta_beta=retrieve_phase_delta_beta,
+        pixel_size=None if sample_width and retrieve_phase_method == "none" else pixel_size,
+        retrieve_phase_delta_beta=retrieve_phase_delta_beta,
     )  # fmt: skip
     chain = with_half_photon(chain, photons)
     views = Frames(frames, geometry, chain.shifted(shifts := checked_shifts(shifts, geometry)))
@@ -92,7 +95,7 @@ def solve(
         views.chain = chain.shifted((shifts + shifts_left(views)).round(FOUND_DECIMALS))
     problem, survey = make_problem(
         views, iterations, tv_weight, weighting, allow_negative, cache, no_cache, tolerance,
-        detector_blur,
+        detector_blur, sample_width, pixel_size,
     )  # fmt: skip
     weighs = ray_weights == "counts"
     instrument = Instrument(views.chain, bool(views.chain.moves), weighs_rays=weighs)

@@ -66,6 +66,15 @@ def recon(
         str | None,
         _option(_VOLUME, _SLICES, metavar="N|all", show_default="all, if untilted"),
     ] = None,
+    sample_width: Annotated[
+        str | None,
+        _option(
+            _VOLUME,
+            "A wide sample's diameter or two sides, in unbinned pixels, mm or um. Under 5° of "
+            "tilt its density depends on that.",
+            metavar="2.5mm|8x1.2mm|unknown",
+        ),
+    ] = None,
     lamino_start_row: Annotated[int, _option(_VOLUME, "The slab's first unbinned slice.")] = 0,
     lamino_end_row: Annotated[int, _option(_VOLUME, "The slice after its last; -1: all.")] = -1,
     region: Annotated[

@@ -73,6 +73,8 @@ class Geometry(msgspec.Struct, frozen=True):
     """Whether the slab is cut out of the whole depth, which the coarse fills then model."""
     rim: int = 0
     """The slices at each end of the slab that only keep the blur from joining the two ends."""
+    outline: tuple[float, ...] = ()
+    """A wide sample's diameter, or its two sides, if the user has given them."""
 
     @property
     def planes(self) -> int:

@@ -156,6 +156,7 @@ def fit(
     pool: Executor | None,
     counted: np.ndarray | bool = True,
     outline_first: bool = False,
+    cover: np.ndarray | None = None,
 ) -> np.ndarray:
     """The volume that explains `views`, by FISTA with SIRT's scaling, from a fitted disc.
 
@@ -164,6 +165,9 @@ def fit(
 
     Tilted views leave open how a wide sample's density varies with depth, and a start of the wrong
     outline is mended at that cost. With `outline_first`, all layers at first change together.
+
+    If the outline is known, `cover[y * x]` is each cell's share inside it. It then takes the
+    disc's place, and the volume stays inside it.
     """
     parts = [slice(a, a + _VIEWS_PER_TASK) for a in range(0, len(angles), _VIEWS_PER_TASK)]
     turns = parallel_map(lambda part: projector.turn(angles[part]), parts, pool)
@@ -183,24 +187,43 @@ def fit(
 
     floor = 0 if views.min() >= -_NEGATIVE * views.max() else -np.inf
 
+    room = ones[:, :1] if cover is None else cover[:, None]
+
     def descend(volume: np.ndarray, profiles: np.ndarray) -> np.ndarray:
         """Changes the volume by multiples of each `[profile, layer]`."""
-        seen = gradient(ones * profiles.sum(axis=0), np.zeros_like(views)) @ profiles.T
-        step, ahead = 1 / np.maximum(seen, _LEAST_SEEN * seen.max()), volume
+        seen = gradient(room * profiles.sum(axis=0), np.zeros_like(views)) @ profiles.T
+        step, ahead = room / np.maximum(seen, _LEAST_SEEN * seen.max() or 1), volume
         for iteration in range(iterations):
             change = (step * (gradient(ahead, views) @ profiles.T)) @ profiles
             previous, volume = volume, np.maximum(ahead - change, floor)
             ahead = volume + momentum(iteration) * (volume - previous)
         return volume
 
-    volume = _best_disc(projector, views.mean(axis=0), outline_first)
+    if cover is None:
+        volume = _best_disc(projector, views.mean(axis=0), outline_first)
+    else:
+        shadows = np.concatenate([projector.by_layer(turn, cover) for turn in turns], axis=1)
+        shadows *= np.broadcast_to(counted, views.shape).ravel()
+        volume = np.outer(cover, _layers(shadows, views.ravel()))
     profile = np.abs(volume).max(axis=0, keepdims=True)
     if outline_first and profile.any():
         volume = descend(volume, profile / profile.max())
     return descend(volume, np.eye(projector.depth.count, dtype=np.float32))
 
 
-def best_radius(projector: Projector, mean_view: np.ndarray) -> float:
+def _layers(shadows: np.ndarray, views: np.ndarray) -> np.ndarray:
+    """The densities of layers with these `[layer, pixel]`. They differ only as the views demand."""
+    normal, target = shadows @ shadows.T, shadows @ views
+    seen = normal.sum(axis=1)
+    step = 1 / np.maximum(seen, _LEAST_SEEN * seen.max() or 1)
+    density = ahead = np.full_like(target, target.sum() / (seen.sum() or 1))
+    for iteration in range(_FREE_LAYER_STEPS):
+        previous, density = density, ahead + step * (target - normal @ ahead)
+        ahead = density + momentum(iteration) * (density - previous)
+    return density
+
+
+def _best_radius(projector: Projector, mean_view: np.ndarray) -> float:
     """That of the uniform disc whose shadow is most like the mean view."""
     turn = projector.turn(np.zeros(1))
 
@@ -248,7 +271,7 @@ def _best_disc(projector: Projector, mean_view: np.ndarray, may_have_air: bool) 
                 ahead = density + momentum(iteration) * (density - previous)
         return float(np.sum((view - density @ shadows) ** 2)), radius, density
 
-    misfit, radius, density = layered(best_radius(projector, mean_view), False)
+    misfit, radius, density = layered(_best_radius(projector, mean_view), False)
     if may_have_air:
         best = min((layered(each, True) for each in _radii(projector)), key=lambda fit: fit[0])
         if best[0] < _FAR_BETTER * misfit:

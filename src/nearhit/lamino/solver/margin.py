@@ -14,13 +14,13 @@ from msgspec.structs import replace
 
 from nearhit.lamino.geometry import Geometry, default_slices, field_width
 from nearhit.lamino.solver.beam_fit import KnownBeam, ViewMeans, fit_means
-from nearhit.lamino.solver.coarse import Cells, Projector, best_radius, fit
+from nearhit.lamino.solver.coarse import Cells, Projector, fit
 from nearhit.lamino.solver.dense_parts import separate
+from nearhit.lamino.solver.outline import place_outline
 from nearhit.parallel import parallel_map
 
 _MOST_MISSING = 0.3  # of a coarse pixel that still counts
 _LEAST_RISE = 0.25  # layers, over the reach: rays that rise less count as level
-_LEVEL_REACH = 3.0  # times the reach: a wider sample's shadow is too flat to show its width
 _NEARLY_LEVEL = math.radians(10)  # from this tilt on, dense parts no longer mislead the fit
 
 
@@ -78,8 +78,6 @@ class Coarse(NamedTuple):
     """`whole`, before its outside was smoothed."""
     steady: ViewMeans | None = None
     """If the beam was fitted: the means to give the frames before they are filled."""
-    has_dense_parts: bool = False
-    """Whether some were kept apart from the body's fit."""
 
 
 def _extent(g: Geometry, effort: Effort) -> tuple[float, float, float, float]:
@@ -94,12 +92,6 @@ def _extent(g: Geometry, effort: Effort) -> tuple[float, float, float, float]:
     reach = max(min(lit, effort.reach * field), g.n / 2) + cell
     # Material that has no cell is piled into some layers. Level rays can't show how far it goes.
     return cell, layer, reach, lit if g.wide and reach * sin >= _LEAST_RISE * layer else 0
-
-
-def needs_wider_cells(geometry: Geometry) -> bool:
-    """Whether rays cross the slab beyond the even cells."""
-    _, _, reach, far = _extent(geometry, Effort())
-    return far > reach
 
 
 def solve_coarse(
@@ -150,18 +142,22 @@ def solve_coarse(
         return separate(projector, every[chosen[:count]], views[:count])
 
     cells = lateral, depth, cols.measured, rows.measured
-    if g.wide and not far:  # a sample that is squeezed into the even cells would read too dense
-        wider = Projector(*cells, g.tilt, _LEVEL_REACH * reach)
-        if best_radius(wider, separated(wider)[0].mean(axis=0)) > reach:
-            far = _LEVEL_REACH * reach
+    counted = True if missing is None else cols.binning @ missing.T @ rows.binning.T < _MOST_MISSING
+    outline = None  # under more tilt, the rays' own rise shows enough
+    if g.wide and g.outline and abs(g.tilt) < _NEARLY_LEVEL:
+        roomy = Projector(*cells, g.tilt, max(g.outline))
+        body = every[chosen[:count]], separated(roomy)[0], counted
+        outline = place_outline(g.outline, roomy, g.tilt, *body)
+        far = min(far or math.inf, outline.reach)
     measuring = Projector(*cells, g.tilt, far)
     steady = fit_means(measuring, g.tilt, far, every[chosen], views, beam) if beam else None
     views, chosen = views[:count], chosen[:count]
     if steady:
         steady.restore(views, every[chosen])
-    counted = True if missing is None else cols.binning @ missing.T @ rows.binning.T < _MOST_MISSING
     light, parts = separated(measuring)
-    fitted = parts + fit(measuring, every[chosen], light, effort.iterations, pool, counted, far > 0)
+    cover = outline.cover(measuring) if outline else None
+    bulk = fit(measuring, every[chosen], light, effort.iterations, pool, counted, far > 0, cover)
+    fitted = parts + bulk
     edge = np.clip((g.n / 2 - 1 - abs(measuring.centres)) / lateral.size - 0.5, 0, 1).astype("f4")
     window = np.outer(edge, edge).reshape(-1, 1)
     inside = fitted * window
@@ -172,9 +168,7 @@ def solve_coarse(
     sharp = parts * np.logical_or.outer(is_wider, is_wider).reshape(-1, 1).astype(np.float32)
     whole = inside + (_blurred(fitted - sharp, len(edge)) + sharp) * (1 - window)
     projector = Projector(lateral, depth, cols.cells, rows.cells, g.tilt, far)
-    return Coarse(
-        inside, whole, projector, rows, cols, fitted, steady, not np.array_equal(light, views)
-    )
+    return Coarse(inside, whole, projector, rows, cols, fitted, steady)
 
 
 def shadow(coarse: Coarse, angle: float) -> np.ndarray:

@@ -59,6 +59,8 @@ class Survey(msgspec.Struct, frozen=True):
     """The flats' `noise_spread`. TV follows `noise`, and so is weaker by this much."""
     shades: Shades = Shades()
     """What reuse and rounding must keep their errors under."""
+    side_shade: float = 0.0
+    """The attenuation at a view's lighter side over that of its usual column, or 0 if it is air."""
 
     @property
     def whole_noise(self) -> float:
@@ -118,7 +120,16 @@ def survey(projections: np.ndarray, tilt: float, spread: float = 1.0, tail: floa
     grid = wide_grid(projections.shape[2], tilt) if cuts else None
     small_peak = 0.0 if peak else float(np.abs(projections).max())
     is_barely_cut, shades = sum(cuts.values()) == 1, measure_shades(projections, tail)
-    return Survey(grid, noise, peak, tuple(cuts), is_barely_cut, small_peak, spread, shades)
+    side = _side_shade(projections, peak) if {"left", "right"} <= cuts.keys() else 0.0
+    return Survey(grid, noise, peak, tuple(cuts), is_barely_cut, small_peak, spread, shades, side)
+
+
+def _side_shade(projections: np.ndarray, peak: float) -> float:
+    columns = projections.mean(axis=1, dtype=np.float64)
+    columns *= np.sign(columns.sum())
+    side = float(columns[:, [0, -1]].min(axis=1).mean())
+    is_air = side <= min(_AIR * peak, _PLATE) / 2
+    return 0.0 if is_air else side / max(float(np.median(columns.mean(axis=0))), side)
 
 
 def edges_cut(projections: np.ndarray) -> set[str]:

@@ -162,4 +162,5 @@ def _coarse(g: Geometry, nz: int) -> Geometry:
         far_side=g.far_side,
         blur=g.blur / factor,
     )
-    return replace(coarse, rim=round(g.rim / factor))
+    outline = tuple(side / factor for side in g.outline)
+    return replace(coarse, rim=round(g.rim / factor), outline=outline)

@@ -63,7 +63,7 @@ def deliver(report: RunReport, spec: JobSpec, options: Options) -> None:
         size = f"by {np.sqrt(np.mean(table**2)):.2f} pixels, and at most {np.abs(table).max():.1f}"
         found = f"the views had moved {size}" if table.any() else "the views had not moved"
         report.notices.append(f"{found}; their shifts are in {path}")
-        if table.any() and report.parameters.get("mean_density_estimated"):
+        if table.any() and spec.is_wide_and_level:
             report.notices.append(
                 "views of a wide sample with so little tilt hardly check one another, so slow "
                 "wobble and drift may remain"

@@ -5,6 +5,7 @@ from importlib.metadata import version
 import msgspec
 
 from nearhit.alignment.plan import Plan
+from nearhit.checks.outline import ask_for_outline, check_outline
 from nearhit.engine.error_limits import tolerance_for
 from nearhit.engine.problem import Problem
 from nearhit.errors import NearhitError
@@ -20,6 +21,7 @@ from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.job.slab_rows import written_slab
 from nearhit.recon.job.spec import Identity, JobSpec, Request, Settled
 from nearhit.scans.content import left_out_content
+from nearhit.scans.sample_width import outline_of
 from nearhit.scans.scan import Scan
 from nearhit.scans.source import ScanSource
 from nearhit.scans.volumes.spec import VolumeSpec, format_for
@@ -56,7 +58,11 @@ def make_job(
     geometry = make_geometry(
         *shape, nz, weighting, grid, z_offset, roll or 0.0, offset_scan, direct, blur=blur
     )
-    geometry = msgspec.structs.replace(geometry, is_part=is_part)
+    outline = outline_of(options.sample_width, scan.pixel_size, source.bin_factor)
+    check_outline(outline, found, options.lamino_angle, scan.width)
+    if options.sample_width is None and not (direct or options.no_checks):
+        ask_for_outline(found, options.lamino_angle)
+    geometry = msgspec.structs.replace(geometry, is_part=is_part, outline=outline)
     if options.align:
         Plan(scan.angles, scan.height, scan.width)  # refuses too small a scan
     is_open = options.slices is None and (window or rows == (0, -1))
@@ -112,7 +118,7 @@ def make_job(
         for name, value in msgspec.structs.asdict(source).items()
         if value is not None and value not in source.files and name != "corrections"
     }
-    for name in ("align", "detector_blur", "ray_weights", "no_checks"):
+    for name in ("sample_width", "align", "detector_blur", "ray_weights", "no_checks"):
         if name in identity.options:
             parameters[name] = getattr(options, name)
     if options.initial:

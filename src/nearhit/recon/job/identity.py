@@ -21,6 +21,7 @@ from nearhit.scans.content import content_at
 from nearhit.scans.corrections import Corrections
 from nearhit.scans.listed_shifts import given_shifts
 from nearhit.scans.phase_filter import phase_filter
+from nearhit.scans.sample_width import outline_of
 from nearhit.scans.scan import Scan
 from nearhit.scans.source import ScanSource
 from nearhit.scans.translations import Unsettled, moving
@@ -32,6 +33,7 @@ IN_IDENTITY: dict[str, Any] = {
     "rotation_axis": None,
     "rotation_axis_roll": None,
     "slices": None,
+    "sample_width": None,
     "lamino_start_row": 0,
     "lamino_end_row": -1,
     "iterations": 80,
@@ -80,6 +82,8 @@ def identity_of(scan: Scan, options: Options, initial: Initial | None = None) ->
     raw = scan.with_corrections(Corrections()) if scan.source.corrections else scan
     files = digest(ScanStamp(raw).text, frame_choice(raw.source)) if raw.is_large else ""
     given = asdict(raw.source) | asdict(options) | _by_effect(raw)
+    outline = outline_of(options.sample_width, raw.pixel_size, raw.source.bin_factor)
+    given["sample_width"] = outline or None
     if options.region:
         given["region"] = parse_region(options.region)
     if options.initial:

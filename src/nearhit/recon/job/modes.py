@@ -99,7 +99,7 @@ _MODES = (
     _Mode(
         _type_is("try", "try_lamino", "try_roll"),
         "a trial has no solver",
-        idle=("detector_blur", "ray_weights", "device", "initial", "region"),
+        idle=("detector_blur", "ray_weights", "device", "initial", "region", "sample_width"),
     ),
 )
 _NEUTRAL = {

@@ -8,6 +8,7 @@ from typing import Literal, cast, get_args
 import msgspec
 
 from nearhit.errors import NearhitError
+from nearhit.scans.sample_width import parse_sample_width
 from nearhit.scans.slab import Slices
 from nearhit.scans.volumes.spec import tagged
 
@@ -84,6 +85,7 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     rotation_axis: float | Literal["auto"] | None = None
     rotation_axis_roll: float | None = None
     slices: Slices | None = None
+    sample_width: float | str | None = None
     lamino_start_row: int = 0
     lamino_end_row: int = -1
     region: str | None = None
@@ -124,6 +126,7 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
             raise NearhitError(f"--iterations must be 1 to {MOST_ITERATIONS}: {self.iterations}")
         if self.region is not None:
             parse_region(self.region)
+        parse_sample_width(self.sample_width)
         if self.initial == "":
             raise NearhitError("--initial is empty; name a volume, or leave it out")
         check_roll(self.rotation_axis_roll or 0)

@@ -1,0 +1,47 @@
+"""Whether a scan needs its sample's width, and whether the given one can be true."""
+
+import math
+
+from nearhit.errors import NearhitError
+from nearhit.lamino.solver.survey import Survey
+from nearhit.questions import Answer, ask
+from nearhit.scans.sample_width import UNKNOWN
+
+LEAST_TILT = 5.0
+"""Degrees. From here on, rays leave a wide sample through its faces, whatever its width."""
+_LEAST_SIDE_SHADE = 0.1  # a sample that shades the sides less reads right to a few percent
+_NARROWEST, _WIDEST = 0.8, 1000  # detector widths
+
+
+def needs_outline(survey: Survey, tilt: float) -> bool:
+    """Nearly level rays fit a narrow, dense sample as well as a wide, light one."""
+    return abs(tilt) < LEAST_TILT and bool(survey.grid) and survey.side_shade > _LEAST_SIDE_SHADE
+
+
+def ask_for_outline(survey: Survey, tilt: float) -> None:
+    """For a solve that was not given `--sample-width`."""
+    if needs_outline(survey, tilt):
+        ask(
+            f"the sample is wider than the detector's view, and under {LEAST_TILT:g}° of tilt the "
+            "scan doesn't show how wide, which its density depends on",
+            Answer(
+                {"sample_width": "WIDTH"},
+                "with its diameter or its two sides (such as 2.5mm, 8x1.2mm, or 4000 in unbinned "
+                "pixels)",
+            ),
+            Answer({"sample_width": UNKNOWN}, "if contrasts are enough"),
+            advice="A width that is 5% too large makes the density about 5% too low",
+        )
+
+
+def check_outline(outline: tuple[float, ...], survey: Survey, tilt: float, columns: int) -> None:
+    """The `outline` and the detector's `columns` are binned alike."""
+    if not (outline and survey.grid):
+        return
+    widths = math.hypot(*outline) / columns
+    if widths > _WIDEST or (widths < _NARROWEST and needs_outline(survey, tilt)):
+        raise NearhitError(
+            f"--sample-width is {widths:.2g} times the detector's view, "
+            + ("whose two sides the sample shades" if widths < 1 else "which no beam gets through")
+            + ". Check its unit: without mm or um it counts unbinned pixels"
+        )
