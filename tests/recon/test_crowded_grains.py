@@ -26,7 +26,7 @@ GRAINS = [
 ]
 
 
-def density_of(half_widths, parts, arc, width="unknown", seed=0):
+def density_of(half_widths, parts, arc, width, seed=0):
     """The body's, over the truth."""
     sample = np.r_[shapes(Kind.CYLINDER, [0, 0, -0.5], [*half_widths, 4], 0.001), parts]
     degrees = np.linspace(0, arc, 91, endpoint=False)
@@ -41,12 +41,12 @@ def density_of(half_widths, parts, arc, width="unknown", seed=0):
 def test_far_pins_take_nothing_from_the_body():
     centres = [[19.7, 23.6, -0.5], [-83.1, -14.2, -0.5], [1, 0.2, -0.5], [-91.9, 9, -0.5]]
     pins = shapes(Kind.CYLINDER, centres, [3.6, 3.6, 4], 0.287)
-    assert density_of([132, 71], pins, 360) == pytest.approx(1, abs=0.15)
+    assert density_of([132, 71], pins, 360, "234x126") == pytest.approx(1, abs=0.15)
 
 
 def test_nor_do_the_shadows_of_a_block_that_are_too_faint_to_be_bridged():
     block = shapes(Kind.BOX, [50, 0, -0.5], [8, 6, 4], 0.04)
-    assert density_of([80, 80], block, 360) == pytest.approx(1, abs=0.15)
+    assert density_of([80, 80], block, 360, 160) == pytest.approx(1, abs=0.15)
 
 
 def test_crowded_grains_leave_a_wide_body_its_density():
@@ -55,7 +55,6 @@ def test_crowded_grains_leave_a_wide_body_its_density():
         assert density_of([99.21, 99.21], grains, 180, 198, seed) == pytest.approx(1, abs=0.15)
 
 
-@pytest.mark.xfail(strict=True, raises=nearhit.DoubtfulVolume, reason="the pin raises the misfit")
 def test_a_sound_volume_beside_a_far_pin_is_not_doubted(tmp_path):
     centres, sizes = [[0, 0, -0.5], [66.4, 39, -0.5]], [[73.2, 73.2, 8], [4.06, 4.06, 8]]
     sample = shapes(Kind.CYLINDER, centres, sizes, [0.003, 0.25])

@@ -166,7 +166,11 @@ def solve_coarse(
     # shade many rays that miss it.
     is_wider = measuring.widths > lateral.size
     sharp = parts * np.logical_or.outer(is_wider, is_wider).reshape(-1, 1).astype(np.float32)
-    whole = inside + (_blurred(fitted - sharp, len(edge)) + sharp) * (1 - window)
+    smooth = _blurred(fitted - sharp, len(edge))
+    if cover is not None:  # a known outline stays sharp too
+        within = cover[:, None] / np.maximum(_blurred(cover[:, None], len(edge)), 1e-6)
+        smooth += _blurred(bulk, len(edge)) * (within - 1)
+    whole = inside + (smooth + sharp) * (1 - window)
     projector = Projector(lateral, depth, cols.cells, rows.cells, g.tilt, far)
     return Coarse(inside, whole, projector, rows, cols, fitted, steady)
 
