@@ -41,7 +41,7 @@ def density_of(half_widths, parts, arc, width, seed=0):
 def test_far_pins_take_nothing_from_the_body():
     centres = [[19.7, 23.6, -0.5], [-83.1, -14.2, -0.5], [1, 0.2, -0.5], [-91.9, 9, -0.5]]
     pins = shapes(Kind.CYLINDER, centres, [3.6, 3.6, 4], 0.287)
-    assert density_of([132, 71], pins, 360, "234x126") == pytest.approx(1, abs=0.15)
+    assert density_of([132, 71], pins, 360, 264) == pytest.approx(1, abs=0.15)
 
 
 def test_nor_do_the_shadows_of_a_block_that_are_too_faint_to_be_bridged():

@@ -45,7 +45,7 @@ def test_recon_and_solve_ask_for_a_wide_samples_width(tmp_path):
 
 @pytest.mark.parametrize(
     ("sample", "tilt"),
-    [(disc(56), 0), (shapes(Kind.CYLINDER, [0, 0, 0], [35, 12, 8], DENSITY), 0), (disc(400), 6)],
+    [(disc(56), 0), (shapes(Kind.BOX, [0, 0, 0], [36, 8, 8], DENSITY), 0), (disc(400), 6)],
     ids=["one that fits", "one whose tips leave the view", "a tilted one"],
 )
 def test_no_width_is_asked_where_it_hardly_matters(sample, tilt):

@@ -60,7 +60,7 @@ class Survey(msgspec.Struct, frozen=True):
     shades: Shades = Shades()
     """What reuse and rounding must keep their errors under."""
     side_shade: float = 0.0
-    """The attenuation at a view's lighter side over that of its usual column, or 0 if it is air."""
+    """The attenuation at the usual view's lighter side over that of the usual column. 0 for air."""
 
     @property
     def whole_noise(self) -> float:
@@ -127,7 +127,7 @@ def survey(projections: np.ndarray, tilt: float, spread: float = 1.0, tail: floa
 def _side_shade(projections: np.ndarray, peak: float) -> float:
     columns = projections.mean(axis=1, dtype=np.float64)
     columns *= np.sign(columns.sum())
-    side = float(columns[:, [0, -1]].min(axis=1).mean())
+    side = float(np.median(columns[:, [0, -1]].min(axis=1)))
     is_air = side <= min(_AIR * peak, _PLATE) / 2
     return 0.0 if is_air else side / max(float(np.median(columns.mean(axis=0))), side)
 
