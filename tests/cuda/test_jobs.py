@@ -129,6 +129,16 @@ def test_solve_gives_the_cpus_volume(width, axis, options):
     assert 0 < distance(card, cpu) < 2e-4
 
 
+def test_solve_gives_the_cpus_levels():
+    frames, geometry = frames_of(30, 20)
+    frames = frames + np.random.default_rng(0).normal(0, frames.max(), frames.shape)
+    cpu, card = (
+        nearhit.solve(frames, geometry, 20, device=device, no_cache=True)
+        for device in ("cpu", "cuda")
+    )
+    assert cpu.min() < 0 and distance(card, cpu) < 2e-3
+
+
 def test_plan_gives_the_memory_that_the_job_then_needs(
     scan, on_cpu, tmp_path, monkeypatch, stand_in
 ):

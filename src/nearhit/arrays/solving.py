@@ -21,6 +21,7 @@ from nearhit.arrays.problem import make_problem
 from nearhit.backends.alone import engine_alone
 from nearhit.backends.host.backend import HostBackend
 from nearhit.backends.host.data_term import DataTerm
+from nearhit.backends.host.levelling import fit_levels
 from nearhit.backends.host.refill import Distrust
 from nearhit.blas import one_blas_thread
 from nearhit.checking import BadArgument, count, finite_array
@@ -29,6 +30,7 @@ from nearhit.engine.problem import Problem
 from nearhit.engine.store import BandStore
 from nearhit.errors import NearhitError
 from nearhit.lamino import geometry as model
+from nearhit.lamino.solver.levels import Levels
 from nearhit.lamino.solver.placing import OnGrid, Place
 from nearhit.lamino.solver.survey import DEFAULT_TV_WEIGHT, DEFAULT_WEIGHTING
 from nearhit.parallel import parallel_map
@@ -115,7 +117,7 @@ def solve(
         if start is not None:
             engine.start_from(start)
         engine.run()
-        return _result(backend)
+        return _result(backend, fit_levels(backend, problem, backend.volumes[0]))
 
 
 def _volume_shape(g: model.Geometry) -> tuple[int, int, int]:
@@ -131,13 +133,14 @@ def _on_grid(g: model.Geometry, initial: ArrayLike) -> OnGrid:
     )
 
 
-def _result(backend: HostBackend) -> np.ndarray:
+def _result(backend: HostBackend, levels: Levels | None) -> np.ndarray:
     local, crop, solved = backend.local, backend.geometry.crop, backend.volumes[0]
     volume = np.empty(_volume_shape(backend.geometry), np.float32)
     slices = slice(rim := backend.geometry.rim, rim + len(volume))
 
     def copy(y: int) -> None:
-        volume[:, y - crop.start] = solved[y, slices, crop]
+        row = solved[(at := slice(y, y + 1)), slices, crop]
+        volume[:, y - crop.start] = (levels.added_to(row, at, slices, crop) if levels else row)[0]
 
     for band in local.stream(local.cuts, lambda band: [solved[band]]):
         rows = range(max(band.start, crop.start), min(band.stop, crop.stop))

@@ -1,5 +1,6 @@
 """Passes over a finished volume, for the checks on it."""
 
+from collections.abc import Callable
 from functools import partial
 
 import numpy as np
@@ -22,37 +23,48 @@ def project_columns(
 ) -> tuple[np.ndarray, np.ndarray]:
     """Collective. The `[plane, view, column]` of the volume's spectra that the probe looks at,
     as its `with_slopes` gives them, and the values of the `lines`."""
-    g = backend.geometry
-    projector, width = backend.projector(Planes(probe.geometry)), piece_width(g.n)
+    projector = backend.projector(Planes(probe.geometry))
     views, _, count = probe.shape
-    columns = np.zeros((g.planes, views, 2 * count), np.complex64)
+    columns = np.zeros((backend.geometry.planes, views, 2 * count), np.complex64)
     project_all = backend.projector(backend.planes.operator)
     samples: dict[int, np.ndarray] = {}
+
+    def project(plane: int, coded: Codes) -> None:
+        columns[plane] = probe.with_slopes(projector(plane, coded))
+        if plane in lines.planes:
+            samples[plane] = lines.sample(project_all(plane, coded))
+
+    each_plane_of(backend, volume, np.arange(len(columns)), project)
+    values = np.zeros(lines.shape, np.complex64)
+    for plane in sorted(samples):
+        lines.add(values, plane, samples[plane])
+    columns, values = (backend.team.allreduce(each.view(np.float32)) for each in (columns, values))
+    return columns.view(np.complex64), values.view(np.complex64)
+
+
+def each_plane_of(
+    backend: HostBackend, volume: np.ndarray, planes: np.ndarray, work: Callable[[int, Codes], None]
+) -> None:
+    """Collective. Some node gives `work` each of these planes of the volume, rounded."""
+    g, width = backend.geometry, piece_width(backend.geometry.n)
 
     def transform(chosen: np.ndarray, bits: int, codes: np.ndarray, rows: np.ndarray) -> None:
         port = Codes(codes, width, bits, slots_of(chosen, g.planes)).writer()
         backend.local.z.forward(rows, chosen, port)
 
-    def project(bits: int, plane: int, codes: np.ndarray, _: np.ndarray) -> None:
-        coded = Codes(codes[None], width, bits)
-        columns[plane] = probe.with_slopes(projector(plane, coded))
-        if plane in lines.planes:
-            samples[plane] = lines.sample(project_all(plane, coded))
+    def receive(bits: int, plane: int, codes: np.ndarray, _: np.ndarray) -> None:
+        work(plane, Codes(codes[None], width, bits))
 
     backend.use_threads(backend.store.budget.threads.misfit)
-    parts = np.split(np.arange(g.planes), [1 + g.planes // _STRONG])
+    is_strong = planes <= g.planes // _STRONG
+    parts = planes[is_strong], planes[~is_strong]
     for chosen, bits in zip(parts, _BITS if g.n >= _LEAST_ROUNDED else [WHOLE] * 2, strict=True):
         if not len(chosen):
             continue
         stack = backend.planes.stacks.of_rows(len(chosen), (code_bytes(width, bits),), np.uint8)
         backend.local.each_tile(partial(transform, chosen, bits), stack, [volume], write=True)
         target = backend.planes.stacks.nothing(stack) if isinstance(stack, InMemory) else stack
-        backend.planes.stacks.each_plane(stack, partial(project, bits), target, chosen)
-    values = np.zeros(lines.shape, np.complex64)
-    for plane in sorted(samples):
-        lines.add(values, plane, samples[plane])
-    columns, values = (backend.team.allreduce(each.view(np.float32)) for each in (columns, values))
-    return columns.view(np.complex64), values.view(np.complex64)
+        backend.planes.stacks.each_plane(stack, partial(receive, bits), target, chosen)
 
 
 def share_of_zeros(backend: HostBackend, volume: np.ndarray) -> np.ndarray:

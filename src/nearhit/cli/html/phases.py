@@ -28,6 +28,7 @@ PHASES = {
     "step size": "Measuring a safe step",
     "stage": "Copying the state for a save, which goes on in the background",
     "misfit": "Measuring how well the volume explains the scan",
+    "levels": "Checking for mass that the floor at zero has added, and removing it",
     "write": "Writing the volume",
     "last save": "Waiting for the last save to finish",
 }

@@ -16,6 +16,7 @@ from nearhit.errors import NearhitError
 from nearhit.jobs.team import Team
 from nearhit.jobs.worker.commands import CommandGone
 from nearhit.jobs.worker.saving import Saving
+from nearhit.lamino.solver.levels import Levels
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.prepared import PreparedJob
 from nearhit.recon.job.relay import Files
@@ -51,6 +52,7 @@ class Finishing:
     post: Callable[[str], None]
     """Announces the job's new state at once."""
     park_if_unattended: Callable[[], None]
+    _levels: list[Levels | None] = field(default_factory=list)
 
     def run(self, prepared: PreparedJob, tally: Tally) -> None:
         """Only the last step needs the registry, and the command need not wait for that."""
@@ -122,6 +124,7 @@ class Finishing:
             beam = self.findings.beam.get() if prepared.known_beam else None
         notices = [saving.notice, prepared.density_notice, beam, notice, self.backend.notice]
         notices += [
+            next((levels.notice for levels in self._levels if levels), ""),
             *prepared.geometry_notices,
             prepared.region_notice,
             prepared.initial_notice,

@@ -25,7 +25,10 @@ _BLOCK_COPIES = 4
 class Rows:
     """This node's rows of one solved volume, cropped to what is written."""
 
-    def __init__(self, backend: HostBackend, prepared: PreparedJob, solved: np.ndarray) -> None:
+    def __init__(
+        self, backend: HostBackend, prepared: PreparedJob, solved: np.ndarray, levels: Levels | None
+    ) -> None:
+        self._levels = levels
         self._backend, self._solved, self._slices = backend, solved, prepared.written_slices
         held, (crop, self._columns) = backend.local.rows, prepared.crop
         first = max(held.start, crop.start)
@@ -52,7 +55,12 @@ class Rows:
         def write_block(y0: int, stored: np.ndarray, ends: tuple[int, int]) -> None:
             backend.team.check()
             chosen = shifted(slice(*ends), -slab.start)
-            sink.write(writing.Block(y0, ends[0], stored[:, chosen]))
+            values = stored[:, chosen]
+            if self._levels and self._slices:
+                rows = shifted(slice(0, len(values)), y0 - first + self._kept.start)
+                slices = shifted(chosen, self._slices.start)
+                values = self._levels.added_to(values, rows, slices, self._columns)
+            sink.write(writing.Block(y0, ends[0], values))
 
         for start, stop in pairwise(cuts):
             depth = together * max(block_bytes // (4 * width * (stop - start) * together), 1)
