@@ -20,6 +20,10 @@ def undeclared(file):
     del file["measurement/instrument/detector/distance"]
 
 
+def said_to_be_in_contact(file):
+    return {"propagation_distance": 0}
+
+
 def declared(file):
     values = {"detector/distance": (50, "mm"), "monochromator/energy": (25, "keV")}
     for name, (value, units) in values.items():
@@ -44,7 +48,7 @@ def solve(tmp_path):
         with h5py.File(scan, "r+") as file:
             options = edit(file) or {}
         given = {"lamino_angle": simulation.tilt, "rotation_axis": 32, "out": tmp_path / "v.h5"}
-        given |= {"pixel_size": simulation.pixel_size} | options
+        given |= {"pixel_size": simulation.pixel_size, "sample_width": "unknown"} | options
         try:
             return nearhit.reconstruct(scan, **given, slices=simulation.height or 16, nodes=1)
         except nearhit.DoubtfulVolume as doubted:
@@ -55,13 +59,27 @@ def solve(tmp_path):
 
 @pytest.mark.parametrize("phantom", ["chip", "particles", "tissue"])
 def test_fringes_are_doubted_where_the_volume_fits_only_their_dark_half(solve, phantom):
-    [why] = solve(edit=undeclared, phantom=phantom, tilt=0.0, **FRINGES).doubts.values()
+    [why] = solve(edit=said_to_be_in_contact, phantom=phantom, tilt=0.0, **FRINGES).doubts.values()
     assert "but not the bright" in why and "paganin" in why
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="fine grains leave such a misfit too")
-def test_so_are_fringes_in_a_wide_plate_that_absorbs(solve):
-    assert solve(edit=undeclared, **PLATE).doubts
+def test_fringes_in_a_wide_plate_of_unknown_distance_are_asked_about(solve):
+    with pytest.raises(nearhit.OpenQuestions) as stop:
+        solve(edit=undeclared, **PLATE)
+    [question] = stop.value.questions
+    contact, retrieval, edges = (answer.options for answer in question.answers)
+    values = {"RATIO": 100, "MM": 50, "KEV": 25, "MICRONS": 1.6}
+    for answer in contact, edges, {name: values.get(v, v) for name, v in retrieval.items()}:
+        assert not solve(edit=answering(answer), **PLATE).doubts
+
+
+def answering(options):
+    return lambda file: undeclared(file) or options | {"overwrite": True}
+
+
+@pytest.mark.parametrize("phantom", ["chip", "particles", "board"])
+def test_a_scan_in_contact_is_not_asked_for_its_distance(solve, phantom):
+    assert not solve(**PLATE | {"propagation_distance": 0.0, "phantom": phantom}).doubts
 
 
 @pytest.mark.parametrize(

@@ -1,4 +1,4 @@
-"""Whether a scan has the phase fringes that its file's energy, distance and pixel size imply.
+"""Whether a scan has the phase fringes that its distance implies, or needs to be asked for that.
 
 Fringes that stay under the open beam give the counts of a sample with dense rims or fine grains.
 So the counts can't prove them, but they can rule them out: the spectrum of a sample that only
@@ -10,6 +10,7 @@ import math
 
 import numpy as np
 
+from nearhit.questions import Answer, ask
 from nearhit.scans.read.layout import Quantity
 from nearhit.scans.scan import Scan
 from nearhit.stages.phase import fresnel_area
@@ -17,19 +18,25 @@ from nearhit.stages.phase import fresnel_area
 _LEAST_AREA = 0.15  # square pixels; below it, fringes need a δ/β of several hundred to do harm
 _COARSE, _FINE = 0.4, 1.6  # radians a pixel, from each of which an octave is measured
 _STEEP = 0.045  # the power of the one over that of the other; level, sharp faces give up to 0.04
+_PLAINLY_LEVEL = 0.1  # the same ratio, which one scan in a hundred reaches without fringes
 _NOISE_ROOM = 1.5  # times the noise's power, which a small scan's few waves put up to 30% too low
 _LEVEL = 0.11  # of the strongest fine detail; harmful fringes nearly always give more
 _PATCH = 8  # pixels a side
 _UNEVEN = 4  # how much more variance the noise may have in other patches, under an uneven beam
+_ENOUGH_PIXELS = 1 << 20  # of all the views that decide a question
 _MOST_PIXELS = 512  # along each side of a piece that is transformed
 
 
-def declared_area(scan: Scan) -> float:
-    """Wavelength times distance in binned square pixels, or 0 if that is unknown or harmless."""
+def declared_area(scan: Scan) -> float | None:
+    """Wavelength times distance in binned square pixels: 0 if that is harmless, None if unknown."""
     instrument, source = scan.layout.instrument, scan.source
-    energy, distance = _value(instrument.energy), _value(instrument.distance) / 1000
+    energy, distance = _value(instrument.energy), _value(instrument.distance)
+    if source.propagation_distance == 0 or distance == 0:
+        return 0.0
     pixel_size = (source.pixel_size or scan.layout.pixel_size or 0) * source.bin_factor
-    area = fresnel_area(energy, distance, pixel_size) if energy > 0 and pixel_size else 0.0
+    if not (energy and distance and pixel_size) or min(energy, distance) < 0:
+        return None
+    area = fresnel_area(energy, distance / 1000, pixel_size)
     return area if area > _LEAST_AREA else 0.0
 
 
@@ -40,21 +47,49 @@ def check_declared_fringes(
 
     Two `flats`, each a stack of one, show how the detector blurs the `noise` and fringes.
     """
-    passed = np.ones(2)
-    if flats and (change := flats[0] - flats[1]).std():
-        passed = _powers(change / change.std())
-    else:
-        noise = min(noise, _noise_in_plain_parts(views))
-    coarse, fine = _powers(views) / np.maximum(passed, 1e-9)
-    if fine - _NOISE_ROOM * noise**2 <= _STEEP * max(coarse - noise**2, 0) or _only_darkens(views):
+    if not _has_fine_detail(views, noise, flats, _STEEP):
         return ""
     return (
         "the scan's declared energy, distance and pixel size give phase fringes "
         f"{math.sqrt(area):.1f} pixels wide, and the projections' finest detail is as strong as "
         "fringes make it. They give dense rims and false densities: pass --retrieve-phase-method "
         "paganin, or --allow-negative to keep the edges. If the detail is the sample's own, the "
-        "volume is sound, and --no-checks accepts it"
+        "volume is sound, and --propagation-distance 0 accepts it"
     )
+
+
+def ask_about_fringes(views: np.ndarray, noise: float, flats: list[np.ndarray] | None) -> None:
+    """For a scan of unknown distance. The arguments are those of `check_declared_fringes`."""
+    some = views[:: math.ceil(views.size / _ENOUGH_PIXELS)]
+    if _has_fine_detail(some, noise, flats, _PLAINLY_LEVEL):
+        retrieval: dict[str, str | int | float | bool] = {
+            "retrieve_phase_method": "paganin",
+            "retrieve_phase_delta_beta": "RATIO",
+            "propagation_distance": "MM",
+            "energy": "KEV",
+            "pixel_size": "MICRONS",
+        }
+        ask(
+            "the projections' finest detail is as strong as phase fringes make it, and the scan "
+            "doesn't declare the distance, energy and pixel size that would tell. Fringes give "
+            "dense rims and false densities",
+            Answer({"propagation_distance": 0}, "if the detector was close to the sample"),
+            Answer(retrieval, "to remove the fringes"),
+            Answer({"allow_negative": True}, "to keep them as edges"),
+        )
+
+
+def _has_fine_detail(
+    views: np.ndarray, noise: float, flats: list[np.ndarray] | None, least_ratio: float
+) -> bool:
+    passed = np.ones(2)
+    if flats and (change := flats[0] - flats[1]).std():
+        passed = _powers(change / change.std())
+    else:
+        noise = min(noise, _noise_in_plain_parts(views))
+    coarse, fine = _powers(views) / np.maximum(passed, 1e-9)
+    is_level = fine - _NOISE_ROOM * noise**2 > least_ratio * max(coarse - noise**2, 0)
+    return bool(is_level) and not _only_darkens(views)
 
 
 def _only_darkens(views: np.ndarray) -> bool:
@@ -88,11 +123,11 @@ def _noise_in_plain_parts(views: np.ndarray) -> float:
     return math.sqrt(_UNEVEN * np.quantile((power / darkness)[is_measured], 0.2) * darkness.mean())
 
 
-def _value(quantity: Quantity | None) -> float:
+def _value(quantity: Quantity | None) -> float | None:
     if not quantity or quantity.fault or quantity.unit is None:
-        return 0.0
+        return None
     values = quantity.values[np.isfinite(quantity.values)]
-    return float(np.median(values)) * quantity.unit if len(values) else 0.0
+    return float(np.median(values)) * quantity.unit if len(values) else None
 
 
 def _powers(frames: np.ndarray) -> np.ndarray:

@@ -106,6 +106,8 @@ class ScanSource(msgspec.Struct, frozen=True):
             "--pixel-size": source.pixel_size,
             "--bright-ratio": source.bright_ratio,
         }
+        if source.retrieve_phase_method == "none" and source.propagation_distance == 0:
+            del sizes["--propagation-distance"]  # which says that there are no fringes
         for option, size in sizes.items():
             if size is not None and not 0 < size < float("inf"):
                 raise NearhitError(f"{option} must be positive, not {size}")

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from nearhit.checks.declared_fringes import check_declared_fringes, declared_area
+from nearhit.checks.declared_fringes import ask_about_fringes, check_declared_fringes, declared_area
 from nearhit.checks.fringes import check_fringes, excess_light
 from nearhit.lamino.solver.crossings import with_crossings
 from nearhit.lamino.solver.survey import Survey, survey, views_to_survey
@@ -29,8 +29,13 @@ class Seen(NamedTuple):
     """What `check_fringes` or `check_declared_fringes` says."""
 
 
-def look_at_views(scan: Scan, tilt: float, iterates: bool, checks: bool) -> Seen:
-    """Its parts are measured side by side. A backprojection needs neither noise nor fringes."""
+def look_at_views(
+    scan: Scan, tilt: float, iterates: bool, checks: bool, keeps_edges: bool = False
+) -> Seen:
+    """Its parts are measured side by side. A backprojection needs neither noise nor fringes.
+
+    A job that `keeps_edges` is not asked about fringes.
+    """
     source, preparer = scan.source, Preparer(scan.source, scan.references())
     with ThreadPoolExecutor(4, "survey") as beside:
         alike = beside.submit(compare_alike, scan, preparer) if iterates else None
@@ -42,10 +47,14 @@ def look_at_views(scan: Scan, tilt: float, iterates: bool, checks: bool) -> Seen
         found = with_crossings(found, views, scan.angles, tilt, partial(preparer.view, scan))
     noise = frame_noise(alike.result(), views, found.noise) if alike else None
     fringes = check_fringes(light.result()) if light else ""
-    if light and not fringes and _keeps_fringes(scan, preparer) and (area := declared_area(scan)):
+    area = declared_area(scan)
+    if light and not fringes and _keeps_fringes(scan, preparer) and area != 0:
         flats = two_flats(scan, preparer)
-        bound = math.inf if flats else most_noise(scan, views)
-        fringes = check_declared_fringes(area, views, min(noise or 0.0, bound), flats)
+        bound = min(noise or 0.0, math.inf if flats else most_noise(scan, views))
+        if area:
+            fringes = check_declared_fringes(area, views, bound, flats)
+        elif not keeps_edges:
+            ask_about_fringes(views, bound, flats)
     return Seen(found, noise, gaps.result(), fringes)
 
 

@@ -47,7 +47,7 @@ def make_job(
     tolerance = tolerance_for(options.tolerance, options.iterations)
     roll, direct = options.rotation_axis_roll, options.reconstruction_type == "fbp"
     found, noise, gaps, fringes = look_at_views(
-        scan, options.lamino_angle, iterates=not direct, checks=not options.no_checks
+        scan, options.lamino_angle, not direct, not options.no_checks, options.allow_negative
     )
     grid, offset_scan = survey.choose_grid(
         found, scan.angles, options.lamino_angle, scan.width, axis, direct
