@@ -182,7 +182,7 @@ def test_any_real_dtype_and_layout_will_do():
 @pytest.mark.parametrize(("views", "tilt", "detector"), [(1, 20, (1, 2)), (9, 0, (1, 33))])
 def test_the_smallest_and_emptiest_scans(views, tilt, detector, level):
     g = nearhit.Geometry(np.arange(views) * 20, tilt, detector, 1)
-    volume = nearhit.solve(np.full(g.frames_shape, level), g, 12)
+    volume = nearhit.solve(np.full(g.frames_shape, level), g, 12, sample_width="unknown")
     assert volume.shape == nearhit.Projector(g).volume_shape
     assert np.isfinite(volume).all() and volume.any() == bool(level)
 

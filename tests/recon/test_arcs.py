@@ -62,6 +62,7 @@ def used_for(scan, tmp_path, **options):
     with h5py.File(path := tmp_path / "scan.h5", "w") as file:
         file["exchange/data"], file["exchange/theta"] = scan.attenuation(), scan.degrees
     given = {"lamino_angle": scan.tilt, "slices": "all", "normalised": "attenuation"}
+    given["sample_width"] = "unknown"
     return used(path, **given, **options)
 
 

@@ -19,6 +19,7 @@ TIME = np.linspace(0, 1, VIEWS)
 def solve(folder, scan, **options):
     scan.write(folder / "scan.h5")
     given = {"lamino_angle": scan.tilt, "rotation_axis": scan.axis, "slices": SLICES}
+    given["sample_width"] = "unknown"
     given |= {"iterations": 20, "nodes": 1, "no_cache": True, "overwrite": True} | options
     report = nearhit.reconstruct(folder / "scan.h5", out=folder / "v.h5", **given)
     return read(report.volumes[0]), " ".join(report.notices)

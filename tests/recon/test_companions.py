@@ -25,7 +25,11 @@ def finish(shift, out, doubtful=None, given=None, **more):
     volumes = [doubtful] if doubtful else [*map(str, options.outputs)]
     for volume in volumes:
         Path(volume).touch()
-    spec = SimpleNamespace(source=ScanSource("scan.h5", shifts_file=given), flips=(False, False))
+    spec = SimpleNamespace(
+        source=ScanSource("scan.h5", shifts_file=given),
+        flips=(False, False),
+        is_wide_and_level=False,
+    )
     found_shifts.deliver(RunReport(volumes=volumes, shifts=[(shift, 0.5)] * 3), spec, options)
 
 

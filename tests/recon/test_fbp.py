@@ -47,6 +47,7 @@ def simulated(folder, fields):
 )
 def test_untilted_it_has_the_values_of_the_iterative_volume(tmp_path, fields):
     _, options = simulated(tmp_path, fields | {"tilt": 0})
+    options["sample_width"] = 96 * fields.get("sample_width", 1)
     scan, solved = tmp_path / "scan.h5", tmp_path / "solved.h5"
     nearhit.reconstruct(scan, out=solved, slices=16, no_cache=True, nodes=1, **options)
     assert distance(middle(fbp(scan, tmp_path / "v.h5", **options)), middle(read(solved))) < 0.02

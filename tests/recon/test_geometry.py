@@ -54,9 +54,8 @@ def test_a_full_turn_off_the_centre_is_sharp_to_the_rim(tmp_path, tilt, axis, re
     sample, errors = balls(reach, count=reach**2 // 40), []
     for column in 32, axis:
         scan = write(tmp_path / f"{column}.h5", sample, tilt, width=64, axis=column)
-        volume = read(
-            solve(scan, tilt, f"v{column}.h5", rotation_axis=column, slices=20).volumes[0]
-        )
+        given = {"rotation_axis": column, "slices": 20, "sample_width": "unknown"}
+        volume = read(solve(scan, tilt, f"v{column}.h5", **given).volumes[0])
         truth = projector.sample_rows(sample, 64, 20).swapaxes(0, 1)
         radius = np.hypot(*np.mgrid[-32:32, -32:32])
         rim = (radius > 23) & (radius < 31)

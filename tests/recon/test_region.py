@@ -167,8 +167,9 @@ def test_a_region_follows_the_options_for_the_instrument(tmp_path):
 def test_an_untilted_region_is_free_of_the_exteriors_streaks(tmp_path):
     fields = {"phantom": "particles", "slices": 8, "tilt": 0, "sample_width": 1.8}
     simulate(scan := tmp_path / "scan.h5", size=256, **fields)
-    whole, _ = solve(scan, tmp_path / "whole.h5", lamino_angle=0, slices=8)
-    volume, report = solve(scan, tmp_path / "v.h5", lamino_angle=0, slices=8, **ROUGH)
+    given = {"lamino_angle": 0, "slices": 8, "sample_width": 460}
+    whole, _ = solve(scan, tmp_path / "whole.h5", **given)
+    volume, report = solve(scan, tmp_path / "v.h5", **given, **ROUGH)
     assert report.parameters["coarse_voxel"] == 1 and distance(volume, whole[PART]) < 0.05
 
 

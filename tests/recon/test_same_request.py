@@ -72,6 +72,7 @@ OTHER_JOB = {
     "energy": (PHASE, PHASE | {"energy": 21.0}),
     "propagation_distance": (PHASE, PHASE | {"propagation_distance": 6.0}),
     "align": ({}, {"align": True}),
+    "sample_width": ({"sample_width": 400}, {"sample_width": "400x90"}),
     "detector_blur": ({}, {"detector_blur": 0.5}),
     "ray_weights": ({}, {"ray_weights": "counts"}),
     "initial": ({"initial": "zeros.h5"}, {"initial": "ones.h5"}),
