@@ -1,6 +1,7 @@
 """From the arguments of `nearhit.solve` to the engine's problem, by the rules of `recon`."""
 
 import numpy as np
+from msgspec.structs import replace
 
 from nearhit.arrays.instrument import Frames, axis_of
 from nearhit.checking import BadArgument, count, number
