@@ -6,6 +6,8 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from nearhit.lamino.geometry import make_geometry
+from nearhit.lamino.solver.survey import Survey
 from nearhit.recon.command import found_shifts
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.run_report import RunReport
@@ -28,7 +30,8 @@ def finish(shift, out, doubtful=None, given=None, **more):
     spec = SimpleNamespace(
         source=ScanSource("scan.h5", shifts_file=given),
         flips=(False, False),
-        is_wide_and_level=False,
+        survey=Survey(None, 0.0, 0.0),
+        problem=SimpleNamespace(geometry=make_geometry([0], 0, 1, 2)),
     )
     found_shifts.deliver(RunReport(volumes=volumes, shifts=[(shift, 0.5)] * 3), spec, options)
 

@@ -3,6 +3,7 @@
 import math
 
 from nearhit.errors import NearhitError
+from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.solver.survey import Survey
 from nearhit.questions import Answer, ask
 from nearhit.scans.sample_width import UNKNOWN
@@ -11,6 +12,12 @@ LEAST_TILT = 5.0
 """Degrees. From here on, rays leave a wide sample through its faces, whatever its width."""
 _LEAST_SIDE_SHADE = 0.1  # a sample that shades the sides less reads right to a few percent
 _NARROWEST, _WIDEST = 0.8, 1000  # detector widths
+
+
+def is_wide_and_level(survey: Survey, geometry: Geometry) -> bool:
+    """Whether nearly level rays cross a sample that leaves the view, however little of it."""
+    may_be_wide = survey.is_wide or len(survey.cut_at) > 1  # as a light plate is
+    return geometry.wide and may_be_wide and abs(geometry.tilt) < math.radians(LEAST_TILT)
 
 
 def needs_outline(survey: Survey, tilt: float) -> bool:

@@ -8,6 +8,7 @@ import numpy as np
 
 from nearhit import outputs
 from nearhit.checks.instrument import as_listed
+from nearhit.checks.outline import is_wide_and_level
 from nearhit.recon.command.companions import Companion
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.run_report import RunReport
@@ -63,7 +64,7 @@ def deliver(report: RunReport, spec: JobSpec, options: Options) -> None:
         size = f"by {np.sqrt(np.mean(table**2)):.2f} pixels, and at most {np.abs(table).max():.1f}"
         found = f"the views had moved {size}" if table.any() else "the views had not moved"
         report.notices.append(f"{found}; their shifts are in {path}")
-        if table.any() and spec.is_wide_and_level:
+        if table.any() and is_wide_and_level(spec.survey, spec.problem.geometry):
             report.notices.append(
                 "views of a wide sample with so little tilt hardly check one another, so slow "
                 "wobble and drift may remain"

@@ -1,6 +1,5 @@
 """What a job solves and writes, once its geometry is settled."""
 
-import math
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import cached_property
@@ -10,6 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from nearhit.checks.geometry.roll import measured_slices
+from nearhit.checks.outline import is_wide_and_level
 from nearhit.engine.problem import Problem
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.solver.beam_fit import KnownBeam
@@ -24,7 +24,6 @@ from nearhit.scans.volumes.writing import VolumeSpec
 from nearhit.spans import length
 from nearhit.stages.chain import Chain
 
-_NEARLY_LEVEL = math.radians(5)
 _UNFITTED_BEAM = "; if the beam changed with no air in view to show it, pass --beam changing"
 _UNCHECKED_AXIS = (
     "the scan doesn't show its rotation axis, so --rotation-axis was not checked; "
@@ -130,17 +129,17 @@ class PreparedJob:
         )
 
     @property
+    def has_relative_densities(self) -> bool:
+        return is_wide_and_level(self.spec.survey, self.geometry) and not self.geometry.outline
+
+    @property
     def density_notice(self) -> str:
-        """Nearly level rays through a wide sample fit a narrower, denser one as well."""
-        g = self.geometry
-        may_be_wide = (
-            self.spec.survey.is_wide or len(self.spec.survey.cut_at) > 1
-        )  # as a light plate is
-        if not (g.wide and may_be_wide and abs(g.tilt) < _NEARLY_LEVEL):
+        if not self.has_relative_densities:
             return ""
         return (
-            "the sample is wider than the detector's view, and under 5° of tilt the scan hardly "
-            "shows how wide, so the volume's mean density is an estimate"
+            "the sample is wider than the detector's view, and under 5° of tilt the scan doesn't "
+            "show how wide. So the volume's densities are relative: its contrasts hold, but its "
+            "mean is an estimate. --sample-width gives true densities"
         ) + _UNFITTED_BEAM * (
             not self.spec.source.beam and abs(self.spec.request.tilt) < LEAST_FITTED_TILT
         )
@@ -214,7 +213,7 @@ class PreparedJob:
             used["rotation_axis_unchecked"] = True
         if (whole := self.measured_slices) is not None:
             used["measured_slices"] = [whole.start, whole.stop] if whole else [0, 0]
-        if self.density_notice:
+        if self.has_relative_densities:
             used["mean_density_estimated"] = True
         return tuple(
             replace(
@@ -238,4 +237,4 @@ def _choose_geometry(spec: JobSpec, settled: Settled) -> Geometry:
         spec.survey, g.angles, tilt, (g.height, g.width), settled.axis, settled.slab,
         g.weighting, settled.roll, spec.problem.direct, g.blur,
     )  # fmt: skip
-    return replace(chosen, is_part=g.is_part)
+    return replace(chosen, is_part=g.is_part, outline=g.outline)
