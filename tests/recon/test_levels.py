@@ -25,7 +25,8 @@ def on_arrays(frames):
 def run(frames, path, **options):
     return nearhit.reconstruct(
         frames, angles=DEGREES, normalised="attenuation", lamino_angle=20, rotation_axis=64,
-        rotation_axis_roll=0, slices=24, iterations=30, no_checks=True, out=path / "v.h5", **options,
+        rotation_axis_roll=0, slices=24, iterations=30, no_checks=True, out=path / "v.h5",
+        **options,
     )  # fmt: skip
 
 
