@@ -23,5 +23,20 @@ Of the 128 with enough flats, these exceed the limit, whatever their distance. I
 
 - **What failed:** The spectrum as proof, without a declaration. Fine grains level it too, and with one flat the fringes raise the estimate of the noise until nothing is left.
 - **Cost:** About half of the scans whose declared fringes do little harm are doubted too, and so is any such file with one or two flats. The volume is kept.
-- **Still open:** Files that declare nothing, arrays, and fringes that are weaker than the noise.
-- **Tests:** `tests/recon/test_fringes_or_noise.py`, with an expected failure for a file that declares nothing.
+
+## Asking where nothing is declared
+
+The same ratio is no proof, but it is a reason to ask. `--propagation-distance 0` answers that the scan was in contact. Of 120 fresh scans, each with and without propagation, these are asked or doubted:
+
+| Limit | Harmful, of 73 | Mild, of 47 | In contact, of 120 |
+|---|---|---|---|
+| None, as before: only light above the open beam | 10 | | 0 |
+| 4.5%, as for a declared distance | 60 | 21 | 10 |
+| 7% | 55 | 16 | 6 |
+| **10%** | 51 | 10 | 1 |
+| 15% | 39 | 9 | 0 |
+
+The checks after the solve doubt some more. A measured tooth has 0.07%. The room for noise went from 1.2 to 1.5 times its power, since pure noise in a small scan exceeded the first.
+
+- **Still open:** Arrays, fringes that are weaker than the noise, and those of a scan with few views and no flats.
+- **Tests:** `tests/recon/test_fringes_or_noise.py`, with an expected failure for normalised frames.

@@ -86,4 +86,7 @@ That is less harm than the wrong densities, so the fix stays. `test_a_sound_volu
 **Still open.** Crowded grains, tracks, wires and tubes have no separate shadows, and can still put the body far off, or empty it: 47 of the other 112 scans are over 20% off.
 At 20°, a pin costs 25% for another reason, and as much in a sample that fits the view: [the floor lifts its streaks](noise-turns-into-mass.md). Without the floor the body is within 6%.
 
+**With a known outline**, [which a solve now asks for](a-very-wide-untilted-sample-read-too-dense.md#asking-for-the-width), the crowded grains and the far pin pass their tests.
+Of 40 fresh bodies with dense grains or pins, 3 are over 20% off, where 10 were. [Fitting the levels again](noise-turns-into-mass.md) did not mend the pin at 20°.
+
 - **Test:** `test_a_light_sample_keeps_its_density_beside_a_dense_pin`, with an expected failure for the pin at 20°. `tests/recon/test_crowded_grains.py` has the parts that leave the view.

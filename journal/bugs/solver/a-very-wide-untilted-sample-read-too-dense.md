@@ -1,7 +1,7 @@
 ---
 summary: An untilted sample of over three detector widths read up to three times too dense, and no run called its density an estimate
-status: open
-release: 0.3.0
+status: fixed
+release: 0.6.0
 ---
 
 # An untilted sample of over three detector widths read up to three times too dense, and no run called its density an estimate
@@ -43,3 +43,37 @@ Grains about the axis make a shadow look like a narrower disc's: such a square o
 Of 60 scans at 0° and 1°, half with grains, shading and hardening, 10 had been over 20% off, and 14 then were. Some strips went from 0.84 to 0.98, but others from 0.83 to 0.51.
 An oval went from 0.95 to 1.76, although that start explained its views to 0.7%. So no misfit tells the right density from the wrong one.
 Doubting all such volumes would stop the other 50 of those scans, and every local tomography, so they keep their notice.
+
+## Asking for the width
+
+`--sample-width` now gives a disc's diameter or a rectangle's sides. A robust fit of the rays' lengths places and turns that outline, with a free density for each row.
+The coarse solve starts from it and stays inside it. The search for a very wide disc is deleted. On 100 fresh scans (`benchmarks/sample_widths.py`), the body's density over the truth was:
+
+| Content | 0.5.0 | Told | `unknown` |
+|---|---|---|---|
+| Plain | 0.92–1.02 | 0.98–1.00 | 0.93–2.32 |
+| Texture | 0.77–1.13 | 0.98–1.01 | 0.95–1.73 |
+| Shading and hardening | 0.50–1.16 | 0.93–0.99 | 0.90–1.68 |
+| Dense grains | 0.48–1.71 | 0.84–1.29 | 0.42–2.55 |
+| Pins | 0.65–1.33 | 0.51–1.16 | 0.88–2.47 |
+| Over 20% off | 12 | 3 | 19 |
+
+The two strips and the crowded grains that were expected to fail now pass. On 100 other scans, solved without the floor:
+
+| Variant | Over 5% off | Over 20% | Range |
+|---|---|---|---|
+| The outline, placed by the four darkest rows | 19 | 2 | 0.83–1.33 |
+| Only as the start, with the cells outside it free | 25 | 4 | 0.18–1.30 |
+| Without [keeping dense parts apart](a-dense-part-spoils-a-wide-untilted-samples-density.md), which we had hoped to delete | 36 | 16 | −0.59–3.21 |
+| Outer cells that widen by 1.08, not 1.2 | 17 | 3 | 0.82–1.34 |
+| Placed by eight rows over the whole shadow. Under a slight tilt the darkest rays leave by the faces, and show no side | 18 | 2 | 0.79–1.30 |
+| **That, and smoothing the outside only within the outline** | 17 | 1 | 0.80–1.30 |
+
+That smoothing had blurred the rim over the widest cells, which left a disc of 11 widths at 0.93.
+
+**The guess is not missed by contrasts.** Without it, the scatter in plain bodies was 2.3% of their density, and with it 2.0%. Only their mean is further off, which the volume says.
+
+**When to ask.** Even samples of 0.8 to 1.8 widths were a median 4% off, and dense grains emptied some. So a solve asks once the usual view's lighter side has a tenth of the usual column's attenuation.
+A bar whose tips leave the view is not asked about. Nor is filtered noise that passes for a wide sample.
+
+**Tests.** `tests/recon/test_sample_width.py`.

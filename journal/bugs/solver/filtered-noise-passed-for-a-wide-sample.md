@@ -14,4 +14,6 @@ release: 0.5.0
 - **The most that any cure could gain:** We told the solver that 24 further samples in air fit, at 50 to 3,000 photons. The survey had cut 23 of them. Against a scan without noise, the error of the tilted ones
   fell from 0.33 to 0.30 on average, and that of the untilted ones rose from 0.24 to 0.27. The margin's fit takes up some of the haze. So a cure would leave the volumes no better, and could miss a faint wide sample.
   What remains is a larger grid and, untilted, a false note on the density.
+- **Tried again, with propagated scans:** The rim's noise from how far it goes below zero, capped by the filter's exact gain for white noise. All 18 samples in air then fitted, where 16 had been cut.
+  But 11 of 36 truly wide ones were then missed, at 50 and 300 photons. None of those in air is asked for its width. Nor does [propagating in the kernel](../../decisions/instruments/propagation-in-the-kernel.md) help.
 - **Test:** `tests/lamino/test_filtered_air.py`, an expected failure.

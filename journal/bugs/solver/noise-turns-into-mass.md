@@ -1,12 +1,12 @@
 ---
 summary: A noisy scan's volume has a haze in the air and too high a mean
-status: open
-release: 0.5.0
+status: fixed
+release: 0.6.0
 ---
 
 # Noise turns into mass
 
-- **Found by:** an independent review, run by a model. Still open.
+- **Found by:** an independent review, run by a model. Mended, but for the streaks of a pin.
 - **Cause:** We had blamed the floor alone. But the logarithm of N photons is also 1/(2N) too high on average, and that is the larger part.
 
 These are a chip's mean densities over the true one, at 25 photons and 64 pixels, with the volume's error in brackets. Grains and tissue are alike.
@@ -47,4 +47,32 @@ The 0.08 was a fault that we hadn't known. The mean of a noisy flat's inverse is
 
 **Attenuations are not corrected unasked.** They may be phases, or have any scale, and half a photon would then cap them. `nearhit.solve` takes `photons=`.
 
-- **Tests:** `tests/scans/test_log_bias.py`; `tests/lamino/test_haze.py`, with an expected failure.
+## The floor's part: shape with the floor, level without it
+
+After the solve, we hold the detail fixed, and fit a smooth field to the data by plain least squares (`lamino/solver/levels.py`). These are the mean over the truth, and the error, on unbiased frames of 64 pixels:
+
+| | Chip 0.8, 25 photons | Chip 0.2, 25 photons | Tissue 0.3, 100 photons |
+|---|---|---|---|
+| The floor | 1.17, 0.55 | 1.67, 1.29 | 1.22, 0.60 |
+| No floor | 0.99, 0.68 | 0.94, 2.02 | 1.01, 0.79 |
+| No floor in the last iteration | 1.04, 0.57 | 1.17, 1.39 | 1.07, 0.62 |
+| Nor in the last three | 0.97, 0.69 | 0.86, 2.09 | 0.98, 0.81 |
+| Three plain gradient steps at the end | 1.00, 1.15 | 0.98, 3.89 | 1.02, 1.48 |
+| A field with knots 4 voxels apart, 12 conjugate gradients | 0.98, 0.58 | 0.92, 1.45 | 1.00, 0.63 |
+| Knots 8 apart, 4 steps | 0.99, 0.55 | 0.96, 1.25 | 1.01, 0.59 |
+| **Knots 8 apart, 12 steps** (we take 10) | 0.98, 0.55 | 0.93, 1.25 | 1.00, 0.58 |
+
+More steps give the sample its own density back: 0.88 of the truth with the floor, 0.86 after 4 steps and 0.93 after 12, for the second chip. The 0.93 of the mean there is the frames' own 0.95.
+
+- **The price** is that air's voxels are partly negative. Nothing else lets noise average zero.
+- **Only where it matters.** A window along z, which needs about ten planes, weighs the gradient against the data term. That gave the excess of all planes to 0.0001 in 11 of 12 scans, and 0.004 too much for an untilted layered chip.
+  Those of 10,000 photons have 0.1 to 0.7%. Nothing is done up to 2%, and all from 4%: a step would let the cached and the exact volume fall on its two sides.
+- **Cost.** On 384²×96 and three cores, the fit took 1.7 s of 18. With 32 planes, the check alone took 0.2 s of 16, and it now needs a third of them.
+- **The field is added as rows are written.** Changing the volume in place would race with the last save, and an epoch that ended halfway would leave half a field.
+- **The same bits on any team.** The knots' weights are dyadic, so doubles add the nodes' floats all but exactly, and the sums are rounded to floats.
+
+**It failed for a pin's streaks.** Beside a pin of 700 times its density, at 20° and 120 views, a wide body went from 1.25 only to 1.19, with any spacing and up to 40 steps. The data doesn't contradict that mass:
+the floor has moved it between slices, in the unmeasured cone. Eight last iterations without the floor gave 1.01, but for grains in air that cone is just what the floor gets right.
+[That stays open](a-dense-part-spoils-a-wide-untilted-samples-density.md).
+
+- **Tests:** `tests/scans/test_log_bias.py`, `tests/lamino/test_haze.py`, `tests/recon/test_levels.py`.

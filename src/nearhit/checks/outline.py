@@ -37,7 +37,7 @@ def ask_for_outline(survey: Survey, tilt: float) -> None:
                 "pixels)",
             ),
             Answer({"sample_width": UNKNOWN}, "if contrasts are enough"),
-            advice="A width that is 5% too large makes the density about 5% too low",
+            advice="A width that is 5% too large makes the density up to 5% too low",
         )
 
 
