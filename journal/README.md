@@ -34,7 +34,7 @@ the `release` that first held the entry and, if something has taken its place, `
 | [State larger than memory](decisions/offloading/README.md) | 8 |
 | [The start and the end of a job](decisions/job/README.md) | 18 |
 | [Reading a scan](decisions/reading/README.md) | 5 |
-| [Real instruments](decisions/instruments/README.md) | 6 |
+| [Real instruments](decisions/instruments/README.md) | 7 |
 | [Checking the geometry](decisions/geometry/README.md) | 10 |
 | [The cache in users' solvers](decisions/own-solver/README.md) | 17 |
 | [The cache across nodes](decisions/cache-sharing/README.md) | 9 |
@@ -87,7 +87,5 @@ the `release` that first held the entry and, if something has taken its place, `
 | [the-named-tilt-was-a-degree-off](bugs/geometry/the-named-tilt-was-a-degree-off.md) | On a full turn, the command measures the tilt that a stop names again, from two half volumes |
 | [wrong-geometries-pass-the-checks](bugs/geometry/wrong-geometries-pass-the-checks.md) | The checks pass some wrong geometries, and stop some sound plain shapes |
 | [a-dense-part-spoils-a-wide-untilted-samples-density](bugs/solver/a-dense-part-spoils-a-wide-untilted-samples-density.md) | Around a dense pin or core, a light, wide, untilted sample gets a wrong density |
-| [a-very-wide-untilted-sample-read-too-dense](bugs/solver/a-very-wide-untilted-sample-read-too-dense.md) | An untilted sample of over three detector widths read up to three times too dense, and no run called its density an estimate |
 | [filtered-noise-passed-for-a-wide-sample](bugs/solver/filtered-noise-passed-for-a-wide-sample.md) | Noisy phase-filtered air passes for a wide sample, but mending that left the densities as they were |
-| [noise-turns-into-mass](bugs/solver/noise-turns-into-mass.md) | A noisy scan's volume has a haze in the air and too high a mean |
 | [the-floor-empties-a-layer-beside-fringes](bugs/solver/the-floor-empties-a-layer-beside-fringes.md) | With the true slices, the floor at zero empties a plain layer beside strong phase fringes |

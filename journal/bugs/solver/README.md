@@ -10,7 +10,7 @@
 | [a-generous-limit-doubled-the-time](a-generous-limit-doubled-the-time.md) | Any --memory, however large, sent the planes through sockets and doubled the time of an exact solve on one machine | 0.6.0 | fixed |
 | [a-lone-sweep-started-from-its-result](a-lone-sweep-started-from-its-result.md) | A sweep replaces its initial volume last | 0.5.0 | fixed |
 | [a-region-differed-from-the-whole-volume](a-region-differed-from-the-whole-volume.md) | A region is cut from the whole solve, unless an approximation is asked for | 0.5.0 | fixed |
-| [a-very-wide-untilted-sample-read-too-dense](a-very-wide-untilted-sample-read-too-dense.md) | An untilted sample of over three detector widths read up to three times too dense, and no run called its density an estimate | 0.3.0 | open |
+| [a-very-wide-untilted-sample-read-too-dense](a-very-wide-untilted-sample-read-too-dense.md) | An untilted sample of over three detector widths read up to three times too dense, and no run called its density an estimate | 0.6.0 | fixed |
 | [a-warm-start-took-another-samples-volume](a-warm-start-took-another-samples-volume.md) | An initial volume that fits worse than zeros is dropped, and one of a mistaken slab or tilt gives only its detail | 0.5.0 | fixed |
 | [an-offset-scans-foreign-start-was-refused](an-offset-scans-foreign-start-was-refused.md) | Another program's volume had to be as wide as the detector, though the output is wider. | 0.5.0 | fixed |
 | [backprojection-mis-weighed-uneven-angles](backprojection-mis-weighed-uneven-angles.md) | A backprojection took the steps of a coarsely sampled sector for holes | 0.3.0 | fixed |
@@ -24,7 +24,7 @@
 | [interlaced-turns-hid-a-wide-sample](interlaced-turns-hid-a-wide-sample.md) | The order in which frames were stored decided whether a sample counted as wide | 0.3.0 | fixed |
 | [measuring-the-step-overran-memory](measuring-the-step-overran-memory.md) | Measuring the step size took two volumes that `--memory` didn't count | 0.3.0 | fixed |
 | [misfit-of-a-few-slices](misfit-of-a-few-slices.md) | An untilted run of a few slices reported a misfit near 1 | 0.3.0 | fixed |
-| [noise-turns-into-mass](noise-turns-into-mass.md) | A noisy scan's volume has a haze in the air and too high a mean | 0.5.0 | open |
+| [noise-turns-into-mass](noise-turns-into-mass.md) | A noisy scan's volume has a haze in the air and too high a mean | 0.6.0 | fixed |
 | [overlapping-solves-left-blas-one-thread](overlapping-solves-left-blas-one-thread.md) | Two overlapping calls of `solve` left the program's BLAS with one thread | 0.4.0 | fixed |
 | [plan-refused-its-own-figure](plan-refused-its-own-figure.md) | `plan` refused a small job for a `--memory` that nobody had given | 0.3.0 | fixed |
 | [plans-least-memory-was-refused](plans-least-memory-was-refused.md) | `recon` refused the least `--memory` that `plan` had printed | 0.3.0 | fixed |

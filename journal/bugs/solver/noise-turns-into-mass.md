@@ -71,7 +71,20 @@ More steps give the sample its own density back: 0.88 of the truth with the floo
 - **The field is added as rows are written.** Changing the volume in place would race with the last save, and an epoch that ended halfway would leave half a field.
 - **The same bits on any team.** The knots' weights are dyadic, so doubles add the nodes' floats all but exactly, and the sums are rounded to floats.
 
-**It failed for a pin's streaks.** Beside a pin of 700 times its density, at 20° and 120 views, a wide body went from 1.25 only to 1.19, with any spacing and up to 40 steps. The data doesn't contradict that mass:
+**A wide sample gets one step.** With ten, a body beside a pin at the view's edge went from 1.05 to 1.22, and filtered noisy scans got up to a third more error. Later steps move mass to suit the filled margin, which is only an estimate.
+These are 28 wide bodies with three pins each, under little tilt:
+
+| Steps | 0 | **1** | 2 | 3 | 10 |
+|---|---|---|---|---|---|
+| Mean error of the density | 17% | 7% | 10% | 8% | 8% |
+| Over 10% off | 19 | 3 | 10 | 7 | 8 |
+
+**An approximate region gets none.** Its exterior is solved with the floor, and that shadow is taken from its data. Fitting to the rest took it 6.6% from the whole volume.
+
+**The levels follow the frames, also where those are wrong.** Under flats that are 1% too dim, air now reads slightly negative, and the mean fell from 0.96 to 0.85, though the body rose from 0.96 to 0.99.
+A tilted plate that noise hides at the detector's edges, and that so passes for one that fits, had 1.5 times its mean and now has 1.2, but its middle reads too low.
+
+**It failed for a tilted pin's streaks.** Beside a pin of 700 times its density, at 20° and 120 views, a wide body went from 1.25 only to 1.19, with any spacing and up to 40 steps. The data doesn't contradict that mass:
 the floor has moved it between slices, in the unmeasured cone. Eight last iterations without the floor gave 1.01, but for grains in air that cone is just what the floor gets right.
 [That stays open](a-dense-part-spoils-a-wide-untilted-samples-density.md).
 

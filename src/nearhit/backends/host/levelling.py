@@ -28,7 +28,8 @@ def fit_levels(backend: HostBackend, problem: Problem, volume: np.ndarray) -> Le
         if not (share := share_to_remove(excess := knots.excess(gradient, data))):
             return None
         gradient += passes.normal_of_volume(volume, every[knots.first_planes :])
-        return Levels(knots, share * fit_field(passes.normal_of_field, gradient), excess)
+        field = fit_field(passes.normal_of_field, gradient, backend.geometry.wide)
+        return Levels(knots, share * field, excess)
 
 
 class _Passes:

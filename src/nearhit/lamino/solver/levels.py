@@ -20,6 +20,7 @@ _LEAST_SPACING = 8  # voxels; closer knots begin to fit the noise
 _MOST_SPANS = 32  # between the knots of one side
 _HARMLESS_EXCESS = 0.02  # of the volume's mass
 _STEPS = 10
+_STEPS_IF_WIDE = 1  # further ones move mass to suit the filled margin, which nothing measured
 _WINDOW_WAVES = 4  # over the slab
 
 
@@ -98,11 +99,13 @@ def share_to_remove(excess: float) -> float:
     return min(max(excess / _HARMLESS_EXCESS - 1, 0.0), 1.0)
 
 
-def fit_field(normal: Callable[[np.ndarray], np.ndarray], gradient: np.ndarray) -> np.ndarray:
+def fit_field(
+    normal: Callable[[np.ndarray], np.ndarray], gradient: np.ndarray, is_wide: bool
+) -> np.ndarray:
     """A few conjugate gradients. `normal` gives the sums of the normal operator on a field."""
     field, left = np.zeros_like(gradient), -gradient
     direction, squares = left, float(np.vdot(left, left))
-    for _ in range(_STEPS):
+    for _ in range(_STEPS_IF_WIDE if is_wide else _STEPS):
         change = normal(direction)
         if not (stiffness := float(np.vdot(direction, change))) > 0:
             break

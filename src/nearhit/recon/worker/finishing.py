@@ -3,12 +3,13 @@
 import resource
 from collections.abc import Callable
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cache, partial
 
 import msgspec
 
 from nearhit.backends.host.backend import HostBackend
+from nearhit.backends.host.levelling import fit_levels
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.engine.tally import Tally
@@ -57,8 +58,13 @@ class Finishing:
     def run(self, prepared: PreparedJob, tally: Tally) -> None:
         """Only the last step needs the registry, and the command need not wait for that."""
         mesh, files, doubt = self.mesh, self.files, prepared.spec.doubt
+        self._levels = [
+            # A zoom's data lacks the shadow of an exterior that was solved with the floor.
+            None if prepared.zoom else fit_levels(self.backend, prepared.problem, volume)
+            for volume in self.backend.volumes
+        ]
         kind = PartsSink if prepared.spec.out_on_nodes else FileSink
-        sink = kind(self.record, self.team, mesh, self.backend, files, self.findings)
+        sink = kind(self.record, self.team, mesh, self.backend, files, self.findings, self._levels)
 
         @cache
         def measure() -> list[Measured]:

@@ -8,6 +8,7 @@ from itertools import pairwise
 import numpy as np
 
 from nearhit.backends.host.backend import HostBackend
+from nearhit.lamino.solver.levels import Levels
 from nearhit.parallel import parallel_map
 from nearhit.recon.job.prepared import PreparedJob
 from nearhit.recon.job.relay import RelayedWriter, VolumeSink

@@ -17,6 +17,7 @@ from nearhit.cluster.membership.member import Member
 from nearhit.errors import NearhitError
 from nearhit.jobs.team import Team
 from nearhit.jobs.worker.commands import CommandGone
+from nearhit.lamino.solver.levels import Levels
 from nearhit.parallel import parallel_map
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.parts import Parts
@@ -56,8 +57,9 @@ class Sink(ABC):
 
     def __init__(
         self, record: JobRecord, team: Team, mesh: Mesh, backend: HostBackend, files: Files,
-        findings: Findings,
+        findings: Findings, levels: list[Levels | None],
     ) -> None:  # fmt: skip
+        self._levels = levels
         self._record, self._team, self._mesh = record, team, mesh
         self._backend, self._files, self._findings = backend, files, findings
         self._node = team.members[mesh.rank]
@@ -81,7 +83,8 @@ class Sink(ABC):
         return [Draft(each, self._record.run, self._record.epoch) for each in prepared.spec.volumes]
 
     def _rows(self, prepared: PreparedJob) -> list[Rows]:
-        return [Rows(self._backend, prepared, volume) for volume in self._backend.volumes]
+        volumes = zip(self._backend.volumes, self._levels, strict=True)
+        return [Rows(self._backend, prepared, *each) for each in volumes]
 
 
 class FileSink(Sink):
