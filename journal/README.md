@@ -33,7 +33,7 @@ the `release` that first held the entry and, if something has taken its place, `
 | [An iteration of `recon`](decisions/iteration/README.md) | 19 |
 | [State larger than memory](decisions/offloading/README.md) | 8 |
 | [The start and the end of a job](decisions/job/README.md) | 18 |
-| [Reading a scan](decisions/reading/README.md) | 5 |
+| [Reading a scan](decisions/reading/README.md) | 6 |
 | [Real instruments](decisions/instruments/README.md) | 7 |
 | [Checking the geometry](decisions/geometry/README.md) | 10 |
 | [The cache in users' solvers](decisions/own-solver/README.md) | 17 |
@@ -69,7 +69,6 @@ the `release` that first held the entry and, if something has taken its place, `
 | [planes-hid-a-light-slice](bugs/own-solver/planes-hid-a-light-slice.md) | No plane of a transform shows a light slice, which ended up to 40% off; searching for it failed, and the user now declares the detail; open only for one under the solver's own rounding |
 | [a-pin-at-the-scans-end-cost-views](bugs/screening/a-pin-at-the-scans-end-cost-views.md) | Screening left out sound views in which a dense pin was at the frame's side, and filled a level foil as a gap |
 | [a-settling-beam-passed-for-a-lean](bugs/screening/a-settling-beam-passed-for-a-lean.md) | An arc whose brightness runs from one extreme to another asks for the beam, and a full turn fits a lean beside a straight drift |
-| [a-shifted-bands-outer-rows-were-made-up](bugs/screening/a-shifted-bands-outer-rows-were-made-up.md) | A band keeps the rows beside it until its stripes, gaps and shifts have been dealt with |
 | [a-small-obstruction-was-solved-as-sample](bugs/screening/a-small-obstruction-was-solved-as-sample.md) | Something that covered a few percent of the frame for some views was solved as sample |
 | [an-edge-or-a-fringe-taken-for-the-beam](bugs/screening/an-edge-or-a-fringe-taken-for-the-beam.md) | Screening took a strip's edge for a falling beam, and missed a beam that sagged and recovered |
 | [an-unfitted-beam-stayed-in-silence](bugs/screening/an-unfitted-beam-stayed-in-silence.md) | The run asks about a beam that changed behind a wide sample with little tilt, and about a light bar that passes for one |

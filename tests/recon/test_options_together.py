@@ -289,12 +289,7 @@ def test_a_gap_that_only_shifts_bring_into_a_band_stops_nothing(tmp_path):
     assert solve(path, start_row=16, end_row=32, reconstruction_type="fbp", **options).any()
 
 
-AT_THE_EDGE = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="it passes for the detector's edge"
-)
-
-
-@pytest.mark.parametrize("end", [36, pytest.param(42, marks=AT_THE_EDGE)])
+@pytest.mark.parametrize("end", [36, 42])
 def test_one_that_they_bring_into_every_view_stops_the_run(tmp_path, end):
     path, _, options = bobbing(tmp_path)
     np.savetxt(table := tmp_path / "down.txt", np.tile([0, 6], (len(STILL), 1)))

@@ -67,6 +67,9 @@ OTHER_JOB = {
     "flip": ({}, {"flip": "up-down"}),
     "beam": ({}, {"beam": "steady"}),
     "shifts_file": ({"shifts_file": "left.txt"}, {"shifts_file": "right.txt"}),
+    "mask": ({"mask": "left.npy"}, {"mask": "right.npy"}),
+    "dead_blocks": ({}, {"dead_blocks": "none"}),
+    "skip_proj": ({"skip_proj": "3"}, {"skip_proj": "4"}),
     "retrieve_phase_method": ({}, PHASE),
     "retrieve_phase_delta_beta": (PHASE, PHASE | {"retrieve_phase_delta_beta": 10.0}),
     "energy": (PHASE, PHASE | {"energy": 21.0}),
@@ -139,6 +142,8 @@ def files(tmp_path_factory):
     np.savetxt(folder / "long.txt", 7.5 * np.arange(len(theta) + 1))
     for name, shift in {"left.txt": -1, "copy.txt": -1, "right.txt": 1}.items():
         np.savetxt(folder / name, [[shift, 0]] * len(theta))
+    for name, column in {"left.npy": 3, "right.npy": 28}.items():
+        np.save(folder / name, np.broadcast_to(np.arange(32) == column, data.shape[1:]))
     return folder
 
 
@@ -228,7 +233,7 @@ def test_a_job_is_found_though_its_result_has_replaced_its_initial_volume(cluste
 
 
 def with_a_new_field(kind):
-    fields = [("mask", str | None, None)]
+    fields = [("prior", str | None, None)]
     return msgspec.defstruct(kind.__name__, fields, bases=(kind,), kw_only=True)
 
 
@@ -237,10 +242,10 @@ def test_new_fields_and_options_at_their_defaults_keep_the_id(command, monkeypat
     monkeypatch.setitem(make_job.__globals__, "Problem", with_a_new_field(Problem))
     monkeypatch.setattr(geometry, "Geometry", with_a_new_field(geometry.Geometry))
     monkeypatch.setitem(globals(), "Options", with_a_new_field(Options))
-    monkeypatch.setitem(identity.IN_IDENTITY, "mask", None)
+    monkeypatch.setitem(identity.IN_IDENTITY, "prior", None)
     later = command()
-    assert later.spec.problem.mask is later.spec.problem.geometry.mask is None
-    assert later.job == later.find() == job != command(mask="disc").find()
+    assert later.spec.problem.prior is later.spec.problem.geometry.prior is None
+    assert later.job == later.find() == job != command(prior="disc").find()
 
 
 def test_a_job_is_found_by_a_release_that_reads_more_from_the_files(command, monkeypatch):

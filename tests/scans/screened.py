@@ -3,10 +3,13 @@
 import h5py
 import msgspec
 import numpy as np
+import pytest
 
 from nearhit.checks.screening.screen import screen
+from nearhit.questions import OpenQuestions
 from nearhit.scans import open_scan
 from nearhit.scans.corrections import Corrections
+from nearhit.scans.exclusions import parse_blocks
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.source import ScanSource
 from tests.scans.making import Made
@@ -50,6 +53,14 @@ def write_keyed(path, made, flats_before=None, **extra):
 def corrections_of(path, checks=True, **options):
     with open_scan(ScanSource(str(path), **options)) as scan:
         return screen(scan, checks).source.corrections or Corrections()
+
+
+def blocks_in_doubt(path, **options):
+    """The blocks that screening asks about, as the answer that says they are dead names them."""
+    with pytest.raises(OpenQuestions) as stop:
+        corrections_of(path, **options)
+    dead, _ = stop.value.questions[0].answers
+    return parse_blocks(dead.options["dead_blocks"])
 
 
 def assert_corrected(path, left_out=(), tolerance=0.003, **options):

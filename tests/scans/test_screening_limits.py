@@ -12,7 +12,15 @@ from tests.scans.arcs import BEAMS, offset, wide_scan
 from tests.scans.beams import plate
 from tests.scans.making import write_exchange
 from tests.scans.patterns import REFERENCES
-from tests.scans.screened import COUNT, OPEN, TRUTH, corrections_of, scan_with, write_keyed
+from tests.scans.screened import (
+    COUNT,
+    OPEN,
+    TRUTH,
+    blocks_in_doubt,
+    corrections_of,
+    scan_with,
+    write_keyed,
+)
 
 
 def wrong_exposure(path):
@@ -103,26 +111,25 @@ def test_a_steadily_weaker_beam_is_the_same_scan_as_a_wide_sheet():
     np.testing.assert_array_equal(dimmed.flats, sound.flats)
 
 
-@SAME_FRAMES
-def test_a_wide_foil_that_is_opaque_edge_on_is_no_gap(tmp_path):
+def test_a_wide_foil_that_is_opaque_edge_on_is_asked_about_and_kept(tmp_path):
     beam = np.ones(TRUTH.shape)
     beam[:, 10:12] = 0
-    assert corrections_of(write_exchange(tmp_path / "s.h5", scan_with(beam))) == Corrections()
+    path = write_exchange(tmp_path / "s.h5", scan_with(beam))
+    assert blocks_in_doubt(path) == [(10, 12, 0, TRUTH.shape[2])]
+    assert corrections_of(path, dead_blocks="none") == Corrections()
 
 
 @pytest.mark.parametrize("covered", [(0.26, 1, 1, 0.13), (0, 1, 1, 0.1), (0.2, 1, 0)])
-def test_nor_is_one_that_covers_a_part_of_the_next_row(tmp_path, covered):
+def test_a_foil_that_covers_a_part_of_the_next_row_is_no_gap(tmp_path, covered):
     """Unlike the foil above, it has other frames than dead rows."""
     beam = np.exp(TRUTH - TRUTH[:, 11:12])
     beam[:, 9 : 9 + len(covered)] *= 1 - np.array(covered)[:, None]
     assert corrections_of(write_exchange(tmp_path / "s.h5", scan_with(beam))) == Corrections()
 
 
-@SAME_FRAMES
-def test_dead_columns_beside_a_sample_that_noise_hides_are_a_gap(tmp_path):
+def test_dead_columns_beside_a_sample_that_noise_hides_are_asked_about(tmp_path):
     made, rng = scan_with(), np.random.default_rng(0)
     made.frames = rng.poisson(25 * np.exp(-TRUTH / 100)).astype("u2")
     made.flats, made.darks = rng.poisson(25, made.flats.shape).astype("u2"), 0 * made.darks
     made.frames[:, :, 22:27] = 0
-    corrections = corrections_of(write_exchange(tmp_path / "s.h5", made))
-    assert corrections.dead or corrections.gap_values
+    assert blocks_in_doubt(write_exchange(tmp_path / "s.h5", made)) == [(0, 24, 22, 27)]

@@ -15,7 +15,16 @@ from tests.scans.arcs import TIME, wide_scan
 from tests.scans.making import Made, write_exchange
 from tests.scans.patterns import REFERENCES
 from tests.scans.pixels import ACROSS, corrected
-from tests.scans.screened import COUNT, DARK, HEIGHT, TRUTH, WIDTH, corrections_of, scan_with
+from tests.scans.screened import (
+    COUNT,
+    DARK,
+    HEIGHT,
+    TRUTH,
+    WIDTH,
+    blocks_in_doubt,
+    corrections_of,
+    scan_with,
+)
 
 WHERE = {"rows": np.s_[10:12, :], "column": np.s_[:, 30:31], "block": np.s_[8:16, 10:18]}
 WHEN = {"late": np.s_[45:], "early": np.s_[1:20], "blinks": np.s_[1::4], "brief": np.s_[31:35]}
@@ -188,7 +197,11 @@ def test_dark_lines_are_found_wherever_and_whenever_they_are(tmp_path, case, noi
     for part in SEVERAL[case]:
         marks[part] = True
     made.frames[marks] = scan_with(0.0).frames[marks] if noisy else DARK
-    corrections = corrections_of(write_exchange(tmp_path / "s.h5", made))
+    path = write_exchange(tmp_path / "s.h5", made)
+    may_be_a_foil = noisy and case.endswith("all along")
+    corrections = corrections_of(path, checks=not may_be_a_foil)
+    if may_be_a_foil:
+        assert tuple(blocks_in_doubt(path)) == corrections.dead
     if not corrections.gap_values:
         assert_only_these_are_given_up(marks, corrections)
     else:
@@ -218,7 +231,8 @@ def test_an_obstruction_is_found_beside_an_outage(tmp_path):
 def test_a_thin_dense_part_that_keeps_its_place_is_no_gap(tmp_path, shadow):
     beam = np.ones(TRUTH.shape)
     beam[shadow] = 0.012 if len(shadow) == 2 else 0
-    assert corrections_of(write_exchange(tmp_path / "s.h5", scan_with(beam))) == Corrections()
+    path = write_exchange(tmp_path / "s.h5", scan_with(beam))
+    assert corrections_of(path, dead_blocks=None if len(shadow) == 2 else "none") == Corrections()
 
 
 FREEZES = {

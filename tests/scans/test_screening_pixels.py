@@ -8,10 +8,10 @@ import pytest
 
 from nearhit.checks import instrument
 from nearhit.checks.screening import screen as screening
-from nearhit.checks.screening.screen import screen
 from nearhit.errors import NearhitError
 from nearhit.scans import open_scan
 from nearhit.scans.corrections import Corrections
+from nearhit.scans.exclusions import blocks_text
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.prepare.stripes import remove_stripes
 from nearhit.scans.source import ScanSource
@@ -27,6 +27,7 @@ from tests.scans.screened import (
     TRUTH,
     WIDTH,
     assert_corrected,
+    blocks_in_doubt,
     corrections_of,
     each,
     scan_with,
@@ -83,8 +84,11 @@ def test_a_block_that_died_after_the_flats_is_a_gap(tmp_path, where, reads):
     path = write_exchange(tmp_path / "s.h5", made)
     wanted = np.zeros(TRUTH.shape, bool)
     wanted[BLOCKS[where]] = True
-    with open_scan(ScanSource(str(path), start_row=2, flip="both")) as opened:
-        scan = screen(opened)
+    options = {"start_row": 2, "flip": "both"}
+    if (where, reads) == ("block", "the dark"):
+        options["dead_blocks"] = blocks_text(blocks_in_doubt(path, **options))
+    with open_scan(ScanSource(str(path), **options)) as opened:
+        scan = instrument.corrected(opened)
         preparer = Preparer(scan.source, scan.references())
         missing = preparer.missing(scan.read_raw(0, 1)[0])
         assert scan.fingerprint() != opened.fingerprint()
@@ -101,8 +105,11 @@ def test_masked_gaps_in_corrected_frames_are_filled_like_nan(tmp_path, holds, va
         made.frames = corrected(made, holds)
         made.frames[BLOCKS[where]] = mark
         path = write_exchange(tmp_path / f"{mark}.h5", made, without=REFERENCES)
-        with open_scan(ScanSource(str(path), normalised=holds)) as opened:
-            scan = screen(opened)
+        options = {"normalised": holds}
+        if (holds, mark) == ("transmission", 0):
+            options["dead_blocks"] = blocks_text(blocks_in_doubt(path, **options))
+        with open_scan(ScanSource(str(path), **options)) as opened:
+            scan = instrument.corrected(opened)
             preparer = Preparer(scan.source, scan.references())
             found.append(preparer.prepare(scan.read_raw(0, COUNT), 0)[0])
     assert (found[0] - found[1]).std() < 0.01
@@ -112,7 +119,10 @@ def test_masked_gaps_in_corrected_frames_are_filled_like_nan(tmp_path, holds, va
 def test_an_opaque_part_that_keeps_its_place_is_no_gap(tmp_path, shadow):
     beam = np.ones(TRUTH.shape)
     beam[shadow] = 0
-    assert corrections_of(write_exchange(tmp_path / "s.h5", scan_with(beam))) == Corrections()
+    assert (
+        corrections_of(write_exchange(tmp_path / "s.h5", scan_with(beam)), dead_blocks="none")
+        == Corrections()
+    )
 
 
 @pytest.mark.parametrize("noisy", [True, False])
@@ -174,32 +184,31 @@ def test_stripes_are_removed_from_a_smooth_rod_and_from_phase(scale):
     assert np.abs((striped - clean).mean(axis=0)).max() < 0.03 * abs(scale)
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="it gives the counts of the opaque pin above"
-)
-def test_a_dead_block_on_the_bottom_edge_that_reads_the_dark_is_a_gap(tmp_path):
+def test_a_dead_block_that_gives_the_counts_of_an_opaque_pin_is_asked_about(tmp_path):
     beam = np.ones(TRUTH.shape)
     beam[:, 10:, 20:28] = 0
-    assert corrections_of(write_exchange(tmp_path / "s.h5", scan_with(beam))).dead
+    assert blocks_in_doubt(write_exchange(tmp_path / "s.h5", scan_with(beam))) == [(10, 24, 20, 28)]
 
 
 @pytest.mark.parametrize("counter", [False, True])
 @pytest.mark.parametrize("columns", [np.s_[21:28], np.s_[17:32]], ids=["pin", "disc"])
-def test_an_opaque_part_on_the_axis_is_no_gap(tmp_path, counter, columns):
+def test_a_sharp_opaque_part_on_the_axis_is_no_gap_once_the_user_says_so(
+    tmp_path, counter, columns
+):
     beam = np.ones(TRUTH.shape)
     beam[:, 8:14, columns] = 0
     made = scan_with(beam)
     if counter:
         made.frames[:, 8:14, columns] = made.darks[:] = 0
-    assert corrections_of(write_exchange(tmp_path / "s.h5", made)) == Corrections()
+    path = write_exchange(tmp_path / "s.h5", made)
+    assert blocks_in_doubt(path) == [(8, 14, columns.start, columns.stop)]
+    assert corrections_of(path, dead_blocks="none") == Corrections()
 
 
-def test_a_dead_block_on_the_bottom_edge_beside_the_axis_is_a_gap(tmp_path):
+def test_a_dead_block_on_the_bottom_edge_beside_the_axis_is_asked_about(tmp_path):
     beam = np.ones(TRUTH.shape)
     beam[:, 16:, 30:38] = 0
-    assert corrections_of(write_exchange(tmp_path / "s.h5", scan_with(beam))).dead == (
-        (16, 24, 30, 38),
-    )
+    assert blocks_in_doubt(write_exchange(tmp_path / "s.h5", scan_with(beam))) == [(16, 24, 30, 38)]
 
 
 @pytest.mark.parametrize("dtype", ["u4", "f4"])
@@ -275,7 +284,10 @@ def test_a_dead_block_may_read_more_than_the_darks(tmp_path, when, without):
     made = scan_with()
     made.frames[when, 8:14, 30:36] = scan_with(0.0).frames[when, 8:14, 30:36] + 15
     path = write_exchange(tmp_path / "s.h5", made, without=without)
-    assert corrections_of(path, dark_path="none" if without else None).dead == ((8, 14, 30, 36),)
+    options = {"dark_path": "none" if without else None}
+    is_always = when == np.s_[:]
+    found = blocks_in_doubt(path, **options) if is_always else corrections_of(path, **options).dead
+    assert list(found) == [(8, 14, 30, 36)]
 
 
 def test_a_large_block_that_is_out_for_a_while_costs_only_those_frames(tmp_path):
@@ -306,7 +318,8 @@ def test_a_tall_opaque_rod_on_a_photon_counter_is_left_alone(tmp_path, reach):
         made.flats - DARK,
         0 * made.darks,
     )
-    assert corrections_of(write_exchange(tmp_path / "s.h5", made)) == Corrections()
+    path = write_exchange(tmp_path / "s.h5", made)
+    assert corrections_of(path, dead_blocks=None if reach else "none") == Corrections()
 
 
 def test_a_round_part_that_goes_dark_in_mid_scan_is_a_gap(tmp_path):
@@ -337,8 +350,7 @@ def test_dead_pixels_beside_a_faint_sample_are_no_opaque_part(tmp_path, where, c
         made.frames, made.flats, made.darks = made.frames - DARK, made.flats - DARK, 0 * made.darks
     made.frames[where] = 0
     path = write_exchange(tmp_path / "s.h5", made, without=() if counter else ("data_dark",))
-    corrections = corrections_of(path, dark_path=None if counter else "none")
-    assert corrections.dead or corrections.gap_values == (0,)
+    assert blocks_in_doubt(path, dark_path=None if counter else "none")
 
 
 @pytest.mark.parametrize("passes", [2, 3, 5])

@@ -19,7 +19,7 @@
 | [a-sagging-beam-taken-for-a-lean](a-sagging-beam-taken-for-a-lean.md) | A beam that sagged, or fell in an S, was taken for a leaning plate | 0.3.0 | Replaced: By [fitting-the-beam](../../decisions/reading/fitting-the-beam.md) |
 | [a-sample-that-swings-by-taken-for-the-beam](a-sample-that-swings-by-taken-for-the-beam.md) | A large sample far from the axis was "corrected" as a changing beam | 0.3.0 | Replaced: Where no air is in view, by [fitting-the-beam](../../decisions/reading/fitting-the-beam.md) |
 | [a-settling-beam-passed-for-a-lean](a-settling-beam-passed-for-a-lean.md) | An arc whose brightness runs from one extreme to another asks for the beam, and a full turn fits a lean beside a straight drift | 0.5.0 | open |
-| [a-shifted-bands-outer-rows-were-made-up](a-shifted-bands-outer-rows-were-made-up.md) | A band keeps the rows beside it until its stripes, gaps and shifts have been dealt with | 0.5.0 | open |
+| [a-shifted-bands-outer-rows-were-made-up](a-shifted-bands-outer-rows-were-made-up.md) | A band keeps the rows beside it until its stripes, gaps and shifts have been dealt with | 0.5.0 | fixed |
 | [a-slight-decay-spoilt-a-faint-sample](a-slight-decay-spoilt-a-faint-sample.md) | A change of the beam is weighed against what the sample absorbs | 0.5.0 | fixed |
 | [a-small-marker-taken-for-a-seam](a-small-marker-taken-for-a-seam.md) | A sound scan with one or two small dense markers was stopped for the order of its frames | 0.4.0 | fixed |
 | [a-small-obstruction-was-solved-as-sample](a-small-obstruction-was-solved-as-sample.md) | Something that covered a few percent of the frame for some views was solved as sample | 0.3.0 | open |

@@ -23,8 +23,8 @@ release: 0.5.0
 - **What failed:** The opposite view's witness for blocked frames alone left 30 of the 150, since the search for outages then took the same views.
 - **Still open:** Three of the six lose two to five views. In the other three, the pin's edge in the only column of air was taken for a beam of 38% to 88%.
   Such a jump must now show in the rest of the frame, however steady the air is otherwise. That mended two of them. In the third the pin darkened the rest's mean too, so the jump must now show in the median patch.
-  A foil whose faces lie on the borders of pixels has exactly the frames of dead rows. Asking would stop every detector with a dead row.
+  A foil whose faces lie on the borders of pixels has exactly the frames of dead rows. The run now [asks](../../decisions/reading/told-which-pixels-are-bad.md). We had feared that this would stop every detector with a dead row, but such a row is dead in the flats too.
 - **Tried and undone:** Keeping rows that read the dark's level as sample if the flats have light there. That foil was then kept, but rows that died after the flats were solved as an opaque sheet, in both such cases of `test_screening_outages.py`.
-  The two have the same counts. Dead rows always end at a pixel's border, and a foil's two faces hardly ever do, so the gap stays the reading.
+  The two have the same counts. Dead rows always end at a pixel's border, and a foil's two faces hardly ever do, so the gap stayed the reading.
 - **Cost:** A brief outage at the frame's side is missed if a dense pin passes there at that time.
 - **Tests:** `tests/scans/test_screening_passers.py`, and the foils in `tests/scans/test_screening_limits.py`.

@@ -1,6 +1,6 @@
 ---
 summary: A band keeps the rows beside it until its stripes, gaps and shifts have been dealt with
-status: open
+status: fixed
 release: 0.5.0
 ---
 
@@ -37,5 +37,6 @@ Checking only the unshifted rows then let a gap pass that every view had moved i
 
 **Test.** `test_a_band_that_bobs_gives_the_whole_frames_slices` and its neighbours in `tests/recon/test_options_together.py`.
 
-**Open.** A gap that reaches the outer edge of the spare rows is taken for the detector's edge, so the check never sees it. With a shift of six rows in every view, the same retest found six end slices 43 to 120% off.
-No cure was tried. A case of `test_one_that_they_bring_into_every_view_stops_the_run` is an expected failure.
+**A gap at the edge of the spare rows** was taken for the detector's edge, so the check never saw it. With a shift of six rows in every view, the same retest found six end slices 43 to 120% off.
+The cause lay in the references, not in the check: unlit rows at either end of those that are read were cut off, and the last lit row repeated.
+If an end is unlit, the references are now measured in the whole frame, and unlit rows with light beyond them stay as a gap. Other scans read no more than before. The test is `test_one_that_they_bring_into_every_view_stops_the_run`.

@@ -19,7 +19,7 @@ Listed by the manual, and still open.
 
 Tests build the pairs of the first three rows from different samples, and find the same counts in every pixel. To mend or stop the one is to alter or stop the other.
 
-Rows without light are likewise both dead rows and a wide foil that is opaque edge-on, and are taken for a gap. Dead columns in the middle of a photon counter, beside a sample that noise hides, are taken for a rod.
+Rows without light are likewise both dead rows and a wide foil that is opaque edge-on, and dead columns in the middle of a photon counter are also a rod. The run now [asks about both](../../decisions/reading/told-which-pixels-are-bad.md).
 
 **Tests.** tests/scans/test_screening_limits.py, where all are expected to fail.
 

@@ -6,4 +6,5 @@
 | [fitting-the-beam](fitting-the-beam.md) | Behind a wide tilted sample the nodes fit each view's offset together with a coarse volume, in place of rules that told beams from plates | 0.4.0 | stands |
 | [one-stop-for-all-questions](one-stop-for-all-questions.md) | Checks add questions as values and go on, and the run stops once with all of them | 0.6.0 | stands |
 | [screening-scans](screening-scans.md) | Find lost frames and a changing beam from a few rows of each frame | 0.1.0 | stands |
+| [told-which-pixels-are-bad](told-which-pixels-are-bad.md) | Masks, dead blocks and projections to skip come from the file or an option, and a sharp dark block is asked about | 0.6.0 | stands |
 | [what-files-declare](what-files-declare.md) | Read every declaration, and stop if they disagree | 0.2.0 | stands |

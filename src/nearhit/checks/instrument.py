@@ -13,7 +13,7 @@ from nearhit.checks.screening.sweep import Readers, read_here
 from nearhit.checks.stray_spots import with_spots
 from nearhit.errors import NearhitError
 from nearhit.questions import Answer, ask, together
-from nearhit.scans.corrections import Corrections
+from nearhit.scans.corrections import Corrections, LeftOut
 from nearhit.scans.listed_shifts import flip_signs, given_shifts
 from nearhit.scans.phase_filter import phase_filter
 from nearhit.scans.scan import Scan
@@ -21,6 +21,8 @@ from nearhit.scans.source import ScanSource
 from nearhit.scans.translations import Unsettled, declared_shifts
 from nearhit.stages.chain import MOST_SHIFT
 from nearhit.stages.shifts import DECIMALS
+
+_SKIPPED = "named by --skip-proj"
 
 
 @together()
@@ -43,7 +45,7 @@ def corrected(
         check_parallel_beam(scan)
         check_raw_phase(scan, fingerprint)
     scan = screen(scan, checks, fingerprint, tilt, readers)
-    corrections = scan.source.corrections or Corrections()
+    corrections = _with_exclusions(scan)
     notes = [f"took {value} from {origin}" for value, origin in declared]
     if (shifts := given_shifts(scan)) is None:
         try:
@@ -71,6 +73,17 @@ def corrected(
     if changed != (scan.source.corrections or Corrections()):
         scan = scan.with_corrections(changed)
     return with_spots(scan, fingerprint)
+
+
+def _with_exclusions(scan: Scan) -> Corrections:
+    """Its corrections, with the projections and the pixels that the options or the file exclude."""
+    corrections = scan.source.corrections or Corrections()
+    skipped = (LeftOut("projection", n, _SKIPPED) for n in scan.source.skipped(scan.chosen))
+    corrections = replace(corrections, left_out=(*skipped, *corrections.left_out))
+    if not scan.mask:
+        return corrections
+    note = f"filled the {scan.mask.marks.sum()} pixels a frame that {scan.mask.origin} marks"
+    return replace(corrections, masked=True, notes=(*corrections.notes, note))
 
 
 def as_listed(source: ScanSource, flips: tuple[bool, bool], shifts: np.ndarray) -> np.ndarray:

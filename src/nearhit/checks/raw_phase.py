@@ -35,14 +35,14 @@ def check_raw_phase(scan: Scan, for_a_job: bool = True) -> None:
     triples = _neighbouring_views(
         scan.angles, _PLACES_IN_A_JOB if for_a_job else _PLACES_IN_A_TRIAL
     )
-    frames = scan.projections
+    frames, masked = scan.projections, scan.masked_pixels()
     size = len(frames) * math.prod(frames.frame_shape) * frames.stack.dtype.itemsize
     views = range(len(frames)) if for_a_job and size <= _MOST_BYTES else np.unique(triples).tolist()
 
     def measure(view: int) -> tuple[np.ndarray, np.ndarray]:
         frame = frames.read(view, view + 1)[0].astype(np.float32)
         with np.errstate(all="ignore"):
-            frame[~np.isfinite(frame)] = np.nan
+            frame[masked | ~np.isfinite(frame)] = np.nan
             return np.array([_steps(frame, period) for period in _PERIODS]), _patch_means(frame)
 
     measured = dict(zip(views, in_threads(measure, list(views)), strict=True))

@@ -35,9 +35,8 @@ def left_out_content(scan: Scan) -> str:
     numbers = (scan.source.corrections or Corrections()).dropped("projection")
     if not (numbers and scan.is_large):
         return ""
-    return content_at(
-        scan.with_corrections(Corrections()), {n - scan.chosen.start for n in numbers}
-    )
+    whole = scan.with_corrections(Corrections())  # which still lacks those that the user skips
+    return content_at(whole, set(np.flatnonzero(np.isin(whole.numbers, numbers)).tolist()))
 
 
 def content_at(scan: Scan, places: set[int]) -> str:

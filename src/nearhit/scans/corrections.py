@@ -64,6 +64,12 @@ class Corrections(msgspec.Struct, frozen=True):
     spots: Spots | None = None
     spotted_references: bool = False
     """Whether bright spots are also taken out of a lone flat or dark, and of many in one pixel."""
+    masked: bool = False
+    """Whether the pixels that the options or the file's own mask name are dead too."""
+
+    @property
+    def has_gaps(self) -> bool:
+        return bool(self.gap_values or self.dead or self.masked)
 
     @property
     def spare_rows(self) -> int:

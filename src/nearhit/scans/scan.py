@@ -5,6 +5,7 @@ import os
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from dataclasses import replace
+from functools import cached_property
 from typing import Self
 
 import msgspec
@@ -14,6 +15,7 @@ import xxhash
 from nearhit import waits
 from nearhit.errors import NearhitError
 from nearhit.scans.corrections import Corrections, Kind
+from nearhit.scans.exclusions import parse_projections
 from nearhit.scans.frames import Frames
 from nearhit.scans.phase_filter import phase_filter
 from nearhit.scans.prepare import stripes
@@ -21,8 +23,9 @@ from nearhit.scans.prepare.foreign_rows import without_foreign_rows
 from nearhit.scans.prepare.pixel_values import why_no_flats
 from nearhit.scans.prepare.references import References, Strays, measure_references, with_more_rows
 from nearhit.scans.read.angles import projection_angles
-from nearhit.scans.read.layout import Layout
+from nearhit.scans.read.layout import Layout, Mask
 from nearhit.scans.source import ScanSource, absolute, selected_range
+from nearhit.scans.told_pixels import as_blocks, told_mask
 from nearhit.stages.phase import Paganin
 
 LARGE_SCAN = 1 << 30
@@ -63,7 +66,8 @@ class Scan:
         self.chosen = chosen = selected_range(
             source.start_proj, source.end_proj, len(layout.projections), "--{}-proj", "projections"
         )
-        self.numbers = np.setdiff1d(np.array(chosen), self._corrections.dropped("projection"))
+        unused = self._corrections.dropped("projection") + _skipped(source, chosen, layout)
+        self.numbers = np.setdiff1d(np.array(chosen), unused)
         self.projections = replace(layout.projections.only(self.numbers), rows=self._rows)
         self.rows_read = self._rows_in_reach()
         self._read = replace(self.projections, rows=self.rows_read)
@@ -172,8 +176,20 @@ class Scan:
             self.rows_read,
             corrections.left_out,
             corrections.dead,
+            corrections.masked,
             corrections.spotted_references,
         )
+
+    @cached_property
+    def mask(self) -> Mask | None:
+        """The pixels that the options or the file say are bad."""
+        return told_mask(self.source, self.layout)
+
+    def masked_pixels(self) -> np.ndarray:
+        """Marks those in the chosen rows, as they are stored."""
+        if not self.mask:
+            return np.zeros(self.projections.frame_shape, bool)
+        return self.mask.marks[self._rows.start : self._rows.stop]
 
     def read_raw(self, start: int, stop: int) -> np.ndarray:
         """The chosen projections `start` to `stop`, unflipped, in the rows of `references`."""
@@ -184,6 +200,8 @@ class Scan:
         if self._references is None:
             frames = self.projections, self.flats, self.darks
             dead = self._corrections.dead
+            if self._corrections.masked and self.mask:
+                dead += as_blocks(self.mask.marks)
             strays: Strays = "all" if self._corrections.spotted_references else "largest"
             found = measure_references(*frames, self._view, dead, strays)
             if self.rows_read != self._rows:
@@ -226,8 +244,22 @@ class Scan:
             digest.update(repr(corrections.dark_light).encode())
         if corrections.dead:
             digest.update(repr(corrections.dead).encode())
+        if corrections.masked and self.mask:
+            digest.update(np.packbits(self.mask.marks).data)
         if corrections.spots or corrections.spotted_references:
             digest.update(repr((corrections.spots, corrections.spotted_references)).encode())
         if any(changes):
             digest.update(msgspec.msgpack.encode(changes))
         return digest.hexdigest()
+
+
+def _skipped(source: ScanSource, chosen: range, layout: Layout) -> list[int]:
+    count = len(layout.projections)
+    if (last := max((own[-1] for own in parse_projections(source.skip_proj)), default=0)) >= count:
+        raise NearhitError(
+            f"--skip-proj names projection {last}, but those of {source.path} are numbered from 0 "
+            f"to {count - 1}"
+        )
+    if len(skipped := source.skipped(chosen)) == len(chosen):
+        raise NearhitError(f"--skip-proj leaves none of the chosen projections of {source.path}")
+    return skipped

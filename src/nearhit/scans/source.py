@@ -9,6 +9,7 @@ import msgspec
 from nearhit import waits
 from nearhit.errors import NearhitError, check_recordable, refusing_other_encodings
 from nearhit.scans.corrections import Corrections
+from nearhit.scans.exclusions import parse_blocks, parse_projections, projections_text
 
 AngleUnits = Literal["degrees", "radians"]
 Normalised = Literal["transmission", "attenuation"]
@@ -19,7 +20,7 @@ StripeMethod = Literal["none", "fw", "ti", "vo-all"]
 
 LEAST_FITTED_TILT = 4.0
 """Degrees. Below this, a beam that no air shows is fitted only with `--beam changing`."""
-FILE_FIELDS = ("path", "flat_file_name", "dark_file_name", "angles_file", "shifts_file")
+FILE_FIELDS = ("path", "flat_file_name", "dark_file_name", "angles_file", "shifts_file", "mask")
 IN_PLACE_OF_ARRAYS = {
     "scan": ("data_path", "image_key_path", "angles_path"),
     "angles": ("angles_file", "angles_column", "angle_step", "skip_angles"),
@@ -65,6 +66,9 @@ class ScanSource(msgspec.Struct, frozen=True):
     energy: float | None = None
     propagation_distance: float | None = None
     dark_current: Literal["none"] | None = None
+    mask: str | None = None
+    dead_blocks: str | None = None
+    skip_proj: str | None = None
 
     @property
     def bin_factor(self) -> int:
@@ -74,6 +78,12 @@ class ScanSource(msgspec.Struct, frozen=True):
     def files(self) -> list[str]:
         """The files and folders that the user named."""
         return [path for field in FILE_FIELDS if (path := getattr(self, field))]
+
+    def skipped(self, chosen: range) -> list[int]:
+        """The numbers of those `chosen` projections that `--skip-proj` names, in order."""
+        named = parse_projections(self.skip_proj)
+        cut = (range(max(own.start, chosen.start), min(own.stop, chosen.stop)) for own in named)
+        return sorted({number for own in cut for number in own})
 
     def checked(self) -> "ScanSource":
         """The same source with absolute paths, once its options are known to make sense."""
@@ -89,10 +99,13 @@ class ScanSource(msgspec.Struct, frozen=True):
                 if name.endswith("_path") and isinstance(text, str)
             )
         )
+        if not isinstance(self.skip_proj, str | None):
+            fields["skip_proj"] = projections_text(self.skip_proj)
         try:
             source = msgspec.convert(fields, ScanSource)
         except msgspec.ValidationError as error:
             raise NearhitError(f"bad scan option: {error}") from None
+        parse_projections(source.skip_proj), parse_blocks(source.dead_blocks)
         if not 0 <= source.binning <= 8:
             raise NearhitError(
                 f"--binning is an exponent from 0 to 8 (2 means 4×), not {source.binning}"

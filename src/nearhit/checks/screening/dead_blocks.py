@@ -2,17 +2,16 @@
 
 A module may fail after the flats, and corrected frames often hold 0 or -1 where they were masked.
 An opaque sample is as dark, but only a pin on the axis or a level plate keeps its place, and some
-light passes at least at its rim.
+light nearly always passes at its rim. Where none does, only the user can tell.
 """
 
 from collections.abc import Callable, Iterator
-from functools import cache, partial
-from itertools import pairwise, product
+from functools import partial
+from itertools import product
+from typing import NamedTuple
 
 import numpy as np
 
-from nearhit.checks.screening import mirror
-from nearhit.scans.corrections import Block
 from nearhit.scans.frames import Frames
 
 Box = tuple[slice, slice]
@@ -33,17 +32,20 @@ _MOST_TRIED = 8  # parts of a frame
 _STEP = 0.2  # of the peak attenuation
 
 
-def in_counts(
-    frames: np.ndarray, flat: np.ndarray, darks: np.ndarray, opposite: Callable[[], np.ndarray]
-) -> np.ndarray:
-    """Marks such pixels in a few frames. For transmission, `flat` is 1 and `darks` are 0.
+class Dark(NamedTuple):
+    """Marks the pixels that are dark in every view, and through whose rim no light passes."""
 
-    `opposite` reads two views that face each other.
-    """
+    dead: np.ndarray
+    unsettled: np.ndarray
+    """A level foil, or a pin on the axis, may give the same counts as these."""
+
+
+def in_counts(frames: np.ndarray, flat: np.ndarray, darks: np.ndarray) -> Dark:
+    """From a few frames. For transmission, `flat` is 1 and `darks` are 0."""
     dark = darks.min(axis=0)
     unlit = _unlit(frames, flat, dark)
     if not ((unlit[1:] & unlit[:-1]).any() or (unlit[:, 1:] & unlit[:, :-1]).any()):
-        return np.zeros(flat.shape, bool)
+        return Dark(*np.zeros((2, *flat.shape), bool))
     from scipy import ndimage  # slow to import, and seldom needed
 
     usual = np.median(frames, axis=0)
@@ -67,37 +69,29 @@ def in_counts(
 
     boxes += _thin_lines(unlit, passed - _without_light(darks, flat))
 
-    @cache
-    def pair() -> np.ndarray:
-        return np.where(unlit | np.isnan(passed), np.nan, (opposite() - dark) / (flat - dark))
-
-    def may_be_sample(box: Box) -> bool:
+    dimmest = np.sort(frames, axis=0)[len(frames) // 5]
+    beside = np.where(lines | found | np.isnan(passed), np.nan, (dimmest - dark) / (flat - dark))
+    unsettled = np.zeros_like(found)
+    for box in boxes:
         rows, columns = box
         excess = np.nan_to_num(usual[box] - darks[:, *box].mean(axis=0))
         stuck = np.mean(usual[box] == np.median(usual[box])) > _FULL
-        if box in whole_lines and not stuck and np.median(excess) > 0:
-            return True  # made without noise
-        if not stuck and len(excess) > 1 and _rim_is_lit(excess, _DRIFT * abs(usual[box].mean())):
-            return True
-        if columns == slice(0, flat.shape[1]) and _dims_the_next_row(rows, passed):
-            return True
-        if columns.start == 0 or columns.stop == flat.shape[1]:
-            return False
-        stands = (rows.start == 0 or rows.stop == len(flat)) and box not in whole_lines
-        counted = (flat != 1).any() and np.mean(darks[:, *box] == usual[box]) > _FULL
-        if fixed[box].mean() > _FULL and not (counted or stands):
-            return False  # only a photon counter shows an opaque part without noise
-        on_axis = mirror.is_axis((columns.start + columns.stop - 1) / 2, pair())
-        return stands if on_axis is None else on_axis
-
-    if boxes and _shows_a_sample(np.where(unlit, np.nan, passed)):
-        dimmest = np.sort(frames, axis=0)[len(frames) // 5]
-        beside = np.where(
-            lines | found | np.isnan(passed), np.nan, (dimmest - dark) / (flat - dark)
+        is_row = columns == slice(0, flat.shape[1])
+        passes_light = not stuck and (
+            (box in whole_lines and np.median(excess) > 0)  # made without noise
+            or (len(excess) > 1 and _rim_is_lit(excess, _DRIFT * abs(usual[box].mean())))
         )
-        for box in boxes:
-            found[box] |= _ends_abruptly(box, beside) and not may_be_sample(box)
-    return found & (found.mean() < _MOST)
+        if passes_light or not _ends_abruptly(box, beside):
+            continue
+        if is_row and _dims_the_next_row(rows, passed):
+            continue
+        # Only a photon counter, or a camera whose darks are as still, shows a shadow without noise.
+        is_like_darks = np.mean(darks[:, *box] == usual[box]) > _FULL
+        is_frozen = fixed[box].mean() > _FULL and not is_like_darks
+        is_at_one_side = not is_row and (columns.start == 0 or columns.stop == flat.shape[1])
+        (found if is_frozen or is_at_one_side else unsettled)[box] = True
+    is_few = (found | unsettled).mean() < _MOST
+    return Dark(found & is_few, unsettled & ~found & is_few)
 
 
 def _without_light(darks: np.ndarray, flat: np.ndarray) -> np.ndarray:
@@ -286,21 +280,6 @@ def _dims_the_next_row(rows: slice, passed: np.ndarray) -> bool:
     return False
 
 
-def _shows_a_sample(passed: np.ndarray) -> bool:
-    """Whether anything absorbs, away from the NaN pixels. If not, they are the sample."""
-    from scipy import ndimage
-
-    known = ndimage.binary_erosion(np.isfinite(passed), iterations=_THICK, border_value=1)
-    smooth = ndimage.uniform_filter(np.where(np.isfinite(passed), passed, 1), 2 * _THICK - 1)[known]
-    if not smooth.size:
-        return False
-    noise = np.nanmedian(np.abs(np.diff(passed, axis=1))) / (2 * _THICK - 1)
-    least = np.clip(np.nan_to_num(_SURE * noise, nan=_LIT), _FAINT, _LIT)
-    clear = np.quantile(smooth, 0.9)
-    absorbs = smooth < max(clear - least, 1 - _LIT)
-    return bool(absorbs.mean() > 0.01)
-
-
 def _ends_abruptly(box: Box, passed: np.ndarray) -> bool:
     """Whether the first pixels on each side of a rectangle are lit, and as much as the next."""
     sides = []
@@ -371,15 +350,3 @@ def _thick(marks: np.ndarray) -> np.ndarray:
 
 def _in_whole_lines(marks: np.ndarray) -> np.ndarray:
     return (marks.mean(axis=1, keepdims=True) > _FULL) | (marks.mean(axis=0) > _FULL)
-
-
-def as_blocks(marks: np.ndarray, first_row: int) -> tuple[Block, ...]:
-    """Rectangles that cover the marked pixels, of frames that begin at this stored row."""
-    if not marks.any():
-        return ()
-    changes = np.flatnonzero((marks[1:] != marks[:-1]).any(axis=1)) + 1
-    blocks = []
-    for top, bottom in pairwise([0, *changes.tolist(), len(marks)]):
-        edges = np.flatnonzero(np.diff(marks[top], prepend=False, append=False)).reshape(-1, 2)
-        blocks += [(first_row + top, first_row + bottom, a, b) for a, b in edges.tolist()]
-    return tuple(blocks)

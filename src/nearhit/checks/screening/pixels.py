@@ -4,16 +4,20 @@ from typing import NamedTuple
 
 import numpy as np
 
-from nearhit.checks.screening import dead_blocks, declared_beam, mirror
+from nearhit.checks.screening import dead_blocks, declared_beam
 from nearhit.errors import NearhitError
+from nearhit.questions import Answer, ask
 from nearhit.scans.corrections import Block
+from nearhit.scans.exclusions import NO_BLOCKS, blocks_text
 from nearhit.scans.frames import Frames
 from nearhit.scans.prepare import pixel_values
 from nearhit.scans.prepare.pixel_values import few_of, spread_over
 from nearhit.scans.scan import Scan
+from nearhit.scans.told_pixels import as_blocks
 
 _FEW, _MORE = 5, 15  # projections
 _OPAQUE = 0.05
+_MOST_LISTED = 200  # blocks in a question
 
 
 class Pixels(NamedTuple):
@@ -48,10 +52,12 @@ def look_at_pixels(scan: Scan, checks: bool, small: bool, died: np.ndarray | boo
             for value, pixels in gaps.items()
             if not pixel_values.is_ceiling(value, pixels, frames, flats, exposed)
         }
-    dead = _dead(scan, frames, flats, darks)
-    if flats is not None and 0 in gaps and _is_opaque(gaps[0], dead, flats, darks):
-        del gaps[0]
-    usable = ~np.any([np.zeros(frames.shape[1:], bool), *gaps.values()], axis=0)
+    dead = _dead(scan, frames, flats, darks, checks)
+    usable = ~np.any([scan.masked_pixels(), *gaps.values()], axis=0)
+    if flats is not None and 0 in gaps:
+        counts = (flats.max(axis=0) > 0) & (darks.min(axis=0) == 0)
+        if counts[gaps[0]].any():  # 0 is then no mark, but also what an opaque part gives
+            usable |= gaps.pop(0) & counts & ~scan.masked_pixels()
     dead = (dead | died) & usable
     usable &= ~dead
     if checks and source.normalised:
@@ -72,7 +78,7 @@ def look_at_pixels(scan: Scan, checks: bool, small: bool, died: np.ndarray | boo
     if dead.any():
         views = "some views" if np.any(died) else "any view"
         notes.append(f"filled detector gaps: {dead.sum()} pixels measured nothing in {views}")
-    blocks = dead_blocks.as_blocks(dead, scan.projections.rows.start)
+    blocks = as_blocks(dead, scan.projections.rows.start)
     read = dict(zip(cheap.indices[spread_over(len(cheap), _FEW)].tolist(), frames, strict=True))
     return Pixels(tuple(gaps), blocks, usable, notes, saturation, read)
 
@@ -119,14 +125,6 @@ def check_saturation(corrected: Scan, usable: np.ndarray, small: bool) -> None:
     pixel_values.check_saturation(corrected.source.path, frames, flats, darks, usable)
 
 
-def _is_opaque(zero: np.ndarray, dead: np.ndarray, flats: np.ndarray, darks: np.ndarray) -> bool:
-    """Whether columns without a count are a rod's shadow on a photon counter."""
-    columns = np.asarray(zero.all(axis=0))
-    thick = (columns[2:] & columns[1:-1] & columns[:-2]).any()
-    counts = np.mean((flats[:, zero].max(axis=0) > 0) & (darks[:, zero].min(axis=0) == 0)) > 0.95
-    return bool(thick and counts and not dead[zero].any())
-
-
 def _cheap(projections: Frames, small: bool) -> Frames:
     """All of them or, if many are decoded together, a few from the middle."""
     together = projections.stack.decoded_together
@@ -136,14 +134,25 @@ def _cheap(projections: Frames, small: bool) -> Frames:
 
 
 def _dead(
-    scan: Scan, frames: np.ndarray, flats: np.ndarray | None, darks: np.ndarray
+    scan: Scan, frames: np.ndarray, flats: np.ndarray | None, darks: np.ndarray, checks: bool
 ) -> np.ndarray:
+    """The blocks that no mask names, but that are dead or, until the user says, taken for dead."""
     if len(frames) < 3:
         return np.zeros(frames.shape[1:], bool)
     if scan.source.normalised == "attenuation":
         return dead_blocks.in_attenuation(frames)
     flat = np.ones_like(frames[0]) if flats is None else flats.max(axis=0)
-    pair = scan.projections.only(np.array(mirror.opposite_views(scan.angles)))
-    return dead_blocks.in_counts(
-        frames, flat.astype("f4"), darks.astype("f4"), lambda: pair.read(0, 2)
-    )
+    flat = np.where(scan.masked_pixels(), darks[0], flat)
+    dead, unsettled = dead_blocks.in_counts(frames, flat.astype("f4"), darks.astype("f4"))
+    if scan.source.dead_blocks or not unsettled.any():
+        return dead
+    if checks:
+        blocks = blocks_text(as_blocks(unsettled, scan.projections.rows.start)[:_MOST_LISTED])
+        ask(
+            f"{unsettled.sum()} pixels of {scan.source.path} are dark in every projection, up to "
+            "sharp edges. Dead pixels give that, but so does an opaque level foil, or a pin on the "
+            "axis",
+            Answer({"dead_blocks": blocks}, "if these columns and rows of the detector were dead"),
+            Answer({"dead_blocks": NO_BLOCKS}, "if the sample is opaque there"),
+        )
+    return dead | unsettled

@@ -140,6 +140,7 @@ def _kinds() -> dict[str, Any]:
     kinds = {field.name: field.type for field in _fields()}
     kinds |= dict.fromkeys(TRIAL_OPTIONS, float) | dict.fromkeys(SIZE_OPTIONS, str | int)
     kinds["reconstruction_type"] |= TrialType
+    kinds["skip_proj"] = str | int | tuple[int, ...]
     return kinds | {"tv_weight": float | tuple[float, ...]} | BATCH_KINDS
 
 

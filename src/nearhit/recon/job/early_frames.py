@@ -76,7 +76,7 @@ class EarlyFrames:
         hang_up()
 
     def add(self, first: int, frames: np.ndarray) -> None:
-        """`first` is a number in the file."""
+        """`first` counts on from the first chosen projection's number, past any skipped ones."""
         with self._lock:
             if self._hang_up:
                 self._frames.update(enumerate(frames, first))
@@ -87,7 +87,9 @@ class EarlyFrames:
         if not (offer and offer.is_of(source, stamp)):
             return {}
         dropped = (source.corrections or Corrections()).dropped("projection")
-        numbers = np.setdiff1d(np.arange(*offer.chosen), dropped).tolist()
+        chosen = range(*offer.chosen)
+        offered = np.setdiff1d(np.array(chosen), source.skipped(chosen))
+        numbers = (chosen.start + np.flatnonzero(~np.isin(offered, dropped))).tolist()
         return {at: frames[number] for at, number in enumerate(numbers) if number in frames}
 
     def close(self) -> dict[int, np.ndarray]:

@@ -13,12 +13,14 @@ import numpy as np
 from msgspec.structs import asdict
 
 from nearhit.cache.policy.gates import DEFAULT_TOLERANCE
+from nearhit.errors import NearhitError
 from nearhit.lamino.solver.survey import DEFAULT_WEIGHTING
 from nearhit.recon.job.options import Options, parse_region
 from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.job.spec import Identity, Initial, digest
 from nearhit.scans.content import content_at
 from nearhit.scans.corrections import Corrections
+from nearhit.scans.exclusions import NO_BLOCKS, blocks_text, parse_blocks, projections_text
 from nearhit.scans.listed_shifts import given_shifts
 from nearhit.scans.phase_filter import phase_filter
 from nearhit.scans.sample_width import outline_of
@@ -46,6 +48,9 @@ IN_IDENTITY: dict[str, Any] = {
     "out_on_nodes": False,
     "beam": None,
     "shifts_file": None,
+    "mask": None,
+    "dead_blocks": None,
+    "skip_proj": None,
     "retrieve_phase_method": "none",
     "align": False,
     "detector_blur": 0.0,
@@ -75,6 +80,7 @@ IRRELEVANT = (
 
 _IDLE_IN_FBP = ("iterations", "tv_weight", "allow_negative", "no_cache", "tolerance")
 _SAMPLED_FRAMES = 16
+_MASK = "pixel_mask"  # in no id, since stored batches are known by ids that lack it
 
 
 def identity_of(scan: Scan, options: Options, initial: Initial | None = None) -> Identity:
@@ -93,10 +99,22 @@ def identity_of(scan: Scan, options: Options, initial: Initial | None = None) ->
 
 
 def _by_effect(raw: Scan) -> dict[str, Any]:
-    """Shifts count by their values, and phase retrieval by its filter, however that was given."""
+    """Shifts and masks count by their values, and phase retrieval by its filter."""
     length, _ = phase_filter(raw.source, raw.layout)
     shifts = _digest_arrays(given_shifts(raw))
-    return {"shifts_file": shifts or None, "retrieve_phase_method": length or "none"}
+    source = raw.source
+    blocks = sorted(set(parse_blocks(source.dead_blocks)))
+    return {
+        "shifts_file": shifts or None,
+        "retrieve_phase_method": length or "none",
+        "mask": source.mask and (_mask_digest(raw) or "empty"),
+        "dead_blocks": source.dead_blocks and (blocks_text(blocks) or NO_BLOCKS),
+        "skip_proj": projections_text(source.skipped(raw.chosen)) or None,
+    }
+
+
+def _mask_digest(raw: Scan) -> str:
+    return digest(np.packbits(raw.mask.marks).tobytes()) if raw.mask else ""
 
 
 def _translations(raw: Scan) -> str:
@@ -113,7 +131,7 @@ def job_id(identity: Identity, options: Options) -> str:
 
 def request_digest(identity: Identity, *more: object) -> str:
     """Without the outputs, it stays the same when they are moved."""
-    scan = {name: value for name, value in identity.scan.items() if value}
+    scan = {name: value for name, value in identity.scan.items() if value and name != _MASK}
     parts = identity.options, scan, identity.files, *more
     return digest(msgspec.msgpack.encode(parts, order="sorted"))
 
@@ -155,6 +173,8 @@ def scan_digests(raw: Scan) -> dict[str, str]:
         "translations": _translations(raw),
         "invalid": _digest_arrays(np.array(layout.invalid) if len(layout.invalid) else None),
     }
+    with suppress(NearhitError):  # screening says why, but an earlier release's job needs no mask
+        found[_MASK] = _mask_digest(raw)
     if not raw.is_large:
         return found | {"frames": raw.fingerprint()}
     source, frames = raw.source, raw.projections

@@ -53,7 +53,7 @@ _MODES = (
     _Mode(
         lambda given: given["path"].lower().endswith(".json"),
         "a recipe brings its own frames, flats, darks and angles",
-        (*_DATASETS, *_REFERENCES, "angles_file", "flip"),
+        (*_DATASETS, *_REFERENCES, "angles_file", "flip", "mask", "dead_blocks", "skip_proj"),
     ),
     _Mode(
         lambda given: given.get("normalised"),

@@ -112,7 +112,7 @@ class Preparer:
         elif references.response:
             dead = references.frame(references.response) == 0
         self._dead = dead
-        gaps = bool(self._corrections.gap_values or self._corrections.dead)
+        gaps = self._corrections.has_gaps
         fringes = self._corrections.phase_length > 0
         averaged = is_averaged(source) or self._corrections.photon > 0
         self._repairer = Repairer(dead, references.noise, self._take_log, gaps, fringes, averaged)
@@ -205,5 +205,5 @@ class Preparer:
             which = f"projection {index}"
         return NearhitError(
             f"{which} of {self._source.path} is blank (no signal above the dark); "
-            "leave it out with --start-proj or --end-proj"
+            "leave it out with --skip-proj"
         )

@@ -82,7 +82,8 @@ def measure_references(
         response = _without(dead, np.ones(projections.frame_shape, "<f4"), projections.rows)
         return References(b"", response[view].tobytes(), projections.frame_shape)
     dark, response, first_flats = _dark_and_response(projections, flats, darks, strays)
-    if np.count_nonzero(response > 0) * 4 < response.size * 3:
+    in_use = _without(dead, np.ones(response.shape, bool), projections.rows)
+    if np.count_nonzero((response > 0) & in_use) * 4 < np.count_nonzero(in_use) * 3:
         raise NearhitError(
             f"the flats in {flats.stack.name} are no brighter than the darks over much of the "
             "frame; check that they are not swapped, or choose the lit rows with --start-row "
@@ -107,26 +108,34 @@ def with_more_rows(
     strays: Strays,
 ) -> References:
     """From the chosen rows' `own` references to those of more `rows`, which may lack a beam."""
-    chosen = np.isin(rows, projections.rows)
-    projections, dark = replace(projections, rows=rows), b""
-    frames, wider = few_of(projections, 3), flats and replace(flats, rows=rows)
-    gaps = np.zeros(projections.frame_shape, bool)  # screening has seen only the chosen rows
-    for marked in find_gaps(frames, few_of(wider, 3) if wider else None).values():
-        gaps[~chosen] |= marked[~chosen]
-    if wider is None:
-        response = (~gaps).astype("<f4")
-        lit = (np.isfinite(frames[0]) & ~gaps).mean(axis=1) > 0.5
-    else:
-        darks = darks and replace(darks, rows=rows)
-        mean, response, _ = _dark_and_response(projections, wider, darks, strays)
+
+    def measure(rows: range) -> tuple[bytes, np.ndarray | None, np.ndarray]:
+        """The dark, the response unless it is 1 everywhere, and which rows have light."""
+        chosen, wider = np.isin(rows, projections.rows), replace(projections, rows=rows)
+        frames, own_flats = few_of(wider, 3), flats and replace(flats, rows=rows)
+        gaps = np.zeros(wider.frame_shape, bool)  # screening has seen only the chosen rows
+        for marked in find_gaps(frames, few_of(own_flats, 3) if own_flats else None).values():
+            gaps[~chosen] |= marked[~chosen]
+        if own_flats is None:
+            lit = (np.isfinite(frames[0]) & ~gaps).mean(axis=1) > 0.5
+            return b"", (~gaps).astype("<f4") if dead or gaps.any() else None, lit | chosen
+        own_darks = darks and replace(darks, rows=rows)
+        dark, response, _ = _dark_and_response(wider, own_flats, own_darks, strays)
         response[gaps] = 0
         light = np.median(np.nan_to_num(response), axis=1)
-        dark, lit = mean[view].tobytes(), light > LIT * np.median(light[chosen])
-    is_needed = flats or dead or gaps.any()
-    stored = _without(dead, response, rows)[view].tobytes() if is_needed else b""
-    spans = (np.flatnonzero(marks[view[0]]).tolist() for marks in (chosen, chosen | lit))
+        return dark[view].tobytes(), response, (light > LIT * np.median(light[chosen])) | chosen
+
+    dark, response, lit = measure(rows)
+    height, width = projections.stack.shape[1:]
+    if (rows.start > 0 and not lit[0]) or (rows.stop < height and not lit[-1]):
+        # Unlit rows with light beyond them are a gap, and not where the beam or the detector ends.
+        first, last = np.flatnonzero(measure(range(height))[2])[[0, -1]]
+        lit = (first <= np.array(rows)) & (np.array(rows) <= last)
+    stored = b"" if response is None else _without(dead, response, rows)[view].tobytes()
+    marks = np.isin(rows, projections.rows), lit
+    spans = (np.flatnonzero(each[view[0]]).tolist() for each in marks)
     inner, outer = ((span[0], span[-1] + 1) for span in spans)
-    return References(dark, stored, projections.frame_shape, own.noise, inner, outer, own.variance)
+    return References(dark, stored, (len(rows), width), own.noise, inner, outer, own.variance)
 
 
 def _dark_and_response(

@@ -2,6 +2,7 @@
 
 import posixpath
 from dataclasses import replace
+from pathlib import Path
 from typing import Literal
 
 import h5py
@@ -9,12 +10,12 @@ import numpy as np
 
 from nearhit.errors import NearhitError
 from nearhit.scans.frames import Frames, LevelStack
-from nearhit.scans.read import flat_dates, hdf5, hdf5_declared, hdf5_flips, hdf5_values
+from nearhit.scans.read import flat_dates, hdf5, hdf5_declared, hdf5_flips, hdf5_values, masks
 from nearhit.scans.read.angles import names_a_count, units_named
 from nearhit.scans.read.hdf5_frame_numbers import frame_numbers
 from nearhit.scans.read.hdf5_instrument import MICROMETRES, read_instrument
 from nearhit.scans.read.hdf5_stack import Hdf5Stack
-from nearhit.scans.read.layout import NO_DARKS, AngleList, Layout
+from nearhit.scans.read.layout import NO_DARKS, AngleList, Layout, Mask
 from nearhit.scans.source import ScanSource
 
 Role = Literal["flat", "dark"]
@@ -51,6 +52,11 @@ def read_layout(file: h5py.File, source: ScanSource) -> Layout:
             return hdf5_declared.with_exchange_exposure(keyed, file, source, flats=True)
         return keyed
 
+    def read_mask() -> Mask | None:
+        homes = [*detectors, "/measurement/instrument/detector"]
+        with hdf5.explaining(Path(file.filename)):
+            return masks.declared(file, homes, stack.shape[1:], bool(stack.is_transposed))
+
     own_angles = source.angles_file is None and source.angle_step is None
     angles = _angles(file, source, data_path, stack) if own_angles else None
     notes = ["read the frames in the order that their `axes` declares"] * stack.reordered
@@ -71,6 +77,7 @@ def read_layout(file: h5py.File, source: ScanSource) -> Layout:
         invalid=() if keys is None else np.flatnonzero(keys == _IMAGE_KEYS["invalid"]).tolist(),
         frame_numbers=frame_numbers(file, data_path, stack.shape[0], _references_among(keys)),
         instrument=read_instrument(file, data_path, detectors, projections),
+        read_mask=read_mask,
         notes=tuple(notes),
     )
 

@@ -1,6 +1,6 @@
 """What a reader found in a scan's files, before the user's ranges are applied."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -76,6 +76,14 @@ class FrameNumbers:
 
 
 @dataclass(frozen=True)
+class Mask:
+    """`marks` is True for bad pixels, in whole frames as they are stored."""
+
+    marks: np.ndarray
+    origin: str
+
+
+@dataclass(frozen=True)
 class Layout:
     """The parts of a scan. `pixel_size` is in micrometres."""
 
@@ -93,5 +101,7 @@ class Layout:
     """The first hole in a numbered series of files."""
     frame_numbers: FrameNumbers | None = None
     instrument: Instrument = Instrument()
+    read_mask: Callable[[], Mask | None] | None = None
+    """Reads the file's own mask, which may fail. Only a job that uses it calls this."""
     notes: tuple[str, ...] = ()
     """For the user: what the files declared that changed how they are read."""

@@ -99,9 +99,10 @@ def read_references(path: Path, role: str, source: ScanSource) -> Frames:
 
 
 def _named_references(source: ScanSource) -> list[Path]:
-    """The files that options name as flats or darks."""
+    """The files that options name as flats, darks or the mask."""
     named = {"flat": source.flat_file_name, "dark": source.dark_file_name}
-    return [f for role, path in named.items() if path for f in _reference_files(Path(path), role)]
+    files = [f for role, path in named.items() if path for f in _reference_files(Path(path), role)]
+    return files + ([Path(source.mask)] if source.mask else [])
 
 
 def _without(files: list[Path], others: list[Path]) -> list[Path]:

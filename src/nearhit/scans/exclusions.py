@@ -1,0 +1,62 @@
+"""The text of the options that exclude projections and pixels. Light to import."""
+
+import operator
+import re
+from collections.abc import Iterable
+from itertools import groupby
+from typing import Any
+
+from nearhit.errors import NearhitError
+from nearhit.scans.corrections import Block
+
+NO_BLOCKS = "none"
+_NUMBER = "([0-9]{1,9})"
+
+
+def parse_projections(text: str | None) -> list[range]:
+    """The ranges of `--skip-proj`: `7`, `30-36` with its end, or `30:37` without."""
+    ranges = []
+    for item in re.findall(r"[^,\s]+", text or ""):
+        found = re.fullmatch(f"{_NUMBER}(?:([-:]){_NUMBER})?", item)
+        own = found and range(int(found[1]), int(found[3] or found[1]) + (found[2] != ":"))
+        if not own:
+            raise NearhitError(
+                f"--skip-proj takes numbers and rising ranges, such as 7,30-36, not {item[:40]!r}"
+            )
+        ranges.append(own)
+    return ranges
+
+
+def projections_text(numbers: Any) -> str:
+    """`--skip-proj` for a number or several."""
+    try:
+        given = list(numbers) if isinstance(numbers, Iterable) else [numbers]
+        if any(isinstance(number, bool) for number in given):  # marks, rather than numbers
+            raise TypeError
+        ordered = sorted(set(map(operator.index, given)))
+    except TypeError:
+        raise NearhitError("skip_proj takes the projections' numbers, as whole numbers") from None
+    runs = (
+        [number for _, number in run]
+        for _, run in groupby(enumerate(ordered), lambda pair: pair[1] - pair[0])
+    )
+    return ",".join(f"{run[0]}-{run[-1]}" if len(run) > 1 else str(run[0]) for run in runs)
+
+
+def parse_blocks(text: str | None) -> list[Block]:
+    """The rectangles of `--dead-blocks`, which gives columns before rows."""
+    blocks = []
+    for item in () if text == NO_BLOCKS else re.findall(r"[^;\s]+", text or ""):
+        found = re.fullmatch(f"{_NUMBER}:{_NUMBER},{_NUMBER}:{_NUMBER}", item)
+        left, right, top, bottom = map(int, found.groups()) if found else (0, 0, 0, 0)
+        if not (left < right and top < bottom):
+            raise NearhitError(
+                f"--dead-blocks takes {NO_BLOCKS}, or rising ranges of columns and then rows, such "
+                f"as '0:2560,510:514 64:80,0:2160', not {item[:40]!r}"
+            )
+        blocks.append((top, bottom, left, right))
+    return blocks
+
+
+def blocks_text(blocks: Iterable[Block]) -> str:
+    return " ".join(f"{left}:{right},{top}:{bottom}" for top, bottom, left, right in blocks)
