@@ -8,6 +8,8 @@ BATCH_BYTES = 4 << 20
 STREAMED_COPIES = 4.2
 """Of streamed planes: on their way, arriving, at their owner and answered, and the last answers."""
 WINDOWS_AHEAD = 2
+BAND_BUFFERS = 3
+"""Blocks of an array of planes: one being read, one in use and one being written."""
 MOST_KEPT = 0.3
 """Postponed steps' planes, which each pass reads again, as a share of the bytes not written."""
 FRESH_SLOTS = 2 / 3

@@ -8,14 +8,12 @@ import numpy as np
 
 from nearhit.alignment.plan import Plan
 from nearhit.backends.host.arrays import SolveArrays
-from nearhit.cache.keys.key import FOLDS, WIDTH
-from nearhit.cache.local.codes import code_bytes
+from nearhit.backends.host.scratch import SolveScratch
 from nearhit.checks.geometry.sampling import Sampling, is_arc
 from nearhit.cluster.resources import size_text
 from nearhit.engine.budget import (
     BATCH_BYTES,
     MOST_KEPT,
-    PLANE_SLOTS,
     STREAMED_COPIES,
     Budget,
     Exchanges,
@@ -25,13 +23,11 @@ from nearhit.engine.partition import most_nodes
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.native.fft import fast_length
-from nearhit.lamino.operators.planes import Planes, piece_width
-from nearhit.recon.job.offloading import BAND_BUFFERS, Offloading
+from nearhit.lamino.operators.planes import Planes
+from nearhit.recon.job.offloading import Offloading
 from nearhit.stages.chain import Chain
 from nearhit.state.arrays import Array, most_bytes
 from nearhit.state.packs import PAGE, most_parity_bytes
-from nearhit.team.groups import MOST_UNGROUPED
-from nearhit.team.socket_exchange import LEAST_LANES
 
 _PROCESSES = 150 << 20
 """The agent, the cache process, and a worker with its small buffers but no arrays."""
@@ -41,12 +37,8 @@ _STRIPE_LIBRARIES = 250 << 20
 _MARGIN_LIBRARIES = 40 << 20
 _GAP_SOLVE = 130 << 20
 """The small solve that fills a detector's gaps. It doesn't grow with the scan."""
-_ROW_THREAD = 6 << 20
-"""A block of a save on its way to or from the disk, and the scratch of TV and the z transform."""
 _FRAMES_PER_THREAD, _REFERENCES = 6, 3
 _FRAMES_BESIDE_STAGES = 2
-_HALO_BYTES = 64
-"""For each voxel of a row: TV's fronts, the halos, and the copies that these differ from."""
 _BEFORE_THE_SOLVE = 130 << 20
 """The same three processes while the scan is examined, before there is an exchange or a solver."""
 _EXAMINING, _EXAMINING_AN_ARC = 5.5, 7
@@ -55,16 +47,6 @@ _BESIDE_SMOOTHING, _SMOOTHING = 5, 36
 """Such copies while a spectrum is smoothed, and bytes for each pair of frequencies along a side."""
 _REFITTING, _MOST_REFITTING = 20, 40 << 20
 """What a small solve takes beside that copy: so many more of them, up to so many bytes."""
-
-# A thread's scratch, in planes.
-_CONVOLVING, _GRIDDING = 2.2, 2.2
-
-_CACHED_SLACK = 8 << 20
-"""A large cached solve was measured just over the other figures."""
-_KEYS = 5
-"""For each plane of a solve: its ledger's two, its input's and two differences of that in time.
-Planning takes as many."""
-_USUAL_MISSES, _USUAL_BITS, _FIRST_BITS = 0.8, 12, 16
 _SLACK = 1.025
 """For what the allocator keeps, and for small arrays that grow with the large ones."""
 _PADDING = 1.1
@@ -100,7 +82,7 @@ class _Binning(NamedTuple):
 
 @dataclass(frozen=True)
 class MemoryNeeds:
-    """Bytes on the node that has the most rows."""
+    """Bytes on the node with the most rows: sums of `SolveArrays`, and its `SolveScratch`."""
 
     nodes: int
     rows: int
@@ -118,10 +100,8 @@ class MemoryNeeds:
     held: int
     owed: int
     keys: int
-    """The cache's keys of every plane, which are never offloaded."""
     kernels: int
     first_misses: int
-    """The planes of the first iterations, which all miss."""
     usual_misses: int
     spectra: int
     frames: int
@@ -135,13 +115,10 @@ class MemoryNeeds:
     fixed: int
     row_thread: int
     plane_thread: int
-    """A thread's scratch for a plane of an iteration, with its share of the exchange's."""
     paged_plane: int
-    """What it needs on top of that while planes are on disk."""
     exchanging: Exchanges
-    """The part of a thread's memory that is for the exchange, while planes are on disk."""
     frame_thread: int
-    """Its scratch for preparing frames."""
+    """A thread's scratch for preparing frames."""
     setup_thread: int
     """The same for the set-up's work on planes, and to measure the misfit."""
     plane: int
@@ -176,44 +153,31 @@ class MemoryNeeds:
         """
         g, cached = geometry, cached and solves > 0
         nodes = min(nodes, most_nodes(g))
-        rows = math.ceil(g.n / nodes)
-        lanes = LEAST_LANES * (1 + (nodes > MOST_UNGROUPED))  # a node relays as much as it owns
-        declared = SolveArrays(g)
+        declared, operator = SolveArrays(g), Planes(g)
+        scratch = SolveScratch(declared, operator, nodes, solves, cached)
 
         def size(*arrays: Array) -> int:
             return most_bytes(arrays, nodes)
 
-        operator, width = Planes(g), piece_width(g.n)
-        plane, kernels = 8 * g.n**2, declared.kernels(operator)
-        tables = most_bytes([kernels, *[declared.owed] * cached], g.planes)  # of one plane
-        spectrum = 8 * len(g.angles) * g.padded_width
-        frame = 4 * max(g.height, g.padded_height) * max(g.width, g.padded_width)
-        largest = max(plane, spectrum, frame)
-        gridding = int((_CONVOLVING + _GRIDDING) * plane) + spectrum
         filtering = stripes * 48 * g.width * (len(g.angles) + g.width)
         binning = _Binning.of(g, bin_factor, instrument.more_rows)
-        batch = max(frame, BATCH_BYTES)
+        batch = max(scratch.frame, BATCH_BYTES)
         staging = _FRAMES_BESIDE_STAGES * batch + instrument.chain.memory(
             g.height + instrument.more_rows, g.width
         )
         reading = max(_FRAMES_PER_THREAD * batch + binning.thread, staging)
-        convolving = int(_CONVOLVING * plane)
-        first, usual = (
-            code_bytes(width, each) if cached else 8 * g.n for each in (_FIRST_BITS, _USUAL_BITS)
-        )
         libraries = (
             stripes * _STRIPE_LIBRARIES
             + bool(g.wide or gaps or instrument.moves) * _MARGIN_LIBRARIES
         )
         libraries += binning.references
-        libraries += cached * min(_CACHED_SLACK, rows * g.nz * g.n // 2)
         spectra = size(declared.spectra)
         refilled = 1.0 if instrument.weighs_rays or (gaps and instrument.moves) else gaps
-        in_gaps = bool(refilled) * spectra + size(*declared.pixel_fills(int(refilled * frame / 4)))
-        whole = (lanes + BAND_BUFFERS + 2) * largest
+        fills = declared.pixel_fills(int(refilled * scratch.frame / 4))
+        in_gaps = bool(refilled) * spectra + size(*fills)
         return cls(
             nodes=nodes,
-            rows=rows,
+            rows=math.ceil(g.n / nodes),
             layers=g.planes,
             solves=solves,
             volume=size(declared.data_term),
@@ -222,25 +186,24 @@ class MemoryNeeds:
             totals=cached * solves * size(declared.gradient),
             held=cached * solves * size(declared.held),
             owed=cached * solves * size(declared.owed),
-            keys=cached * (solves + 1) * (_KEYS * 2 * g.planes + g.nz) * 4 * FOLDS * WIDTH,
-            kernels=bool(solves) * size(kernels),
-            first_misses=bool(solves) * g.planes * rows * first,
-            usual_misses=int(solves * (_USUAL_MISSES if cached else 1) * g.planes * rows * usual),
+            keys=scratch.keys,
+            kernels=bool(solves) * size(declared.kernels(operator)),
+            first_misses=scratch.first_misses,
+            usual_misses=scratch.usual_misses,
             spectra=spectra,
             frames=stripes * size(declared.projections(g.height + instrument.more_rows, g.width)),
             fill=bool(solves) * (g.refilled * size(declared.margin_fill) + in_gaps),
             saves=nodes > 1 and solves > 0,
             cached=cached,
             cores=cores,
-            fixed=_PROCESSES + libraries + decoding + (nodes > 1) * _HALO_BYTES * g.nz * g.n,
-            row_thread=_ROW_THREAD,
-            plane_thread=(convolving if operator.convolves else gridding + 2 * plane)
-            + lanes * g.n * first,
-            paged_plane=PLANE_SLOTS * tables + (BAND_BUFFERS + 1) * g.n * usual,
-            exchanging=Exchanges(whole, g.n * (lanes * first + (BAND_BUFFERS + 1) * usual), whole),
+            fixed=_PROCESSES + libraries + decoding + scratch.fixed,
+            row_thread=scratch.row_thread,
+            plane_thread=scratch.plane_thread,
+            paged_plane=scratch.paged_plane,
+            exchanging=scratch.exchanging,
             frame_thread=reading,
-            setup_thread=max(filtering, gridding, reading) + (lanes + 1) * largest,
-            plane=largest,
+            setup_thread=max(filtering, scratch.gridding, reading) + scratch.setup_lanes,
+            plane=scratch.layer,
             examining=_examining(g, instrument.aligns)
             + binning.references
             + binning.thread

@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from typing import TYPE_CHECKING, NamedTuple
 
 from nearhit.engine.budget import (
+    BAND_BUFFERS,
     FRESH_SLOTS,
     LEAST_SLOTS,
     STREAMED_COPIES,
@@ -20,8 +21,6 @@ if TYPE_CHECKING:
 _WINDOWS = WINDOWS_AHEAD + 5
 """In the set-up: those being read, and others in use or being written."""
 _STREAMS_SLACK = 1 / 8  # of their room, for iterations with more misses than usual
-BAND_BUFFERS = 3
-"""Blocks of an array of planes: one being read, one in use and one being written."""
 _BANDS_OF_A_STEP, _ROWS_OF_A_REPLAY = 2, 8
 """What its stages hold: bands of the state, and TV's fronts as rows of floats."""
 _MOVING, _LEAST_MOVING = 30 << 20, 1
