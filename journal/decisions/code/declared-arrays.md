@@ -39,6 +39,6 @@ The tests define a layout of blocks in ten lines, and move saves between it and 
 
 ## What is not declared
 
-- **Scratch.** Threads' buffers, the stacks of an iteration, the cache's keys and the examination are still estimated in `recon/job/memory.py`, and the passes over a disk in `offloading.py`. Declaring removed a dozen formulas there, and not the file.
+- **Scratch.** Threads' buffers, the stacks of an iteration and the cache's keys are stated by the backend (`backends/host/scratch.py`), but as estimates that no allocation reads. Reading and the examination are still estimated in `recon/job/memory.py`, and the passes over a disk in `offloading.py`. So the model from outside has hardly shrunk: most of it is about phases and threads, not arrays.
 - **A GPU's arrays**, which `backends/cuda/placement.py` places, and the shadows of `--approximate-region`.
 - **Passes.** Bands, halos, the exchange and the output still take a node's rows from `Partition`. Blocks need those changed, and a sink that takes part of a row.
