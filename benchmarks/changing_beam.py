@@ -1,8 +1,10 @@
-"""What the fit of the beam gains behind wide samples, and what it costs steady scans.
+"""How often a job asks about its beam, and what the fit gains and costs once it is answered.
 
+    python -m benchmarks.changing_beam screening FIRST STOP  four kinds of scan under six beams
     python -m benchmarks.changing_beam plates FIRST STOP [LEAST_TILT MOST_TILT]
     python -m benchmarks.changing_beam steady FIRST STOP     the wide scans of `geometry_checks`
 
+The last two pass `--beam changing`.
 A plate's volume is spoilt if its structure is over 20% from that of the same plate, level and under
 a steady beam. A lean is imitated by an offset for each view.
 """
@@ -11,21 +13,22 @@ import math
 import os
 import sys
 import tempfile
-from collections import defaultdict
+from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
+from dataclasses import replace
 from itertools import product
 from typing import NamedTuple
 
 import numpy as np
 from threadpoolctl import threadpool_limits
 
-from benchmarks import geometry_checks, varied_scans
+from benchmarks import bar_scans, geometry_checks, plain_scans, varied_scans
 from nearhit.checks.screening.screen import screen
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.simulation.projector import Kind, project, sample_rows, shapes
 from nearhit.lamino.solver import margin, survey
-from nearhit.lamino.solver.beam_fit import KnownBeam
+from nearhit.questions import OpenQuestions
 from nearhit.scans import open_scan
 from nearhit.scans.corrections import Corrections
 from nearhit.scans.prepare.preparer import Preparer
@@ -93,7 +96,7 @@ def as_a_job_sees(scan: varied_scans.VariedScan) -> tuple[np.ndarray, np.ndarray
     given = geometry_checks.right_geometry(scan)
     with tempfile.NamedTemporaryFile(suffix=".h5") as file:
         scan.write(file.name)
-        with open_scan(ScanSource(file.name)) as opened:
+        with open_scan(ScanSource(file.name, beam="changing")) as opened:
             seen = screen(opened, tilt=scan.tilt)
             raw = seen.read_raw(0, len(seen.angles))
             frames, _ = Preparer(seen.source, seen.references()).prepare(raw, 0)
@@ -103,8 +106,8 @@ def as_a_job_sees(scan: varied_scans.VariedScan) -> tuple[np.ndarray, np.ndarray
     grid, offset = survey.choose_grid(found, seen.angles, scan.tilt, seen.width, scan.axis)
     shape = seen.height, seen.width, scan.axis, given.slab[0], 0, grid, given.slab[1], 0, offset
     g = make_geometry(seen.angles, scan.tilt, *shape)
-    beam = KnownBeam((seen.source.corrections or Corrections()).level_views)
-    if g.wide and beam.views and (means := margin.solve_coarse(g, frames, beam=beam).steady):
+    beam = (seen.source.corrections or Corrections()).level_views
+    if g.wide and beam and (means := margin.solve_coarse(g, frames, beam=beam).steady):
         means.restore(frames, g.angles)
     return frames, np.degrees(seen.angles)
 
@@ -163,10 +166,59 @@ def plates(seeds: range, *tilts: float) -> None:
         print(f"{group:10}{name:26}{f'{sum(values)} of {len(values)}' if is_count else spread}")
 
 
+KINDS = {
+    "varied": varied_scans.make,
+    "plain": plain_scans.make,
+    "bars": bar_scans.make,
+    "plates": lambda seed: Plate(seed, [*SAMPLES, "board"][seed % 5], False, "steady").scan()[0],
+}
+
+
+def outcomes(kind: str, seed: int) -> list[tuple[str, str, str]]:
+    """A beam is wrong if, over sixths of the scan, it is off by 2% of the mean attenuation."""
+    try:
+        scan = KINDS[kind](seed)
+    except ValueError:  # the sample is out of view
+        return []
+    rng, time, found = np.random.default_rng(seed), np.linspace(0, 1, len(scan.data)), []
+    for group, lost in (
+        ("steady", 0 * time),
+        ("1% decay", 0.01 * time),
+        ("changing", rng.uniform(0.03, 0.15) * time),
+        ("changing", rng.uniform(0.02, 0.08) * np.sin(np.pi * time) ** 2),
+        ("changing", rng.uniform(0.02, 0.08) * (2.6 * time % 1)),
+        ("changing", rng.normal(0, 0.015, len(time))),
+    ):
+        data = np.rint((scan.data - 100.0) * np.exp(-lost)[:, None, None] + 100)
+        with tempfile.NamedTemporaryFile(suffix=".h5") as file:
+            replace(scan, data=data.clip(0).astype("u2")).write(file.name)
+            try:
+                with open_scan(ScanSource(file.name)) as opened:
+                    seen = screen(opened, tilt=scan.tilt)
+            except OpenQuestions:
+                found.append((kind, group, "asked"))
+                continue
+        left = np.log((seen.source.corrections or Corrections()).beam or 1) + lost[seen.numbers]
+        error = np.sqrt(np.mean([part.mean() ** 2 for part in np.array_split(left, 6)]))
+        found.append(
+            (kind, group, "wrong" if error > 0.02 * scan.attenuation().mean() else "right")
+        )
+    return found
+
+
+def screening(seeds: range) -> None:
+    with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+        found = pool.map(outcomes, *zip(*product(KINDS, seeds), strict=True))
+        for key, count in sorted(Counter(each for row in found for each in row).items()):
+            print(*key, count, sep="\t")
+
+
 if __name__ == "__main__":
     threadpool_limits(1)
     seeds = range(*map(int, sys.argv[2:4]))
-    if sys.argv[1] == "plates":
+    if sys.argv[1] == "screening":
+        screening(seeds)
+    elif sys.argv[1] == "plates":
         plates(seeds, *map(float, sys.argv[4:]))
     else:
         geometry_checks.tabulate(steady, seeds)

@@ -34,6 +34,10 @@ DOUBTS = {  # words of the doubt: the last release, what both jobs have, the fau
     "false layers": ("0.2.0", {}, {"problem.geometry.wide": True}, {}),
     "axis that it found": ("0.2.0", arc(180), {}, {"request.axis": 32.0}),
     "changing beam": ("0.4.0", {"source.mends": {"beam": [0.9]}}, WIDE, {}),
+    "left to guess": (
+        "0.5.0", {"source.mends": {"level_views": [0]}, "problem.geometry.wide": True}, {},
+        {"source.beam": "changing"},
+    ),
     "dense part": ("0.4.0", WIDE, LEVEL, {}),
     "without photons": ("0.4.0", {"source.binning": 1}, {"survey.noise": 0.25}, {}),
     "logarithm": ("0.5.0", {"survey.peak": 1.0}, {"survey.noise": 0.2}, {"survey.noise": 0.1}),

@@ -1,11 +1,12 @@
 """Wide scans under changing beams, and their errors after screening."""
 
 import numpy as np
+import pytest
 
 from nearhit.checks.screening.screen import screen
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.solver import margin
-from nearhit.lamino.solver.beam_fit import KnownBeam
+from nearhit.questions import OpenQuestions
 from nearhit.scans import open_scan
 from nearhit.scans.corrections import Corrections
 from nearhit.scans.prepare.preparer import Preparer
@@ -42,6 +43,17 @@ def wide_scan(arc, beam=1.0, flats=(1.0,) * 6, base=0.2):
     return Made(made.frames, made.flats, made.darks, degrees, truth), truth
 
 
+def for_a_job(path, tilt=TILT, checks=True, **options):
+    """The corrections. Only a job asks about its beam."""
+    with open_scan(ScanSource(str(path), **options)) as scan:
+        return screen(scan, checks, tilt=tilt).source.corrections or Corrections()
+
+
+def assert_asks(path, **options):
+    with pytest.raises(OpenQuestions, match=r"--beam steady .* --beam changing .* --air"):
+        for_a_job(path, **options)
+
+
 def errors(path, truth, **options):
     """Each chosen view's mean error in attenuation, after screening and the nodes' fit."""
     with open_scan(ScanSource(str(path), **options)) as opened:
@@ -53,10 +65,16 @@ def errors(path, truth, **options):
         assert not corrections.left_out
         found = Preparer(scan.source, scan.references()).prepare(raw, 0)[0]
     g = make_geometry(scan.angles, TILT, HEIGHT, WIDTH, slices=4, grid=64)
-    beam = KnownBeam(corrections.level_views, scan.source.beam == "changing")
-    if beam.views and (means := margin.solve_coarse(g, found, beam=beam).steady):
+    beam = corrections.level_views
+    if beam and (means := margin.solve_coarse(g, found, beam=beam).steady):
         means.restore(found, g.angles)
     return (found - truth[scan.numbers]).mean(axis=(1, 2))
+
+
+def offset_once_asked(path, truth, **options):
+    """The run must ask, and is told that the beam changed."""
+    assert_asks(path, **options)
+    return offset(path, truth, beam="changing", **options)
 
 
 def offset(path, truth, **options):

@@ -6,6 +6,7 @@ from tests.scans.arcs import TIME
 from tests.scans.screened import COUNT, TRUTH, WIDTH
 
 IN_AIR = np.exp(TRUTH * (np.arange(WIDTH) < 8))
+WIDE_AIR = np.exp(TRUTH * (np.arange(WIDTH) < 24))
 COURSES = {
     "sag": 1 - 0.03 * np.sin(np.pi * TIME),
     "waves": 1 + 0.02 * np.sin(4 * np.pi * TIME),

@@ -6,7 +6,7 @@ import pytest
 import tifffile
 
 from nearhit.scans.read.flat_dates import by_angle, by_counter, by_words
-from tests.scans.beams import IN_AIR
+from tests.scans.beams import IN_AIR, WIDE_AIR
 from tests.scans.making import write_exchange
 from tests.scans.screened import COUNT, DARK, DEGREES, corrections_of, scan_with
 
@@ -18,7 +18,7 @@ def beam_at(taken, fall):
     return 1 - fall * np.asarray(taken) / COUNT
 
 
-def made_with(groups, fall, passed=IN_AIR, each=3):
+def made_with(groups, fall, passed=WIDE_AIR, each=3):
     """The scan, when its flats were taken, and its true beam."""
     taken, beam = np.repeat(groups, each), beam_at(np.arange(COUNT) + 0.5, fall)
     made = scan_with(beam[:, None, None] * passed, beam_at(taken, fall))

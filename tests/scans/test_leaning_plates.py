@@ -3,9 +3,15 @@
 import numpy as np
 import pytest
 
-from nearhit.errors import NearhitError
 from nearhit.scans.corrections import Corrections
-from tests.scans.arcs import TIME, errors, offset, wide_scan
+from tests.scans.arcs import (
+    TIME,
+    assert_asks,
+    errors,
+    offset,
+    offset_once_asked,
+    wide_scan,
+)
 from tests.scans.making import write_exchange
 from tests.scans.passers import corrections_for, rod
 from tests.scans.screened import COUNT, IGNORED, corrections_of, scan_with, write_keyed
@@ -27,48 +33,35 @@ def test_a_leaning_plate_is_no_beam(tmp_path, tilt, lean, arc, azimuth):
     )
 
 
-def sheet_under_a_decay(folder, arc, azimuth, **options):
-    """The corrected attenuation of a leaning sheet, and its true one."""
-    lean = 1 / (1 + 0.1 * np.cos(np.radians(arc * TIME - azimuth)))
+def lean_of(arc, azimuth, slope):
+    return 1 / (1 + slope * np.cos(np.radians(arc * TIME - azimuth)))
+
+
+@pytest.mark.parametrize("arc, azimuth", [(360, 0), (360, 90), (360, 180), (180, 0), (180, 130)])
+def test_a_lean_under_a_decay_is_asked_about_and_keeps_its_path_beside_the_flats(
+    tmp_path, arc, azimuth
+):
+    lean = lean_of(arc, azimuth, 0.1)
     made, truth = wide_scan(arc, np.exp(-0.1 * TIME), base=lean)
-    return errors(write_exchange(folder / "s.h5", made), truth, **options) + lean, lean
+    assert_asks(path := write_exchange(tmp_path / "s.h5", made))
+    np.testing.assert_allclose(errors(path, truth, beam="changing") + lean, lean[0], atol=0.01)
 
 
-ASKS = r"--beam steady .* --beam changing"
-ALIKE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="lean and beam look alike")
+@pytest.mark.parametrize("arc, azimuth", [(360, 0), (180, 130)])
+def test_a_lean_under_a_decay_is_the_same_scan_as_a_level_plate_under_another_beam(arc, azimuth):
+    lean = lean_of(arc, azimuth, 0.1)
+    leaning = wide_scan(arc, np.exp(-0.1 * TIME), base=lean)[0]
+    level = wide_scan(arc, np.exp(lean[0] - lean - 0.1 * TIME), base=lean[0])[0]
+    np.testing.assert_array_equal(leaning.frames, level.frames)
+    np.testing.assert_array_equal(leaning.flats, level.flats)
 
 
-@pytest.mark.parametrize(
-    "arc, azimuth",
-    [
-        *((360, azimuth) for azimuth in (60, 90, 140, 180, 270)),
-        pytest.param(360, 0, marks=ALIKE),
-        pytest.param(180, 130, marks=ALIKE),
-    ],
-)
-def test_a_decay_and_a_lean_are_taken_out_together(tmp_path, arc, azimuth):
-    np.testing.assert_allclose(sheet_under_a_decay(tmp_path, arc, azimuth)[0], 1, atol=0.005)
-
-
-@pytest.mark.parametrize("arc, beam", [(360, None), (180, "changing")])
-def test_where_they_pass_for_a_beam_the_view_beside_the_flats_counts(tmp_path, arc, beam):
-    sheet, lean = sheet_under_a_decay(tmp_path, arc, 0, beam=beam)
-    np.testing.assert_allclose(sheet, lean[0], atol=0.005)
-
-
-@pytest.mark.parametrize(
-    "ripples, beam", [(0.85, None), (1, "changing"), pytest.param(1, None, marks=ALIKE)]
-)
-def test_a_decay_with_a_slow_ripple_is_no_lean(tmp_path, ripples, beam):
+@pytest.mark.parametrize("ripples", [0.85, 1])
+def test_a_decay_with_a_slow_ripple_is_asked_about_and_taken_out(tmp_path, ripples):
     lost = 0.03 * TIME + 0.03 * (np.sin(2 * np.pi * ripples * TIME + 2.4) - np.sin(2.4))
     made, truth = wide_scan(360, np.exp(-lost), base=0.5)
     made.frames = np.random.default_rng(0).poisson(made.frames / 60) * 60.0
-    assert offset(write_exchange(tmp_path / "s.h5", made), truth, beam=beam) < 0.008
-
-
-def test_where_they_pass_for_one_steeper_lean_the_run_asks(tmp_path):
-    with pytest.raises(NearhitError, match=ASKS):
-        sheet_under_a_decay(tmp_path, 180, 0)
+    assert offset_once_asked(write_exchange(tmp_path / "s.h5", made), truth) < 0.008
 
 
 @pytest.mark.parametrize(
@@ -82,46 +75,23 @@ def test_where_they_pass_for_one_steeper_lean_the_run_asks(tmp_path):
 )
 def test_on_an_arc_a_beam_that_settles_is_not_taken_for_a_lean(tmp_path, arc, lost):
     made, truth = wide_scan(arc, np.exp(-0.05 * lost), base=0.5)
-    path = write_exchange(tmp_path / "s.h5", made)
-    with pytest.raises(NearhitError, match=ASKS):
-        errors(path, truth)
-    assert offset(path, truth, beam="changing") < 0.005
-
-
-def assert_keeps_its_density(folder, arc, azimuth):
-    lean = 1 / (1 + 0.05 * np.cos(np.radians(arc * TIME - azimuth)))
-    made, truth = wide_scan(arc, base=lean)
-    sheet = errors(write_exchange(folder / "s.h5", made), truth) + lean
-    np.testing.assert_allclose(sheet, 1, atol=0.005)
-
-
-@pytest.mark.parametrize("azimuth", [50, 130, 180, 310])
-def test_a_lean_alone_keeps_the_plates_density(tmp_path, azimuth):
-    assert_keeps_its_density(tmp_path, 360, azimuth)
-
-
-@pytest.mark.parametrize("arc, azimuth", [(180, 50), (180, 130), (270, 0), (270, 50), (270, 180)])
-def test_so_does_a_lean_on_an_arc(tmp_path, arc, azimuth):
-    assert_keeps_its_density(tmp_path, arc, azimuth)
+    assert offset_once_asked(write_exchange(tmp_path / "s.h5", made), truth) < 0.005
 
 
 @pytest.mark.parametrize(
-    "arc, start", [(360, 0), (360, -20), (70, 0), (70, 90), (180, 0), (180, 180), (270, -130)]
+    "arc, azimuth",
+    [(360, 0), (360, 50), (360, 180), (70, 0), (70, -90), (180, 0), (180, 130), (270, 130)],
 )
-def test_a_lean_that_darkens_like_a_beam_is_asked_about(tmp_path, arc, start):
-    lean = 1 / (1 + 0.05 * np.cos(np.radians(arc * TIME + start)))
-    made, truth = wide_scan(arc, base=lean)
-    path = write_exchange(tmp_path / "s.h5", made)
-    with pytest.raises(NearhitError, match=ASKS):
-        errors(path, truth)
+def test_a_lean_is_asked_about_and_a_steady_beam_leaves_it(tmp_path, arc, azimuth):
+    made, truth = wide_scan(arc, base=lean_of(arc, azimuth, 0.05))
+    assert_asks(path := write_exchange(tmp_path / "s.h5", made))
     assert offset(path, truth, beam="steady") < 0.005
-    np.testing.assert_allclose(errors(path, truth, beam="changing") + lean, lean[0], atol=0.005)
 
 
-def test_equal_flats_at_both_ends_of_an_arc_show_that_it_was_a_lean(tmp_path):
-    lean = 1 / (1 + 0.1 * np.cos(np.radians(70 * TIME + 55)))
+def test_flats_at_both_ends_of_an_arc_keep_a_fitted_leans_density(tmp_path):
+    lean = lean_of(70, -55, 0.1)
     made, truth = wide_scan(70, base=lean)
-    sheet = errors(write_keyed(tmp_path / "s.nx", made, 3), truth) + lean
+    sheet = errors(write_keyed(tmp_path / "s.nx", made, 3), truth, beam="changing") + lean
     np.testing.assert_allclose(sheet, 1, atol=0.02)
 
 
@@ -138,7 +108,7 @@ def test_a_beam_that_is_like_a_lean_is_followed(tmp_path, lost, keyed):
     beam, path = 1 - 0.2 * (lost - lost[0]), tmp_path / "s.h5"
     made, truth = wide_scan(360, beam, np.repeat([1, beam[-1] if keyed else 1], 3))
     path = write_keyed(path, made, 3) if keyed else write_exchange(path, made)
-    assert offset(path, truth) < 0.01
+    assert offset_once_asked(path, truth) < 0.01
 
 
 def test_a_monitor_that_drifts_like_a_lean_is_ignored(tmp_path):

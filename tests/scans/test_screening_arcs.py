@@ -7,7 +7,14 @@ import tifffile
 from nearhit.errors import NearhitError
 from nearhit.scans import open_scan
 from nearhit.scans.source import ScanSource
-from tests.scans.arcs import BEAMS, TIME, errors, offset, wide_scan
+from tests.scans.arcs import (
+    BEAMS,
+    TIME,
+    errors,
+    offset,
+    offset_once_asked,
+    wide_scan,
+)
 from tests.scans.making import Made, write_exchange
 from tests.scans.screened import (
     COUNT,
@@ -29,7 +36,8 @@ from tests.scans.screened import (
 @pytest.mark.parametrize("beam", BEAMS)
 def test_a_beam_of_any_shape_is_followed_on_any_arc(tmp_path, arc, beam):
     made, truth = wide_scan(arc, BEAMS[beam])
-    assert offset(write_exchange(tmp_path / "s.h5", made), truth) < 0.01
+    measure = offset if beam == "steady" else offset_once_asked
+    assert measure(write_exchange(tmp_path / "s.h5", made), truth) < 0.01
 
 
 @pytest.mark.parametrize("arc", [70, 120, 180, 270])
@@ -45,7 +53,7 @@ def test_a_plate_that_turns_is_not_taken_for_a_beam(tmp_path, arc, start):
 def test_a_decay_and_a_window_that_turns_are_taken_out_together(tmp_path, beam, arc, start):
     window = 0.3 / np.sqrt(1 - 0.67 * np.sin(np.radians(start + TIME * arc)) ** 2)
     made, truth = wide_scan(arc, BEAMS[beam], base=window)
-    sheet = errors(write_exchange(tmp_path / "s.h5", made), truth) + window
+    sheet = errors(write_exchange(tmp_path / "s.h5", made), truth, beam="changing") + window
     assert sheet.std() < 0.002
     assert window.min() - 0.02 < sheet.mean() < window[0] + 0.02
 
@@ -55,12 +63,13 @@ def test_a_decay_and_a_window_that_turns_are_taken_out_together(tmp_path, beam, 
 def test_the_projections_give_the_course_between_two_groups_of_flats(tmp_path, beam, keyed):
     made, truth = wide_scan(120, BEAMS[beam], np.repeat(BEAMS[beam][[0, -1]], 4))
     path = tmp_path / "s.h5"
-    assert offset(write_keyed(path, made, 4) if keyed else write_exchange(path, made), truth) < 0.01
+    path = write_keyed(path, made, 4) if keyed else write_exchange(path, made)
+    assert (offset if beam == "straight" else offset_once_asked)(path, truth) < 0.01
 
 
 def test_flats_dimmer_than_the_first_views_are_from_the_end(tmp_path):
     made, truth = wide_scan(200, BEAMS["straight"], (0.8,) * 6, base=0)
-    assert offset(write_exchange(tmp_path / "s.h5", made), truth) < 0.01
+    assert offset_once_asked(write_exchange(tmp_path / "s.h5", made), truth) < 0.01
 
 
 @pytest.mark.parametrize("holds", ["transmission", "attenuation"])
@@ -69,7 +78,7 @@ def test_a_decay_is_followed_in_corrected_frames(tmp_path, holds):
     passed = ((made.frames - DARK) / (OPEN * GAIN)).astype("f4")
     made.frames = passed if holds == "transmission" else -np.log(passed)
     path = write_exchange(tmp_path / "s.h5", made, without=("data_white", "data_dark"))
-    assert offset(path, truth, normalised=holds) < 0.01
+    assert offset_once_asked(path, truth, normalised=holds) < 0.01
 
 
 def test_air_that_is_brighter_than_the_flats_gives_the_beam(tmp_path):

@@ -7,13 +7,16 @@ import pytest
 
 from benchmarks import bar_scans, plain_scans, varied_scans
 from nearhit.checks.screening import screen as screening
-from nearhit.checks.screening.screen import screen
-from nearhit.errors import NearhitError
-from nearhit.scans import open_scan
 from nearhit.scans.corrections import Corrections
-from nearhit.scans.source import ScanSource
-from tests.scans.arcs import TIME, errors, offset, wide_scan
-from tests.scans.beams import COURSES, IN_AIR, plate
+from tests.scans.arcs import (
+    TIME,
+    assert_asks,
+    errors,
+    for_a_job,
+    offset_once_asked,
+    wide_scan,
+)
+from tests.scans.beams import COURSES, IN_AIR, WIDE_AIR, plate
 from tests.scans.making import write_exchange
 from tests.scans.screened import COUNT, TRUTH, WIDTH, corrections_of, scan_with, write_keyed
 
@@ -62,16 +65,15 @@ def test_a_light_plate_under_a_stronger_beam_is_no_air(tmp_path, dated, flats_be
     beam = 1 + 0.1 * (TIME if flats_before else 1 - TIME)
     made, path = scan_with(beam[:, None, None] * IN_AIR * 0.94), tmp_path / "s.h5"
     path = write_keyed(path, made, flats_before) if dated else write_exchange(path, made)
-    np.testing.assert_allclose(corrections_of(path).beam, beam, atol=0.004)
+    assert not corrections_of(path).beam
+    assert_asks(path)
 
 
 @pytest.mark.parametrize("refill", [0.02, 0.03])
 def test_a_small_refill_makes_no_plate_air(tmp_path, refill):
     beam = 1 + 0.09 * (1 - TIME) - refill * (TIME < 0.26)
     made = scan_with(beam[:, None, None] * IN_AIR * 0.94)
-    np.testing.assert_allclose(
-        corrections_of(write_keyed(tmp_path / "s.nx", made, 0)).beam, beam, atol=0.004
-    )
+    assert_asks(write_keyed(tmp_path / "s.nx", made, 0))
 
 
 @pytest.mark.parametrize("dated", [True, False])
@@ -98,7 +100,7 @@ def test_a_thin_window_is_no_beam(tmp_path):
 
 @pytest.mark.parametrize("course", COURSES)
 def test_air_gives_a_beam_that_ends_where_it_began(tmp_path, course):
-    path = write_exchange(tmp_path / "s.h5", scan_with(COURSES[course][:, None, None] * IN_AIR))
+    path = write_exchange(tmp_path / "s.h5", scan_with(COURSES[course][:, None, None] * WIDE_AIR))
     np.testing.assert_allclose(corrections_of(path).beam, COURSES[course], atol=0.003)
     assert corrections_of(path, beam="steady") == Corrections()
 
@@ -107,12 +109,8 @@ def test_a_flicker_beside_a_sweeping_edge_is_asked_about(tmp_path):
     scan = bar_scans.make(1010)
     beam = np.random.default_rng(0).normal(1, 0.02, len(scan.data))
     path = write_lit(tmp_path / "s.h5", scan, beam)
-    with pytest.raises(NearhitError, match=r"--beam steady.*--beam changing"):
-        corrections_of(path)
-    assert (
-        corrections_of(path, beam="steady") == corrections_of(path, checks=False) == Corrections()
-    )
-    assert corrections_of(path, beam="changing").beam
+    assert_asks(path)
+    assert for_a_job(path, beam="steady") == corrections_of(path) == Corrections()
 
 
 def test_two_plates_on_a_short_arc_are_no_beam(tmp_path):
@@ -134,9 +132,8 @@ def test_a_range_gets_the_whole_scans_beam(tmp_path, monkeypatch, large, flats, 
     (made, truth), path = wide_scan(720, beam, lit), tmp_path / "s.h5"
     path = write_keyed(path, made, 4) if flats == "both, dated" else write_exchange(path, made)
     options = {"start_proj": start, "end_proj": end}
-    if flats == "before" and start:  # the sample may have thickened since
-        with pytest.raises(NearhitError, match="--beam changing"):
-            corrections_of(path, **options)
+    if flats == "before":  # the sample may have thickened since
+        assert_asks(path, **options)
         options["beam"] = "changing"
     assert np.abs(errors(path, truth, **options)).max() < 0.006
 
@@ -150,17 +147,15 @@ def test_bad_frames_that_the_user_cut_off_change_nothing(tmp_path, passed, bad, 
     assert corrections_of(path, start_proj=chosen[0], end_proj=chosen[1]) == Corrections()
 
 
-def test_a_slight_fall_is_followed_in_a_little_noisy_air(tmp_path):
+def test_a_slight_fall_beside_a_little_noisy_air_is_asked_about(tmp_path):
     scan = bar_scans.make(1099)
-    assert corrections_of(
-        write_lit(tmp_path / "s.h5", scan, np.linspace(1, 0.98, len(scan.data)))
-    ).beam
+    assert_asks(write_lit(tmp_path / "s.h5", scan, np.linspace(1, 0.98, len(scan.data))))
 
 
 @pytest.mark.parametrize("course", ["flicker", "sag", "waves"])
 def test_a_beam_that_ends_where_it_began_is_followed_without_air(tmp_path, course):
     made, truth = wide_scan(180, COURSES[course])
-    assert offset(write_exchange(tmp_path / "s.h5", made), truth) < 0.01
+    assert offset_once_asked(write_exchange(tmp_path / "s.h5", made), truth) < 0.01
 
 
 @pytest.mark.parametrize("beam", [1.005, 1.01, 1.02, 1.03, 1.028 - 0.012 * TIME])
@@ -173,44 +168,32 @@ def test_a_beam_that_is_slightly_brighter_than_the_flats_is_followed(tmp_path, b
 @pytest.mark.parametrize("seed", [20388, 21156])
 def test_a_noisy_bar_on_an_arc_is_not_taken_for_the_beam_unasked(tmp_path, seed):
     bar_scans.make(seed).write(tmp_path / "s.h5")
-    with pytest.raises(NearhitError, match="--beam steady"):
-        corrections_of(tmp_path / "s.h5")
-    assert corrections_of(tmp_path / "s.h5", beam="steady") == Corrections()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a steady beam is corrected")
-def test_a_cups_broad_fringe_is_no_beam(tmp_path):
-    plain_scans.make(20899).write(tmp_path / "s.h5")
     assert corrections_of(tmp_path / "s.h5") == Corrections()
 
 
-RETURNS = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="the first view comes again unchanged"
-)
+def test_a_cups_broad_fringe_is_no_beam(tmp_path):
+    plain_scans.make(20899).write(tmp_path / "s.h5")
+    assert corrections_of(tmp_path / "s.h5") == Corrections()
 
 
 @pytest.mark.parametrize(
     "arc, tilt, course",
     [
         *((*geometry, TIME) for geometry in [(180, 0), (360, 0), (360, 2)]),
-        pytest.param(360, 0, np.sin(np.pi * TIME) ** 2, marks=RETURNS),
+        (360, 0, np.sin(np.pi * TIME) ** 2),
     ],
 )
-def test_a_decay_that_too_little_tilt_leaves_unfitted_is_asked_about(tmp_path, arc, tilt, course):
-    def screened(fall, **options):
-        across = np.arange(WIDTH) - WIDTH / 2 + 0.5 - 9 * np.sin(np.radians(arc * TIME))[:, None]
-        body = 0.01 * np.sqrt(50**2 - across[:, None] ** 2) + fall * course[:, None, None]
-        made = scan_with(np.exp(TRUTH - body))
-        made.degrees = arc * TIME
-        with open_scan(ScanSource(str(write_exchange(tmp_path / "s.h5", made)), **options)) as scan:
-            return screen(scan, tilt=tilt).source.corrections
-
-    assert not screened(0) and not screened(0.04, beam="steady")
-    np.savetxt(table := tmp_path / "shifts.txt", np.outer(TIME, [0, 4]))
-    assert not screened(0.04, shifts_file=str(table)), "a taper that rises looks the same"
-    assert screened(0.04, beam="changing").level_views
-    with pytest.raises(NearhitError, match=r"comes again.* 4%.*--beam changing"):
-        screened(0.04)
+def test_a_change_behind_a_wide_body_with_little_tilt_is_asked_about(tmp_path, arc, tilt, course):
+    across = np.arange(WIDTH) - WIDTH / 2 + 0.5 - 9 * np.sin(np.radians(arc * TIME))[:, None]
+    body = 0.01 * np.sqrt(50**2 - across[:, None] ** 2)
+    made, steady = (scan_with(np.exp(TRUTH - body - f * course[:, None, None])) for f in (0.04, 0))
+    made.degrees = steady.degrees = arc * TIME
+    assert for_a_job(write_exchange(tmp_path / "steady.h5", steady), tilt) == Corrections()
+    assert_asks(path := write_exchange(tmp_path / "s.h5", made), tilt=tilt)
+    assert for_a_job(path, tilt, beam="steady") == Corrections()
+    assert for_a_job(path, tilt, beam="changing").level_views
+    unchecked = for_a_job(path, tilt, checks=False)
+    assert not unchecked.level_views and "--beam changing" in unchecked.notes[0]
 
 
 @pytest.mark.parametrize("lean", [0.008 * TIME, 0.008 + 0 * TIME], ids=["growing", "constant"])

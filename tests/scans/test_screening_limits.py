@@ -30,12 +30,16 @@ def wrong_exposure(path):
 
 def false_monitor_step(path):
     made, truth = wide_scan(360)
-    return offset(write_keyed(path, made, control__data=np.repeat([1, 0.9], [12, COUNT])), truth)
+    return offset(
+        write_keyed(path, made, control__data=np.repeat([1, 0.9], [12, COUNT])),
+        truth,
+        beam="changing",
+    )
 
 
 def undated_late_flats(path):
     made, truth = wide_scan(200, BEAMS["straight"], (0.8,) * 6, base=0.4)
-    return offset(write_exchange(path, made), truth)
+    return offset(write_exchange(path, made), truth, beam="changing")
 
 
 def transmission_given_as_attenuation(path):
@@ -53,7 +57,7 @@ def scaled_counts_of_an_even_beam(path):
 def beam_that_changes_like_a_plate(path):
     darkening = plate(100, 0, 0.5)
     made, truth = wide_scan(100, np.exp(darkening[0] - darkening), base=0.4)
-    return offset(write_exchange(path, made), truth)
+    return offset(write_exchange(path, made), truth, beam="changing")
 
 
 def even_light_in_every_dark(path):

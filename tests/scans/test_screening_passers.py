@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from nearhit.errors import NearhitError
 from nearhit.scans.corrections import Corrections
+from tests.scans.arcs import assert_asks
 from tests.scans.passers import COLUMNS, corrections_for, rod
 from tests.scans.screened import corrections_of
 
@@ -89,8 +89,8 @@ def test_a_rod_whose_edge_alone_comes_into_view_is_no_beam(tmp_path):
 @pytest.mark.parametrize("radius, reach", [(400, 400), (250, 285), (800, 880)])
 def test_a_faint_rod_of_many_detector_widths_that_swings_in_is_asked_about(tmp_path, radius, reach):
     degrees, path = np.linspace(-75, 75, 130), tmp_path / "s.h5"
-    with pytest.raises(NearhitError, match="--beam steady"):
-        corrections_for(path, rod(degrees, radius, reach, 0.1), degrees, 3000)
+    assert corrections_for(path, rod(degrees, radius, reach, 0.1), degrees, 3000) == Corrections()
+    assert_asks(path)
     assert corrections_of(path, beam="steady") == Corrections()
 
 
@@ -100,5 +100,8 @@ def test_a_fringe_that_comes_and_goes_leaves_the_air_followed(tmp_path, reach, c
     degrees = 180 * TIME
     lines = rod(0 * degrees, 24, reach, 0.3) + course[:, None, None]
     lines[:, :, 16:24] += 0.06 - 0.1 * np.sin(np.radians(2 * degrees))[:, None, None] ** 4
-    beam = corrections_for(tmp_path / "s.h5", lines, degrees).beam or 1
+    beam = corrections_for(tmp_path / "s.h5", lines, degrees).beam
+    if reach and not beam:  # air on one side is not plain beside a brighter fringe
+        assert_asks(tmp_path / "s.h5")
+        beam = corrections_of(tmp_path / "s.h5", air="0:12").beam
     np.testing.assert_allclose(-np.log(beam), course, atol=0.005)

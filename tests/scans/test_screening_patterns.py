@@ -113,4 +113,4 @@ def test_late_flats_are_the_same_scan_as_early_flats_and_a_thinner_sheet(tmp_pat
     early, truth = wide_scan(200, BEAMS["straight"], base=0.4 - np.log(1.25))
     np.testing.assert_array_equal(late.frames, early.frames)
     np.testing.assert_array_equal(late.flats, early.flats)
-    assert offset(write_exchange(tmp_path / "s.h5", early), truth) < 0.01
+    assert offset(write_exchange(tmp_path / "s.h5", early), truth, beam="changing") < 0.01

@@ -5,7 +5,7 @@ import pytest
 
 from nearhit.errors import NearhitError
 from nearhit.scans.corrections import Corrections
-from tests.scans.arcs import TIME, errors, wide_scan
+from tests.scans.arcs import TIME, assert_asks, errors, wide_scan
 from tests.scans.beams import IN_AIR
 from tests.scans.making import write_exchange
 from tests.scans.screened import COUNT, TRUTH, corrections_of, scan_with, write_keyed
@@ -81,24 +81,20 @@ def test_a_range_between_two_groups_of_flats_gets_its_own_level(tmp_path, air, s
         made, truth = scan_with(beam[:, None, None] * IN_AIR, lit), TRUTH - np.log(IN_AIR)
     path = write_keyed(tmp_path / "s.nx", made, 4)
     options = {"start_proj": start, "end_proj": end}
-    if not air and end < COUNT:  # no flats lie beside it
-        with pytest.raises(NearhitError, match="--beam changing"):
-            corrections_of(path, **options)
-        options["beam"] = "changing"
+    if not air or end < COUNT:  # it has no air, or no flats beside it
+        assert_asks(path, **options)
+        options |= {"air": "0:8"} if air else {"beam": "changing"}
     assert np.abs(errors(path, truth, **options)).max() < 0.01
 
 
 def test_a_light_plate_is_no_air_in_a_range_either(tmp_path):
     beam = 1.1 - 0.1 * TIME
     path = write_keyed(tmp_path / "s.nx", scan_with(beam[:, None, None] * IN_AIR * 0.94), 0)
-    np.testing.assert_allclose(corrections_of(path, end_proj=89).beam, beam[:89], atol=0.005)
-    with pytest.raises(NearhitError, match="--beam changing"):
-        corrections_of(path, end_proj=75)
-    found = corrections_of(path, end_proj=75, beam="changing").beam
-    np.testing.assert_allclose(found, beam[:75], atol=0.005)
+    for end in 89, 75, 40:
+        assert_asks(path, end_proj=end)
 
 
-def test_a_top_up_beam_may_have_fallen_since_the_flats(tmp_path):
+def test_a_top_up_beam_that_has_fallen_since_the_flats_is_followed_in_named_air(tmp_path):
     beam = 1 - 0.06 * ((3 * TIME + 1 / 3) % 1)
-    path = write_keyed(tmp_path / "s.nx", scan_with(beam[:, None, None] * IN_AIR))
-    np.testing.assert_allclose(corrections_of(path).beam, beam, atol=0.004)
+    assert_asks(path := write_keyed(tmp_path / "s.nx", scan_with(beam[:, None, None] * IN_AIR)))
+    np.testing.assert_allclose(corrections_of(path, air="0:8").beam, beam, atol=0.004)

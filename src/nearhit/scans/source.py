@@ -1,6 +1,7 @@
 """Where a scan is and how to read it. Light to import, and small enough to send to every node."""
 
 import os
+import re
 from pathlib import Path
 from typing import Literal
 
@@ -18,8 +19,6 @@ Beam = Literal["steady", "changing"]
 PhaseMethod = Literal["none", "paganin"]
 StripeMethod = Literal["none", "fw", "ti", "vo-all"]
 
-LEAST_FITTED_TILT = 4.0
-"""Degrees. Below this, a beam that no air shows is fitted only with `--beam changing`."""
 FILE_FIELDS = ("path", "flat_file_name", "dark_file_name", "angles_file", "shifts_file", "mask")
 IN_PLACE_OF_ARRAYS = {
     "scan": ("data_path", "image_key_path", "angles_path"),
@@ -69,6 +68,7 @@ class ScanSource(msgspec.Struct, frozen=True):
     mask: str | None = None
     dead_blocks: str | None = None
     skip_proj: str | None = None
+    air: str | None = None
 
     @property
     def bin_factor(self) -> int:
@@ -133,10 +133,26 @@ class ScanSource(msgspec.Struct, frozen=True):
             raise NearhitError(
                 "--retrieve-phase-method needs counts or transmission, not --normalised attenuation"
             )
+        if source.air is not None:
+            parse_air(source.air)
+            if source.beam == "steady":
+                raise NearhitError("--air follows a changing beam, so leave out --beam steady")
         origins = (source.angles_file, source.angles_path, source.angle_step)
         if sum(origin is not None for origin in origins) > 1:
             raise NearhitError("pass only one of --angles-file, --angles-path and --angle-step")
         return source
+
+
+def parse_air(text: str) -> tuple[slice, range | None]:
+    """The columns of `--air`, and its rows if it names any."""
+    span = r"\s*([0-9]{1,9})\s*:\s*([0-9]{1,9})\s*"
+    if found := re.fullmatch(f"{span}(?:,{span})?", text):
+        x0, x1, *rows = (int(each) for each in found.groups() if each)
+        if x0 < x1 and (not rows or rows[0] < rows[1]):
+            return slice(x0, x1), range(*rows) if rows else None
+    raise NearhitError(
+        f"--air takes columns X0:X1, or with rows X0:X1,Y0:Y1, such as 0:40, not {text!r}"
+    )
 
 
 def as_path(field: str, value: object) -> str:

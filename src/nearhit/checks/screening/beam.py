@@ -12,8 +12,6 @@ from nearhit.scans.prepare.pixel_values import is_full_scale
 
 LEAST_CHANGE = 0.005
 """A beam that changes by less is left alone."""
-REPEATS = np.radians(200)
-"""From this arc on, half a turn's repeats tell any sample from a beam."""
 
 _UNLIT = 0.3  # of the brightest flat
 _ODD_FLAT = 0.08  # in mean attenuation, against the flats taken with it
@@ -48,13 +46,6 @@ def unexplained(attenuation: np.ndarray, angles: np.ndarray) -> np.ndarray:
     turns = np.outer(angles, 2 * np.arange(1 + min(_HARMONICS, len(angles) // 8)))
     smooth = np.hstack([np.cos(turns), np.sin(turns[:, 1:])])
     return attenuation - smooth @ np.linalg.lstsq(smooth, attenuation, rcond=1e-6)[0]
-
-
-def beside_smooth_beam(attenuation: np.ndarray, times: np.ndarray) -> np.ndarray:
-    """What is left after a beam that settles towards a level, at the best pace."""
-    passed, course = np.exp(-attenuation), (times - times[0]) / np.ptp(times)
-    ways = (np.exp(-pace * course) for pace in (0.01, 0.5, 1, 1.5, 2, 3, 4, 6, 9, 14))
-    return min((np.polyval(np.polyfit(x, passed, 1), x) / passed - 1 for x in ways), key=np.std)
 
 
 def lit_darks(darks: np.ndarray, flat_level: float) -> np.ndarray:

@@ -67,13 +67,15 @@ class Patches:
         strips = np.add.reduceat(values, self._starts[1], axis=2, dtype=np.float64)
         return np.add.reduceat(strips, self._starts[0], axis=1).reshape(len(values), -1)
 
-    def measure(self, frames: Frames) -> np.ndarray:
+    def measure(self, frames: Frames, columns: slice = np.s_[:]) -> np.ndarray:
         """The levels of all these frames. Those that are decoded together are read together."""
         batches = together(frames)
         if frames.reads_sparsely(self._rows.step):
             batches = replace(frames, rows=frames.rows[self._rows]).batches()
         read = partial(frames.read_every, self._rows.step)
-        return np.concatenate(in_threads(lambda at: self._levels(read(*at)), batches))
+        return np.concatenate(
+            in_threads(lambda at: self._levels(read(*at)[:, :, columns]), batches)
+        )
 
 
 def thirds(attenuation: np.ndarray) -> np.ndarray:

@@ -26,10 +26,9 @@ from nearhit.checks.screening.pixels import check_saturation, died_in_mid_scan, 
 from nearhit.checks.screening.seen_frames import widened
 from nearhit.checks.screening.sweep import Readers, read_here
 from nearhit.errors import NearhitError
-from nearhit.questions import Answer, ask, ask_all, held_back, together
+from nearhit.questions import ask_all, held_back, together
 from nearhit.scans.corrections import Corrections, LeftOut, numbered
 from nearhit.scans.scan import Scan
-from nearhit.scans.translations import known_moves
 
 SMALL_SCAN = 16 << 20
 """Bytes of projections that are cheap enough to read in any case."""
@@ -56,7 +55,7 @@ def screen(
 
     Without `checks`, only what the files declare can raise an error. With `fingerprint`, every
     frame is seen, and unless the scan is large its fingerprint is taken and kept. Only for a job's
-    `tilt`, in degrees, is a beam that no air shows left to the nodes' fit. `readers` make the
+    `tilt`, in degrees, is a beam that no air shows asked about or fitted. `readers` make the
     passes over every pixel.
     """
     if scan.layout.format == "recipe":
@@ -168,10 +167,8 @@ class _Screening(BeamJudge):
         first = np.zeros(len(self._chosen), bool)
         first[self._chosen] = self._first_look()
         self._see(first)
-        if self._chosen.all():
-            self._judge_beam()
-            return self._corrections()
-        return self._with_the_ranges_beam()._corrections()
+        self._judge_beam()
+        return self._corrections()
 
     def _corrections(self) -> Corrections:
         scan = self._part
@@ -185,12 +182,12 @@ class _Screening(BeamJudge):
             self._check_dark_current()
         if self._checks and self._seen.all():
             seams.check_order(scan, self._attenuation(self._beam), self._sound(), self._opaque)
-            self._check_unfitted_beam()
+        is_fitted = self._judge_unshown_beam()
         self._left_out[:0] = [
             LeftOut("projection", int(scan.numbers[at]), reasons[at]) for at in sorted(reasons)
         ]
         kept = np.delete(self._beam, list(reasons))
-        changes = np.abs(kept - 1).max() > beam.LEAST_CHANGE / 2 or self._level == "guessed"
+        changes = np.abs(kept - 1).max() > beam.LEAST_CHANGE / 2 or self._follows_air
         # Rounded, so that the job's id doesn't hang on the last digits of a sum.
         strengths = tuple(kept.round(5).tolist()) if changes else ()
         left_out, notes = tuple(self._left_out), tuple(self._notes)
@@ -198,27 +195,12 @@ class _Screening(BeamJudge):
         corrections = Corrections(
             left_out, strengths, pixels.gap_values, notes, self._dark_light, pixels.dead
         )
-        if not self._is_fitted(self._sound()):
+        if not is_fitted:
             return corrections
         times, seen = np.delete(scan.numbers, list(reasons)), scan.numbers[self._seen]
         means = np.interp(times, seen, self._attenuation(self._beam).mean(axis=1))
         views = covered.views_beside(times, means, self._measured_at)
         return msgspec.structs.replace(corrections, level_views=views)
-
-    def _check_unfitted_beam(self) -> None:
-        """With little tilt the fit is too rough to be made unasked."""
-        source, sound = self._scan.source, self._sound()
-        if self._tilt is None or source.beam or self._may_fit or not self._lacks_air(sound):
-            return
-        attenuation, angles = self._attenuation(self._beam)[sound], self._scan.angles[sound]
-        added = covered.fails_to_close(attenuation, angles, self._tilt)
-        if added and not any(map(np.ptp, known_moves(self._scan))):  # those bring in other parts
-            ask(
-                f"the first view of {source.path} comes again with its brightness changed by "
-                f"{-np.expm1(-added):.0%}, and no air shows when the beam changed",
-                Answer({"beam": "changing"}, "to fit it"),
-                Answer({"beam": "steady"}, "to leave the projections as they are"),
-            )
 
     def _check_dark_current(self) -> None:
         scan, sound = self._scan.with_corrections(Corrections(tuple(self._left_out))), self._sound()
@@ -233,9 +215,11 @@ class _Screening(BeamJudge):
         )
 
     def _judge_projections(self) -> dict[int, str]:
-        reach = 6
+        reach, said = 6, self._scan.source.beam
+        may_be_fitted = said == "changing" or (self._checks and not said)
+        keeps_dim = may_be_fitted and self._tilt is not None and not self._beam_is_shown
         while True:
-            reasons = self._lost()
+            reasons = self._lost(keeps_dim)
             bad = np.zeros(len(self._seen), bool)
             bad[list(reasons)] = True
             if not self._see(widened(bad, reach)):

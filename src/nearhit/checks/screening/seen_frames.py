@@ -1,14 +1,14 @@
 """The first layer of screening: the levels of the frames read so far, and which are lost."""
 
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from dataclasses import replace
 from functools import partial
-from typing import Literal
 
 import msgspec
 import numpy as np
 
-from nearhit.checks.screening import covered, lost_frames
+from nearhit.checks.screening import lost_frames
 from nearhit.checks.screening.levels import Patches, cheap_band
 from nearhit.checks.screening.line_sums import LineSums
 from nearhit.checks.screening.pixels import look_at_pixels, opaque_pixels
@@ -73,11 +73,11 @@ class SeenFrames:
         self._seen: np.ndarray = np.zeros(len(self._chosen), bool)
         self._dark, self._open = np.zeros(self._patches.count), np.ones(self._patches.count)
         self._beam: np.ndarray = np.ones(len(self._chosen))
-        self._exposed = self._beam
-        # Whether the projections gave the beam, and if so whether flats at both ends bear it out.
-        self._level: Literal["recorded", "guessed", "closed"] = "recorded"
+        self._exposed = self._steady = self._beam  # by the exposures, and by the monitor too
+        self._beam_is_shown = False  # by a monitor or by air
+        self._has_air = self._follows_air = self._range_differs = False
         self._doubtful: list[int] = []
-        self._tilt, self._may_fit = tilt, covered.may_fit(scan.source, tilt)
+        self._tilt = tilt
         self._measured_at = self._scan.numbers[:1]  # the projections whose beam is known
 
     def _see_every_pixel(self, sums: LineSums) -> None:
@@ -156,6 +156,16 @@ class SeenFrames:
             with suppress(NearhitError):  # damaged frames may be why the user left them out
                 self._see(wanted & side)
 
+    @contextmanager
+    def _seeing_outside(self) -> Iterator[None]:
+        """Within the block, sound frames outside the chosen range count as seen too."""
+        seen, doubtful = self._seen.copy(), self._doubtful
+        self._look_outside()
+        self._doubt_lost()
+        self._doubtful = doubtful + [at for at in self._doubtful if not self._chosen[at]]
+        yield
+        self._seen, self._doubtful = seen | (self._seen & self._chosen), doubtful
+
     def _span(self) -> slice:
         """From the first projection seen to the last."""
         seen = np.flatnonzero(self._seen)
@@ -195,13 +205,16 @@ class SeenFrames:
 
     def _doubt_lost(self) -> None:
         """Note the lost frames, and forget those at the scan's ends that the user cut off."""
-        self._doubtful = list(self._lost())
+        self._doubtful = list(self._lost(keeps_dim=self._scan.source.beam != "steady"))
         sound = np.flatnonzero(self._seen)[self._sound()]
         outer = np.r_[: sound[0], sound[-1] + 1 : len(self._seen)]
         self._seen[outer] &= self._chosen[outer]
 
-    def _lost(self) -> dict[int, str]:
-        """Why each lost projection among those seen is left out."""
+    def _lost(self, keeps_dim: bool) -> dict[int, str]:
+        """Why each lost projection among those seen is left out.
+
+        With `keeps_dim`, many that are slightly dim count as a beam that is yet to be allowed for.
+        """
         seen = np.flatnonzero(self._seen)
         values = self._transmission(self._beam)
         if self._scan.source.normalised == "attenuation":
@@ -231,7 +244,7 @@ class SeenFrames:
                 bad = test(patches[rest].mean(axis=1), self._scan.angles[seen[rest]])
                 if test is lost_frames.blocked and bad.any():
                     bad = self._beside_opaque_edges(bad, seen[rest], patches[rest])
-                    if self._is_fitted(np.isin(seen, seen[rest][~bad])):
+                    if keeps_dim:
                         angles = self._scan.angles[seen[rest]]
                         bad = lost_frames.not_by_the_beam(bad, patches[rest], angles)
                 reasons |= dict.fromkeys(seen[rest][bad].tolist(), reason)
@@ -245,17 +258,6 @@ class SeenFrames:
         return lost_frames.not_by_an_edge(
             bad, patches, angles, lambda view: self._opaque(int(at[view]))
         )
-
-    def _is_fitted(self, sound: np.ndarray) -> bool:
-        """Whether the beam is left to the nodes' fit, given which seen projections are sound."""
-        return self._may_fit and self._lacks_air(sound)
-
-    def _lacks_air(self, sound: np.ndarray) -> bool:
-        if not sound.any():
-            return False
-        attenuation = self._attenuation(self._beam)[sound]
-        is_phase = np.abs(attenuation).max() > MOST_ATTENUATION
-        return not (is_phase or covered.always_has_air(attenuation))
 
 
 def _whole(scan: Scan) -> Scan:

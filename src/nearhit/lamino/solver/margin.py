@@ -123,7 +123,7 @@ def solve_coarse(
     every = np.array(g.angles)
     count = min(effort.views, len(every))
     chosen = np.argsort(every % (2 * np.pi), kind="stable")[np.arange(count) * len(every) // count]
-    chosen = np.r_[chosen, beam.views] if beam else chosen
+    chosen = np.r_[chosen, beam] if beam else chosen
     mine = range(len(every))[angles]
     views = np.zeros((len(chosen), cols.measured.count, rows.measured.count), np.float32)
 

@@ -6,6 +6,7 @@ import msgspec
 
 from nearhit.alignment.plan import Plan
 from nearhit.checks.outline import ask_for_outline, check_outline
+from nearhit.checks.screening.named_air import ask_for_air_in_place_of_a_fit
 from nearhit.engine.error_limits import tolerance_for
 from nearhit.engine.problem import Problem
 from nearhit.errors import NearhitError
@@ -63,6 +64,8 @@ def make_job(
     if options.sample_width is None and not (direct or options.no_checks):
         ask_for_outline(found, options.lamino_angle)
     geometry = msgspec.structs.replace(geometry, is_part=is_part, outline=outline)
+    if not (geometry.wide or options.no_checks):
+        ask_for_air_in_place_of_a_fit(scan.source)
     if options.align:
         Plan(scan.angles, scan.height, scan.width)  # refuses too small a scan
     is_open = options.slices is None and (window or rows == (0, -1))

@@ -22,6 +22,7 @@ _TO_AN_OPTION = {
 _TO_A_VALUE = (
     ("retrieve_phase_method", "none", _PHASE),
     ("normalised", "attenuation", _PHASE),
+    ("beam", "steady", ("air",)),
     ("dark_path", "none", ("dark_file_name",)),
 )
 

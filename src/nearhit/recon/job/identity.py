@@ -47,6 +47,7 @@ IN_IDENTITY: dict[str, Any] = {
     "tolerance": None,
     "out_on_nodes": False,
     "beam": None,
+    "air": None,
     "shifts_file": None,
     "mask": None,
     "dead_blocks": None,

@@ -19,12 +19,10 @@ from nearhit.lamino.solver.zoom import Zoom, plan_zoom, why_whole
 from nearhit.recon.job.spec import JobSpec, Settled
 from nearhit.scans.corrections import Corrections, ShiftTable
 from nearhit.scans.prepare.preparer import chain_for
-from nearhit.scans.source import LEAST_FITTED_TILT
 from nearhit.scans.volumes.writing import VolumeSpec
 from nearhit.spans import length
 from nearhit.stages.chain import Chain
 
-_UNFITTED_BEAM = "; if the beam changed with no air in view to show it, pass --beam changing"
 _UNCHECKED_AXIS = (
     "the scan doesn't show its rotation axis, so --rotation-axis was not checked; "
     "--reconstruction-type try shows slices for a range of axes"
@@ -117,16 +115,10 @@ class PreparedJob:
     @property
     def known_beam(self) -> KnownBeam | None:
         """Only if the nodes are to fit the beam."""
-        views = (
-            self.spec.source.corrections
-            and self.geometry.wide
-            and self.spec.source.corrections.level_views
-        )
-        return (
-            KnownBeam(views, self.spec.source.beam == "changing", self.spec.request.checks)
-            if views
-            else None
-        )
+        source = self.spec.source
+        if source.beam != "changing" or not (self.geometry.wide and source.corrections):
+            return None
+        return source.corrections.level_views or None
 
     @property
     def has_relative_densities(self) -> bool:
@@ -140,8 +132,6 @@ class PreparedJob:
             "the sample is wider than the detector's view, and under 5° of tilt the scan doesn't "
             "show how wide. So the volume's densities are relative: its contrasts hold, but its "
             "mean is an estimate. --sample-width gives true densities"
-        ) + _UNFITTED_BEAM * (
-            not self.spec.source.beam and abs(self.spec.request.tilt) < LEAST_FITTED_TILT
         )
 
     @property

@@ -94,7 +94,6 @@ class Gaps:
         """Collective, like `margin.solve_coarse`."""
         effort = _WIDE_EFFORT if geometry.wide else _EFFORT._replace(reach=0)
         missing = self._on_average(geometry)
-        beam = beam and beam._replace(asks=False)  # the fit to the filled views does
         return margin.solve_coarse(
             geometry, projections, angles, group, pool, effort, missing, beam
         )

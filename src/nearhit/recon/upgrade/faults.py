@@ -104,6 +104,12 @@ def _refilled_under_its_first_weight(job: StoredJob) -> bool:
     return bool(later and first != 1 and (is_refilled or job.field("request.weighs_rays")))
 
 
+def _guessed_its_beam(job: StoredJob) -> bool:
+    """An empty finding says that the nodes found it steady. Without one, they had yet to look."""
+    may_fit = job.geometry.wide and job.field("source.mends.level_views")
+    return bool(may_fit and not job.field("source.beam") and job.finding("beam") != "")
+
+
 FAULTS = (
     Fault(
         (0, 2),
@@ -194,6 +200,12 @@ FAULTS = (
         Remedy.DOUBT,
         "it left in the bias of the logarithm of so few photons, which raises the density",
         _has_a_biased_logarithm,
+    ),
+    Fault(
+        (0, 5),
+        Remedy.DOUBT,
+        "it was left to guess whether the beam changed or the sample leans",
+        _guessed_its_beam,
     ),
     Fault(
         (0, 5),
