@@ -6,6 +6,7 @@ import pytest
 from scipy import ndimage
 
 from nearhit import NearhitError
+from nearhit.checks.screening.lost_frames import not_between_steps
 from nearhit.scans import open_scan
 from nearhit.scans.source import ScanSource
 from nearhit.scans.translations import moves_between
@@ -138,6 +139,24 @@ def test_one_declared_step_is_no_seam_in_the_frames_order(tmp_path, way):
     views = pillar_views(ANGLES, moves, 64, contrast=0.05)
     scan = showing(nxtomo(tmp_path, x_translation=2 * moves[:, way]), views)
     np.testing.assert_allclose(corrections_of(scan).shifts, moves, atol=1e-3)
+
+
+@pytest.mark.parametrize("step", [20, 70])
+@pytest.mark.parametrize("blocked", [[], [*range(40, 45)]], ids=["sound", "a rig"])
+def test_a_step_that_moves_a_dense_sample_partly_out_of_view_costs_no_view(tmp_path, step, blocked):
+    moves = np.outer(np.arange(VIEWS) >= step, [18, 0])
+    views = pillar_views(ANGLES, moves, 64, contrast=0.05, radius=50)
+    views *= 2.5 / views.max()
+    views[blocked] += 1
+    np.savetxt(table := tmp_path / "shifts.txt", moves)
+    found = corrections_of(showing(nxtomo(tmp_path), views), shifts_file=str(table))
+    assert found.dropped("projection") == blocked
+
+
+def test_a_covered_run_is_excused_only_if_steps_or_the_scans_ends_bound_it():
+    covered = np.isin(np.arange(20), [0, 1, 2, 8, 9, 10, 14, 15])
+    kept = not_between_steps(covered, np.array([3, 8, 14, 16]))
+    assert np.flatnonzero(kept).tolist() == [8, 9, 10]
 
 
 def test_nor_is_any_of_many_steps(tmp_path):

@@ -99,11 +99,17 @@ def known_moves(scan: Scan) -> list[np.ndarray]:
 
 def moves_between(scan: Scan, one: int, other: int) -> bool:
     """Whether the user or the file has the stage jump between two of the views in use."""
-    return any(
-        abs(values[one] - values[other])
-        > max(2 * _HARMLESS, _JUMP * np.median(abs(np.diff(values))))
-        for values in known_moves(scan)
-    )
+    return any(abs(each[one] - each[other]) > _least_jump(each) for each in known_moves(scan))
+
+
+def after_jumps(scan: Scan) -> np.ndarray:
+    """The numbers of the projections before which the user or the file has the stage jump."""
+    jumps = [np.abs(np.diff(each)) > _least_jump(each) for each in known_moves(scan)]
+    return scan.numbers[1:][np.any(jumps, axis=0)] if jumps else scan.numbers[:0]
+
+
+def _least_jump(values: np.ndarray) -> float:
+    return max(2 * _HARMLESS, _JUMP * float(np.median(np.abs(np.diff(values)))))
 
 
 def declared_shifts(scan: Scan, tilt: float | None) -> tuple[np.ndarray | None, list[str]]:

@@ -47,6 +47,29 @@ def blocked(attenuation: np.ndarray, angles: np.ndarray) -> np.ndarray:
     return bad | _dark_together(attenuation, angles, bad)
 
 
+def not_by_the_stage(
+    bad: np.ndarray, attenuation: np.ndarray, angles: np.ndarray, steps: np.ndarray
+) -> np.ndarray:
+    """The `bad` frames, but for those that are darker only since the stage moved the sample.
+
+    The frames are in the order taken, and `steps` are the first ones after each known move.
+    """
+    levelled = attenuation.copy()
+    for at in steps[(steps > 0) & (steps < len(angles))]:
+        jump = np.median(levelled[at : at + _AROUND]) - np.median(levelled[:at][-_AROUND:])
+        levelled[at:] -= jump if abs(jump) < _LEAST_RAMP else 0
+    return bad & blocked(levelled, angles) if len(steps) else bad
+
+
+def not_between_steps(bad: np.ndarray, steps: np.ndarray) -> np.ndarray:
+    """The `bad` frames, but for runs from one of those `steps` to another or to the scan's end."""
+    bad = bad.copy()
+    for run in _runs(bad):
+        if np.isin(run, steps).any() and np.isin(run, [0, *steps, len(bad)]).all():
+            bad[slice(*run)] = False
+    return bad
+
+
 def not_by_an_edge(
     bad: np.ndarray, patches: np.ndarray, angles: np.ndarray, opaque: Callable[[int], np.ndarray]
 ) -> np.ndarray:

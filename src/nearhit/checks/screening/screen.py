@@ -17,6 +17,7 @@ from nearhit.checks.screening import (
     dark_questions,
     dropped_frames,
     intruders,
+    lost_frames,
     outages,
     seams,
 )
@@ -29,6 +30,7 @@ from nearhit.errors import NearhitError
 from nearhit.questions import ask_all, held_back, together
 from nearhit.scans.corrections import Corrections, LeftOut, numbered
 from nearhit.scans.scan import Scan
+from nearhit.scans.translations import after_jumps
 
 SMALL_SCAN = 16 << 20
 """Bytes of projections that are cheap enough to read in any case."""
@@ -154,6 +156,9 @@ class _Screening(BeamJudge):
             views = intruders.covered(
                 pictures, way, lambda at: at_spots(opaque_pixels(scan, at) & ~died)
             )
+            if views.any():
+                steps = np.searchsorted(scan.numbers, after_jumps(self._part))
+                views = lost_frames.not_between_steps(views, steps)
             unusable |= dict.fromkeys(scan.numbers[views].tolist(), _COVERED)
         return died, unusable
 

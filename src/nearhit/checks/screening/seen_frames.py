@@ -19,6 +19,7 @@ from nearhit.scans.frames import Frames
 from nearhit.scans.prepare.references import zingers_of_two
 from nearhit.scans.read.layout import ZERO_DARKS
 from nearhit.scans.scan import Scan
+from nearhit.scans.translations import after_jumps
 
 _NO_SAMPLE = "no sample in view, or overexposed"
 _PROBES = 24
@@ -243,17 +244,18 @@ class SeenFrames:
             if (rest := ~np.isin(seen, list(reasons))).any():
                 bad = test(patches[rest].mean(axis=1), self._scan.angles[seen[rest]])
                 if test is lost_frames.blocked and bad.any():
-                    bad = self._beside_opaque_edges(bad, seen[rest], patches[rest])
+                    bad = self._unexplained(bad, seen[rest], patches[rest])
                     if keeps_dim:
                         angles = self._scan.angles[seen[rest]]
                         bad = lost_frames.not_by_the_beam(bad, patches[rest], angles)
                 reasons |= dict.fromkeys(seen[rest][bad].tolist(), reason)
         return reasons
 
-    def _beside_opaque_edges(
-        self, bad: np.ndarray, at: np.ndarray, patches: np.ndarray
-    ) -> np.ndarray:
+    def _unexplained(self, bad: np.ndarray, at: np.ndarray, patches: np.ndarray) -> np.ndarray:
+        """The `bad` frames that no step of the stage, pin or opaque edge has darkened."""
         angles, columns = self._scan.angles[at], self._patches.places(self._counted()).columns
+        steps = np.searchsorted(self._scan.numbers[at], after_jumps(self._part))
+        bad = lost_frames.not_by_the_stage(bad, patches.mean(axis=1), angles, np.unique(steps))
         bad = lost_frames.not_by_a_pin(bad, patches, angles, columns)
         return lost_frames.not_by_an_edge(
             bad, patches, angles, lambda view: self._opaque(int(at[view]))
