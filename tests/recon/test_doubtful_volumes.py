@@ -26,7 +26,7 @@ from tests.recon.jobs import TILT, command, distance, read, start_recon, wait_fo
 from tests.recon.killed_commands import HELD_AT_THE_END, at_start, nodes_on, restart
 
 EMPTIED = "floor at zero emptied"
-WORDS = "--normalised", "attenuation", "--rotation-axis", 32, "--no-cache"
+WORDS = "--beam", "steady", "--normalised", "attenuation", "--rotation-axis", 32, "--no-cache"
 SEES_NO_OUTPUT = """
 from nearhit.recon.job.relay import Files
 Files._sees = lambda *_: False
@@ -47,7 +47,7 @@ def emptied(tmp_path_factory):
 @pytest.fixture
 def solve(emptied, tmp_path):
     usual = {"lamino_angle": TILT, "slices": 16, "rotation_axis": 32, "normalised": "attenuation"}
-    usual |= {"no_cache": True, "nodes": 2, "out": tmp_path / "v.h5"}
+    usual |= {"beam": "steady", "no_cache": True, "nodes": 2, "out": tmp_path / "v.h5"}
     return lambda **more: nearhit.reconstruct(emptied, **usual | more)
 
 

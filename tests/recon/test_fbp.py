@@ -15,7 +15,7 @@ WIDE = {"sample_width": 1.6}
 
 
 def fbp(scan, out, **options):
-    options = {"lamino_angle": TILT, "slices": 16, "nodes": 2} | options
+    options = {"lamino_angle": TILT, "slices": 16, "nodes": 2, "beam": "steady"} | options
     return read(nearhit.reconstruct(scan, out=out, reconstruction_type="fbp", **options).volumes[0])
 
 
@@ -49,7 +49,9 @@ def test_untilted_it_has_the_values_of_the_iterative_volume(tmp_path, fields):
     _, options = simulated(tmp_path, fields | {"tilt": 0})
     options["sample_width"] = 96 * fields.get("sample_width", 1)
     scan, solved = tmp_path / "scan.h5", tmp_path / "solved.h5"
-    nearhit.reconstruct(scan, out=solved, slices=16, no_cache=True, nodes=1, **options)
+    nearhit.reconstruct(
+        scan, out=solved, slices=16, no_cache=True, nodes=1, beam="steady", **options
+    )
     assert distance(middle(fbp(scan, tmp_path / "v.h5", **options)), middle(read(solved))) < 0.02
 
 

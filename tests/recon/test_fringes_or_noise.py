@@ -49,6 +49,7 @@ def solve(tmp_path):
             options = edit(file) or {}
         given = {"lamino_angle": simulation.tilt, "rotation_axis": 32, "out": tmp_path / "v.h5"}
         given |= {"pixel_size": simulation.pixel_size, "sample_width": "unknown"} | options
+        given.setdefault("beam", "steady")
         try:
             return nearhit.reconstruct(scan, **given, slices=simulation.height or 16, nodes=1)
         except nearhit.DoubtfulVolume as doubted:

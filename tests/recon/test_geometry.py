@@ -55,6 +55,7 @@ def test_a_full_turn_off_the_centre_is_sharp_to_the_rim(tmp_path, tilt, axis, re
     for column in 32, axis:
         scan = write(tmp_path / f"{column}.h5", sample, tilt, width=64, axis=column)
         given = {"rotation_axis": column, "slices": 20, "sample_width": "unknown"}
+        given["beam"] = "steady"
         volume = read(solve(scan, tilt, f"v{column}.h5", **given).volumes[0])
         truth = projector.sample_rows(sample, 64, 20).swapaxes(0, 1)
         radius = np.hypot(*np.mgrid[-32:32, -32:32])
@@ -159,7 +160,9 @@ def test_all_slices_keep_a_faint_grain_beside_a_layer_that_needs_the_sheets_mass
     coating[::2, projector.DENSITY] *= -1
     grain = projector.shapes(projector.Kind.ELLIPSOID, [0, -1, -8], 3.5, 0.003)
     scan = write(tmp_path / "scan.h5", np.r_[sheet, coating, grain])
-    near = read(solve(scan, slices="all", rotation_axis=48, iterations=40).volumes[0])[23]
+    near = read(
+        solve(scan, slices="all", rotation_axis=48, iterations=40, beam="steady").volumes[0]
+    )[23]
     assert near[47:50, 47:50].mean() - np.median(near[40:57, 40:57]) > 0.001
 
 

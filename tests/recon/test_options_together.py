@@ -10,6 +10,7 @@ from nearhit.checks.instrument import corrected
 from nearhit.lamino.simulation.scan import Simulation, Simulator
 from nearhit.lamino.simulation.scan_file import write_scan
 from nearhit.scans import open_scan
+from nearhit.scans.corrections import Corrections
 from nearhit.scans.prepare.preparer import Preparer, rows_beside
 from nearhit.scans.source import ScanSource
 from nearhit.scans.volumes.reading import open_volume
@@ -217,8 +218,10 @@ def test_a_slight_change_of_the_beam_is_taken_out_of_a_faint_sample(tmp_path, lo
 def test_a_light_plate_is_not_taken_for_air(tmp_path):
     plate = 0.004 + views(48, 0.02, radius=0)
     with open_scan(ScanSource(str(write(tmp_path, plate)))) as scan:
-        corrections = corrected(scan, tilt=20).source.corrections
-    assert corrections and corrections.level_views
+        assert not (corrected(scan, tilt=20).source.corrections or Corrections()).beam
+    decayed = write(tmp_path, plate + np.linspace(0, 0.01, len(plate))[:, None, None])
+    with open_scan(ScanSource(str(decayed))) as scan, pytest.raises(nearhit.OpenQuestions):
+        corrected(scan, tilt=20)
 
 
 def test_a_pillar_is_aligned_though_only_some_slices_are_solved(tmp_path):

@@ -27,7 +27,9 @@ SHORT = ROUGH | {"iterations": 8, "no_cache": True}
 
 
 def solve(scan, out, **options):
-    report = nearhit.reconstruct(scan, out=out, **{"lamino_angle": TILT, "slices": 16} | options)
+    report = nearhit.reconstruct(
+        scan, out=out, **{"lamino_angle": TILT, "slices": 16, "beam": "steady"} | options
+    )
     with open_volume(report.volumes[0]) as volume:
         return volume.read(), report
 
@@ -146,6 +148,7 @@ def test_an_initial_volume_of_another_sample_does_no_harm(wide, whole, tmp_path)
 def test_a_standing_cluster_keeps_a_region_in_parts(wide, short, tmp_path):
     with local.private(tmp_path / "cluster", 2):
         options = SHORT | {"cluster": tmp_path / "cluster", "out_on_nodes": True, "slices": 16}
+        options["beam"] = "steady"
         report = nearhit.reconstruct(wide, lamino_angle=TILT, out=tmp_path / "v.h5", **options)
         paths = [name.partition(":")[2] for name in report.volumes]
         assert np.array_equal(np.concatenate([*map(read, paths)], axis=1), short)

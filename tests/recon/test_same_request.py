@@ -43,7 +43,7 @@ LISTED = {"angles_file": "angles.txt", "angles_column": 1}
 PHASE = {"retrieve_phase_method": "paganin", "retrieve_phase_delta_beta": 9.0, "pixel_size": 1.0}
 PHASE |= {"energy": 20.0, "propagation_distance": 5.0}
 OTHER_JOB = {
-    "air": "0:4",
+    "air": ({}, {"air": "0:4"}),
     "path": ({}, {"path": "other.h5"}),
     "flat_file_name": ({}, {"flat_file_name": "references.h5"}),
     "dark_file_name": ({}, {"dark_file_name": "references.h5"}),

@@ -1,5 +1,6 @@
 """The third layer of screening: each projection's beam, from air or else from the user."""
 
+from collections.abc import Callable
 from contextlib import suppress
 from functools import cache
 
@@ -102,22 +103,15 @@ class BeamJudge(ReferenceJudge):
         return bool(farthest <= max(_BESIDE * len(self._seen), 1))
 
     def _follow_rims(self, flat_beams: list[FlatBeam]) -> None:
-        scan, at = self._with_sound_references(), np.flatnonzero(self._seen)[self._sound()]
-        beside = [
+        scan, at = self._scan, np.flatnonzero(self._seen)[self._sound()]
+        ends = [
             end
             for end in (0, len(at) - 1)
-            for places, _ in flat_beams
-            if self._are_beside(places, at[[end]])
+            if any(self._are_beside(places, at[[end]]) for places, _ in flat_beams)
         ]
-        preparer = cache(lambda: Preparer(scan.source, scan.references()))
-
-        def frame(view: int) -> np.ndarray:
-            prepared, _ = preparer().prepare(scan.read_raw(at[view], at[view] + 1), at[view])
-            return np.asarray(prepared[0] + np.log(self._beam[at[view]]))
-
         means, added = self._attenuation(self._beam)[self._sound()].mean(axis=1), None
         with suppress(NearhitError):  # a frame that can't be prepared is named later
-            added = rims.from_rims(means, sorted(set(beside)), frame)
+            added = rims.from_rims(means, ends, self._sound_frames())
         if added is not None:
             self._beam_is_shown = self._has_air = True
             course = np.interp(scan.numbers, scan.numbers[at], added)
@@ -151,9 +145,20 @@ class BeamJudge(ReferenceJudge):
         course = np.interp(scan.numbers, scan.numbers[at], added)
         self._follow(f"--air {source.air}", self._exposed * np.exp(-course))
 
+    def _sound_frames(self) -> Callable[[int], np.ndarray]:
+        """Reads the attenuation of the nth sound projection, under the beam as it is known."""
+        scan, at = self._with_sound_references(), np.flatnonzero(self._seen)[self._sound()]
+        preparer = cache(lambda: Preparer(scan.source, scan.references()))
+
+        def frame(view: int) -> np.ndarray:
+            prepared, _ = preparer().prepare(scan.read_raw(at[view], at[view] + 1), at[view])
+            return np.asarray(prepared[0] + np.log(self._beam[at[view]]))
+
+        return frame
+
     def _with_sound_references(self) -> Scan:
         """The same scan if none was left out, since its mean flat may be ready."""
-        left_out = tuple(self._left_out)
+        left_out = tuple(each for each in self._left_out if each.kind != "projection")
         return self._scan.with_corrections(Corrections(left_out)) if left_out else self._scan
 
     def _follow(self, what: str, strengths: np.ndarray) -> None:
@@ -190,7 +195,12 @@ class BeamJudge(ReferenceJudge):
         least = covered.least_that_matters(attenuation)
         if source.beam == "changing":
             return self._range_differs or change > least / 2
-        if change > least and not (self._beam_is_shown or (self._range_differs and self._checks)):
+        if change <= least or self._beam_is_shown or (self._range_differs and self._checks):
+            return False
+        with suppress(NearhitError):  # a frame that can't be prepared is named later
+            means = attenuation.mean(axis=1)
+            change = min(change, covered.lightest_change(means, self._sound_frames()))
+        if change > least:
             seen = f"the brightness of the projections of {source.path} varies by {change:.1%}"
             if self._checks:
                 self._ask_about_the_beam(seen)
@@ -201,7 +211,7 @@ class BeamJudge(ReferenceJudge):
     def _ask_about_the_beam(self, seen: str) -> None:
         ask(
             f"{seen}, and no monitor or plain air shows whether that is the beam or the sample",
-            Answer({"beam": "steady"}, "if the beam was steady, as with top-up"),
+            Answer({"beam": "steady"}, "if the beam was steady"),
             Answer({"beam": "changing"}, "to fit each projection's beam"),
             Answer({"air": "X0:X1"}, "with columns that the sample never enters"),
         )

@@ -3,6 +3,8 @@
 `attenuation` is `[projection, patch]`, after all that the flats and the monitor recorded.
 """
 
+from collections.abc import Callable
+
 import numpy as np
 
 from nearhit.checks.screening.air import beyond_noise, mean_of
@@ -14,6 +16,8 @@ _LEAST_CHANGE = 1e-3  # in attenuation
 _BESIDE = 0.02  # of the scan: the views that lie beside the flats
 _LEAST_BESIDE = 6  # views
 _MOST_KNOWN = 12  # views of known beam
+_PROBES = 16  # views
+_LIGHTEST = 0.02  # of a view's pixels
 _SAME = 0.005  # in attenuation
 
 
@@ -31,6 +35,26 @@ def common_change(attenuation: np.ndarray, angles: np.ndarray) -> float:
     noise = mean_of(attenuation[np.argsort(angles, kind="stable")]).noise
     courses = attenuation.mean(axis=1), *thirds(attenuation).T
     return float(np.sqrt(12) * min(beyond_noise(course, noise) for course in courses))
+
+
+def lightest_change(means: np.ndarray, frame: Callable[[int], np.ndarray]) -> float:
+    """Another such bound, from the lightest pixels of a few views. `frame` reads one of them.
+
+    Between its parts a plate absorbs alike from all sides, though its views' `means` differ.
+    """
+
+    def lightest(view: int) -> float:
+        pixels = frame(view)
+        rows, columns = (size // 2 for size in pixels.shape)
+        binned = pixels[: 2 * rows, : 2 * columns].reshape(rows, 2, columns, 2).mean(axis=(1, 3))
+        return float(np.quantile(binned, _LIGHTEST)) if binned.size else 0.0
+
+    spread = np.linspace(0, len(means) - 1, _PROBES).astype(int)
+    levels = [
+        lightest(view) for view in np.unique([*spread, means.argmin(), means.argmax()]).tolist()
+    ]
+    is_clipped = len(set(levels)) < len(levels) / 2
+    return np.inf if is_clipped else float(np.sqrt(12) * np.std(levels))
 
 
 def views_beside(times: np.ndarray, means: np.ndarray, flats_at: np.ndarray) -> tuple[int, ...]:

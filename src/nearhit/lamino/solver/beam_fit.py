@@ -13,7 +13,7 @@ from numpy.typing import ArrayLike
 
 from nearhit.lamino.solver.coarse import Cells, Projector
 
-_COARSER = 2  # than the margin's cells, which do no better and take several times as long
+_COARSER = 1  # than the margin's cells, which do no better and take several times as long
 _ITERATIONS = 20
 _ROUNDING = 1e-5  # an attenuation
 _LIGHTEST = 0.03  # of a view's pixels: between its parts, a plate absorbs alike from all sides
