@@ -60,7 +60,7 @@ def lightest_change(means: np.ndarray, frame: Callable[[int], np.ndarray]) -> fl
 def views_beside(times: np.ndarray, means: np.ndarray, flats_at: np.ndarray) -> tuple[int, ...]:
     """For some of the times at which the beam was measured, a view that had the same.
 
-    Of the nearest views, that is the one whose mean attenuation a flicker has moved the least.
+    Of the nearest views, that is the first whose mean attenuation no flicker has moved.
     """
     count = max(_LEAST_BESIDE, round(_BESIDE * len(times)))
     apart = np.abs(flats_at - flats_at.clip(times[0], times[-1]))
@@ -70,7 +70,7 @@ def views_beside(times: np.ndarray, means: np.ndarray, flats_at: np.ndarray) -> 
         near = np.argsort(np.abs(times - time), kind="stable")[:count]
         line = np.vander(times[near] - times[near[0]], 2)
         there = np.linalg.lstsq(line, means[near], rcond=None)[0][1]
-        found.add(int(near[np.abs(means[near] - there).argmin()]))
+        found.add(int(near[np.abs(means[near] - there).clip(_SAME).argmin()]))
     return tuple(sorted(found))
 
 

@@ -11,9 +11,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import ArrayLike
 
-from nearhit.lamino.solver.coarse import Cells, Projector
+from nearhit.lamino.solver.coarse import Projector
 
-_COARSER = 1  # than the margin's cells, which do no better and take several times as long
 _ITERATIONS = 20
 _ROUNDING = 1e-5  # an attenuation
 _LIGHTEST = 0.03  # of a view's pixels: between its parts, a plate absorbs alike from all sides
@@ -54,17 +53,10 @@ class ViewMeans(NamedTuple):
 
 
 def fit_means(
-    fine: Projector, tilt: float, far: float, angles: np.ndarray, views: np.ndarray, beam: KnownBeam
+    projector: Projector, angles: np.ndarray, views: np.ndarray, beam: KnownBeam
 ) -> ViewMeans:
-    """`views[angle, col, row]` are on the `fine` detector, and end with the known `beam`'s."""
-    lateral, depth, cols, rows = (
-        Cells.covering(cells.start, cells.stop, _COARSER * cells.size)
-        for cells in (fine.lateral, fine.depth, fine.cols, fine.rows)
-    )
-    across = cols.overlap(fine.cols.centres, fine.cols.size).astype(np.float32)
-    down = rows.overlap(fine.rows.centres, fine.rows.size).astype(np.float32)
-    projector = Projector(lateral, depth, cols, rows, tilt, far)
-    misfit, by_layers = _solve(projector, angles, across @ views @ down.T)
+    """`views[angle, col, row]` are on the projector's detector, and end with the known `beam`'s."""
+    misfit, by_layers = _solve(projector, angles, views)
     feigned = math.hypot(_broad_size(misfit), _broad_size(by_layers))
     offsets = _with_lightest_parts(misfit.mean(axis=(1, 2)), angles, feigned, views)
     offsets -= offsets[-len(beam) :].mean()

@@ -150,7 +150,7 @@ def solve_coarse(
         outline = place_outline(g.outline, roomy, g.tilt, *body)
         far = min(far or math.inf, outline.reach)
     measuring = Projector(*cells, g.tilt, far)
-    steady = fit_means(measuring, g.tilt, far, every[chosen], views, beam) if beam else None
+    steady = fit_means(measuring, every[chosen], views, beam) if beam else None
     views, chosen = views[:count], chosen[:count]
     if steady:
         steady.restore(views, every[chosen])
