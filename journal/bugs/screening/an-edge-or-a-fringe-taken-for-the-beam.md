@@ -1,6 +1,6 @@
 ---
 summary: Screening took a strip's edge for a falling beam, and missed a beam that sagged and recovered
-status: open
+status: fixed
 release: 0.3.0
 ---
 
@@ -48,3 +48,5 @@ An edge that is as straight darkens by more, or in fewer columns.
 **Still open.** A sag where no air is in view, which a plate can cause. It has a failing test, whose sag of 3% two plates fit to 0.0013 in attenuation. The sound sample's own mean varies by as much, so the frames can't tell them apart.
 
 **Tests.** tests/scans/test_screening_beam_evidence.py.
+
+**Since 0.6.0.** Only [plain air](../../decisions/reading/asking-about-the-beam.md) is followed. Bright air must reach a side of the frame, which a cup's broad fringe doesn't.

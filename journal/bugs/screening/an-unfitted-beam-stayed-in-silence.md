@@ -1,6 +1,6 @@
 ---
 summary: The run asks about a beam that changed behind a wide sample with little tilt, and about a light bar that passes for one
-status: open
+status: fixed
 release: 0.5.0
 ---
 
@@ -23,3 +23,5 @@ For tilted plates we tried asking wherever a forced fit would change the density
 **Still open.** A beam that returns to its level, a shorter arc, and a sample that changes quickly at the scan's ends. Nor is a scan with given shifts asked about: a retest by a model found that a tapered sample that rose was stopped.
 
 **Tests.** `tests/scans/test_screening_beam_evidence.py`, with an expected failure for the cup.
+
+**Since 0.6.0.** [The run asks](../../decisions/reading/asking-about-the-beam.md) wherever the brightness varies without air, at any tilt and on any arc. The test of the first view is deleted, and the cup is left alone.

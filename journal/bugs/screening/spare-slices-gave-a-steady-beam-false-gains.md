@@ -1,6 +1,6 @@
 ---
 summary: The beam's fit lets layers change freely, since tying them together feigned gains whenever the slab was thicker than the plate
-status: open
+status: fixed
 release: 0.5.0
 ---
 
@@ -29,3 +29,5 @@ With the true slab, half as many decays on arcs are asked about. Of 70 varied st
 - **Still open:** Small false gains remain in two of five such plates, with a note. Spare slices also let layers feign a lean, and so hide a true one.
 - **Tests:** `test_spare_slices_give_a_steady_beam_no_false_gains`, and `tests/recon/test_earlier_solves.py`. The test of stripes and the beam compared two sortings of rounded counts, which alone differ by 1 to 2%.
   Its refilled scan is no longer rounded, and its limit fell from 2% to 0.5%.
+
+**Since 0.6.0.** The beam is [fitted only if the user says that it changed](../../decisions/reading/asking-about-the-beam.md), so a steady one gets no gains.

@@ -6,6 +6,8 @@ release: 0.4.0
 
 # Fitting the beam behind a wide sample
 
+Since 0.6.0 the fit runs [only under `--beam changing`](asking-about-the-beam.md), and the rules under "Steady scans" and on leans and windows are gone.
+
 **The problem.** With no air in view, screening guessed from the frames' brightness whether a beam or a plate had changed. Five bugs had each added a rule, and still 32 of 72 changing beams left a plate's structure over 20% off.
 Both causes add one number to a view, and both harm the volume, so they need not be told apart.
 
