@@ -87,6 +87,7 @@ def test_a_faint_sheet_needs_no_thickness(tmp_path):
 @pytest.mark.parametrize("fields", [{}, WIDE, WIDE | {"tilt": -35, "axis": 26.0}], ids=str)
 def test_chosen_slices_are_those_of_the_whole_depth(tmp_path, fields):
     _, options = simulated(tmp_path, fields)
+    options["beam"] = "steady"
     whole = fbp(tmp_path / "scan.h5", tmp_path / "whole.h5", slices=None, **options)
     first = len(whole) // 2 + 2
     options |= {"lamino_start_row": first, "lamino_end_row": first + 3, "out": tmp_path / "v.h5"}

@@ -158,6 +158,7 @@ def test_tiff_frames_in_any_order_give_the_same_volume_in_any_format(
 def test_diad_is_read_on_the_nodes(solve, outside_data):
     scan = outside_data / "k11_diad/k11-18014.nxs"
     options = {"lamino_angle": 0, "rotation_axis": 13, "iterations": 5, "sample_width": "unknown"}
+    options["beam"] = "steady"
     # Its fringes are up to a quarter brighter than the open beam, and its noise is under 1%.
     with pytest.raises(nearhit.DoubtfulVolume, match="brighter than the open beam") as doubt:
         solve(scan, **options)
