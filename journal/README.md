@@ -33,7 +33,7 @@ the `release` that first held the entry and, if something has taken its place, `
 | [An iteration of `recon`](decisions/iteration/README.md) | 19 |
 | [State larger than memory](decisions/offloading/README.md) | 8 |
 | [The start and the end of a job](decisions/job/README.md) | 18 |
-| [Reading a scan](decisions/reading/README.md) | 6 |
+| [Reading a scan](decisions/reading/README.md) | 7 |
 | [Real instruments](decisions/instruments/README.md) | 7 |
 | [Checking the geometry](decisions/geometry/README.md) | 10 |
 | [The cache in users' solvers](decisions/own-solver/README.md) | 17 |
@@ -54,7 +54,7 @@ the `release` that first held the entry and, if something has taken its place, `
 | [Bugs of clusters and their teams](bugs/cluster/README.md) | 56 |
 | [Bugs of commands, batches and outputs](bugs/commands/README.md) | 72 |
 | [Bugs of reading files](bugs/files/README.md) | 32 |
-| [Bugs of screening and correcting frames](bugs/screening/README.md) | 60 |
+| [Bugs of screening and correcting frames](bugs/screening/README.md) | 61 |
 | [Bugs of finding and checking the geometry](bugs/geometry/README.md) | 34 |
 | [Bugs of the solver and its memory](bugs/solver/README.md) | 39 |
 | [Bugs of upgrades](bugs/upgrades/README.md) | 20 |
@@ -68,18 +68,13 @@ the `release` that first held the entry and, if something has taken its place, `
 | [slight-tilts-moved-faint-features](bugs/reuse/slight-tilts-moved-faint-features.md) | At tilts of 5 to 9°, or without TV, hits changed features of 300 millionths by up to 29% |
 | [planes-hid-a-light-slice](bugs/own-solver/planes-hid-a-light-slice.md) | No plane of a transform shows a light slice, which ended up to 40% off; searching for it failed, and the user now declares the detail; open only for one under the solver's own rounding |
 | [a-pin-at-the-scans-end-cost-views](bugs/screening/a-pin-at-the-scans-end-cost-views.md) | Screening left out sound views in which a dense pin was at the frame's side, and filled a level foil as a gap |
-| [a-settling-beam-passed-for-a-lean](bugs/screening/a-settling-beam-passed-for-a-lean.md) | An arc whose brightness runs from one extreme to another asks for the beam, and a full turn fits a lean beside a straight drift |
 | [a-small-obstruction-was-solved-as-sample](bugs/screening/a-small-obstruction-was-solved-as-sample.md) | Something that covered a few percent of the frame for some views was solved as sample |
-| [an-edge-or-a-fringe-taken-for-the-beam](bugs/screening/an-edge-or-a-fringe-taken-for-the-beam.md) | Screening took a strip's edge for a falling beam, and missed a beam that sagged and recovered |
-| [an-unfitted-beam-stayed-in-silence](bugs/screening/an-unfitted-beam-stayed-in-silence.md) | The run asks about a beam that changed behind a wide sample with little tilt, and about a light bar that passes for one |
 | [declared-fringes-passed-in-silence](bugs/screening/declared-fringes-passed-in-silence.md) | Phase fringes spoilt a volume in silence, though the file declared the distance that makes them |
 | [faults-that-look-like-a-sample](bugs/screening/faults-that-look-like-a-sample.md) | Faults of the beam, the exposure or the references give a wrong volume that no screening can find |
 | [fringed-scans-passed-in-silence](bugs/screening/fringed-scans-passed-in-silence.md) | Most fringed scans got a poor volume without a word; light above the open beam, chosen in neighbouring views, now shows them without knowing the noise |
 | [paganins-filter-drew-on-cropped-rows](bugs/screening/paganins-filter-drew-on-cropped-rows.md) | A band's phase filter ends its rows where they leave the least halo |
 | [raw-phase-was-taken-for-attenuation](bugs/screening/raw-phase-was-taken-for-attenuation.md) | Phase that was wrapped, or had each view's offset and ramp, was solved as attenuation |
 | [rows-that-go-dark-are-solved-as-sample](bugs/screening/rows-that-go-dark-are-solved-as-sample.md) | Rows, columns or blocks that were dark, bright or frozen in only some frames were solved as part of the sample |
-| [spare-slices-gave-a-steady-beam-false-gains](bugs/screening/spare-slices-gave-a-steady-beam-false-gains.md) | The beam's fit lets layers change freely, since tying them together feigned gains whenever the slab was thicker than the plate |
-| [stripe-removal-enlarges-the-beam-fits-error](bugs/screening/stripe-removal-enlarges-the-beam-fits-error.md) | A sorting stripe filter turns a fitted beam's tiny errors into another volume, which is no further from the truth |
 | [align-left-a-slow-wobble](bugs/geometry/align-left-a-slow-wobble.md) | A thin mesh is aligned again in a window with less binning; two cures for wide untilted samples failed |
 | [blur-lowers-the-tilt](bugs/geometry/blur-lowers-the-tilt.md) | Behind blurring optics, a small dense sample's true tilt is stopped, and a lower one is named |
 | [rolls-and-an-axis-hid-in-the-mean-view](bugs/geometry/rolls-and-an-axis-hid-in-the-mean-view.md) | The roll is also sought in views that keep their mean, which can refute a half turn's false axis too |

@@ -7,6 +7,7 @@
 | [a-false-cosine-in-the-fitted-beam](a-false-cosine-in-the-fitted-beam.md) | The views' lightest parts settle the cosine that their overlap leaves open, and a straight drift is taken out as a line | 0.4.0 | Replaced: How a lean is told from a beam, by [asking where both fit](a-lean-read-as-a-changing-beam.md) |
 | [a-false-monitor-is-believed](a-false-monitor-is-believed.md) | A beam monitor's false flicker was put into the projections, and so was a false step in noisy air | 0.3.0 | fixed |
 | [a-flicker-was-missed-beside-passing-air](a-flicker-was-missed-beside-passing-air.md) | A flicker behind a wide sample was left in if a tenth of the views showed air | 0.3.0 | Replaced: By [fitting-the-beam](../../decisions/reading/fitting-the-beam.md) |
+| [a-known-step-was-taken-for-a-rig](a-known-step-was-taken-for-a-rig.md) | Views after a step that the file or the user declares are no longer left out as blocked | 0.6.0 | fixed |
 | [a-lean-read-as-a-changing-beam](a-lean-read-as-a-changing-beam.md) | Where a lean and a beam give the same offsets but densities over 2% apart, the run asks; a small drift counts if each quarter of the frame shows it | 0.4.0 | fixed |
 | [a-leaning-plate-taken-for-the-beam](a-leaning-plate-taken-for-the-beam.md) | A wide plate that was not level was "corrected" as a changing beam | 0.3.0 | Replaced: By [fitting-the-beam](../../decisions/reading/fitting-the-beam.md) |
 | [a-light-plate-taken-for-air](a-light-plate-taken-for-air.md) | A light plate was taken for air and erased, if the beam was ever stronger than in the flats | 0.3.0 | fixed |
@@ -18,16 +19,16 @@
 | [a-range-of-projections-gets-the-wrong-beam](a-range-of-projections-gets-the-wrong-beam.md) | With `--start-proj`, screening allowed for the wrong beam, and a wide plate came out 41% too dense | 0.3.0 | Replaced: Where no air is in view, by [fitting-the-beam](../../decisions/reading/fitting-the-beam.md) |
 | [a-sagging-beam-taken-for-a-lean](a-sagging-beam-taken-for-a-lean.md) | A beam that sagged, or fell in an S, was taken for a leaning plate | 0.3.0 | Replaced: By [fitting-the-beam](../../decisions/reading/fitting-the-beam.md) |
 | [a-sample-that-swings-by-taken-for-the-beam](a-sample-that-swings-by-taken-for-the-beam.md) | A large sample far from the axis was "corrected" as a changing beam | 0.3.0 | Replaced: Where no air is in view, by [fitting-the-beam](../../decisions/reading/fitting-the-beam.md) |
-| [a-settling-beam-passed-for-a-lean](a-settling-beam-passed-for-a-lean.md) | An arc whose brightness runs from one extreme to another asks for the beam, and a full turn fits a lean beside a straight drift | 0.5.0 | open |
+| [a-settling-beam-passed-for-a-lean](a-settling-beam-passed-for-a-lean.md) | An arc whose brightness runs from one extreme to another asks for the beam, and a full turn fits a lean beside a straight drift | 0.5.0 | fixed |
 | [a-shifted-bands-outer-rows-were-made-up](a-shifted-bands-outer-rows-were-made-up.md) | A band keeps the rows beside it until its stripes, gaps and shifts have been dealt with | 0.5.0 | fixed |
 | [a-slight-decay-spoilt-a-faint-sample](a-slight-decay-spoilt-a-faint-sample.md) | A change of the beam is weighed against what the sample absorbs | 0.5.0 | fixed |
 | [a-small-marker-taken-for-a-seam](a-small-marker-taken-for-a-seam.md) | A sound scan with one or two small dense markers was stopped for the order of its frames | 0.4.0 | fixed |
 | [a-small-obstruction-was-solved-as-sample](a-small-obstruction-was-solved-as-sample.md) | Something that covered a few percent of the frame for some views was solved as sample | 0.3.0 | open |
-| [an-edge-or-a-fringe-taken-for-the-beam](an-edge-or-a-fringe-taken-for-the-beam.md) | Screening took a strip's edge for a falling beam, and missed a beam that sagged and recovered | 0.3.0 | open |
+| [an-edge-or-a-fringe-taken-for-the-beam](an-edge-or-a-fringe-taken-for-the-beam.md) | Screening took a strip's edge for a falling beam, and missed a beam that sagged and recovered | 0.3.0 | fixed |
 | [an-interlaced-sample-taken-for-the-beam](an-interlaced-sample-taken-for-the-beam.md) | In interlaced or coarse scans, a sample that crossed the air was taken for the beam | 0.3.0 | fixed |
 | [an-opaque-edge-taken-for-a-seam](an-opaque-edge-taken-for-a-seam.md) | A sound scan with an opaque stub or pin was stopped for the order of its frames | 0.3.0 | fixed |
 | [an-opaque-rods-edge-taken-for-a-blocked-beam](an-opaque-rods-edge-taken-for-a-blocked-beam.md) | On a few dozen columns, views in which an opaque rod covered one more column were left out as blocked | 0.3.0 | fixed |
-| [an-unfitted-beam-stayed-in-silence](an-unfitted-beam-stayed-in-silence.md) | The run asks about a beam that changed behind a wide sample with little tilt, and about a light bar that passes for one | 0.5.0 | open |
+| [an-unfitted-beam-stayed-in-silence](an-unfitted-beam-stayed-in-silence.md) | The run asks about a beam that changed behind a wide sample with little tilt, and about a light bar that passes for one | 0.5.0 | fixed |
 | [binning-filled-empty-pixels](binning-filled-empty-pixels.md) | Pixels that counted nothing were given light before they were averaged | 0.5.0 | fixed |
 | [blank-darks](blank-darks.md) | Blank darks displaced the real ones | 0.3.0 | fixed |
 | [bright-ratio-unhooked-the-monitor](bright-ratio-unhooked-the-monitor.md) | --bright-ratio or separate flats mis-scaled a scan with a beam monitor | 0.5.0 | fixed |
@@ -55,9 +56,9 @@
 | [saturated-air-taken-for-gaps](saturated-air-taken-for-gaps.md) | Saturated air was taken for a detector gap, and one overexposed frame or pixel misled screening | 0.3.0 | fixed |
 | [scans-without-flats-were-doubted-for-fringes](scans-without-flats-were-doubted-for-fringes.md) | The views' spectrum decides on declared fringes, however few flats there are | 0.5.0 | fixed |
 | [slightly-bright-air-stayed](slightly-bright-air-stayed.md) | Air that was 1 to 3% brighter than the flats lowered the density | 0.5.0 | fixed |
-| [spare-slices-gave-a-steady-beam-false-gains](spare-slices-gave-a-steady-beam-false-gains.md) | The beam's fit lets layers change freely, since tying them together feigned gains whenever the slab was thicker than the plate | 0.5.0 | open |
+| [spare-slices-gave-a-steady-beam-false-gains](spare-slices-gave-a-steady-beam-false-gains.md) | The beam's fit lets layers change freely, since tying them together feigned gains whenever the slab was thicker than the plate | 0.5.0 | fixed |
 | [spots-of-several-pixels](spots-of-several-pixels.md) | Bright spots of several pixels stayed in the projections; a few views now settle a rule that each frame applies by itself | 0.6.0 | fixed |
-| [stripe-removal-enlarges-the-beam-fits-error](stripe-removal-enlarges-the-beam-fits-error.md) | A sorting stripe filter turns a fitted beam's tiny errors into another volume, which is no further from the truth | 0.5.0 | open |
+| [stripe-removal-enlarges-the-beam-fits-error](stripe-removal-enlarges-the-beam-fits-error.md) | A sorting stripe filter turns a fitted beam's tiny errors into another volume, which is no further from the truth | 0.5.0 | fixed |
 | [the-matching-flats-were-left-out](the-matching-flats-were-left-out.md) | The flats that matched the scan were left out, and brighter ones kept | 0.3.0 | fixed |
 | [two-plates-taken-for-a-decay](two-plates-taken-for-a-decay.md) | Two plates on a short arc were "corrected" as a decay, and a curved decay behind a plate was followed wrongly | 0.3.0 | Replaced: By [fitting-the-beam](../../decisions/reading/fitting-the-beam.md) |
 | [vo-all-fails-on-sound-scans](vo-all-fails-on-sound-scans.md) | `--remove-stripe-method vo-all` failed on a smooth rod, and made NaN of phase data | 0.3.0 | fixed |

@@ -124,12 +124,9 @@ class BeamJudge(ReferenceJudge):
         found = named_air.measure(scan, self._pixels.usable, at)
         added = found.smoothed + np.log(self._exposed[at])
         before, angles = self._attenuation(self._exposed)[sound], scan.angles[at]
-        changes = (
-            covered.common_change(each, angles) for each in (before - added[:, None], before)
-        )
-        if self._checks and (
-            found.is_crossed or np.subtract(*changes) > max(np.ptp(added) / 2, AIR)
-        ):
+        left = covered.common_change(before - added[:, None], angles)
+        is_unshared = left - covered.common_change(before, angles) > max(np.ptp(added) / 2, AIR)
+        if self._checks and (found.is_crossed or is_unshared):
             raise NearhitError(
                 f"something moves through --air {source.air}; name a part of the frames that the "
                 "sample never enters, or leave the option out"
