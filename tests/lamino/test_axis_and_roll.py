@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from benchmarks import geometry_checks, plain_scans, varied_scans
+from benchmarks.awkward_scans import opaque
 from benchmarks.geometry_checks import verdict
 from nearhit.checks.geometry.examine import Given
 from nearhit.lamino.simulation import projector
@@ -127,3 +128,12 @@ def test_still_stripes_that_lean_give_a_full_turn_no_roll(seed):
     stripes = 0.015 * np.interp(columns + 0.04 * rows, np.arange(104), profile)
     frames = seen(balls(22, -20, 20, 3, 0.003, seed), tilt=0) + stripes
     assert verdict(frames, TURN, Given(0, 50.3)).roll == 0
+
+
+@pytest.mark.parametrize(
+    ("make", "seed"), [(opaque, 860012), (plain_scans.make, 860001), (plain_scans.make, 860027)]
+)
+def test_the_residual_mends_the_axis_that_an_arcs_outline_pulls(make, seed):
+    scan = make(seed)
+    found = verdict(scan.attenuation(), scan.degrees, Given(scan.tilt, roll=scan.roll))
+    assert found.axis == pytest.approx(scan.axis, abs=0.3)

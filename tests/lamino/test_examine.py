@@ -170,7 +170,7 @@ def test_the_axis_of_a_very_noisy_or_periodic_scan_is_found(seed):
 def test_an_axis_that_nothing_shows_is_asked_for():
     degrees = TURN / 3  # untilted, no two of these views share anything
     wide = seen(balls(110, -8, 8, 600), degrees, tilt=0, height=16)
-    assert "pass --rotation-axis (48 is" in verdict(wide, degrees, Given(0)).finding.message()
+    assert "--rotation-axis COLUMN (48 is" in verdict(wide, degrees, Given(0)).finding.message()
     assert verdict(wide, degrees, Given(0, 50.3)).finding is None
     for axis in 48, 53.4:
         small = seen(balls(35, -8, 8, 200), degrees, tilt=0, height=16, axis=axis)

@@ -55,7 +55,7 @@ def test_a_noisy_scan_does_not_go_on_without_its_roll(axis, roll):
 def test_a_roll_that_the_views_leave_open_is_asked_for():
     frames = rock(8.3, 1.5, noise=0.08, rows=16)
     finding = verdict(frames, TURN, Given(0, 8.3)).finding
-    assert finding and "--rotation-axis-roll, or 0" in finding.message()
+    assert finding and "or --rotation-axis-roll 0 if" in finding.message()
     assert verdict(frames, TURN, Given(0, 8.3, 1.5)).finding is None
 
 

@@ -45,13 +45,6 @@ def test_so_does_that_of_a_noisy_foil():
     assert verdict(frames, scan.degrees, right).finding is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an arc's outline misleads")
-def test_the_tilt_that_is_named_for_a_plain_shapes_half_turn_is_as_close():
-    scan = plain_scans.make(320063)
-    found = verdict(scan.attenuation(), scan.degrees, Given(scan.tilt - 5)).finding
-    assert found.value == pytest.approx(scan.tilt, abs=0.3)
-
-
 @pytest.mark.parametrize("seed", [91056, 120111])
 def test_no_tilt_stops_a_faint_tilted_half_turn(seed):
     scan = make(seed)

@@ -13,7 +13,6 @@ from benchmarks import layered_scans, varied_scans
 from benchmarks.awkward_scans import opaque
 from nearhit import NearhitError
 from nearhit.lamino.simulation.projector import Kind, shapes
-from tests.lamino.open_cases import still
 from tests.lamino.samples import balls
 from tests.recon.arcs import AXIS, write
 from tests.recon.jobs import command
@@ -66,12 +65,10 @@ def used_for(scan, tmp_path, **options):
     return used(path, **given, **options)
 
 
-ASKS = "less than a full turn can mislead"
+ASKS = "(less than a full turn can mislead|a sample can feign one)"
 # Rounding changes the photon counts that 116271 draws, and its false axis stands out in only some
 # draws (a clarity of 6.3 to 6.8, where 6.5 is needed). Either stop must ask for the axis.
-ASKS_FOR_THE_AXIS = (
-    rf"({ASKS}\. Pass|doesn't show where its rotation axis is, so pass) --rotation-axis "
-)
+ASKS_FOR_THE_AXIS = rf"({ASKS}|doesn't show where its rotation axis is)\. Pass --rotation-axis "
 
 
 @pytest.mark.parametrize(
@@ -89,7 +86,7 @@ def test_an_arc_that_misleads_is_never_solved_with_what_it_shows(tmp_path, make,
         assert found == (pytest.approx(scan.axis, abs=0.6), 0)
 
 
-@pytest.mark.parametrize("seed", [108, 7665, *still("a dense base pulls it by 1.4 columns", 7777)])
+@pytest.mark.parametrize("seed", [108, 7665, 7777])
 def test_auto_accepts_no_false_axis(tmp_path, seed):
     axis, _ = used_for(scan := opaque(seed), tmp_path, rotation_axis="auto")
     assert axis == pytest.approx(scan.axis, abs=0.6)
@@ -100,10 +97,13 @@ def test_an_opaque_bar_gives_a_tilted_half_turn_no_roll(tmp_path):
     assert used_for(opaque(247), tmp_path, rotation_axis="auto")[1] == 0
 
 
-def test_a_full_turn_needs_neither_even_if_some_frames_were_blocked(tmp_path):
+def test_a_full_turn_asks_only_for_its_roll_even_if_some_frames_were_blocked(tmp_path):
     with h5py.File(scan := write(tmp_path, 360, roll=3), "a") as file:
         file["exchange/data"][40:50] = 100
-    assert used(scan) == pytest.approx((AXIS, 3), abs=0.15)
+    with pytest.raises(nearhit.OpenQuestions) as stop:
+        used(scan)
+    [question] = stop.value.questions
+    assert used(scan, **question.answers[0].options) == pytest.approx((AXIS, 3), abs=0.15)
 
 
 def test_trials_and_plans_take_auto(tmp_path):

@@ -194,7 +194,9 @@ def test_the_found_axis_is_given_in_unbinned_columns(tmp_path):
 
 def test_what_is_found_is_the_same_on_any_number_of_nodes(tmp_path):
     scan = write(tmp_path / "scan.h5", balls(middle=3), axis=50.3, roll=2)
-    one, ten = (solve(scan, name=f"{n}.h5", nodes=n, iterations=20, slices="all") for n in (1, 10))
+    options = {"iterations": 20, "slices": "all", "no_checks": True}  # which accepts the roll
+    one, ten = (solve(scan, name=f"{n}.h5", nodes=n, **options) for n in (1, 10))
+    assert one.parameters["rotation_axis_roll"] == pytest.approx(2, abs=0.2)
     assert one.parameters | {"job": ""} == ten.parameters | {"job": ""}
     assert distance(read(ten.volumes[0]), read(one.volumes[0])) < 1e-4
 
@@ -220,7 +222,7 @@ def test_a_wrong_geometry_stops_the_job_and_leaves_nothing(tmp_path, options, re
 def test_an_axis_that_nothing_shows_is_asked_for_or_labelled_as_assumed(tmp_path):
     sheet = projector.shapes(projector.Kind.BOX, [0, 0, 0], [400, 400, 9], 0.02)
     scan, options = write(tmp_path / "scan.h5", sheet, axis=53), {"slices": 18, "iterations": 2}
-    with pytest.raises(NearhitError, match=r"doesn't show where .* pass --rotation-axis"):
+    with pytest.raises(NearhitError, match=r"doesn't show where .* Pass --rotation-axis"):
         solve(scan, **options)
     assert "axis 48.00 (the middle column" in summary(solve(scan, no_checks=True, **options))
 

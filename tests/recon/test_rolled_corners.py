@@ -128,4 +128,5 @@ def test_the_least_memory_suffices_for_a_roll_that_is_found(tmp_path, told_by):
         with pytest.raises(NearhitError, match="at least") as refusal:
             solve(scan, 0, memory="1M", iterations=2)
         least = re.search(r"a roll, it may need (\d+) MiB", str(refusal.value))[1]
-    assert solve(scan, 0, memory=f"{least}M", iterations=2).parameters["rotation_axis_roll"]
+    report = solve(scan, 0, memory=f"{least}M", iterations=2, no_checks=True)
+    assert report.parameters["rotation_axis_roll"]

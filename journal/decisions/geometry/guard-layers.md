@@ -48,6 +48,7 @@ Keeping the spare layers too would have stopped one more half slab. The guards t
 - **That an empty layer's product is zero.** It is negative, by up to a quarter of the peak: the odd and the even views' streaks are opposite. The median of the outer guards is added back.
   That level is uneven, which stopped two sound scans, so a guard must also exceed half of it. It is never taken as positive, or a slab that is five layers too thin would set its own zero.
 - **That 3% of the strongest layer rules out ghosts.** At 11° and 12° a lattice and a foil left 6% beside a faint face. The limit is 8%. It was raised after the seeds above had been seen, so their column of true slabs is not a fresh test.
+  Seeds 830000 to 830024 are: none of 66 textured true slabs stops, and 2 of 25 plain ones do. With 3 slices too few at each face, 38 of the 66 stop.
 
 ## Still open
 

@@ -15,6 +15,7 @@ from nearhit.errors import NearhitError
 from nearhit.jobs.client import reaching
 from nearhit.jobs.records import Progress, Watcher
 from nearhit.libc import trim_heaps
+from nearhit.questions import OpenQuestions
 from nearhit.recon.command import aliases, conflicts, exact_choice, found_shifts
 from nearhit.recon.command.begun_work import may_resume
 from nearhit.recon.command.caller import Caller
@@ -110,8 +111,8 @@ class _Command:
     def submit_and_watch(self, found: Found) -> RunReport | None:
         run, spec, options, new = self._run, found.spec, self._options, self._new
         scan = new.scan_with(_corrections(spec))
-        self._stack.enter_context(_naming_a_closer_tilt(scan, spec))
         self._check(scan)
+        self._stack.enter_context(_naming_a_measured_tilt(scan, spec))
         given = self._initial_file if self._initial == spec.initial else None
         relay = Relay(run.job, spec, ServedScan(scan, self._stamp, given))
         run.on_other_run = lambda: relay.serve_instead(new.scan_with(_corrections(run.spec)))
@@ -162,15 +163,14 @@ class _Command:
 
 
 @contextmanager
-def _naming_a_closer_tilt(scan: Scan, spec: JobSpec) -> Iterator[None]:
+def _naming_a_measured_tilt(scan: Scan, spec: JobSpec) -> Iterator[None]:
     try:
         yield
-    except NearhitError as error:
-        from nearhit.recon.command.closer_tilt import with_closer_tilt  # only a stop needs it
+    except OpenQuestions as stop:
+        # Only a stop needs its imports.
+        from nearhit.recon.command.geometry_questions import with_measured_tilt
 
-        if (message := with_closer_tilt(str(error), scan, spec)) != str(error):
-            error.args = (message,)
-        raise
+        raise with_measured_tilt(stop, scan, spec) from None
 
 
 def _corrections(spec: JobSpec) -> Corrections:

@@ -51,6 +51,7 @@ _DEPTH_PARTS = 8
 _LEAN_AXIS = 0.1  # columns of the copy: the error of an axis that is fitted with its roll
 _VAGUE_LEAN = 1.0  # degrees
 _OPEN_ROLL = 0.7  # degrees; one degree triples the error of an offset scan's volume
+_SAME_TILT = 0.5  # degrees
 _DISORDERS: tuple[Sign, ...] = "order", "turns", "repeats"
 
 
@@ -145,6 +146,8 @@ class _Examination:
             None if is_unchecked else wrong_axis,
         ]
         finding = next(filter(None, findings), None)
+        if not finding and given.axis is None and axis is not None and not views.is_textured:
+            axis = self._by_residual(axis, roll)
         if not finding and axis is not None and sampling.is_tall:
             where = Where(given.tilt, roll, sampling.binned(axis))
             if not views.is_plausible:
@@ -152,6 +155,8 @@ class _Examination:
                 finding = self._faint_tilt(where)
             finding = finding or self._thicker(where, views) or self._doubted(where, stated)
             finding = finding or self._cut_at_a_face(where)
+        if finding and finding.cause == "tilt":
+            finding = replace(finding, sure_tilt=_by_another_convention(given.tilt, finding.value))
         return Verdict(axis, roll, finding or self._unsettled_roll(lean, roll), is_unchecked)
 
     def _best(self, stated: Compare) -> tuple[Attempt, Finding | None]:
@@ -387,6 +392,17 @@ class _Examination:
             return given, None
         return given, Finding("axis", found, misfits if shown.axis == fit.axis else None)
 
+    def _by_residual(self, axis: float, roll: float) -> float:
+        """A closer axis for an arc. Without air on both sides, a floor at zero tells nothing."""
+        sampling = self._sampling
+        if not is_arc(sampling.angles):
+            return axis
+        self._look("cut sides")
+        if self._seen["cut sides"]:
+            return axis
+        found = Where(self._given.tilt, roll, sampling.binned(axis))
+        return round(sampling.unbinned(self._second.closer_axis(found)), 3)
+
     def _is_a_rim(self, axis: float) -> bool:
         """An oval's far rim looks the same half a turn later, and in noise passes for the axis."""
         sampling = self._sampling
@@ -478,6 +494,13 @@ class _Examination:
         rows_a_slice = math.cos(math.radians(tilt)) / self._sampling.factor
         low = z_offset - nz // 2 - 0.5
         return low * rows_a_slice, (low + nz) * rows_a_slice
+
+
+def _by_another_convention(given: float, found: float) -> float | None:
+    """The user's own tilt with the other sign or from the beam, or none, if that is what fits."""
+    steep = round(90 - abs(given), 6)
+    nearest = min([0.0, -given, steep, -steep], key=lambda each: abs(each - found))
+    return nearest if nearest != given and abs(nearest - found) < _SAME_TILT else None
 
 
 def _no_axis(sampling: Sampling) -> Finding:

@@ -24,6 +24,7 @@ from nearhit.checks.geometry.agreement import (
     stripes,
 )
 from nearhit.checks.geometry.depth import Focus
+from nearhit.checks.geometry.floored_fit import floored_misfit
 from nearhit.checks.geometry.levels import (
     is_negative,
     moves_across,
@@ -129,6 +130,15 @@ class Foretell(msgspec.Struct, frozen=True, tag=True):
     rows: tuple[float, float] | None
 
 
+class Floored(msgspec.Struct, frozen=True, tag=True):
+    """Gives the `floored_misfit`. `rows` are those of `Depths`, or None for the whole depth."""
+
+    tilt: float
+    roll: float
+    axis: float
+    rows: tuple[float, float] | None
+
+
 class Guards(msgspec.Struct, frozen=True, tag=True):
     """Gives the `guards.overhang` of a slab between these rows from the pivot's."""
 
@@ -167,9 +177,8 @@ class Look(msgspec.Struct, frozen=True, tag=True):
     at: Sign
 
 
-Task = (
-    Compare | Depths | Outline | Sharpness | Foretell | Guards | Sideways | Ends | LeanNear | Look
-)
+SmallSolve = Foretell | Floored | Guards
+Task = Compare | Depths | Outline | Sharpness | SmallSolve | Sideways | Ends | LeanNear | Look
 Ask = Callable[[list[Task]], list[list[float]]]
 """Has the tasks done, in any order and anywhere, and gives their results in order."""
 
@@ -194,7 +203,7 @@ class Examiner:
 
     def do(self, tasks: list[Task]) -> list[list[float]]:
         """Small solves come in rounds of their own. Each needs the memory of the spectra."""
-        if tasks and all(isinstance(task, Foretell | Guards) for task in tasks):
+        if tasks and all(isinstance(task, SmallSolve) for task in tasks):
             if self._has_spectra:
                 del self._moving, self._agreement
                 self._facing, self._has_spectra = {}, False
@@ -246,10 +255,11 @@ class Examiner:
             return self._ends(task)
         if isinstance(task, Foretell):
             return self._foretell(task)
-        if isinstance(task, Guards):
-            rows = self._row + task.rows[0], self._row + task.rows[1]
+        if isinstance(task, Floored | Guards):
+            measure = guards.overhang if isinstance(task, Guards) else floored_misfit
             turns = math.radians(task.tilt), math.radians(task.roll)
-            return [guards.overhang(self._views, self._sampling.angles, *turns, task.axis, rows)]
+            faces = self._faces(task.rows)
+            return [measure(self._views, self._sampling.angles, *turns, task.axis, faces)]
         if isinstance(task, Compare):
             how = task.pairs, task.rival, task.mean_view, task.whole, task.lift, task.steadied
             curve = self.curve(task.tilt, task.roll, *how)
@@ -267,11 +277,15 @@ class Examiner:
         focus = Focus(self._moving, still, self._sampling.angles, *where, task.beyond)
         return list(np.ravel(focus.energy(*task.rows, task.part, task.parts)).tolist())
 
+    def _faces(self, rows: tuple[float, float] | None) -> tuple[float, float]:
+        """The rows of the copy that lie so far from the pivot's, or else its first and last."""
+        if rows is None:
+            return 0, self._sampling.shape[0] - 1
+        return self._row + rows[0], self._row + rows[1]
+
     def _foretell(self, task: Foretell) -> list[float]:
-        last = self._sampling.shape[0] - 1
-        low, high = np.add(self._row, task.rows) if task.rows else (0, last)
         tilt, is_cut = math.radians(task.given_tilt), bool(self._cut_at)
-        refit = Refit(self._views, self._sampling.angles, (low, high), is_cut, tilt)
+        refit = Refit(self._views, self._sampling.angles, self._faces(task.rows), is_cut, tilt)
         if not refit.is_enough:
             return []
         found = refit.misfits(math.radians(task.tilt), math.radians(task.roll), task.axis)

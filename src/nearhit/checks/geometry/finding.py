@@ -5,6 +5,8 @@ from typing import Literal
 
 import msgspec
 
+from nearhit.questions import Answer, Question
+
 Cause = Literal[
     "tilt",
     "axis",
@@ -38,28 +40,68 @@ class Finding(msgspec.Struct, frozen=True):
     """
     misfits: tuple[float, float] | None = None
     """Under the user's geometry and under the better one."""
+    sure_tilt: float | None = None
+    """The tilt to name. `value` alone can be degrees off, so it is only where to look."""
+
+    def question(self, column: Callable[[float], float] = float) -> Question | None:
+        """The finding as a question, if a value of the geometry answers it.
+
+        `column` turns a prepared column into the value of `--rotation-axis`.
+        """
+        match self.cause:
+            case "tilt":
+                told = Answer({"lamino_angle": "DEGREES"}, "as your instrument gives it")
+                sure = self.sure_tilt
+                answer = told if sure is None else Answer({"lamino_angle": sure})
+                advice = _TILTS_SENSE + _TILT_TRIAL * (sure is None)
+                seen = f"the scan fits another tilt better{self._figures}"
+                return Question(seen, (answer,), advice)
+            case "axis":
+                axes = round(float(column(self.value)), 2), "auto"
+                seen = f"the scan fits another rotation axis much better{self._figures}"
+                return Question(seen, tuple(Answer({"rotation_axis": each}) for each in axes))
+            case "no axis":
+                middle = f"({column(self.value):g} is the middle)"
+                answer = Answer({"rotation_axis": "COLUMN"}, middle)
+                return Question(_NO_AXIS, (answer,), _HIDDEN_AXIS)
+            case "roll":
+                seen = f"the scan fits another lean of the axis much better{self._figures}"
+                return Question(
+                    seen, (Answer({"rotation_axis_roll": round(float(self.value), 2)}),)
+                )
+            case "no roll":
+                own = Answer({"rotation_axis_roll": "DEGREES"}, "for your stage's own lean")
+                upright = Answer({"rotation_axis_roll": 0}, "if it is upright")
+                return Question(_NO_ROLL.format(self.value), (own, upright))
+        return None
 
     def message(self, column: Callable[[float], float] = float) -> str:
-        """`column` turns a prepared column into the value of `--rotation-axis`."""
-        value = column(self.value) if self.cause in ("axis", "no axis") else self.value
-        figures = " (misfit {1:.2f} against {0:.2f})".format(*self.misfits) if self.misfits else ""
-        return _MESSAGES[self.cause].format(value=value, figures=figures)
+        if question := self.question(column):
+            return str(question)
+        return _MESSAGES[self.cause].format(value=self.value, figures=self._figures)
+
+    @property
+    def _figures(self) -> str:
+        return " (misfit {1:.2f} against {0:.2f})".format(*self.misfits) if self.misfits else ""
 
 
+_TILTS_SENSE = (
+    "It is measured from plain tomography, and its sign depends on which way the stage turns"
+)
+_TILT_TRIAL = (
+    ". This scan doesn't settle its value; --reconstruction-type try_lamino measures it on a full "
+    "turn of a textured sample"
+)
+_NO_AXIS = "the scan doesn't show where its rotation axis is"
+_HIDDEN_AXIS = (
+    "--reconstruction-type try shows slices for a range of axes. A wrong --lamino-angle, frames "
+    "out of the order of their angles, or a stage that jitters (pass --align) can hide the axis too"
+)
+_NO_ROLL = (
+    "the rotation axis is near the detector's edge, and opposite views share too little to show "
+    "how far it leans (they suggest {:.1f} degrees)"
+)
 _MESSAGES: dict[Cause, str] = {
-    "tilt": "the scan fits another tilt better{figures}; pass --lamino-angle {value:g}. "
-    "It is measured from plain tomography, and its sign depends on which way the stage turns",
-    "axis": "the scan fits another rotation axis much better{figures}; "
-    "pass --rotation-axis {value:.2f}, or auto",
-    "no axis": "the scan doesn't show where its rotation axis is, so pass --rotation-axis "
-    "({value:g} is the middle column; --reconstruction-type try shows slices for a range of axes). "
-    "A wrong --lamino-angle, frames out of the order of their angles, or a stage that jitters "
-    "(pass --align) can hide the axis too",
-    "roll": "the scan fits another lean of the axis much better{figures}; "
-    "pass --rotation-axis-roll {value:.2f}",
-    "no roll": "the rotation axis is near the detector's edge, and opposite views share too little "
-    "to show how far it leans (they suggest {value:.1f} degrees). Pass your stage's own lean as "
-    "--rotation-axis-roll, or 0 if it is upright",
     "few rows": "a roll of {value:g} degrees turns some rays of every slice out of the frame, and "
     "no opposite view has them; choose more rows or slices, or pass --no-checks to solve anyway",
     "sideways": "the scan fits a horizontal rotation axis much better than a vertical one, as if "

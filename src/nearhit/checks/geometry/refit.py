@@ -109,7 +109,7 @@ def _by_strip(views: np.ndarray) -> np.ndarray:
 def whitening_filters(views: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
     """Across and down `[view, col, row]`. They whiten a sample's spectrum, and damp mere noise."""
     _, width, height = views.shape
-    (ku, across), (kv, down) = _cosines(width), _cosines(height)
+    (ku, across), (kv, down) = cosines(width), cosines(height)
     power = np.mean((across @ views @ down.T) ** 2, axis=0)[3:]
     k = np.hypot.outer(ku[3:], kv)
     noise = np.median(power[k > _NOISE])
@@ -127,7 +127,7 @@ def whitening_filters(views: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
     return one, other
 
 
-def _cosines(size: int) -> tuple[np.ndarray, np.ndarray]:
+def cosines(size: int) -> tuple[np.ndarray, np.ndarray]:
     """The frequencies of the cosine transform, and its orthogonal matrix."""
     k = np.pi * np.arange(size) / size
     basis = np.cos(np.outer(k, np.arange(size) + 0.5))

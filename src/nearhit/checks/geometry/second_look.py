@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from nearhit.checks.geometry.agreement import lowest
-from nearhit.checks.geometry.examiner import Ask, Foretell
+from nearhit.checks.geometry.examiner import Ask, Floored, Foretell
 from nearhit.checks.geometry.finding import Finding
 from nearhit.checks.geometry.sampling import Sampling
 
@@ -22,6 +22,8 @@ _STEEPER_GAIN = 0.07  # a steeper tilt also makes up for what the model lacks, s
 _CONFIRMED = 0.6  # of that energy may be left. A slab in the air leaves 0.8 or more
 _LEAST_SHIFT, _STEP = 0.012, 0.025  # of the tilt's sine
 _MOST_STEPS = 5
+_MOST_AXIS_STEPS = 3
+_LEAST_AXIS_DIP = 0.015  # of the misfit, a column to each side
 _LEAST_SINE, _MOST_SINE = 0.07, 0.98
 
 
@@ -59,6 +61,21 @@ class SecondLook:
             return True
         _, slab = self._scan
         return slab is not None and self.prefers(given, given._replace(tilt=-given.tilt))
+
+    def closer_axis(self, found: Where) -> float:
+        """That of the least `floored_misfit` nearby, if it has a clear dip. Otherwise the found."""
+        known: dict[int, float] = {}
+        steps = np.arange(-1, 2)
+        for _ in range(_MOST_AXIS_STEPS):
+            new = [step for step in steps.tolist() if step not in known]
+            tasks = (Floored(found.tilt, found.roll, found.axis + at, self._scan[1]) for at in new)
+            known |= zip(new, (misfit for [misfit] in self._ask([*tasks])), strict=True)
+            misfits = np.array([known[step] for step in steps.tolist()])
+            if misfits.argmin() == 1:
+                is_clear = misfits[::2].mean() > (1 + _LEAST_AXIS_DIP) * misfits[1]
+                return found.axis + lowest(steps, misfits) if is_clear else found.axis
+            steps += misfits.argmin() - 1
+        return found.axis
 
     def nearby_tilt(self, given: Where, shown: float | None) -> Finding | None:
         """One that is also near the tilt at which the views agree best, if they have `shown` it."""
