@@ -49,6 +49,8 @@ Keeping the spare layers too would have stopped one more half slab. The guards t
   That level is uneven, which stopped two sound scans, so a guard must also exceed half of it. It is never taken as positive, or a slab that is five layers too thin would set its own zero.
 - **That 3% of the strongest layer rules out ghosts.** At 11° and 12° a lattice and a foil left 6% beside a faint face. The limit is 8%. It was raised after the seeds above had been seen, so their column of true slabs is not a fresh test.
   Seeds 830000 to 830024 are: none of 66 textured true slabs stops, and 2 of 25 plain ones do. With 3 slices too few at each face, 38 of the 66 stop.
+- **That only structure fills the guards.** A plain outline, above all on an arc, leaves energy in every layer and most in the outermost. That stopped five sound plain shapes, among them both of those two.
+  Unless the scan is a full turn of a textured sample, the energy must now fall to half within the guards. The tables are from before this.
 
 ## Still open
 

@@ -154,7 +154,7 @@ class _Examination:
                 self._look("end", "broad")
                 finding = self._faint_tilt(where)
             finding = finding or self._thicker(where, views) or self._doubted(where, stated)
-            finding = finding or self._cut_at_a_face(where)
+            finding = finding or self._cut_at_a_face(where, views)
         if finding and finding.cause == "tilt":
             finding = replace(finding, sure_tilt=_by_another_convention(given.tilt, finding.value))
         return Verdict(axis, roll, finding or self._unsettled_roll(lean, roll), is_unchecked)
@@ -480,11 +480,12 @@ class _Examination:
                 return Finding("beyond")
         return None
 
-    def _cut_at_a_face(self, where: Where) -> Finding | None:
+    def _cut_at_a_face(self, where: Where, views: Attempt) -> Finding | None:
         """Whether structure lies just beyond a face, where the focus takes it for blur."""
         if not (self._given.slab and where.tilt) or self._is_clipped:
             return None
-        [[overhang]] = self._ask([Guards(*where, self._slab_rows(where.tilt))])
+        must_fade = is_arc(self._sampling.angles) or not views.is_textured
+        [[overhang]] = self._ask([Guards(*where, self._slab_rows(where.tilt), must_fade)])
         return Finding("slab") if overhang > CUT_SHARE else None
 
     def _slab_rows(self, tilt: float) -> tuple[float, float]:

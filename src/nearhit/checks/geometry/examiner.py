@@ -146,6 +146,7 @@ class Guards(msgspec.Struct, frozen=True, tag=True):
     roll: float
     axis: float
     rows: tuple[float, float]
+    must_fade: bool
 
 
 class Sideways(msgspec.Struct, frozen=True, tag=True):
@@ -256,10 +257,11 @@ class Examiner:
         if isinstance(task, Foretell):
             return self._foretell(task)
         if isinstance(task, Floored | Guards):
-            measure = guards.overhang if isinstance(task, Guards) else floored_misfit
             turns = math.radians(task.tilt), math.radians(task.roll)
-            faces = self._faces(task.rows)
-            return [measure(self._views, self._sampling.angles, *turns, task.axis, faces)]
+            scan = self._views, self._sampling.angles, *turns, task.axis, self._faces(task.rows)
+            if isinstance(task, Guards):
+                return [guards.overhang(*scan, task.must_fade)]
+            return [floored_misfit(*scan)]
         if isinstance(task, Compare):
             how = task.pairs, task.rival, task.mean_view, task.whole, task.lift, task.steadied
             curve = self.curve(task.tilt, task.roll, *how)

@@ -30,6 +30,7 @@ _COARSE_PIXELS = 2.0  # the blur whose result is taken out of each layer; it is 
 _LEAST_DEVIATIONS = 4.0
 _LEAST_SHARE_OF_PEAK = 0.08  # a strong layer's ghosts stay under this
 _UNEVEN_STREAKS = 0.5  # of their energy, by which it differs from layer to layer
+_FADED_SHARE = 0.5  # of the judged guards' energy, in the others
 _CORRELATED_VOXELS = 4.0  # that share their noise
 
 CUT_SHARE = 0.25
@@ -43,11 +44,13 @@ def overhang(
     roll: float,
     axis: float,
     rows: tuple[float, float],
+    must_fade: bool,
 ) -> float:
     """The energy beyond a face as a share of that just inside, from 0 to 1, for the worse face.
 
     The faces cross the axis at these `rows` of the views. Angles are in radians. It is 0 if the
-    views are too small or too noisy to tell.
+    views are too small or too noisy to tell. With `must_fade`, a face counts only if the energy
+    ends within its guards: a plain outline, or an arc, can spread some over all of them.
     """
     factor = math.ceil((rows[1] - rows[0]) / _MOST_LAYERS)
     low, high, column = ((at + 0.5) / factor - 0.5 for at in (*rows, axis))
@@ -80,7 +83,7 @@ def overhang(
         _solve(layers, window[half::2], angles[chosen[half::2]], filters, middle)[: len(depths)]
         for half in (0, 1)
     )
-    return _share_beyond(*_energy(*halves), low - depths, depths - high)
+    return _share_beyond(*_energy(*halves), (low - depths, depths - high), must_fade)
 
 
 def _solve(
@@ -125,7 +128,9 @@ def _energy(one: np.ndarray, other: np.ndarray) -> tuple[np.ndarray, np.ndarray]
     return shared, np.sqrt(noise * whole * _CORRELATED_VOXELS / disc.sum())
 
 
-def _share_beyond(energy: np.ndarray, error: np.ndarray, *beyond_faces: np.ndarray) -> float:
+def _share_beyond(
+    energy: np.ndarray, error: np.ndarray, beyond_faces: tuple[np.ndarray, ...], must_fade: bool
+) -> float:
     """`beyond_faces` are each layer's distances beyond the two faces, negative inside them."""
     outside = np.max(beyond_faces, axis=0)
     # The two halves' streaks are opposite, so an empty layer's energy is negative.
@@ -137,7 +142,8 @@ def _share_beyond(energy: np.ndarray, error: np.ndarray, *beyond_faces: np.ndarr
     shares = [0.0]
     for beyond in beyond_faces:
         is_judged = (beyond > 0.5) & (beyond <= 0.5 + _JUDGED_LAYERS) & (energy > least)
-        if is_judged.any():
-            guard = energy[is_judged].max()
+        guard = energy[is_judged].max(initial=0)
+        fades = energy[beyond > 0.5 + _JUDGED_LAYERS].max() < _FADED_SHARE * guard
+        if guard and (fades or not must_fade):
             shares.append(guard / energy[is_inside & (beyond > -_FACE_LAYERS)].max(initial=guard))
     return float(max(shares))

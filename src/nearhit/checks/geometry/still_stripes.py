@@ -46,6 +46,7 @@ def _striped_columns(views: np.ndarray) -> np.ndarray:
         # A pin near the axis stands out in every view too, but its edges move.
         beside = np.r_[motion[:first][-_FLANK_COLUMNS:], motion[stop:][:_FLANK_COLUMNS]]
         is_still = len(beside) and motion[first:stop].max() < _MOST_MOTION * np.median(beside)
-        step = np.ptp(levels[max(first - 1, 0) : stop + 1])  # a round rim's fringe lies at one
+        # A round rim's fringe and a cup's wall lie at a step.
+        step = np.ptp(levels[max(first - _FLANK_COLUMNS, 0) : stop + _FLANK_COLUMNS])
         is_striped[first:stop] = is_still and stripes[first:stop].max() > step
     return is_striped
