@@ -35,7 +35,7 @@ the `release` that first held the entry and, if something has taken its place, `
 | [The start and the end of a job](decisions/job/README.md) | 18 |
 | [Reading a scan](decisions/reading/README.md) | 7 |
 | [Real instruments](decisions/instruments/README.md) | 7 |
-| [Checking the geometry](decisions/geometry/README.md) | 10 |
+| [Checking the geometry](decisions/geometry/README.md) | 12 |
 | [The cache in users' solvers](decisions/own-solver/README.md) | 17 |
 | [The cache across nodes](decisions/cache-sharing/README.md) | 9 |
 | [Saving](decisions/saving/README.md) | 7 |
@@ -78,7 +78,6 @@ the `release` that first held the entry and, if something has taken its place, `
 | [align-left-a-slow-wobble](bugs/geometry/align-left-a-slow-wobble.md) | A thin mesh is aligned again in a window with less binning; two cures for wide untilted samples failed |
 | [blur-lowers-the-tilt](bugs/geometry/blur-lowers-the-tilt.md) | Behind blurring optics, a small dense sample's true tilt is stopped, and a lower one is named |
 | [rolls-and-an-axis-hid-in-the-mean-view](bugs/geometry/rolls-and-an-axis-hid-in-the-mean-view.md) | The roll is also sought in views that keep their mean, which can refute a half turn's false axis too |
-| [the-named-tilt-was-a-degree-off](bugs/geometry/the-named-tilt-was-a-degree-off.md) | On a full turn, the command measures the tilt that a stop names again, from two half volumes |
 | [wrong-geometries-pass-the-checks](bugs/geometry/wrong-geometries-pass-the-checks.md) | The checks pass some wrong geometries, and stop some sound plain shapes |
 | [a-dense-part-spoils-a-wide-untilted-samples-density](bugs/solver/a-dense-part-spoils-a-wide-untilted-samples-density.md) | Around a dense pin or core, a light, wide, untilted sample gets a wrong density |
 | [filtered-noise-passed-for-a-wide-sample](bugs/solver/filtered-noise-passed-for-a-wide-sample.md) | Noisy phase-filtered air passes for a wide sample, but mending that left the densities as they were |

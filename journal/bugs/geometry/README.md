@@ -31,7 +31,7 @@
 | [small-solves-favoured-steeper-tilts](small-solves-favoured-steeper-tilts.md) | The second look stopped sound scans, and named a tilt that was 1 to 4° too steep | 0.3.0 | fixed |
 | [sound-scans-are-stopped-for-their-axis-or-slices](sound-scans-are-stopped-for-their-axis-or-slices.md) | Small solves would free a few lattices and plain shapes, but let rolls and thin slabs through | 0.5.0 | fixed |
 | [the-examination-overran-the-least-memory](the-examination-overran-the-least-memory.md) | The examination of a small scan took up to 23 MiB more than the least `--memory` | 0.3.0 | fixed |
-| [the-named-tilt-was-a-degree-off](the-named-tilt-was-a-degree-off.md) | On a full turn, the command measures the tilt that a stop names again, from two half volumes | 0.5.0 | open |
+| [the-named-tilt-was-a-degree-off](the-named-tilt-was-a-degree-off.md) | A stop names only a tilt that two half volumes of a full turn confirm, or the given one in another convention | 0.5.0 | fixed |
 | [the-views-agreement-was-too-blunt](the-views-agreement-was-too-blunt.md) | Wrong tilts and axes passed, and sound plain shapes stopped, where a small solve can tell | 0.3.0 | fixed |
 | [the-whole-depth-was-solved-unasked](the-whole-depth-was-solved-unasked.md) | By default a tilted sample in full view was solved in the whole depth, and read up to 40% low | 0.3.0 | fixed |
 | [wide-plates-got-false-layers](wide-plates-got-false-layers.md) | A uniform wide plate with its true slices got false layers at slight tilts, or off centre | 0.3.0 | fixed |
