@@ -130,6 +130,8 @@ def summary(report: RunReport, noticed: Container[str] = ()) -> str:
     parts = [f"{work} on {nodes} in {report.seconds:.1f} s"]
     if report.cache:
         parts.append(f"{report.hit_rate:.0%} hits")
+    if report.left_cache:
+        parts.append("then exact, as they saved no time")
     if report.near_misses:
         parts.append(f"{report.near_miss_rate:.0%} near misses")
     if report.iterations:
