@@ -82,3 +82,5 @@ the `release` that first held the entry and, if something has taken its place, `
 | [a-dense-part-spoils-a-wide-untilted-samples-density](bugs/solver/a-dense-part-spoils-a-wide-untilted-samples-density.md) | Around a dense pin or core, a light, wide, untilted sample gets a wrong density |
 | [filtered-noise-passed-for-a-wide-sample](bugs/solver/filtered-noise-passed-for-a-wide-sample.md) | Noisy phase-filtered air passes for a wide sample, but mending that left the densities as they were |
 | [the-floor-empties-a-layer-beside-fringes](bugs/solver/the-floor-empties-a-layer-beside-fringes.md) | With the true slices, the floor at zero empties a plain layer beside strong phase fringes |
+| [an-earlier-releases-wrong-work-was-delivered](bugs/upgrades/an-earlier-releases-wrong-work-was-delivered.md) | An earlier release's job keeps those of its faults that only its frames show |
+| [old-jobs-at-their-least-memory-were-refused](bugs/upgrades/old-jobs-at-their-least-memory-were-refused.md) | An earlier release's job at its least `--memory` did not resume under its own command |

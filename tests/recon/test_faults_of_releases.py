@@ -1,7 +1,9 @@
 """Each row of the table of faults, on a stored job that shows it and on a like one that doesn't."""
 
 import math
+import shutil
 
+import h5py
 import msgspec
 import numpy as np
 import pytest
@@ -52,11 +54,15 @@ DOUBTS = {  # words of the doubt: the last release, what both jobs have, the fau
 }  # fmt: skip
 
 
-@pytest.fixture(scope="module")
-def sound(scan):
+def unscreened_job(scan):
     options = Options(lamino_angle=TILT, out=f"{scan}.v.h5", slices=16, no_cache=True)
     with open_scan(source := ScanSource(str(scan))) as opened:
         return msgspec.json.encode(make_job(source, opened, options)[1])
+
+
+@pytest.fixture(scope="module")
+def sound(scan):
+    return unscreened_job(scan)
 
 
 @pytest.fixture
@@ -89,6 +95,16 @@ def test_a_plain_exact_job_goes_on_and_a_cached_one_iterates_again(convert, rele
     exact, cached = convert(release, {}), convert(release, {"problem.tolerance": 0.1})
     assert exact.is_known_sound and exact.format == FORMAT
     assert cached.iterates_again and cached.problem == exact.problem and not cached.doubt
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the frames show it")
+def test_a_job_that_used_a_projection_without_beam_is_doubted(scan, tmp_path):
+    with h5py.File(path := shutil.copy(scan, tmp_path), "a") as file:
+        file["exchange/data"][3] = file["exchange/data_dark"][0]
+    fields = msgspec.json.decode(unscreened_job(path)) | {"format": 4, "release": "0.3.0"}
+    stored = msgspec.json.encode(fields)
+    registry = Cluster.open(tmp_path / "cluster", create=True).registry
+    assert converted(read_spec(stored), stored, registry, JobRecord("job.run")).doubt
 
 
 def test_a_job_is_converted_only_once(convert):

@@ -50,13 +50,13 @@ def test_a_tall_job_whose_rows_are_far_shorter_than_a_page_keeps_its_least_memor
     assert peak_of_a_node(scan, limit, tmp_path, 2048, 64, **job) <= limit
 
 
-KEYS = pytest.mark.xfail(strict=True, raises=NearhitError, reason="its plan left out the keys")
+WIDE = pytest.mark.xfail(strict=True, raises=NearhitError, reason="exact planes take more")
 
 
-def spec_of(is_converted, geometry, tolerance):
+def spec_of(is_converted, geometry):
     spec = Mock(zoom=None, shifts=None, initial=None, gaps=0, decoding=0, format=FORMAT)
     spec.is_converted = is_converted
-    spec.problem, spec.chain = Problem(geometry, (1.0,), 80, True, tolerance), Chain()
+    spec.problem, spec.chain = Problem(geometry, (1.0,), 80, True, None), Chain()
     spec.source = ScanSource("scan.h5")
     spec.request = Mock(aligns=False, weighs_rays=False)
     spec.spec, spec.geometry = spec, geometry  # it stands for the prepared job too
@@ -64,31 +64,37 @@ def spec_of(is_converted, geometry, tolerance):
 
 
 @pytest.mark.parametrize(
-    ("size", "rows", "nodes", "tolerance", "mib"),
+    ("size", "rows", "nodes", "mib"),
     [
-        (2048, 2600, 64, 0.1, 1044),
-        (2048, 2600, 64, None, 995),
-        (4096, 5200, 256, 0.1, 3685),
-        pytest.param(4096, 5529, 1, 0.1, 2660, marks=KEYS),
+        (2048, 2600, 64, 1044),
+        (2048, 2600, 64, 995),
+        (4096, 5200, 256, 3685),
+        (4096, 5529, 1, 2660),
     ],
 )
-def test_an_earlier_releases_cube_resumes_at_that_releases_least_memory(
-    size, rows, nodes, tolerance, mib
-):
-    """The figures are from the plans of 0.4.0."""
+def test_an_earlier_releases_cube_resumes_at_that_releases_least_memory(size, rows, nodes, mib):
+    """The figures are from the plans of 0.4.0. Its cached jobs go on as exact ones."""
     geometry = make_geometry(np.linspace(0, 6, 48), 20, rows, size, slices=size)
-    old, new = (spec_of(each, geometry, tolerance) for each in (True, False))
+    old, new = (spec_of(each, geometry) for each in (True, False))
     team = [Mock(cores=4, encrypts=False)] * nodes
 
     def budget(spec, limit):
         return capacity.budget_within(spec, capacity.needs_of(spec, team), limit, team[0])
 
     lowest = capacity.needs_of(old, team).least_memory - (64 << 20)
-    assert not budget(old, mib << 20).overlaps and budget(old, lowest)
+    least_new = capacity.needs_of(new, team).least_memory
+    assert budget(old, mib << 20) and not budget(old, lowest).overlaps
     assert budget(old, 2 * mib << 20).overlaps
-    for spec, limit in (old, lowest - 1), (new, mib << 20):
+    for spec, limit in (old, lowest - 1), (new, least_new - 1):
         with pytest.raises(NearhitError, match=r"needs at least .+ on each node, and --memory is"):
             budget(spec, limit)
+
+
+@WIDE
+def test_an_earlier_releases_wide_cached_slab_resumes_at_that_releases_least_memory():
+    old = spec_of(True, make_geometry(np.linspace(0, 6, 48), 20, 1920, 4096, slices=256))
+    team = [Mock(cores=4, encrypts=False)]
+    assert capacity.budget_within(old, capacity.needs_of(old, team), 1618 << 20, team[0])
 
 
 @pytest.mark.parametrize("tolerance", [0.1, None])

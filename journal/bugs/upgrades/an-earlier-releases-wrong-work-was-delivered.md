@@ -1,6 +1,6 @@
 ---
-summary: An earlier release's job stops if its scan now reads materially otherwise
-status: replaced
+summary: An earlier release's job keeps those of its faults that only its frames show
+status: open
 release: 0.5.0
 ---
 # An earlier release's wrong work was delivered
@@ -23,4 +23,4 @@ release: 0.5.0
 
 **What the nodes fit** was still not compared, so a job kept a sagging beam (48% off), or the vertical jitter that `--align` had left in a pillar. Stopping all such jobs would stop mostly sound ones. So `earlier_fits.py` makes both fits in the command, on the job's own views. It stops if today's beam differs from the job's by 2% of the mean attenuation, or today's shifts from the job's by 0.4 pixels. Aligning the aligned views again refused sound half turns, as a retest by a model found. That costs one coarse solve, and for `--align` one more alignment. A band with Paganin's filter is now compared as its release filtered it, and no longer refused unseen. `test_earlier_solves.py` has these.
 
-**Since 0.6.0.** The scan is not read again, and [the table of faults](../../decisions/job/converting-stored-jobs.md) has replaced these comparisons and their tests.
+**Since 0.6.0.** The scan is not read again, and [the table of faults](../../decisions/job/converting-stored-jobs.md) has replaced these comparisons and their tests. So a fault that only the frames show passes again, with a note that names the changelog. `test_a_job_that_used_a_projection_without_beam_is_doubted` is the expected failure.

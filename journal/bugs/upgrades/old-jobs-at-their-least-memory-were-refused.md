@@ -1,6 +1,6 @@
 ---
 summary: An earlier release's job at its least `--memory` did not resume under its own command
-status: fixed
+status: open
 release: 0.4.0
 ---
 
@@ -43,5 +43,11 @@ release: 0.4.0
 
 Those are plans. A job of 128²×2048 that 0.4.0 had begun under 244 MiB, with a peak of 308, resumed under 192 with a plan of 253 and a peak of 208.
 
-**Still open.** Of 240 plans of 128 to 4096 columns and 256 to 4096 slices, 10 still lack 67 to 156 MiB. All are cached, with 4096 slices, or 2048 and four weights.
-The cache's keys and the checksums, which 0.4.0 held without counting them, can't be offloaded. Such a job is refused with the memory that it needs, and keeps its save. The first test has one as an expected failure.
+Of 240 plans of 128 to 4096 columns and 256 to 4096 slices, 10 still lacked 67 to 156 MiB. All were cached, with 4096 slices, or 2048 and four weights.
+The cache's keys and the checksums, which 0.4.0 held without counting them, can't be offloaded.
+
+## Still open: cached jobs now go on as exact ones
+
+We expected [that](../../decisions/job/converting-stored-jobs.md) to end the matter, since an exact solve has no keys. It only moved it: an exact solve's least plan is the larger on a very wide grid.
+Of 240 such plans, 24 of 0.4.0's and 19 of 0.5.0's lack over 64 MiB, and at most 148. All have 4096 columns. Such a job is refused with the memory that it needs, and keeps its save.
+Iterating again with today's cache was not built: the surveys of the earliest jobs lack what it needs, and tall jobs would be short again. `test_an_earlier_releases_wide_cached_slab_resumes_at_that_releases_least_memory` is the expected failure.
