@@ -1,5 +1,7 @@
 """Masks of bad pixels, dead blocks and lists of projections to skip."""
 
+import os
+
 import h5py
 import msgspec
 import numpy as np
@@ -9,12 +11,14 @@ import tifffile
 import nearhit
 from nearhit import NearhitError
 from nearhit.checks.instrument import corrected
+from nearhit.recon.job import config
 from nearhit.recon.job.early_frames import EarlyFrames, Offer
 from nearhit.scans import open_scan
 from nearhit.scans.corrections import Corrections, LeftOut
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.source import ScanSource
 from tests.recon.jobs import TILT, distance, read, simulate
+from tests.scans import pixels
 from tests.scans.making import write_exchange, write_tiffs
 from tests.scans.screened import COUNT, DEGREES, TRUTH, scan_with, write_keyed
 
@@ -93,6 +97,32 @@ def test_the_option_replaces_a_detectors_mask_and_dead_blocks_add_to_either(tmp_
         prepared(path)
     np.save(tmp_path / "m.npy", BAD.all(axis=0) & BAD)
     assert_mended(path, mask=tmp_path / "m.npy", dead_blocks="5:6,3:4 20:23,10:12")
+
+
+def test_a_parameter_file_can_switch_a_detectors_mask_off(tmp_path):
+    path = write_keyed(tmp_path / "s.nx", scan_with(), instrument__detector__pixel_mask=np.eye(5))
+    (tmp_path / "run.toml").write_text('mask = "none"\n')
+    assert prepared(path, **config.read(tmp_path / "run.toml"))[2] is None
+
+
+def test_a_pipe_is_refused_as_a_mask_rather_than_waited_for(tmp_path):
+    os.mkfifo(tmp_path / "m.npy")
+    with pytest.raises(NearhitError, match="is no TIFF, NumPy"):
+        prepared(write_exchange(tmp_path / "s.h5", spoilt()), mask=tmp_path / "m.npy")
+
+
+@pytest.mark.parametrize("holds", ["counts", "transmission", "attenuation"])
+def test_whatever_a_large_masked_part_holds_changes_nothing(tmp_path, holds):
+    rows, columns = np.ogrid[-1:1:24j, -1:1:48j]
+    np.save(mask := tmp_path / "m.npy", outside := np.hypot(rows, columns) > 1)
+    made, options, found = scan_with(), {"mask": mask}, []
+    if holds != "counts":
+        made.frames, options["normalised"] = pixels.corrected(made, holds), holds
+    for noise in 0, 1:
+        wild = np.random.default_rng(0).integers(0, 65_536, (COUNT, outside.sum()))
+        made.frames[:, outside] = wild if noise else made.frames[:, outside]
+        found.append(prepared(write_exchange(tmp_path / "s.h5", made), **options)[0])
+    np.testing.assert_array_equal(*found)
 
 
 def test_a_stored_job_that_knew_no_mask_reads_without_the_files(tmp_path):
@@ -183,7 +213,7 @@ def test_a_job_takes_a_mask_and_a_list_from_a_parameter_file(tmp_path):
         frames[[9, 40]] = frames[[9, 40], :, ::-1]
         file["exchange/data"][...] = frames
     np.save(tmp_path / "m.npy", bad)
-    (config := tmp_path / "run.toml").write_text('mask = "m.npy"\nskip-proj = [9, 40]\n')
-    report = nearhit.reconstruct(scan, out=tmp_path / "b.h5", config=config, **options)
+    (file := tmp_path / "run.toml").write_text('mask = "m.npy"\nskip-proj = [9, 40]\n')
+    report = nearhit.reconstruct(scan, out=tmp_path / "b.h5", config=file, **options)
     assert [frame.index for frame in report.left_out] == [9, 40]
     assert distance(read(report.volumes[0]), sound) < 0.1

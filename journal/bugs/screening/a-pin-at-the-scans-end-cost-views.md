@@ -28,3 +28,4 @@ release: 0.5.0
   The two have the same counts. Dead rows always end at a pixel's border, and a foil's two faces hardly ever do, so the gap stayed the reading.
 - **Cost:** A brief outage at the frame's side is missed if a dense pin passes there at that time.
 - **Tests:** `tests/scans/test_screening_passers.py`, and the foils in `tests/scans/test_screening_limits.py`.
+- **The solve's residual** [doesn't tell a pin from an obstruction](a-small-obstruction-was-solved-as-sample.md#judging-the-views-by-their-residual) either.

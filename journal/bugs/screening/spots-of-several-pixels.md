@@ -40,6 +40,6 @@ Spots that are dimmer than the open beam cost another 2.4 ns, since every pixel 
 - The smallest clear ring lies on the flank of a blurred spot, and left a halo. A larger ring is now taken if it is darker.
 - Mirroring the frame at its edges put a spot on its own ring.
 
-**Limits.** Spots that lie on one another's rings stay: with blurred spots over 1% of the frame, the frames' error is 1.3 to 1.8 times the noise. So do spots in scans of under about ten photons a pixel, and spots that are dimmer than the sample's own bright points.
+**Limits.** Spots that lie on one another's rings stay: with blurred spots over 1% of the frame, the frames' error is 1.3 to 1.8 times the noise. So do spots in a band of under 8 rows or in scans of under about ten photons a pixel, and spots that are dimmer than the sample's own bright points.
 
 **Tests.** `tests/scans/test_stray_spots.py`.

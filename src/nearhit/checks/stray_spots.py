@@ -16,13 +16,13 @@ from nearhit.errors import NearhitError
 from nearhit.scans.corrections import Corrections, Spots
 from nearhit.scans.frames import in_threads
 from nearhit.scans.prepare import spots
-from nearhit.scans.prepare.pixel_values import spread_over
+from nearhit.scans.prepare.pixel_values import few_of, spread_over
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.prepare.repair import noise_of
+from nearhit.scans.prepare.spotted_references import median_frame, mend_lone_dark, mend_lone_flat
 from nearhit.scans.scan import Scan
 
 _PIXELS_IN_A_JOB = 1 << 23  # that are searched
-_LEAST_CHANGE = 0.05  # of the open beam, in a flat or dark that has a spot
 _FEWEST_VIEWS = 3
 _MOST_VIEWS = 128
 _FLOORS = (0, 1.25, 2, 4, 8)  # transmissions
@@ -69,11 +69,17 @@ def _noting(scan: Scan, note: str, **changes: Any) -> Scan:
 
 
 def _with_spots_of_lone_references(scan: Scan) -> Scan:
-    if not any(frames and len(frames) == 1 for frames in (scan.flats, scan.darks)):
+    flats, darks = scan.flats, scan.darks
+    has_lone_dark = darks is not None and len(darks) == 1
+    if flats is None or not (len(flats) == 1 or has_lone_dark):
         return scan
-    mended = _noting(scan, "filled bright spots in a lone flat or dark that no other frame has")
-    before, after = (np.frombuffer(each.references().response, "<f4") for each in (scan, mended))
-    return mended if (np.abs(after - before) > _LEAST_CHANGE * np.nanmedian(before)).any() else scan
+    flat = few_of(flats, 1)[0].astype("f4")
+    dark = few_of(darks, 1)[0].astype("f4") if darks else np.zeros_like(flat)
+    count = mend_lone_dark(dark, flat) if has_lone_dark else 0
+    if len(flats) == 1:
+        count += mend_lone_flat(flat - dark, median_frame(scan.projections) - dark)
+    note = f"filled bright spots in a lone flat or dark that no other frame has: {count} pixels"
+    return _noting(scan, note) if count else scan
 
 
 def _with_spots_of_projections(scan: Scan, for_a_job: bool) -> Scan:

@@ -10,6 +10,7 @@ from nearhit.errors import NearhitError
 from nearhit.scans.corrections import Block
 
 NO_BLOCKS = "none"
+NO_MASK = "none"
 _NUMBER = "([0-9]{1,9})"
 
 

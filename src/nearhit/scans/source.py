@@ -10,7 +10,7 @@ import msgspec
 from nearhit import waits
 from nearhit.errors import NearhitError, check_recordable, refusing_other_encodings
 from nearhit.scans.corrections import Corrections
-from nearhit.scans.exclusions import parse_blocks, parse_projections, projections_text
+from nearhit.scans.exclusions import NO_MASK, parse_blocks, parse_projections, projections_text
 
 AngleUnits = Literal["degrees", "radians"]
 Normalised = Literal["transmission", "attenuation"]
@@ -77,7 +77,8 @@ class ScanSource(msgspec.Struct, frozen=True):
     @property
     def files(self) -> list[str]:
         """The files and folders that the user named."""
-        return [path for field in FILE_FIELDS if (path := getattr(self, field))]
+        given = ((field, getattr(self, field)) for field in FILE_FIELDS)
+        return [path for field, path in given if path and not is_no_mask(field, path)]
 
     def skipped(self, chosen: range) -> list[int]:
         """The numbers of those `chosen` projections that `--skip-proj` names, in order."""
@@ -90,7 +91,7 @@ class ScanSource(msgspec.Struct, frozen=True):
         fields = msgspec.structs.asdict(self)
         fields["mends"] = msgspec.to_builtins(fields.pop("corrections"))
         for field in FILE_FIELDS:
-            if (path := fields[field]) is not None:
+            if (path := fields[field]) is not None and not is_no_mask(field, path):
                 fields[field] = absolute(os.path.expanduser(as_path(field, path)))
         check_recordable(
             *(
@@ -153,6 +154,11 @@ def parse_air(text: str) -> tuple[slice, range | None]:
     raise NearhitError(
         f"--air takes columns X0:X1, or with rows X0:X1,Y0:Y1, such as 0:40, not {text!r}"
     )
+
+
+def is_no_mask(field: str, value: object) -> bool:
+    """Whether this is `--mask none`, which names no file."""
+    return field == "mask" and isinstance(value, str) and value == NO_MASK
 
 
 def as_path(field: str, value: object) -> str:

@@ -7,7 +7,7 @@ import numpy as np
 
 from nearhit.errors import NearhitError
 from nearhit.scans.corrections import Block
-from nearhit.scans.exclusions import blocks_text, parse_blocks
+from nearhit.scans.exclusions import NO_MASK, blocks_text, parse_blocks
 from nearhit.scans.read.layout import Layout, Mask
 from nearhit.scans.source import ScanSource
 
@@ -17,12 +17,11 @@ _MOST_MASKED = 2 / 3  # of the frame
 def told_mask(source: ScanSource, layout: Layout) -> Mask | None:
     """`--mask` or else the file's, with `--dead-blocks`. None if they mark no pixel."""
     shape = layout.projections.stack.shape[1:]
-    if source.mask:
+    mask = layout.read_mask() if layout.read_mask and not source.mask else None
+    if source.mask and source.mask != NO_MASK:
         from nearhit.scans.read import masks
 
-        mask: Mask | None = masks.from_file(Path(source.mask), shape)
-    else:
-        mask = layout.read_mask() if layout.read_mask else None
+        mask = masks.from_file(Path(source.mask), shape)
     marks, origins = (mask.marks, [mask.origin]) if mask else (np.zeros(shape, bool), [])
     if blocks := parse_blocks(source.dead_blocks):
         origins.append("--dead-blocks")
@@ -38,7 +37,7 @@ def told_mask(source: ScanSource, layout: Layout) -> Mask | None:
     if marks.mean() > _MOST_MASKED:
         raise NearhitError(
             f"{origin} would mask {marks.mean():.0%} of the frame. A mask is 0 for good pixels and "
-            "anything else for bad ones; pass such a one with --mask"
+            "anything else for bad ones; pass such a one with --mask, or --mask none"
         )
     return Mask(marks, origin) if marks.any() else None
 

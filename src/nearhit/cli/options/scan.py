@@ -46,7 +46,7 @@ _HELP: dict[str, dict[str, tuple[str | None, str]]] = {
         "start_proj": ("N", "The first projection to use."),
         "end_proj": ("N", "The projection after the last to use; -1 means all."),
         "skip_proj": ("LIST", "Leave out these projections, such as 7,30-36. The first is 0."),
-        "mask": ("PATH", "A TIFF, NumPy or HDF5 image that is not 0 at bad pixels."),
+        "mask": ("PATH", "A TIFF, NumPy or HDF5 image that is not 0 at bad pixels, or none."),
         "dead_blocks": ("X0:X1,Y0:Y1 …", "Dead columns and rows; none: what is dark is sample."),
         "remove_stripe_method": (None, "Remove stripes, which become rings. Needs algotom."),
     },

@@ -22,7 +22,7 @@ from nearhit.recon.job.options import (
     Options,
     parse_weights,
 )
-from nearhit.scans.source import FILE_FIELDS, ScanSource, as_path
+from nearhit.scans.source import FILE_FIELDS, ScanSource, as_path, is_no_mask
 
 if TYPE_CHECKING:
     from nearhit.jobs.records import Progress
@@ -146,7 +146,7 @@ def _kinds() -> dict[str, Any]:
 
 def _each_path(name: str, value: Any, change: Callable[[str, str], str]) -> Any:
     """An option's value, with `change(name, path)` in place of any paths that it holds."""
-    if name not in _PATHS or (name == "cluster" and is_url(value)):
+    if name not in _PATHS or (name == "cluster" and is_url(value)) or is_no_mask(name, value):
         return value
     return [change(name, path) for path in value] if name == "scans" else change(name, value)
 

@@ -18,6 +18,7 @@ _LEAST_RATIO = 1.15  # of a lone flat's spot to its ring
 _FLATS_SHARE = 0.6  # of a spot in the ratio of flat to projections, that must be in the flat
 _HEAVY_TAILS = 2  # a ratio of few counts strays so much further than normal noise
 _RING_RADIUS = 3
+_SOME = np.s_[::4, ::4]  # pixels, for a median
 _SLOPE_PIXELS = 7
 _SMOOTHINGS = 100
 _LARGEST_RATIO = 1e3
@@ -43,11 +44,14 @@ def mean_without_spots(frames: Frames) -> np.ndarray:
     return np.where(count, total / np.maximum(count, 1), usual).astype("<f4")
 
 
-def mend_lone_dark(dark: np.ndarray, flat: np.ndarray) -> None:
-    """Fill the spots that the flat lacks, in place."""
-    if not (beam := np.nanmedian(flat - dark)) > 0 or min(dark.shape) < spots.SMALLEST_SIDE:
-        return
-    level = np.nanmedian(dark)
+def mend_lone_dark(dark: np.ndarray, flat: np.ndarray) -> int:
+    """Fill the spots that the flat lacks, in place, and count their pixels."""
+    if (
+        not (beam := np.nanmedian(flat[_SOME] - dark[_SOME])) > 0
+        or min(dark.shape) < spots.SMALLEST_SIDE
+    ):
+        return 0
+    level = np.nanmedian(dark[_SOME])
     light = np.nan_to_num((dark - level) / beam, posinf=0, neginf=0)
     peaks = spots.find_peaks(light, 0)
     indices = np.ravel_multi_index((peaks.rows, peaks.columns), dark.shape)
@@ -56,10 +60,11 @@ def mend_lone_dark(dark: np.ndarray, flat: np.ndarray) -> None:
     is_stray = half > np.maximum(in_flat, _NOISE_DEVIATIONS / 2 * noise_of(flat))
     indices = spots.fill_spots(light, peaks.only(is_stray))
     dark.flat[indices] = level + beam * light.flat[indices]
+    return len(indices)
 
 
-def mend_lone_flat(response: np.ndarray, passed: np.ndarray) -> None:
-    """Fill the spots that the projections lack, in place.
+def mend_lone_flat(response: np.ndarray, passed: np.ndarray) -> int:
+    """Fill the spots that the projections lack, in place, and count their pixels.
 
     `response` is the flat, and `passed` the projections' median, both less the dark. Their ratio is
     free of the pixels' gain. A spot in it is the flat's, or the shadow of a part on the axis.
@@ -68,7 +73,7 @@ def mend_lone_flat(response: np.ndarray, passed: np.ndarray) -> None:
 
     is_lit = (passed > 0) & (response > 0) & np.isfinite(response)
     if not is_lit.any() or min(response.shape) < spots.SMALLEST_SIDE:
-        return
+        return 0
     ratio = np.divide(response, passed, out=np.zeros_like(response), where=is_lit)
     ratio = np.minimum(ratio / np.median(ratio[is_lit]), _LARGEST_RATIO)
     # The sample's slopes would hide a weak spot.
@@ -81,3 +86,4 @@ def mend_lone_flat(response: np.ndarray, passed: np.ndarray) -> None:
     with_spots = ratio.flat[indices]
     spots.smooth_over(ratio, indices, _SMOOTHINGS)
     response.flat[indices] *= ratio.flat[indices] / with_spots
+    return len(indices)

@@ -16,7 +16,7 @@ Shape = tuple[int, ...]
 
 _NEXUS_NAME = re.compile("pixel_mask(_[0-9]+)?")
 _REJECTING_BITS = 0xFFFF  # NeXus's higher bits only tag a pixel
-_REMEDY = "pass another with --mask"
+_REMEDY = "pass another with --mask, or --mask none"
 
 
 def declared(file: h5py.File, detectors: list[str], shape: Shape, turned: bool) -> Mask | None:
@@ -42,7 +42,10 @@ def declared(file: h5py.File, detectors: list[str], shape: Shape, turned: bool) 
 def from_file(path: Path, shape: Shape) -> Mask:
     """A TIFF, NumPy or HDF5 file of one frame, in which bad pixels are not 0."""
     suffix = path.suffix.lower()
-    if suffix not in (".tif", ".tiff", ".npy"):
+    is_image = suffix in (".tif", ".tiff", ".npy")
+    if not (path.is_file() and (is_image or h5py.is_hdf5(path))):
+        raise NearhitError(f"the mask {path} is no TIFF, NumPy (.npy) or HDF5 file; save it as one")
+    if not is_image:
         with hdf5.explaining(path), hdf5.open_file(path) as file:
             return Mask(_of_dataset(_only_mask_in(file), shape), str(path))
     try:
