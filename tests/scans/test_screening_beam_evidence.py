@@ -7,6 +7,7 @@ import pytest
 
 from benchmarks import bar_scans, plain_scans, varied_scans
 from nearhit.checks.screening import screen as screening
+from nearhit.errors import NearhitError
 from nearhit.scans.corrections import Corrections
 from tests.scans.arcs import (
     TIME,
@@ -201,3 +202,19 @@ def test_a_beam_that_leans_is_no_stronger(tmp_path, lean):
     beam = 1 + lean[:, None, None] * np.linspace(-1, 1, TRUTH.shape[1])[:, None]
     made = scan_with(beam * np.exp(TRUTH * (1 - 0.1 * (abs(np.arange(WIDTH) - 24) < 8))))
     assert corrections_of(write_exchange(tmp_path / "s.h5", made)).beam == ()
+
+
+@pytest.mark.parametrize("share", [0, 0.5])
+def test_a_decay_that_the_monitor_misses_is_asked_about(tmp_path, share):
+    made, _ = wide_scan(360, 1 - 0.1 * TIME)
+    readings = np.r_[np.ones(12), 1 - 0.1 * share * TIME] + 1e-3 * np.sin(np.arange(12 + COUNT))
+    assert_asks(write_keyed(tmp_path / "s.nx", made, control__data=readings))
+
+
+@pytest.mark.parametrize("dated", [True, False])
+def test_unlike_groups_of_flats_around_steady_covered_views_are_asked_about(tmp_path, dated):
+    made, path = wide_scan(360, flats=np.repeat([1, 1.05], 3))[0], tmp_path / "s.h5"
+    path = write_keyed(path, made, 3) if dated else write_exchange(path, made)
+    with pytest.raises(NearhitError, match=r"groups of flats .* differ by 4.9%.*--flat-file-name"):
+        for_a_job(path)
+    assert for_a_job(path, beam="steady") == Corrections()

@@ -37,6 +37,9 @@ A beam changes every statistic of a view alike, so the steadiest of several boun
 | Also the lightest 2% of the pixels, in up to 18 views that are read only before a question | 2 |
 
 The second cost no wrong scan among the changing ones. Between its parts a plate absorbs alike from all sides. A chip with no bare place is still asked about.
+A monitor at first excused the question. A model's test then gave a steady ring current and a beam that fell by 10%, as drifting optics do, and 6% stayed in. So what a monitor leaves is asked about too.
+The same test found flats 5% apart around steady views, whose mean was taken in silence, 9% off in density. That is now a question as well.
+
 Not tried, on purpose: excusing a change that repeats every half turn. It would spare the windows and bars, but two refills in a turn repeat too.
 
 ## What plain air is

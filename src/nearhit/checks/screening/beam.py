@@ -4,7 +4,7 @@ Everything here is a function of `levels.Patches.levels`, and of what the files 
 """
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -75,6 +75,8 @@ class FlatVerdict:
 
     reasons: dict[int, str]
     drift: np.ndarray
+    apart: float = 0.0
+    """How far the kept flats' groups differ, if the projections refute a drift between them."""
 
 
 def judge_flats(
@@ -132,7 +134,10 @@ def judge_flats(
     for groups, odd in rejected:
         if others := _of_another_beam(flats, groups, matches_air):
             return FlatVerdict(unlit | odd | others, steady)
-    return together
+    refuted = rejected[0][0].values() if rejected else ()
+    kept = [np.setdiff1d(group, list(together.reasons)) for group in refuted]
+    levels = [np.log(level[group].mean()) for group in kept if len(group)]
+    return replace(together, apart=float(np.ptp(levels or [0])))
 
 
 def _spread(level: np.ndarray, end: int) -> np.ndarray | None:

@@ -39,7 +39,7 @@ class BeamJudge(ReferenceJudge):
             self._follow_plain_air(flat_beams)
             if not self._has_air:
                 self._follow_rims(flat_beams)
-            if not (self._beam_is_shown or self._chosen.all()):
+            if not (self._has_air or self._chosen.all()):
                 self._compare_the_range()
 
     def _is_phase(self) -> bool:
@@ -66,7 +66,7 @@ class BeamJudge(ReferenceJudge):
                 continue
             if each.noise * np.sqrt(_MOMENTS / len(at)) > least:
                 continue
-            self._beam_is_shown = self._has_air = True
+            self._has_air = True
             if is_brighter or each.differs_from(recorded, least):
                 course = np.interp(
                     scan.numbers, scan.numbers[at], added - (0 if is_brighter else offset or 0)
@@ -113,7 +113,7 @@ class BeamJudge(ReferenceJudge):
         with suppress(NearhitError):  # a frame that can't be prepared is named later
             added = rims.from_rims(means, ends, self._sound_frames())
         if added is not None:
-            self._beam_is_shown = self._has_air = True
+            self._has_air = True
             course = np.interp(scan.numbers, scan.numbers[at], added)
             self._follow("the air beside the sample", self._beam * np.exp(-course))
 
@@ -138,7 +138,7 @@ class BeamJudge(ReferenceJudge):
                 Answer({"beam": "changing"}, "as well, if the beam was that much weaker"),
                 advice="If the sample covers that part, leave --air out",
             )
-        self._beam_is_shown = self._has_air = True
+        self._has_air = True
         course = np.interp(scan.numbers, scan.numbers[at], added)
         self._follow(f"--air {source.air}", self._exposed * np.exp(-course))
 
@@ -192,7 +192,14 @@ class BeamJudge(ReferenceJudge):
         least = covered.least_that_matters(attenuation)
         if source.beam == "changing":
             return self._range_differs or change > least / 2
-        if change <= least or self._beam_is_shown or (self._range_differs and self._checks):
+        if self._checks and self._flats_apart / 2 > least:
+            ask(
+                f"the groups of flats of {source.path} differ by {self._flats_apart:.1%}, but the "
+                "projections don't change to match, and no air shows which flats had their beam",
+                Answer({"flat_file_name": "FILE"}, "with the right flats"),
+                Answer({"beam": "steady"}, "to take their mean"),
+            )
+        if change <= least or (self._range_differs and self._checks):
             return False
         with suppress(NearhitError):  # a frame that can't be prepared is named later
             means = attenuation.mean(axis=1)
@@ -207,7 +214,7 @@ class BeamJudge(ReferenceJudge):
 
     def _ask_about_the_beam(self, seen: str) -> None:
         ask(
-            f"{seen}, and no monitor or plain air shows whether that is the beam or the sample",
+            f"{seen}, and nothing shows whether that is the beam or the sample",
             Answer({"beam": "steady"}, "if the beam was steady"),
             Answer({"beam": "changing"}, "to fit each projection's beam"),
             Answer({"air": "X0:X1"}, "with columns that the sample never enters"),

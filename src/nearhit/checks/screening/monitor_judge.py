@@ -25,9 +25,6 @@ class MonitorJudge(SeenFrames):
         """The beam on the projections and the flats, which so far allows only for exposures."""
         scan, exposed = self._scan, self._beam
         (monitored, flats_monitored), *other_kind = self._readings_as_beams(flats, levels, on_flats)
-        # Converters fill in a constant where nothing was measured.
-        own = declared_beam.readings(scan.projections)
-        self._beam_is_shown = own is not None and bool(np.ptp(own) and np.ptp(own / exposed))
         if np.ptp(np.r_[monitored / exposed, 1]) <= beam.LEAST_CHANGE:
             return exposed, on_flats
         seen = np.flatnonzero(self._seen)[self._sound()]
@@ -50,7 +47,6 @@ class MonitorJudge(SeenFrames):
             or self._fits_far_worse(monitored, exposed)
         ):
             self._notes.append("ignored the beam monitor, which the projections contradict")
-            self._beam_is_shown = False
             return exposed, on_flats
         if slow is not None:
             monitored = exposed * np.exp(slow)

@@ -95,6 +95,7 @@ class ReferenceJudge(MonitorJudge):
         if differ and (verdict.drift == 1).all() and not (dated or self._chosen.all()):
             with self._seeing_outside():  # a short range doesn't show when the flats were taken
                 verdict = wider if ((wider := judge()).drift != 1).any() else verdict
+        self._flats_apart = verdict.apart
         too_bright = dict.fromkeys(np.flatnonzero(overexposed).tolist(), _BRIGHT_FLAT)
         reasons = sorted((verdict.reasons | too_bright).items())
         self._left_out += [LeftOut("flat", at, why) for at, why in reasons]

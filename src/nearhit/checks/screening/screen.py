@@ -222,7 +222,7 @@ class _Screening(BeamJudge):
     def _judge_projections(self) -> dict[int, str]:
         reach, said = 6, self._scan.source.beam
         may_be_fitted = said == "changing" or (self._checks and not said)
-        keeps_dim = may_be_fitted and self._tilt is not None and not self._beam_is_shown
+        keeps_dim = may_be_fitted and self._tilt is not None and not self._has_air
         while True:
             reasons = self._lost(keeps_dim)
             bad = np.zeros(len(self._seen), bool)

@@ -75,7 +75,7 @@ class SeenFrames:
         self._dark, self._open = np.zeros(self._patches.count), np.ones(self._patches.count)
         self._beam: np.ndarray = np.ones(len(self._chosen))
         self._exposed = self._steady = self._beam  # by the exposures, and by the monitor too
-        self._beam_is_shown = False  # by a monitor or by air
+        self._flats_apart = 0.0  # in attenuation: between groups that no drift connects
         self._has_air = self._follows_air = self._range_differs = False
         self._doubtful: list[int] = []
         self._tilt = tilt
