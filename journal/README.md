@@ -56,7 +56,7 @@ the `release` that first held the entry and, if something has taken its place, `
 | [Bugs of reading files](bugs/files/README.md) | 32 |
 | [Bugs of screening and correcting frames](bugs/screening/README.md) | 61 |
 | [Bugs of finding and checking the geometry](bugs/geometry/README.md) | 34 |
-| [Bugs of the solver and its memory](bugs/solver/README.md) | 39 |
+| [Bugs of the solver and its memory](bugs/solver/README.md) | 40 |
 | [Bugs of upgrades](bugs/upgrades/README.md) | 20 |
 | [Bugs of the tests](bugs/tests/README.md) | 11 |
 

@@ -5,6 +5,7 @@ import pytest
 from scipy.ndimage import binary_dilation
 
 import nearhit
+from benchmarks import sample_widths
 from nearhit.lamino.simulation.projector import Kind, project, sample_rows, shapes
 from tests.recon.known_geometries import solve, write
 
@@ -53,6 +54,12 @@ def test_crowded_grains_leave_a_wide_body_its_density():
     grains = shapes(Kind.ELLIPSOID, GRAINS, 2.5, 0.10439)
     for seed in range(3):
         assert density_of([99.21, 99.21], grains, 180, 198, seed) == pytest.approx(1, abs=0.15)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="coarse cells misplace their shadows")
+def test_pins_far_outside_the_view_leave_a_very_wide_square_its_density():
+    case = sample_widths.make_case(5038)
+    assert sample_widths.density_of(case, told=1) == pytest.approx(1, abs=0.2)
 
 
 def test_a_sound_volume_beside_a_far_pin_is_not_doubted(tmp_path):

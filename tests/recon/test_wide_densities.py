@@ -82,7 +82,15 @@ def test_a_light_sample_keeps_its_density_beside_a_dense_pin(
     assert volume[4:12, body].mean() == pytest.approx(0.001, rel=0.1)
 
 
-def test_so_does_an_untilted_one_whose_slices_are_not_given(tmp_path):
+@pytest.mark.parametrize(("density", "is_noted"), [(0.7, True), (0.01, False)])
+def test_a_run_says_that_a_dense_pins_streaks_may_raise_a_light_body(tmp_path, density, is_noted):
+    centres, sizes = [[0, 0, -0.5], [25, 0, -0.5]], [[56, 56, 8], [3, 3, 8]]
+    sample = projector.shapes(projector.Kind.CYLINDER, centres, sizes, [0.001, density])
+    report = solve(write(tmp_path / "s.h5", sample, 20, 60), 20, rotation_axis=48, slices=16)
+    assert any("cast streaks" in notice for notice in report.notices) == is_noted
+
+
+def test_an_untilted_one_whose_slices_are_not_given_keeps_its_density(tmp_path):
     sizes, densities = [[56, 56, 8], [3, 3, 8]], [0.001, 0.7]
     sample = projector.shapes(projector.Kind.CYLINDER, np.zeros((2, 3)), sizes, densities)
     scan = write(tmp_path / "s.h5", sample, 0, 20)

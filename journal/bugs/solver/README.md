@@ -19,6 +19,7 @@
 | [binning-overran-the-memory](binning-overran-the-memory.md) | `--binning` took up to three times `--memory` | 0.3.0 | fixed |
 | [cache-and-job-together-overran-memory](cache-and-job-together-overran-memory.md) | A standing node's cache and a job could each fill their part of `--memory`, and exceed it together | 0.3.0 | fixed |
 | [detector-blur-joined-the-frames-ends](detector-blur-joined-the-frames-ends.md) | An untilted solve with a blur has extra slices at both ends, which are not written | 0.5.0 | fixed |
+| [extreme-frames-reached-the-fits](extreme-frames-reached-the-fits.md) | Frames near the top of single precision handed overflows to the fits, and level frames divided by zero; the reported LinAlgError was not reproduced | 0.6.0 | fixed |
 | [filtered-noise-passed-for-a-wide-sample](filtered-noise-passed-for-a-wide-sample.md) | Noisy phase-filtered air passes for a wide sample, but mending that left the densities as they were | 0.5.0 | open |
 | [gap-filling-overran-memory](gap-filling-overran-memory.md) | Filling a detector's gaps took memory that `plan` and `--memory` didn't count | 0.3.0 | fixed |
 | [interlaced-turns-hid-a-wide-sample](interlaced-turns-hid-a-wide-sample.md) | The order in which frames were stored decided whether a sample counted as wide | 0.3.0 | fixed |

@@ -87,6 +87,10 @@ That is less harm than the wrong densities, so the fix stays. `test_a_sound_volu
 At 20°, a pin costs 25% for another reason, and as much in a sample that fits the view: [the floor lifts its streaks](noise-turns-into-mass.md). Without the floor the body is within 6%.
 
 **With a known outline**, [which a solve now asks for](a-very-wide-untilted-sample-read-too-dense.md#asking-for-the-width), the crowded grains and the far pin pass their tests.
-Of 40 fresh bodies with dense grains or pins, 3 are over 20% off, where 10 were. [Fitting the levels again](noise-turns-into-mass.md) did not mend the pin at 20°.
+Of 40 fresh bodies with dense grains or pins, 1 is over 20% off, where 10 were. That one reads 0.38, and is expected to fail. [Fitting the levels again](noise-turns-into-mass.md) did not mend the pin at 20°.
+
+**Under a tilt it is worse than we knew, and the run now says so.** Of 60 light bodies with one to six pins or beads of 20 to 700 times their density, at 8° to 35° and 60 to 120 views, 15 were over 20% off. The worst read 2.2.
+Without the floor 12 were, from 0.59 to 1.88, so that is no cure. All 15 have a densest shade of over 30 times the faintest, and a floor that added at least 0.3% to the mass. Those two signs now give a note.
+So do about half of the sound ones, which is why it is no doubt: that would stop most scans with markers, and offer them nothing.
 
 - **Test:** `test_a_light_sample_keeps_its_density_beside_a_dense_pin`, with an expected failure for the pin at 20°. `tests/recon/test_crowded_grains.py` has the parts that leave the view.

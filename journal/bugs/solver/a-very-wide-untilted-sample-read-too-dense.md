@@ -54,9 +54,9 @@ The coarse solve starts from it and stays inside it. The search for a very wide 
 | Plain | 0.92–1.02 | 0.98–1.00 | 0.93–2.32 |
 | Texture | 0.77–1.13 | 0.98–1.01 | 0.95–1.73 |
 | Shading and hardening | 0.50–1.16 | 0.93–0.99 | 0.90–1.68 |
-| Dense grains | 0.48–1.71 | 0.84–1.29 | 0.42–2.55 |
-| Pins | 0.65–1.33 | 0.51–1.16 | 0.88–2.47 |
-| Over 20% off | 12 | 3 | 19 |
+| Dense grains | 0.48–1.71 | 0.82–1.11 | 0.42–2.55 |
+| Pins | 0.65–1.33 | 0.38–1.16 | 0.88–2.47 |
+| Over 20% off | 12 | 1 | 19 |
 
 The two strips and the crowded grains that were expected to fail now pass. On 100 other scans, solved without the floor:
 

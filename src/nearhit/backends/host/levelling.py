@@ -17,7 +17,7 @@ _LEAST_ITERATIONS = 20  # before that, the mass is still swinging
 
 
 def fit_levels(backend: HostBackend, problem: Problem, volume: np.ndarray) -> Levels | None:
-    """Collective. None unless the floor has plainly added mass, which a few planes tell."""
+    """Collective. A few planes tell whether the floor has added mass, before all are used."""
     if not problem.nonnegative or problem.iterations < _LEAST_ITERATIONS:
         return None
     with backend.timer.timed("levels"):
@@ -26,7 +26,7 @@ def fit_levels(backend: HostBackend, problem: Problem, volume: np.ndarray) -> Le
         data = passes.sums_of_data_term()
         gradient = passes.normal_of_volume(volume, every[: knots.first_planes]) - data
         if not (share := share_to_remove(excess := knots.excess(gradient, data))):
-            return None
+            return Levels(knots, None, excess)
         gradient += passes.normal_of_volume(volume, every[knots.first_planes :])
         field = fit_field(passes.normal_of_field, gradient, backend.geometry.wide)
         return Levels(knots, share * field, excess)

@@ -222,7 +222,7 @@ class Agreement:
         down = (abs(line.imag) * (self._spectra.height / (2 * np.pi))).astype(np.intp)
         keys = (view * 1_000_003 + down * 7919 + across) % (8 * len(sizes) + 1)
         together = np.bincount(keys, sizes)
-        return math.sqrt(together @ together / 2)
+        return math.sqrt(together @ together / 2) or 1.0  # as for views that share nothing
 
     def _peak(self, agreements: np.ndarray, noise: float, steepness: float) -> Fit:
         # Views overlap less about an axis near the edge, which would favour a false one inside.

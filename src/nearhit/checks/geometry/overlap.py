@@ -24,6 +24,7 @@ _MOST_ROLL = math.radians(8)
 _BLUR = 1.0  # pixels; interpolation would smooth sharper noise under some geometries only
 _RIM = 1.5  # times the blur, in which that reaches past the detector
 _STEPS = 6
+_SINGULAR = 1e-12  # a curvature's least eigenvalue over its largest
 _BIAS = 0.03  # pixels, at the corners of the shared part
 _SURE = 4.0  # standard errors
 _LOPSIDED, _UNEVEN_BEAM = 0.1, 0.03  # of the mean view's peak, and in attenuation
@@ -195,7 +196,8 @@ def _refined(pairs: _Pairs, pivot: complex, roll: float) -> Lean | None:
                 share = products[:2, 2] / products[2, 2]
                 curvature += products[:2, :2] - np.outer(share, products[2, :2])
                 pulls[pair] = pull[:2] - share * pull[2]
-        if np.linalg.eigvalsh(curvature).min() <= 0:
+        least, most = np.linalg.eigvalsh(curvature)
+        if not least > _SINGULAR * abs(most):
             return None
         moves = np.linalg.solve(curvature, pulls.T)
         pivot, roll = pivot + moves[0].sum(), roll + moves[1].sum()

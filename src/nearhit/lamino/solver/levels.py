@@ -15,10 +15,13 @@ import numpy as np
 
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.operators.spectra import plane_scales, row_frequencies
+from nearhit.lamino.solver.shades import Shades
 
 _LEAST_SPACING = 8  # voxels; closer knots begin to fit the noise
 _MOST_SPANS = 32  # between the knots of one side
 _HARMLESS_EXCESS = 0.02  # of the volume's mass
+_STREAKS_EXCESS = 0.0025  # beside a dense part, so little can be a fifth of a light body
+_DENSE_PART = 30  # times the faintest shade
 _STEPS = 10
 _STEPS_IF_WIDE = 1  # further ones move mass to suit the filled margin, which nothing measured
 _WINDOW_WAVES = 4  # over the slab
@@ -71,22 +74,34 @@ class Knots:
 
 
 class Levels(NamedTuple):
-    """A field that is added to a volume as it is written."""
+    """What the floor has done to a volume, and the field that is added to it as it is written."""
 
     knots: Knots
-    field: np.ndarray
+    field: np.ndarray | None
+    """None if the floor has added too little."""
     excess: float
     """The share of the data's mass that the floor had added."""
 
-    @property
-    def notice(self) -> str:
-        return (
-            f"the floor at zero had made the volume {self.excess:.0%} too heavy, so its smooth "
-            "levels were fitted to the scan again. Some voxels of air are now negative"
-        )
+    def notice(self, shades: Shades) -> str:
+        """No field mends a dense part's streaks: the scan doesn't contradict most of their mass."""
+        notices = []
+        if self.field is not None:
+            notices.append(
+                f"the floor at zero had made the volume {self.excess:.0%} too heavy, so its smooth "
+                "levels were fitted to the scan again. Some voxels of air are now negative"
+            )
+        if self.excess > _STREAKS_EXCESS and shades.densest > _DENSE_PART * shades.faintest > 0:
+            notices.append(
+                "the densest parts cast streaks, of which the floor at zero keeps only the bright "
+                "half. A body that is hundreds of times lighter may read 20% too dense or more: "
+                "compare it with a solve under --allow-negative"
+            )
+        return "; ".join(notices)
 
     def added_to(self, block: np.ndarray, rows: slice, slices: slice, columns: slice) -> np.ndarray:
-        """A copy of this `[y, z, x]` block of the grid, with the field. Alike for any blocks."""
+        """This `[y, z, x]` block of the grid with the field, alike for any blocks."""
+        if self.field is None:
+            return block
         values = self.field.astype(np.float32)
         sides = self.knots.across[rows], self.knots.down[slices], self.knots.across[columns]
         for axis, weights in enumerate(sides):

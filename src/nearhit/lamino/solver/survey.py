@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 from numpy.typing import ArrayLike
 
+from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import (
     Geometry,
     fast_length,
@@ -23,6 +24,7 @@ DEFAULT_TV_WEIGHT = 1.0
 SURVEY_FRAMES = 16
 
 _AIR = 0.04  # of the peak: the detector's rim sees only air if it stays below this
+_MOST_ATTENUATION = 1e15
 _UNEVEN = 1.5
 _PLATE, _PLATE_CONTRAST = 0.02, 10  # an attenuation that is no air, unless `_AIR` is this far above
 _SWAY = 0.05  # the attenuation that an unsteady beam may feign in a few views
@@ -115,6 +117,7 @@ def survey(projections: np.ndarray, tilt: float, spread: float = 1.0, tail: floa
 
     `spread` is the flats' `noise_spread`, and `tail` is as in `measure_shades`.
     """
+    _check_size(projections)
     peak, noise = _peak_and_noise(projections)
     cuts = _views_cut(projections, bool(tilt), peak, noise)
     grid = wide_grid(projections.shape[2], tilt) if cuts else None
@@ -122,6 +125,15 @@ def survey(projections: np.ndarray, tilt: float, spread: float = 1.0, tail: floa
     is_barely_cut, shades = sum(cuts.values()) == 1, measure_shades(projections, tail)
     side = _side_shade(projections, peak) if {"left", "right"} <= cuts.keys() else 0.0
     return Survey(grid, noise, peak, tuple(cuts), is_barely_cut, small_peak, spread, shades, side)
+
+
+def _check_size(projections: np.ndarray) -> None:
+    """Every later fit squares them, and must not be handed an overflow."""
+    if (largest := max(float(projections.max()), -float(projections.min()))) > _MOST_ATTENUATION:
+        raise NearhitError(
+            f"this scan's attenuations reach {largest:.1g}, which is too large for the solver's "
+            "single precision. Scale the frames down, or replace the value that marks bad pixels"
+        )
 
 
 def _side_shade(projections: np.ndarray, peak: float) -> float:

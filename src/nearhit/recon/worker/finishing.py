@@ -129,8 +129,9 @@ class Finishing:
         with suppress(RegistryUnavailable):
             beam = self.findings.beam.get() if prepared.known_beam else None
         notices = [saving.notice, prepared.density_notice, beam, notice, self.backend.notice]
+        of_levels = (each.notice(prepared.spec.survey.shades) for each in self._levels if each)
         notices += [
-            next((levels.notice for levels in self._levels if levels), ""),
+            next(filter(None, of_levels), ""),
             *prepared.geometry_notices,
             prepared.region_notice,
             prepared.initial_notice,
