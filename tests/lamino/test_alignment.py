@@ -74,6 +74,21 @@ def test_the_wobble_of_an_untilted_wide_sample_is_found():
     assert np.std(found(simulator)[0].shifts - simulator.shifts) < 0.2
 
 
+@pytest.mark.parametrize(("phantom", "arc"), [("particles", 360.0), ("chip", 180.0)])
+def test_a_wide_untilted_sample_is_doubted_if_pixels_of_wobble_remain(phantom, arc):
+    wide = {"phantom": phantom, "tilt": 0.0, "slices": 100, "sample_width": 1.5, "jitter": 3.0}
+    simulator = Simulator(Simulation(**BOARD | wide, arc=arc))
+    (shifts, doubt), _ = found(simulator)
+    assert "odd and the even" in doubt or np.std(shifts - simulator.shifts) < 0.2
+
+
+@pytest.mark.parametrize("count", [126, 128])
+def test_views_that_face_each_other_are_in_the_same_half(count):
+    halves = Plan(np.arange(count) * 2 * np.pi / count, 56, 128).halves()
+    assert sorted(np.concatenate([views for views, _ in halves])) == list(range(count))
+    assert all(set(views) == set((views + count // 2) % count) for views, _ in halves)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="dipping beds look alike")
 @pytest.mark.parametrize(("phantom", "arc"), [("tissue", 360.0), ("board", 180.0)])
 def test_its_rise_and_fall_are(phantom, arc):
@@ -100,8 +115,7 @@ def test_faint_untilted_views_are_aligned_behind_a_phase_filter():
     assert not doubt and np.std(shifts - simulator.shifts) < 0.5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="smooth noise passes for detail")
-def test_or_else_they_are_doubted_or_no_worse():
+def test_filtered_faint_views_are_doubted_or_no_worse():
     faint = {"phantom": "particles", "sample_width": 0.7, "dose": 1000, "attenuation": 0.03}
     simulator = Simulator(Simulation(**faint, slices=24, tilt=0.0, jitter=1.0, seed=4))
     frames = -np.log(Paganin(3).apply(np.exp(-simulator.attenuation())))

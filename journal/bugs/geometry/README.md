@@ -16,7 +16,7 @@
 | [a-tilted-vector-where-z-is-up](a-tilted-vector-where-z-is-up.md) | A tilted rotation `vector` could reverse the angles of a file whose z is up | 0.3.0 | fixed |
 | [align-failed-on-pillars](align-failed-on-pillars.md) | The volume that views are aligned to goes on through the frame's top and bottom | 0.5.0 | fixed |
 | [align-gave-a-steady-mesh-a-wobble](align-gave-a-steady-mesh-a-wobble.md) | --align gave a steady wide mesh a false wobble, because the frame's corners saw sample outside its grid | 0.4.0 | fixed |
-| [align-left-a-slow-wobble](align-left-a-slow-wobble.md) | A thin mesh is aligned again in a window with less binning; two cures for wide untilted samples failed | 0.5.0 | open |
+| [align-left-a-slow-wobble](align-left-a-slow-wobble.md) | A thin mesh is aligned again in a window with less binning; two cures for wide untilted samples failed, so each half of the views is aligned again as a check | 0.5.0 | open |
 | [an-off-centre-half-turn-cut-the-sample-off](an-off-centre-half-turn-cut-the-sample-off.md) | A half turn about an off-centre axis lost the part of a sample that lay far from the axis | 0.3.0 | Replaced: Its search for a far part, by [asking-about-arcs](../../decisions/geometry/asking-about-arcs.md) |
 | [an-offset-scan-lost-its-roll](an-offset-scan-lost-its-roll.md) | An untilted scan with its axis near the edge lost its roll, or was said to lie on its side | 0.3.0 | fixed |
 | [an-uneven-beam-hid-an-offset-axis](an-uneven-beam-hid-an-offset-axis.md) | An axis that texture shows is no longer refused for a lopsided mean view | 0.5.0 | fixed |

@@ -1,5 +1,5 @@
 ---
-summary: A thin mesh is aligned again in a window with less binning; two cures for wide untilted samples failed
+summary: A thin mesh is aligned again in a window with less binning; two cures for wide untilted samples failed, so each half of the views is aligned again as a check
 status: open
 release: 0.5.0
 ---
@@ -59,7 +59,7 @@ The likely cause is that the volume holds each view's own noise, which the filte
 
 ## Confirming the shifts
 
-**Open.** We built three measures of whether the data confirm the found shifts, and ran them on 22 scans with a pixel of jitter. Three of those already stop. Each figure is for the worse direction.
+We built three measures of whether the data confirm the found shifts, and ran them on 22 scans with a pixel of jitter. Three of those already stop. Each figure is for the worse direction.
 
 | Measure | 2 scans that got worse (1.4 and 2.5 off) | 17 that gained (up to 0.9 off) |
 |---|---|---|
@@ -69,4 +69,27 @@ The likely cause is that the volume holds each view's own noise, which the filte
 
 The first tells nothing, and the second has little margin. The third parts these scans, but gives 0.04 to one whose heights are 0.89 off, since both fits share that error.
 On 13 meshes, the first two miss the one that is 4.8 off (0.01 and 0.09). The third gives it 4.5, but also 1.2 to 1.9 to six that are right within 0.13, since a fit from zero on fine copies strays.
-So none is in use. The third is the one to try next, from coarse to fine.
+So none was used as it stood.
+
+## Fitting twice, from coarse to fine
+
+**Fix.** The odd and the even views are each aligned alone, from zero and through all the levels. Views that face each other stay in one half. The run stops if both halves differ from the first result by over 0.45 pixels of the finest copy.
+The second half is fitted only if the first differs, since one half can stray alone: a right result (0.04 off) had halves at 0.18 and 0.9.
+
+These 38 scans have 0.5 to 3 pixels of jitter, and no other doubt stopped them. They are tilted, untilted, wide, faint or phase-filtered. The limit was chosen on them.
+
+| The first result's error | Scans | The nearer half differs by | Stopped |
+|---|---|---|---|
+| Over 0.9 | 12 | 0.48 to 4.8 | 12 |
+| 0.6 to 0.9 | 4 | 0.20 to 0.32 | 0 |
+| 0.3 to 0.5 | 10 | 0.03 to 0.40 | 0 |
+| Under 0.3 | 12 | 0.01 to 0.36, and one at 0.65 | 1 |
+
+Five rightly aligned meshes differed by at most 0.03, where fits from zero on fine copies had given 1.2 to 1.9. A mesh at 10° that keeps 0.43 gave 0.27, and passes.
+
+**What failed.** A limit of 0.25 would stop three of the second row too. But it also stops noisy scans that are aligned to 0.4, which is as well as their noise allows.
+The margin between 0.40 and 0.48 is thin.
+
+**Cost.** About 60% more time for `--align`, and up to twice that again before a stop. A steady stage skips it.
+
+**Still open.** This finds no better shifts. The wobble that both fits share, up to 0.9 here, stays, and the expected failures for finding it stand.

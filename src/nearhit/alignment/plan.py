@@ -5,7 +5,7 @@ import math
 import msgspec
 import numpy as np
 
-from nearhit.checks.geometry.sampling import binned_by, choose_views
+from nearhit.checks.geometry.sampling import binned_by, choose_views, is_arc, usual_step
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import Geometry, fast_length, field_width, make_geometry
 from nearhit.lamino.operators.planes import Planes
@@ -69,7 +69,7 @@ class Plan:
     """`views` make up the copies. The finest is binned by `factor`, and `levels` further."""
 
     def __init__(self, angles: np.ndarray, height: int, width: int) -> None:
-        self.angles = angles
+        self.angles, self._detector = angles, (height, width)
         self.factor = max(
             math.ceil(math.sqrt(height * width / _MOST_PIXELS)),
             math.ceil(width / _MOST_COLUMNS),
@@ -95,6 +95,20 @@ class Plan:
         others = np.setdiff1d(np.arange(len(self.angles)), self.views)
         count = math.ceil(len(others) / len(self.views))
         return [self.views, *(others[start::count] for start in range(count))]
+
+    def halves(self) -> list[tuple[np.ndarray, "Plan"]]:
+        """Every other one of `views`, by its place among them, and a plan for just those views.
+
+        Views that face each other stay together, since untilted ones check no others.
+        """
+        angles = self.angles[self.views]
+        step = usual_step(angles)
+        order = np.argsort((angles - angles[0] + step / 4) % np.pi, kind="stable")
+        is_odd = np.arange(len(order)) // (1 if is_arc(angles) else 2) % 2 == 1
+        halves = np.sort(order[~is_odd]), np.sort(order[is_odd])
+        if min(map(len, halves)) < _FEWEST_VIEWS:
+            return []
+        return [(half, Plan(angles[half], *self._detector)) for half in halves]
 
     def geometry(self, scan: Geometry, level: int) -> Geometry:
         """That of one copy. The grid is wide if the scan's is, or is that of an offset scan."""

@@ -1,7 +1,8 @@
 """Every view's shift, by projection matching from coarse to fine.
 
 A few hundred binned views are aligned with one another. The rest are then matched to the volumes
-that those gave. A view has thousands of pixels, so its shift is found to a small part of one.
+that those gave, and each half of them is aligned again alone, as a check.
+A view has thousands of pixels, so its shift is found to a small part of one.
 """
 
 import math
@@ -30,6 +31,7 @@ _SETTLED, _ROUGHLY_SETTLED = 0.004, 0.012  # pixels of a copy: the finest, and t
 _MOST_ROUNDS, _MOST_FITS = 32, 4
 _AXIS_COLUMNS = 40  # on a copy so narrow, jitter doesn't hide the axis
 _SOME_VIEWS = 13
+_MOST_APART = 0.45  # pixels of the finest copy; journal/bugs/geometry/align-left-a-slow-wobble.md
 
 Cut = Callable[[Window, np.ndarray], np.ndarray]
 """Gives a window of each of these views."""
@@ -40,6 +42,20 @@ class Found(NamedTuple):
     """`[view, 2]` in the scan's pixels, along columns and rows. All zero for a steady stage."""
     doubt: str
     """Any reason not to trust them."""
+
+
+class _Fit(NamedTuple):
+    """The views of a plan's copies, aligned with one another."""
+
+    scan: Geometry
+    """With any roll that was found."""
+    shifts: np.ndarray
+    """In pixels of the finest copy, on an upright detector."""
+    models: dict[int, Model]
+    """By level."""
+    is_settled: bool
+    only_looks: bool
+    """Whether the views share only fine detail, which shows if they have moved but not how far."""
 
 
 def find_shifts(
@@ -58,21 +74,58 @@ def find_shifts(
     The shifts leave the sample where it is on average. If `scan` has the axis that the user gave,
     they put the axis there, and otherwise they leave that too where it is on average.
     """
-    finest, angles = next(copies), plan.angles[plan.views]
+    finest = next(copies)
     if not knows_axis and (axis := _shown_axis(plan, scan, finest, pool)) is not None:
         scan = replace(scan, axis=axis)
-
-    models: dict[int, Model] = {}
+    fit = _coarse_to_fine(plan, scan, finest, pool, knows_roll, check)
+    scan, models, only_looks = fit.scan, fit.models, fit.only_looks
     shifts = np.zeros((len(plan.angles), 2))  # in pixels of the finest copy
+    shifts[plan.views] = fit.shifts
+    is_fitted = plan.enough in models and fit.is_settled and not only_looks
+    is_refuted = is_fitted and _halves_differ(plan, fit, finest, pool, check)
+    is_settled = fit.is_settled
+    del finest, fit
+    for views, copy in zip(plan.batches()[1:], copies, strict=True):
+        for level in models:
+            start, angles = shifts[views] / level, plan.angles[views]
+            shifts[views] = models[level].match(_binned(copy, level, pool), angles, start) * level
+
+    shifts = without_rigid_moves(shifts, plan.angles, scan.tilt, keep_axis=knows_axis)
+    doubt = ""
+    if plan.enough not in models:
+        doubt = "they share no detail"
+    elif is_negligible(shifts / plan.enough / (1 + only_looks)):
+        shifts[:] = 0
+    elif only_looks:
+        doubt = "they have moved, but share only fine detail, which a regular sample repeats"
+    elif not is_settled:
+        doubt = "their shifts don't settle"
+    elif is_refuted:
+        doubt = "the odd and the even views, each aligned alone, give other shifts than all do"
+    elif np.any(np.abs(shifts) > MOST_SHIFT * np.array(plan.shape[::-1])):
+        doubt = "some would move by over a quarter of the frame"
+    shifts *= plan.factor
+    if cut and shifts.any() and not doubt:
+        models.clear()
+        shifts = _in_a_window(plan, scan, cut, shifts, pool, check)
+    return Found(_turned(shifts, scan.roll), doubt)
+
+
+def _coarse_to_fine(
+    plan: Plan, scan: Geometry, finest: np.ndarray, pool: Executor, knows_roll: bool,
+    check: Callable[[], None],
+) -> _Fit:  # fmt: skip
+    angles, shifts = plan.angles[plan.views], np.zeros((len(plan.views), 2))
+    models: dict[int, Model] = {}
     change, has_strays = math.inf, False
     only_looks = False
     for level in plan.levels:
         # Binning folds a lattice's harmonics into false patterns, which pull its views askew.
         if level < plan.enough and (
-            only_looks or _is_still(shifts[plan.views] / 2) or not is_mostly_lattice(finest)
+            only_looks or _is_still(shifts / 2) or not is_mostly_lattice(finest)
         ):
             break
-        frames, start = _binned(finest, level, pool), shifts[plan.views] / level
+        frames, start = _binned(finest, level, pool), shifts / level
         if level == plan.enough and not knows_roll:
             verdict = _examined(moved(frames, -start), angles, Given(math.degrees(scan.tilt)), pool)
             scan = replace(scan, roll=math.radians(verdict.roll))
@@ -87,35 +140,32 @@ def find_shifts(
             if not fitted:
                 break
             found, change = fitted
-            models[level], shifts[plan.views] = model, found * level
+            models[level], shifts = model, found * level
             if only_looks or _is_still(found):
                 break
             start = cross_checked(frames, found, geometry, pool)
             if not (has_strays := not np.array_equal(start, found)):
                 break
-    del finest, frames
-    for views, copy in zip(plan.batches()[1:], copies, strict=True):
-        for level, model in models.items():
-            frames = _binned(copy, level, pool)
-            shifts[views] = model.match(frames, plan.angles[views], shifts[views] / level) * level
+    return _Fit(scan, shifts, models, change <= RESOLUTION and not has_strays, only_looks)
 
-    shifts = without_rigid_moves(shifts, plan.angles, scan.tilt, keep_axis=knows_axis)
-    doubt = ""
-    if plan.enough not in models:
-        doubt = "they share no detail"
-    elif is_negligible(shifts / plan.enough / (1 + only_looks)):
-        shifts[:] = 0
-    elif only_looks:
-        doubt = "they have moved, but share only fine detail, which a regular sample repeats"
-    elif change > RESOLUTION or has_strays:
-        doubt = "their shifts don't settle"
-    elif np.any(np.abs(shifts) > MOST_SHIFT * np.array(plan.shape[::-1])):
-        doubt = "some would move by over a quarter of the frame"
-    shifts *= plan.factor
-    if cut and shifts.any() and not doubt:
-        del model, models
-        shifts = _in_a_window(plan, scan, cut, shifts, pool, check)
-    return Found(_turned(shifts, scan.roll), doubt)
+
+def _halves_differ(
+    plan: Plan, fit: _Fit, finest: np.ndarray, pool: Executor, check: Callable[[], None]
+) -> bool:
+    """Whether the odd and the even views, each aligned alone, both find other shifts than all do.
+
+    One half may stray by itself, since it has fewer views.
+    """
+    if _is_still(fit.shifts / plan.enough) or not (halves := plan.halves()):
+        return False
+    for views, half in halves:
+        again = _coarse_to_fine(half, fit.scan, finest[views], pool, True, check)
+        if half.enough not in again.models or again.only_looks:
+            return False  # too few views to tell
+        apart = without_rigid_moves(again.shifts - fit.shifts[views], half.angles, fit.scan.tilt)
+        if apart.std(axis=0).max() <= _MOST_APART:
+            return False
+    return True
 
 
 def _shown_axis(plan: Plan, scan: Geometry, finest: np.ndarray, pool: Executor) -> float | None:
