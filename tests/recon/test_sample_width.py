@@ -80,6 +80,24 @@ def test_a_width_counts_in_millimetres_or_unbinned_pixels(tmp_path, options):
     assert "mean_density_estimated" not in report.parameters
 
 
+@pytest.mark.parametrize(
+    ("tilt", "slab"),
+    [
+        (0, {"lamino_start_row": 4, "lamino_end_row": 12}),
+        (0, {"lamino_start_row": 13, "lamino_end_row": 15}),
+        (3, {"slices": "all"}),
+    ],
+    ids=["some rows", "two rows", "a slight tilt"],
+)
+def test_a_pillar_that_passes_the_solved_slices_gets_its_density(tmp_path, tilt, slab):
+    pillar = shapes(Kind.CYLINDER, [70, -40, 0], [150, 150, 200], DENSITY)
+    scan = write(tmp_path / "s.h5", pillar, tilt, 48)
+    report = solve(scan, tilt, rotation_axis=48, sample_width=300, no_checks=True, **slab)
+    volume = read(report.volumes[0])
+    middle = volume[len(volume) // 4 : len(volume) - len(volume) // 4]
+    assert density(middle) == pytest.approx(1, abs=0.03)
+
+
 def test_an_approximate_region_uses_the_width(tmp_path):
     scan = write(tmp_path / "s.h5", disc(900), 0, 4, 192, 96.0, degrees=np.arange(360) / 2)
     region = {"region": "88:104,88:104", "approximate_region": True}

@@ -54,8 +54,8 @@ The coarse solve starts from it and stays inside it. The search for a very wide 
 | Plain | 0.92–1.02 | 0.98–1.00 | 0.93–2.32 |
 | Texture | 0.77–1.13 | 0.98–1.01 | 0.95–1.73 |
 | Shading and hardening | 0.50–1.16 | 0.93–0.99 | 0.90–1.68 |
-| Dense grains | 0.48–1.71 | 0.82–1.11 | 0.42–2.55 |
-| Pins | 0.65–1.33 | 0.38–1.16 | 0.88–2.47 |
+| Dense grains | 0.48–1.71 | 0.82–1.11 | 0.33–2.55 |
+| Pins | 0.65–1.33 | 0.38–1.16 | 0.84–2.30 |
 | Over 20% off | 12 | 1 | 19 |
 
 The two strips and the crowded grains that were expected to fail now pass. On 100 other scans, solved without the floor:
@@ -75,5 +75,12 @@ That smoothing had blurred the rim over the widest cells, which left a disc of 1
 
 **When to ask.** Even samples of 0.8 to 1.8 widths were a median 4% off, and dense grains emptied some. So a solve asks once the usual view's lighter side has a tenth of the usual column's attenuation.
 A bar whose tips leave the view is not asked about. Nor is filtered noise that passes for a wide sample.
+
+**The coarse layers ended with the slab**, as we found by attacking this with other scans. A coarse row that straddled the slab's face made the last layer too dense, and so chosen rows of a tall pillar read 0.87, in spite of its true width.
+At 3°, rays leave the whole depth through more of that pillar, and it read 1.24. Untilted, the layers are now the coarse rows themselves. Under 5°, those of a whole depth go on as far as the rays rise. Both read 1.01.
+A thin plate in the whole depth at 4.5° fell from 0.60 to 0.29, but needs its `--slices` in either case.
+
+**Not mended.** The slices within a coarse row of a level face get their neighbours' margin: the last slice of an untilted disc read 1.13. A false width goes unnoticed unless it is narrower than the view: 400 pixels for 99 gave 0.74.
+The views can't refute it, since a dense core in a wide, light tube casts the same shadow.
 
 **Tests.** `tests/recon/test_sample_width.py`.

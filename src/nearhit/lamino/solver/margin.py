@@ -21,6 +21,8 @@ from nearhit.parallel import parallel_map
 
 _MOST_MISSING = 0.3  # of a coarse pixel that still counts
 _LEAST_RISE = 0.25  # layers, over the reach: rays that rise less count as level
+_SPARE_ROWS = 2  # coarse ones, on which cubic interpolation draws
+_SLIGHT_TILT = math.radians(5)  # under which a pillar that passes the frame keeps its density
 _NEARLY_LEVEL = math.radians(10)  # from this tilt on, dense parts no longer mislead the fit
 
 
@@ -94,6 +96,21 @@ def _extent(g: Geometry, effort: Effort) -> tuple[float, float, float, float]:
     return cell, layer, reach, lit if g.wide and reach * sin >= _LEAST_RISE * layer else 0
 
 
+def _depth(g: Geometry, slab: Cells, rows: Cells, effort: Effort) -> Cells:
+    """The coarse layers. They pass the slab where nothing says that the sample ends with it."""
+    if not g.tilt:  # a row that straddled the last layer would make that too dense
+        first = max(math.floor((slab.start - rows.start) / rows.size) - _SPARE_ROWS, 0)
+        stop = min(math.ceil((slab.stop - rows.start) / rows.size) + _SPARE_ROWS, rows.count)
+        if first < stop and (rows.start < slab.start or rows.stop > slab.stop):
+            start = rows.start + first * rows.size
+            return Cells(start, start + (stop - first) * rows.size, stop - first)
+    is_whole_depth = g.nz - 2 * g.rim == default_slices(g.height, math.degrees(g.tilt))
+    if g.wide and g.outline and is_whole_depth and abs(g.tilt) < _SLIGHT_TILT:
+        rise = min(max(g.outline) * abs(math.tan(g.tilt)), effort.most_layers * slab.size)
+        return slab.extended(slab.start - rise, slab.stop + rise)
+    return slab
+
+
 def solve_coarse(
     geometry: Geometry,
     projections: Projections,
@@ -118,7 +135,8 @@ def solve_coarse(
     cols = _Axis(u, g.column_offset, g.padded_width, cell, effort.fade * cell)
     rows = _Axis(v, row_offset, g.padded_height, layer, effort.fade * cell)
     lateral = Cells.covering(-reach, reach, cell)
-    depth = Cells.covering(-(g.nz // 2) - 0.5, g.nz - g.nz // 2 - 0.5, layer)
+    slab = Cells.covering(-(g.nz // 2) - 0.5, g.nz - g.nz // 2 - 0.5, layer)
+    depth = _depth(g, slab, rows.measured, effort)
 
     every = np.array(g.angles)
     count = min(effort.views, len(every))
@@ -148,7 +166,7 @@ def solve_coarse(
         roomy = Projector(*cells, g.tilt, max(g.outline))
         body = every[chosen[:count]], separated(roomy)[0], counted
         outline = place_outline(g.outline, roomy, g.tilt, *body)
-        far = min(far or math.inf, outline.reach)
+        far = min(far, outline.reach) if far and depth == slab else outline.reach
     measuring = Projector(*cells, g.tilt, far)
     steady = fit_means(measuring, every[chosen], views, beam) if beam else None
     views, chosen = views[:count], chosen[:count]
@@ -160,6 +178,8 @@ def solve_coarse(
     fitted = parts + bulk
     edge = np.clip((g.n / 2 - 1 - abs(measuring.centres)) / lateral.size - 0.5, 0, 1).astype("f4")
     window = np.outer(edge, edge).reshape(-1, 1)
+    if g.tilt:  # level rays keep the layers beyond the slab to rows of their own
+        window = window * ((depth.centres > slab.start) & (depth.centres < slab.stop))
     inside = fitted * window
     # Few rays cross the outside, so the fit uses it to mimic detail that lies inside. Taking that
     # from the data would harm the volume. But a dense part, smoothed over the wider cells, would

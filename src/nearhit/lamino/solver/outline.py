@@ -78,13 +78,15 @@ def place_outline(
     from scipy.optimize import least_squares  # slow to import
 
     weights = np.broadcast_to(counted, views.shape[1:])
-    shades = abs((views * weights).sum(axis=(0, 1)))
+    faces = np.array([projector.depth.start, projector.depth.stop]) * math.cos(tilt)
+    apart = abs(projector.rows.centres - faces.mean()) - np.ptp(faces) / 2
+    is_lit = apart < max(sides) / 2 * abs(math.sin(tilt))
+    shades = abs((views * weights).sum(axis=(0, 1))) * is_lit
     rows = np.flatnonzero(shades >= _LIGHTEST_ROW * shades.max())
     rows = rows[spread(len(rows), _MOST_ROWS)]
     weights, seen = weights[:, rows], views[..., rows].astype(np.float64)
     seen = seen * weights / (np.abs(seen * weights).mean() or 1)
     # Where along the beam the rays of each row cross the slab's faces.
-    faces = np.array([projector.depth.start, projector.depth.stop]) * math.cos(tilt)
     rises = projector.rows.centres[rows] - faces[:, None]
     first, last = np.sort(rises / (math.sin(tilt) or 1e-9), axis=0)
     scale = max(sides)
