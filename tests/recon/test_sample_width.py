@@ -54,7 +54,7 @@ def test_no_width_is_asked_where_it_hardly_matters(sample, tilt):
 
 @pytest.mark.parametrize("options", [{"no_checks": True}, {"reconstruction_type": "fbp"}])
 def test_a_run_that_does_not_ask_calls_its_densities_relative(tmp_path, options):
-    report = solve(scan_of(tmp_path, STRIP), 0, rotation_axis=32, nodes=1, **options)
+    report = solve(scan_of(tmp_path, STRIP), 0, rotation_axis=32, beam="steady", nodes=1, **options)
     assert report.parameters["mean_density_estimated"]
     assert any("densities are relative" in notice for notice in report.notices)
 
@@ -73,7 +73,7 @@ def test_an_outline_is_placed_and_turned_by_the_views(sample, width, sign):
     [{"sample_width": "0.8x0.18mm", "pixel_size": 2}, {"sample_width": "400x90", "binning": 1}],
 )
 def test_a_width_counts_in_millimetres_or_unbinned_pixels(tmp_path, options):
-    report = solve(scan_of(tmp_path, STRIP), 0, rotation_axis=32, **options)
+    report = solve(scan_of(tmp_path, STRIP), 0, rotation_axis=32, beam="steady", **options)
     binned = 2 ** options.get("binning", 0)
     assert density(read(report.volumes[0])) == pytest.approx(binned, rel=0.03)
     assert report.parameters["sample_width"] == options["sample_width"]

@@ -9,7 +9,7 @@ from tests.recon.fringes import plate, spots
 from tests.recon.jobs import read
 from tests.recon.known_geometries import solve, write
 
-GIVEN = {"tilt": 20, "rotation_axis": 32, "slices": 16}
+GIVEN = {"tilt": 20, "rotation_axis": 32, "slices": 16, "beam": "steady"}
 
 
 def scan_of(path, sample, tilt=20, height=56):
@@ -32,7 +32,7 @@ def test_an_untilted_volume_records_whether_its_mean_density_is_an_estimate(
     tmp_path, half_width, is_estimated
 ):
     scan = scan_of(tmp_path, plate(half_width), 0, 8)
-    report = solve(scan, 0, rotation_axis=32, iterations=5, sample_width="unknown")
+    report = solve(scan, 0, rotation_axis=32, iterations=5, sample_width="unknown", beam="steady")
     assert any("densities are relative" in notice for notice in report.notices) == is_estimated
     with open_volume(report.volumes[0]) as volume:
         assert volume.parameters.get("mean_density_estimated", False) == is_estimated
@@ -42,7 +42,7 @@ def test_so_does_that_of_a_light_plate_beside_dense_grains(tmp_path):
     sheet = projector.shapes(projector.Kind.BOX, [0, 0, -0.5], [64, 64, 24], 0.0005)
     grains = projector.shapes(projector.Kind.ELLIPSOID, [[10, 0, 0], [-5, 12, 0]], 6, 0.3)
     scan = scan_of(tmp_path, np.r_[sheet, grains], 0, 48)
-    report = solve(scan, 0, rotation_axis=32, iterations=5, sample_width="unknown")
+    report = solve(scan, 0, rotation_axis=32, iterations=5, sample_width="unknown", beam="steady")
     assert report.parameters.get("mean_density_estimated")
 
 
