@@ -80,6 +80,7 @@ the `release` that first held the entry and, if something has taken its place, `
 | [rolls-and-an-axis-hid-in-the-mean-view](bugs/geometry/rolls-and-an-axis-hid-in-the-mean-view.md) | The roll is also sought in views that keep their mean, which can refute a half turn's false axis too |
 | [wrong-geometries-pass-the-checks](bugs/geometry/wrong-geometries-pass-the-checks.md) | The checks pass some wrong geometries, and stop some sound plain shapes |
 | [a-dense-part-spoils-a-wide-untilted-samples-density](bugs/solver/a-dense-part-spoils-a-wide-untilted-samples-density.md) | Around a dense pin or core, a light, wide, untilted sample gets a wrong density |
+| [a-very-wide-untilted-sample-read-too-dense](bugs/solver/a-very-wide-untilted-sample-read-too-dense.md) | An untilted sample of over three detector widths read up to three times too dense, and no run called its density an estimate |
 | [filtered-noise-passed-for-a-wide-sample](bugs/solver/filtered-noise-passed-for-a-wide-sample.md) | Noisy phase-filtered air passes for a wide sample, but mending that left the densities as they were |
 | [the-floor-empties-a-layer-beside-fringes](bugs/solver/the-floor-empties-a-layer-beside-fringes.md) | With the true slices, the floor at zero empties a plain layer beside strong phase fringes |
 | [an-earlier-releases-wrong-work-was-delivered](bugs/upgrades/an-earlier-releases-wrong-work-was-delivered.md) | An earlier release's job keeps those of its faults that only its frames show |

@@ -98,6 +98,13 @@ def test_a_pillar_that_passes_the_solved_slices_gets_its_density(tmp_path, tilt,
     assert density(middle) == pytest.approx(1, abs=0.03)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a coarse row blurs the face")
+def test_the_slice_at_a_wide_untilted_samples_face_gets_its_density():
+    frames = project(disc(300), np.radians(TURN), 0.0, 40, 96)
+    volume = nearhit.solve(frames, nearhit.Geometry(TURN, 0, (40, 96), 16), sample_width=300)
+    assert density(volume[:1]) == pytest.approx(1, abs=0.05)
+
+
 def test_an_approximate_region_uses_the_width(tmp_path):
     scan = write(tmp_path / "s.h5", disc(900), 0, 4, 192, 96.0, degrees=np.arange(360) / 2)
     region = {"region": "88:104,88:104", "approximate_region": True}

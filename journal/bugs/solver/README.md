@@ -10,7 +10,7 @@
 | [a-generous-limit-doubled-the-time](a-generous-limit-doubled-the-time.md) | Any --memory, however large, sent the planes through sockets and doubled the time of an exact solve on one machine | 0.6.0 | fixed |
 | [a-lone-sweep-started-from-its-result](a-lone-sweep-started-from-its-result.md) | A sweep replaces its initial volume last | 0.5.0 | fixed |
 | [a-region-differed-from-the-whole-volume](a-region-differed-from-the-whole-volume.md) | A region is cut from the whole solve, unless an approximation is asked for | 0.5.0 | fixed |
-| [a-very-wide-untilted-sample-read-too-dense](a-very-wide-untilted-sample-read-too-dense.md) | An untilted sample of over three detector widths read up to three times too dense, and no run called its density an estimate | 0.6.0 | fixed |
+| [a-very-wide-untilted-sample-read-too-dense](a-very-wide-untilted-sample-read-too-dense.md) | An untilted sample of over three detector widths read up to three times too dense, and no run called its density an estimate | 0.6.0 | open |
 | [a-warm-start-took-another-samples-volume](a-warm-start-took-another-samples-volume.md) | An initial volume that fits worse than zeros is dropped, and one of a mistaken slab or tilt gives only its detail | 0.5.0 | fixed |
 | [an-offset-scans-foreign-start-was-refused](an-offset-scans-foreign-start-was-refused.md) | Another program's volume had to be as wide as the detector, though the output is wider. | 0.5.0 | fixed |
 | [backprojection-mis-weighed-uneven-angles](backprojection-mis-weighed-uneven-angles.md) | A backprojection took the steps of a coarsely sampled sector for holes | 0.3.0 | fixed |

@@ -1,6 +1,6 @@
 ---
 summary: An untilted sample of over three detector widths read up to three times too dense, and no run called its density an estimate
-status: fixed
+status: open
 release: 0.6.0
 ---
 
