@@ -7,6 +7,7 @@ from benchmarks import geometry_checks, plain_scans, varied_scans
 from benchmarks.awkward_scans import opaque
 from benchmarks.geometry_checks import verdict
 from nearhit.checks.geometry.examine import Given
+from nearhit.checks.geometry.floored_fit import floored_misfit
 from nearhit.lamino.simulation import projector
 from nearhit.lamino.simulation.projector import Kind, shapes
 from tests.lamino.open_cases import asked_for, still
@@ -137,3 +138,9 @@ def test_the_residual_mends_the_axis_that_an_arcs_outline_pulls(make, seed):
     scan = make(seed)
     found = verdict(scan.attenuation(), scan.degrees, Given(scan.tilt, roll=scan.roll))
     assert found.axis == pytest.approx(scan.axis, abs=0.3)
+
+
+@pytest.mark.parametrize(("shape", "rows"), [((8, 2000), (2, 6)), ((32, 64), (52, 62))])
+def test_a_floored_fit_that_sees_too_few_rows_explains_nothing(shape, rows):
+    views = np.random.default_rng(0).random((40, *shape), np.float32)
+    assert floored_misfit(views, np.arange(40) * 0.07, 0.4, 0, shape[1] / 2, rows) == 1

@@ -15,6 +15,8 @@ from nearhit.stages.roll import upright
 
 _MOST_VOXELS = 1_000_000
 _MOST_VIEWS = 96
+_MOST_VALUES = 2_000_000  # in the views
+_FEWEST_ROWS = 6
 _REACH_WIDTHS = 0.55
 _SPARE_LAYERS = 1
 _ITERATIONS = 16
@@ -41,9 +43,13 @@ def floored_misfit(
 ) -> float:
     """The share of the views' energy that the fit leaves. Angles are in radians.
 
-    The sample lies between `rows`, where its faces cross the axis.
+    The sample lies between `rows`, where its faces cross the axis. It is 1 if too few rows see it.
     """
-    factor, count = _binning(views.shape[1:], tilt, rows), min(len(angles), _MOST_VIEWS)
+    factor, (_, height, width) = _binning(views.shape[1:], tilt, rows), views.shape
+    if tilt and (height // factor < _FEWEST_ROWS or rows[1] < 0 or rows[0] > height - 1):
+        return 1.0
+    pixels = (width // factor) * (height // factor if tilt else LANES)
+    count = min(len(angles), _MOST_VIEWS, _MOST_VALUES // pixels)
     chosen = around_the_arc(angles)[0][np.arange(count) * len(angles) // count]
     frames = (upright(views[view][None], axis, roll)[0] for view in chosen)
     small = np.array([_shrunk(frame, factor, tilt).T for frame in frames], np.float32)

@@ -74,7 +74,7 @@ def overhang(
 
     widest = math.sqrt(_MOST_VOXELS / (LANES * math.ceil(len(depths) / LANES))) / 2
     lit = (len(depths) + margin) / abs(math.sin(tilt))
-    reach = int(max(min(math.hypot(radius, lit), widest), radius + 1))
+    reach = int(max(min(math.hypot(radius, lit), widest, 2 * columns), radius + 1))
     solved = range(depths[0] - top, depths[-1] + 1 - top)
     layers = Layers((columns, bottom - top), solved, reach, math.sin(tilt), column - left)
     filters = whitening_filters(window)

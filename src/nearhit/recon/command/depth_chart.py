@@ -19,7 +19,7 @@ from nearhit.scans.scan import Scan
 _MOST_VIEWS = 512
 _LEAST_MARGIN_ROWS = 5  # of the copy
 _LINES = 6
-_MOST_COLUMNS = 72
+_MOST_COLUMNS = 64
 _COLUMNS_PER_TICK = 10
 
 
@@ -67,18 +67,20 @@ def chart(depths: Depths) -> str:
     least_step = np.ptp(depths.slices) / _MOST_COLUMNS
     steps = (n * 10**power for power in itertools.count() for n in (1, 2, 5))
     step = next(each for each in steps if each > least_step)
-    places = step * np.arange(max(depths.slices[0], 0) // step, depths.slices[-1] // step + 1)
+    tick = step * _COLUMNS_PER_TICK
+    first, last = max(depths.slices[0], 0) // tick, math.ceil(depths.slices[-1] / tick)
+    places = np.arange(first * tick, last * tick + 1, step)
     within = np.add.outer(places, np.linspace(-0.4, 0.4, 5) * step)
-    heights = np.interp(within, *depths).max(axis=1)
+    heights = np.interp(within, *depths, left=0, right=0).max(axis=1)
     levels = np.geomspace(1, depths.clarity.max(), _LINES, endpoint=False)[::-1]
     bars = ["|" + "".join(np.where(heights > level, "#", " ")).rstrip() for level in levels]
-    is_tick = places % (step * _COLUMNS_PER_TICK) == 0
+    is_tick = places % tick == 0
     numbers = "".join(f"{place:<{_COLUMNS_PER_TICK}.0f}" for place in places[is_tick])
     return "\n  ".join([
         "  Fine structure in each unbinned slice, on a logarithmic scale:",
         *bars,
         "|" + "".join(np.where(is_tick, "+", "-")),
-        " " * (1 + int(is_tick.argmax())) + numbers.rstrip(),
+        " " + numbers.rstrip(),
     ])  # fmt: skip
 
 
