@@ -1,5 +1,5 @@
 ---
-summary: Each block of a pack has Reed-Solomon parity from PyECLib, which mends any four bad pages
+summary: Each block of a pack has Reed-Solomon parity from ISA-L and PyECLib, which mends any four bad pages
 status: stands
 release: 0.6.0
 ---
@@ -22,9 +22,10 @@ Encoding, in GB for each second of one core of a Xeon with AVX-512, with the cop
 | The XOR that it replaces | 20 | | | |
 
 We had expected the arithmetic to be the cost. It is the copies: halving the parity gains only a fifth, and 4 MiB at a time is four times as slow as 512 KiB.
-So the library gets one page of each shard at a time. It holds the interpreter's lock, which is given up between those calls.
+So we first gave it one page of each shard at a time. It holds the interpreter's lock throughout, and [that stalled real jobs](#the-cost).
 
-Calling the wheel's ISA-L through `ctypes` would avoid the copies and the lock. It was not built, since where that file lies is no part of PyECLib's interface.
+Encoding now calls the ISA-L that PyECLib has loaded, through `ctypes`: one call for each block, with no copy and without the lock. Mending still uses PyECLib, so every test of it checks that the two agree.
+Where that file lies is no part of PyECLib's interface, so it is found among the process's mappings.
 
 ## The layout
 
@@ -41,12 +42,28 @@ One thread writes and syncs a pack of 512 MiB, on a disk that takes 2.6 GB/s:
 | | Seconds for each GB | Of a core |
 |---|---|---|
 | XOR | 0.38 | 0.05 |
-| Reed-Solomon, beside the disk's write | 0.64 | 0.52 |
+| Through PyECLib, beside the disk's write | 0.64 | 0.52 |
 | The same on a busy machine, where XOR took 0.6 to 0.7 | 1.1 to 1.8 | 0.7 |
 | Encoding after the write, also on the busy machine | 1.2 to 1.4 | 0.6 |
 
-So the parity is not free: one writer is held to 1.5 GB/s, and a save takes 0.9 ns more of a core for each byte of its two copies. Between our machines
-[the network takes 11 ns](less-to-redo.md) and carries at most 215 MB/s. On one machine we estimate 0.6% of a job of 80 iterations for each save.
+We estimated 0.6% of a job for each save, counting only cores, and that was wrong. On 16 real machines with four cores and 1.9 GB of state each, the two iterations after each save took 6 to 8 s in place of 2.1.
+With XOR they took 3 to 5 (one run each, which differed in other code too). Our reading is that the worker writes its own copy in those seconds, holding the lock for nearly all of them, while the exchange's threads need it all the time.
+
+Seconds of a core to encode a GB that is not in the cache, on a busy machine whose figures vary by half:
+
+| | Of a core | Of that, holding the lock |
+|---|---|---|
+| XOR, by the first table | 0.05 | None |
+| Through PyECLib | 0.6 to 0.9 | All |
+| **One call of ISA-L for each block** | 0.35 to 0.5 | 0.1, for the shards' checksums |
+| The same with shards of nine pages, which fall in different sets of the cache | 0.3 to 0.43 | 0.1 |
+| The checksums after the call | About 0.15 more | |
+| A call for each shard, with its checksum | 0.25 | Less |
+
+The last was not taken, since it must win the lock back 128 times for each block, and a busy solver could then hold a save to a few MB/s. Nine pages would take more disk.
+With the one call, a writer was as fast as with XOR on the busy machine's disk: 0.8 to 1.3 s for each GB against 1.0 to 1.2, with one run of 2.3. It has not been run on real machines.
+
+So the parity is still not free. Each of a save's two copies takes 0.3 ns more of a core for each byte, where [the network takes 7 to 11](less-to-redo.md).
 Sending the parity to the partner would halve that, for a change of protocol and memory to hold it.
 
 Packs of earlier releases load as before, but no longer mend themselves: their XOR page is ignored. The scrub reads only tiles, so rot in the parity goes unnoticed until the pack is replaced.

@@ -197,8 +197,7 @@ class PackWriter:
             self._write(offset, data)
         finally:
             wait([encoding])  # the buffer is the caller's
-        pages = aligned_buffer(len(content := encoding.result()))
-        pages[:] = content
+        pages = encoding.result()
         with self._appending:
             at, self._end = self._end, self._end + len(pages)
         write_at(self._descriptor(), pages, at)

@@ -6,10 +6,13 @@ of every shard. So no page is needed to find the others, and any few of them may
 See journal/decisions/saving/reed-solomon-parity.md.
 """
 
+import mmap
+import os
 import struct
-import time
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Mapping
+from ctypes import CDLL, Array, addressof, byref, c_char, c_void_p, create_string_buffer
 from functools import cache
+from pathlib import Path
 from typing import NamedTuple, Self
 
 from pyeclib.ec_iface import ECDriver
@@ -22,6 +25,7 @@ _MOST_SHARDS = 128
 _MAGIC = b"nearhit parity\0\0"
 _INDEX = struct.Struct("<16sQQQ")
 _CHECKSUM_BYTES = 8
+_TABLE_BYTES = 32  # for each coefficient of the code
 
 Bytes = bytes | memoryview
 
@@ -40,10 +44,10 @@ class Shards(NamedTuple):
     def data_shards(self) -> int:
         return -(-self.size // self.shard_bytes)
 
-    def cut(self, data: memoryview) -> list[Bytes]:
+    def cut(self, data: memoryview) -> list[memoryview]:
         each = self.shard_bytes
-        shards: list[Bytes] = [data[start : start + each] for start in range(0, self.size, each)]
-        shards[-1] = bytes(shards[-1]).ljust(each, b"\0")
+        shards = [data[start : start + each] for start in range(0, self.size, each)]
+        shards[-1] = memoryview(bytearray(shards[-1]).ljust(each, b"\0"))
         return shards
 
 
@@ -77,17 +81,28 @@ def most_parity_bytes(size: int, blocks: int) -> int:
     return MOST_BAD_PAGES * PAGE * (size // (_MOST_SHARDS * PAGE) + 2 * blocks)
 
 
-def encode(block: Shards, data: memoryview) -> bytes:
-    """The block's parity with its indexes, as it is stored."""
-    shards = block.cut(data)
-    stripes = [_fragments(stripe)[len(shards) :] for stripe in _stripes(shards)]
-    parity = [b"".join(page[-PAGE:] for page in pages) for pages in zip(*stripes, strict=True)]
-    checksums = tuple(map(xxh3_64_intdigest, [*shards, *parity]))
-    numbered = enumerate(parity, len(shards))
-    return b"".join(Index(block, number, checksums).page() + shard for number, shard in numbered)
+def encode(block: Shards, data: memoryview) -> memoryview:
+    """The block's parity with its indexes as it is stored, in memory that direct I/O accepts.
+
+    It calls ISA-L itself. PyECLib would copy the block three times under the interpreter's lock,
+    which stalls a solver's threads.
+    """
+    shards, each = block.cut(data), block.shard_bytes
+    checksums = [*map(xxh3_64_intdigest, shards)]
+    stored = memoryview(mmap.mmap(-1, MOST_BAD_PAGES * (PAGE + each), mmap.MAP_PRIVATE))
+    starts = range(0, len(stored), PAGE + each)
+    parity = [stored[start + PAGE :][:each] for start in starts]
+    first, count = _address(data), len(shards)
+    sources = [*range(first, first + (count - 1) * each, each), _address(shards[-1])]
+    pointers = [(c_void_p * len(some))(*some) for some in (sources, [*map(_address, parity)])]
+    _isa_l().ec_encode_data(each, count, MOST_BAD_PAGES, _tables(count), *pointers)
+    checksums += map(xxh3_64_intdigest, parity)
+    for number, start in enumerate(starts, count):
+        stored[start : start + PAGE] = Index(block, number, tuple(checksums)).page()
+    return stored
 
 
-def mend(index: Index, data: memoryview, parity: Mapping[int, Bytes]) -> None:
+def mend(index: Index, data: memoryview, parity: Mapping[int, memoryview]) -> None:
     """Mend the block's `data` in place, if enough of it and of these numbered shards is sound."""
     shards, each = index.block.cut(data), index.block.shard_bytes
     found = dict(enumerate(shards)) | dict(parity)
@@ -95,34 +110,42 @@ def mend(index: Index, data: memoryview, parity: Mapping[int, Bytes]) -> None:
     bad = {*range(len(shards))}.difference(sound)
     if not bad or len(sound) < len(shards):
         return
-    for start, stripe in zip(range(0, each, PAGE), _stripes(shards), strict=True):
-        fresh = _fragments(stripe)  # for the library's headers, which don't depend on the data
-        given = [fresh[n][:-PAGE] + found[n][start : start + PAGE] for n in sound]
-        whole = _code(len(shards)).decode(given)
+    code = _code(len(shards))
+    for start in range(0, each, PAGE):  # a page of each shard at a time, since PyECLib copies them
+        pages = {number: shard[start : start + PAGE] for number, shard in found.items()}
+        fresh = code.encode(bytes(len(shards) * PAGE))  # for the headers that it wants
+        whole = code.decode([fresh[number][:-PAGE] + pages[number] for number in sound])
         for number in bad:
             if (at := number * each + start) < len(data):
                 data[at : at + PAGE] = whole[number * PAGE :][:PAGE]
 
 
-def _stripes(shards: Sequence[Bytes]) -> Iterator[bytes]:
-    """The first page of each shard, then the second, and so on.
-
-    The library copies what it is given three times and holds the interpreter's lock meanwhile, so
-    it gets no more than fits in the processor's cache, and other threads get their turn in between.
-    """
-    for start in range(0, len(shards[0]), PAGE):
-        yield b"".join([shard[start : start + PAGE] for shard in shards])
-        time.sleep(0)
-
-
-def _fragments(stripe: bytes) -> list[bytes]:
-    """The stripe's pages and those of its parity, each behind the library's header."""
-    return list(_code(len(stripe) // PAGE).encode(stripe))
-
-
 @cache
 def _code(data_shards: int) -> ECDriver:
     return ECDriver(k=data_shards, m=MOST_BAD_PAGES, ec_type="isa_l_rs_cauchy")
+
+
+@cache
+def _isa_l() -> CDLL:
+    """The one that PyECLib loads. Its file has another name in each kind of installation."""
+    _code(1)
+    lines = os.fsdecode(Path("/proc/self/maps").read_bytes()).splitlines()
+    files = (Path(line.split(maxsplit=5)[-1]) for line in lines)
+    return CDLL(next(str(file) for file in files if file.name.startswith("libisal")))
+
+
+@cache
+def _tables(data_shards: int) -> "Array[c_char]":
+    """ISA-L's, for the same code as `_code`."""
+    matrix = create_string_buffer((data_shards + MOST_BAD_PAGES) * data_shards)
+    _isa_l().gf_gen_cauchy1_matrix(matrix, data_shards + MOST_BAD_PAGES, data_shards)
+    tables = create_string_buffer(_TABLE_BYTES * MOST_BAD_PAGES * data_shards)
+    _isa_l().ec_init_tables(data_shards, MOST_BAD_PAGES, byref(matrix, data_shards**2), tables)
+    return tables
+
+
+def _address(buffer: memoryview) -> int:
+    return addressof(c_char.from_buffer(buffer))
 
 
 def _seal(content: Bytes) -> bytes:
