@@ -58,7 +58,7 @@ the `release` that first held the entry and, if something has taken its place, `
 | [Bugs of finding and checking the geometry](bugs/geometry/README.md) | 34 |
 | [Bugs of the solver and its memory](bugs/solver/README.md) | 40 |
 | [Bugs of upgrades](bugs/upgrades/README.md) | 20 |
-| [Bugs of the tests](bugs/tests/README.md) | 11 |
+| [Bugs of the tests](bugs/tests/README.md) | 12 |
 
 ## Open bugs
 
@@ -85,3 +85,4 @@ the `release` that first held the entry and, if something has taken its place, `
 | [the-floor-empties-a-layer-beside-fringes](bugs/solver/the-floor-empties-a-layer-beside-fringes.md) | With the true slices, the floor at zero empties a plain layer beside strong phase fringes |
 | [an-earlier-releases-wrong-work-was-delivered](bugs/upgrades/an-earlier-releases-wrong-work-was-delivered.md) | An earlier release's job keeps those of its faults that only its frames show |
 | [old-jobs-at-their-least-memory-were-refused](bugs/upgrades/old-jobs-at-their-least-memory-were-refused.md) | An earlier release's job at its least `--memory` did not resume under its own command |
+| [two-seeds-of-the-campaign-failed-once](bugs/tests/two-seeds-of-the-campaign-failed-once.md) | Seeds 129 and 411 of the fault campaign failed once before 0.5.0, left no record, and have not failed again |

@@ -13,3 +13,4 @@
 | [the-checker-blamed-a-needed-recovery](the-checker-blamed-a-needed-recovery.md) | One job's spare can be another job's member, whose recovery the fault rig called needless. | 0.5.0 | fixed |
 | [the-checker-missed-a-drain-of-all-nodes](the-checker-missed-a-drain-of-all-nodes.md) | The fault tests never checked that a drain of all nodes saves its last iteration | 0.4.0 | fixed |
 | [the-scale-benchmark-counted-numpy](the-scale-benchmark-counted-numpy.md) | An idle cache node seemed to take 67 MB, because the benchmark forked it with NumPy loaded | 0.4.0 | fixed |
+| [two-seeds-of-the-campaign-failed-once](two-seeds-of-the-campaign-failed-once.md) | Seeds 129 and 411 of the fault campaign failed once before 0.5.0, left no record, and have not failed again | 0.6.0 | open |

@@ -7,5 +7,5 @@
 | [knowing-a-job-by-its-request](knowing-a-job-by-its-request.md) | A job is known by its options and its raw scan, keeps what it began with, and older jobs are migrated in one module | 0.4.0 | stands |
 | [less-to-redo](less-to-redo.md) | Save so that a crash costs a bounded share of the job | 0.2.0 | stands |
 | [packs-and-direct-io](packs-and-direct-io.md) | A save is one pack, written directly to two disks | 0.1.0 | stands |
-| [reed-solomon-parity](reed-solomon-parity.md) | Each block of a pack has Reed-Solomon parity from PyECLib, which mends any four bad pages | 0.6.0 | stands |
+| [reed-solomon-parity](reed-solomon-parity.md) | Each block of a pack has Reed-Solomon parity from ISA-L and PyECLib, which mends any four bad pages | 0.6.0 | stands |
 | [saves-between-machines](saves-between-machines.md) | Spread a save over partners, and don't compress it | 0.1.0 | Replaced: When to save, and giving way, by [less-to-redo](less-to-redo.md). The partners, by [copies-across-failure-domains](copies-across-failure-domains.md) |
