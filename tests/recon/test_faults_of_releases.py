@@ -40,7 +40,7 @@ DOUBTS = {  # words of the doubt: the last release, what both jobs have, the fau
         "0.5.0", {"source.mends": {"level_views": [0]}, "problem.geometry.wide": True}, {},
         {"source.beam": "changing"},
     ),
-    "dense part": ("0.4.0", WIDE, LEVEL, {}),
+    "sample's width": ("0.5.0", WIDE, LEVEL, {}),
     "without photons": ("0.4.0", {"source.binning": 1}, {"survey.noise": 0.25}, {}),
     "logarithm": ("0.5.0", {"survey.peak": 1.0}, {"survey.noise": 0.2}, {"survey.noise": 0.1}),
     "phase filter": ("0.4.0", {"source.mends": {"phase_length": 3.0}}, BAND, {}),

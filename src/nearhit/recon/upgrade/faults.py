@@ -136,9 +136,9 @@ FAULTS = (
         lambda job: job.finding("beam") or (_is_wide(job) and job.field("source.mends.beam")),
     ),
     Fault(
-        (0, 4),
+        (0, 5),
         Remedy.DOUBT,
-        "under 5° of tilt a dense part could mislead its estimate of a wide sample's density",
+        "under 5° of tilt it guessed a wide sample's width, on which the density depends",
         lambda job: _is_wide(job) and abs(job.geometry.tilt) < _NEARLY_LEVEL,
     ),
     Fault(
