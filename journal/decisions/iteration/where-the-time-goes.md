@@ -83,3 +83,7 @@ A wrong guess first: the links were thought to set the pace, as they do for the 
 3. **Bytes cost cores too:** the tunnels took 7 core-seconds for each GB, which is half of all that nearhit itself computed.
 4. **A save takes 45 to 59 s,** so the job saved only three times. Each machine read 18 GB from its disk.
 5. **For the first 24 s only the command works.** It spends 17 s on making the frames of its survey.
+
+## The slab, once planes take turns
+
+**The question:** on links that cost time, does a job that [takes turns](../reuse/turns.md) give the right volume, and beat both 0.5.0 and `--no-cache`? Where does its time go?
