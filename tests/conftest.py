@@ -16,8 +16,9 @@ from nearhit.engine.payoff import ALWAYS_CACHE_VARIABLE
 from nearhit.lamino.native import builds
 from tests import tiers
 
-# A shell starts a background job with Ctrl-C ignored, which the tested commands would inherit.
+# A background job has Ctrl-C ignored, and under `nohup` SIGHUP. Tested commands would inherit that.
 signal.signal(signal.SIGINT, signal.default_int_handler)
+signal.signal(signal.SIGHUP, signal.SIG_DFL)
 
 # Small scans stand in for large ones, so they take the same path: through the cache.
 os.environ[ALWAYS_CACHE_VARIABLE] = "1"

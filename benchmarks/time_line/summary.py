@@ -23,7 +23,7 @@ OWN_WORK = "forward", "descend", "tv"
 
 class Machine:
     def __init__(self, folder, began, ended):
-        self.name, self.spans = Path(folder).name, defaultdict(list)
+        self.name, self.spans = folder, defaultdict(list)
         for file in Path(folder).rglob("spans-*.txt"):
             for line in file.read_text().splitlines():
                 start, end, phase = line.split(" ", 2)
