@@ -35,6 +35,7 @@ def write(path, sample, tilt=25, height=56, width=96, axis=48.0, roll=0.0, degre
 
 def solve(scan, tilt=25, name="v.h5", **options):
     options = {"normalised": "attenuation", "nodes": 2, "no_cache": True} | options
+    options.setdefault("beam", "steady")
     return nearhit.reconstruct(scan, lamino_angle=tilt, out=scan.with_name(name), **options)
 
 

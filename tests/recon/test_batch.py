@@ -178,7 +178,7 @@ def test_bad_and_doubtful_scans_stop_no_other(scans):
         file["exchange/data_dark"], file["exchange/theta"] = np.zeros((2, 56, 64)), degrees
     words = "bad.h5", "doubted.h5", "absent.h5", scans[2], "--out-dir=new", "--write-config=c.toml"
     for line, state in (
-        ([*words, "--slices=16", "--iterations=80"], "done"),
+        ([*words, "--slices=16", "--iterations=80", "--beam=steady"], "done"),
         (["--config=c.toml", "--slices=16", "--iterations=80"], "skipped"),
     ):
         with started(*line) as process:

@@ -96,7 +96,8 @@ def test_values_are_attenuation_per_pixel_under_any_options(solve, tmp_path, opt
 @pytest.mark.parametrize("tilt", [20, -30])
 def test_a_wide_sample_is_clean_in_the_centre(solve, tmp_path, tilt):
     truth = simulate(tmp_path / "wide.h5", sample_width=2.5, tilt=tilt, angles=128).truth()
-    volume, _, _ = solve(tmp_path / "wide.h5", lamino_angle=tilt, slices=16, iterations=80)
+    given = {"lamino_angle": tilt, "slices": 16, "iterations": 80, "beam": "steady"}
+    volume, _, _ = solve(tmp_path / "wide.h5", **given)
     found, true = (each[:, 16:48, 16:48] for each in (volume, truth))
     found, true = (each - each.mean(axis=(1, 2), keepdims=True) for each in (found, true))
     assert np.corrcoef(found.ravel(), true.ravel())[0, 1] > 0.9

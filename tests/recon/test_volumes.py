@@ -26,6 +26,7 @@ def solve(scan, out, **options):
 def test_the_exact_volume_is_the_same_on_1_3_and_8_nodes(tmp_path, fields):
     simulate(tmp_path / "scan.h5", slices=16, **fields)
     options = {"no_cache": True, "iterations": 30, "rotation_axis": fields.get("axis")}
+    options["beam"] = "steady"
     one, three, eight = (
         solve(tmp_path / "scan.h5", tmp_path / f"{nodes}.h5", nodes=nodes, **options)[0]
         for nodes in (1, 3, 8)
