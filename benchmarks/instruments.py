@@ -68,7 +68,7 @@ def errors(folder: Path, seed: int = 11, size: int = 256) -> None:
         if "shifts_file" in options:
             options = options | {"shifts_file": folder / "shifts.txt"}
         usual = {"lamino_angle": 20, "slices": slices, "out": out, "overwrite": True}
-        report = nearhit.reconstruct(scan, **usual, **options)
+        report = nearhit.reconstruct(scan, beam="steady", **usual, **options)
         with h5py.File(out) as file:
             return file["exchange/data"][:], report
 

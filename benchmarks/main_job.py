@@ -47,6 +47,8 @@ class Job:
         self.geometry = ["--lamino-angle", TILT, "--slices", arguments.slices]
         nodes = ["--cluster", folder / "cluster"] if machines else ["--nodes", arguments.nodes]
         self.words = [*nodes, *arguments.more]
+        if arguments.sample_width:
+            self.geometry += ["--beam", "steady"]
         if arguments.weighting is not None:
             self.geometry += ["--weighting", arguments.weighting]
 

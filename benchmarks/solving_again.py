@@ -48,12 +48,12 @@ class Scan:
 
     def solve(self, **options: object) -> list[np.ndarray]:
         usual = {"lamino_angle": self.tilt, "slices": self.slices, "overwrite": True}
-        usual["sample_width"] = self.width
+        usual |= {"sample_width": self.width, "beam": "steady"}
         return list(_read(nearhit.reconstruct(self.path, out=self.out, **usual, **options).volumes))
 
     def seconds(self, *words: str) -> float:
         usual = "--lamino-angle", self.tilt, "--slices", self.slices, "--out", self.out
-        words = "--sample-width", str(self.width), *words
+        words = "--sample-width", str(self.width), "--beam", "steady", *words
         line = sys.executable, "-m", "nearhit", "recon", self.path, *usual, "--overwrite", *words
         began = time.perf_counter()
         subprocess.run(list(map(str, line)), check=True, capture_output=True)
@@ -76,7 +76,7 @@ def warm(folder: Path, seed: int = 31, size: int = 384) -> None:
     print("| Scan | To 0.5 | To 1.5 | To 2 | To 2, in 40 | Drift | In the sample |")
     for scan in (Scan(name, folder, seed, size) for name in SCANS):
         usual = {"lamino_angle": scan.tilt, "slices": scan.slices, "overwrite": True}
-        usual["sample_width"] = scan.width
+        usual |= {"sample_width": scan.width, "beam": "steady"}
         nearhit.reconstruct(scan.path, out=(first := folder / "first.h5"), **usual)
         truth, weights = scan.simulator.truth(), [0.5, 1.5, 2]
         cold = scan.solve(tv_weight=weights)

@@ -67,6 +67,7 @@ def run(seed: int) -> tuple[list[str], list[str], list[float]]:
         def solve(**options) -> np.ndarray:
             out, options = f"{folder}/volume.h5", {"rotation_axis": "auto"} | options
             options["sample_width"] = "unknown"  # only contrasts are compared
+            options["beam"] = "steady"
             nearhit.reconstruct(path, lamino_angle=scan.tilt, out=out, overwrite=True, **options)
             return shares(scan, out)
 
