@@ -6,11 +6,11 @@ import pytest
 import nearhit
 from benchmarks.reuse.trials import Case, Trial
 from nearhit.engine import step_size
-from nearhit.engine.store import BandStore
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.operators.lipschitz import is_doubtful
 from nearhit.lamino.operators.planes import Planes
+from nearhit.state.offload.pager import Pager
 from tests.engine.team import on_team
 from tests.recon.jobs import TILT, simulate
 
@@ -34,9 +34,9 @@ def test_a_false_sign_leaves_a_stable_step_alone():
 def test_measuring_the_step_takes_no_volume_that_the_budget_lacks(way, tolerance, monkeypatch):
     trial = Trial(Case("chip", 24, iterations=15, nonnegative=False))
     monkeypatch.setattr(Planes, "lipschitz", 0.5 * trial.operator.planes.lipschitz)
-    names, array = set(), BandStore.array
+    names, array = set(), Pager.array
     monkeypatch.setattr(
-        BandStore, "array", lambda s, name, *a: names.add(name) or array(s, name, *a)
+        Pager, "array", lambda s, name, *a, **k: names.add(name) or array(s, name, *a, **k)
     )
     assert on_team(trial, way, tolerance=tolerance).tally.shortening < 0.8
     names -= {"data", "kernels", "notes", "owed"}  # every solve has these
