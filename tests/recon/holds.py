@@ -62,7 +62,7 @@ def install(folder):
                 hold(Path(folder, "signalled").exists)
 
     if phase == "opening":
-        hold_at(new_job, "corrected")
+        hold_at(new_job, "identity_of")
     if phase == "electing":
         hold_at(elector.Elector, "next_epoch")
     if phase == "loading":

@@ -7,8 +7,10 @@ import signal
 import subprocess
 import sys
 from functools import partial
+from pathlib import Path
 
 import numpy as np
+import psutil
 import pytest
 
 import nearhit
@@ -244,6 +246,9 @@ def test_a_work_folder_is_collected_within_its_memory_limit(scan, tmp_path, gate
     assert limits == {None if was_refused else 600 << 20}
 
 
+HEARS_SIGHUP = "env", "--default-signal=HUP"  # also if the tests run under `nohup`
+
+
 @pytest.mark.parametrize("name", ["SIGTERM", "SIGHUP", "SIGKILL"])
 def test_a_signalled_collect_leaves_the_job_and_the_volume_at_its_out(
     scan, wanted, tmp_path, gate, name
@@ -257,7 +262,7 @@ def test_a_signalled_collect_leaves_the_job_and_the_volume_at_its_out(
             records = JobRecords(cluster.registry, job := begin(scan, own, cluster=cluster.spec))
             stored = records.ledger.spec()
             line = command("jobs", "collect", cluster.spec, job, "--out", other, "--overwrite")
-            with subprocess.Popen(line) as process:
+            with subprocess.Popen([*HEARS_SIGHUP, *line]) as process:
                 wait_for(lambda: not records.orders.peek().has_scan, "the collect's orders")
                 assert records.ledger.spec() == stored
                 process.send_signal(signal.Signals[name])
@@ -327,6 +332,35 @@ def test_a_lone_node_keeps_its_volume_if_its_command_dies_while_writing(
             cluster.spec, job, str(tmp_path / "v.h5"), False, lambda _: None
         )
     assert not report.recoveries and distance(read(tmp_path / "v.h5"), wanted) < 1e-5
+
+
+@pytest.mark.parametrize("scan_is_lost", [False, True])
+def test_a_collect_does_not_fail_a_job_that_must_read_its_scan_again(
+    scan, wanted, tmp_path, gate, scan_is_lost
+):
+    def kill_the_worker(progress):
+        if progress.iteration and progress.epoch == 1 and not killed:
+            killed.append(psutil.Process(cluster.members()[0].pids.agent).children())
+            for child in killed[0]:
+                if "work" in " ".join(child.cmdline()):
+                    child.kill()
+        if progress.epoch > 1:
+            gate.open()
+
+    killed, out, copy = [], tmp_path / "b.h5", Path(shutil.copy(scan, tmp_path))
+    with gate.shut(40), local.private(tmp_path / "cluster", 1) as cluster:
+        cluster_folder.mark_standing(cluster.folder)
+        job = begin(copy, tmp_path / "a.h5", cluster=cluster.spec)
+        fetch = partial(collecting.collect, cluster.spec, job, str(out), False, kill_the_worker)
+        if scan_is_lost:
+            copy.unlink()
+            with pytest.raises(nearhit.NearhitError, match="needs its scan"):
+                fetch()
+            progress = JobRecords(cluster.registry, job).progress
+            wait_for(lambda: progress.peek().awaits_command, "the job to wait for its command")
+            assert list_jobs(cluster.registry)[job].status == "running"
+        else:
+            assert fetch().recoveries and distance(read(out), wanted) < 1e-5
 
 
 def test_a_stopped_job_that_a_lost_collect_started_writes_nothing(scan, wanted, tmp_path, gate):

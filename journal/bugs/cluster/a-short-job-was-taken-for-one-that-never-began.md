@@ -22,3 +22,8 @@ release: 0.5.0
 - **Cause:** An agent judges an ended job's parts once, and again only when jobs come or go. It compared the set of active jobs at looks a second apart. A rerun of the same job that took less fell between two looks.
 - **Fix:** It follows the roster's changes by their cursor, as the launcher does. Reading every job's record at every look would have cost the registry a read a second for each node and kept volume.
 - **Test:** `test_replaced_parts_go_though_the_later_run_came_and_went_between_two_looks`, which has no clock and failed before.
+
+## A rank's view of the roster was older than rank 0's node
+
+On a loaded machine, a rank ended with a `KeyError` as it began to wait for the job's end. It may use a view that is a second old, which lacked rank 0's node.
+A node that the view lacks now counts as up, since all have joined by then. `test_the_others_outlast_rank_0_only_while_its_job_runs` showed it once.

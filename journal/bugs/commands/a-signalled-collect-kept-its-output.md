@@ -15,6 +15,9 @@ release: 0.6.0
   Ending the epoch would have been simpler, but a lone node has no save, and its scan may be lost.
   A job that had stopped, and that only the collect started, writes nothing by itself: another job may have its path by now.
 - **A loss found while attacking that:** If the first command died in the middle of the writing, the collect lacked its draft, and the epoch was ended. A lone node then lost the solved volume. That too is now written again in the same epoch.
+- **A collect could still fail its job,** as a run of the tests under `nohup` showed. The collect ignored SIGHUP, and after a minute the held job began a new epoch without a save.
+  Its leader asked the collect for the mean flat, got "needs its scan", and failed, though it could see the scan itself. That also explains the first failure.
+  A collect now leaves such requests unanswered. The job reads its own scan or waits for its command, and only the collect ends.
 - **Options not taken:** Outputs in the orders, with a lease, would let nodes write directly. But a node can rename just after the lease has ended.
 - **Cost:** A collected volume passes through one process, even where the nodes see its folder. SIGKILL during the writing leaves a hidden `.partial` folder.
 - **Tests:** `tests/recon/test_collecting.py`, with three signals, and with a collect that dies or fails as it writes or renames.

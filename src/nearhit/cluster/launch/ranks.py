@@ -239,16 +239,18 @@ class _Meeting:
                 if self._has_ended(call) or self._has_missed_the_end(call):
                     return True
                 view = self._cluster.roster.refresh(max_age=self._cluster.poll_interval)
-                if view.members[_name(self._ranks.rank)].life in view.stopped:
+                if (own := view.members.get(_name(self._ranks.rank))) and own.life in view.stopped:
                     return True
                 if not self._stop.received or beat != (beat := self._registry.peek("ranks/beat")):
                     heard_at = awake()
             view = self._cluster.roster.view
             self._seen_running |= view.jobs
-            ahead = sum(view.members[name].up for name in lower)
+            # The view may date from before a node joined.
+            are_up = [name not in view.members or view.members[name].up for name in lower]
+            ahead = sum(are_up)
             if self._stop.received and awake() - heard_at >= max(_SILENT * ahead, _MISSED):
                 return False
-            if self._stop.received or view.jobs or view.members[_name(0)].up:
+            if self._stop.received or view.jobs or are_up[0]:
                 needed = awake()
             time.sleep(0.1 * self._cluster.poll_interval)
         self._is_orphan = True

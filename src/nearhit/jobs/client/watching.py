@@ -146,7 +146,7 @@ class Watch(Generic[Report]):
             if self._relay.report:
                 return self._relay.report
             if self._relay.own_failure:
-                raise NearhitError(self._relay.own_failure)
+                raise self._handed_off(NearhitError(self._relay.own_failure))
             if should_stop():
                 return None
             with suppress(RegistryUnavailable):

@@ -23,6 +23,7 @@ from nearhit.scans.scan import Scan
 from nearhit.scans.volumes import staging, writing
 from nearhit.scans.volumes.spec import VolumeSpec
 from nearhit.scans.volumes.staging import Draft
+from nearhit.wire import WireError
 
 
 class ServedScan(NamedTuple):
@@ -132,6 +133,10 @@ class Collector(Relay):
 
     def _outcome(self, request: msgspec.Struct, payload: bytearray) -> tuple[str, bytes]:
         error, content = super()._outcome(request, payload)
+        if isinstance(request, asked.OfInputs):
+            if not isinstance(request, asked.GetReferences):  # a node may measure those itself
+                self.own_failure = error
+            raise WireError(error)  # an answer would fail the job, which may wait for its command
         # A draft that was begun before this command came is missing, and is begun again.
         is_own = isinstance(request, asked.Begin) or (
             isinstance(request, asked.Write | asked.Commit | asked.Finish)

@@ -62,7 +62,5 @@ class Finish(msgspec.Struct, tag=True):
     is_doubtful: bool
 
 
-Request = (
-    messages.Request | GetReferences | Read | RenewStamp | CheckScan
-    | Begin | CheckDraft | Write | Commit | Finish | ReadInitial
-)  # fmt: skip
+OfInputs = GetReferences | Read | RenewStamp | CheckScan | ReadInitial
+Request = messages.Request | OfInputs | Begin | CheckDraft | Write | Commit | Finish
