@@ -69,6 +69,7 @@ More steps give the sample its own density back: 0.88 of the truth with the floo
   Those of 10,000 photons have 0.1 to 0.7%. Nothing is done up to 2%, and all from 4%: a step would let the cached and the exact volume fall on its two sides.
 - **Cost.** On 384²×96 and three cores, the fit took 1.7 s of 18. With 32 planes, the check alone took 0.2 s of 16, and it now needs a third of them.
 - **The field is added as rows are written.** Changing the volume in place would race with the last save, and an epoch that ended halfway would leave half a field.
+- **Stored jobs are not levelled.** At first they were, and two of 0.3.0's then differed from that release's volumes by 0.2 and 9%. A new job now stores `fits_levels`.
 - **The same bits on any team.** The knots' weights are dyadic, so doubles add the nodes' floats all but exactly, and the sums are rounded to floats.
 
 **A wide sample gets one step.** With ten, a body beside a pin at the view's edge went from 1.05 to 1.22, and filtered noisy scans got up to a third more error. Later steps move mass to suit the filled margin, which is only an estimate.

@@ -157,6 +157,7 @@ def make_job(
         notices=(fringes,) if fringes else (),
         doubt="" if options.allow_negative else fringes,
         frame_noise=noise,
+        fits_levels=True,
         gaps=gaps,
         cropped=scan.unbinned_height < frame_rows,
         off_middle=frame_rows // 2 - source.start_row not in range(scan.unbinned_height),

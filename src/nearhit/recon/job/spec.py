@@ -135,6 +135,8 @@ class JobSpec(msgspec.Struct, frozen=True):
     initial: Initial | None = None
     change_times: str = ""
     """Those of the scan's files, as the latest command found them."""
+    fits_levels: bool = False
+    """Whether the mass that the floor at zero has added is taken out of its volumes."""
     left_out_content: str = ""
     """Of a large scan, the digest of the projections that the nodes don't read."""
     is_converted: bool = False

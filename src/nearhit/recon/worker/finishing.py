@@ -58,9 +58,10 @@ class Finishing:
     def run(self, prepared: PreparedJob, tally: Tally) -> None:
         """Only the last step needs the registry, and the command need not wait for that."""
         mesh, files, doubt = self.mesh, self.files, prepared.spec.doubt
+        # A zoom's data lacks the shadow of an exterior that was solved with the floor.
+        fits = prepared.spec.fits_levels and not prepared.zoom
         self._levels = [
-            # A zoom's data lacks the shadow of an exterior that was solved with the floor.
-            None if prepared.zoom else fit_levels(self.backend, prepared.problem, volume)
+            fit_levels(self.backend, prepared.problem, volume) if fits else None
             for volume in self.backend.volumes
         ]
         kind = PartsSink if prepared.spec.out_on_nodes else FileSink
