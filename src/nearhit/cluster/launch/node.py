@@ -6,6 +6,7 @@ import random
 import signal
 import socket
 import sys
+import threading
 import time
 from pathlib import Path
 from typing import TYPE_CHECKING, NoReturn, cast
@@ -97,6 +98,9 @@ def _main() -> None:
         sys.exit(f"error: {error}")
     except KeyboardInterrupt:
         sys.exit(128 + signal.SIGINT)
+    finally:  # the interpreter's end makes the agent's threads fail, which would bury the error
+        threading.excepthook = lambda _: None
+        logging.disable()
 
 
 if __name__ == "__main__":

@@ -21,7 +21,6 @@ _COPIES_SECONDS = 0.5
 _GATHERING_SECONDS = 30.0
 """A launcher's ranks join one by one. Until then, the copies of the late ones only seem lost."""
 _QUEUE_SECONDS = 2.0
-_ENDING_SECONDS = 1.0
 _AFTER_FAILURE_SECONDS = 30.0
 _log = logging.getLogger(__name__)
 
@@ -78,9 +77,6 @@ def repeat(name: str, task: Callable[[], None], seconds: float, delay: float = 0
             except RegistryUnavailable:
                 continue
             except Exception:
-                (main := threading.main_thread()).join(_ENDING_SECONDS)
-                if not main.is_alive():  # the agent's end refuses new threads, which is no fault
-                    return
                 _log.exception("looking after the %s failed", name)
                 time.sleep(_AFTER_FAILURE_SECONDS)
 
