@@ -136,8 +136,18 @@ def judge_flats(
             return FlatVerdict(unlit | odd | others, steady)
     refuted = rejected[0][0].values() if rejected else ()
     kept = [np.setdiff1d(group, list(together.reasons)) for group in refuted]
-    levels = [np.log(level[group].mean()) for group in kept if len(group)]
-    return replace(together, apart=float(np.ptp(levels or [0])))
+    return replace(together, apart=_surely_apart([flats[group] for group in kept if len(group)]))
+
+
+def _surely_apart(groups: list[np.ndarray]) -> float:
+    """The range of these groups of flats in attenuation, or 0 if flicker or noise explains it."""
+    if len(groups) < 2:
+        return 0.0
+    means = np.array([group.mean(axis=0) for group in groups])
+    flicker = max(np.log(group.mean(axis=1)).std() for group in groups)
+    noise = (means[0] - means[-1]).std() / means.mean() / np.sqrt(means.shape[1])
+    apart = float(np.ptp(np.log(means.mean(axis=1))))
+    return apart if apart > _NEW_GROUP * max(flicker, noise) else 0.0
 
 
 def _spread(level: np.ndarray, end: int) -> np.ndarray | None:
