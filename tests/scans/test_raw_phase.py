@@ -82,6 +82,13 @@ def test_offsets_stop_the_run_only_without_air(tmp_path):
         check(written(tmp_path, plate(192) + OFFSETS))
 
 
+def test_views_of_zero_mean_stop_the_run_only_without_air(tmp_path):
+    narrow, wide = (each - each.mean(axis=(1, 2), keepdims=True) for each in map(plate, (32, 192)))
+    check(written(tmp_path, narrow))
+    with pytest.raises(nearhit.NearhitError, match="each view's mean taken out"):
+        check(written(tmp_path, wide))
+
+
 def test_a_scan_that_is_too_large_to_search_whole_shows_its_wraps_too(tmp_path, monkeypatch):
     monkeypatch.setattr(raw_phase, "_MOST_BYTES", 0)
     with pytest.raises(nearhit.NearhitError, match="wrapped phase"):
@@ -103,6 +110,9 @@ SOUND = {
     "dead pixels near 2π": lambda p: _dropped(p, -np.log(0.002)),
     "pixels that counted one photon": lambda p: _dropped(p, np.log(500 + 100 * ACROSS)),
     "an opaque bar": lambda p: np.where(np.abs(ACROSS - 0.5 * TIMES) < 0.1, 6.25, p),
+    "an opaque pin on the axis, behind an uneven flat": lambda p: np.where(
+        np.abs(ACROSS) < 0.1, 6.15 + 0.05 * DOWN, 0.02 * p
+    ),
     "a beam that flickers and wobbles": lambda p: p + 0.05 * OFFSETS + 0.01 * RAMPS,
     "a wedge": lambda p: p + 1 + 0.5 * ACROSS * np.cos(np.pi * TIMES),
     "a dome that jitters": lambda p: 0.1 * p + _jittering_dome(),
@@ -114,3 +124,9 @@ SOUND = {
 def test_line_integrals_are_not_taken_for_raw_phase(tmp_path, kind, side):
     order = np.random.default_rng(3).permutation(VIEWS)
     check(written(tmp_path, SOUND[kind](plate(side))[order], DEGREES[order]))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no air shows it")
+def test_a_fixed_ramp_in_a_wide_samples_phase_stops_the_run(tmp_path):
+    with pytest.raises(nearhit.NearhitError, match="ramp"):
+        check(written(tmp_path, plate(192) + 0.3 * DOWN))

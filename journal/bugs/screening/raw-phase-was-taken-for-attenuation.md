@@ -16,10 +16,11 @@ release: 0.6.0
 | Wrapped, in 0.9% of the wide chip's pixels | 1.33, 0.93 | 0.84, 0.97 | stopped |
 | Random offsets of 1 and ramps of 0.3 | 0.34, 0.68 | 0.33, 0.67 | stopped |
 | Three tenths of those | 0.19, 0.90 | 0.15, 0.90 | stopped |
-| A tenth | 0.17, 0.97 | 0.12, 0.97 | stopped in air; otherwise judged as a flickering beam |
-| The offsets alone | 0.17, 1.00 | 0.32, 0.67 | stopped, unless air at both sides shows them |
+| A tenth | 0.17, 0.97 | 0.12, 0.97 | stopped in air; otherwise asked about as a beam |
+| The offsets alone | 0.17, 1.00 | 0.32, 0.67 | stopped, unless air in the corners shows them |
+| Each view's mean taken out | 0.17, 1.00 | 0.92, 0.005 | the same |
 | One ramp of 0.2 in all views | 0.35, 1.00 | 0.21, 1.00 | stopped in air |
-| Offsets and ramps that drift | 0.20, 0.89 | 0.16, 0.90 | stopped in air |
+| Offsets and ramps that drift | 0.20, 0.89 | 0.16, 0.90 | stopped in air; otherwise asked about as a beam |
 
 The offsets do the harm to the density: they pass for a changing beam, whose level is taken from the first views. Ramps only hide the air that would have shown them.
 
@@ -32,6 +33,8 @@ The offsets do the harm to the density: they pass for a changing beam, whose lev
 **Rejected.** Telling wraps by a range of exactly 2π: levelling after wrapping hides that, and attenuation clipped at 0.002 has it. Steps of nearly the whole range, in any units: so are the edges of any sharp block.
 
 **A wrong guess.** That a tenth of the steps lie within 2% of 2π. On a grainy plate only 5 to 9% do, since wraps fall on the steepest places.
+
+**False stops.** None of 360 varied, barred and plain scans that were given as attenuation. Of 120 with an unblurred opaque pin on the axis, 8 at first: at 300 photons its edge is a step of about 2π in every view. Leaving out values that come again exactly in another view leaves 5.
 
 **Still open.** Without air, a ramp that is fixed or drifts slowly passes. A scan of over 256 MiB is searched in 48 views only. Phase in other units than radians or degrees is not known as wrapped.
 

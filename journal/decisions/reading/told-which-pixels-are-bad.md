@@ -24,6 +24,7 @@ No mask was read, not even a detector's own, and only the ends of a scan could b
 | Skipped projections as one more verdict of screening | They would still be read and judged, and a damaged frame could stop the run |
 
 **The cost.** Scans that the guess got right are now asked too: a dead block off the axis that reads like the darks, zeros in normalised transmission, and pins whose edges lie on the borders of pixels.
+Of 120 round opaque pins on the axis with no blur at all, 15 are asked about; of 360 varied, barred and plain scans, none.
 Under `--no-checks` such a pin is filled, with a note. Pixels that are dead in the flats as well are never asked about.
 
 **Stored jobs** lack the flag, and so read no mask. A file's own mask tells two unfinished jobs apart, but is in no job's id, since stored batches know their volumes by those.

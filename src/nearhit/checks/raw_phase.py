@@ -6,6 +6,7 @@ Ptychography and holography leave those in. They are no line integrals, so they 
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
@@ -26,6 +27,18 @@ _BEAM_WOBBLE = 0.02  # the attenuation that a moving X-ray beam may feign at a f
 _BEAM_DRIFT = 0.05  # the same over a whole scan
 _BEAM_FLICKER = 0.15  # the attenuation that it may feign all over, from one view to the next
 _SHARE_OF_VIEWS = 0.25
+_EVEN_AIR = 0.05  # of the sample's root mean square
+_ZERO_MEAN = 1e-4  # of a view's deviation
+
+
+class _Measured(NamedTuple):
+    """Of one view."""
+
+    steps: list[list[int]]
+    """The `_steps` for each period."""
+    patches: np.ndarray
+    is_centred: bool
+    """Whether its mean has been subtracted."""
 
 
 def check_raw_phase(scan: Scan, for_a_job: bool = True) -> None:
@@ -39,22 +52,30 @@ def check_raw_phase(scan: Scan, for_a_job: bool = True) -> None:
     size = len(frames) * math.prod(frames.frame_shape) * frames.stack.dtype.itemsize
     views = range(len(frames)) if for_a_job and size <= _MOST_BYTES else np.unique(triples).tolist()
 
-    def measure(view: int) -> tuple[np.ndarray, np.ndarray]:
+    if not len(views):
+        return
+    first, last = (frames.read(view, view + 1)[0].astype("f4") for view in (views[0], views[-1]))
+
+    def measure(view: int) -> _Measured:
         frame = frames.read(view, view + 1)[0].astype(np.float32)
         with np.errstate(all="ignore"):
             frame[masked | ~np.isfinite(frame)] = np.nan
-            return np.array([_steps(frame, period) for period in _PERIODS]), _patch_means(frame)
+            # What an opaque part or a dead pixel is clipped to comes again, unlike noisy phase.
+            free = np.where(frame == (last if view == views[0] else first), np.nan, frame)
+            steps, known = [_steps(free, period) for period in _PERIODS], frame[frame == frame]
+            is_centred = known.size and abs(known.mean(dtype="f8")) < _ZERO_MEAN * known.std()
+            return _Measured(steps, _patch_means(frame), bool(is_centred))
 
     measured = dict(zip(views, in_threads(measure, list(views)), strict=True))
-    steps = np.sum([steps for steps, _ in measured.values()], axis=0)
+    steps = np.sum([each.steps for each in measured.values()], axis=0)
     for name, counts in zip(_PERIODS.values(), steps.tolist(), strict=True):
         if _is_wrapped(*counts):
             raise _error(scan, f"wrapped phase: neighbouring pixels jump by {name}", "Unwrap it")
     if min(frames.frame_shape) < _PATCHES or not len(triples):
         return
-    patches = np.array([[measured[view][1] for view in triple] for triple in triples.tolist()])
-    if fault := _offsets_and_ramps(patches):
-        remedy = "Take each view's offset and ramp out, so that air is 0 in all of them"
+    patches = np.array([[measured[view].patches for view in triple] for triple in triples.tolist()])
+    if fault := _offsets_and_ramps(patches, all(each.is_centred for each in measured.values())):
+        remedy = "Level the views so that air would be 0 in all of them"
         raise _error(scan, f"phase with {fault}", remedy)
 
 
@@ -116,7 +137,7 @@ def _patch_means(frame: np.ndarray) -> np.ndarray:
     return np.where(known > 0.9 * rows * columns, means, np.nan)
 
 
-def _offsets_and_ramps(patches: np.ndarray) -> str:
+def _offsets_and_ramps(patches: np.ndarray, are_centred: bool) -> str:
     """What `[place, view, row, column]` shows, in words, or an empty string."""
     whole = np.ones((_PATCHES, _PATCHES), bool)
     rim = ~np.pad(whole[1:-1, 1:-1], 1)
@@ -140,12 +161,12 @@ def _offsets_and_ramps(patches: np.ndarray) -> str:
     if min(size, -min(levels), max(levels)) > max(harmless, _BEAM_DRIFT):
         return f"a ramp: the air around the sample slopes, by about {size:.2g} at the frame's edge"
 
-    sides = middles[:, :, [0, -1]]  # air there shows each offset
-    has_air = np.median(np.ma.masked_invalid(sides).std(axis=(1, 2)).filled(np.inf)) < harmless
-    size = np.median([jump.clear_offset for jump in jumps])
-    if size > max(harmless, _BEAM_FLICKER) and not has_air:
+    corners = np.ma.masked_invalid(middles[:, :: _PATCHES - 1, :: _PATCHES - 1])
+    if np.median(corners.std(axis=(1, 2)).filled(np.inf)) < _EVEN_AIR * sample:
+        return ""  # air there shows each offset
+    if (size := np.median([jump.clear_offset for jump in jumps])) > max(harmless, _BEAM_FLICKER):
         return f"an offset that changes from view to view, by about {size:.2g}"
-    return ""
+    return "each view's mean taken out, and the sample's density with it" * are_centred
 
 
 @dataclass(frozen=True)
