@@ -302,6 +302,20 @@ def test_one_that_they_bring_into_every_view_stops_the_run(tmp_path, end):
         solve(path, start_row=16, end_row=32, **options | {"shifts_file": table})
 
 
+@pytest.mark.parametrize("flip", [None, "up-down"])
+@pytest.mark.parametrize(("level", "words"), [(0, "cross a detector gap"), (20, "0:96,32:38")])
+def test_rows_that_died_after_the_flats_are_seen_where_shifts_bring_them_in(
+    tmp_path, flip, level, words
+):
+    path = bobbing(tmp_path)[0]
+    np.savetxt(table := tmp_path / "down.txt", np.tile([0, 6], (len(STILL), 1)))
+    with h5py.File(path, "a") as file:
+        rows = file["exchange/data"][:, 32:42]
+        file["exchange/data"][:, 32:42] = np.random.default_rng(0).poisson(level, rows.shape)
+    with pytest.raises(nearhit.NearhitError, match=words):
+        solve(path, start_row=16, end_row=32, shifts_file=table, flip=flip)
+
+
 def test_a_holder_that_moves_beside_a_band_stays_out_of_it(tmp_path):
     shifts = np.random.default_rng(0).uniform(-3, 3, STILL.shape) * [0, 1]
     np.savetxt(table := tmp_path / "shifts.txt", shifts)

@@ -15,6 +15,7 @@ No mask was read, not even a detector's own, and only the ends of a scan could b
 - `pixel_mask` is read, and `--mask` replaces it, also with `none`. `--dead-blocks` adds rectangles. `--skip-proj` leaves projections out before screening sees them.
 - Evidence still settles what it can. Light at the rim, or a partly covered next row, proves a sample. Values that no light gives, counts without the darks' noise, or a block at one side of the frame prove dead pixels.
 - The rest is asked, with the rectangles to paste. The search for the axis, the test for other absorbers and the rule for photon counters are deleted: about 85 lines. All three tests pass.
+- Three or more whole rows with the darks' noise were always taken for an opaque plate, so a dead module was solved as one. They are asked about too.
 
 | Option considered | Why not |
 |---|---|

@@ -62,12 +62,12 @@ def in_counts(frames: np.ndarray, flat: np.ndarray, darks: np.ndarray) -> Dark:
     ]
     # Noise lifts some dead pixels.
     parts = ndimage.label(_thick(ndimage.median_filter(unlit, 3) & ~found & ~lines))[0]
-    whole_lines = boxes.copy()
+    whole_lines, light = boxes.copy(), passed - _without_light(darks, flat)
     for rows, columns in ndimage.find_objects(parts):
-        if unlit[rows, columns].mean() > _FULL and columns != slice(0, flat.shape[1]):
+        may_be_dead = columns != slice(0, flat.shape[1]) or np.nanmedian(light[rows]) < 0
+        if unlit[rows, columns].mean() > _FULL and may_be_dead:
             boxes.append((rows, columns))
-
-    boxes += _thin_lines(unlit, passed - _without_light(darks, flat))
+    boxes += _thin_lines(unlit, light)
 
     dimmest = np.sort(frames, axis=0)[len(frames) // 5]
     beside = np.where(lines | found | np.isnan(passed), np.nan, (dimmest - dark) / (flat - dark))
