@@ -1,6 +1,6 @@
 ---
 summary: At tilts of 5 to 9°, or without TV, hits changed features of 300 millionths by up to 29%
-status: open
+status: fixed
 release: 0.5.0
 ---
 
@@ -13,9 +13,9 @@ release: 0.5.0
 - **Cost:** Their hits fell from 21% to 10%, and without TV from 15% to 3%. On one machine, such jobs are solved exactly. One test's floor on hits at 8° fell from 14% to 9%.
 - **Test:** `test_they_keep_it_under_a_slight_tilt_or_without_tv`.
 
-**Still open.** Of 150 such plates at 20°, each with 132 features, two with the default weight changed by 17 and 33%, where the usual worst is 1%. Their errors were no larger than the others'.
+**What was left.** Of 150 such plates at 20°, each with 132 features, two with the default weight changed by 17 and 33%, where the usual worst is 1%. Their errors were no larger than the others'.
 For the second, 0.3 of the limit left 25%, no hits in the last 10 iterations 25%, and hits in only the top 30% of planes 17%. None in the last 20 left 7%, for 14% of hits in place of 19%,
-but lowered the usual error by only a third, so it would just move the exception to another scan. `test_they_keep_it_among_the_streaks_of_beads` is expected to fail.
+but lowered the usual error by only a third, so it would just move the exception to another scan.
 A tenth of the limit leaves that scan 0.4% off, but no hits, and takes an ordinary scan of 192 pixels from 20% of hits to none. So it was not kept.
 
 **No limit between those serves both.** We lowered the limit on hits for every scan, with 400 fresh plates of 128 pixels at 20°, and one scan of each of ten ordinary families at 256:
@@ -34,3 +34,6 @@ So the default stays. These features have 300 millionths of the plate's density,
 
 **Stronger features are not safe either**, though the manual had put the bound at 300 millionths. With 600 and 1,000, two of the same 400 plates were over 10%, at 11 and 12%. With 3,000 the worst was 3.2%.
 Grids of 128 pixels are solved exactly by default. Of 100 plates at 256, which use the cache between machines, one changed by 13%.
+
+**The cure.** The cause was not the limit, but that a hit's error was never repaid. With [turns](../../decisions/reuse/turns.md), none of 562 fresh plates and cubes is over 10%, the worst is 6.3%, and they get 30% of hits.
+Slight tilts and weak TV now get no hits. `test_they_keep_it_among_the_streaks_of_beads` passes.

@@ -2,6 +2,7 @@
 summary: Every scan now has one low limit, a result is reused once, and the narrow state and late answers are gone, which leaves about a fifth of the planes hitting
 status: stands
 release: 0.5.0
+replaced: Its limit on hits, by [turns](turns.md). That on rounding stands
 ---
 # One low limit
 

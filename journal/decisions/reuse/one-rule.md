@@ -2,7 +2,7 @@
 summary: One rule weighs a hit's lasting error by its gain and age, so that ordinary scans hit and hidden parts keep their contrast
 status: stands
 release: 0.4.0
-replaced: In part, by [features-under-the-noise](../../bugs/reuse/features-under-the-noise.md) and [a-width-for-each-piece](../iteration/a-width-for-each-piece.md)
+replaced: In part, by [features-under-the-noise](../../bugs/reuse/features-under-the-noise.md) and [a-width-for-each-piece](../iteration/a-width-for-each-piece.md). Its limit on hits, by [turns](turns.md)
 ---
 
 # One rule for hits and rounding

@@ -77,6 +77,31 @@ So in slabs the limit rises to 1% between iterations 20 and 24.
 At first one limit served for leads and for rests. In cubes some plane hovered at it, and 27 to 36 of 80 early plans were called off in part, each for another pass over the state.
 With half as much again for a plane that has led already, 1 to 3 were. The mean local change of 15 cubes was then 22.
 
+## On fresh seeds
+
+`benchmarks/reuse/bead_plates.py`, whole and rounded, with the worse figures of the two. By the prototypes' count, 0.5.0 had local changes of 42 and 62 on such plates, and failed 10 of 400 and 5 of 120.
+
+| Plates | Scans | Hits | Local change: median (most) | Worst change of contrast | Over 10% |
+|---|---|---|---|---|---|
+| 128²×24 | 400 | 30% | 10 (32) | 5.5% | 0 |
+| 192²×64 | 120 | 30% | 20 (50) | 6.3% | 0 |
+| 128³ | 42 | 29% | 18 (35) | 5.9% | 0 |
+
+On 19 families at 256²×48, those that may hit had 30 to 36% of hits, against 14 to 32%. Every family sent as many bytes as 0.5.0 or up to 14% fewer.
+A chip of 2048²×512 on 16 machines, in one run, had 31% of hits against 26%, and sent 505 GB against 529. Its path was too rough until iteration 28, and we have not found out why.
+
+## What it costs
+
+Milliseconds for an iteration on a busy machine, with half of the planes hitting and nothing rounded:
+
+| | Forward | Planes | Descend | TV and keys | All | The exact iteration |
+|---|---|---|---|---|---|---|
+| 512²×128, one core | 154, for 38 | 272, for 451 | 76, for 69 | 93, for 82 | 597 | 638 |
+| 1024²×256, seven cores | 257, for 59 | 351, for 580 | 127, for 105 | 165, for 128 | 932 | 873 |
+
+So on one machine the hits only pay for the ledger. The forward pass has two full transforms, of which the momentum's needs only one parity, and the ledger's two checksums are nearly half of its own time.
+Building a ledger's piece in aligned memory, and codes of 16 bits for the stack, each changed less than the machine's noise. The first was kept.
+
 ## Resumes
 
 Ledgers are not saved. Dropping the debts once, in iteration 20 or 50, gave mean local changes of 28 and 29, against 33 undisturbed. It costs the hits of about four iterations, in which the keys' history builds up again.

@@ -13,6 +13,7 @@ tolerance, or show to be rough, then misses after all and repays its debt.
 
 import math
 from collections.abc import Callable
+from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
@@ -83,7 +84,8 @@ class Planner:
         """Iterations, and the most that a reused result had changed when they computed it again."""
         self.early: Plan | None = None
         """The plan for the iteration after the one that was judged last."""
-        self._gate, self._tolerance, self._momentum, self._norm = rests, tolerance, momentum, norm
+        self._gate, self._tolerance, self._norm = rests, tolerance, norm
+        self._momentum = lru_cache(4)(momentum)
         self._allowance, self._cross_links = allowance, cross_links
         self._count = count = len(rests.may_rest)
         self._none = np.zeros(count, bool)
