@@ -6,6 +6,7 @@ from functools import cache
 import numpy as np
 import pytest
 
+from benchmarks.reuse.bead_plates import ROUTES, on_route
 from benchmarks.reuse.scan_families import draw
 from benchmarks.reuse.trials import Case, Trial
 from nearhit.cache.turns.planner import Planner
@@ -299,7 +300,10 @@ def test_a_light_part_beside_a_dense_one_keeps_its_faint_features(density, dose,
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no view shows it")
 def test_a_light_part_that_is_not_found_keeps_them_too():
-    assert Trial(Case("halves", contrast=0.0003, dose=1e4, seed=2)).in_recon()[0].on_course
+    """Whether one route spoils them depends on the last bits of its solve."""
+    trial = Trial(Case("halves", contrast=0.0003, dose=1e4, seed=2))
+    for route in ROUTES:
+        assert on_route(trial, route).on_course, route
 
 
 def test_a_body_whose_features_the_noise_hides_keeps_them_and_its_hits():

@@ -100,6 +100,13 @@ def test_they_keep_it_among_the_streaks_of_beads(case):
         assert outcome.contrast < 0.07 and outcome.hits > 0.12, outcome
 
 
+@pytest.mark.parametrize(("tv", "may_hit"), [(0.3, False), (0.49, False), (0.5, True)])
+def test_no_plane_rests_under_weak_tv(tv, may_hit):
+    """At 0.3, hits put features in a porous cube and in a light pocket 12 and 13% off."""
+    trial = Trial(Case("tissue", 48, slices=24, tv=tv))
+    assert bool(trial.in_recon()[0].hits) == may_hit
+
+
 def test_a_plain_crop_of_a_sample_with_dense_grains_keeps_the_limit_by_itself():
     trial = Trial(Case("matrix", 256, 7, dose=1e3, tv=3, plate=1.25, **THIN | {"slices": 16}))
     volume = trial.output(on_team(trial, "streamed").volumes[0])

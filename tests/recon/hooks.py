@@ -43,6 +43,7 @@ def hit_early(set_attribute):
     set_attribute(gate, "_ROUGHEST_WITHOUT_OVERLAP", 0.03)
     set_attribute(error_limits, "_STIFF_WAVES", 2.0)
     set_attribute(error_limits, "_LEAST_SHARE_TO_REST", 0.0)
+    set_attribute(error_limits, "_WEAKEST_TV_TO_REST", 0.0)
     set_attribute(error_limits, "_DETAIL", 0.02)
     set_attribute(error_limits, "_USUAL_ITERATIONS", 1)
 

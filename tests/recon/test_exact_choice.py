@@ -8,6 +8,7 @@ import pytest
 import nearhit
 from benchmarks.reuse.samples import Case, simulator_of
 from benchmarks.reuse.trials import drifts
+from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
 from nearhit.engine.payoff import ALWAYS_CACHE_VARIABLE
 from nearhit.lamino.simulation.scan_file import write_scan
 from nearhit.scans.volumes.reading import open_volume
@@ -109,8 +110,9 @@ def test_a_short_job_is_solved_exactly_unless_the_cache_is_on(tmp_path):
 
 @pytest.mark.parametrize(("tilt", "cache"), [(0, "on"), (20, "auto")])
 def test_a_short_job_over_sockets_is_rounded_and_keeps_features_under_the_noise(
-    tilt, cache, tmp_path
+    tilt, cache, tmp_path, monkeypatch
 ):
+    monkeypatch.setenv(SOCKETS_ONLY_VARIABLE, "1")
     case = Case("beads", 256, tilt, contrast=0.003, bright=10, dose=3e3, angles=96, slices=24)
     write_scan(simulator := simulator_of(case), tmp_path / "scan.h5")
     job = {"lamino_angle": tilt, "rotation_axis": simulator.axis, "iterations": 20, "slices": 24}

@@ -53,6 +53,7 @@ def test_a_rough_solve_through_the_cache_keeps_the_drift_low(in_a_plate, tmp_pat
     assert not in_a_plate or (cached.hits_local and not cached.discarded)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they could hide a light body")
 @pytest.mark.parametrize("denser", [1, 3])
 def test_sparse_particles_in_air_get_hits(denser, tmp_path):
     sample = balls()

@@ -7,9 +7,9 @@
 | [closed-loop](closed-loop.md) | Gates that close when the solver's steps wobble | 0.1.0 | Replaced: In `recon`, by [one-rule](one-rule.md) |
 | [errors-in-plain-parts](errors-in-plain-parts.md) | Nothing tells a risky plain part from an ordinary sample, and no scheme leaves the curve of error against hits by much, so the limit was halved for all | 0.4.0 | stands |
 | [key-and-tolerance](key-and-tolerance.md) | A key is a linear sketch, compared by distance | 0.1.0 | stands |
-| [one-low-limit](one-low-limit.md) | Every scan now has one low limit, a result is reused once, and the narrow state and late answers are gone, which leaves about a fifth of the planes hitting | 0.5.0 | stands |
+| [one-low-limit](one-low-limit.md) | Every scan now has one low limit, a result is reused once, and the narrow state and late answers are gone, which leaves about a fifth of the planes hitting | 0.5.0 | Replaced: Its limit on hits, by [turns](turns.md). That on rounding stands |
 | [one-rule-first-try](one-rule-first-try.md) | A first rule gave most scans over half their planes as hits, but spoilt faint contrast in hidden parts | 0.4.0 | Replaced: By [one-rule](one-rule.md) |
-| [one-rule](one-rule.md) | One rule weighs a hit's lasting error by its gain and age, so that ordinary scans hit and hidden parts keep their contrast | 0.4.0 | Replaced: In part, by [features-under-the-noise](../../bugs/reuse/features-under-the-noise.md) and [a-width-for-each-piece](../iteration/a-width-for-each-piece.md) |
+| [one-rule](one-rule.md) | One rule weighs a hit's lasting error by its gain and age, so that ordinary scans hit and hidden parts keep their contrast | 0.4.0 | Replaced: In part, by [features-under-the-noise](../../bugs/reuse/features-under-the-noise.md) and [a-width-for-each-piece](../iteration/a-width-for-each-piece.md). Its limit on hits, by [turns](turns.md) |
 | [ringing-at-the-cap](ringing-at-the-cap.md) | A ceiling on the error that a hit leaves in the gradient | 0.2.0 | Replaced: In `recon`, by [one-rule](one-rule.md) |
 | [solvers-we-know-nothing-about](solvers-we-know-nothing-about.md) | Cautious gates, unless a solver is declared and behaves so | 0.1.0 | Replaced: Its cost model, by [cheap-calls](../own-solver/cheap-calls.md) |
 | [turns](turns.md) | Even and odd planes take turns to hit, and a ledger for each plane repays the errors of its hits, which keeps faint features beside beads | 0.6.0 | stands |

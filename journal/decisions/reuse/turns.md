@@ -110,7 +110,9 @@ Ledgers are not saved. Dropping the debts once, in iteration 20 or 50, gave mean
 
 Short solves, dense markers, very light parts, slight tilts and weak TV had a lower limit in 0.5.0, and the prototypes did worse than that on them: 378 to 1,336 millionths against 74 beside dense markers.
 So they now get no hits, where some had 2 to 15%. A scan of grains then sent 28.8% of the exact solve's bytes, against 26.8%.
-But such a solve repays an input's rounding in its very next miss. Rounding those 2.5 times as coarsely saved 1 to 8% of the bytes on six such scans. Five had local changes of 0.9 to 5.5, against 0.8 to 4.5, and dense markers 306 against 293.
+An independent tester, a model, then put features at the worst plain spot of a first run. At a TV weight of 0.3, which still had the full limit, they changed by 12% in a porous cube and 13% in a light pocket.
+The limit now shrinks with the weight. That left those two within 4% at weights of 0.36 to 1, but the pocket's local change at 0.36 was 67, against 19 to 34 above. So under 0.5 nothing hits.
+A solve without hits repays an input's rounding in its very next miss. Rounding those 2.5 times as coarsely saved 1 to 8% of the bytes on six such scans. Five had local changes of 0.9 to 5.5, against 0.8 to 4.5, and dense markers 306 against 293.
 
 ## What else changed
 

@@ -46,6 +46,7 @@ _LEAST_STIFF_WAVES = 2.5
 """In a thin slab the stiff planes are only that share, as far as this allows."""
 _LEAST_SHARE_TO_REST = 0.35
 """With a smaller share of the detail, no plane does."""
+_WEAKEST_TV_TO_REST = 0.5
 _PERIODS = (1.3, 2.0)
 """The planes' period over the slab's thickness: a cube's, and that from which the even planes alone
 span the slab, as do the odd ones."""
@@ -70,12 +71,12 @@ def default_tolerance(iterations: int) -> float:
 def gate(problem: Problem, survey: Survey, tv_weight: float) -> Gate:
     """For the planes of one solve. No tolerance opens it further."""
     g = problem.geometry
-    share = share_of_detail(g, survey, problem.iterations, tv_weight)
+    share = share_of_detail(g, survey, problem.iterations, tv_weight) * _damping(tv_weight)
     waves = _waves(g)
     stiff_waves = min(_STIFF_WAVES, max(_STIFF_SHARE * waves[-1], _LEAST_STIFF_WAVES))
-    may_rest = (waves >= stiff_waves) & (share >= _LEAST_SHARE_TO_REST)
+    may_hit = share >= _LEAST_SHARE_TO_REST and tv_weight >= _WEAKEST_TV_TO_REST
     overlap = float(np.interp(g.period / (g.nz * math.cos(g.tilt)), _PERIODS, (0, 1)))
-    return Gate(may_rest, share, overlap)
+    return Gate((waves >= stiff_waves) & may_hit, share, overlap)
 
 
 def allowance(problem: Problem, survey: Survey, tv_weight: float) -> Allowance:
@@ -86,7 +87,7 @@ def allowance(problem: Problem, survey: Survey, tv_weight: float) -> Allowance:
     shade = _DETAIL * fineness * share * survey.shades.densest
     return Allowance(
         shade / _longest_ray(g) * math.sqrt(g.n**2 * g.nz * math.cos(g.tilt) / g.planes),
-        damping=min(tv_weight / DEFAULT_TV_WEIGHT, 1.0),
+        damping=_damping(tv_weight),
         is_blind=is_tilted or _lacks_views(g),
         softness=_softness(g) if is_tilted else 1.0,
     )
@@ -125,6 +126,11 @@ def check_tv_weights(survey: Survey, tv_weights: Sequence[float]) -> None:
             f"--tv-weight {max(tv_weights):g} is too strong for the solver's precision on this "
             f"scan. Give at most {most}; weights from 0.3 to 10 are usual"
         )
+
+
+def _damping(tv_weight: float) -> float:
+    """Under the default weight, errors fade more slowly."""
+    return min(tv_weight / DEFAULT_TV_WEIGHT, 1.0)
 
 
 def _length(iterations: int) -> float:
