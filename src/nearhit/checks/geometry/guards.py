@@ -12,7 +12,7 @@ import numpy as np
 
 from nearhit.checks.geometry.layers import LANES, Layers
 from nearhit.checks.geometry.refit import whitening_filters
-from nearhit.checks.geometry.sampling import around_the_arc, binned_by
+from nearhit.checks.geometry.sampling import around_the_arc, binned_by, usual_step
 from nearhit.stages.roll import upright
 
 _GUARD_LAYERS = 5
@@ -28,7 +28,8 @@ _FEWEST_VIEWS = 32
 _ITERATIONS = 4
 _COARSE_PIXELS = 2.0  # the blur whose result is taken out of each layer; it is blurred in depth too
 _LEAST_DEVIATIONS = 4.0
-_LEAST_SHARE_OF_PEAK = 0.08  # a strong layer's ghosts stay under this
+_GHOST_SHARE = 0.08  # of the strongest layer's energy, which its ghosts stay under
+_GHOSTLY_VIEWS = 144  # with fewer, they grow in proportion
 _UNEVEN_STREAKS = 0.5  # of their energy, by which it differs from layer to layer
 _FADED_SHARE = 0.5  # of the judged guards' energy, in the others
 _CORRELATED_VOXELS = 4.0  # that share their noise
@@ -61,11 +62,14 @@ def overhang(
     radius = max(column - left, left + columns - column)
     margin = math.ceil(radius * abs(math.sin(tilt)))
     top, bottom = max(int(depths[0]) - margin, 0), min(int(depths[-1]) + 1 + margin, height)
-    count = min(len(angles), _MOST_VIEWS)
+    order, along = around_the_arc(angles)
+    # Repeated views would give both halves the same streaks.
+    order = order[np.diff(along, prepend=-np.inf) > usual_step(angles) / 4]
+    count = min(len(order), _MOST_VIEWS)
     if count < _FEWEST_VIEWS or columns < _FEWEST_COLUMNS or bottom - top < _FEWEST_ROWS:
         return 0.0
 
-    chosen = around_the_arc(angles)[0][np.arange(count) * len(angles) // count]
+    chosen = order[np.arange(count) * len(order) // count]
     window = np.empty((count, columns, bottom - top), np.float32)
     for out, view in zip(window, chosen, strict=True):
         frame = binned_by(upright(views[view][None], axis, roll)[0], factor)
@@ -83,7 +87,8 @@ def overhang(
         _solve(layers, window[half::2], angles[chosen[half::2]], filters, middle)[: len(depths)]
         for half in (0, 1)
     )
-    return _share_beyond(*_energy(*halves), (low - depths, depths - high), must_fade)
+    ghost_share = _GHOST_SHARE * max(_GHOSTLY_VIEWS / count, 1)
+    return _share_beyond(*_energy(*halves), (low - depths, depths - high), ghost_share, must_fade)
 
 
 def _solve(
@@ -129,7 +134,11 @@ def _energy(one: np.ndarray, other: np.ndarray) -> tuple[np.ndarray, np.ndarray]
 
 
 def _share_beyond(
-    energy: np.ndarray, error: np.ndarray, beyond_faces: tuple[np.ndarray, ...], must_fade: bool
+    energy: np.ndarray,
+    error: np.ndarray,
+    beyond_faces: tuple[np.ndarray, ...],
+    ghost_share: float,
+    must_fade: bool,
 ) -> float:
     """`beyond_faces` are each layer's distances beyond the two faces, negative inside them."""
     outside = np.max(beyond_faces, axis=0)
@@ -137,7 +146,7 @@ def _share_beyond(
     streaks = max(-np.median(energy[outside > _JUDGED_LAYERS]), 0)
     energy = energy + streaks
     is_inside = outside <= max(outside.min(), 0)
-    ghosts = _LEAST_SHARE_OF_PEAK * energy[is_inside].max()
+    ghosts = ghost_share * energy[is_inside].max()
     least = np.maximum(_LEAST_DEVIATIONS * error, ghosts) + _UNEVEN_STREAKS * streaks
     shares = [0.0]
     for beyond in beyond_faces:
