@@ -7,24 +7,26 @@ TESTS = Path(__file__).parent
 PATTERNS = {
     "quick": """
         test_indexes test_parallel test_replacing_outputs test_conventions test_questions
-        arrays/test_projector cli/test_plan stages/test_chain wire/test_damage
-        cache/test_codes cache/test_index cache/test_key cache/test_lookup cache/test_short_solves
+        arrays/test_projector cli/test_plan stages/test_chain wire/test_damage cache/test_codes
+        cache/test_index cache/test_key cache/test_lookup cache/test_short_solves
         cluster/test_membership faults/test_checker lamino/test_geometry lamino/test_operator
-        recon/test_relay recon/test_saving recon/test_examination recon/test_misfit
-        scans/test_angle* scans/test_declared scans/test_nxtomo scans/test_prepare scans/test_tiff
-        scans/test_volume* state/test_ledger state/test_offload*
+        recon/command/test_relay jobs/test_saving recon/volumes/test_examination
+        recon/volumes/test_misfit scans/test_angle* scans/test_declared scans/test_nxtomo
+        scans/test_prepare scans/test_tiff scans/test_volume* state/test_ledger state/test_offload*
     """,
     "slow": """
-        faults/test_faults faults/test_planted_bugs promises/test_* examples/test_*
-        cuda/test_jobs cluster/test_nfs cluster/test_partitions cluster/test_roll_call
-        lamino/test_examine lamino/test_given_slab lamino/test_second_look
-        recon/test_released_* recon/test_migration recon/test_stop_signal recon/test_memory
-        recon/test_planned_room recon/test_interruptions recon/test_lost_records recon/test_queue
-        recon/test_outside_waits recon/test_wide_densities recon/test_geometry
+        faults/test_faults faults/test_planted_bugs promises/test_* examples/test_* cuda/test_jobs
+        cluster/test_nfs cluster/test_partitions cluster/test_roll_call lamino/test_examine
+        lamino/test_given_slab lamino/test_second_look recon/upgrade/test_released_*
+        recon/upgrade/test_migration recon/recovery/test_stop_signal recon/room/test_memory
+        recon/room/test_planned_room recon/recovery/test_interruptions
+        recon/recovery/test_lost_records recon/room/test_queue recon/recovery/test_outside_waits
+        recon/volumes/test_wide_densities recon/volumes/test_geometry
     """,
     "timing": """
         faults/test_faults faults/test_planted_bugs promises/test_* examples/test_*
-        cache/test_deadline cache/test_far_and_gone cache/test_remote recon/test_unfit_nodes
+        cache/test_deadline cache/test_far_and_gone cache/test_remote
+        recon/recovery/test_unfit_nodes
     """,
 }
 

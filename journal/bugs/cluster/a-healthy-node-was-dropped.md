@@ -22,7 +22,7 @@ in which a save ran, unless that save is overdue.
 saves without a pause, the team waits for each save before it goes on, until the leader is cleared or dropped. A leader that ran a tenth of the time was
 dropped after 41 s, and before not at all. A threshold on its lateness was rejected, since nobody knows how much a save may add.
 
-**Tests.** The last three of `tests/recon/test_stragglers.py`.
+**Tests.** The last three of `tests/recon/room/test_stragglers.py`.
 
 **One second was too short.** With the machine's load at over twice its cores, seed 348 of the fault campaign again left a healthy node behind, for 0.1 s an iteration over about a second. Slowness must now last 3 s, and a quick job remembers as many iterations as that takes. A truly slow node costs at most 2 s more. Test: `test_a_quick_job_drops_a_node_only_for_seconds_of_slowness`.
 
@@ -54,4 +54,4 @@ For a single trip the new measure is the old one. On four imitation machines, ex
 | A third | 0.408 | 0.204 | 0.037 | At 13 |
 
 So lateness is now close to what the node adds to an iteration. On equal full links it used to be most of an iteration for every node. "Dropped" is the rule's verdict on
-the trace, for a long job. The rule is unchanged. Tests: `tests/recon/test_lateness.py`.
+the trace, for a long job. The rule is unchanged. Tests: `tests/jobs/test_lateness.py`.

@@ -13,4 +13,4 @@ release: 0.5.0
 - **Fix:** `team_choice` decides for the queue and for elections. Nodes with the fewest jobs come first. Up to half of a team is given up to stay in memory.
 - **Cost:** An election reads the queue if the job can't use all nodes.
 - **What remains:** Where small nodes are needed, nobody checks that the others' disks can take the offloaded state. A node whose disk can't is left out then.
-- **Tests:** two in `tests/recon/test_changing_nodes.py`.
+- **Tests:** two in `tests/recon/recovery/test_changing_nodes.py`.

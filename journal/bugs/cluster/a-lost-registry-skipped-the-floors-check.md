@@ -14,4 +14,4 @@ release: 0.3.0
   All nodes learn of a refusal, and the leader tells the commands itself until it can record it, as it does with a report.
 - **Not done:** Putting the pixels in the receipts. Every disk gets one at every commit, and a full disk goes without.
 - **Cost:** 140 KB in each manifest of a wide, tilted scan with checks. Manifests have a new optional field.
-- **Tests:** `test_so_is_one_whose_job_has_lost_its_registry` and `test_the_refusal_reaches_the_command_while_etcd_is_down` in `tests/recon/test_wide_densities.py`.
+- **Tests:** `test_so_is_one_whose_job_has_lost_its_registry` and `test_the_refusal_reaches_the_command_while_etcd_is_down` in `tests/recon/volumes/test_wide_densities.py`.

@@ -17,4 +17,4 @@ With `--out-on-nodes` the same held for a node whose own disk was full. It is no
 
 **Cost.** Such a job needs its command at the end, as one on nodes without the files does.
 
-**Test.** `test_a_node_that_may_not_write_sends_its_rows` and `test_a_node_without_room_for_its_part_is_left_out` in `tests/recon/test_unfit_nodes.py`.
+**Test.** `test_a_node_that_may_not_write_sends_its_rows` and `test_a_node_without_room_for_its_part_is_left_out` in `tests/recon/recovery/test_unfit_nodes.py`.

@@ -17,4 +17,4 @@ A second committer for a cut-off leader was rejected: two nodes would then decid
 
 **Cost.** A few empty messages a second, only while somebody waits.
 
-**Tests.** `tests/recon/test_outside_waits.py`.
+**Tests.** `tests/recon/recovery/test_outside_waits.py`.

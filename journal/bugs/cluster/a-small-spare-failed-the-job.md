@@ -18,4 +18,4 @@ and a team that the examination has outgrown ends its epoch if some of its nodes
 
 **Cost.** None if the first nodes fit. Otherwise a job runs on fewer nodes than were asked for, where it used to be refused.
 
-**Test.** `test_a_node_with_too_little_memory_is_never_chosen` in `tests/recon/test_unfit_nodes.py`.
+**Test.** `test_a_node_with_too_little_memory_is_never_chosen` in `tests/recon/recovery/test_unfit_nodes.py`.

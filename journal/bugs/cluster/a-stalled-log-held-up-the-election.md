@@ -18,4 +18,4 @@ waited for it. Its watchdogs also logged before they ended the process.
 
 **Cost.** A worker that is killed may lose its very last line.
 
-**Test.** `test_a_stalled_log_keeps_a_worker_neither_from_working_nor_from_ending` in `tests/recon/test_unfit_nodes.py`.
+**Test.** `test_a_stalled_log_keeps_a_worker_neither_from_working_nor_from_ending` in `tests/recon/recovery/test_unfit_nodes.py`.

@@ -14,4 +14,4 @@ release: 0.3.0
 
 **Cost.** One more question to the agent of a worker that is late.
 
-**Test.** `tests/recon/test_paused_at_the_start.py`.
+**Test.** `tests/recon/recovery/test_paused_at_the_start.py`.

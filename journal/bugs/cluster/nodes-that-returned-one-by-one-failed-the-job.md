@@ -15,4 +15,4 @@ A command still gets the error after 30 s.
 
 **Cost.** Such a job keeps its place until another has waited 120 s for it.
 
-**Test.** `test_a_job_waits_for_nodes_that_return_one_by_one` in `tests/recon/test_unfit_nodes.py`.
+**Test.** `test_a_job_waits_for_nodes_that_return_one_by_one` in `tests/recon/recovery/test_unfit_nodes.py`.

@@ -13,4 +13,4 @@ release: 0.5.0
 
 **Fix.** It takes the first route that isn't loopback. If there is none, but a node here advertises a name, it listens everywhere under that name, for nodes that join later. Nodes on loopback still get loopback alone.
 
-**Tests.** `tests/recon/test_reaching.py`.
+**Tests.** `tests/recon/command/test_reaching.py`.

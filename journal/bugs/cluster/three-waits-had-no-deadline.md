@@ -19,4 +19,4 @@ counted in naps, but end after an hour and name the peer, and the solver's watch
 
 **Cost.** An agent that needs over 60 s to delete old parts can cost its node a recovery.
 
-**Tests.** The last three of `tests/recon/test_bounded_waits.py`.
+**Tests.** The last three of `tests/recon/recovery/test_bounded_waits.py`.

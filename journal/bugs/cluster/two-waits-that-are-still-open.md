@@ -22,7 +22,7 @@ Waking the stuck thread with a signal was rejected: that works for the test's pi
 
 **The program's exit** then waited for the disk, in two places. Python joins every pool's threads, and freeing an HDF5 handle takes h5py's lock, which the stuck thread may hold.
 So after giving up we take our threads off Python's list, and at the exit keep all handles alive. HDF5 still closes and flushes the program's own files. Both steps use private names,
-for want of public ones. `os._exit` was rejected, since a library doesn't know the exit status and would skip the program's clean-up. `tests/recon/test_stalled_thread.py` stalls HDF5 itself, on a pipe.
+for want of public ones. `os._exit` was rejected, since a library doesn't know the exit status and would skip the program's clean-up. `tests/recon/command/test_stalled_thread.py` stalls HDF5 itself, on a pipe.
 
 **What is left.** If the thread is stuck inside HDF5, the program's own calls of h5py wait with it, since HDF5 has one lock for a process. Frames that lie whole and uncompressed in the file are read without it.
 We tried giving h5py a Python file whose reads wait on another thread, so that a stalled one can be given up and frees the lock. That works for a single file, at 4.5 times the time for small chunks.
@@ -30,4 +30,4 @@ But external links then fail, and a virtual dataset reads as zeros without an er
 Only reading in a second process would mend it all. That was not built: the readers of every HDF5 layout use h5py's objects directly, and a caller with threads or MPI can't safely be forked.
 The work folder is still opened and closed on the caller's thread.
 
-**Tests.** The last three of `tests/recon/test_outside_waits.py`, and `tests/recon/test_bounded_waits.py`.
+**Tests.** The last three of `tests/recon/recovery/test_outside_waits.py`, and `tests/recon/recovery/test_bounded_waits.py`.

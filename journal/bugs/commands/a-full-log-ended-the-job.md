@@ -11,4 +11,4 @@ release: 0.3.0
 - **Cause:** Printing a note or a line of progress raised into the wait for the job.
 - **Fix:** Every command drops what its standard error won't take, and `recon` does so with its summary too. Other commands' standard output is their result, so there a failed write still fails.
 - **Cost:** Those lines are lost.
-- **Test:** `tests/recon/test_lost_output.py`.
+- **Test:** `tests/recon/command/test_lost_output.py`.

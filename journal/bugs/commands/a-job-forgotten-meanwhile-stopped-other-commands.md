@@ -11,4 +11,4 @@ release: 0.3.0
 - **Cause:** Each command that ends deletes the records of old jobs. Others list the records first, and read each specification afterwards.
 - **Fix:** The ledger raises `UnknownJob`, and each loop over the jobs passes such a one by.
 - **Cost:** None.
-- **Test:** `tests/recon/test_forgotten_jobs.py`.
+- **Test:** `tests/recon/recovery/test_forgotten_jobs.py`.

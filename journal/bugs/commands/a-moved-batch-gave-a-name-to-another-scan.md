@@ -15,7 +15,7 @@ release: 0.5.0
 
 **Cost.** Up to 1 MiB is read from each scan. A scan that is both moved and changed between two batches is solved under a new name.
 
-**Tests.** `tests/recon/test_batch_names.py`. The fixture of `test_batch.py` now claims its names after copying the folder.
+**Tests.** `tests/recon/batch/test_batch_names.py`. The fixture of `test_batch.py` now claims its names after copying the folder.
 
 **Two candidates.** If a record of 0.4.0 leads to two different scans, the volume decides: its job's noted request holds the scan's content. That needs the same options and a finished volume.
 Otherwise neither gets the name, since a wrong guess would replace a volume. The test is in `test_released_0_4_0.py`.

@@ -16,6 +16,6 @@ would not have covered one that is paused in mid-request.
 **Cost.** A command that is paused for over 10 s is sent its request again. `Begin` did not bear that, so
 [beats have replaced those calls](a-slow-command-was-taken-for-a-lost-one.md).
 
-**Test.** `test_a_paused_command_is_given_up_for_one_that_answers` in `tests/recon/test_outside_waits.py`.
+**Test.** `test_a_paused_command_is_given_up_for_one_that_answers` in `tests/recon/recovery/test_outside_waits.py`.
 
 A retest by a model still waited 21 s. Five of those went on calling the silent command before any other, so it is now called last. Test: `test_the_successor_of_a_paused_command_is_called_before_it`.

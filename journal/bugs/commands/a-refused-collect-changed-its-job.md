@@ -15,6 +15,6 @@ release: 0.5.0
 
 **Left.** After SIGKILL of a collect, the job goes on to that collect's output, which was checked and is its own.
 
-**Tests.** The last tests of `tests/recon/test_collecting.py`.
+**Tests.** The last tests of `tests/recon/command/test_collecting.py`.
 
 **After a second independent test.** SIGTERM and SIGHUP ended the process before it could undo anything. They now unwind it.

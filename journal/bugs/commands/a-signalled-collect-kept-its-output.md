@@ -20,4 +20,4 @@ release: 0.6.0
   A collect now leaves such requests unanswered. The job reads its own scan or waits for its command, and only the collect ends.
 - **Options not taken:** Outputs in the orders, with a lease, would let nodes write directly. But a node can rename just after the lease has ended.
 - **Cost:** A collected volume passes through one process, even where the nodes see its folder. SIGKILL during the writing leaves a hidden `.partial` folder.
-- **Tests:** `tests/recon/test_collecting.py`, with three signals, and with a collect that dies or fails as it writes or renames.
+- **Tests:** `tests/recon/command/test_collecting.py`, with three signals, and with a collect that dies or fails as it writes or renames.

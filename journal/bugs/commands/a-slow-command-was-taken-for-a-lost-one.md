@@ -27,7 +27,7 @@ a look at the orders. One command serves `Begin` and `Finish` one at a time, and
 
 **Cost.** A thread for each connection to the command. A paused command is left for its successor after 10 s, not 5 to 10.
 
-**Tests.** `tests/recon/test_slow_commands.py`.
+**Tests.** `tests/recon/command/test_slow_commands.py`.
 
 **Mended later,** after leads of a retest by a model.
 

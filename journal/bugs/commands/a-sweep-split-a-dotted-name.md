@@ -14,4 +14,4 @@ release: 0.5.0
 
 **Fix.** One function, `tagged`, adds to the bare name. A stored sweep with split names is still found, and gets the whole ones.
 
-**Test.** `tests/recon/test_same_request.py::test_a_sweep_keeps_a_dotted_name_whole_and_finds_a_job_that_split_it`.
+**Test.** `tests/recon/command/test_same_request.py::test_a_sweep_keeps_a_dotted_name_whole_and_finds_a_job_that_split_it`.

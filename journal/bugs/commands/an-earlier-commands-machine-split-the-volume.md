@@ -12,4 +12,4 @@ release: 0.3.0
 - **Fix:** A node writes directly only if it sees this epoch's draft. The leader asks the commands whether they see the draft that it has begun, and if those that answer don't,
   it has one of them begin it. If none answered and a node's rows then find no draft, the epoch ends, and the next begins in the right place.
 - **Cost:** One more request to the command for each volume, for which a paused command is given 1 s. The earlier command's hidden folder stays on its machine.
-- **Test:** `tests/recon/test_earlier_commands_machine.py`.
+- **Test:** `tests/recon/recovery/test_earlier_commands_machine.py`.

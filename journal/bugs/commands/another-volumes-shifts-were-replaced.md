@@ -15,6 +15,6 @@ release: 0.5.0
 
 **Not changed.** A sweep of `cell_3.2V` is still `cell_3_tv1.0.2V`. Those names never collide, and stored jobs are found by them.
 
-**Tests.** `tests/recon/test_companions.py`.
+**Tests.** `tests/recon/command/test_companions.py`.
 
 **After a second independent test.** A third sweep replaced the second's list, since only the plain name was checked. Every name is now.

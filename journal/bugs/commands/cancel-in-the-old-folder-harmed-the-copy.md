@@ -19,4 +19,4 @@ even those that only the copy had made. A private job lost its draft, and failed
 
 **Cost.** One small synced file for each node's start in another folder, and for each draft.
 
-**Tests.** `tests/recon/test_moved_folders.py`.
+**Tests.** `tests/recon/recovery/test_moved_folders.py`.

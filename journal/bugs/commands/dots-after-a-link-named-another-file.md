@@ -13,4 +13,4 @@ release: 0.5.0
 
 **Fix.** `scans.source.absolute` resolves a path up to each `..`, and leaves other links alone, so stored jobs keep their paths. Scans, references, batches, `--initial` and HDF5's external raw files use it.
 
-**Tests.** `tests/recon/test_input_paths.py`.
+**Tests.** `tests/recon/command/test_input_paths.py`.

@@ -18,5 +18,5 @@ release: 0.3.0
 - **Tried or rejected:** Putting the selection into `Scan.outline` would have orphaned every stored large job.
 - **Cost:** All new jobs have other ids than before. The first resume of an earlier release's large job reads the scan
   once.
-- **Tests:** `tests/recon/test_same_request.py` tries every option on both paths, and fails on any field that is not
+- **Tests:** `tests/recon/command/test_same_request.py` tries every option on both paths, and fails on any field that is not
   classified.

@@ -18,4 +18,4 @@ it counted the room on the link's disk. Both now go by the target. Private clust
 
 **Cost.** None.
 
-**Tests.** `tests/scans/test_volume_target.py`, and the tests of links in `tests/recon/test_kept_work.py`.
+**Tests.** `tests/scans/test_volume_target.py`, and the tests of links in `tests/recon/command/test_kept_work.py`.

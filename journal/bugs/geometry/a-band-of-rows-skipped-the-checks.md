@@ -23,4 +23,4 @@ faint sound ones among 200 seeds, and was undone.
 Still open: a tilted band of under 8 rows that is given no tilt looks like a choice of untilted slices (an expected
 failure). A band whose middle is the frame's, or a file that was cut beforehand, gets only the ordinary checks.
 
-Tests: `tests/recon/test_band_of_rows.py`.
+Tests: `tests/recon/volumes/test_band_of_rows.py`.

@@ -16,4 +16,4 @@ release: 0.3.0
   With given slices, 6 of 286 bands in the air pass, as before, because their views agree a little or no edge seems cut.
   Judging those whose views agree a little would stop two. That was left out, since the small solve's binning could hide a sound plate's fine texture.
 - **Cost:** One more small solve for a band that would have stopped.
-- **Tests:** `tests/recon/test_band_of_rows.py`, with an expected failure.
+- **Tests:** `tests/recon/volumes/test_band_of_rows.py`, with an expected failure.

@@ -15,7 +15,7 @@ release: 0.3.0
   An independent retest found the same beyond the overlap of an offset scan, where the fill did harm (32% against 19%). Untilted, only pixels that the opposite view saw are filled.
 - **It broke** [the least `--memory`](a-found-roll-raised-the-least-memory.md), which has been mended.
 - **Cost:** Such scans take the small solve and, over 128 columns, 40 more iterations and the memory of a detector with gaps.
-- **Test:** `tests/recon/test_rolled_corners.py`.
+- **Test:** `tests/recon/volumes/test_rolled_corners.py`.
 
 ## Slices that no ray measures
 

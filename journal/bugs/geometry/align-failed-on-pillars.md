@@ -14,4 +14,4 @@ release: 0.5.0
 
 **Fix.** Under 5° of tilt the misfits go on into the unmeasured rows. An untilted model holds every row. A view that fits exactly without the filter, and twice as badly elsewhere, is no stray. About a tenth of the jitter now remains. A smaller ridge on the steps changed nothing.
 
-**Test.** `tests/lamino/test_aligning_pillars.py`, and `tests/recon/test_options_together.py`.
+**Test.** `tests/lamino/test_aligning_pillars.py`, and `tests/recon/volumes/test_options_together.py`.

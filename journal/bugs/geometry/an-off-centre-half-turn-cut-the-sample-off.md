@@ -18,4 +18,4 @@ replaced: Its search for a far part, by [asking-about-arcs](../../decisions/geom
   Now only shade counts that comes and goes, by over 15% of the peak. That [lost a light part beside a dense pin](../solver/a-dense-pin-hid-a-light-samples-reach.md).
 - **Cost:** Such a volume is up to twice as wide, and `plan --sample-fits` doesn't allow for that. A wide sample with its axis in the middle 40% is still cropped to the detector's width.
   A job that an earlier release began keeps its grid.
-- **Tests:** Those for the far side in `tests/recon/test_off_centre.py` and `tests/lamino/test_survey.py`.
+- **Tests:** Those for the far side in `tests/recon/volumes/test_off_centre.py` and `tests/lamino/test_survey.py`.

@@ -40,4 +40,4 @@ The veto now reads the agreement about the known axis. The roll is found with SS
 
 **Still open.** A ball, 25 photons, a tilted axis near the edge, or an untilted arc of under 180° can hide a roll. A found roll is now [asked about](../../decisions/geometry/the-roll-is-told.md), and an arc's axis is [refined by a residual](../../decisions/geometry/axis-by-residual.md).
 
-**Cost.** About ten more comparisons. **Tests.** The last in `tests/lamino/test_axis_and_roll.py`, and `test_auto_accepts_no_false_axis` in `tests/recon/test_arcs.py`.
+**Cost.** About ten more comparisons. **Tests.** The last in `tests/lamino/test_axis_and_roll.py`, and `test_auto_accepts_no_false_axis` in `tests/recon/volumes/test_arcs.py`.

@@ -16,4 +16,4 @@ release: 0.3.0
   every range by whole slices missed the bead again.
 - **Cost and limits:** A range of whole binned slices can still be half a slice off. Where the range now covers other
   slices, the job has another id and starts afresh. Slice numbers must be read off an unbinned backprojection.
-- **Test:** `tests/recon/test_binned_slab.py`.
+- **Test:** `tests/recon/volumes/test_binned_slab.py`.

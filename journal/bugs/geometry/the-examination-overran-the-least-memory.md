@@ -14,4 +14,4 @@ release: 0.3.0
 - **What failed:** Raising the plan alone. The least went up by 30 MiB, which refused limits that 0.2.0 had kept.
 - **Cost:** A small arc's least rises by up to 17 MiB. An independent retest by a model found that it rises by up to a third for a few rows of a wide detector,
   even if nothing is examined: two rows of 2048 need 716 MiB, and used 547. We kept the safe figure.
-- **Tests:** `test_an_agent_does_without_numpy`, and those of the examination in `tests/recon/test_memory.py`.
+- **Tests:** `test_an_agent_does_without_numpy`, and those of the examination in `tests/recon/room/test_memory.py`.

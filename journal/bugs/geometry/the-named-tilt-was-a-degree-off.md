@@ -41,4 +41,4 @@ Fresh scans were given a tilt 3° to 8° off, and 47 stopped for it:
 
 **What failed.** Naming an arc's tilt if the halves and the views agree within 0.3°. That named six, of which two were 0.4° and 1.0° off: one outline misleads both.
 
-**Tests.** `tests/recon/test_named_tilt.py`.
+**Tests.** `tests/recon/volumes/test_named_tilt.py`.

@@ -19,5 +19,5 @@ and no option gives the width.
 
 **Cost.** Commands that left out `--slices` stop once. `--slices all` gives them their former volume.
 
-**Test.** `test_and_a_tilted_one_in_full_view` in `tests/recon/test_geometry.py`. The wide sheet's density there is again held to 5%, with the axis found
+**Test.** `test_and_a_tilted_one_in_full_view` in `tests/recon/volumes/test_geometry.py`. The wide sheet's density there is again held to 5%, with the axis found
 where the sheet shows one.

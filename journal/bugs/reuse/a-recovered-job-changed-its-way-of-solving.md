@@ -15,4 +15,4 @@ An exact solve never checks whether a narrow state has become too coarse.
 
 **Cost.** One small write to the registry for each job.
 
-**Test.** `test_so_does_one_whose_registry_was_lost` in `tests/recon/test_exact_choice.py`.
+**Test.** `test_so_does_one_whose_registry_was_lost` in `tests/recon/command/test_exact_choice.py`.

@@ -33,7 +33,7 @@ Time over that of `--no-cache`, with default settings on a quiet 32-core machine
 
 **What remains.** The phantoms of 256 pixels keep the cache, since their hits are promised too. On 32 cores they gain nothing from it. Nor can the command know beforehand that a dense part or weak TV will take the hits.
 
-Tests: `tests/recon/test_exact_choice.py`.
+Tests: `tests/recon/command/test_exact_choice.py`.
 
 ## With the one low limit
 

@@ -17,6 +17,6 @@ hard links to the saves that are there. So both can resume, and neither deletes 
 We considered deleting them once the original's path holds no work folder. But an original that was renamed, or whose disk is not mounted, looks just the same,
 and would lose its saves. `test_a_move_to_another_file_system_leaves_no_local_saves` is expected to fail.
 
-**Test.** `test_a_copy_of_the_work_folder_leaves_the_originals_saves_alone` in `tests/recon/test_stop_signal.py`.
+**Test.** `test_a_copy_of_the_work_folder_leaves_the_originals_saves_alone` in `tests/recon/recovery/test_stop_signal.py`.
 
 **Cost.** Not timed by itself. The changelog gives what this release's fixes cost together.

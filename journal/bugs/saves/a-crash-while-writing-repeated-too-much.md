@@ -18,4 +18,4 @@ The test has its four machines again, and no trap.
 
 **Cost.** One more save, beside the writing; the job does not wait for it. On one machine nothing changes.
 
-**Test.** "killed while writing" in `tests/faults/test_faults.py`, and `tests/recon/test_saving.py`.
+**Test.** "killed while writing" in `tests/faults/test_faults.py`, and `tests/jobs/test_saving.py`.

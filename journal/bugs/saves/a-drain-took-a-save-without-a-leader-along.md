@@ -21,4 +21,4 @@ release: 0.5.0
 - **A first version raced:** a save that was replaced during the look seemed to need nothing. A node now looks again if its packs have changed meanwhile.
 - **It also left the receipts behind,** as a model's independent test of the fix showed: once all old nodes had gone, no disk could name the save. Guards now send the
   receipt after the packs, and a node leaves only once the new holders have stored it.
-- **Tests:** `tests/state/test_every_state.py` drains and crashes holders in ten states. `tests/recon/test_changing_nodes.py` uses real nodes.
+- **Tests:** `tests/state/test_every_state.py` drains and crashes holders in ten states. `tests/recon/recovery/test_changing_nodes.py` uses real nodes.

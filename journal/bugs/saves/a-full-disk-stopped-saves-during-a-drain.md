@@ -14,4 +14,4 @@ release: 0.5.0
 - **Fix:** Two disks, on two hosts if there are several, make a save. The rest is tried at each commit and by the guard, and the job says what is lacking. A draining disk
   stands in where no other can. The node waits at least 10 minutes for the last save, and then for its copies.
 - **Cost:** Under `--copies 3` with room on only two disks, a save of two copies replaces one of three.
-- **Tests:** Two in `tests/state/test_placement.py`, the fault `drain_beside`, and the drain's patience in `tests/recon/test_regrouping.py`.
+- **Tests:** Two in `tests/state/test_placement.py`, the fault `drain_beside`, and the drain's patience in `tests/jobs/test_regrouping.py`.

@@ -12,4 +12,4 @@ release: 0.5.0
 - **Fix:** The rule is gone, with its majorities and each save's working time. A standing cluster's job waits while any node is down. A private cluster stops after 30 s, and so does a standing one whose nodes are all up. Those 30 s count from when the last node came. Saves that 0.4.0 set aside are still guarded and taken back.
 - **Its room:** A model's retest saw later jobs queue behind such a job for two minutes. It now goes behind them after 30 s.
 - **Cost:** After the loss of both holders for good, somebody must pass `--restart`.
-- **Tests:** `tests/recon/test_absent_save.py`, and `lose_every_holder`, whose holders now return 40 s late. The checker no longer lets any record drop its save.
+- **Tests:** `tests/jobs/test_absent_save.py`, and `lose_every_holder`, whose holders now return 40 s late. The checker no longer lets any record drop its save.

@@ -31,4 +31,4 @@ the workers would join it.
 **Cost.** A data term that an earlier stop handed off is read through again. A job that is still writing 60 s after the signal is stopped,
 and repeats the iterations since its last save. A launcher that kills the job during the copy still leaves it bound to its machines.
 
-**Test.** `tests/recon/test_stop_signal.py`.
+**Test.** `tests/recon/recovery/test_stop_signal.py`.

@@ -51,4 +51,4 @@ An earlier release's cube therefore [resumes without spare buffers](../upgrades/
 **The examination** had also crept up to its allowance, with a worker's peak of 131.5 MiB where its test allows 130. Under `--memory` the heaps are now trimmed before each of its rounds,
 and the outline's rings are made in place.
 
-**Tests:** `tests/recon/test_planned_buffers.py`.
+**Tests:** `tests/recon/room/test_planned_buffers.py`.

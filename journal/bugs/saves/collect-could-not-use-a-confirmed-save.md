@@ -15,4 +15,4 @@ release: 0.5.0
 - **A first fix** made the first save all of iteration 1. But a solve whose step proves too long begins again from the initial volume, and then stopped under `collect`.
 - **Cost:** 4 bytes a voxel in each copy, written once. Each node also keeps its rows, to write them anew if copies are lost: in memory if that is ample and has no limit, and else on its disk. `plan --initial` counts the disk.
 - **What remains:** A save of an earlier release lacks that volume, and needs the file at iteration 0 or to begin again.
-- **Tests:** `test_the_last_resort`, and two in `tests/recon/test_collecting.py`.
+- **Tests:** `test_the_last_resort`, and two in `tests/recon/command/test_collecting.py`.

@@ -19,7 +19,7 @@ same way, and makes up for a save that it had to skip because the one before was
 
 **Cost.** A few more stagings while saves fail, and none otherwise.
 
-**Test.** `tests/recon/test_work_a_crash_repeats.py`, with a stand-in for the disks.
+**Test.** `tests/jobs/test_work_a_crash_repeats.py`, with a stand-in for the disks.
 
 **Still open.** The schedule never adds a save to spare under 5 s of work, and leaves half a save's time between saves. So on several
 machines a job of under 12 s, or one whose save takes over a sixth of its time, can repeat more than two fifths. Closer saves

@@ -17,7 +17,7 @@ From then on they are ordinary copies, which are counted, repaired and collected
 
 **Cost.** A link for each pack. A single task keeps its saves in the work folder, and so copies them.
 
-**Test.** `test_fewer_ranks_find_the_saves_on_their_machine` in `tests/recon/test_stop_signal.py`.
+**Test.** `test_fewer_ranks_find_the_saves_on_their_machine` in `tests/recon/recovery/test_stop_signal.py`.
 
 **A leak in that fix**, found by a second such test: a pack whose twin the heir already held stayed in the unclaimed folder for good. A node that deletes a run now
 does so in all of that work folder's folders on its machine. The test is `test_fewer_ranks_leave_no_saves_on_their_machine`.

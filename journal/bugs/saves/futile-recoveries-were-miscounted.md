@@ -12,4 +12,4 @@ release: 0.3.0
 
 **Fix.** It counts those from the present save. **Cost.** None.
 
-**Test.** `tests/recon/test_futile_recoveries.py`.
+**Test.** `tests/jobs/test_futile_recoveries.py`.

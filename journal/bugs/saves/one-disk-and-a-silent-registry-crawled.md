@@ -14,4 +14,4 @@ release: 0.3.0
 
 **Cost.** None.
 
-**Test.** `test_with_one_disk_the_solver_does_not_wait_for_a_silent_registry` in `tests/recon/test_outside_waits.py`.
+**Test.** `test_with_one_disk_the_solver_does_not_wait_for_a_silent_registry` in `tests/recon/recovery/test_outside_waits.py`.

@@ -15,4 +15,4 @@ release: 0.5.0
 - **Cost:** If the disk really has filled between launches, saves wait and say why, where they used to halve.
 - **Rejected:** Crediting both copies would still have traded a confirmed save for an unconfirmed one when something else took the room. Dropping links would refuse jobs
   that fit today.
-- **Tests:** `tests/recon/test_small_disk.py`.
+- **Tests:** `tests/recon/room/test_small_disk.py`.

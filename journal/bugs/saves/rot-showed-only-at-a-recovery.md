@@ -42,4 +42,4 @@ so each pack grows by 4 KiB. A pack is refused for its first page only if that p
 - A warm start's lost volume is read from its file again.
 - A job under `--approximate-region` still stops: its data term needs a coarse solve, which comes before the save is opened.
 
-The tests are in `tests/recon/test_lost_data_term.py`.
+The tests are in `tests/recon/recovery/test_lost_data_term.py`.

@@ -19,4 +19,4 @@ memory on a standing cluster; the cache should give way instead. Neither has bee
 
 **Cost.** One more pack for each node in such a first save.
 
-**Tests.** `tests/recon/test_planned_room.py`.
+**Tests.** `tests/recon/room/test_planned_room.py`.

@@ -32,6 +32,6 @@ None of these 6,180 scans, under 15 courses, got worse by 1%. Of the 7,950 on wh
 - **A ripple** of about one turn passed for a lean beside the drift, as a retest by a model found: a level plate read 4% light, even with `--beam changing`. That option now always takes the flats' level there,
   and the lean must fit better than ripples of 0.8 and 1.2 a turn. Of 630 such beams 9 are still worse than before, against 62 of 210 leans that are mended. A ripple within a tenth of the turn's period stays open.
 - **Still open:** A lean under a decay on an arc, under a curved decay, or with its thinnest view at the flats. A level plate under another smooth beam has the same frames, and neither answer to `--beam` would help.
-- **Tests:** `tests/scans/test_leaning_plates.py`, with three expected failures, and `tests/recon/test_changing_beam.py`. Three leans on arcs that used to be fitted are now tested to ask.
+- **Tests:** `tests/scans/test_leaning_plates.py`, with three expected failures, and `tests/recon/volumes/test_changing_beam.py`. Three leans on arcs that used to be fitted are now tested to ask.
 
 **Since 0.6.0.** These rules are deleted, and [the run asks](../../decisions/reading/asking-about-the-beam.md). What stays is no fault of a rule: a lean under a changing beam has the frames of a level plate under another.

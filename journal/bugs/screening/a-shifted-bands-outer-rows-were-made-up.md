@@ -35,7 +35,7 @@ Checking only the unshifted rows then let a gap pass that every view had moved i
 
 **Cost.** Stripe removal holds the spare rows in memory, and `plan` counts them. `--align` reads up to half as many rows again for a band.
 
-**Test.** `test_a_band_that_bobs_gives_the_whole_frames_slices` and its neighbours in `tests/recon/test_options_together.py`.
+**Test.** `test_a_band_that_bobs_gives_the_whole_frames_slices` and its neighbours in `tests/recon/volumes/test_options_together.py`.
 
 **A gap at the edge of the spare rows** was taken for the detector's edge, so the check never saw it. With a shift of six rows in every view, the same retest found six end slices 43 to 120% off.
 The cause lay in the references, not in the check: unlit rows at either end of those that are read were cut off, and the last lit row repeated.

@@ -16,4 +16,4 @@ release: 0.5.0
 
 Two attempts failed. The mean of all clear patches holds some of so faint a sample, and left it 17% too dense. Agreement of the two sides alone took a turning bar's ends for a beam in 7 of the tests' scans, so the change must also go one way or be shared by the whole frame. None of 600 other steady scans (seeds 100 to 399 of `bar_scans` and `plain_scans`) is changed by that rule.
 
-**Test.** `tests/recon/test_options_together.py`.
+**Test.** `tests/recon/volumes/test_options_together.py`.

@@ -37,4 +37,4 @@ They are left alone, unless they are whole lines of one fixed value.
 
 **Cost.** A job with a thick gap reads up to 16 more frames, and every job its first and last (and 10 more if it is small).
 
-**Tests.** tests/scans/test_screening_pixels.py and tests/recon/test_gap_blocks.py.
+**Tests.** tests/scans/test_screening_pixels.py and tests/recon/volumes/test_gap_blocks.py.

@@ -39,4 +39,4 @@ The same ratio is no proof, but it is a reason to ask. `--propagation-distance 0
 The checks after the solve doubt some more. A measured tooth has 0.07%. The room for noise went from 1.2 to 1.5 times its power, since pure noise in a small scan exceeded the first.
 
 - **Still open:** Arrays, fringes that are weaker than the noise, and those of a scan with few views and no flats.
-- **Tests:** `tests/recon/test_fringes_or_noise.py`, with an expected failure for normalised frames.
+- **Tests:** `tests/recon/volumes/test_fringes_or_noise.py`, with an expected failure for normalised frames.

@@ -23,4 +23,4 @@ release: 0.5.0
 
 **Tests.** `tests/scans/test_flat_dates.py`.
 
-**The dates were not part of a request,** as that test also found: a batch skipped a scan whose flats had been renumbered (0.53 of the density). Putting them in the id would orphan every stored job and batch, so volumes carry them as a label. A batch compares it, and a resumed job is held against a new reading (`tests/recon/test_same_request.py`).
+**The dates were not part of a request,** as that test also found: a batch skipped a scan whose flats had been renumbered (0.53 of the density). Putting them in the id would orphan every stored job and batch, so volumes carry them as a label. A batch compares it, and a resumed job is held against a new reading (`tests/recon/command/test_same_request.py`).

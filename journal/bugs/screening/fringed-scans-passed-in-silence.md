@@ -39,4 +39,4 @@ The sound scan that was doubted is a wide layer of grains at 25 photons, by the 
 
 [A later check](../../decisions/instruments/fringes-or-noise.md) finds about half of those, and the sound scans now pass.
 
-**Tests.** `tests/scans/test_fringes.py`, `tests/recon/test_doubtful_volumes.py`.
+**Tests.** `tests/scans/test_fringes.py`, `tests/recon/volumes/test_doubtful_volumes.py`.

@@ -14,4 +14,4 @@ release: 0.5.0
 
 **Fix.** That solve fits the beam too, and the plate is 9% off. It costs one more coarse fit.
 
-**Test.** `tests/recon/test_changing_beam.py::test_gaps_are_filled_from_views_whose_beam_is_taken_out`.
+**Test.** `tests/recon/volumes/test_changing_beam.py::test_gaps_are_filled_from_views_whose_beam_is_taken_out`.

@@ -47,4 +47,4 @@ But it cuts the fringes of the sample's own layers at the same distance, which l
 
 **Still open.** A holder that touches the sample, or holders on both sides of a thin band, can still cast a halo, as they do in the whole frame. A level layer with graded faces can be cut. A fault that lies between the eight views is missed.
 
-**Test.** `tests/recon/test_options_together.py`, with expected failures for a holder that touches the sample, and for two around a thin band.
+**Test.** `tests/recon/volumes/test_options_together.py`, with expected failures for a holder that touches the sample, and for two around a thin band.

@@ -16,4 +16,4 @@ release: 0.5.0
 
 Vertical shifts repeated a band's edge for the same reason, or were refused. The band now follows its image by whole rows. Stripe removal and gaps need the detector's own rows, so with those the edge is still repeated, and the run says so. We tried following the image with stripe removal too, on eight scans. Under faint stripes the outer slices went from 40% to 20% off. Under strong ones they didn't gain, and the inner slices went from 21% to 38%, so it was not kept.
 
-**Test.** `tests/recon/test_options_together.py`.
+**Test.** `tests/recon/volumes/test_options_together.py`.

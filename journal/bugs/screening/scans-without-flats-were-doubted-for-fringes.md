@@ -30,4 +30,4 @@ Holding the lightest tenth against the noise divided nothing.
 
 **Still open.** Pores, and grains that overlap everywhere or lie in noise, are still doubted; the volume is kept. Normalised frames that have fringes everywhere can pass for noise.
 
-**Test.** `tests/recon/test_fringes_or_noise.py`, with an expected failure for each.
+**Test.** `tests/recon/volumes/test_fringes_or_noise.py`, with an expected failure for each.

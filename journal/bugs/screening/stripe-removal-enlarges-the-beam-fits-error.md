@@ -19,6 +19,6 @@ release: 0.5.0
 
 The last passes the test, but was not kept. It moves every steady scan's volume by 5 to 8%, also in jobs that have begun, and left four of the six further from the truth.
 
-- **Test:** `tests/recon/test_changing_beam.py`, an expected failure.
+- **Test:** `tests/recon/volumes/test_changing_beam.py`, an expected failure.
 
 **Since 0.6.0.** The expected failure measured the filter's chaos, and no harm: gains of a ten-thousandth alone move a volume by 0.6%. Against the true volume, three plates are 0.224, 0.321 and 0.213 off with the fit, and 0.230, 0.311 and 0.216 under a steady beam. The test now compares with the truth.

@@ -93,4 +93,4 @@ Of 40 fresh bodies with dense grains or pins, 1 is over 20% off, where 10 were. 
 Without the floor 12 were, from 0.59 to 1.88, so that is no cure. All 15 have a densest shade of over 30 times the faintest, and a floor that added at least 0.3% to the mass. Those two signs now give a note.
 So do about half of the sound ones, which is why it is no doubt: that would stop most scans with markers, and offer them nothing.
 
-- **Test:** `test_a_light_sample_keeps_its_density_beside_a_dense_pin`, with an expected failure for the pin at 20°. `tests/recon/test_crowded_grains.py` has the parts that leave the view.
+- **Test:** `test_a_light_sample_keeps_its_density_beside_a_dense_pin`, with an expected failure for the pin at 20°. `tests/recon/volumes/test_crowded_grains.py` has the parts that leave the view.

@@ -27,4 +27,4 @@ The test is against the node's limit and not the job's reservation, since mappin
 
 **What remains.** Between the memory for full speed and that limit, one machine still uses sockets. `plan` names the limit.
 
-**Tests.** `tests/recon/test_memory.py` compares the bytes that are sent, and measures the peak at exactly that limit.
+**Tests.** `tests/recon/room/test_memory.py` compares the bytes that are sent, and measures the peak at exactly that limit.

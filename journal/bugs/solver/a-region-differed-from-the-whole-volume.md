@@ -13,4 +13,4 @@ release: 0.5.0
 - **Fix:** `--region` solves the whole volume and crops it. The two small solves are kept for those who pass `--approximate-region`, whose help gives the error.
   A job that began as an approximation resumes as one, and says so.
 - **Cost:** A region takes the whole volume's time and memory, up to five times as much. A job that no longer fits is told of the option.
-- **Tests:** `test_a_region_is_that_part_of_the_whole_volume` and the next, in `tests/recon/test_region.py`.
+- **Tests:** `test_a_region_is_that_part_of_the_whole_volume` and the next, in `tests/recon/volumes/test_region.py`.

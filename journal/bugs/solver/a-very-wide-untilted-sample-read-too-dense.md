@@ -34,7 +34,7 @@ And only a known outline ties that curve to the density: an untilted strip of 10
 
 **Cost.** One more search for a disc in the coarse solve, and for such samples twice its iterations on more cells. Its size doesn't depend on the scan.
 
-**Tests.** `tests/lamino/test_plate_density.py`, where two strips are expected to fail, and `tests/recon/test_wide_densities.py`.
+**Tests.** `tests/lamino/test_plate_density.py`, where two strips are expected to fail, and `tests/recon/volumes/test_wide_densities.py`.
 
 **Later.** A light plate beside dense grains lost the notice when it came to count as barely cut, as an independent test by a model found. It has it again.
 Grains about the axis make a shadow look like a narrower disc's: such a square of four widths reads 1.47, and that light plate 1.86.
@@ -83,4 +83,4 @@ A thin plate in the whole depth at 4.5° fell from 0.60 to 0.29, but needs its `
 **Not mended.** The slices within a coarse row of a level face get their neighbours' margin: the last slice of an untilted disc read 1.13. A false width goes unnoticed unless it is narrower than the view: 400 pixels for 99 gave 0.74.
 The views can't refute it, since a dense core in a wide, light tube casts the same shadow.
 
-**Tests.** `tests/recon/test_sample_width.py`.
+**Tests.** `tests/recon/volumes/test_sample_width.py`.

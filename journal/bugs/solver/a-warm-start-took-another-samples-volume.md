@@ -24,4 +24,4 @@ release: 0.5.0
 - **Not taken:** Accepting only volumes that name this scan would refuse repeated scans and other programs' volumes. The plain misfit would refuse a region, which leaves most of the data unexplained.
 - **Limits:** Another noisy scan's volume without TV may be dropped, since its noise counts as detail. A look-alike that shares most of the detail is used. `solve` makes no checks, and takes any array.
 - **Cost:** One more iteration, and a second reading of the volume. A start without its levels saves no iterations.
-- **Tests:** `tests/recon/test_initial.py`, and one in `tests/recon/test_region.py`.
+- **Tests:** `tests/recon/volumes/test_initial.py`, and one in `tests/recon/volumes/test_region.py`.

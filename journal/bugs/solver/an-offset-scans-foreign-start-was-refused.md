@@ -14,4 +14,4 @@ release: 0.5.0
 
 **Fix.** The offset scan's width is accepted too. That needs `--rotation-axis`, since the start is read before the axis is found. The error says so.
 
-**Test.** `tests/recon/test_initial.py::test_another_programs_volume_may_be_as_wide_as_an_offset_scans`.
+**Test.** `tests/recon/volumes/test_initial.py::test_another_programs_volume_may_be_as_wide_as_an_offset_scans`.

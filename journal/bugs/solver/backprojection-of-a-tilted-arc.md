@@ -13,7 +13,7 @@ release: 0.5.0
 
 **Fix.** Under a tilt `a`, the frequency `(u, v)` of a view is measured again `π + 2 atan(v sin a / u)` later. Views without an opposite gain the share of their frequencies that the scan lacks a second time. Full turns and arcs under half a turn keep their weights.
 
-The distance from the whole turn's volume, for the scans of `tests/recon/test_fbp.py`:
+The distance from the whole turn's volume, for the scans of `tests/recon/volumes/test_fbp.py`:
 
 | Tilt, arc | Before | Such views doubled | Now |
 |---|---|---|---|

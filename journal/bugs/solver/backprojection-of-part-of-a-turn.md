@@ -14,4 +14,4 @@ release: 0.3.0
   the error is now 2 to 10% untilted. Untilted trials weigh views over half a turn.
 - **What failed:** Doubling those views without a filled margin was worse than before, at a gap of 5°. So gaps of up to 10° are left as they were.
 - **Cost:** Such a backprojection takes a wider grid and the margin's small solve.
-- **Test:** `tests/recon/test_order_and_arc.py`.
+- **Test:** `tests/recon/volumes/test_order_and_arc.py`.

@@ -14,4 +14,4 @@ release: 0.5.0
 
 **Fix.** Such a slab gets a rim of 6 sigma plus 3 slices at each end. The frames are continued over it and faded out, and it is not written. The last slices read 1.00, in backprojections and regions too. Slight tilts get the rim as well: at 3° the end slices went from 97% off to 25%. It costs those slices' time and memory.
 
-**Test.** `tests/recon/test_options_together.py`.
+**Test.** `tests/recon/volumes/test_options_together.py`.

@@ -12,4 +12,4 @@ release: 0.3.0
 - **Fix:** Where those frames leave a wider gap than need be, it takes frames at even angles. An even sweep is surveyed as before, and a large job's id still holds the
   same frames, so sound stored jobs resume. A stored job that missed a cut edge has another id now, and so starts afresh.
 - **Cost:** Up to 16 more frames are read, in such scans only.
-- **Test:** `tests/recon/test_order_and_arc.py`.
+- **Test:** `tests/recon/volumes/test_order_and_arc.py`.

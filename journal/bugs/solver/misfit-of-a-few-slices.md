@@ -15,4 +15,4 @@ release, which kept other pixels, reports no misfit instead of a wrong one. Only
 
 **Cost.** None.
 
-**Test.** `tests/recon/test_misfit.py`.
+**Test.** `tests/recon/volumes/test_misfit.py`.

@@ -89,4 +89,4 @@ A tilted plate that noise hides at the detector's edges, and that so passes for 
 the floor has moved it between slices, in the unmeasured cone. Eight last iterations without the floor gave 1.01, but for grains in air that cone is just what the floor gets right.
 [That stays open](a-dense-part-spoils-a-wide-untilted-samples-density.md).
 
-- **Tests:** `tests/scans/test_log_bias.py`, `tests/lamino/test_haze.py`, `tests/recon/test_levels.py`.
+- **Tests:** `tests/scans/test_log_bias.py`, `tests/lamino/test_haze.py`, `tests/recon/volumes/test_levels.py`.

@@ -15,4 +15,4 @@ replaced: Its cap, by [one-rule](../../decisions/reuse/one-rule.md)
 - **What failed:** Measuring the spread in the projections. A clean, textured sample gives the same ratios as a blur of 0.7 pixels.
 - **Limits:** A scan that is already normalised, or has one flat, is judged by its neighbours as before. So is a job that an earlier release began.
 - **Cost:** About 5 points of hits behind a scintillator, and most of them where such a scan is also very noisy.
-- **Test:** `tests/recon/test_spread_noise.py`.
+- **Test:** `tests/recon/volumes/test_spread_noise.py`.

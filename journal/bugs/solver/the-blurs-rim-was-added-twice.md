@@ -14,4 +14,4 @@ release: 0.5.0
 
 **Fix.** All three leave the rim out.
 
-**Test.** `tests/recon/test_options_together.py`.
+**Test.** `tests/recon/volumes/test_options_together.py`.

@@ -39,7 +39,7 @@ Weaker fringes leave no sign: a plate with spots of ±4 times its density has a 
 
 **Cost.** The stop comes after the whole solve, and the next command is a new job.
 
-**Tests.** `tests/recon/test_wide_densities.py`. `test_a_plain_layer_beside_strong_phase_fringes_is_not_emptied` in `tests/lamino/test_plate_density.py` is still expected to fail.
+**Tests.** `tests/recon/volumes/test_wide_densities.py`. `test_a_plain_layer_beside_strong_phase_fringes_is_not_emptied` in `tests/lamino/test_plate_density.py` is still expected to fail.
 
 **Later.** An independent test, run by a model, found that only the first volume of a sweep was checked. Each is now (`test_each_volume_of_a_sweep_is_checked`).
 The limits also follow the noise that neighbouring pixels share; six blurred noisy plates gave no false stop before that, and one a needless notice.

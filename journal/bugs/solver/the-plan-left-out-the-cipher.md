@@ -12,4 +12,4 @@ release: 0.4.0
 **Fix.** `MemoryNeeds.with_encryption` adds 27 MiB, for any team with a node that has another address than 127.0.0.1. `plan --nodes` can't know the addresses, and assumes it.
 Adding it everywhere was simpler, but would refuse limits that work on one machine.
 
-**Test.** `test_nodes_that_encrypt_count_the_cipher` in `tests/recon/test_memory.py`. The tests that take their limit from `plan --nodes` now run encrypted.
+**Test.** `test_nodes_that_encrypt_count_the_cipher` in `tests/recon/room/test_memory.py`. The tests that take their limit from `plan --nodes` now run encrypted.

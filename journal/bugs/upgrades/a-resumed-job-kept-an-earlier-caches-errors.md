@@ -27,6 +27,6 @@ We stopped two cached jobs of 0.4.0 and resumed them. The worst faint feature's 
 | Beside dense beads | 11% | 21% | 24% | under 1% |
 
 So today's stricter cache doesn't mend them, and only iterating again does. But 0.4.0's errors arose in plain parts that [no view or iterate tells from others](../../decisions/reuse/errors-in-plain-parts.md), so every cached job would have to begin again, or stop and ask.
-That breaks the promise that a job resumes from its last save, for sound jobs too. The job therefore goes on, with a note that names `--restart`. `tests/recon/test_released_0_4_0.py` has the expected failure.
+That breaks the promise that a job resumes from its last save, for sound jobs too. The job therefore goes on, with a note that names `--restart`. `tests/recon/upgrade/test_released_0_4_0.py` has the expected failure.
 
 **Since 0.6.0.** Under [the table of faults](../../decisions/job/converting-stored-jobs.md), every cached job of 0.5.0 or earlier iterates again, exactly, from its saved data term. A right answer outranks the saved iterations. The expected failure passes: the archived job ends within 50 millionths of the exact volume.

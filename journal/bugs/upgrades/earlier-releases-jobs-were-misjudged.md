@@ -23,6 +23,6 @@ Turning TV on in the middle of a solve would not give a fresh run's volume eithe
 
 **Cost.** Those jobs' iterations are done again.
 
-**Tests.** `tests/recon/test_released_faults.py`, and the last two of `tests/recon/test_same_request.py`.
+**Tests.** `tests/recon/upgrade/test_released_faults.py`, and the last two of `tests/recon/command/test_same_request.py`.
 
 **Since 0.6.0.** The scan is not read again, and [the table of faults](../../decisions/job/converting-stored-jobs.md) has replaced these comparisons and their tests.

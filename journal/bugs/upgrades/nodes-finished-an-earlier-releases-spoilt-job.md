@@ -14,4 +14,4 @@ release: 0.3.0
   The command screens the scan, and either stores a new specification or starts afresh. Repeating the command's rules on the
   nodes would not do: a misread scan shows only in screening, and the nodes may not see the scan.
 - **Cost:** After an upgrade, each unfinished job needs its command once.
-- **Tests:** `tests/recon/test_released_faults.py`, on real jobs of those releases.
+- **Tests:** `tests/recon/upgrade/test_released_faults.py`, on real jobs of those releases.

@@ -20,4 +20,4 @@ A save already has two copies, which the agents guard and a drain moves, so park
 
 **Limits.** A lone node and a filtered backprojection have no save, and wait as before. So does a job whose last save fails.
 
-**Tests.** `tests/recon/test_parking.py`: a later job runs meanwhile, a holder is killed, and the volume is fetched with no iteration done again.
+**Tests.** `tests/recon/recovery/test_parking.py`: a later job runs meanwhile, a holder is killed, and the volume is fetched with no iteration done again.

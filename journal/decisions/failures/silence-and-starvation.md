@@ -66,7 +66,7 @@ of something are gone while the team still has it in memory, it saves everything
 
 ## The election as a state machine
 
-`Election` takes events and the time, and returns instructions. `tests/recon/test_election.py` runs it
+`Election` takes events and the time, and returns instructions. `tests/jobs/test_election.py` runs it
 in a made-up cluster: 5,020 seeded schedules in 16 s on one core of a busy machine. They all passed at
 the first try, which proved little. Of seven rules that were then deleted one at a time, the schedules
 missed three: the wait for a worker that is about to start, the minority's delay, and a spare's respect

@@ -41,4 +41,4 @@ A first version posted the same progress throughout the wait, so the command wou
 
 ## Tests
 
-`tests/state/test_set_aside.py`, `tests/recon/test_absent_save.py`, and `lose_every_holder` in the fault campaign. The checker lets a record drop its save only 30 s after the rig has destroyed that very save.
+`tests/state/test_set_aside.py`, `tests/jobs/test_absent_save.py`, and `lose_every_holder` in the fault campaign. The checker lets a record drop its save only 30 s after the rig has destroyed that very save.

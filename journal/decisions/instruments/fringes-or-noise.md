@@ -57,4 +57,4 @@ Overlapping fringes are nearly Gaussian, as overlapping grains are, and a filter
 Judging the floor's excess by the residual's scatter or the frames' noise failed: sound grains at 10° exceed the emptied plate in both.
 8 of the 189 sound scans get the floor's notice, which truly says that the volume is denser than the scan allows.
 
-**Tests.** `tests/recon/test_fringes_or_noise.py`.
+**Tests.** `tests/recon/volumes/test_fringes_or_noise.py`.

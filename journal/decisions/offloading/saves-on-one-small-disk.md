@@ -32,4 +32,4 @@ If a link is refused, the pack is copied as before.
 
 The leader decides at the start of each epoch. A refusal now counts one copy, gives the shortfall, and names `--out` elsewhere and `--nodes 1` only where they would fit.
 
-Tests: `tests/recon/test_small_disk.py`.
+Tests: `tests/recon/room/test_small_disk.py`.

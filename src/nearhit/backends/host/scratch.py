@@ -1,7 +1,7 @@
 """The bytes that a solve on the host takes beside its declared arrays.
 
-Its threads and stacks allocate these as they go. `tests/recon/test_memory.py` holds the figures
-against the peaks of real jobs.
+Its threads and stacks allocate these as they go. `tests/recon/room/test_memory.py` holds the
+figures against the peaks of real jobs.
 """
 
 import math

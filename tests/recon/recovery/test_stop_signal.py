@@ -45,7 +45,7 @@ class Allocation:
         (self.folder / "phase").write_text(phase)
         (self.folder / "held").unlink(missing_ok=True)
         shared = os.environ | {
-            "PYTHONPATH": os.pathsep.join([str(self.folder), str(Path(__file__).parents[2])]),
+            "PYTHONPATH": os.pathsep.join([str(self.folder), str(Path(__file__).parents[3])]),
             "NEARHIT_DATA_DIR": str(self.folder / "local"),
             "NEARHIT_RANKS": mode,
             "SLURM_STEP_NUM_TASKS": str(ranks),
@@ -360,7 +360,7 @@ def test_and_deleted(job):
 
 
 def test_the_example_keeps_its_allocation_when_a_machine_fails():
-    script = (Path(__file__).parents[2] / "examples/slurm.sh").read_text()
+    script = (Path(__file__).parents[3] / "examples/slurm.sh").read_text()
     assert "#SBATCH --no-kill" in script.partition("\nset ")[0].splitlines()
     assert "--wait=0" in script.partition("\nsrun ")[2].split()
 

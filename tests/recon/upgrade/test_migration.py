@@ -26,8 +26,8 @@ from nearhit.scans import scan as scans
 from nearhit.scans.source import ScanSource
 from nearhit.scans.volumes.reading import open_volume
 from nearhit.state.ledger import Ledger, list_jobs
-from tests.recon.archives import unpacked
 from tests.recon.jobs import distance, read
+from tests.recon.upgrade.archives import unpacked
 
 ARCHIVE = Path(__file__).with_name("saved-by-0.3.0.tar.xz")
 FOLDER = Path("/tmp/nearhit-saved-0.3.0")

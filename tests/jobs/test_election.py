@@ -20,7 +20,7 @@ from nearhit.jobs.worker.election import (
 )
 from nearhit.state.records import JobRecord
 from nearhit.team.ending import Ending, Evidence
-from tests.recon.simulated_elections import World
+from tests.jobs.simulated_elections import World
 
 
 def running(seed):

@@ -17,8 +17,8 @@ import nearhit
 from nearhit.cluster.launch import local
 from nearhit.scans.volumes.reading import open_volume
 from tests.recon import hooks
-from tests.recon.archives import run, unpacked
 from tests.recon.jobs import distance, read
+from tests.recon.upgrade.archives import run, unpacked
 
 ARCHIVE = Path(__file__).with_name("saved-by-0.5.0.tar.xz")
 FOLDER = Path("/tmp/nearhit-saved-0.5.0")

@@ -15,8 +15,8 @@ from nearhit.cli.cluster import _name_held_jobs
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local
 from nearhit.state.ledger import Ledger, list_jobs
-from tests.recon.archives import run, unpacked
 from tests.recon.jobs import distance, read, wait_for
+from tests.recon.upgrade.archives import run, unpacked
 
 ARCHIVE = Path(__file__).with_name("begun-by-earlier-releases.tar.xz")
 FOLDER = Path("/tmp/nearhit-spoilt")

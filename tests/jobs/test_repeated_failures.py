@@ -8,7 +8,7 @@ from nearhit.jobs.team import Team
 from nearhit.jobs.worker.blame import at_fault
 from nearhit.state.records import JobRecord
 from nearhit.team.ending import Ending, Evidence
-from tests.recon.simulated_elections import World
+from tests.jobs.simulated_elections import World
 
 
 def working(seed, nodes):

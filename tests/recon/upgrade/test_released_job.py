@@ -10,8 +10,8 @@ from pathlib import Path
 
 import pytest
 
-from tests.recon.archives import run, unpacked
 from tests.recon.jobs import distance, read
+from tests.recon.upgrade.archives import run, unpacked
 
 ARCHIVE = Path(__file__).with_name("saved-by-0.1.0.tar.xz")
 FOLDER = Path("/tmp/nearhit-saved-job")

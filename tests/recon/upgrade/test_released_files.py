@@ -16,8 +16,8 @@ from nearhit.recon.job.run_report import RunReport
 from nearhit.scans.volumes import staging
 from nearhit.scans.volumes.reading import open_volume
 from nearhit.scans.volumes.spec import VolumeSpec
-from tests.recon.archives import run, unpacked
 from tests.recon.jobs import distance, read
+from tests.recon.upgrade.archives import run, unpacked
 
 ARCHIVE = Path(__file__).with_name("stored-by-each-release.tar.xz")
 FOLDER = Path("/tmp/nearhit-stored")

@@ -11,8 +11,8 @@ from pathlib import Path
 
 import pytest
 
-from tests.recon.archives import run, unpacked
 from tests.recon.jobs import command, distance, read
+from tests.recon.upgrade.archives import run, unpacked
 
 ARCHIVE = Path(__file__).with_name("saved-with-guessed-slabs.tar.xz")
 FOLDER = Path("/tmp/nearhit-saved-slab")

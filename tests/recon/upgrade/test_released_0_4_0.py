@@ -23,9 +23,9 @@ from nearhit.recon.command.new_job import NewJob
 from nearhit.scans.volumes.reading import open_volume
 from nearhit.state.ledger import finding_key, list_jobs
 from tests.recon import hooks
-from tests.recon.archives import run, unpacked
 from tests.recon.jobs import distance, read
 from tests.recon.killed_commands import at_start
+from tests.recon.upgrade.archives import run, unpacked
 
 ARCHIVE = Path(__file__).with_name("saved-by-0.4.0.tar.xz")
 FOLDER = Path("/tmp/nearhit-saved-0.4.0")

@@ -12,8 +12,8 @@ from pathlib import Path
 import pytest
 
 import nearhit
-from tests.recon.archives import unpacked
 from tests.recon.killed_commands import at_start
+from tests.recon.upgrade.archives import unpacked
 
 ARCHIVE = Path(__file__).with_name("read-differently-by-0.2.0.tar.xz")
 FOLDER = Path("/tmp/nearhit-reread")

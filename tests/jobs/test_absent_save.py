@@ -12,7 +12,7 @@ from nearhit.jobs.agent import stuck_jobs
 from nearhit.jobs.records import JobRecords, Progress
 from nearhit.jobs.worker import absent_save
 from nearhit.jobs.worker.election import LOST_AFTER, LastResort
-from tests.recon.simulated_elections import World
+from tests.jobs.simulated_elections import World
 
 WAIT, STOP = LastResort
 

@@ -15,7 +15,7 @@ from tests.recon.known_geometries import balls, solve, write
 
 @pytest.fixture(autouse=True)
 def importable_workers(monkeypatch):
-    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]), prepend=":")
+    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[3]), prepend=":")
 
 
 def test_a_stop_leaves_no_volume_and_no_save(tmp_path):

@@ -11,7 +11,7 @@ from nearhit.jobs.team import Recovery, Team
 from nearhit.jobs.worker import saving as module
 from nearhit.jobs.worker.saving import Saving
 from nearhit.state.errors import SaveDelayed
-from tests.recon.save_rig import arrays_of, saves
+from tests.jobs.save_rig import arrays_of, saves
 
 ITERATIONS = 100
 SET_UP = 10

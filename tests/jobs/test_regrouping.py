@@ -8,7 +8,7 @@ from nearhit.jobs.records import Progress
 from nearhit.jobs.regrouping import Changes, Offer, gain
 from nearhit.jobs.worker import drain
 from nearhit.jobs.worker.election import FUTILE
-from tests.recon.simulated_elections import World
+from tests.jobs.simulated_elections import World
 
 
 def nodes(*cores):

@@ -3,7 +3,7 @@ from itertools import pairwise
 import pytest
 
 from nearhit.jobs.worker.save_schedule import Schedule
-from tests.recon.save_rig import saves
+from tests.jobs.save_rig import saves
 
 
 @pytest.mark.parametrize(("cost", "gap"), [(2.0, 40), (500.0, 600)])

@@ -21,8 +21,8 @@ from nearhit.recon.job import file_waits, parts
 from nearhit.state.errors import DiskFailed
 from nearhit.state.ledger import Ledger
 from nearhit.team.mesh import Mesh, MeshBroken
+from tests.jobs.save_rig import arrays_of
 from tests.recon.jobs import TILT
-from tests.recon.save_rig import arrays_of
 
 
 @pytest.mark.parametrize("name", ["chip.h5", ".v.h5"])
