@@ -54,7 +54,7 @@ the `release` that first held the entry and, if something has taken its place, `
 | [Bugs of clusters and their teams](bugs/cluster/README.md) | 56 |
 | [Bugs of commands, batches and outputs](bugs/commands/README.md) | 72 |
 | [Bugs of reading files](bugs/files/README.md) | 32 |
-| [Bugs of screening and correcting frames](bugs/screening/README.md) | 61 |
+| [Bugs of screening and correcting frames](bugs/screening/README.md) | 62 |
 | [Bugs of finding and checking the geometry](bugs/geometry/README.md) | 34 |
 | [Bugs of the solver and its memory](bugs/solver/README.md) | 40 |
 | [Bugs of upgrades](bugs/upgrades/README.md) | 20 |
@@ -71,6 +71,7 @@ the `release` that first held the entry and, if something has taken its place, `
 | [declared-fringes-passed-in-silence](bugs/screening/declared-fringes-passed-in-silence.md) | Phase fringes spoilt a volume in silence, though the file declared the distance that makes them |
 | [faults-that-look-like-a-sample](bugs/screening/faults-that-look-like-a-sample.md) | Faults of the beam, the exposure or the references give a wrong volume that no screening can find |
 | [fringed-scans-passed-in-silence](bugs/screening/fringed-scans-passed-in-silence.md) | Most fringed scans got a poor volume without a word; light above the open beam, chosen in neighbouring views, now shows them without knowing the noise |
+| [noisy-air-gives-the-beam-a-wrong-level](bugs/screening/noisy-air-gives-the-beam-a-wrong-level.md) | A changing beam that is followed in very noisy air can be about 0.3% off in its level, which matters beside a faint sample |
 | [paganins-filter-drew-on-cropped-rows](bugs/screening/paganins-filter-drew-on-cropped-rows.md) | A band's phase filter ends its rows where they leave the least halo |
 | [raw-phase-was-taken-for-attenuation](bugs/screening/raw-phase-was-taken-for-attenuation.md) | Phase that was wrapped, or had each view's offset and ramp, was solved as attenuation |
 | [rows-that-go-dark-are-solved-as-sample](bugs/screening/rows-that-go-dark-are-solved-as-sample.md) | Rows, columns or blocks that were dark, bright or frozen in only some frames were solved as part of the sample |

@@ -47,6 +47,7 @@
 | [lost-frames-that-screening-missed](lost-frames-that-screening-missed.md) | Screening missed lost frames in interlaced, faint and compressed scans | 0.3.0 | fixed |
 | [monitor-counted-the-exposure-twice](monitor-counted-the-exposure-twice.md) | A decaying beam made the exposure count twice, or not at all | 0.5.0 | fixed |
 | [most-flats-showed-the-sample](most-flats-showed-the-sample.md) | Flats at two levels were averaged if the dim ones were the more | 0.3.0 | fixed |
+| [noisy-air-gives-the-beam-a-wrong-level](noisy-air-gives-the-beam-a-wrong-level.md) | A changing beam that is followed in very noisy air can be about 0.3% off in its level, which matters beside a faint sample | 0.6.0 | open |
 | [one-damaged-dark-displaced-the-others](one-damaged-dark-displaced-the-others.md) | One torn or half-level dark made screening leave out all the sound ones | 0.3.0 | fixed |
 | [paganins-filter-drew-on-cropped-rows](paganins-filter-drew-on-cropped-rows.md) | A band's phase filter ends its rows where they leave the least halo | 0.5.0 | open |
 | [paganins-filter-saw-only-the-chosen-rows](paganins-filter-saw-only-the-chosen-rows.md) | A band is read with the rows that its phase filter reaches | 0.5.0 | fixed |
