@@ -27,7 +27,7 @@ The counts without stripes did not change. The rest of the plain shapes' errors 
 **What failed.** The first form had no test of motion, and took thin pins near the axis for stripes. Of 50 such scans it gave 19 a false stop that they had not had, and one an axis a column off. Asking that a stripe stand out in 95% of the views, and by more than it varies, did not prevent that.
 With the test of motion, none of 200 pins gets a new false stop. Thirteen are asked for their axis, and two have it 0.4 columns off where they had 0.04.
 
-A round rim's phase fringe then passed for a stripe, and filling it hid that half the slices cut the rim. A cup's walls did too, which cost half a degree of its roll. So a stripe must also exceed the step between its two flanks. The figures are from before that.
+A round rim's phase fringe then passed for a stripe, and filling it hid that half the slices cut the rim. A cup's walls did too, which cost half a degree of its roll. So a stripe must also exceed the step between its two flanks. The table is from before that. On its first 100 striped discs and plain shapes, 5 axes are now over 0.7 columns off, against 17 without any cure.
 
 **Not built.** Ignoring the columns beside the rival axis would mend one stripe, but two stripes mirror each other about their midpoint. A running median of the mean view alone
 would also take out the ghosts of a half turn, which whole views exist to put back. The median over the views keeps those.

@@ -51,6 +51,7 @@ Keeping the spare layers too would have stopped one more half slab. The guards t
   Seeds 830000 to 830024 are: none of 66 textured true slabs stops, and 2 of 25 plain ones do. With 3 slices too few at each face, 38 of the 66 stop.
 - **That only structure fills the guards.** A plain outline, above all on an arc, leaves energy in every layer and most in the outermost. That stopped five sound plain shapes, among them both of those two.
   Unless the scan is a full turn of a textured sample, the energy must now fall to half within the guards. The tables are from before this.
+  With it and the next rule, those two go on, and the counts of the 66 textured scans are unchanged.
 - **That the halves' ghosts are unrelated.** Ten angles, each repeated ten times, gave both halves the same streaks, so repeats now count once. A chip in 48 views had a ghost of 20%, so the limit on ghosts grows with under 144 views.
 
 On 24 ordinary scans from another projector, under the final rules but for the last, no true slab stops. Ten stop with 3 slices too few at each face; a third of the samples have a plain substrate.
