@@ -100,6 +100,12 @@ def test_they_keep_it_among_the_streaks_of_beads(case):
         assert outcome.contrast < 0.07 and outcome.hits > 0.12, outcome
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any hit moves some spot that far")
+def test_no_spot_changes_enough_to_spoil_a_feature_that_streaks_cancel():
+    """One of 300 millionths is then judged against a quarter of that."""
+    assert on_route(Trial(plate("small", 2045)), "rounded").local < CONTRAST_LIMIT * 300e-6 / 4
+
+
 @pytest.mark.parametrize(("tv", "may_hit"), [(0.3, False), (0.49, False), (0.5, True)])
 def test_no_plane_rests_under_weak_tv(tv, may_hit):
     """At 0.3, hits put features in a porous cube and in a light pocket 12 and 13% off."""

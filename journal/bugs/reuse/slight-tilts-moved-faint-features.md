@@ -1,6 +1,6 @@
 ---
 summary: At tilts of 5 to 9°, or without TV, hits changed features of 300 millionths by up to 29%
-status: fixed
+status: open
 release: 0.5.0
 ---
 
@@ -37,3 +37,8 @@ Grids of 128 pixels are solved exactly by default. Of 100 plates at 256, which u
 
 **The cure.** The cause was not the limit, but that a hit's error was never repaid. With [turns](../../decisions/reuse/turns.md), none of 562 fresh plates and cubes is over 10%, the worst is 6.3%, and they get 30% of hits.
 Slight tilts and weak TV now get no hits. `test_they_keep_it_among_the_streaks_of_beads` passes.
+
+**Still open: features that are placed to fail.** An independent tester, a model, solved each scan once, and put features of 300 millionths at the plain spots where the cache had changed most and the exact solve all but cancels them.
+Six scans at the default weight then had changes of 10 to 25%, the worst 19 millionths, judged against a quarter of the true contrast. Its randomly placed features stayed under 3%, and its median local change was 3.9 against 0.5.0's 9.9.
+To rule that out, the local change would have to stay under 7.5 millionths everywhere. With only 6% of hits a cube's was 22, and its last bit gives 3 to 10. `test_no_spot_changes_enough_to_spoil_a_feature_that_streaks_cancel` is expected to fail.
+One scan with a weighting of 1, no floor and a tilt of 45° had a local change of 110, against 4 in 0.5.0. That has not been looked into.

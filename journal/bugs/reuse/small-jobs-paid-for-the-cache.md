@@ -1,6 +1,6 @@
 ---
 summary: Small or very noisy jobs took up to 1.14 times as long as with `--no-cache`
-status: fixed
+status: open
 release: 0.3.0
 ---
 
@@ -62,3 +62,8 @@ If the median of five or more steps with hits is no shorter, or no plane has led
 
 The earlier clock chose a route for each iteration, and gave 6% or 61% of hits by chance. This one decides once, only ever towards the exact solve, and a save keeps its decision. `--cache on` has no clock.
 Between machines and on a disk there is no race, since an exact step would move five times the bytes. The test above went with the count that it asked for. Tests: `tests/engine/test_payoff.py`.
+
+A chip of 512²×128 on seven busy cores, in one run of each, left the cache after 3% of hits. It took 1.04 times as long as with `--no-cache`.
+
+**Still open: offloaded jobs.** With `--memory 700M` that chip had 36% of hits and took 69 s, against 58 s exactly and 83 s in 0.5.0. A late iteration was as fast as an exact one, and an early one took twice as long.
+Exact steps until the first lead should mend most of that, and would give the race its times. But a cached job's budget has no room for their whole planes and data term.
