@@ -39,10 +39,22 @@ class Round(NamedTuple):
     plans: list
 
 
-def planned(inputs, tolerance, early, damping=1, faintest=1, meddle=None, rounds=True, links=True):
+def planned(
+    inputs,
+    tolerance,
+    early,
+    damping=1,
+    faintest=1,
+    meddle=None,
+    rounds=True,
+    links=True,
+    awaits=False,
+):
     """The rounds by their iteration, and one node's audits."""
     allowance = Allowance(faintest * SIZE**0.5, damping) if rounds else None
-    planners = [Planner(Gate(MAY_REST), tolerance, momentum, 1.0, allowance, links) for _ in "ab"]
+    planners = [
+        Planner(Gate(MAY_REST), tolerance, momentum, 1.0, allowance, links, awaits) for _ in "ab"
+    ]
     ledger, answers, found, last = KeyLedger((PLANES, SIZE)), np.zeros((2, PLANES)), {}, 0
     for iteration in range(1, ITERATIONS):
         x, planned_early = inputs(iteration).astype(np.float32), planners[0].early
@@ -157,3 +169,10 @@ def test_an_undamped_solve_rounds_finely_and_often_starts_afresh(early):
 @pytest.mark.parametrize("links", [False, True])
 def test_only_planes_that_cross_links_are_rounded_part_by_part(links):
     assert (planned(steady, 0.1, False, links=links)[0][30].plans[0].errors is not None) == links
+
+
+@pytest.mark.parametrize("awaits", [False, True])
+def test_a_timed_solve_takes_no_turns_while_only_a_third_of_its_planes_could(awaits):
+    found, _ = planned(steady, 0.001, False, rounds=False, awaits=awaits)
+    assert hits(found).any() != awaits
+    assert hits(planned(steady, 0.1, False, rounds=False, awaits=awaits)[0]).any()

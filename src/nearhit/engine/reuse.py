@@ -44,6 +44,7 @@ class CachedSolve:
             norm=backend.lipschitz * math.cos(g.tilt),
             allowance=error_limits.allowance(problem, survey, weight) if passes.rounds else None,
             cross_links=passes.crosses_links,
+            awaits_full_swing=problem.cache_must_pay,
         )
         self._team, self._timer, self._planes = team, backend.timer, g.planes
         self._more: Plan | None = None  # what the true keys add to the early plan

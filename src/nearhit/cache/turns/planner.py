@@ -37,6 +37,7 @@ _LONGEST_UNDAMPED = 16
 single precision's errors, and momentum amplifies an error that lasts."""
 _LEAST_LEADING = 0.15
 """The share of locations under which their turns would save less than the ledger costs."""
+_FULL_SWING = 0.8  # of the locations that ever rest
 
 
 class Plan(NamedTuple):
@@ -68,6 +69,8 @@ class Planner:
 
     `momentum` gives that at the end of an iteration, and `norm` is the operator's. Misses are
     rounded within the `allowance`, if there is one, and piece by piece if they `cross_links`.
+    Unrounded steps go past the entries until some can lead. A solve that times its first turns
+    `awaits_full_swing`, since a few turns cost more than they save.
     """
 
     def __init__(
@@ -78,6 +81,7 @@ class Planner:
         norm: float,
         allowance: Allowance | None = None,
         cross_links: bool = False,
+        awaits_full_swing: bool = False,
     ) -> None:
         self.hits: list[np.ndarray] = []
         self.audits: list[tuple[int, float]] = []
@@ -88,6 +92,9 @@ class Planner:
         self._momentum = lru_cache(4)(momentum)
         self._allowance, self._cross_links = allowance, cross_links
         self._count = count = len(rests.may_rest)
+        self._least_to_begin = max(
+            _LEAST_LEADING, awaits_full_swing * _FULL_SWING * float(rests.may_rest.mean())
+        )
         self._none = np.zeros(count, bool)
         self._keys: list[np.ndarray] = []  # this node's share, and its differences in time
         self._ledger: KeyLedger | None = None
@@ -191,7 +198,8 @@ class Planner:
         (iteration, left), last = inputs.at, self._turn
         rests = last.leads & self._may_rest(inputs) if last else self._none
         able = inputs.smooth.to_lead & (inputs.step <= inputs.radius) & (left > 0)
-        if not self._allowance and able.mean() < _LEAST_LEADING and not (last and last.leads.any()):
+        least = _LEAST_LEADING if last else self._least_to_begin
+        if not self._allowance and able.mean() < least and not (last and last.leads.any()):
             return Plan(np.arange(self._count), Bits(WHOLE, WHOLE), None)
         if not last:
             return self._plan(~self._none, self._fresh_turn(inputs.at), inputs)._replace(fresh=True)
