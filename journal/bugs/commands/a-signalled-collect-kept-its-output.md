@@ -18,6 +18,8 @@ release: 0.6.0
 - **A collect could still fail its job,** as a run of the tests under `nohup` showed. The collect ignored SIGHUP, and after a minute the held job began a new epoch without a save.
   Its leader asked the collect for the mean flat, got "needs its scan", and failed, though it could see the scan itself. That also explains the first failure.
   A collect now leaves such requests unanswered. The job reads its own scan or waits for its command, and only the collect ends.
+- **A paused command passed off an older volume,** as an independent tester, a model, found in 0.5.0 too. A collect took its job meanwhile and removed its folder of drafts.
+  The command took that for its own volume having been named, and ended with status 0. It now also wants its own path in the report.
 - **Options not taken:** Outputs in the orders, with a lease, would let nodes write directly. But a node can rename just after the lease has ended.
 - **Cost:** A collected volume passes through one process, even where the nodes see its folder. SIGKILL during the writing leaves a hidden `.partial` folder.
 - **Tests:** `tests/recon/command/test_collecting.py`, with three signals, and with a collect that dies or fails as it writes or renames.

@@ -57,8 +57,8 @@ def connect(
         memory: bytes of results that this client may hold, or a size such as "16G".
         iterations: how many the solver will run, or their range if it resumes. A "plain-fista"
             needs this for near hits, and a "fixed-step" solver gets more with it.
-        cost_rule: False never steps aside, so that hits don't depend on what calls cost. It is for
-            comparing a small case with its exact solve.
+        cost_rule: False never steps aside for what calls cost, so that hits don't depend on a
+            clock. It is for comparing a small case with its exact solve.
     """
     if not isinstance(job, str) or not job:
         raise NearhitError(f"job must be a name, not {job!r}")

@@ -25,7 +25,7 @@ from nearhit.scans.source import ScanSource
 from nearhit.scans.volumes.reading import open_volume
 from nearhit.state.ledger import Ledger, list_jobs
 from nearhit.state.records import JobRecord
-from tests.recon.jobs import TILT, command, distance, read, wait_for
+from tests.recon.jobs import TILT, command, distance, read, start_recon, wait_for
 from tests.recon.killed_commands import BLIND, at_start
 from tests.state.rig import set_aside
 
@@ -268,6 +268,29 @@ def test_a_signalled_collect_leaves_the_job_and_the_volume_at_its_out(
                 process.send_signal(signal.Signals[name])
         wait_for(lambda: records.ledger.read().status == "done", "the job's end")
     assert other.read_bytes() == before and distance(read(own), wanted) < 1e-5
+
+
+def test_a_paused_command_whose_volume_was_collected_does_not_pass_off_an_older_one(
+    scan, tmp_path, gate
+):
+    own, other = tmp_path / "a.h5", tmp_path / "b.h5"
+    with local.private(tmp_path / "cluster", 1) as cluster:
+        cluster_folder.mark_standing(cluster.folder)
+        nearhit.reconstruct(scan, out=own, cluster=cluster.spec, **OPTIONS | {"iterations": 1})
+        earlier, words = set(list_jobs(cluster.registry)), ("--no-cache", "--overwrite")
+        with gate.shut(40):
+            recon = start_recon(scan, own, "--cluster", cluster.spec, *words)
+            (job,) = wait_for(lambda: list_jobs(cluster.registry).keys() - earlier, "the job")
+            records = JobRecords(cluster.registry, job)
+            wait_for(lambda: (seen := records.progress.peek()) and seen.iteration, "an iteration")
+            recon.send_signal(signal.SIGSTOP)
+            line = command("jobs", "collect", cluster.spec, job, "--out", other)
+            collector = subprocess.Popen(line)
+            wait_for(lambda: not records.orders.peek().has_scan, "the collect's orders")
+        status = collector.wait()
+        recon.send_signal(signal.SIGCONT)
+        output = recon.communicate()[0]
+    assert (status, recon.returncode) == (0, 1) and str(other) in output
 
 
 FAILING_COLLECT = """

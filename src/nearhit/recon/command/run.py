@@ -258,19 +258,24 @@ class Run:
         """The same command on another machine may have had the volume, on a disk of its own.
 
         Whoever names a volume then removes its run's folder. If that is gone here, the volume is
-        the user's, who may have moved it or opened it already.
+        the user's, who may have moved it or opened it already. But a collect removes that
+        folder too, and the report then names another path.
         """
         for volume in self.spec.gathered:
             is_named_here = self._has_prepared and not staging.is_prepared(volume, self._run)
+            is_named_here &= volume.path in report.volumes
             if is_named_here or staging.is_published(volume, self._run):
                 continue
             record = self._ledger.read()  # another command may have restarted the job
             if not (record and staging.is_published(volume, record.run)):
                 staging.empty(volume, self._run)  # other commands here go by that folder too
+                where = "that path on another machine"
+                if volume.path not in report.volumes:
+                    where = ", ".join(report.volumes)
                 raise NearhitError(
                     f"job {self.job} has finished, but {volume.path} on this machine is not its "
-                    "volume, which has been moved or went to that path on another machine. Copy it "
-                    "from there, or run the command again"
+                    f"volume, which has been moved or went to {where}. Copy it from there, or run "
+                    "the command again"
                 )
 
     def _check_parts(self, report: RunReport) -> None:
