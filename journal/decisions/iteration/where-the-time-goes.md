@@ -87,3 +87,43 @@ A wrong guess first: the links were thought to set the pace, as they do for the 
 ## The slab, once planes take turns
 
 **The question:** on links that cost time, does a job that [takes turns](../reuse/turns.md) give the right volume, and beat both 0.5.0 and `--no-cache`? Where does its time go?
+
+A 2048²×512 chip (seed 611) from a file of 1,500 views to one volume, with default settings, on 16 such machines and one of 8 cores for the command. One run of each, in this order:
+
+| | Seconds | Hits | GB between workers, without saves | Saves | Drift |
+|---|---|---|---|---|---|
+| Turns, at 92c1a5fb | 330 | 31% | 505 | 6 | 0.0005% |
+| 0.5.0 | 308 | 26% | 529 | 4 | 0.0025% |
+| `--no-cache`, at 92c1a5fb | 884 | | 2,739 | 5 | |
+
+So the volume is five times closer to the exact one, and the job 2.7 times as fast as that. Nearly all of that gain is rounding's: the hits spare under a third of the planes.
+**It was 7% slower than 0.5.0, and 3.7 times the limit of 90 s.** That is the 42 GB that a machine sent, at the 472 MB/s (300 to 601) that `limits.py` measured.
+Arithmetic at 232 Gflop/s would take about 32 s.
+
+| Phase | Half done, s | 90% | Last | Computing, % | Its kernel | Sending | Waiting for disk | Stolen by the host | Idle | Sent, MB/s |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Screening and examining | 9.8 | 9.8 | 9.8 | 2 | 2 | 5 | 0 | 2 | 89 | 2 |
+| Fetching and transforming the frames | 21.5 | 21.5 | 21.8 | 9 | 40 | 18 | 0 | 4 | 29 | 75 |
+| Backprojection | 30.4 | 30.4 | 31.0 | 21 | 20 | 16 | 0 | 9 | 34 | 110 |
+| Iterations | 303.9 | 303.9 | 303.9 | 33 | 6 | 20 | 0 | 6 | 36 | 138 |
+| Misfit | 315.7 | 315.8 | 315.8 | 22 | 9 | 25 | 1 | 7 | 38 | 197 |
+| Writing | 323.6 | 327.8 | 329.0 | 3 | 1 | 4 | 1 | 2 | 89 | 27 |
+
+| Median machine's seconds in the iterations | Turns | 0.5.0 |
+|---|---|---|
+| Planes: convolving, and waiting for those of others | 102 | 108 |
+| Waiting in the sums | 87 | 83 |
+| The forward pass, with the ledger | **51** | 35 |
+| Inverse and TV | 21 | 20 |
+| From half of the machines' arrival to 90%; from there to the last | 37; 28 | 30; 31 |
+| A usual iteration; the slowest 1% | 2.5; 13.0 | 2.7; 9.6 |
+
+One machine was last in 41 iterations and another in 15. Their own passes then took 1.9 and 2.4 times the median's, and the host stole a tenth of their time.
+
+Three things made it slower than 0.5.0:
+
+- The forward pass transforms the momentum too.
+- The two iterations beside each save took 6 to 8 s in place of 2.1. [The parity](../saving/reed-solomon-parity.md) was then encoded under the interpreter's lock. That has been mended, but not timed on these machines.
+- It saved its last iteration, which stretched the misfit and the writing from 15 to 25 s.
+
+Hits began only in iteration 29, and the first 29 iterations took half of the time. So the bytes of the early iterations matter more than further hits.
