@@ -147,7 +147,7 @@ def test_worse_rot_in_different_tiles_of_both_copies_loses_nothing(saved):
     rig.resume(repair=False)
 
 
-def test_an_earlier_releases_pack_has_no_parity_and_its_rot_is_refused(saved):
+def test_rot_in_an_early_pack_that_ends_with_its_tiles_is_refused(saved):
     rig, _, data, _ = saved
     rotten, lost = rig.holders(data[0].pack)
     with open(path := rig.store(rotten).folder / data[0].pack, "r+b") as file:
@@ -184,7 +184,7 @@ def only_copy(rig, sizes):
 def rotten(content, pages):
     damaged = bytearray(content)
     for page in pages:
-        damaged[page * PAGE : (page + 1) * PAGE] = np.random.default_rng(page).bytes(PAGE)
+        damaged[page * PAGE : (page + 1) * PAGE] = np.random.default_rng([2, page]).bytes(PAGE)
     return damaged
 
 
@@ -206,6 +206,42 @@ def test_each_block_mends_a_run_of_bad_pages_but_no_fifth_place(make_rig):
     load()
     path.write_bytes(rotten(content, range(100, 600, 100)))
     with pytest.raises(StateLost, match="checksum"):
+        load()
+
+
+def as_0_5_0_wrote_it(content):
+    """With the XOR of its tiles' pages in place of their parity."""
+    kept = content[: end_of_tiles(content)]
+    pages = np.frombuffer(kept, np.uint8).reshape(-1, PAGE)
+    return kept + np.bitwise_xor.reduce(pages[1:]).tobytes()
+
+
+@pytest.mark.parametrize("sizes", [[1], [12_000] * 6, [2_200_000] * 3])
+def test_one_bad_page_in_the_only_copy_of_a_pack_of_0_5_0_is_mended(make_rig, sizes):
+    path, load = only_copy(make_rig("abc"), sizes)
+    content = as_0_5_0_wrote_it(path.read_bytes())
+    last = len(content) // PAGE - 1
+    for page in {0, 1, last // 2, last - 1, last}:
+        path.write_bytes(rotten(content, [page]))
+        load()
+        assert path.read_bytes() == rotten(content, [page])
+
+
+@pytest.mark.parametrize("pages", [(1, 2), (1, 5), (0, 1), (1, 19)], ids=str)
+def test_two_bad_pages_in_the_only_copy_of_a_pack_of_0_5_0_are_refused(make_rig, pages):
+    path, load = only_copy(make_rig("abc"), [12_000] * 6)
+    path.write_bytes(rotten(as_0_5_0_wrote_it(path.read_bytes()), pages))
+    with pytest.raises(StateLost):
+        load()
+
+
+@pytest.mark.parametrize("byte", range(17, 24))
+def test_rot_in_a_tile_and_in_where_a_pack_of_0_5_0_ends_is_a_plain_loss(make_rig, byte):
+    path, load = only_copy(make_rig("abc"), [12_000] * 6)
+    content = rotten(as_0_5_0_wrote_it(path.read_bytes()), [1])
+    content[byte] ^= 0x80
+    path.write_bytes(content)
+    with pytest.raises(StateLost):
         load()
 
 

@@ -32,7 +32,7 @@ so each pack grows by 4 KiB. A pack is refused for its first page only if that p
 | Cause | Fix |
 |---|---|
 | A pack vouched for itself, and garbage can't be told from a later format | No reader looks at the first page. The manifest has its own format number and the tiles' checksums |
-| One page of XOR served a whole pack, and an unreadable sector ruled out its copy | [Reed-Solomon parity](../../decisions/saving/reed-solomon-parity.md) for each block, with which the holder mends any four pages |
+| One page of XOR served a whole pack, and an unreadable sector ruled out its copy | [Reed-Solomon parity](../../decisions/saving/reed-solomon-parity.md) for each block, with which the holder mends any four pages. A pack of 0.5.0 still mends one, by its XOR |
 | One lost extent of the data term failed the load | The data term is loaded first and by itself. If any rank lacks some, the team makes all of it again, and then loads the state |
 
 **Making the data term again.** It comes before the state's load, since the set-up and the state together may not fit in memory. The volume has the same bits as an undisturbed job's.

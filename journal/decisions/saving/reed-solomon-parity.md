@@ -66,4 +66,7 @@ With the one call, a writer was as fast as with XOR on the busy machine's disk: 
 So the parity is still not free. Each of a save's two copies takes 0.3 ns more of a core for each byte, where [the network takes 7 to 11](less-to-redo.md).
 Sending the parity to the partner would halve that, for a change of protocol and memory to hold it.
 
-Packs of earlier releases load as before, but no longer mend themselves: their XOR page is ignored. The scrub reads only tiles, so rot in the parity goes unnoticed until the pack is replaced.
+At first the XOR page of 0.5.0's packs was ignored, which was wrong. An independent test, which a model ran, gave such a save one rotten page and took its other disk away: 0.5.0 resumed it, and the new code refused it.
+So `state/xor_page.py` still mends one page of such a pack, in memory, and only if the manifest's checksum then matches. It imports NumPy only on meeting one, so other agents stay without it.
+
+The scrub reads only tiles, so rot in the parity goes unnoticed until the pack is replaced.

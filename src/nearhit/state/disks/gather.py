@@ -5,6 +5,7 @@ from contextlib import ExitStack
 from functools import partial
 from typing import Self
 
+from nearhit.state import xor_page
 from nearhit.state.disks.peers import Peers, cause
 from nearhit.state.disks.protocol import Disk
 from nearhit.state.disks.store import PackStore
@@ -102,6 +103,8 @@ class Gatherer:
             try:
                 self._menders[name](extent.offset, pages := into[: block.size])
                 if not block.damaged(pages):
+                    return True
+                if name in self._readers and xor_page.mend(self._readers[name], extent, pages):
                     return True
             except OSError as error:
                 self._failed(name, error)
