@@ -47,8 +47,10 @@ def test_a_coarse_detail_spoils_that_slice_but_keeps_the_drift():
 
 def test_errors_of_many_planes_that_meet_at_a_bead_keep_the_contrast_there():
     setting = Setting("beads", "two split operators", 1e4, 0.1, "tomography", "ISTA")
-    outcome = Solve(setting._replace(shape=(32, 48), iterations=60, seed=13)).outcome()
-    assert outcome.contrast < 0.05 and outcome.hits > 0.02, outcome
+    solve = Solve(setting._replace(shape=(32, 48), iterations=60, seed=13))
+    assert (outcome := solve.outcome()).contrast < 0.05, outcome
+    coarser = solve.outcome(detail=3 * solve.detail)
+    assert 3 * coarser.contrast < 0.05 and coarser.hits > 0.02, coarser
 
 
 def test_air_around_a_grain_does_not_let_it_have_larger_errors():
@@ -79,7 +81,7 @@ def test_the_detail_is_in_the_inputs_own_units(cache, kind, unit):
         return operator.stats()["hits_local"], error / unit
 
     assert hits_and_error(1e-6) == (0, 0)
-    hits, error = hits_and_error(1e-3)
+    hits, error = hits_and_error(3e-3)
     assert hits > 5 and error < 1e-4
 
 

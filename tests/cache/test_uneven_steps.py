@@ -53,6 +53,40 @@ def test_a_solver_with_longer_steps_at_the_edge_of_a_beam_keeps_its_course(way, 
     assert stats["hits_local"] or way == "split" or (solver, falloff) == ("plain-fista", 1000)
 
 
+def worst_pixel(seed):
+    """ISTA's hits on a half-hidden blurred image, and its largest error in units of the detail."""
+    rng, shape, detail = np.random.default_rng(seed), (32, 32), 0.003
+    truth = np.where(gaussian_filter(rng.normal(size=shape), 3) > 0.1, 1, detail)
+    seen = rng.random(shape) < 0.5
+    steps = np.exp(8 * gaussian_filter(rng.normal(size=shape), 2))
+
+    def normal(x):
+        return gaussian_filter(seen * gaussian_filter(x, 0.7), 0.7)
+
+    def solve(apply, tick):
+        x = np.zeros(shape)
+        for _ in range(150):
+            x = np.maximum(x - steps * (apply(x) - data), 0)
+            tick()
+        return x
+
+    data, strongest = normal(truth), np.ones(shape)
+    for _ in range(50):
+        strongest = steps * normal(strongest / np.linalg.norm(strongest))
+    steps *= 1.7 / np.linalg.norm(strongest)
+    options = {"tolerance": 0.1, "iterations": 150, "cost_rule": False}
+    with nearhit.connect(None, job="j", geometry={}, **options) as cache:
+        operator = cache.operator("normal", linear=True, solver="fixed-step", detail=detail)
+        x, hits = solve(operator.wrap(normal), cache.next_iteration), cache.stats()["hits_local"]
+    return hits, abs(x - solve(normal, lambda: None)).max() / detail
+
+
+@pytest.mark.parametrize("seed", [39, 81, 91, 1007, 1075])  # of 344, the worst under a higher cap
+def test_no_single_pixel_moves_by_much_of_the_detail_under_steps_that_differ_by_pixel(seed):
+    hits, error = worst_pixel(seed)
+    assert error < 0.08 and hits > 5
+
+
 def split_drift(normal, step, truth, rounds=True):
     """Of FISTA through near misses, with the mean removed."""
 

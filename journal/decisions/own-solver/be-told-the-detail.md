@@ -72,6 +72,30 @@ These are beads in 48² pixels, under details of 1e-5 to 1e-2 of their density:
 
 The price is that large inputs get few hits. A FISTA whose input has a norm of thousands of details gets next to none.
 
+## Single pixels
+
+3% without momentum was the third wrong guess. Every sweep above judged squares of two by two values, but all of an error may land on one, and 3% of 64 details' norm is 24% of a detail.
+An independent test, which a model ran, found that in ISTA on a blurred and half-hidden image, with a step that differs by pixel: a feature of one pixel changed by 11.9%.
+These are 107 such solves in double precision. For the *aimed* figure, a feature was put on each of the two light pixels that had moved most, and the solve was run again.
+
+| Cap | Hits | Worst pixel, as a share of the detail | Solves with one over 10% | Worst aimed feature | The feature that was found |
+|---|---|---|---|---|---|
+| 3% | 8.0% | **31%** | 8 | **12.3%** | **11.9%** |
+| **1%** | 5.4% | 7.2% | 0 | 4.1% | 0.5% |
+| 0.5% | 3.9% | 4.5% | 0 | 1.9% | 1.9% |
+
+The cap is now 1%, so that one residual is at most 8% of a detail. On 118 fresh seeds the worst pixel moved by 9.1%, and the worst aimed feature by 6.4%.
+That margin is thin, and no proof: errors of several hits can add up. If a feature is found that leaves the limit, 0.5% is the next step.
+
+| Hits, on the same seeds | 3% | 1% |
+|---|---|---|
+| `details`, 10 to 100 times lighter: ISTA, ADMM, primal-dual | 20%, 16%, 7% | 18%, 13%, 6% |
+| 100 to 1,000 times | 12%, 9%, 5% | 9%, 8%, 3% |
+| `families`: ISTA, SIRT, primal-dual | 18%, 23%, 14% | 17%, 23%, 14% |
+
+The other tables of this entry are from before that change. Two tests of `test_detail.py` lost all their hits, and now ask for them under three times the detail, with the same limit on the error's size.
+`test_uneven_steps.py` has five solves in which a pixel moved by 9 to 11% of the detail, and now moves by under 5%.
+
 ## A detail under the solver's own rounding
 
 Slices that are alike put nearly all of their norm into one plane. That plane was shut for its rounding, but the small ones hit, and any hit changes the rounding of the whole solve.

@@ -21,7 +21,7 @@ from nearhit.cache.policy.solver_path import SolverPath
 
 _MOST_VALUES = 64  # over which an error is taken to spread, however large the input
 _OF_INPUT = 0.1  # the highest level, as a share of the input's norm
-_FADING_CAP = 0.03  # of the level, for a residual without momentum
+_FADING_CAP = 0.01  # of the level, for a residual without momentum; all may land on one value
 _TIPPING = 3e-5  # the same as a share of the input; more can tip a value over a hard threshold
 _CAP = 0.008  # of the level, for the error in FISTA's result
 _UNBLENDED = 0.4  # of the cap: one entry always lags the same way, so its errors add up
