@@ -114,6 +114,40 @@ An independent tester, a model, then put features at the worst plain spot of a f
 The limit now shrinks with the weight. That left those two within 4% at weights of 0.36 to 1, but the pocket's local change at 0.36 was 67, against 19 to 34 above. So under 0.5 nothing hits.
 A solve without hits repays an input's rounding in its very next miss. Rounding those 2.5 times as coarsely saved 1 to 8% of the bytes on six such scans. Five had local changes of 0.9 to 5.5, against 0.8 to 4.5, and dense markers 306 against 293.
 
+## Hits only in the middle of a solve
+
+The figures above are of a first lead in iteration 14, hits up to the end, and limits of roughness of 0.5 to 1% (0.3% in cubes).
+Under those, the tester's features of 300 millionths, [placed at the worst spots](../../bugs/reuse/slight-tilts-moved-faint-features.md), changed by 10 to 28% in eight scans at the default weight.
+Seven are small: porous cubes, light pockets and beads, of 96 to 160 pixels. The deep one is a pocket of 256²×100 at 12°, without a floor. Each run is a single one, in memory, with the features left where they were.
+
+| Change, by itself | Small: hits | Worst contrast | Largest local change | Deep: hits | Contrast | Local change |
+|---|---|---|---|---|---|---|
+| None | 10 to 30% | 28% | 167 | 34% | 25% | 44 |
+| First lead in 20 | 10 to 28% | 28% | 167 | | | |
+| In 24 | 10 to 28% | 31% | 167 | 30% | 20% | 40 |
+| In 28 | 10 to 26% | 11% | 167 | 28% | 18% | 46 |
+| In 32 | 10 to 24% | 11% | 167 | 26% | 22% | 48 |
+| In 48 | 8 to 16% | 7.8% | 142 | 17% | 16% | 32 |
+| In 74 | | | | 3% | 9.4% | 17 |
+| Stiff up to 8 waves, and 40% of a thin slab's | 9 to 28% | 18% | 158 | | | |
+| 10 waves, and half | 9 to 27% | 12% | 151 | 32% | 19% | 32 |
+| Half the roughness | 7 to 28% | 8.2% | 27 | 34% | 24% | 41 |
+| A quarter | 0 to 23% | 3.0% | 12 | | | |
+| No hits in the last 8 iterations (five small ones) | 21 to 27% | 16% | 27 | 30% | 12% | 31 |
+| In the last 20 | 5 to 21% | 16% | 161 | 23% | 7.9% | 20 |
+| Rounding alone, under a limit on memory | 0 | 0.9% | 5 | | | |
+| **Together: first lead in 24, none in the last 24, and 0.7% (0.2% in cubes)** | **2 to 15%** | **6.8%** | **23** | **17%** | **4.4%** | **16** |
+
+We expected early hits and stiff planes to be the cause. That holds for the steep scans: a first lead in 24 took one at 45° from 16% to 1.4%, and the outlier with a weighting of 1 from a local change of 110 to 15. So no weighting is refused.
+But in the deep pocket, four iterations of hits at the very end did a third of the harm, and stopping early did more than any later start. We take it that turns leave ringing which needs exact steps to die down.
+An arc with ray weights, whose local change was 167, needed the lower limit of roughness. With the three together, ten stiff waves added little, so they stay at five.
+
+With the features moved to the new worst spots, the eight changed by at most 7.9%. Of 24 fresh beads, pockets and foams, 18 had hits, with a median of 14%. Their worst was 8.9% with such features, and the largest local change 14.
+Ordinary families of 128 pixels have 14 to 15% of hits. Bytes and times were not measured again.
+
+**It is not a full cure.** The deep pocket with a floor, which we tried afterwards, went only from 19% to 14%, at 10% of hits. No hits in the last 32 gave 9.8% at 8% of hits, half the roughness 8.7% at 4%, and 12 stiff waves 11%.
+None of those has a margin. Only a solve without hits is known to be safe there.
+
 ## What else changed
 
 - Planes were dealt to owners by their number modulo the nodes. With an even team, half of it would idle in every iteration. Each round of the deal now starts one node later.

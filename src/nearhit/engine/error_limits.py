@@ -47,6 +47,8 @@ _LEAST_STIFF_WAVES = 2.5
 _LEAST_SHARE_TO_REST = 0.35
 """With a smaller share of the detail, no plane does."""
 _WEAKEST_TV_TO_REST = 0.5
+_LAST_WITHOUT_HITS = 24
+"""Iterations at the end of a solve, in which the ringing that turns leave dies down."""
 _PERIODS = (1.3, 2.0)
 """The planes' period over the slab's thickness: a cube's, and that from which the even planes alone
 span the slab, as do the odd ones."""
@@ -76,7 +78,8 @@ def gate(problem: Problem, survey: Survey, tv_weight: float) -> Gate:
     stiff_waves = min(_STIFF_WAVES, max(_STIFF_SHARE * waves[-1], _LEAST_STIFF_WAVES))
     may_hit = share >= _LEAST_SHARE_TO_REST and tv_weight >= _WEAKEST_TV_TO_REST
     overlap = float(np.interp(g.period / (g.nz * math.cos(g.tilt)), _PERIODS, (0, 1)))
-    return Gate((waves >= stiff_waves) & may_hit, share, overlap)
+    closes = problem.iterations - 1 - _LAST_WITHOUT_HITS
+    return Gate((waves >= stiff_waves) & may_hit, share, overlap, closes)
 
 
 def allowance(problem: Problem, survey: Survey, tv_weight: float) -> Allowance:

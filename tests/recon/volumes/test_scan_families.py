@@ -11,7 +11,7 @@ from benchmarks.reuse.trials import Trial
 
 REFUSED = ("grains", "untilted", "hidden-parts", "dense-markers")
 """These seeds have no tilt, or could hide a far lighter part."""
-LEAST_HITS = dict.fromkeys(FAMILIES, 0.2) | dict.fromkeys(REFUSED, 0)
+LEAST_HITS = dict.fromkeys(FAMILIES, 0.11) | dict.fromkeys(REFUSED, 0)
 """At 128 pixels. Larger scans get more."""
 
 

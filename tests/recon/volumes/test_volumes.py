@@ -54,7 +54,7 @@ def test_the_volume_is_the_sample_and_the_cache_keeps_it(tmp_path):
 def test_a_sweep_gives_each_weight_its_own_volume(tmp_path):
     simulate(scan := tmp_path / "scan.h5", size=192, slices=16)
     _, sweep = solve(scan, tmp_path / "sweep.h5", tv_weight=[0.3, 1, 3], nodes=2)
-    assert sweep.hit_rate > 0.11
+    assert sweep.hit_rate > 0.06
     for weight, path in zip([0.3, 1, 3], sweep.volumes, strict=True):
         alone, _ = solve(scan, tmp_path / f"{weight}.h5", tv_weight=weight, no_cache=True, nodes=2)
         assert distance(read(path), alone) <= 0.01
