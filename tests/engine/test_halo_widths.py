@@ -19,4 +19,4 @@ def test_boundary_rows_take_few_bits_and_leave_no_seam(phantom, monkeypatch):
     cuts = len(errors) * np.arange(1, 4) // 4
     beside, further = errors[np.r_[cuts - 1, cuts]], errors[np.r_[cuts - 4, cuts + 3]]
     assert np.sqrt(beside.mean() / further.mean()) < 1.2
-    assert np.mean(widths) < 20
+    assert np.mean(widths) < 22

@@ -15,7 +15,7 @@ from nearhit.cache.local.codes import WHOLE, Codes, Table, code_bytes, pass_rows
 from nearhit.lamino.scratch import scratch
 from nearhit.team.mesh import Mesh
 
-_WIDTHS, _EXTRA_BITS = (8, 10, 12, 16), 2
+_WIDTHS, _EXTRA_BITS = (8, 10, 12, 16), 3
 
 
 def halo_bits(plane_bits: int) -> int:
