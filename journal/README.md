@@ -68,6 +68,7 @@ the `release` that first held the entry and, if something has taken its place, `
 | [slight-tilts-moved-faint-features](bugs/reuse/slight-tilts-moved-faint-features.md) | At tilts of 5 to 9°, or without TV, hits changed features of 300 millionths by up to 29% |
 | [small-jobs-paid-for-the-cache](bugs/reuse/small-jobs-paid-for-the-cache.md) | Small or very noisy jobs took up to 1.14 times as long as with `--no-cache` |
 | [planes-hid-a-light-slice](bugs/own-solver/planes-hid-a-light-slice.md) | No plane of a transform shows a light slice, which ended up to 40% off; searching for it failed, and the user now declares the detail; open only for one under the solver's own rounding |
+| [a-light-plate-taken-for-air](bugs/screening/a-light-plate-taken-for-air.md) | A light plate was taken for air and erased, if the beam was ever stronger than in the flats |
 | [a-pin-at-the-scans-end-cost-views](bugs/screening/a-pin-at-the-scans-end-cost-views.md) | Screening left out sound views in which a dense pin was at the frame's side, and filled a level foil as a gap |
 | [a-small-obstruction-was-solved-as-sample](bugs/screening/a-small-obstruction-was-solved-as-sample.md) | Something that covered a few percent of the frame for some views was solved as sample |
 | [declared-fringes-passed-in-silence](bugs/screening/declared-fringes-passed-in-silence.md) | Phase fringes spoilt a volume in silence, though the file declared the distance that makes them |

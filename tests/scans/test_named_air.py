@@ -5,6 +5,7 @@ import pytest
 
 from nearhit import NearhitError, OpenQuestions
 from tests.scans.arcs import TIME, assert_asks, for_a_job, wide_scan
+from tests.scans.beams import WIDE_AIR
 from tests.scans.making import write_exchange
 from tests.scans.screened import COUNT, DARK, GAIN, OPEN, TRUTH, WIDTH, scan_with, write_keyed
 
@@ -80,3 +81,21 @@ def test_a_part_that_a_plate_may_cover_is_asked_about(tmp_path):
 def test_bad_input_names_its_cause(tmp_path, options, cause):
     with pytest.raises(NearhitError, match=cause):
         for_a_job(write_exchange(tmp_path / "s.h5", wide_scan(360)[0]), **options)
+
+
+@pytest.mark.parametrize(
+    "at_ends",
+    [1, pytest.param(1.06, marks=pytest.mark.xfail(strict=True, raises=OpenQuestions))],
+)
+def test_plain_air_need_not_be_named_under_a_strong_flicker(tmp_path, at_ends):
+    beam = np.r_[at_ends, np.random.default_rng(0).normal(1, 0.03, COUNT - 2), at_ends]
+    path = write_exchange(tmp_path / "s.h5", scan_with(beam[:, None, None] * WIDE_AIR))
+    np.testing.assert_allclose(for_a_job(path, air="0:8").beam, beam, atol=0.006)
+    np.testing.assert_allclose(for_a_job(path).beam, beam, atol=0.006)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it passes for a weaker beam")
+def test_a_light_plate_that_is_named_as_air_is_asked_about(tmp_path):
+    path = write_exchange(tmp_path / "s.h5", scan_with(0.963 * AIR))
+    with pytest.raises(OpenQuestions, match="darker than the flats"):
+        for_a_job(path, air="0:4")

@@ -5,7 +5,7 @@ import pytest
 
 from nearhit.errors import NearhitError
 from nearhit.scans.corrections import Corrections
-from tests.scans.arcs import TIME, assert_asks, errors, wide_scan
+from tests.scans.arcs import TIME, assert_asks, errors, for_a_job, wide_scan
 from tests.scans.beams import IN_AIR
 from tests.scans.making import write_exchange
 from tests.scans.screened import COUNT, TRUTH, corrections_of, scan_with, write_keyed
@@ -98,3 +98,21 @@ def test_a_top_up_beam_that_has_fallen_since_the_flats_is_followed_in_named_air(
     beam = 1 - 0.06 * ((3 * TIME + 1 / 3) % 1)
     assert_asks(path := write_keyed(tmp_path / "s.nx", scan_with(beam[:, None, None] * IN_AIR)))
     np.testing.assert_allclose(corrections_of(path, air="0:8").beam, beam, atol=0.004)
+
+
+@pytest.mark.parametrize("amid", ["", ",40-42"])
+def test_skipping_the_first_views_hides_no_fall_of_the_beam(tmp_path, amid):
+    made, truth = wide_scan(360, 1 - 0.12 * np.minimum(np.arange(COUNT) / 12, 1))
+    path, skip = write_exchange(tmp_path / "s.h5", made), "0-11" + amid
+    assert_asks(path, skip_proj=skip)
+    found = for_a_job(path, skip_proj=skip, beam="changing")
+    assert found == for_a_job(path, start_proj=12, skip_proj=amid or None, beam="changing")
+    assert np.abs(errors(path, truth, skip_proj=skip, beam="changing")).max() < 0.02
+
+
+@pytest.mark.parametrize("passed", [0, 0.3, 2])
+def test_skipped_views_at_the_ends_rescale_no_sound_ones(tmp_path, passed):
+    beam = np.ones(COUNT)
+    beam[:12] = beam[80:] = passed
+    path = write_exchange(tmp_path / "s.h5", in_air(360, beam[:, None, None]))
+    assert for_a_job(path, skip_proj="0-11,80-89") == Corrections()

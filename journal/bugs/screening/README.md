@@ -10,7 +10,7 @@
 | [a-known-step-was-taken-for-a-rig](a-known-step-was-taken-for-a-rig.md) | Views after a step that the file or the user declares are no longer left out as blocked | 0.6.0 | fixed |
 | [a-lean-read-as-a-changing-beam](a-lean-read-as-a-changing-beam.md) | Where a lean and a beam give the same offsets but densities over 2% apart, the run asks; a small drift counts if each quarter of the frame shows it | 0.4.0 | fixed |
 | [a-leaning-plate-taken-for-the-beam](a-leaning-plate-taken-for-the-beam.md) | A wide plate that was not level was "corrected" as a changing beam | 0.3.0 | Replaced: By [fitting-the-beam](../../decisions/reading/fitting-the-beam.md) |
-| [a-light-plate-taken-for-air](a-light-plate-taken-for-air.md) | A light plate was taken for air and erased, if the beam was ever stronger than in the flats | 0.3.0 | fixed |
+| [a-light-plate-taken-for-air](a-light-plate-taken-for-air.md) | A light plate was taken for air and erased, if the beam was ever stronger than in the flats | 0.3.0 | open |
 | [a-mark-in-the-flats-overflowed](a-mark-in-the-flats-overflowed.md) | A bad pixel's mark in flats of a wider type than the projections gave a traceback | 0.3.0 | fixed |
 | [a-mat-of-thin-fibres-is-refused](a-mat-of-thin-fibres-is-refused.md) | A sound mat of thin fibres is refused after its solve, as if it had phase fringes | 0.3.0 | Replaced: The refusal, by [doubtful-volumes](../../decisions/job/doubtful-volumes.md) |
 | [a-pause-for-flats](a-pause-for-flats.md) | A gap in the camera's numbers that holds flats or darks drops no projection, and one frame of zeros is no dark | 0.4.0 | fixed |

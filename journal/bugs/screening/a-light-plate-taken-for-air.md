@@ -1,6 +1,6 @@
 ---
 summary: A light plate was taken for air and erased, if the beam was ever stronger than in the flats
-status: fixed
+status: open
 release: 0.3.0
 ---
 
@@ -23,3 +23,6 @@ A second retest by a model found that any jump at all excused any mismatch, so o
 **Test.** `test_a_light_plate_under_a_stronger_beam_is_no_air`.
 
 **Cost.** Not timed by itself. The changelog gives what this release's fixes cost together.
+
+**Open: a plate that is named as air.** An independent tester, a model, gave `--air` on a plate that absorbs 3.7%, and got 0.59 times the density. A named part is asked about only if it is always
+5% darker than the flats. A lower limit, or one relative to the sample's attenuation, was not tried. It is an expected failure in `tests/scans/test_named_air.py`.

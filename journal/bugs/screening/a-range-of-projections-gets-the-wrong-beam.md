@@ -38,3 +38,7 @@ A sample that thickens evenly and steadily gives the frames of a decay, with or 
 **Cost.** Those reads, which a range with air is spared, and the questions above. A ranged job whose beam was scaled gets new mends, and starts afresh.
 
 **Tests.** `test_a_range_gets_the_whole_scans_beam` and `test_bad_frames_that_the_user_cut_off_change_nothing`, and tests/scans/test_screening_ranges.py.
+
+**The same fault with `--skip-proj`,** found before 0.6.0 by an independent tester, a model. The beam behind a wide plate fell by 12% in views 0 to 11. `--skip-proj 0-11` asked nothing and gave
+1.25 times the density, even with `--beam changing`, where `--start-proj 12` asked and gave 1.007. The skipped views were missing from the whole scan too, so nothing lay outside the range.
+Now those before the first kept view and after the last count as outside it (`test_skipping_the_first_views_hides_no_fall_of_the_beam`). Views that are skipped amid the kept ones stay unread, even beside flats.

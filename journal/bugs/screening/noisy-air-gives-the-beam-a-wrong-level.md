@@ -12,3 +12,11 @@ release: 0.6.0
 - **Tried:** Choosing patches by their noise, lightness or number, holding the air to the flats beside it, and a least precision for air. Together they left the figures above.
 - **Not tried:** Measuring the level over all pixels outside the sample's outline, in place of patches.
 - **Test:** an expected failure in `tests/scans/test_screening_beam_evidence.py`.
+
+## A strong flicker hides plain air
+
+- **Found by:** an independent tester, a model. It is a regression.
+- **How it shows:** With wide, clean air and a flicker of 3 to 5% rms, 3 of 5 scans are asked about their beam. The offered `--beam changing` then gives 0.87, 1.04 and 1.09 times the density. 0.5.0 gave 0.99 unasked, and `--air` is right.
+- **Cause:** Air must match the flats within at most 3% in the one view beside them (`_offset_beside_the_flats`). The fit then takes a single view's beam for the flats'.
+- **Not tried:** Holding the mean of several views to the flats. Merely raising the limit would let [light plates](a-light-plate-taken-for-air.md) pass for air.
+- **Test:** an expected failure in `tests/scans/test_named_air.py`.

@@ -15,6 +15,7 @@ from nearhit.checks.screening.pixels import look_at_pixels, opaque_pixels
 from nearhit.checks.screening.sweep import Readers, read_here
 from nearhit.errors import NearhitError
 from nearhit.scans.corrections import LeftOut
+from nearhit.scans.exclusions import projections_text
 from nearhit.scans.frames import Frames
 from nearhit.scans.prepare.references import zingers_of_two
 from nearhit.scans.read.layout import ZERO_DARKS
@@ -263,9 +264,14 @@ class SeenFrames:
 
 
 def _whole(scan: Scan) -> Scan:
-    """The scan with the projections around the chosen ones too, as far as they have angles."""
+    """The scan with the projections around the chosen ones too, as far as they have angles.
+
+    Skipped ones before the first and after the last count as outside the range.
+    """
     source = scan.source
     if len(scan.numbers) < len(scan.layout.projections):
+        amid = source.skipped(range(scan.numbers[0], scan.numbers[-1] + 1))
+        source = msgspec.structs.replace(source, skip_proj=projections_text(amid) or None)
         for start, end in ((0, -1), (0, source.end_proj), (source.start_proj, -1)):
             with suppress(NearhitError):
                 wider = msgspec.structs.replace(source, start_proj=start, end_proj=end)
