@@ -71,6 +71,8 @@ the `release` that first held the entry and, if something has taken its place, `
 | [a-light-plate-taken-for-air](bugs/screening/a-light-plate-taken-for-air.md) | A light plate was taken for air and erased, if the beam was ever stronger than in the flats |
 | [a-pin-at-the-scans-end-cost-views](bugs/screening/a-pin-at-the-scans-end-cost-views.md) | Screening left out sound views in which a dense pin was at the frame's side, and filled a level foil as a gap |
 | [a-small-obstruction-was-solved-as-sample](bugs/screening/a-small-obstruction-was-solved-as-sample.md) | Something that covered a few percent of the frame for some views was solved as sample |
+| [blank-darks](bugs/screening/blank-darks.md) | Blank darks displaced the real ones |
+| [dead-blocks-taken-for-sample](bugs/screening/dead-blocks-taken-for-sample.md) | Dead or masked pixels that no flat showed were solved as sample, and gaps that hid the sample passed |
 | [declared-fringes-passed-in-silence](bugs/screening/declared-fringes-passed-in-silence.md) | Phase fringes spoilt a volume in silence, though the file declared the distance that makes them |
 | [faults-that-look-like-a-sample](bugs/screening/faults-that-look-like-a-sample.md) | Faults of the beam, the exposure or the references give a wrong volume that no screening can find |
 | [fringed-scans-passed-in-silence](bugs/screening/fringed-scans-passed-in-silence.md) | Most fringed scans got a poor volume without a word; light above the open beam, chosen in neighbouring views, now shows them without knowing the noise |
@@ -78,6 +80,7 @@ the `release` that first held the entry and, if something has taken its place, `
 | [paganins-filter-drew-on-cropped-rows](bugs/screening/paganins-filter-drew-on-cropped-rows.md) | A band's phase filter ends its rows where they leave the least halo |
 | [raw-phase-was-taken-for-attenuation](bugs/screening/raw-phase-was-taken-for-attenuation.md) | Phase that was wrapped, or had each view's offset and ramp, was solved as attenuation |
 | [rows-that-go-dark-are-solved-as-sample](bugs/screening/rows-that-go-dark-are-solved-as-sample.md) | Rows, columns or blocks that were dark, bright or frozen in only some frames were solved as part of the sample |
+| [spots-of-several-pixels](bugs/screening/spots-of-several-pixels.md) | Bright spots of several pixels stayed in the projections; a few views now settle a rule that each frame applies by itself |
 | [align-left-a-slow-wobble](bugs/geometry/align-left-a-slow-wobble.md) | A thin mesh is aligned again in a window with less binning; two cures for wide untilted samples failed, so each half of the views is aligned again as a check |
 | [blur-lowers-the-tilt](bugs/geometry/blur-lowers-the-tilt.md) | Behind blurring optics, a small dense sample's true tilt is stopped, and a lower one is named |
 | [rolls-and-an-axis-hid-in-the-mean-view](bugs/geometry/rolls-and-an-axis-hid-in-the-mean-view.md) | The roll is also sought in views that keep their mean, which can refute a half turn's false axis too |

@@ -9,6 +9,7 @@ import pytest
 from nearhit.checks import instrument
 from nearhit.checks.screening import screen as screening
 from nearhit.errors import NearhitError
+from nearhit.questions import OpenQuestions
 from nearhit.scans import open_scan
 from nearhit.scans.corrections import Corrections
 from nearhit.scans.exclusions import blocks_text
@@ -368,3 +369,40 @@ def test_the_rim_of_an_opaque_rod_is_no_dead_line(tmp_path):
     made.frames, made.flats = (made.frames - DARK) * rod, made.flats - DARK
     made.darks[:] = 0
     assert corrections_of(write_exchange(tmp_path / "s.h5", made)) == Corrections()
+
+
+def test_a_told_block_leaves_the_question_about_others_open(tmp_path):
+    beam = np.ones(TRUTH.shape)
+    beam[:, 8:14, 21:28] = beam[:, 8:14, 34:40] = 0
+    path = write_exchange(tmp_path / "s.h5", scan_with(beam))
+    with pytest.raises(OpenQuestions) as stop:
+        corrections_of(path, dead_blocks="34:40,8:14")
+    answers = [answer.options["dead_blocks"] for answer in stop.value.questions[0].answers]
+    assert answers == ["34:40,8:14 21:28,8:14", "34:40,8:14 none"]
+    for answer, masked in zip(answers, (78, 36), strict=True):
+        assert not corrections_of(path, dead_blocks=answer).dead
+        with open_scan(ScanSource(str(path), dead_blocks=answer)) as scan:
+            assert scan.masked_pixels().sum() == masked
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="smoothing eats its corners")
+@pytest.mark.parametrize("side", [3, 4])
+def test_a_small_dead_block_is_filled_or_asked_about(tmp_path, side):
+    beam = np.ones(TRUTH.shape)
+    beam[:, 8 : 8 + side, 30 : 30 + side] = 0
+    with suppress(OpenQuestions):
+        assert corrections_of(write_exchange(tmp_path / "s.h5", scan_with(beam))).dead
+
+
+TWO = pytest.mark.xfail(strict=True, raises=AssertionError, reason="neither one nor a majority")
+
+
+@pytest.mark.parametrize("count", [pytest.param(2, marks=TWO), 3])
+def test_spots_in_every_frame_stay_out_of_few_flats_and_darks(tmp_path, count):
+    made, rng = scan_with(flats=[1] * count, darks=[0] * count), np.random.default_rng(0)
+    clean = response_of(tmp_path / "clean.h5", made)
+    for at, frame in enumerate((*made.frames, *made.flats, *made.darks)):
+        top = 8 * (at % 3)  # no pixel is hit in two flats, which would outvote the third
+        for row, column in rng.integers((top, 0), (top + 5, 45), size=(2, 2)):
+            frame[row : row + 3, column : column + 3] += 9000
+    np.testing.assert_allclose(response_of(tmp_path / "hit.h5", made), clean, rtol=0.1)

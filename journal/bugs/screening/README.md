@@ -30,12 +30,12 @@
 | [an-opaque-rods-edge-taken-for-a-blocked-beam](an-opaque-rods-edge-taken-for-a-blocked-beam.md) | On a few dozen columns, views in which an opaque rod covered one more column were left out as blocked | 0.3.0 | fixed |
 | [an-unfitted-beam-stayed-in-silence](an-unfitted-beam-stayed-in-silence.md) | The run asks about a beam that changed behind a wide sample with little tilt, and about a light bar that passes for one | 0.5.0 | fixed |
 | [binning-filled-empty-pixels](binning-filled-empty-pixels.md) | Pixels that counted nothing were given light before they were averaged | 0.5.0 | fixed |
-| [blank-darks](blank-darks.md) | Blank darks displaced the real ones | 0.3.0 | fixed |
+| [blank-darks](blank-darks.md) | Blank darks displaced the real ones | 0.3.0 | open |
 | [bright-ratio-unhooked-the-monitor](bright-ratio-unhooked-the-monitor.md) | --bright-ratio or separate flats mis-scaled a scan with a beam monitor | 0.5.0 | fixed |
 | [darks-of-an-odd-name-were-passed-over](darks-of-an-odd-name-were-passed-over.md) | A scan of counts without darks asks for them, in place of a search for files that look like darks | 0.6.0 | fixed |
 | [darks-of-another-exposure](darks-of-another-exposure.md) | Darks of another exposure were subtracted in silence | 0.3.0 | Replaced: Its short exposures, by [what-the-files-recorded-was-ignored](../files/what-the-files-recorded-was-ignored.md) |
 | [darks-read-as-flats](darks-read-as-flats.md) | TIFF darks among or beside the flats were neither used nor named | 0.5.0 | fixed |
-| [dead-blocks-taken-for-sample](dead-blocks-taken-for-sample.md) | Dead or masked pixels that no flat showed were solved as sample, and gaps that hid the sample passed | 0.3.0 | fixed |
+| [dead-blocks-taken-for-sample](dead-blocks-taken-for-sample.md) | Dead or masked pixels that no flat showed were solved as sample, and gaps that hid the sample passed | 0.3.0 | open |
 | [declared-fringes-passed-in-silence](declared-fringes-passed-in-silence.md) | Phase fringes spoilt a volume in silence, though the file declared the distance that makes them | 0.5.0 | open |
 | [empty-frames-of-a-compact-sample](empty-frames-of-a-compact-sample.md) | Empty projections were kept if the sample covered under a fifth of the frame | 0.3.0 | fixed |
 | [faults-that-look-like-a-sample](faults-that-look-like-a-sample.md) | Faults of the beam, the exposure or the references give a wrong volume that no screening can find | 0.3.0 | open |
@@ -58,7 +58,7 @@
 | [scans-without-flats-were-doubted-for-fringes](scans-without-flats-were-doubted-for-fringes.md) | The views' spectrum decides on declared fringes, however few flats there are | 0.5.0 | fixed |
 | [slightly-bright-air-stayed](slightly-bright-air-stayed.md) | Air that was 1 to 3% brighter than the flats lowered the density | 0.5.0 | fixed |
 | [spare-slices-gave-a-steady-beam-false-gains](spare-slices-gave-a-steady-beam-false-gains.md) | The beam's fit lets layers change freely, since tying them together feigned gains whenever the slab was thicker than the plate | 0.5.0 | fixed |
-| [spots-of-several-pixels](spots-of-several-pixels.md) | Bright spots of several pixels stayed in the projections; a few views now settle a rule that each frame applies by itself | 0.6.0 | fixed |
+| [spots-of-several-pixels](spots-of-several-pixels.md) | Bright spots of several pixels stayed in the projections; a few views now settle a rule that each frame applies by itself | 0.6.0 | open |
 | [stripe-removal-enlarges-the-beam-fits-error](stripe-removal-enlarges-the-beam-fits-error.md) | A sorting stripe filter turns a fitted beam's tiny errors into another volume, which is no further from the truth | 0.5.0 | fixed |
 | [the-matching-flats-were-left-out](the-matching-flats-were-left-out.md) | The flats that matched the scan were left out, and brighter ones kept | 0.3.0 | fixed |
 | [two-plates-taken-for-a-decay](two-plates-taken-for-a-decay.md) | Two plates on a short arc were "corrected" as a decay, and a curved decay behind a plate was followed wrongly | 0.3.0 | Replaced: By [fitting-the-beam](../../decisions/reading/fitting-the-beam.md) |

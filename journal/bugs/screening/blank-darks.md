@@ -1,6 +1,6 @@
 ---
 summary: Blank darks displaced the real ones
-status: fixed
+status: open
 release: 0.3.0
 ---
 
@@ -17,3 +17,5 @@ release: 0.3.0
 - **Cost and limits:** A single dark whose read noise happens to equal shot noise, in an even beam, is taken for
   lit only if the camera also gives one count a photon. Those are the very frames of a photon counter.
 - **Test:** `tests/scans/test_blank_darks.py`.
+
+**Still open,** as an independent tester, a model, found: if there are several darks and all are zero, they pass even on a camera with an offset. It has no test yet.

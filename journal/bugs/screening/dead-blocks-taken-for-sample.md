@@ -1,6 +1,6 @@
 ---
 summary: Dead or masked pixels that no flat showed were solved as sample, and gaps that hid the sample passed
-status: fixed
+status: open
 release: 0.3.0
 ---
 
@@ -38,3 +38,10 @@ They are left alone, unless they are whole lines of one fixed value.
 **Cost.** A job with a thick gap reads up to 16 more frames, and every job its first and last (and 10 more if it is small).
 
 **Tests.** tests/scans/test_screening_pixels.py and tests/recon/volumes/test_gap_blocks.py.
+
+**An independent tester, a model, found two more.**
+
+- **Fixed: any range in `--dead-blocks` silenced the question about all other blocks,** which were then solved as opaque sample. With one dead block of 6×8 and `--dead-blocks 0:2,0:2`, the error was 3.99, where 0.5.0 gave 0.21.
+  Now only `none` says that what is dark is sample. It may follow ranges, or a scan with a dead block and an opaque part would have no true answer. Both offered answers keep the ranges already given.
+- **Open: blocks with a side of 3 or 4 pixels are neither asked about nor filled.** Untilted, at 96 columns, 3×3 gave an error of 2.6, 4×4 of 3.4 and 4×8 of 3.9, against 0.08. Blocks of 4×20 and 20×3 stop the run with a false axis; 5×5 is asked about.
+  The likely cause is the median filter in `in_counts`, which eats a block's corners before its thickness is judged. A test is expected to fail.

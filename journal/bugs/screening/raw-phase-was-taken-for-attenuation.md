@@ -39,3 +39,5 @@ The offsets do the harm to the density: they pass for a changing beam, whose lev
 **Still open.** Without air, a ramp that is fixed or drifts slowly passes. A scan of over 256 MiB is searched in 48 views only. Phase in other units than radians or degrees is not known as wrapped.
 
 **Tests.** `tests/scans/test_raw_phase.py`.
+
+**Confirmed** by an independent tester, a model: phase that is wrapped in cycles, with a period of 1, passes. It has no test yet.

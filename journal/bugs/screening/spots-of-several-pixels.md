@@ -1,6 +1,6 @@
 ---
 summary: Bright spots of several pixels stayed in the projections; a few views now settle a rule that each frame applies by itself
-status: fixed
+status: open
 release: 0.6.0
 ---
 
@@ -43,3 +43,7 @@ Spots that are dimmer than the open beam cost another 2.4 ns, since every pixel 
 **Limits.** Spots that lie on one another's rings stay: with blurred spots over 1% of the frame, the frames' error is 1.3 to 1.8 times the noise. So do spots in a band of under 8 rows or in scans of under about ten photons a pixel, and spots that are dimmer than the sample's own bright points.
 
 **Tests.** `tests/scans/test_stray_spots.py`.
+
+**Still open,** as an independent tester, a model, found. With spots at one rate in all frames and exactly two flats and two darks, the volume's error is 1.2 to 1.5. With one or three of each it is 0.09 to 0.12.
+`mean_without_spots` needs three frames, the mend of a lone reference needs one, and the rule for two seems to give up on so many pixels. A test in `tests/scans/test_screening_pixels.py` is expected to fail.
+A pixel that is hit in two of three flats keeps its spot too, as that test's first draft showed by chance.

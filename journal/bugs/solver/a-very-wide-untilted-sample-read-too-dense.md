@@ -84,3 +84,6 @@ A thin plate in the whole depth at 4.5° fell from 0.60 to 0.29, but needs its `
 The views can't refute it, since a dense core in a wide, light tube casts the same shadow.
 
 **Tests.** `tests/recon/volumes/test_sample_width.py`.
+
+**A sample that overhangs on one side only is not asked for its width,** as an independent tester, a model, found. The question goes by the view's lighter side.
+A half turn of a cylinder whose edge stays near the axis read 1.13 times its density, with the notice, as in 0.5.0. With `--sample-width` it read 1.002. This is open, and has no test yet.

@@ -47,7 +47,9 @@ def projections_text(numbers: Any) -> str:
 def parse_blocks(text: str | None) -> list[Block]:
     """The rectangles of `--dead-blocks`, which gives columns before rows."""
     blocks = []
-    for item in () if text == NO_BLOCKS else re.findall(r"[^;\s]+", text or ""):
+    for item in _block_items(text):
+        if item == NO_BLOCKS:
+            continue
         found = re.fullmatch(f"{_NUMBER}:{_NUMBER},{_NUMBER}:{_NUMBER}", item)
         left, right, top, bottom = map(int, found.groups()) if found else (0, 0, 0, 0)
         if not (left < right and top < bottom):
@@ -59,5 +61,15 @@ def parse_blocks(text: str | None) -> list[Block]:
     return blocks
 
 
-def blocks_text(blocks: Iterable[Block]) -> str:
-    return " ".join(f"{left}:{right},{top}:{bottom}" for top, bottom, left, right in blocks)
+def says_no_others(text: str | None) -> bool:
+    """Whether `--dead-blocks` says that what is dark outside its rectangles is the sample."""
+    return NO_BLOCKS in _block_items(text)
+
+
+def blocks_text(blocks: Iterable[Block], no_others: bool = False) -> str:
+    items = [f"{left}:{right},{top}:{bottom}" for top, bottom, left, right in blocks]
+    return " ".join([*items, NO_BLOCKS] if no_others else items)
+
+
+def _block_items(text: str | None) -> list[str]:
+    return re.findall(r"[^;\s]+", text or "")

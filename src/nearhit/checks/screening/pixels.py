@@ -8,7 +8,7 @@ from nearhit.checks.screening import dead_blocks, declared_beam
 from nearhit.errors import NearhitError
 from nearhit.questions import Answer, ask
 from nearhit.scans.corrections import Block
-from nearhit.scans.exclusions import NO_BLOCKS, blocks_text
+from nearhit.scans.exclusions import blocks_text, parse_blocks, says_no_others
 from nearhit.scans.frames import Frames
 from nearhit.scans.prepare import pixel_values
 from nearhit.scans.prepare.pixel_values import few_of, spread_over
@@ -144,15 +144,17 @@ def _dead(
     flat = np.ones_like(frames[0]) if flats is None else flats.max(axis=0)
     flat = np.where(scan.masked_pixels(), darks[0], flat)
     dead, unsettled = dead_blocks.in_counts(frames, flat.astype("f4"), darks.astype("f4"))
-    if scan.source.dead_blocks or not unsettled.any():
+    if says_no_others(scan.source.dead_blocks) or not unsettled.any():
         return dead
     if checks:
-        blocks = blocks_text(as_blocks(unsettled, scan.projections.rows.start)[:_MOST_LISTED])
+        told = parse_blocks(scan.source.dead_blocks)  # an answer replaces the option
+        doubted = as_blocks(unsettled, scan.projections.rows.start)[:_MOST_LISTED]
+        blocks, no_others = blocks_text([*told, *doubted]), blocks_text(told, no_others=True)
         ask(
             f"{unsettled.sum()} pixels of {scan.source.path} are dark in every projection, up to "
             "sharp edges. Dead pixels give that, but so does an opaque level foil, or a pin on the "
             "axis",
             Answer({"dead_blocks": blocks}, "if these columns and rows of the detector were dead"),
-            Answer({"dead_blocks": NO_BLOCKS}, "if the sample is opaque there"),
+            Answer({"dead_blocks": no_others}, "if the sample is opaque there"),
         )
     return dead | unsettled

@@ -20,7 +20,7 @@ from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.job.spec import Identity, Initial, digest
 from nearhit.scans.content import content_at
 from nearhit.scans.corrections import Corrections
-from nearhit.scans.exclusions import NO_BLOCKS, blocks_text, parse_blocks, projections_text
+from nearhit.scans.exclusions import blocks_text, parse_blocks, projections_text, says_no_others
 from nearhit.scans.listed_shifts import given_shifts
 from nearhit.scans.phase_filter import phase_filter
 from nearhit.scans.sample_width import outline_of
@@ -109,7 +109,7 @@ def _by_effect(raw: Scan) -> dict[str, Any]:
         "shifts_file": shifts or None,
         "retrieve_phase_method": length or "none",
         "mask": source.mask and (_mask_digest(raw) or "empty"),
-        "dead_blocks": source.dead_blocks and (blocks_text(blocks) or NO_BLOCKS),
+        "dead_blocks": blocks_text(blocks, says_no_others(source.dead_blocks)) or None,
         "skip_proj": projections_text(source.skipped(raw.chosen)) or None,
     }
 
