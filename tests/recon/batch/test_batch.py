@@ -4,7 +4,7 @@ import os
 import shutil
 import signal
 import subprocess
-from contextlib import contextmanager, nullcontext
+from contextlib import contextmanager, nullcontext, suppress
 from pathlib import Path
 
 import h5py
@@ -214,10 +214,13 @@ def test_a_crash_takes_one_scan_and_limited_nodes_never_run_side_by_side(scans, 
     clusters = []
 
     def watch(scan, progress):
-        clusters.append(sum(p.name() == "nearhit-launch" for p in own_processes()))
+        with suppress(psutil.NoSuchProcess):  # a process may end while it is being counted
+            clusters.append(sum(p.name() == "nearhit-launch" for p in own_processes()))
         if scan.endswith("a/scan.h5") and progress.saved_iteration:
-            for lane in (p for p in psutil.Process().children() if p.name() == "nearhit-lane"):
-                lane.kill()
+            for child in psutil.Process().children():
+                with suppress(psutil.NoSuchProcess):
+                    if child.name() == "nearhit-lane":
+                        child.kill()
         if scan.endswith("b/scan.h5"):
             gate.open()
 

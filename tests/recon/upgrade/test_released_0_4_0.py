@@ -78,7 +78,7 @@ def test_iterations_that_were_done_again_are_kept_after_a_failure(way, tmp_path,
     report = nearhit.reconstruct("raw/one.h5", out="sweep-out.h5", **job)
     assert (report.resumed_from, report.discarded) == ([30, 70], 30)
     for path in report.volumes:
-        assert distance(read(path), read(path.replace("-out", "-whole"))) < 0.01
+        assert distance(read(path), read(path.replace("-out", "-whole"))) < 0.002
 
 
 def test_a_job_that_has_lost_its_data_term_is_iterated_again_on_this_releases():
@@ -87,7 +87,7 @@ def test_a_job_that_has_lost_its_data_term_is_iterated_again_on_this_releases():
         pack.unlink()
     report = nearhit.reconstruct("raw/one.h5", out="exact-out.h5", **EXACT)
     assert (report.resumed_from, report.discarded) == ([30], 30)
-    assert distance(read(report.volumes[0]), read("exact-whole.h5")) < 0.01
+    assert distance(read(report.volumes[0]), read("exact-whole.h5")) < 1e-4
 
 
 def test_a_standing_cluster_finishes_its_job():

@@ -8,12 +8,17 @@ a later version.
 import json
 from contextlib import contextmanager
 from pathlib import Path
+from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
+import nearhit
 from nearhit.cli.cluster import _name_held_jobs
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local
+from nearhit.recon.command import new_job
+from nearhit.recon.command.make_job import make_job
 from nearhit.state.ledger import Ledger, list_jobs
 from tests.recon.jobs import distance, read, wait_for
 from tests.recon.upgrade.archives import run, unpacked
@@ -37,6 +42,23 @@ def recon(case):
 def again(case):
     line = f"{recon(case)} --cluster {case} --out {case}-out.h5 --report run.json"
     return line.replace("--no-cache", "") if case == "bead" else line
+
+
+def fresh(case, **options):
+    """Today's exact solve, but without the levels, which only a new job's volume gets."""
+    scan, *words = CASES[case].split()
+    given = {
+        flag[2:].replace("-", "_"): int(value)
+        for flag, value in zip(words[::2], words[1::2], strict=True)
+    }
+
+    def without_levels(*arguments):
+        job, spec = make_job(*arguments)
+        return job, replace(spec, fits_levels=False)
+
+    with mock.patch.object(new_job, "make_job", without_levels):
+        options |= {"out": FOLDER / "fresh.h5", "iterations": 400, "no_cache": True, "nodes": 2}
+        return read(nearhit.reconstruct(FOLDER / scan, **given | options).volumes[0])
 
 
 def report():
@@ -84,15 +106,13 @@ def test_a_job_of_the_whole_depth_resumes_with_or_without_saying_so(more):
         run(FOLDER, f"{again('body')} {more}")
         assert (report()["job"], report()["resumed_from"]) == (job, [100])
         assert any("earlier release chose" in each for each in report()["notices"]) == (not more)
-        run(FOLDER, f"{recon('body')} --slices all --nodes 2 --out fresh.h5")
-        assert distance(read(FOLDER / "body-out.h5"), read(FOLDER / "fresh.h5")) < 1e-5
+        assert distance(read(FOLDER / "body-out.h5"), fresh("body", slices="all")) < 1e-5
 
 
 def test_iterations_that_were_cached_beside_a_dense_bead_are_done_again():
     with upgraded("bead") as (job, _):
         run(FOLDER, again("bead"))
-        run(FOLDER, f"{recon('bead')} --nodes 2 --out exact.h5")
-        assert distance(read(FOLDER / "bead-out.h5"), read(FOLDER / "exact.h5")) < 1e-4
+        assert distance(read(FOLDER / "bead-out.h5"), fresh("bead")) < 1e-4
         assert (report()["job"], report()["discarded"]) == (job, 100)
         assert any("done again" in notice for notice in report()["notices"])
 
