@@ -67,3 +67,22 @@ A chip of 512²×128 on seven busy cores, in one run of each, left the cache aft
 
 **Still open: offloaded jobs.** With `--memory 700M` that chip had 36% of hits and took 69 s, against 58 s exactly and 83 s in 0.5.0. A late iteration was as fast as an exact one, and an early one took twice as long.
 Exact steps until the first lead should mend most of that, and would give the race its times. But a cached job's budget has no room for their whole planes and data term.
+
+### On an idle machine
+
+32 EPYC cores, fresh chips, and seconds from command to volume in three runs each:
+
+| Build | 1024²×256, default | `--no-cache` | 512²×128, default | `--no-cache` |
+|---|---|---|---|---|
+| 0.5.0 | 53.1, 50.3, 43.0 | 43.3, 41.7, 43.6 | 8.2, 7.8, 8.2 | 7.8, 7.6, 7.8 |
+| The race | 45.3, 46.6, 46.8 | 42.8, 42.8, 45.5 | 8.3, 8.4, 9.7 | 8.4, 8.5, 9.1 |
+| It waits until 80% of the planes that ever rest can lead | 46.2, 45.8, 45.9 | 56.5, 50.0, 44.1 | 10.2, 9.7, 9.3 | 9.5, 9.2, 9.0 |
+| And hits keep to the middle of the solve | 43.0, 45.5, 45.1 | 43.2, 49.8, 52.8 | 8.6, 8.4, 8.6 | 8.5, 8.4, 8.6 |
+
+The first race still took 1.03 to 1.09 times as long. It began when 15% of the planes could lead, so its steps paid for the whole ledger and ended with 1% of hits.
+In full swing a step takes 0.41 to 0.45 s, against 0.43 to 0.46 exactly. That is too close to call: a save beside the timed steps decides the race, and it was won once in three runs.
+In the third row the slow exact runs waited 5 and 9 s for the disk as they wrote. Those of the fourth were not traced, so its ratios may flatter the default.
+
+Offloaded, with `--nodes 2 --memory 400M`, the third row's build took 73.4, 77.2 and 77.2 s for the small chip, against 90.4, 83.7 and 87.6 exactly. So a tight limit gains, and only a loose one was seen to lose.
+
+**The small exact job has become 0.7 s slower than 0.5.0's.** Screening, the survey and the examination now take 2.6 s of it. Which of the new checks costs that was not traced.

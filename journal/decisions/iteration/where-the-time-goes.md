@@ -127,3 +127,5 @@ Three things made it slower than 0.5.0:
 - It saved its last iteration, which stretched the misfit and the writing from 15 to 25 s.
 
 Hits began only in iteration 29, and the first 29 iterations took half of the time. So the bytes of the early iterations matter more than further hits.
+
+These runs came before hits were [kept to the middle of a solve](../reuse/turns.md), which halves them. That rule has not run between machines.
