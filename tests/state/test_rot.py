@@ -262,3 +262,14 @@ def test_sectors_that_cannot_be_read_are_mended(make_rig, monkeypatch):
 def test_a_packs_parity_is_within_the_room_that_is_planned_for_it(make_rig, sizes):
     content = only_copy(make_rig("abc"), sizes)[0].read_bytes()
     assert len(content) - end_of_tiles(content) <= packs.most_parity_bytes(sum(sizes))
+
+
+@pytest.mark.xfail(strict=True, raises=StateLost, reason="a scrub reads only the tiles")
+def test_a_scrub_mends_rotten_parity_before_a_tile_needs_it(saved):
+    rig, savers, _, manifest = saved
+    pack = manifest.tiles[0].pack
+    content = (path := rig.store(rig.holders(pack)[0]).folder / pack).read_bytes()
+    path.write_bytes(rotten(content, range(end_of_tiles(content) // PAGE, len(content) // PAGE)))
+    leader(rig, savers, manifest)
+    rig.wipe(rot(rig, pack))
+    rig.resume(repair=False)
