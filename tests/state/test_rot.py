@@ -3,18 +3,20 @@
 import errno
 import os
 import shutil
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import numpy as np
 import pytest
 
-from nearhit.state import packs
+from nearhit.state import packs, scrubbing
 from nearhit.state.errors import StateLost
 from nearhit.state.packs import PAGE, end_of_tiles
 from nearhit.state.parity import MOST_BAD_PAGES
 from nearhit.state.saves.guard import CopyGuard
 from nearhit.state.saves.idle_guard import IdleGuard
-from tests.state.rig import flip, spoil
+from tests.state.rig import flip, no_space, spoil
 
 
 @pytest.fixture
@@ -264,12 +266,55 @@ def test_a_packs_parity_is_within_the_room_that_is_planned_for_it(make_rig, size
     assert len(content) - end_of_tiles(content) <= packs.most_parity_bytes(sum(sizes))
 
 
-@pytest.mark.xfail(strict=True, raises=StateLost, reason="a scrub reads only the tiles")
-def test_a_scrub_mends_rotten_parity_before_a_tile_needs_it(saved):
+@pytest.mark.parametrize("scrub", [leader, idle_scrubbers])
+def test_a_scrub_mends_rotten_parity_before_a_tile_needs_it(saved, scrub):
     rig, savers, _, manifest = saved
     pack = manifest.tiles[0].pack
-    content = (path := rig.store(rig.holders(pack)[0]).folder / pack).read_bytes()
+    kept, lost = rig.holders(pack)
+    content = (path := rig.store(kept).folder / pack).read_bytes()
     path.write_bytes(rotten(content, range(end_of_tiles(content) // PAGE, len(content) // PAGE)))
-    leader(rig, savers, manifest)
-    rig.wipe(rot(rig, pack))
+    scrub(rig, savers, manifest)
+    flip(path, PAGE + 9)
+    rig.wipe(lost)
     rig.resume(repair=False)
+
+
+def saved_on_disk(rig):
+    """By several threads, so its blocks' parities lie in any order. Gives its path and a scrub."""
+    saver, *_ = rig.new_epoch(memory=0)
+    tiles = {str(n): np.random.default_rng(n).bytes(1_500_000) for n in range(5)}
+    with ThreadPoolExecutor(3) as pool:
+        manifest = saver.commit(1, saver.secure(saver.stage(1, tiles, pool)), b"")
+    return rig.store("n0").folder / manifest.tiles[0].pack, partial(saver.scrub, manifest)
+
+
+def test_a_scrub_renews_any_one_page_of_the_parity(rig):
+    path, scrub = saved_on_disk(rig)
+    content = path.read_bytes()
+    first, end = end_of_tiles(content) // PAGE, len(content) // PAGE
+
+    def pages(content):
+        return sorted(content[page * PAGE : (page + 1) * PAGE] for page in range(first, end))
+
+    for page in first, first + 1, first + 7, (first + end) // 2, end - 1:
+        path.write_bytes(rotten(content, [0, page]))
+        scrub()
+        assert pages(path.read_bytes()) == pages(content)
+
+
+@pytest.mark.parametrize("layout", [bytes, as_0_5_0_wrote_it])
+def test_a_scrub_writes_nothing_to_a_sound_copy(rig, layout):
+    path, scrub = saved_on_disk(rig)
+    path.write_bytes(layout(path.read_bytes()))
+    os.utime(path, (1, 1))
+    scrub()
+    assert path.stat().st_mtime == 1
+
+
+def test_a_copy_counts_though_its_parity_cannot_be_renewed(rig, monkeypatch):
+    path, scrub = saved_on_disk(rig)
+    content = path.read_bytes()
+    path.write_bytes(damaged := rotten(content, [len(content) // PAGE - 1]))
+    monkeypatch.setattr(scrubbing, "write_at", lambda *_: no_space())
+    scrub()
+    assert path.read_bytes() == damaged

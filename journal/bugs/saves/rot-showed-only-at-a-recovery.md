@@ -43,3 +43,15 @@ so each pack grows by 4 KiB. A pack is refused for its first page only if that p
 - A job under `--approximate-region` still stops: its data term needs a coarse solve, which comes before the save is opened.
 
 The tests are in `tests/recon/recovery/test_lost_data_term.py`.
+
+**Rot in the parity itself.** An independent tester, a model, spoilt all four parity shards of a block, and 100 s of scrubs left them. One more bad page and the other disk's loss then lost the save.
+Every reading of a copy now checks its parity too, which is 3.5% more bytes, and the holder renews a rotten one in place from the tiles that it has just verified.
+
+| Option | Verdict |
+|---|---|
+| Count such a copy as damaged, so that the leader replaces it | No: on a full disk, two copies with sound tiles would then count as none |
+| Append a fresh parity | No: a disk that keeps spoiling it would grow the file without end |
+| **Write it in place** | It takes no room and no epoch. It is done only if the file's size is exactly that of these tiles and their parity, so it can touch no tile, even if the first page is rotten |
+
+Our first test of it could never have passed: it spoilt the tile with a helper that also erases the parity.
+A file of another size is left as it is. That is a pack of an earlier release, or a copy that was made while its manifest was out of reach, which holds the original's parity inside a second one.

@@ -69,8 +69,4 @@ Sending the parity to the partner would halve that, for a change of protocol and
 At first the XOR page of 0.5.0's packs was ignored, which was wrong. An independent test, which a model ran, gave such a save one rotten page and took its other disk away: 0.5.0 resumed it, and the new code refused it.
 So `state/xor_page.py` still mends one page of such a pack, in memory, and only if the manifest's checksum then matches. It imports NumPy only on meeting one, so other agents stay without it.
 
-The scrub reads only tiles, so rot in the parity goes unnoticed until the pack is replaced.
-
-## Still open: scrubs don't read the parity
-
-An independent tester, a model, spoilt all four parity pages of a block, and 100 s of scrubs left them. One more bad page and the other disk's loss then lost the save.
+At first [scrubs read only the tiles](../../bugs/saves/rot-showed-only-at-a-recovery.md), so the parity could rot unseen.

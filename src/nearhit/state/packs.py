@@ -109,13 +109,17 @@ class PackReader:
     """An open pack file on this machine. The caller verifies what it reads."""
 
     def __init__(self, path: Path) -> None:
-        self._path = path
+        self.path = path
         self._file = open_direct(path, os.O_RDONLY)
+
+    @property
+    def size(self) -> int:
+        return os.fstat(self._file).st_size
 
     def read(self, offset: int, into: memoryview) -> None:
         """Fill an aligned buffer of whole pages."""
         if read_at(self._file, into, offset) != len(into):
-            raise OSError(f"{self._path} is cut short")
+            raise OSError(f"{self.path} is cut short")
 
     def read_mended(self, offset: int, into: memoryview) -> None:
         """The same, but slowly, with the bad pages mended as far as the parity reaches."""
@@ -140,7 +144,7 @@ class PackReader:
 
     def _indexes(self) -> Iterator[tuple[int, parity.Index]]:
         """Each intact one with its offset. The first page may be bad, so they are searched for."""
-        end, buffer = whole_pages(os.fstat(self._file).st_size), aligned_buffer()
+        end, buffer = whole_pages(self.size), aligned_buffer()
         for start in range(max(end - most_parity_bytes(end), PAGE), end, BLOCK_SIZE):
             self._salvage(start, pages := buffer[: end - start])
             for at in range(0, len(pages), PAGE):

@@ -44,6 +44,11 @@ class Shards(NamedTuple):
     def data_shards(self) -> int:
         return -(-self.size // self.shard_bytes)
 
+    @property
+    def stored_bytes(self) -> int:
+        """Of the block's parity, with its indexes."""
+        return MOST_BAD_PAGES * (PAGE + self.shard_bytes)
+
     def cut(self, data: memoryview) -> list[memoryview]:
         each = self.shard_bytes
         shards = [data[start : start + each] for start in range(0, self.size, each)]
@@ -89,7 +94,7 @@ def encode(block: Shards, data: memoryview) -> memoryview:
     """
     shards, each = block.cut(data), block.shard_bytes
     checksums = [*map(xxh3_64_intdigest, shards)]
-    stored = memoryview(mmap.mmap(-1, MOST_BAD_PAGES * (PAGE + each), mmap.MAP_PRIVATE))
+    stored = memoryview(mmap.mmap(-1, block.stored_bytes, mmap.MAP_PRIVATE))
     starts = range(0, len(stored), PAGE + each)
     parity = [stored[start + PAGE :][:each] for start in starts]
     first, count = _address(data), len(shards)
@@ -100,6 +105,21 @@ def encode(block: Shards, data: memoryview) -> memoryview:
     for number, start in enumerate(starts, count):
         stored[start : start + PAGE] = Index(block, number, tuple(checksums)).page()
     return stored
+
+
+def is_sound(block: Shards, stored: memoryview) -> bool:
+    """Whether `stored` is all that `encode` gave for that block."""
+    starts = range(0, block.stored_bytes, PAGE + block.shard_bytes)
+    for number, start in enumerate(starts, block.data_shards):
+        index = Index.of(stored[start : start + PAGE])
+        if not index or (index.block, index.number) != (block, number):
+            return False
+        if (
+            xxh3_64_intdigest(stored[start + PAGE :][: block.shard_bytes])
+            != index.checksums[number]
+        ):
+            return False
+    return True
 
 
 def mend(index: Index, data: memoryview, parity: Mapping[int, memoryview]) -> None:

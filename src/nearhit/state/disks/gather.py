@@ -11,6 +11,7 @@ from nearhit.state.disks.protocol import Disk
 from nearhit.state.disks.store import PackStore
 from nearhit.state.errors import StateLost
 from nearhit.state.packs import PAGE, Block, Extent, aligned_buffer, blocks
+from nearhit.state.scrubbing import scrub
 from nearhit.wire import NotListening, Unauthenticated, WireError
 
 Source = PackStore | Disk
@@ -143,16 +144,10 @@ class Gatherer:
 def is_intact(
     store: PackStore, pack: str, extents: list[Extent], working: Callable[[], None]
 ) -> bool:
-    buffer = aligned_buffer()
     try:
         with store.reader(pack) as reader:
-            for block in blocks(extents):
-                reader.read(block.offset, buffer[: block.size])
-                if block.damaged(buffer):
-                    return False
-                working()
+            return scrub(reader, list(blocks(extents)), working)
     except WireError:
         raise
     except OSError:
         return False
-    return True
