@@ -56,10 +56,10 @@ def report(name: str, iteration: Callable[[int], object], moved: float) -> None:
 
 def time_iterations(backend, cached: bool) -> None:
     g, step = backend.geometry, Step(1 / backend.lipschitz, 0.01 / backend.lipschitz, True)
-    volume, planes = 4 * g.n**2 * g.nz, 8 * g.n**2 * g.planes
-    missed = 11 * planes + g.planes * gains_bytes(backend.planes.operator)
+    volume, planes = 4 * g.n**2 * g.nz, 8 * g.n**2 * g.convolved_planes
+    missed = 11 * planes + g.convolved_planes * gains_bytes(backend.planes.operator)
     passes = backend.cached(0, step) if cached else backend.exact(0, step)
-    plans = dict(strict_turns(g.planes, range(2, 14), 8, momentum))
+    plans = dict(strict_turns(g.convolved_planes, range(2, 14), 8, momentum))
 
     def exact(done: int) -> None:
         passes.convolve()

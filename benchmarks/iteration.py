@@ -68,7 +68,7 @@ def time_exact(geometry: Geometry, repeats: int) -> None:
 def time_cached(geometry: Geometry, repeats: int) -> None:
     backend, step = prepared(geometry, cached=True)
     passes = backend.cached(0, step)
-    plans = strict_turns(geometry.planes, range(2 + repeats), WHOLE, momentum)
+    plans = strict_turns(geometry.convolved_planes, range(2 + repeats), WHOLE, momentum)
 
     def iterate(_: int) -> None:
         done, plan = next(plans)
@@ -94,7 +94,7 @@ def main(
     threadpool_limits(1)
     angles = np.arange(size) * 2 * np.pi / size
     geometry = make_geometry(angles, 20, size, size, slices=slices or size // 4, weighting=0.5)
-    print(f"{size}²x{geometry.nz}, {geometry.planes} planes")
+    print(f"{size}²x{geometry.nz}, {geometry.convolved_planes} planes")
     time_cached(geometry, repeats)
     if exact:
         time_exact(geometry, repeats)

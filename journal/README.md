@@ -28,7 +28,7 @@ the `release` that first held the entry and, if something has taken its place, `
 
 | Topic | Entries |
 | --- | --- |
-| [The solver](decisions/solver/README.md) | 16 |
+| [The solver](decisions/solver/README.md) | 17 |
 | [When a result may be reused](decisions/reuse/README.md) | 13 |
 | [An iteration of `recon`](decisions/iteration/README.md) | 19 |
 | [State larger than memory](decisions/offloading/README.md) | 8 |

@@ -60,7 +60,7 @@ def test_every_kernel_compiles_and_fits_the_registers(architecture, n, nz, tilt,
     spilled = {}
     for source in programs_for(architecture, n, nz, tilt):
         spilled |= spilled_bytes(source, architecture)
-    assert len(spilled) == 22 and max(spilled.values()) <= most, spilled
+    assert len(spilled) == 23 and max(spilled.values()) <= most, spilled
 
 
 def test_a_grid_too_wide_for_shared_memory_is_refused():

@@ -33,6 +33,9 @@ GEOMETRIES = {
     "an arc, odd sizes, blurred": make_geometry(ARC, -30, 30, 38, 19.3, 15, 0.5, blur=0.7),
     "paired angles": make_geometry(TURN + 0.1, -30, 30, 38, 19.3, 15),
     "mirrored angles": make_geometry(ARC - ARC[9], -30, 30, 38, 19.3, 15),
+    "thin, an arc, blurred": make_geometry(ARC, -30, 30, 38, 19.3, 5, 0.5, blur=0.7),
+    "thin, paired": make_geometry(TURN + 0.1, 30, 30, 38, 19.3, 6),
+    "thin, mirrored": make_geometry(ARC - ARC[9], 30, 30, 38, 19.3, 7),
     "untilted, a prime depth": make_geometry(TURN[:12], 0, 17, 32, 15.8, None, 0.5, blur=0.5),
     "one slice, two segments": make_geometry(ARC, 0, 1, 132),
     "offset": make_geometry(TURN, 25, 20, 24, 7.4, 8, 0.5, offset_scan=True),
@@ -89,7 +92,7 @@ def some_steps(kind, g):
         found["sums"] = np.array(exact.step(1, 0.8))
         cached = backend.cached(0, step)
         found["loaded keys"] = cached.measure().keys
-        for done, plan in strict_turns(g.planes, range(2, 6), WHOLE, momentum):
+        for done, plan in strict_turns(g.convolved_planes, range(2, 6), WHOLE, momentum):
             cached.convolve(plan)
             cached.step(done, 1.0, None)
             measures = cached.measure()
@@ -112,7 +115,7 @@ def test_a_wide_plane_is_convolved_as_on_the_cpu(card):
     operator, plane = Planes(g), random(g.n, 2, g.n)
     card.shared_bytes, placement = 8 << 10, Placement(False, [], 1, {"kernels": 1}, True, 0, 0)
     with opened(CpuBackend, g) as backend, patch.object(programs, "_MOST_FFT_THREADS", 40):
-        normal = Normal(card, backend.local, operator, np.array([9]), placement)
+        normal = Normal(card, backend.local, operator, np.array([9]), placement, {})
         normal.of_plane(array := card.array(plane.swapaxes(1, 2), "f"), 9)
     operator.backproject(9, operator.project(9, plane), plane)
     assert distance(to_host(card, array).swapaxes(1, 2), plane) < 5e-5
@@ -132,7 +135,7 @@ def test_the_norm_is_the_cpus():
 @pytest.mark.parametrize(("nz", "period"), [(600, 1792), (2047, 2047), (30, 41.37)])
 def test_the_transform_along_z_takes_any_period(card, nz, period):
     g = make_geometry(TURN, 20, 8, 6, slices=nz)
-    g = replace(g, period=period * math.cos(g.tilt))
+    g = replace(g, period=period * math.cos(g.tilt), offset_scan=True)  # so it is not repacked
     depth, row, matrix = CardDft.along_z(card, g), random(nz, g.n), z_matrix(g, g.planes)
     rows, planes = card.zeros((1, row_bytes(g))), card.empty((g.planes, g.n, 2), "f")
     card.upload(rows[0, : row.nbytes], row)

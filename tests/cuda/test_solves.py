@@ -48,7 +48,7 @@ def room_for(share, nodes=1, solves=1, cached=True):
     """So far from the least room to that which holds everything."""
     planes = trial_of(SMALL).operator.planes
     g, least = planes.geometry, least_room(planes, solves)
-    full = full_room(planes, g.n // nodes, -(-g.planes // nodes), solves, cached)
+    full = full_room(planes, g.n // nodes, -(-g.convolved_planes // nodes), solves, cached)
     return int(least + share * (full - least))
 
 
@@ -111,7 +111,7 @@ def test_entries_that_stay_on_the_host_change_no_bit(nodes, way, share):
             backend.prepare(cached=True)
             assert (backend.node.placement.shares["owed"] < 1) == (room < AMPLE)
             passes = backend.cached(0, Step(1 / backend.lipschitz, 1e-5, True))
-            for done, plan in strict_turns(trial.geometry.planes, range(5), 5, momentum):
+            for done, plan in strict_turns(trial.geometry.convolved_planes, range(5), 5, momentum):
                 passes.convolve(plan)
                 team.allreduce(np.array(passes.step(done, 1.0, None)))
             return backend.volumes[0].copy()
@@ -153,7 +153,7 @@ def test_no_large_array_crosses_the_bus_of_one_card(stand_in):
     counts = stand_in.counts
     solve(iterations=5, tolerance=None, each=lambda _: moved.append(counts["up"] + counts["down"]))
     g = trial_of(SMALL).geometry
-    assert 0 < moved[3] - moved[2] < 2048 * g.nz + 1024 * g.planes
+    assert 0 < moved[3] - moved[2] < 2048 * g.nz + 1024 * g.convolved_planes
 
 
 def test_the_cache_spares_the_bus_of_several_cards(stand_in):
@@ -167,7 +167,7 @@ def test_the_cache_spares_the_bus_of_several_cards(stand_in):
 
 @pytest.mark.parametrize(
     ("share", "one_host", "is_cached"),
-    [(1, True, True), (0.72, True, False), (0.72, False, True), (0, False, False)],
+    [(1, True, True), (0.76, True, False), (0.76, False, True), (0, False, False)],
 )
 def test_entries_must_fit_the_card_or_between_machines_the_host(share, one_host, is_cached):
     problem = replace(trial_of(SMALL).problem(), cache_must_pay=True)

@@ -16,8 +16,10 @@ from nearhit.cache.policy.rounding import Bits
 from nearhit.cache.turns.planner import Planner
 from nearhit.engine import reuse
 from nearhit.lamino.operators.planes import Planes, from_pieces
+from nearhit.lamino.operators.ztransform import ZTransform
 from nearhit.team.mesh import MeshBroken
 from nearhit.team.trip import Trip
+from tests.engine.repacked import solves_operator
 from tests.engine.team import WAYS, on_team
 from tests.recon.jobs import distance
 
@@ -112,7 +114,7 @@ def test_by_the_true_planes_no_hit_is_outside_the_tolerance(way, wrongly, monkey
     trial, tolerance, decide = trial_of(USUAL), 0.004, Planner._decide
     g = trial.geometry
     inputs = np.zeros((31, g.n, g.nz, g.n), np.float32)
-    entries = np.zeros((31, g.planes, g.n, 2 * g.n), np.float32)
+    entries = np.zeros((31, g.convolved_planes, g.n, 2 * g.n), np.float32)
 
     def boldly(planner, inputs):
         is_early = inputs is not planner._inputs
@@ -127,9 +129,12 @@ def test_by_the_true_planes_no_hit_is_outside_the_tolerance(way, wrongly, monkey
     volumes, tally = on_team(trial, way, each=note, tolerance=tolerance)
     worst = 0
     for volume, held, hits in zip(inputs[1:], entries[1:], tally.hits[1:], strict=False):
-        planes = np.einsum("pcz,yzx->pycx", trial.operator.z.matrix, volume)
-        gaps = (planes - [from_pieces(plane) for plane in held]).reshape(g.planes, -1)
-        hit, usual = np.array(list(hits)) == "1", np.linalg.norm(planes) / np.sqrt(g.planes)
+        planes = np.einsum("pcz,yzx->pycx", ZTransform(g, convolved=True).matrix, volume)
+        gaps = (planes - [from_pieces(plane) for plane in held]).reshape(g.convolved_planes, -1)
+        hit, usual = (
+            np.array(list(hits)) == "1",
+            np.linalg.norm(planes) / np.sqrt(g.convolved_planes),
+        )
         worst = max(worst, np.linalg.norm(gaps[hit], axis=1).max(initial=0) / usual)
     assert 0.3 * tolerance < worst <= tolerance
     assert distance(volumes[0], exact(trial)) < 0.005
@@ -150,7 +155,7 @@ def test_a_slow_nodes_answers_are_added_to_every_band_once(way, monkeypatch):
     """A finely rounded total is the gradient at the held inputs."""
     trial, g = trial_of(USUAL), trial_of(USUAL).geometry
     total = np.zeros_like(trial.data_term)
-    held = np.zeros((g.planes, g.n, 2 * g.n), np.float32)
+    held = np.zeros((g.convolved_planes, g.n, 2 * g.n), np.float32)
     monkeypatch.setattr("nearhit.cache.policy.rounding.fewest_bits", lambda *_: Bits(16, 16))
     monkeypatch.setattr("nearhit.backends.cpu.misses.NearMisses._units", lambda *_: None)
     slow_node(monkeypatch)
@@ -166,9 +171,10 @@ def test_a_slow_nodes_answers_are_added_to_every_band_once(way, monkeypatch):
     tally = on_team(trial, way, each=each).tally
     assert tally.hit_rate > 0.1
     planes, gradient = np.array([from_pieces(plane) for plane in held]), np.empty_like(total)
-    for kernel, plane in zip(trial.operator.kernels, planes, strict=True):
-        trial.operator.planes.apply(kernel, plane)
-    trial.operator.z.adjoint(planes, gradient)
+    operator = solves_operator(g)
+    for kernel, plane in zip(operator.kernels, planes, strict=True):
+        operator.planes.apply(kernel, plane)
+    operator.z.adjoint(planes, gradient)
     assert abs(total + trial.data_term - gradient).max() < 1e-5 * abs(gradient).max()
 
 

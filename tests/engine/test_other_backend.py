@@ -15,6 +15,7 @@ from nearhit.engine.iteration import Engine
 from nearhit.engine.phases import PhaseTimer
 from nearhit.lamino.solver.momentum import momentum
 from nearhit.team.alone import Alone
+from tests.engine.repacked import solves_operator
 from tests.engine.states import plain_prox
 from tests.recon.jobs import distance
 
@@ -45,7 +46,8 @@ class PlainBackend:
 
 class Exact:
     def __init__(self, trial, step):
-        self.operator, self.data_term, self.constants = trial.operator, trial.data_term, step
+        self.operator = solves_operator(trial.geometry)
+        self.data_term, self.constants = trial.data_term, step
         self.x = self.ahead = self.last = np.zeros_like(trial.data_term)
         self.dual, self.convolved = np.zeros((3, *self.x.shape)), 0
         self.operator.work[...] = 0
@@ -109,5 +111,5 @@ def test_it_reaches_the_cpus_volume_and_computes_only_the_misses(tolerance):
     backend = PlainBackend(trial)
     tally = Engine(problem, trial.survey, backend, Alone()).run()
     assert distance(trial.output(backend.passes.x), trial.exact) < (0.005 if tolerance else 0.001)
-    assert backend.passes.convolved == 49 * trial.geometry.planes - tally.hits_local
+    assert backend.passes.convolved == 49 * trial.geometry.convolved_planes - tally.hits_local
     assert (tally.hit_rate > 0.2) == bool(tolerance)

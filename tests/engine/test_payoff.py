@@ -60,7 +60,7 @@ def test_all_nodes_leave_a_slow_cache_unless_it_is_asked_for_or_spares_links(way
     (volume,), tally = on_team(trial(), way, cache_must_pay=must_pay)
     assert tally.left_cache == leaves == ("1" not in "".join(tally.hits[45:]))
     assert "1" in "".join(tally.hits) and len(tally.hits) == 80
-    assert tally.lookups + tally.bypassed == 80 * trial().geometry.planes
+    assert tally.lookups + tally.bypassed == 80 * trial().geometry.convolved_planes
     assert trial().judge(trial().output(volume), 0, 0).local < 50e-6
 
 

@@ -11,6 +11,7 @@
 | [offset-scans](offset-scans.md) | Solve the whole field of a scan whose axis is off the middle | 0.1.0 | stands |
 | [phantoms-from-shapes](phantoms-from-shapes.md) | Simulate scans from exact chords, not with the solver's operator | 0.1.0 | stands |
 | [projector](projector.md) | The public projector runs the solver's operators at the shortest periods that keep copies off the detector | 0.4.0 | stands |
+| [repacked-planes](repacked-planes.md) | A solve convolves nz + 1 planes, made by transforming the detector's planes' lags along z | 0.6.0 | stands |
 | [rival-solvers](rival-solvers.md) | FISTA, after a race with uncached solvers | 0.1.0 | stands |
 | [samples-wider-than-the-detector](samples-wider-than-the-detector.md) | A slightly wider grid, with a margin from a coarse solve | 0.1.0 | stands |
 | [solving-a-region](solving-a-region.md) | A region is solved inside one job, after a coarse solve whose voxels are at most three fine ones wide | 0.4.0 | stands |

@@ -180,7 +180,7 @@ def plan(
         from nearhit.backends.cuda.placement import full_room, least_room
         from nearhit.lamino.operators.planes import Planes
 
-        operator, owned = Planes(geometry), -(-geometry.planes // nodes)
+        operator, owned = Planes(geometry), -(-geometry.convolved_planes // nodes)
         on_card = is_cached and (nodes > 1 or cache == "on")  # one GPU solves exactly by default
         room = full_room(operator, needs.rows, owned, tv_weights, on_card)
         rows.append(("gpu_memory", room, "GPU memory for full speed"))

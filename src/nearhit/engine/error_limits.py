@@ -41,7 +41,7 @@ _LEVEL = math.radians(5)  # a smaller tilt counts as none
 _USUAL_WAVES, _SOFTEST = 7.0, 2.0
 _STIFF_WAVES = 5.0
 """Planes with fewer waves across the slab never rest. Their turns would ring."""
-_STIFF_SHARE = 0.25
+_STIFF_SHARE = 0.33
 _LEAST_STIFF_WAVES = 2.5
 """In a thin slab the stiff planes are only that share, as far as this allows."""
 _LEAST_SHARE_TO_REST = 0.35
@@ -77,7 +77,7 @@ def gate(problem: Problem, survey: Survey, tv_weight: float) -> Gate:
     waves = _waves(g)
     stiff_waves = min(_STIFF_WAVES, max(_STIFF_SHARE * waves[-1], _LEAST_STIFF_WAVES))
     may_hit = share >= _LEAST_SHARE_TO_REST and tv_weight >= _WEAKEST_TV_TO_REST
-    overlap = float(np.interp(g.period / (g.nz * math.cos(g.tilt)), _PERIODS, (0, 1)))
+    overlap = float(np.interp(g.convolved_period / g.nz, _PERIODS, (0, 1)))
     closes = problem.iterations - 1 - _LAST_WITHOUT_HITS
     return Gate((waves >= stiff_waves) & may_hit, share, overlap, closes)
 
@@ -89,7 +89,7 @@ def allowance(problem: Problem, survey: Survey, tv_weight: float) -> Allowance:
     share = share_of_detail(g, survey, problem.iterations, tv_weight)
     shade = _DETAIL * fineness * share * survey.shades.densest
     return Allowance(
-        shade / _longest_ray(g) * math.sqrt(g.n**2 * g.nz * math.cos(g.tilt) / g.planes),
+        shade / _longest_ray(g) * math.sqrt(g.n**2 * g.nz * math.cos(g.tilt) / g.convolved_planes),
         damping=_damping(tv_weight),
         is_blind=is_tilted or _lacks_views(g),
         softness=_softness(g) if is_tilted else 1.0,
@@ -148,7 +148,7 @@ def _longest_ray(geometry: Geometry) -> float:
 
 def _waves(geometry: Geometry) -> np.ndarray:
     """Each plane's, across the slab."""
-    return np.arange(geometry.planes) * geometry.nz * math.cos(geometry.tilt) / geometry.period
+    return np.arange(geometry.convolved_planes) * geometry.nz / geometry.convolved_period
 
 
 def _softness(geometry: Geometry) -> np.ndarray:

@@ -193,8 +193,8 @@ class Engine:
         """Leave the cache if it loses, given the nodes' total for the iteration before this one."""
         cached = [solve for solve in self.solves if isinstance(solve, CachedSolve)]
         if self.tally.left_cache and not cached:
-            self._counted.bypassed += len(self._weights) * self.problem.geometry.planes
-            self._counted.hits.append("0" * self.problem.geometry.planes)
+            self._counted.bypassed += len(self._weights) * self.problem.geometry.convolved_planes
+            self._counted.hits.append("0" * self.problem.geometry.convolved_planes)
         if not (cached and self.problem.cache_must_pay):
             self._lap = None
             return

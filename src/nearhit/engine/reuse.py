@@ -46,7 +46,7 @@ class CachedSolve:
             cross_links=passes.crosses_links,
             awaits_full_swing=problem.cache_must_pay,
         )
-        self._team, self._timer, self._planes = team, backend.timer, g.planes
+        self._team, self._timer, self._planes = team, backend.timer, g.convolved_planes
         self._more: Plan | None = None  # what the true keys add to the early plan
         self._early: Plan | None = None  # for the coming step; the last step was given it
         self._steps = self._steps_from_zero = self._near_misses = 0

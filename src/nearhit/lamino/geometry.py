@@ -82,6 +82,26 @@ class Geometry(msgspec.Struct, frozen=True):
         return int(self.period / 2) + 1
 
     @property
+    def is_repacked(self) -> bool:
+        """Whether a solve convolves fewer planes than that: see `operators/repacking.py`."""
+        is_fewer = self._repacked_period // 2 + 1 < self.planes
+        return bool(self.tilt) and not self.offset_scan and is_fewer
+
+    @property
+    def convolved_planes(self) -> int:
+        """How many planes an iteration has."""
+        return self._repacked_period // 2 + 1 if self.is_repacked else self.planes
+
+    @property
+    def convolved_period(self) -> float:
+        """The slices after which those planes repeat."""
+        return self._repacked_period if self.is_repacked else self.period / math.cos(self.tilt)
+
+    @property
+    def _repacked_period(self) -> int:
+        return Fft.next_length(2 * self.nz - 1)
+
+    @property
     def crop(self) -> slice:
         """The range of y, and of x, that is output."""
         if not (self.wide or self.offset_scan):

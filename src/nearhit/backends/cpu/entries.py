@@ -34,7 +34,10 @@ class Entries:
         self.notes = planes.exchange.table(declared.notes, ANY_ROOM)
         self.gradient = Table(length(local.rows), g.n, WHOLE)
         self.gradient_rows = local.allocate(declared.gradient)
-        self.held, block = Table(g.planes, self.width, LEDGER), local.store.budget.held_block
+        self.held, block = (
+            Table(g.convolved_planes, self.width, LEDGER),
+            local.store.budget.held_block,
+        )
         self.held_rows = local.arrays.allocate_banded(declared.held, local.cuts, block)
         self.owed = planes.exchange.table(declared.owed) if rounds else {}
         self.met_damage = False

@@ -60,7 +60,7 @@ class Misses:
     ) -> None:
         g = local.geometry
         self._local, self._node, self.trip = local, node, None
-        self.planes = np.arange(g.planes) if planes is None else planes
+        self.planes = np.arange(g.convolved_planes) if planes is None else planes
         self._owners = local.partition.owner_of(self.planes)
         self._sent = self._answered = Layout(local.partition.rows, (2, g.n), np.float32)
         self._unsent: list[tuple[slice, np.ndarray]] = []
@@ -219,9 +219,9 @@ class NearMisses(Misses):
         out, back = plan.bits
         # An offloaded solve's answers must fit their inputs' place, should it have to stack them.
         self._use_bits(Bits(max(out, back) if local.store.is_on_disk else out, back))
-        self._slots = slots_of(plan.missed, local.geometry.planes)
+        self._slots = slots_of(plan.missed, local.geometry.convolved_planes)
         self._update = entries.held.update(plan.missed, plan.fresh)
-        self.squares = np.zeros((2, local.geometry.planes))
+        self.squares = np.zeros((2, local.geometry.convolved_planes))
         """Of each answer that this node has made, and of its result."""
         self.when_busy: list[Callable[[], None]] = []
         """Each plane that this node begins to work on calls one of these, while they last."""
@@ -249,7 +249,7 @@ class NearMisses(Misses):
             return super()._new_stack(room)
         order = np.argsort(turns_of(self._owners), kind="stable")  # so a group is one range
         self.planes, self._owners = self.planes[order], self._owners[order]
-        self._slots = slots_of(self.planes, local.geometry.planes)
+        self._slots = slots_of(self.planes, local.geometry.convolved_planes)
         return self._node.stacks.rolling(len(self.planes), *self._sent[1:], room)
 
     def _units(self, way: int, planes: slice = slice(None)) -> np.ndarray | None:

@@ -80,7 +80,9 @@ def _results(local: NodeRows, used: Sequence[Misses], order: list[int]) -> Itera
             results = misses.results(block, results)
         if results is None:
             empty = np.empty((0, length(cuts[band]), 2 * piece_width(g.n)), np.uint8)
-            results = Codes(empty, piece_width(g.n), 8, np.full(g.planes, -1, "i4")).reader()
+            results = Codes(
+                empty, piece_width(g.n), 8, np.full(g.convolved_planes, -1, "i4")
+            ).reader()
         yield results
 
 
@@ -217,7 +219,7 @@ class Cached:
         return sums
 
     def measure(self) -> Measures:
-        answers = np.zeros((2, self._local.geometry.planes))
+        answers = np.zeros((2, self._local.geometry.convolved_planes))
         for misses in self._used:
             answers += misses.squares
         self._used = []

@@ -4,6 +4,7 @@ The host's arrays are where saves, loads and the output meet the state, and wher
 that the card has no room for. The card's bands are copied there only when somebody asks.
 """
 
+import math
 from collections.abc import Iterable, Iterator
 from functools import partial
 
@@ -119,7 +120,16 @@ class CudaBackend(HostBackend):
         return partial(self.gridder(operator).project_codes, Codec(self._card, self.geometry))
 
     def make_kernels(self) -> None:
-        """`prepare` does, once it knows how much room they have."""
+        """`prepare` makes the gains, once it knows how much room they have.
+
+        The lags of repacked planes wait for that in the room of the host's kernels.
+        """
+
+        def keep(plane: int, quadrant: int, lags: np.ndarray) -> None:
+            self._lags(plane)[quadrant] = lags
+
+        if self.geometry.is_repacked:
+            self.planes.make_kernels(self.gridder(self.planes.operator).lags, keep)
 
     def prepare(self, cached: bool) -> None:
         super().prepare(cached)
@@ -157,11 +167,16 @@ class CudaBackend(HostBackend):
         card, local, operator = self._card, self.local, self.planes.operator
         placement = self._place(len(self.states), cached)
         card.tidy()
-        normal = Normal(card, local, operator, self._owned, placement)
+        lags = {p: self._lags(p) for p in self._owned.tolist() if self.geometry.is_repacked}
+        normal = Normal(card, local, operator, self._owned, placement, lags)
         kernels = StateKernels(card, self.geometry, self._seed)
         node = CardNode(card, local, placement, self._depth, normal, kernels)
         check_kernels(node, operator)
         return node
+
+    def _lags(self, plane: int) -> np.ndarray:
+        shape = self.planes.operator.quadrants, *self.planes.operator.lags_shape
+        return self.planes.kernels[plane].reshape(-1)[: math.prod(shape)].reshape(shape)
 
     def _turn(self, solve: int) -> partial[None]:
         return partial(self.planes.await_turn, solve > 0)

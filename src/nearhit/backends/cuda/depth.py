@@ -8,7 +8,7 @@ from nearhit.backends.cuda.card import Array, Card
 from nearhit.backends.cuda.programs import FftProgram, fft_length, row_bytes
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.operators.realdft import chirp, chirp_gains
-from nearhit.lamino.operators.spectra import plane_scales
+from nearhit.lamino.operators.ztransform import convolved_scales
 
 _LINES = 8  # of two columns each, so that a block reads 64 bytes in a row
 
@@ -45,9 +45,9 @@ class CardDft:
 
     @classmethod
     def along_z(cls, card: Card, g: Geometry) -> "CardDft":
-        """The `ZTransform`, on bands of the state."""
-        period = g.period / math.cos(g.tilt)
-        return cls(card, g.nz, g.nz // 2, period, plane_scales(g), g.n, row_bytes(g))
+        """A solve's `ZTransform`, on bands of the state."""
+        scales = convolved_scales(g)
+        return cls(card, g.nz, g.nz // 2, g.convolved_period, scales, g.n, row_bytes(g))
 
     def forward(self, rows: Array, planes: Array, wanted: Array, part: int = 0) -> None:
         """Write the `wanted` planes of `ahead`, or of another `part` of the state."""

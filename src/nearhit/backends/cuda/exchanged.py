@@ -120,10 +120,12 @@ class Exchanged:
 
     def _new_band(self, band: int) -> Array:
         g = self._geometry
-        return self._card.empty((length(self._node.cuts[band]), g.planes, g.n), np.complex64)
+        return self._card.empty(
+            (length(self._node.cuts[band]), g.convolved_planes, g.n), np.complex64
+        )
 
     def _layout(self, band: int, plan: CardPlan) -> tuple[tuple[int, int], tuple]:
         """The grid for a band's codes, and the arguments that say where its planes are."""
         rows = length(cut := self._node.cuts[band])
-        which = cut.start, rows, self._geometry.planes, plan.wanted
+        which = cut.start, rows, self._geometry.convolved_planes, plan.wanted
         return self._codec.grid(rows, len(plan.missed)), which

@@ -19,7 +19,9 @@ from nearhit.lamino.operators.planes import Planes
 
 LANES = 4
 """How many of the host's threads may have a plane on the card at a time."""
-_KERNELS = "find_largest spread from_counts interpolate to_image from_image weigh_columns to_gains"
+_KERNELS = """
+    find_largest spread from_counts interpolate to_image from_image weigh_columns add_lags to_gains
+"""
 
 
 def gridding_program(card: Card) -> Program:
@@ -68,19 +70,13 @@ class CardGridder:
         def directions(angles: np.ndarray) -> Array:
             return card.array(np.stack([np.cos(angles), np.sin(angles)], 1), np.float64)
 
-        self._is_folded = operator.paired and operator.mirrored
-        self._directions = self._lag_directions = directions(operator.angles)
-        if self._is_folded:
-            self._lag_directions = directions(operator.kernel_angles)
+        self._directions = directions(operator.angles)
+        self._lag_directions = [directions(sign * operator.kernel_angles) for sign in (1, -1)]
         self._unweighted, self._weights, self._lag_weights = floats(
             operator.unweighted, operator.weights, operator.kernel_weights
         )
-        across, halved = untaper(g.n, self._size), np.r_[0.5, np.ones(g.n - 1)]
+        across = untaper(g.n, self._size)
         self._scales = floats(across[::-1], across)
-        self._lag_scales = {  # by a quadrant's first lag in x; no two pixels are n apart
-            0: floats(across[::-1] * halved, across * halved**self._is_folded),
-            -g.n: floats(across[::-1] * halved, across * (halved == 1)),
-        }
         self._column_factors = [  # every other one also scales an inverse FFT
             card.array(factors / g.padded_width ** (number % 2), np.complex64)
             for number, factors in enumerate(operator.column_factors if g.offset_scan else [])
@@ -107,22 +103,35 @@ class CardGridder:
         """Replace a plane by `backproject(project(plane))`."""
         self._backproject(p, self._project(p, pixels), pixels)
 
+    def lags(self, p: int, quadrant: int, out: np.ndarray) -> None:
+        """`Planes.lags`, but with dY = -i."""
+        with self._lanes:
+            with self._lock:
+                lags = self._lags(p, quadrant)
+            self._card.download(lags, out)
+
     def make_gains(self, p: int, out: Array) -> None:
-        """Without the plane's own factor for the blur. Half of the lags give the other half."""
-        n, size, folded = self._n, self._size, self._is_folded
-        (angles, columns), directions = self._shape, self._lag_directions
-        factor = 2 * angles / len(directions) / math.sqrt(columns) / size**2
+        """Without the plane's own factor for the blur."""
+        self.gains_of([self._lags(p, each) for each in range(self._operator.quadrants)], out)
+
+    def gains_of(self, quadrants: list[Array], out: Array) -> None:
+        """Half of the lags give the other half. With both symmetries, a quarter does."""
+        size, (n, parts, _) = self._size, self._operator.lags_shape
         lags = self._card.zeros((size, size), np.complex64)
-        for first in (0,) if folded else (0, -n):
-            shifts, scales = (first + n // 2, 1 - n // 2), self._lag_scales[first]
-            image = self._image(p, None, self._lag_weights, directions, shifts)
-            pixels, factors = (
-                Pixels(lags, 2 * (first % size), 2 * size),
-                (factor, factor * (not folded)),
-            )
-            self._run("from_image", n * n, *pixels, n, *scales, image, size, *factors)
+        self._run("add_lags", n * n, lags, size, quadrants[0], n, parts, 1)
+        if not (self._operator.paired and self._operator.mirrored):
+            self._run("add_lags", n * n, lags, size, quadrants[-1], n, parts, -1)
         shape = gains_shape(self._operator)
         self._run("to_gains", math.prod(shape), self._card.fft(lags, (0, 1)), size, out, *shape)
+
+    def _lags(self, p: int, quadrant: int) -> Array:
+        n, (angles, columns), directions = self._n, self._shape, self._lag_directions[quadrant]
+        lags = self._card.empty(self._operator.lags_shape, np.float32)
+        image = self._image(p, None, self._lag_weights, directions, (n // 2, 1 - n // 2))
+        factor, parts = angles / len(directions) / math.sqrt(columns), lags.shape[1]
+        pixels = Pixels(lags, 0, parts * n, 1, (parts - 1) * n)
+        self._run("from_image", n * n, *pixels, n, *self._scales, image, self._size, factor)
+        return lags
 
     def _as_on_host(self, plane: Array) -> Pixels:
         return Pixels(plane, 0, 2 * self._n, 1, self._n)
@@ -149,7 +158,7 @@ class CardGridder:
         weights = self._unweighted if self._column_factors else self._weights
         image = self._image(p, values, weights, self._directions, (0, 0))
         n, gain = self._n, float(self._operator.gains[p])
-        self._run("from_image", n * n, *pixels, n, *self._scales, image, self._size, gain, gain)
+        self._run("from_image", n * n, *pixels, n, *self._scales, image, self._size, gain)
 
     def _image(
         self, p: int, values: Array | None, weights: Array, directions: Array, shifts: tuple

@@ -15,7 +15,7 @@ class InPlace:
 
     def __init__(self, node: CardNode) -> None:
         self._node, g = node, node.local.geometry
-        self._planes = node.card.empty((g.n, g.planes, g.n), np.complex64)
+        self._planes = node.card.empty((g.n, g.convolved_planes, g.n), np.complex64)
 
     def compute(self, state: Paged, plan: CardPlan) -> None:
         node = self._node

@@ -14,7 +14,10 @@ _UNCHANGED = 1, 0, 0, 1
 
 def measure_norm(node: CardNode, state: Paged, data_term: Paged, route: Route) -> float:
     """Collective. The normal operator's largest eigenvalue. It overwrites the state."""
-    sums, plan = CardSums(node.card, (2,)), CardPlan.exact(node.card, node.local.geometry.planes)
+    sums, plan = (
+        CardSums(node.card, (2,)),
+        CardPlan.exact(node.card, node.local.geometry.convolved_planes),
+    )
     order = list(range(len(node.cuts)))
 
     def combine(

@@ -21,8 +21,16 @@ class Normal:
     """Making it makes the gains of the `owned` planes, which are cut into `batches`."""
 
     def __init__(
-        self, card: Card, local: NodeRows, operator: Planes, owned: np.ndarray, placement: Placement
+        self,
+        card: Card,
+        local: NodeRows,
+        operator: Planes,
+        owned: np.ndarray,
+        placement: Placement,
+        lags: dict[int, np.ndarray],
     ) -> None:
+        """The host holds the `lags` of repacked planes, quadrant by quadrant."""
+        self.lags = lags
         self._card, self._geometry, self._convolves = card, operator.geometry, operator.convolves
         self.owned, self.batches = owned, batches(len(owned), placement.batch)
         self._gridder, self._lock = CardGridder(card, operator), threading.Lock()
@@ -36,7 +44,7 @@ class Normal:
         program = FftProgram(card, "planes.cu", symmetries, size, n, lines=2)
         self._passes = [program.kernel(name) for name in _PASSES]
         self._lines, self._roots = program.lines, program.roots
-        self._factors = card.array(operator.gains**2, np.float32)
+        self._factors = card.array(np.ones_like(operator.gains) if lags else operator.gains**2, "f")
         self._work = card.empty((placement.batch, n, size), np.complex64)
         if operator.geometry.tilt:
             pool = local.pool if placement.in_place else None
@@ -48,7 +56,12 @@ class Normal:
     def of_batch(self, planes: Array, batch: int, wanted: Array) -> None:
         """Apply it to a batch, among all `planes`. The card has their numbers as `wanted`."""
         self._apply(
-            planes, self._geometry.planes, 0, self.owned[self.batches[batch]], wanted, batch
+            planes,
+            self._geometry.convolved_planes,
+            0,
+            self.owned[self.batches[batch]],
+            wanted,
+            batch,
         )
 
     def of_plane(self, plane: Array, p: int) -> None:
@@ -93,7 +106,12 @@ class Normal:
             local.team.check()
             array = gains.take(number, only=())
             for index, p in enumerate(self.owned[batch].tolist()):
-                self._gridder.make_gains(p, array[index])
+                if p not in self.lags:
+                    self._gridder.make_gains(p, array[index])
+                    continue
+                with local.store.pager.using([self.lags[p]]):
+                    quadrants = [self._card.array(each, np.float32) for each in self.lags[p]]
+                self._gridder.gains_of(quadrants, array[index])
             gains.give(number, array)
             gains.flush()
             del array

@@ -47,19 +47,21 @@ class Entries:
 
     def __init__(self, node: CardNode) -> None:
         self._node, self._geometry = node, node.local.geometry
-        self.squares = CardSums(node.card, (self._geometry.planes, 2))
-        self.result_checks = Checksums(node.card, self._geometry.planes, "a plane's result")
+        self.squares = CardSums(node.card, (self._geometry.convolved_planes, 2))
+        self.result_checks = Checksums(
+            node.card, self._geometry.convolved_planes, "a plane's result"
+        )
         self._checks: list[Checksums] = []
 
     def new_checks(self, what: str) -> Array:
         """For an array whose missed planes are read and rewritten."""
-        self._checks.append(Checksums(self._node.card, self._geometry.planes, what))
+        self._checks.append(Checksums(self._node.card, self._geometry.convolved_planes, what))
         return self._checks[-1].array
 
     def of_rows(self, name: str, pixel_bytes: int) -> Paged:
         """This node's rows of every plane."""
         node, g = self._node, self._geometry
-        return self._paged(name, node.local.pool, node.cuts, pixel_bytes * g.planes * g.n)
+        return self._paged(name, node.local.pool, node.cuts, pixel_bytes * g.convolved_planes * g.n)
 
     def of_owned(self, what: str, pool: Executor | None) -> tuple[Paged, Array]:
         """Each plane that this node owns, and their checks."""
@@ -96,7 +98,7 @@ class CardExact:
     def __init__(self, fista: CardFista, route: Route, await_turn: Callable[[], None]) -> None:
         self._fista, self._route, self._await_turn = fista, route, await_turn
         self._local, self._has_results = fista.node.local, False
-        self._plan = CardPlan.exact(fista.node.card, self._local.geometry.planes)
+        self._plan = CardPlan.exact(fista.node.card, self._local.geometry.convolved_planes)
 
     def convolve(self) -> None:
         with self._local.timed("gpu"):
@@ -125,7 +127,7 @@ class CardCached:
         self.key_size = 2 * self._node.kernels.sketch.size
         self._plan: CardPlan | None = None  # of the coming step
         self._keys: np.ndarray | None = None
-        self._answers = np.zeros((2, self._local.geometry.planes))
+        self._answers = np.zeros((2, self._local.geometry.convolved_planes))
 
     def convolve(self, more: Plan | None) -> None:
         with self._local.timed("gpu"):

@@ -81,7 +81,7 @@ def place(
     """
     check_room(operator, room, solves)
     g, usable, rows = operator.geometry, int(_USABLE * room), cuts[-1].stop
-    plane, planes, gains = 8 * g.n**2, 8 * g.planes * rows * g.n, gains_bytes(operator)
+    plane, planes, gains = 8 * g.n**2, 8 * g.convolved_planes * rows * g.n, gains_bytes(operator)
     band = max(min(int(_BAND_SHARE * usable) // _per_row(operator), _MOST_ROWS, rows), 1)
     batch = max(min(int(_BATCH_SHARE * usable) // _per_plane(operator), _MOST_BATCH), 1)
     if _working(operator, band, batch, solves) > usable:
@@ -118,7 +118,7 @@ def place(
 
 def _per_row(operator: Planes) -> int:
     g = operator.geometry
-    planes = g.planes * code_bytes(piece_width(g.n), WHOLE)
+    planes = g.convolved_planes * code_bytes(piece_width(g.n), WHOLE)
     return _STATE_BANDS * row_bytes(g) + 4 * g.nz * g.n + _PLANE_BANDS * planes
 
 
@@ -135,7 +135,7 @@ def _working(operator: Planes, band: int, batch: int, solves: int) -> int:
     gridding = 64 * padded_size(g.n) ** 2 + 3 * spectrum + gains_bytes(operator)
     lanes = LANES * (spectrum + 4 * codes + gains_bytes(operator))
     keys = 4 * g.nz * FOLDS * WIDTH * (2 + math.ceil(band / KEY_ROWS))
-    small = solves * (4 * g.n**2 + 64 * SLOTS * g.planes) + keys + (1 << 16)
+    small = solves * (4 * g.n**2 + 64 * SLOTS * g.convolved_planes) + keys + (1 << 16)
     bands = band * _per_row(operator) + _STATE_BANDS * sum(MARGINS) * row_bytes(g)
     frames = LANES * (g.padded_width + 1) * (4 * g.padded_height + 32 * g.planes)
     passing = max(gridding + frames, bands + gridding * (not operator.convolves))

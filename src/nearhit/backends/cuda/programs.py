@@ -25,7 +25,7 @@ def row_bytes(g: Geometry) -> int:
 
 
 def grid_sizes(g: Geometry) -> dict[str, int]:
-    return {"WIDTH": g.n, "DEPTH": g.nz, "PLANES": g.planes, "ROW_BYTES": row_bytes(g)}
+    return {"WIDTH": g.n, "DEPTH": g.nz, "PLANES": g.convolved_planes, "ROW_BYTES": row_bytes(g)}
 
 
 def blocks_for(items: int, sharing: int = 1) -> int:

@@ -72,7 +72,7 @@ def _check(card: Card) -> None:
 
 def _small_solve(new_backend: Callable[..., HostBackend], is_cached: bool) -> list[np.ndarray]:
     """The volume after two exact steps. If it `is_cached`, four turns follow, and give keys too."""
-    store, planes = BandStore(Budget.unlimited(1), Path()), _GEOMETRY.planes
+    store, planes = BandStore(Budget.unlimited(1), Path()), _GEOMETRY.convolved_planes
     with closing(new_backend(_GEOMETRY, Alone(), store, Hardware([1]))) as backend:
         backend.allocate(1)
         data_term = DataTerm(backend)

@@ -5,6 +5,7 @@ import numpy as np
 from nearhit.backends.cpu.tv import Prox
 from nearhit.backends.cuda.card import Array, Card
 from nearhit.backends.cuda.fista import CardNode
+from nearhit.backends.cuda.gridding import CardGridder
 from nearhit.backends.cuda.programs import row_bytes
 from nearhit.backends.cuda.spectra import CardSpectra
 from nearhit.backends.cuda.state import MARGINS
@@ -47,9 +48,12 @@ def _check_depth(node: CardNode) -> None:
     """One random row, there and back."""
     card, g, z = node.card, node.local.geometry, node.local.z
     row = np.random.default_rng(0).standard_normal((1, g.nz, g.n), np.float32)
-    rows, planes = card.empty((1, row_bytes(g))), card.empty((g.planes, g.n, 2), np.float32)
+    rows, planes = (
+        card.empty((1, row_bytes(g))),
+        card.empty((g.convolved_planes, g.n, 2), np.float32),
+    )
     card.upload(ahead := rows[0, : row.nbytes], row)
-    node.depth.forward(rows, planes, card.array(np.arange(g.planes), np.int32))
+    node.depth.forward(rows, planes, card.array(np.arange(g.convolved_planes), np.int32))
     card.clear(rows)
     node.depth.descend(planes, rows, None, -1)
     transformed = z.of_row(row[0])
@@ -82,19 +86,37 @@ def _compare(card: Card, what: str, array: Array, expected: np.ndarray) -> None:
 
 
 def _check_convolution(node: CardNode, operator: Planes) -> None:
-    """One pixel's result is `T` of `planes.py`, which is summed here by its definition."""
+    """One pixel's result is the plane's lags."""
     card, g, p = node.card, node.local.geometry, int(node.normal.owned[0])
     lags, middle = _LAGS[abs(_LAGS).max(1) < g.n // 2], g.n // 2
+    expected = _by_definition(operator, p, lags := abs(lags) if g.is_repacked else lags)
+    if g.is_repacked:
+        CardGridder(card, operator).lags(p, 0, made := np.empty(operator.lags_shape, np.float32))
+        check_close(card, "a kernel", _values_at(made, lags), expected)
+        with node.local.store.pager.using([node.normal.lags[p]]):
+            expected = _values_at(node.normal.lags[p][0], lags)
+    else:
+        expected *= operator.gains[p] ** 2
     plane, found = card.zeros((g.n, g.n), np.complex64), np.empty((len(lags), 1), np.complex64)
     card.upload(plane[middle, middle : middle + 1], np.ones(1, np.complex64))
     node.normal.of_plane(plane, p)
     for (y, x), out in zip((middle + lags).tolist(), found, strict=True):
         card.download(plane[y, x : x + 1], out)
-    weights = operator.kernel_weights * operator.gains[p] ** 2 / np.sqrt(g.padded_width)
-    line, expected = column_frequencies(g) + 1j * operator.offsets[p], np.zeros(len(lags), complex)
+    if abs(expected[0]) > 1e-15:  # a blur may leave nothing of this plane
+        check_close(card, "a convolution", found[:, 0], expected)
+
+
+def _values_at(quadrant: np.ndarray, lags: np.ndarray) -> np.ndarray:
+    return quadrant[lags[:, 0], :, lags[:, 1]] @ np.array([1, 1j])[: quadrant.shape[1]]
+
+
+def _by_definition(operator: Planes, p: int, lags: np.ndarray) -> np.ndarray:
+    """`T` of `planes.py`, without the plane's gain for the blur."""
+    g = operator.geometry
+    weights = operator.kernel_weights / np.sqrt(g.padded_width)
+    line, values = column_frequencies(g) + 1j * operator.offsets[p], np.zeros(len(lags), complex)
     for angle in operator.angles:
         k = line * np.exp(1j * angle)
         phases = (np.outer(lags[:, 1], k.real) - np.outer(lags[:, 0], k.imag)).astype(np.float32)
-        expected += (np.cos(phases) * weights).sum(1) + 1j * (np.sin(phases) * weights).sum(1)
-    if abs(expected[0]) > 1e-15:  # a blur may leave nothing of this plane
-        check_close(card, "a convolution", found[:, 0], expected)
+        values += (np.cos(phases) * weights).sum(1) + 1j * (np.sin(phases) * weights).sum(1)
+    return values

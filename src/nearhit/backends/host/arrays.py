@@ -39,7 +39,8 @@ class SolveArrays:
         return Array(START, self._volume, np.float32, saves=Saves.ONCE, is_cold=True)
 
     def kernels(self, operator: Planes) -> Array:
-        return Array("kernels", (self.geometry.planes, *operator.kernel_shape), np.float32, Dealt())
+        shape = self.geometry.convolved_planes, *operator.kernel_shape
+        return Array("kernels", shape, np.float32, Dealt())
 
     @property
     def gradient(self) -> Array:
@@ -52,24 +53,29 @@ class SolveArrays:
         """Its ledger of each plane."""
         g = self.geometry
         return Array(
-            "held", (g.planes, g.n, kept_bytes(piece_width(g.n), LEDGER)), np.uint8, Rows(1)
+            "held",
+            (g.convolved_planes, g.n, kept_bytes(piece_width(g.n), LEDGER)),
+            np.uint8,
+            Rows(1),
         )
 
     @property
     def owed(self) -> Array:
         """What the rounding of each plane's answers has lost."""
         g = self.geometry
-        return Array("owed", (g.planes, g.n, owed_bytes(piece_width(g.n))), np.uint8, Dealt())
+        return Array(
+            "owed", (g.convolved_planes, g.n, owed_bytes(piece_width(g.n))), np.uint8, Dealt()
+        )
 
     @property
     def notes(self) -> Array:
         """What an owner notes with that. They are small, and never offloaded."""
         g = self.geometry
-        return Array("notes", (g.planes, *notes_shape(g.n)), np.float64, Dealt())
+        return Array("notes", (g.convolved_planes, *notes_shape(g.n)), np.float64, Dealt())
 
     @property
     def planes(self) -> Array:
-        """All of a volume's, whole. Its memory also serves each iteration's stack."""
+        """A volume's on the detector, whole. Its memory also serves each iteration's stack."""
         g = self.geometry
         return Array("planes", (g.planes, g.n, 2, g.n), np.float32, Rows(1))
 

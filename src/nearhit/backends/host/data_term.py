@@ -119,7 +119,7 @@ class DataTerm:
         del self._route  # it holds the spectra
         with backend.timer.timed("backproject"):
             planes = route.backproject()
-            local.each_tile(local.z.adjoint, planes, [backend.data_term], write=False)
+            local.each_tile(local.detector_z.adjoint, planes, [backend.data_term], write=False)
             if not self._fbp:
                 return refills_for(backend, route.spectra, self._distrusted)
             for y, row in enumerate(backend.data_term, local.rows.start):
@@ -145,7 +145,7 @@ class DataTerm:
             and self._distrusted is None
         ):
             with_kernels = not fbp and backend.steps_on_host and backend.store.budget.roomy
-            return StreamedSpectra(backend, work, with_kernels)
+            return StreamedSpectra(backend, work, with_kernels and not backend.geometry.is_repacked)
         return StackedSpectra(backend, work, cuts)
 
     def _cleaned(

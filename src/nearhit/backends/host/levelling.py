@@ -72,7 +72,8 @@ class _Passes:
         def work(plane: int) -> None:
             self._add(total, plane, self._gridder.project(plane, self.knots.plane_of(field, plane)))
 
-        planes.exchange.each(planes.owners[: self.knots.smooth_planes], work)
+        owners = self._backend.local.partition.owner_of(np.arange(self.knots.smooth_planes))
+        planes.exchange.each(owners, work)
         return self._agreed(total)
 
     def _add(self, total: np.ndarray, plane: int, spectrum: np.ndarray) -> None:

@@ -10,7 +10,6 @@ from nearhit.cache.local.codes import WHOLE, Codes, code_bytes, slots_of
 from nearhit.lamino.operators.planes import Planes, piece_width
 from nearhit.lamino.solver.misfit import Probe
 from nearhit.lamino.solver.view_lines import ViewLines
-from nearhit.team.stacks import InMemory
 
 _BITS, _STRONG = (16, 8), 8
 """Planes travel rounded: the first eighth, which has most of the volume, less so."""
@@ -50,7 +49,7 @@ def each_plane_of(
 
     def transform(chosen: np.ndarray, bits: int, codes: np.ndarray, rows: np.ndarray) -> None:
         port = Codes(codes, width, bits, slots_of(chosen, g.planes)).writer()
-        backend.local.z.forward(rows, chosen, port)
+        backend.local.detector_z.forward(rows, chosen, port)
 
     def receive(bits: int, plane: int, codes: np.ndarray, _: np.ndarray) -> None:
         work(plane, Codes(codes[None], width, bits))
@@ -63,7 +62,7 @@ def each_plane_of(
             continue
         stack = backend.planes.stacks.of_rows(len(chosen), (code_bytes(width, bits),), np.uint8)
         backend.local.each_tile(partial(transform, chosen, bits), stack, [volume], write=True)
-        target = backend.planes.stacks.nothing(stack) if isinstance(stack, InMemory) else stack
+        target = backend.planes.stacks.nothing(stack)
         backend.planes.stacks.each_plane(stack, partial(receive, bits), target, chosen)
 
 

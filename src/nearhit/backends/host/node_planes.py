@@ -1,5 +1,7 @@
 """One node's work on whole planes."""
 
+from collections.abc import Callable
+
 import numpy as np
 
 from nearhit.backends.host.arrays import SolveArrays
@@ -7,9 +9,15 @@ from nearhit.backends.host.hardware import Hardware
 from nearhit.backends.host.node_rows import NodeRows
 from nearhit.backends.host.plane_stacks import PlaneStacks
 from nearhit.lamino.operators.planes import Planes
-from nearhit.parallel import PhasedPool
+from nearhit.lamino.operators.repacking import Repacking
+from nearhit.parallel import PhasedPool, parallel_map, split, threads_of
 from nearhit.team.choice import open_exchange
 from nearhit.team.socket_exchange import SocketExchange
+
+_TASKS_PER_THREAD = 4
+
+WithLags = Callable[[int, int, np.ndarray], None]
+"""Takes a plane's number, a quadrant's, and an array for those lags."""
 
 
 class NodePlanes:
@@ -28,7 +36,7 @@ class NodePlanes:
         """Whether planes cross links, so that they are best sent as soon as they are made."""
         self.stacks = PlaneStacks(self.exchange, local)
         self.operator = Planes(local.geometry)
-        self.owners = local.partition.owner_of(np.arange(local.geometry.planes))
+        self.owners = local.partition.owner_of(np.arange(local.geometry.convolved_planes))
         self.kernels: dict[int, np.ndarray] = {}
         self._has_kernels = False
         if isinstance(self.exchange, SocketExchange):
@@ -51,7 +59,7 @@ class NodePlanes:
             self._local.team.barrier()
 
     def new_kernels(self) -> None:
-        """Collective. The caller must call `make_kernel` for each plane."""
+        """Collective. Unless planes are repacked, the caller may `make_kernel` for each."""
         array = SolveArrays(self._local.geometry).kernels(self.operator)
         self.kernels = self.exchange.table(array, self._local.store.budget.kernels)
         self._has_kernels = True
@@ -61,9 +69,38 @@ class NodePlanes:
         with self._local.store.pager.using([kernel := self.kernels[plane]]):
             self.operator.kernel(plane, kernel)
 
-    def make_kernels(self) -> None:
-        """Collective. Unless they have been made."""
-        if not self._has_kernels:
-            with self._local.timed("kernels"):
-                self.new_kernels()
-                self.exchange.each(self.owners, self.make_kernel)
+    def make_kernels(self, make: WithLags | None = None, take: WithLags | None = None) -> None:
+        """Collective. Unless they have been made.
+
+        If planes are repacked, another device may `make` the old lags and `take` the new.
+        """
+        if self._has_kernels:
+            return
+        with self._local.timed("kernels"):
+            self.new_kernels()
+            if not self._local.geometry.is_repacked:
+                return self.exchange.each(self.owners, self.make_kernel)
+            self.use_threads(self._local.store.budget.threads.misfit)
+            for quadrant in range(self.operator.quadrants):
+                self._repack(quadrant, make or self.operator.lags, take or self._add_lags)
+
+    def _repack(self, quadrant: int, make: WithLags, take: WithLags) -> None:
+        """The lags go from the owners of the detector's planes to the rows, and to new owners."""
+        local, g, stacks = self._local, self._local.geometry, self.stacks
+        stack = stacks.of_rows(g.planes, self.operator.lags_shape[1:], np.float32)
+        nothing, mix = stacks.nothing(stack), Repacking(g).mix
+
+        def receive(plane: int, lags: np.ndarray, _: np.ndarray) -> None:
+            with local.store.pager.using([self.kernels[plane]]):
+                take(plane, quadrant, lags)
+
+        stacks.each_plane(nothing, lambda plane, _, out: make(plane, quadrant, out), stack)
+        for band in stack.bands(read=True, write=True):
+            local.check()
+            rows = band.shape[1]
+            tiles = split(rows, min(rows, _TASKS_PER_THREAD * threads_of(local.pool)))
+            parallel_map(mix, [band[:, tile] for tile in tiles], local.pool)
+        stacks.each_plane(stack, receive, nothing, np.arange(g.convolved_planes))
+
+    def _add_lags(self, plane: int, quadrant: int, lags: np.ndarray) -> None:
+        self.operator.add_lags(quadrant, lags, self.kernels[plane])

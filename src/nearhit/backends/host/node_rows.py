@@ -33,7 +33,8 @@ class NodeRows:
         pool: PhasedPool,
         timer: PhaseTimer,
     ) -> None:
-        self.geometry, self.z, self.partition = geometry, ZTransform(geometry), partition
+        self.geometry, self.partition = geometry, partition
+        self.z, self.detector_z = ZTransform(geometry, convolved=True), ZTransform(geometry)
         self.rows, self.angles = partition.rows[team.rank], partition.angles[team.rank]
         self.team, self.store, self._timer = team, store, timer
         self.pool, self.cuts = pool, store.bands(length(self.rows))

@@ -10,6 +10,7 @@ from numpy.typing import DTypeLike
 
 from nearhit.backends.host.arrays import SolveArrays
 from nearhit.backends.host.node_rows import NodeRows
+from nearhit.engine.budget import ANY_ROOM
 from nearhit.parallel import split
 from nearhit.spans import length
 from nearhit.state.arrays import Array, Rows
@@ -91,9 +92,12 @@ class PlaneStacks:
         """Give back the memory of `of_rows`."""
         self._last = self._memory = None
 
-    def nothing(self, like: Stack) -> InMemory:
+    def nothing(self, like: Stack) -> Stack:
         """A stack with one value a row, for work whose planes need to travel only one way."""
         spans = self._local.partition.rows
+        if isinstance(like, OnDisk):
+            shape = like.count, spans, like.cuts, (1,), np.float32
+            return self._on_disk("nothing", *shape, resident=ANY_ROOM, block=ANY_ROOM)
         return InMemory(self.exchange.spread(like.count, spans, (1,), np.float32), like.cuts)
 
     def each_plane(

@@ -55,7 +55,7 @@ def planes_of_volume(backend: HostBackend) -> Stack:
     local, every = backend.local, np.arange(backend.geometry.planes)
 
     def transform(out: np.ndarray, rows: np.ndarray) -> None:
-        local.z.forward(rows, every, out)
+        local.detector_z.forward(rows, every, out)
 
     backend.use_threads(backend.store.budget.threads.misfit)
     planes = backend.planes.stacks.planes()
@@ -93,7 +93,9 @@ class _Margin:
         backend.planes.stacks.each_plane(
             detector, self._backproject, planes := backend.planes.stacks.planes()
         )
-        backend.local.each_tile(backend.local.z.adjoint, planes, [self._coarse], write=False)
+        backend.local.each_tile(
+            backend.local.detector_z.adjoint, planes, [self._coarse], write=False
+        )
 
     def refill(self) -> None:
         """Collective. Fill with the shadow of the first solve's volume."""
@@ -104,7 +106,7 @@ class _Margin:
 
         def swap(rows: np.ndarray, coarse: np.ndarray, data_term: np.ndarray) -> None:
             data_term -= coarse
-            backend.local.z.adjoint(rows, coarse)
+            backend.local.detector_z.adjoint(rows, coarse)
             data_term += coarse
 
         backend.planes.stacks.each_plane(planes, through_margin, planes)
@@ -149,7 +151,7 @@ class _OnDetector:
 
         def add(rows: np.ndarray, data_term: np.ndarray) -> None:
             change = np.empty_like(data_term)
-            backend.local.z.adjoint(rows, change)
+            backend.local.detector_z.adjoint(rows, change)
             data_term += change
 
         backend.planes.stacks.each_plane(planes, project, self._detector)

@@ -38,7 +38,7 @@ class SolveScratch:
         self, declared: SolveArrays, operator: Planes, nodes: int, solves: int, cached: bool
     ) -> None:
         g = declared.geometry
-        rows, plane = math.ceil(g.n / nodes), 8 * g.n**2
+        rows, plane, planes = math.ceil(g.n / nodes), 8 * g.n**2, g.convolved_planes
         spectrum = most_bytes([declared.spectra], 1) // g.planes
         lanes = LEAST_LANES * (1 + (nodes > MOST_UNGROUPED))  # a node relays as much as it owns
         first, usual = (
@@ -56,17 +56,17 @@ class SolveScratch:
         work = int(_CONVOLVING_PLANES * plane) if operator.convolves else self.gridding + 2 * plane
         self.plane_thread = work + lanes * g.n * first
         """A thread's for a plane of an iteration, with its share of the exchange."""
-        tables = most_bytes([declared.kernels(operator), *[declared.owed] * cached], g.planes)
+        tables = most_bytes([declared.kernels(operator), *[declared.owed] * cached], planes)
         paged, whole = (BAND_BUFFERS + 1) * g.n * usual, (lanes + BAND_BUFFERS + 2) * self.layer
         self.paged_plane = PLANE_SLOTS * tables + paged
         """What it needs on top of that while planes are on disk."""
         self.exchanging = Exchanges(whole, lanes * g.n * first + paged, whole)
         """The part of a thread's memory that is for the exchange, while planes are on disk."""
-        self.first_misses = bool(solves) * g.planes * rows * first
+        self.first_misses = bool(solves) * planes * rows * first
         """The planes of the first iterations, which all miss."""
         share = _USUAL_MISS_SHARE if cached else 1
-        self.usual_misses = int(solves * share * g.planes * rows * usual)
-        self.keys = cached * (solves + 1) * (_KEYS * 2 * g.planes + g.nz) * 4 * FOLDS * WIDTH
+        self.usual_misses = int(solves * share * planes * rows * usual)
+        self.keys = cached * (solves + 1) * (_KEYS * 2 * planes + g.nz) * 4 * FOLDS * WIDTH
         """The cache's keys of every plane, which are never offloaded."""
         self.fixed = (nodes > 1) * _HALO_BYTES * g.nz * g.n
         self.fixed += cached * min(_CACHED_SLACK_BYTES, rows * g.nz * g.n // 2)

@@ -10,7 +10,9 @@ so each angle samples one straight line. `backproject(project(.))` depends only 
 
     T(d) = sum over t and ku of weight(ku) exp(i k.d) / Wp
 
-Since T(-d) is the conjugate of T(d), two quadrants of `d` give all of T, and its spectrum is real.
+These values are the plane's *lags*, and their spectrum is its *kernel*. Since T(-d) is the
+conjugate of T(d), two quadrants of `d` give all of T, and the kernel is real.
+
 Two symmetries of the angles each halve a kernel's memory and the time to make it. If they come in
 opposite pairs, T is real and even. If `-t` is an angle whenever `t` is, T is even in X. An even
 number of equal steps over a full turn has the first, and if it starts at 0, both.
@@ -78,6 +80,7 @@ class Planes:
         self.mirrored = _same_angles(turn, -turn, _SYMMETRY_PIXELS / n)
         # Sorted round the circle, any half of paired angles in a row has one of each pair.
         self.kernel_angles = np.sort(turn % (2 * np.pi))[: len(turn) // (1 + self.paired)]
+        self.quadrants, self.lags_shape = 2 - self.mirrored, (n, 2 - self.paired, n)
         self._convolution = plane_tables(fft, n)
         # Each quadrant has half of the axes. The factor 2 adds the opposite quadrant.
         shares = np.r_[0.5, np.ones(n - 1)] * math.sqrt(2) / (2 * fft.length)
@@ -124,6 +127,36 @@ class Planes:
             out[:] = self._untilted_kernel
         if self.gains[p] != 1:
             out *= self.gains[p] ** 2
+
+    def lags(self, p: int, quadrant: int, out: np.ndarray, aliases: bool = True) -> None:
+        """Write one of the `quadrants` of plane `p`'s lags, without its gain for the blur.
+
+        `out[i, part, j]` is T at dY = i, and at dX = j in the first quadrant or -j in the second.
+        """
+        n, (angles, phases) = self.geometry.n, self._quadrant_samples[quadrant]
+        if not aliases:
+            phases = phases.copy()
+            phases.put(self.aliased(p, angles), 0)
+        shifts = np.exp(0.5j * n * self.offsets[p] * (np.cos(angles) - np.sin(angles)))
+        whole = out if out.shape[1] == 2 else scratch("quadrant", (n, 2, n))
+        self._gridding.from_lines(
+            angles, self.offsets[p], phases, self.kernel_weights, whole, shifts
+        )
+        if whole is not out:
+            out[...] = whole[:, :1]
+
+    def add_lags(self, quadrant: int, lags: np.ndarray, kernel: np.ndarray) -> None:
+        """Add a quadrant to a kernel that began as zeros. Each must be added once."""
+        n, columns = self.geometry.n, self._columns[quadrant]
+        whole = lags if lags.shape[1] == 2 else scratch("quadrant", (n, 2, n))
+        if whole is not lags:
+            whole[:, :1] = lags
+        if self.paired:
+            whole[:, 1].view(np.uint8)[...] = 0  # as bytes, it is a memset
+        work = plane_work(n, self._fft)
+        self._native.add_to_kernel(self._quadrant, whole, work, kernel, columns, columns)
+        if self.mirrored:  # the other columns have had a share from each of kX and -kX
+            kernel[:, columns[self._opposite == np.arange(len(self._opposite))]] *= 2
 
     def aliased(self, p: int, angles: np.ndarray) -> np.ndarray:
         """Flat indices into plane `p`'s spectrum of the samples whose `kX` or `kY` is beyond pi.
@@ -195,7 +228,7 @@ class Planes:
         return weights if self.gains[p] == 1 else weights * self.gains[p]
 
     def _work(self) -> np.ndarray:
-        release("grid", "quadrant", "kernel")  # set-up is over
+        release("grid", "quadrant", "planes of lags", "lags along z")  # set-up is over
         return plane_work(self.geometry.n, self._fft)
 
     def _weigh_by_column(self, spectrum: np.ndarray) -> np.ndarray:
@@ -218,27 +251,15 @@ class Planes:
         return kernel
 
     def _make_kernel(self, p: int, out: np.ndarray, aliases: bool = True) -> None:
-        n = self.geometry.n
-        quadrant, work = scratch("quadrant", (n, 2, n)), plane_work(n, self._fft)
+        lags = scratch("quadrant", (self.geometry.n, 2, self.geometry.n))
         out.view(np.uint8)[...] = 0
-        for angles, phases, columns in self._quadrants:
-            if not aliases:
-                phases = phases.copy()
-                phases.put(self.aliased(p, angles), 0)
-            # Sampled so, the plane's pixel [i, j] is T at dY = i and dX = j.
-            shifts = np.exp(0.5j * n * self.offsets[p] * (np.cos(angles) - np.sin(angles)))
-            self._gridding.from_lines(
-                angles, self.offsets[p], phases, self.kernel_weights, quadrant, shifts
-            )
-            if self.paired:
-                quadrant[:, 1].view(np.uint8)[...] = 0  # as bytes, it is a memset
-            self._native.add_to_kernel(self._quadrant, quadrant, work, out, columns, columns)
-        if self.mirrored:  # the other columns have had a share from each of kX and -kX
-            out[:, self._columns[0][self._opposite == np.arange(len(self._opposite))]] *= 2
+        for quadrant in range(self.quadrants):
+            self.lags(p, quadrant, lags, aliases)
+            self.add_lags(quadrant, lags, out)
 
     @cached_property
-    def _quadrants(self) -> list[tuple[np.ndarray, np.ndarray, np.ndarray]]:
-        """For each quadrant: angles, the samples that bring it into view, and kernel columns."""
+    def _quadrant_samples(self) -> list[tuple[np.ndarray, np.ndarray]]:
+        """For each quadrant: angles, and the samples that bring it into view."""
         scale = len(self.angles) / len(self.kernel_angles) / math.sqrt(self.geometry.padded_width)
 
         def phases(angles: np.ndarray) -> np.ndarray:
@@ -249,10 +270,8 @@ class Planes:
             return waves[..., 0] * scale
 
         # Reversing the rotation mirrors T in X.
-        both = zip((self.kernel_angles, -self.kernel_angles), self._columns, strict=True)
-        return [
-            (angles, phases(angles), columns) for angles, columns in list(both)[: 2 - self.mirrored]
-        ]
+        both = self.kernel_angles, -self.kernel_angles
+        return [(angles, phases(angles)) for angles in both[: self.quadrants]]
 
 
 def piece_width(n: int) -> int:

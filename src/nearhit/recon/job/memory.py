@@ -317,8 +317,10 @@ class MemoryNeeds:
 
     @property
     def _stack(self) -> int:
-        """Codes may be as wide as the entries, and a refill's planes are whole."""
-        return max((1 + self.cached) * self.first_misses, self.planes * bool(self.fill))
+        """Codes may be as wide as the entries. A refill's planes are the detector's, whole, and an
+        exact solve keeps the memory of those."""
+        is_whole = bool(self.fill) or bool(self.solves and not self.cached)
+        return max((1 + self.cached) * self.first_misses, self.planes * is_whole)
 
     def _iterating(self, cores: int) -> int:
         """With the data term. Even if that is on disk, a step that reads it holds it."""

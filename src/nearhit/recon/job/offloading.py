@@ -222,7 +222,7 @@ class Offloading:
         passing = self._best_pass(room, rows, free, convolving, streams and lanes)
         phase = max(passing.memory, convolving)
         left = free - phase - passing.lasting
-        stack = min(left, needs.usual_misses if needs.cached else needs.planes)
+        stack = min(left, needs.usual_misses)
         left = min(left - stack, room - self._setup_on_disk)  # one thread measures the misfit
         arrays = min(left, needs.changing)
         data = min(left - arrays, needs.volume * (not needs.cached))

@@ -78,7 +78,7 @@ KERNEL(256, 4) interpolate(cf *__restrict__ values, const float *__restrict__ we
 }
 
 /* The real part of a plane's pixel is the float at `first + y along_y + x along_x`, and the imaginary
- * one is `apart` from it. Its cell in the grid's image follows from Y running up. */
+ * one, if any, is `apart` from it. Its cell in the grid's image follows from Y running up. */
 #define PIXEL (first + (idx)y * along_y + x * along_x)
 #define IMAGE image[(size + n / 2 - 1 - y) % size * size + (size + x - n / 2) % size]
 
@@ -92,16 +92,27 @@ KERNEL(256, 4) to_image(const float *__restrict__ plane, int first, int along_y,
 
 KERNEL(256, 4) from_image(float *__restrict__ plane, int first, int along_y, int along_x, int apart, int n,
                           const float *down, const float *across, const cf *__restrict__ image, int size,
-                          float real_factor, float imaginary_factor) {
+                          float factor) {
     EACH_ITEM(i, n * n) {
         const int y = i / n, x = i % n;
-        const cf value = IMAGE * (down[y] * across[x]);
-        plane[PIXEL] = value.x * real_factor, plane[PIXEL + apart] = value.y * imaginary_factor;
+        const cf value = IMAGE * (down[y] * across[x]) * factor;
+        plane[PIXEL] = value.x;
+        if (apart) plane[PIXEL + apart] = value.y;
     }
 }
 
 KERNEL(256, 4) weigh_columns(cf *values, int angles, int columns, const cf *__restrict__ factors) {
     EACH_ITEM(i, angles * columns) values[i] = values[i] * factors[i % columns];
+}
+
+/* Adds a quadrant [y, part, x] to half of the lags, with x going the way of `sign`. It has half of the axes. */
+KERNEL(256, 4) add_lags(cf *lags, int size, const float *__restrict__ quadrant, int n, int parts, int sign) {
+    EACH_ITEM(i, n * n) {
+        const int y = i / n, x = i % n;
+        const float *value = quadrant + (idx)y * parts * n + x, share = (y ? 2.0f : 1.0f) * (x ? 1.0f : 0.5f) / size / size;
+        cf &lag = lags[y * size + (size + sign * x) % size];
+        lag = lag + cf{value[0], parts == 2 ? value[n] : 0.0f} * share;
+    }
 }
 
 /* The gains [kx, ky] of `planes.cu`, from the spectrum of half of the lags, or if folded a quarter. */

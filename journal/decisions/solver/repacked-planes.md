@@ -1,0 +1,55 @@
+---
+summary: A solve convolves nz + 1 planes, made by transforming the detector's planes' lags along z
+status: stands
+release: 0.6.0
+---
+
+# Repacked planes
+
+## The problem
+
+Every cost of an iteration but TV's is proportional to its planes. [Their period](fewer-planes.md) holds the sample's shadow, `nz + 0.85 n tan(tilt)` slices, so a thin
+slab has far more planes than slices. A model's prototype showed that they aren't needed. The normal operator is a convolution along z with lags under `nz`, so any period from
+`2 nz - 1` on holds it exactly. The prototype mixed whole kernels by a matrix, in one process, for paired angles only.
+
+| Volume, tilt | The detector's planes | Repacked |
+|---|---|---|
+| 1024²×256, 20° | 271 | 257 |
+| 2048²×512, 20° | 542 | 513 |
+| 2048²×256, 20° | 421 | 257 |
+| 2048²×128, 30° | 499 | 129 |
+| 2048³, 20° | 1,263 | They stay |
+
+## Options
+
+| How to get the new kernels | Verdict |
+|---|---|
+| Grid each directly, with no exchange | Not built. A cut in z spreads a plane over all the detector's row frequencies, so each would cost as much as all the old ones |
+| Mix the kernels | Not built. Their layout follows each machine's vectors, a GPU's has another size, and angles without pairs need the gain at -k too |
+| Mix the lags by a matrix | Not built: 2.3 Tflop at 2048²×512, and BLAS gives other bits on other rows |
+| **Mix the lags by two transforms along z** | Kept. A quadrant of lags has a plane's shape, so the stacks, the exchange and the disk's bands serve unchanged, and any team gets the same bits |
+
+The old planes then need no FFT to a kernel, and no kernel is kept for them. On white noise the operator differs from the unrepacked one by under 1e-6, for all four symmetries of the angles, with and without blur.
+The data term, the refills, the levels and the misfit keep the detector's planes. So do offset scans, whose operator is no convolution.
+
+**What it costs.** No node can make a kernel alone any more. Real lags cross the links twice at 4 bytes a pixel, in every epoch: by count 17 GB for the 2048²×512 slab, where
+5% fewer planes spare 25 of 505 GB. Between machines, kernels are no longer made while the spectra travel. We repack wherever it gives fewer planes, since the choice must not depend on the team.
+
+## The lag that no two slices have
+
+At a period of `2 nz`, the lags `nz` and `-nz` share a place. Any value there gives the same sum, but other planes, and planes that rest see the difference.
+We first took the value of `-nz`. Without paired angles that is not symmetric, and a GPU, whose quadrants run the other way, had other planes than the CPU:
+their cached steps differed by 1e-3. It now holds the mean of both.
+
+## Hits
+
+The prototype's hits cost 1.5 to 2 times the error on repacked planes. Medians over 12 bead plates of 128²×24, as local change in millionths, and hits:
+
+| | Rounded | Whole | Hits |
+|---|---|---|---|
+| 31 planes | 7.3 | 7.4 | 15% |
+| 25 planes | 7.4 | 7.3 | 15% |
+| 25 planes, of which a third never rest, in place of a quarter | **6.0** | **6.4** | 14% |
+| The same, with 42% | 6.3 | 6.3 | 12% |
+
+One plate went from 10 to 23 and stayed there. We took the third, which matters only under 30 slices.
