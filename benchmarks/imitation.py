@@ -82,7 +82,7 @@ class Machines(Network):
         self.start(machine, *self._nodes[machine][1])
 
     def wait_for_nodes(self):
-        line, _, log = self._nodes[0][1]
+        line, _, log = self._nodes[min(self._nodes)][1]
         where = line[line.index("--cluster") + 1]
         status = [*self.on(0), *line[: line.index("node")], "cluster", "status", where, "--json"]
         deadline = time.monotonic() + 120

@@ -32,15 +32,30 @@ def options(description):
     return parser
 
 
+def simulated(scan, size):
+    """The scan's full path. It is made unless it exists."""
+    if not scan.exists():
+        line = [sys.executable, "-m", "nearhit", "simulate", scan, "--size", size]
+        line += ["--lamino-angle", 20, "--slices", size // 4]
+        subprocess.run(list(map(str, line)), check=True, capture_output=True)
+    return scan.resolve()
+
+
+def distance(path, reference):
+    """Between two volumes, which must be within the limits on drift."""
+    with open_volume(path) as volume, open_volume(reference) as expected:
+        found = drift.measure_drift(volume, expected)
+    if not (found.whole <= drift.DRIFT_LIMIT and found.sample <= drift.SAMPLE_DRIFT_LIMIT):
+        sys.exit(f"WRONG: the volume {path.name} is {found} away from {reference.name}")
+    return found.whole
+
+
 class Job:
     def __init__(self, arguments, folder, machines):
         self.machines, self.cluster = machines, Cluster.open(folder / "cluster")
-        self._folder, scan = folder, arguments.scan or folder / "scan.h5"
+        self._folder, scan = folder, simulated(arguments.scan or folder / "scan.h5", arguments.size)
         self._shows_timeline = arguments.timeline
         geometry = ["--lamino-angle", 20, "--slices", arguments.size // 4]
-        if not scan.exists():
-            line = [sys.executable, "-m", "nearhit", "simulate", scan, "--size", arguments.size]
-            subprocess.run(list(map(str, line + geometry)), check=True, capture_output=True)
         self._line = [*machines.on(0), arguments.python, "-m", "nearhit", "recon", scan, *geometry]
         self._line += ["--cluster", self.cluster.spec, "--iterations", arguments.iterations]
 
@@ -67,13 +82,7 @@ class Job:
         return run
 
     def check(self, name, reference):
-        """The distance between two volumes, which must be within the limits on drift."""
-        paths = (self._folder / f"{each}.h5" for each in (name, reference))
-        with open_volume(next(paths)) as volume, open_volume(next(paths)) as expected:
-            found = drift.measure_drift(volume, expected)
-        if not (found.whole <= drift.DRIFT_LIMIT and found.sample <= drift.SAMPLE_DRIFT_LIMIT):
-            sys.exit(f"WRONG: the volume {name} is {found} away from {reference}")
-        return found.whole
+        return distance(*(self._folder / f"{each}.h5" for each in (name, reference)))
 
 
 @contextmanager
