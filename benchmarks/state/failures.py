@@ -105,7 +105,7 @@ class Run:
         with suppress(FileNotFoundError):  # a collect writes none
             report = json.loads(self._report.read_text())
             self._report.unlink()
-        ends = enumerate(report.get("recoveries", ()), min(self.reached))
+        ends = enumerate(report.get("recoveries", ()), min(filter(None, self.reached)))
         repeated = sum(max(self.reached.get(n, 0) - end["iteration"], 0) for n, end in ends)
         saved = ", ".join(f"{n} at {at:.0f} s" for n, at in [*self.saved_at.items()][:8])
         said = [*self.notices, *(end["reason"] for end in report.get("recoveries", ()))]

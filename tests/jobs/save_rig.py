@@ -1,5 +1,6 @@
 """The iterations that a job saves."""
 
+import math
 from pathlib import Path
 
 from nearhit.jobs.worker.save_schedule import Schedule
@@ -8,16 +9,28 @@ from nearhit.state.node_arrays import NodeArrays
 from nearhit.state.offload.pager import Pager
 
 
-def saves(cost, pace, iterations=80, resumed=0, set_up=15, machines=16):
-    """The iterations at which saves of the state start, if each takes `cost` seconds."""
-    schedule, started = Schedule(0, machines, True, resumed * pace - set_up), [resumed]
-    schedule.cost = cost
-    for iteration in range(resumed + 1, iterations):
-        schedule.note_iteration(iteration * pace)
-        gap, first = (iteration - started[-1]) * pace, started == [0]
-        if (gap >= cost or first) and schedule.is_due(iteration, iterations, gap, first):
+def simulate(duration, cost, pace, iterations=80, resumed=0, set_up=15):
+    """A job whose saves of the state last and cost so many seconds.
+
+    Returns the iterations that it saves, its seconds, and the most work that a crash would lose.
+    """
+    schedule, started = Schedule(0, 16, True, -set_up), []
+    schedule.duration = duration
+    now = began = saved_at = lost = 0.0
+    until = -math.inf
+    for iteration in range(resumed + 1, iterations + 1):
+        beside = min(max(until - now, 0), pace)
+        if 0 < beside == until - now:
+            lost, saved_at = max(lost, until - saved_at), began
+        now += pace + beside * cost / (duration - cost)
+        until += beside * cost / (duration - cost)
+        schedule.note_iteration(now, until)
+        is_free, is_owed = now >= until and iteration < iterations, not (started or resumed)
+        if is_free and schedule.is_due(iteration, iterations, now - began, is_owed):
+            schedule.note_save(1)
+            began, until = now, now + duration - cost
             started.append(iteration)
-    return started[1:]
+    return started, set_up + now, max(lost, now - saved_at)
 
 
 def arrays_of(size):

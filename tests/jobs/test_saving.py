@@ -1,28 +1,40 @@
-from itertools import pairwise
-
 import pytest
 
 from nearhit.jobs.worker.save_schedule import Schedule
-from tests.jobs.save_rig import saves
+from tests.jobs.save_rig import simulate
 
 
-@pytest.mark.parametrize(("cost", "gap"), [(2.0, 40), (500.0, 600)])
-def test_a_long_job_saves_for_a_twentieth_of_its_time_but_every_ten_minutes(cost, gap):
-    assert saves(cost, 1.0, 12_000)[:3] == [gap, 2 * gap, 3 * gap]
+@pytest.mark.parametrize(("iterations", "pace"), [(80, 7.0), (560, 1.0)])
+@pytest.mark.parametrize(("duration", "cost"), [(1, 0.1), (4, 1), (10, 2), (6, 3)])
+def test_in_ten_minutes_saves_cost_under_5_percent_and_a_crash_under_15(
+    duration, cost, iterations, pace
+):
+    _, seconds, lost = simulate(duration, cost, pace, iterations, set_up=40)
+    assert seconds < 1.05 * 600
+    assert lost + 5 + duration < 0.15 * seconds
 
 
-@pytest.mark.parametrize("pace", [0.55, 1.0, 3.5])
-@pytest.mark.parametrize("cost", [1, 3, 5])
-def test_a_crash_never_costs_a_job_on_many_machines_over_two_fifths_of_its_time(cost, pace):
-    started = [0, *saves(cost, pace), 80]
-    longest = max(later - earlier for earlier, later in pairwise(started))
-    assert (longest - 1) * pace + cost <= 0.4 * (15 + 80 * pace)
+@pytest.mark.parametrize(("duration", "cost"), [(20, 5), (20, 10), (20, 19), (50, 12)])
+def test_where_both_cannot_be_had_saves_still_cost_under_5_percent(duration, cost):
+    _, seconds, _ = simulate(duration, cost, 1.0, 560, set_up=40)
+    assert 1.025 * 600 < seconds < 1.05 * 600
 
 
-@pytest.mark.parametrize("set_up", [20, 30])
-@pytest.mark.parametrize("seconds", [55, 75])
-def test_a_large_job_of_80_iterations_saves_near_each_third(set_up, seconds):
-    assert saves(8, seconds / 80, set_up=set_up) == pytest.approx([27, 53], abs=1)
+def test_saves_that_last_as_long_come_more_often_if_they_cost_less():
+    assert len(simulate(20, 2, 1.0, 560)[0]) > 2 * len(simulate(20, 10, 1.0, 560)[0])
+
+
+@pytest.mark.parametrize("pace", [0.02, 0.5, 1.2])
+@pytest.mark.parametrize("lasting", [1, 5, 12])
+def test_a_job_of_up_to_two_minutes_saves_its_state_once_near_half_way(pace, lasting):
+    [saved], _, _ = simulate(lasting * pace, lasting * pace / 3, pace, set_up=20 * pace)
+    assert 34 <= saved <= 40
+
+
+@pytest.mark.parametrize("duration", [2, 500])
+def test_a_long_job_saves_every_ten_minutes(duration):
+    first, second, third, *_ = simulate(duration, duration / 100, 1.0, 12_000)[0]
+    assert all(550 < gap <= 600 for gap in (first, second - first, third - second))
 
 
 @pytest.mark.parametrize(
@@ -35,26 +47,18 @@ def test_a_large_job_of_80_iterations_saves_near_each_third(set_up, seconds):
         (1, True, 20, False),
     ],
 )
-def test_gathering_a_volume_from_several_machines_has_a_save_beside_it(machines, gathers, gap, due):
+def test_gathering_a_volume_from_several_machines_has_a_save_standing_by(
+    machines, gathers, gap, due
+):
     assert Schedule(0, machines, gathers, -15.0).is_due_at_the_end(gap) == due
 
 
-def test_saves_that_are_too_slow_for_that_follow_one_another():
-    assert saves(12, 0.55) == [20, 42, 64]
-
-
-@pytest.mark.parametrize("pace", [0.5, 0.02])
-def test_a_job_on_one_machine_saves_half_way(pace):
-    assert saves(5 * pace, pace, set_up=10 * pace, machines=1) == [40]
-
-
 def test_no_save_starts_that_the_iterations_would_outrun():
-    assert saves(8, 1.0, resumed=73) == []
-    schedule = Schedule(0, 16, False, 0.0)  # no volume is gathered, so no save runs beside that
-    schedule.cost = 8
-    for now in range(70, 76):
+    schedule = Schedule(0, 16, False, 0.0)
+    schedule.duration = 8
+    for now in range(2000, 2006):
         schedule.note_iteration(now)
-    assert [schedule.is_due(iteration, 80, 70, False) for iteration in (65, 75)] == [True, False]
+    assert [schedule.is_due(done, 80, 2000, False) for done in (65, 75)] == [True, False]
 
 
 def test_going_back_costs_the_healthy_pace_and_without_a_save_the_set_up_too():

@@ -33,6 +33,6 @@ the extra saves fade out with no timer. With saves of C seconds, the gap is at m
   282 repeats. With M/4 they took 17 and 97. Those are single runs, under different loads;
 - nothing at all after an epoch that committed no save. Neither formula knows how long a failure takes to notice, and C is a guess until a save has been timed.
 
-One failure gives no rate, and changes nothing. Counting the job's start as a date would have given one, but then the commonest case, a single loss, pays for saves that it doesn't need.
+One failure gives no rate, and brings only [one early save](../saving/saves-by-their-cost.md#after-a-failure). Counting the job's start as a date would have given one, but then the commonest case, a single loss, pays for saves that it doesn't need.
 The rule also adds to `--save-every`, but only after an epoch that didn't reach its next multiple. At first it always did, which made saves
 unpredictable for users whose own schedule was working.

@@ -2,6 +2,7 @@
 summary: Save so that a crash costs a bounded share of the job
 status: stands
 release: 0.2.0
+replaced: When to save, by [saves-by-their-cost](saves-by-their-cost.md)
 ---
 
 # Less to redo after a crash

@@ -25,7 +25,7 @@ from nearhit.state.errors import Fenced, SaveDelayed, StateLost
 from nearhit.state.node_arrays import NodeArrays, Part
 from nearhit.state.records import JobRecord, Manifest, Tile, array_of
 from nearhit.state.saves import tiling
-from nearhit.state.saves.guard import LOOK_SECONDS, SCRUB_SECONDS, CopyGuard
+from nearhit.state.saves.guard import LOOK_SECONDS, CopyGuard, pause_after_scrub
 from nearhit.state.saves.saver import Saver, Staged
 from nearhit.team.ending import Ending
 from nearhit.team.mesh import PATIENCE, Mesh, MeshBroken
@@ -39,8 +39,11 @@ _WAIT_BEFORE_WRITING = 2.0
 _RETRY_GAP = 2.0
 _SLOWEST_DISK = 20e6
 """Bytes a second. The solve stops waiting for a first save that runs slower than this."""
+_READ_RATE = 1e9
+"""Bytes a second. The first scrub pauses as if one had just ended, since the copies are fresh."""
 _ONE_DISK = "only one node has a disk, so nothing counts as saved"
 _SAVED, _WHY, _BECAUSE = "saved", "why not saved", "not saved because"
+_GO = "save now"
 
 
 class Order(IntFlag):
@@ -54,6 +57,8 @@ class Order(IntFlag):
     EVERYTHING = STATE | DATA
     REGROUP = 4
     """The team then waits for the save, and ends the epoch."""
+    STANDBY = 8
+    """The save is staged, but travels only if the job's end takes long or comes to need it."""
 
 
 _SAVES = {Order.STATE: Saves.ALWAYS, Order.DATA: Saves.ONCE}
@@ -75,7 +80,7 @@ class Saving:
         changes: Changes | None = None,
     ) -> None:
         self._saver, self._mesh, self._arrays = saver, mesh, arrays
-        state_bytes = sum(part.values.nbytes for part in self.parts(Order.STATE))
+        state_bytes = self._bytes_of(Order.STATE)
         self.iterations, self._every = iterations, every
         self.starts_from_zero = True
         """If not, the job must have a save before it writes, since it may replace its start."""
@@ -90,6 +95,8 @@ class Saving:
         """Of the save that is loaded, and on the leader of each later one."""
         self._idle = threading.Event()
         self._idle.set()
+        self._stands_by = False
+        """Leader: whether a staged save has yet to be sent on its way."""
         self._began = awake()
         self.patience = 10 + state_bytes / _SLOWEST_DISK
         """Seconds after which a save is overdue."""
@@ -99,6 +106,8 @@ class Saving:
         self._left_out, self._failures = team.left_out, team.failures
         self._is_stuck = team.failures_since_save > 1
         """Whether the last epoch gained nothing, and this one has yet to."""
+        self._follows_a_failure = any(not each.planned for each in team.recoveries[-1:])
+        """Until this epoch has saved its state."""
         periods = [recovery.iteration // every for recovery in team.recoveries[-2:] if every]
         self._every_suffices = len(set(periods)) > 1
         """Whether the last epoch reached a save that the user asked for. Then none is added."""
@@ -158,6 +167,9 @@ class Saving:
         """This node's, of what such a save writes."""
         return self._arrays.saved(*(_SAVES[each] for each in order if each in _SAVES))
 
+    def _bytes_of(self, order: Order) -> int:
+        return sum(part.values.nbytes for part in self.parts(order))
+
     def load(self, parts: list[Part], cores: int) -> None:
         """Fill these parts from that save, or raise `StateLost`."""
         manifest = self.manifest
@@ -201,7 +213,8 @@ class Saving:
             tiles = self._lasting_of(manifest.tiles)
             self._lasting = None if self._saver.should_save_anew(tiles) else tiles
         if self._saver.can_save:
-            self._in_background(lambda: self._saver.repair(manifest))
+            verify = self._follows_a_failure
+            self._in_background(lambda: self._saver.repair(manifest, verify))
 
     def _lasting_of(self, tiles: list[Tile]) -> list[Tile]:
         names = {part.array.name for part in self.parts(Order.DATA)}
@@ -239,15 +252,14 @@ class Saving:
 
     def decide(self, iteration: int, urgent: bool) -> Order:
         """The leader's choice after `iteration`."""
-        self._schedule.note_iteration(awake())
+        self._schedule.note_iteration(awake(), self._ended if self._idle.is_set() else math.inf)
         if not self._saver.can_save:
             self._delay = _ONE_DISK
             return Order.NONE
         last = iteration == self.iterations
         if not (last or urgent) and (regrouping := self._due_regrouping(iteration)):
             redo = self._schedule.seconds_to_redo(iteration, max(self.saved, default=None))
-            size = sum(part.values.nbytes for part in self.parts(self._needed))
-            if redo < size / regrouping.rate:
+            if redo < self._bytes_of(self._needed) / regrouping.rate:
                 self._mesh.end_with(regrouping.ending)
             return Order.REGROUP | self._needed
         if self._guard.lost and self._is_idle() and awake() - self._began > _RETRY_GAP:
@@ -262,11 +274,11 @@ class Saving:
             missed = self._tried < iteration - iteration % self._every
             due = self._is_idle() and (missed or self._is_time_to_retry())
         elif last:
-            is_quick = self._schedule.cost < _WAIT_BEFORE_WRITING
+            is_quick = self._schedule.duration < _WAIT_BEFORE_WRITING
             due = is_quick and len(self.saved) < LEAST and self.wait(_WAIT_BEFORE_WRITING)
             due &= len(self.saved) < LEAST
-            gap = awake() - self._began
-            due |= self._schedule.is_due_at_the_end(gap) and self._is_idle()
+            if not due and self._should_stand_by():
+                return Order.STANDBY | self._needed
         elif not self._is_idle() or (self._delay and awake() - self._began < _RETRY_GAP):
             due = False
         else:
@@ -281,10 +293,15 @@ class Saving:
         renews = self._saver.has_surplus and self._retry_after is None and not (last or urgent)
         return Order.EVERYTHING if renews else self._needed
 
+    def _should_stand_by(self) -> bool:
+        """Only in memory, where staging costs the end of the job next to nothing."""
+        is_due = self._schedule.is_due_at_the_end(awake() - self._began) and self._is_idle()
+        return is_due and self._saver.stages_in_memory(self._bytes_of(Order.STATE))
+
     def _due_regrouping(self, iteration: int) -> Regrouping | None:
         if not self._regrouping and awake() >= self._regroups_from:
             left, schedule = self.iterations - iteration, self._schedule
-            self._regrouping = self._changes.due(left, schedule.pace, schedule.cost)
+            self._regrouping = self._changes.due(left, schedule.pace, schedule.duration)
         return self._regrouping
 
     def _expects_a_failure(self, iteration: int) -> bool:
@@ -295,7 +312,10 @@ class Saving:
             return self.wait()  # for the repair of the save that was loaded
         gap, left = awake() - self._began, self.iterations - iteration
         interval = self._failures.interval(time.time())
-        return self._idle.is_set() and self._schedule.is_due_between_failures(gap, left, interval)
+        is_due = self._schedule.is_due_between_failures(gap, left, interval)
+        if self._follows_a_failure and not self._every:
+            is_due |= self._schedule.is_due_after_a_failure(gap, left)
+        return is_due and self._idle.is_set()
 
     def _is_time_to_retry(self) -> bool:
         return self._retry_after is not None and awake() - self._ended >= self._retry_after
@@ -304,7 +324,7 @@ class Saving:
         """Whether a save has kept this node busy within that time, and is not overdue."""
         if self._idle.is_set():
             return awake() - self._ended < seconds
-        return awake() < self._began + self.patience
+        return self._stands_by or awake() < self._began + self.patience
 
     def owes_a_save(self) -> bool:
         """Whether the running save must be waited for before the volumes get their names."""
@@ -312,10 +332,15 @@ class Saving:
 
     def wait(self, seconds: float = math.inf) -> bool:
         """Wait for the running save, unless it has been much slower than saves should be."""
+        self._stop_standing_by()
         until = min(self._began + self.patience, awake() + seconds)
         while awake() < until and not self._idle.wait(LOOK_SECONDS):
             self._mesh.check()
         return self._is_idle()
+
+    def _stop_standing_by(self) -> None:
+        if self._stands_by:
+            self._began, self._stands_by = awake(), False
 
     def wait_together(self) -> None:
         """Collective. The whole team waits as the leader does."""
@@ -354,6 +379,8 @@ class Saving:
         if Order.REGROUP in order:
             self._clear_the_way()
         self._began, self._tried = awake(), iteration
+        self._stands_by = Order.STANDBY in order and self._mesh.rank == 0
+        self._schedule.note_save(self._bytes_of(order) / max(self._bytes_of(Order.STATE), 1))
         pause = 2 * self._retry_after if self._retry_after else _RETRY_GAP
         self._retry_after = min(pause, LONGEST_GAP)
         staged: list[list[Staged]] | str
@@ -410,10 +437,21 @@ class Saving:
             mesh.check()
         self._mesh.check()
 
+    def _stand_by(self, iteration: int) -> None:
+        """Collective, in the background. The epoch of a job that finishes first just ends."""
+        until = awake() + self._schedule.seconds_of_long_writing
+        while self._stands_by and not self._mesh.ended.wait(LOOK_SECONDS):
+            if awake() >= until or self._changes.drain:
+                self._stop_standing_by()
+        self._mesh.check()
+        self._mesh.share(None, None, (_GO, iteration, 0))
+
     def _complete(
         self, iteration: int, order: Order, staged: list[list[Staged]] | str, meta: bytes
     ) -> None:
         mine: list[Tile] | str
+        if Order.STANDBY in order:
+            self._stand_by(iteration)
         try:
             mine = staged if isinstance(staged, str) else self._secure(staged)
         except (OSError, SaveDelayed) as error:
@@ -432,10 +470,10 @@ class Saving:
         self.saved.append(iteration)
         self.seconds.append(awake() - self._began)
         self._delay, self._retry_after, self._is_stuck = "", None, False
+        self._follows_a_failure &= Order.STATE not in order
         if written := sum(tile.size for tile in parts[0]):
-            state_bytes = sum(part.values.nbytes for part in self.parts(Order.STATE))
-            self._schedule.cost = self.seconds[-1] * state_bytes / written
-        self.patience = max(4 * self._schedule.cost, 5.0)
+            self._schedule.duration = self.seconds[-1] * self._bytes_of(Order.STATE) / written
+        self.patience = max(4 * self._schedule.duration, 5.0)
 
     def _keep(self, manifest: Manifest) -> None:
         """Leader: this is the last save. From the first one on, a thread guards its copies."""
@@ -452,7 +490,7 @@ class Saving:
 
     def _scrub_copies(self) -> None:
         with self._ending_the_epoch():
-            pause = SCRUB_SECONDS
+            pause = pause_after_scrub(self._bytes_of(Order.DATA) * self._saver.copies / _READ_RATE)
             while not self._mesh.ended.wait(pause):
                 pause = self._guard.scrub()
 

@@ -164,6 +164,9 @@ class Saver:
         """The memory in which tiles will be staged, for the caller to touch before any save."""
         return as_array(self._snapshots.reserve())
 
+    def stages_in_memory(self, size: int) -> bool:
+        return size <= self._snapshots.limit
+
     def stage_all(
         self, iteration: int, tiles: Mapping[str, Buffer], pool: Executor | None
     ) -> list[Staged]:
@@ -303,8 +306,8 @@ class Saver:
             raise lost(manifest.iteration, missing)
         self._reached("recover.loaded", manifest.iteration)
 
-    def repair(self, manifest: Manifest) -> None:
-        """Verify every copy of the last save and restore those that are missing or damaged.
+    def repair(self, manifest: Manifest, verify: bool = True) -> None:
+        """Restore the missing copies of the last save, and with `verify` the damaged ones.
 
         Commits wait meanwhile. If one got in first, only the tiles that it kept are looked at.
         Earlier epochs' unfinished saves are deleted, since no room is planned for them.
@@ -318,7 +321,7 @@ class Saver:
             with suppress(RegistryUnavailable):
                 self._collect(0, packs, self._ledger.findings(self._run))
             with suppress(FewerCopies):  # the guard says so, and keeps trying
-                self._copies().ensure(packs, verify=True)
+                self._copies().ensure(packs, verify=verify)
             self._repair_failed = False
             self._reached("repair.finished", manifest.iteration)
 

@@ -1,0 +1,62 @@
+---
+summary: A job measures what its saves cost the solve, spends at most a twentieth on them, and sends its last iteration only if the writing drags on
+status: stands
+release: 0.6.0
+---
+
+# Saves by their cost
+
+## The problem
+
+[The slab on 16 machines](../iteration/where-the-time-goes.md) made six saves of 30 GB in 330 s. Each lasted 17 to 23 s, and the last, beside the writing, stretched the end by 10 s.
+[The schedule](less-to-redo.md) kept a crash to two fifths of any job, however short. So a job of 15 s on four imitation machines saved four times, to spare a crash a few seconds.
+It knew only how long a save lasts, and not what it costs: 2 to 4 s of 12 on real machines, and 0.1 s of 1.9 where only the link is busy.
+
+## What can be had
+
+Saves of cost c at gaps of g take c/g of a job of T seconds, and a crash loses over g/T. The product is c/T, whatever the schedule.
+So 5% for saves and 15% for a crash need **c under 0.75% of T**, and less once the restart is counted. In 80 iterations that is half an iteration, at any size.
+Where links cost 7 core-seconds a GB, a save costs several iterations. There one aim must give way, and it is the crash's, since most jobs have none.
+
+## The rule
+
+- The cost is measured: what the iterations beside a save took beyond the median of the five quiet ones before it. The pace also changes by itself, so the mean of five saves is used, held between a twentieth of a save's duration and all of it.
+- Saves are as few as keep the worst crash, with its restart, under 15% of the job or 90 s. That is 15% of ten minutes, so shorter jobs aren't burdened.
+- They are never more than 4.5% of the epoch's time pays for, with those already made.
+- There is always one of the state, and one every ten minutes.
+
+`tests/jobs/save_rig.py` simulates a job. For ten minutes, with the time to notice and to load added to the crash:
+
+| A save lasts, s | It costs, s | Saves | They take | The worst crash |
+|---|---|---|---|---|
+| 1 | 0.1 | 6 | 0.1% | 15% |
+| 4 | 1 | 7 | 1.2% | 14% |
+| 10 | 2 | 9 | 3.0% | 14% |
+| 20 | 2 | 12 | 4.0% | 22% |
+| 20 | 5 | 5 | 4.2% | 23% |
+| 20 | 10 | 2 | 3.3% | 46% |
+| 50 | 12 | 2 | 4.0% | 47% |
+
+Until one has been measured, the cost is taken as a quarter of the duration. A half was tried first, as the safer guess. It made the first gap too long, and the crash 19% where 15% could be had.
+A low guess is harmless, since the allowance counts what was really spent.
+
+## The last iteration
+
+| Option | An undisturbed slab | A crash in a long write |
+|---|---|---|
+| Save it beside the writing, as before | 10 s | Repeats no iteration |
+| Never save it | 0 | Repeats the last gap, and a write over a slow link can last longer than the solve |
+| Stage it from a timer, during the writing | 0 | No iteration, but the misfit and the sinks could never use the state's memory |
+| **Stage it at once, and send it if the writing has taken four saves' time** | The copy in memory: 0.15 s, by count | No iteration, from then on |
+
+It is also sent as soon as a node drains, the job parks, or naming the volume fails. A job without the memory for a snapshot does without, since staging would cost it a pass over its disk.
+
+## After a failure
+
+A model's stress test lost two nodes 13 s apart, and went back to iteration 26 both times. An epoch that follows a failure now makes one early save, at Young's gap for a failure a minute: √(120 c) seconds.
+The later ones are spaced from there, so it partly replaces one of them.
+
+## Reading less
+
+Each of 64 machines read 18 GB in a job with three saves and one change of team. By count, 4.8 GB was the check of all copies after that change, and as much each scrub, of which the first came 5 s after the first save.
+A planned change has just written or verified every pack, so its check is gone. The first scrub now pauses as if one had just ended.
