@@ -15,6 +15,7 @@ from pathlib import Path
 
 import psutil
 
+from nearhit.cluster.agent.workers import NICENESS
 from tests.cluster.network import Network
 from tests.cluster.network import machines as built
 
@@ -33,6 +34,9 @@ def add_arguments(parser):
         help="also cap each pair of machines, at random from this share of the rate up",
     )
     group.add_argument("--slow-nodes", type=int, default=0, help="with half of the cores")
+    group.add_argument("--busy-nodes", type=int, default=0, help="others take half of each core")
+    group.add_argument("--slow-link-mbit", type=float, help="the slow links' rate instead")
+    group.add_argument("--loss-percent", type=float, default=0, help="of the last link's packets")
     group.add_argument(
         "--lose-at", type=float, help="also time runs that lose a machine at this share of the run"
     )
@@ -109,6 +113,8 @@ class Machines(Network):
     def rate(self, machine):
         """Of its link, in Mbit/s."""
         slow = machine >= self._count - self._arguments.slow_links
+        if slow and self._arguments.slow_link_mbit:
+            return round(self._arguments.slow_link_mbit)
         return round(self._arguments.gbit * 1000 / (4 if slow else 1))
 
     def shape(self):
@@ -122,6 +128,20 @@ class Machines(Network):
                 )
             if self._arguments.slowest_pair:
                 self._cap_pairs(machine, rate)
+        if loss := round(100 * self._arguments.loss_percent):
+            lost = f"iifname eth0 numgen random mod 10000 < {loss} drop"
+            self.run(self._count - 1, f"nft 'add rule ip cut in {lost}'")
+            for machine in range(self._count - 1):
+                self.run(machine, f"nft 'add rule ip cut in ip saddr 10.0.0.{self._count} {lost}'")
+
+    def keep_busy(self):
+        """The second machine and those after it."""
+        for machine in range(1, 1 + self._arguments.busy_nodes):
+            for core in self.cores(machine):
+                loop = ["nice", "-n", str(NICENESS), "sh", "-c", "while :; do :; done"]
+                hog = subprocess.Popen(["taskset", "-c", str(core), *loop])
+                self._stack.enter_context(hog)
+                self._stack.callback(hog.kill)
 
     def pair_share(self, one, other):
         """Of the rate. Its logarithm is uniform, and it is the same in every run."""
@@ -163,4 +183,5 @@ def cluster(count, arguments, folder, python=sys.executable, node_options=()):
             # Outside the cluster's folder, or other machines would read saves without a link.
             machines.start(machine, line, folder / "disks" / name, log)
         machines.wait_for_nodes()
+        machines.keep_busy()
         yield machines

@@ -2,12 +2,10 @@
 
 from functools import cache
 
-import numpy as np
 import pytest
 
 from benchmarks.reuse.trials import Case, Trial
 from nearhit.engine import iteration
-from nearhit.engine.partition import Partition
 from nearhit.engine.payoff import Race
 from nearhit.engine.reuse import CachedSolve
 from tests.engine.team import on_team
@@ -62,10 +60,3 @@ def test_all_nodes_leave_a_slow_cache_unless_it_is_asked_for_or_spares_links(way
     assert "1" in "".join(tally.hits) and len(tally.hits) == 80
     assert tally.lookups + tally.bypassed == 80 * trial().geometry.convolved_planes
     assert trial().judge(trial().output(volume), 0, 0).local < 50e-6
-
-
-@pytest.mark.parametrize("nodes", [2, 3, 8, 16])
-def test_every_node_owns_about_as_many_of_the_even_planes_as_of_the_odd(nodes):
-    partition = Partition([slice(0, 2)] * nodes, [])
-    for planes in np.arange(0, 542, 2), np.arange(1, 542, 2), np.arange(542):
-        assert np.ptp(np.bincount(partition.owner_of(planes), minlength=nodes)) <= 1

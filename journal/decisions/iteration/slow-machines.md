@@ -2,6 +2,7 @@
 summary: Drop a lasting straggler, and don't move its rows
 status: stands
 release: 0.1.0
+replaced: For nodes whose work is slow, by [shares-by-speed](shares-by-speed.md)
 ---
 
 # Leaving a slow machine behind

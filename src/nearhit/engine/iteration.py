@@ -127,6 +127,10 @@ class Engine:
         self._watch_payoff(float(votes[0]))
         return votes[1:]
 
+    def wind_down(self) -> bool:
+        """Have the next step send no planes ahead. Could it `stop` now without wasting any?"""
+        return all([solve.wind_down() for solve in self.solves if isinstance(solve, CachedSolve)])
+
     def restart(self) -> None:
         """Discard the iterations so far."""
         self.tally.discarded = self.iteration

@@ -77,6 +77,11 @@ class CachedSolve:
             early = self.passes.sends_early and done + 1 < iterations
             self._more = self.planner.judge(total, done, early, iterations - done - 1)
 
+    def wind_down(self) -> bool:
+        """Forget the next step's early plan. True if the last step had none either."""
+        self.planner.early = None
+        return self._early is None
+
     def drain(self) -> None:
         """Wait for the planes that are under way, before the solve is given up."""
         self.passes.drain()

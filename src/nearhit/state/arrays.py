@@ -5,10 +5,10 @@ See journal/decisions/code/declared-arrays.md.
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from enum import Enum
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 import numpy as np
 from numpy.typing import DTypeLike
@@ -19,6 +19,15 @@ from nearhit.spans import length
 Shape = tuple[int, ...]
 Region = tuple[slice, ...]
 """Some of an array: a slice with a start and a stop for each axis."""
+
+
+class Shares(NamedTuple):
+    """What the nodes of a team hold in place of even shares."""
+
+    spans: Sequence[slice]
+    """Of the arrays that are in `Rows`."""
+    owners: np.ndarray
+    """Of those that are `Dealt`: the rank that holds each index."""
 
 
 class Layout(Protocol):
@@ -36,12 +45,18 @@ class Layout(Protocol):
 
 @dataclass(frozen=True)
 class Rows:
-    """Each node holds an even range along one `axis`, and a tile is one index of that."""
+    """Each node holds a range along one `axis`, and a tile is one index of that.
+
+    The ranges follow the team's `Shares`, if it has any, unless the layout `is_even`.
+    """
 
     axis: int = 0
+    is_even: bool = False
 
     def region(self, shape: Shape, nodes: int, rank: int) -> Region:
-        mine = split(shape[self.axis], nodes)[rank]
+        return self.around(shape, split(shape[self.axis], nodes)[rank])
+
+    def around(self, shape: Shape, mine: slice) -> Region:
         return tuple(mine if n == self.axis else slice(0, size) for n, size in enumerate(shape))
 
     def largest(self, shape: Shape, nodes: int) -> Shape:
@@ -60,9 +75,13 @@ class Dealt:
         """Every node gets even and odd ones in turn."""
         return (indices + indices // nodes * (nodes % 2 == 0)) % nodes
 
-    def indices(self, shape: Shape, nodes: int, rank: int) -> list[int]:
+    def indices(
+        self, shape: Shape, nodes: int, rank: int, shares: Shares | None = None
+    ) -> list[int]:
         """Those that one node holds, in their order."""
-        return list(np.flatnonzero(self.owners(np.arange(shape[0]), nodes) == rank).tolist())
+        every = np.arange(shape[0])
+        owners = shares.owners[every] if shares else self.owners(every, nodes)
+        return list(np.flatnonzero(owners == rank).tolist())
 
     def largest(self, shape: Shape, nodes: int) -> Shape:
         return Rows().largest(shape, nodes)
@@ -100,17 +119,20 @@ class Array:
         assert not isinstance(self.layout, Dealt)
         return self.layout.grid(self.shape)
 
-    def region(self, nodes: int, rank: int) -> Region:
+    def region(self, nodes: int, rank: int, shares: Shares | None = None) -> Region:
         assert not isinstance(self.layout, Dealt)
+        if shares and isinstance(self.layout, Rows) and not self.layout.is_even:
+            assert shares.spans[-1].stop == self.shape[self.layout.axis], self.name
+            return self.layout.around(self.shape, shares.spans[rank])
         return self.layout.region(self.shape, nodes, rank)
 
-    def part_shape(self, nodes: int, rank: int) -> Shape:
+    def part_shape(self, nodes: int, rank: int, shares: Shares | None = None) -> Shape:
         if isinstance(self.layout, Dealt):
-            return len(self.layout.indices(self.shape, nodes, rank)), *self.shape[1:]
-        return shape_of(self.region(nodes, rank))
+            return len(self.layout.indices(self.shape, nodes, rank, shares)), *self.shape[1:]
+        return shape_of(self.region(nodes, rank, shares))
 
     def most_bytes(self, nodes: int) -> int:
-        """On the node that holds the most of it."""
+        """On the node that holds the most of it, if the shares are even."""
         return math.prod(self.layout.largest(self.shape, nodes)) * np.dtype(self.dtype).itemsize
 
 

@@ -1,11 +1,11 @@
 """One node's parts of a team's declared arrays."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import numpy as np
 
-from nearhit.state.arrays import Array, Region, Saves
+from nearhit.state.arrays import Array, Region, Saves, Shares
 from nearhit.state.offload.banded import Banded
 from nearhit.state.offload.pager import Pager
 
@@ -25,18 +25,18 @@ class NodeArrays:
     disk. Without a room of its own it draws on the pager's budget, in the order of asking.
     """
 
-    def __init__(self, pager: Pager, nodes: int, rank: int) -> None:
-        self.pager, self._nodes, self._rank = pager, nodes, rank
+    def __init__(self, pager: Pager, nodes: int, rank: int, shares: Shares | None = None) -> None:
+        self.pager, self._nodes, self._rank, self._shares = pager, nodes, rank, shares
         self._saved: dict[str, Part] = {}
 
     def region(self, array: Array) -> Region:
-        return array.region(self._nodes, self._rank)
+        return array.region(self._nodes, self._rank, self._shares)
 
     def allocate(
         self, array: Array, room: int | None = None, rows: int | None = None
     ) -> np.ndarray:
         """This node's part, zeroed. At most so many of its first `rows` stay in memory."""
-        shape = array.part_shape(self._nodes, self._rank)
+        shape = array.part_shape(self._nodes, self._rank, self._shares)
         rows = None if array.is_cold else shape[0] if rows is None else rows
         values = self.pager.array(
             array.name, shape, array.dtype, room, rows=rows, mirrored=array.is_mirrored
@@ -48,12 +48,26 @@ class NodeArrays:
     def allocate_banded(self, array: Array, bands: Sequence[slice], block_bytes: int) -> Banded:
         """The same for use in `bands` of its second axis, and in groups along its first."""
         assert array.saves is Saves.NEVER
-        shape = array.part_shape(self._nodes, self._rank)
+        shape = array.part_shape(self._nodes, self._rank, self._shares)
         return self.pager.banded(array.name, shape, array.dtype, bands, None, block_bytes)
 
     def saved(self, *kinds: Saves) -> list[Part]:
         """The parts of the arrays that are saved so often."""
         return [part for part in self._saved.values() if part.array.saves in kinds]
+
+    def values(self, array: Array) -> np.ndarray:
+        """This node's part of a saved array."""
+        return self._saved[array.name].values
+
+    def reshare(self, shares: Shares, move: Callable[[np.ndarray, np.ndarray], None]) -> None:
+        """Give each saved array a new part, which `move` fills from the old one.
+
+        One follows another, so little more memory is needed if nothing else keeps the old parts.
+        """
+        self._shares = shares
+        for name in list(self._saved):
+            array, _, old = self._saved[name]
+            move(old, self.allocate(array, 0 if self.pager.is_offloaded(old) else None))
 
     def stop_saving(self, name: str) -> None:
         del self._saved[name]

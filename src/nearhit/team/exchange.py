@@ -83,3 +83,10 @@ def in_groups(owners: np.ndarray, each: int) -> list[np.ndarray]:
     """The layers, in groups that give no owner more than `each`."""
     groups = turns_of(owners) // each
     return [np.flatnonzero(groups == group) for group in range(groups.max(initial=-1) + 1)]
+
+
+def in_even_groups(owners: np.ndarray, each: int) -> list[np.ndarray]:
+    """The same, but an owner of few layers has them spread over the groups, as it may be slow."""
+    counts = np.bincount(owners)
+    groups = turns_of(owners) * counts.max(initial=0) // counts[owners] // each
+    return [np.flatnonzero(groups == group) for group in range(groups.max(initial=-1) + 1)]

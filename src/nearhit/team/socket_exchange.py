@@ -12,9 +12,10 @@ from numpy.typing import DTypeLike
 
 from nearhit.parallel import parallel_map
 from nearhit.spans import length
-from nearhit.state.arrays import Array, Dealt
+from nearhit.state.arrays import Array, Dealt, Shares
 from nearhit.state.offload.pager import in_memory
-from nearhit.team.exchange import Allocate, Spread, Work, in_groups
+from nearhit.team.busy import Busy
+from nearhit.team.exchange import Allocate, Spread, Work, in_even_groups
 from nearhit.team.lateness import Lateness
 from nearhit.team.mesh import Mesh, Tag
 from nearhit.team.packing import Packing
@@ -37,6 +38,9 @@ class SocketExchange:
         self.lateness = Lateness(mesh.size)
         self.threads, self.spare = 1, 0
         """An owner's threads, and its bytes for more lanes. Set them alike on every node."""
+        self.shares: Shares | None = None
+        """Those that its tables follow."""
+        self.busy = Busy()
         self.recycler = Recycler()
         """For the arrays of streamed trips. A large `spread` takes their place."""
         self._packings: tuple[Packing | None, Packing | None] = None, None
@@ -58,7 +62,7 @@ class SocketExchange:
         return Spread(local, spans)
 
     def table(self, array: Array, room: int | None = None) -> dict[int, np.ndarray]:
-        mine = Dealt().indices(array.shape, self._mesh.size, self._mesh.rank)
+        mine = Dealt().indices(array.shape, self._mesh.size, self._mesh.rank, self.shares)
         return dict(zip(mine, self._allocate(array, room), strict=True))
 
     def each(self, owners: np.ndarray, task: Callable[[int], None]) -> None:
@@ -84,6 +88,7 @@ class SocketExchange:
         empty: Callable[..., np.ndarray] = np.empty,
     ) -> Trip:
         """Collective, but it doesn't wait. The caller sends the trip's rows."""
+        work = partial(self.busy.during, work)
         trip = Trip(
             self._mesh, self._pool, self.lateness, owners, source, work, target, answers, paced,
             self._packings, empty,
@@ -109,7 +114,7 @@ class SocketExchange:
         each = max(wanted // size // self.threads, 1) * self.threads
         lanes = min(LEAST_LANES + self.spare // (2 * each * size), _MOST_LANES)
         under_way = deque[Trip]()
-        for layers in in_groups(owners, each):
+        for layers in in_even_groups(owners, each):
             if len(under_way) == lanes:
                 self.finish(under_way.popleft())
             under_way.append(self._send(layers, owners, source, work, target))

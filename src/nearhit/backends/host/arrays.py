@@ -14,6 +14,7 @@ from nearhit.state.arrays import Array, Dealt, Rows, Saves
 
 DATA_TERM = "data"
 START = "data.start"
+_BY_ANGLES = Rows(1, is_even=True)
 
 
 @dataclass(frozen=True)
@@ -82,11 +83,13 @@ class SolveArrays:
     @property
     def spectra(self) -> Array:
         g = self.geometry
-        return Array("spectra", (g.planes, len(g.angles), g.padded_width), np.complex64, Rows(1))
+        return Array("spectra", (g.planes, len(g.angles), g.padded_width), np.complex64, _BY_ANGLES)
 
     def projections(self, rows: int, columns: int) -> Array:
         """As sinograms, which are held only to remove stripes."""
-        return Array("projections", (rows, len(self.geometry.angles), columns), np.float32, Rows(1))
+        return Array(
+            "projections", (rows, len(self.geometry.angles), columns), np.float32, _BY_ANGLES
+        )
 
     @property
     def margin_fill(self) -> Array:
@@ -97,6 +100,6 @@ class SolveArrays:
         """For so many distrusted pixels of each view: their last fill, and its share as a byte."""
         shape = len(self.geometry.angles), pixels
         return (
-            Array("gaps", shape, np.float32, is_cold=True),
-            Array("distrust", shape, np.uint8, is_cold=True),
+            Array("gaps", shape, np.float32, Rows(is_even=True), is_cold=True),
+            Array("distrust", shape, np.uint8, Rows(is_even=True), is_cold=True),
         )

@@ -15,6 +15,7 @@ from nearhit.backends.host.node_rows import NodeRows
 from nearhit.backends.host.state import State
 from nearhit.cache.local.codes import Codes
 from nearhit.engine.backend import Backend, Start
+from nearhit.engine.budget import Budget
 from nearhit.engine.partition import Partition
 from nearhit.engine.phases import PhaseTimer
 from nearhit.engine.problem import Problem
@@ -24,6 +25,7 @@ from nearhit.lamino.operators.planes import Planes
 from nearhit.lamino.operators.spectra import to_spectra
 from nearhit.parallel import PhasedPool, bind_thread, parallel_map
 from nearhit.spans import batches, length, shifted
+from nearhit.state.arrays import Array
 from nearhit.team.base import Team
 
 _START_BLOCK = 1 << 18  # voxels, of which a thread holds a few copies
@@ -68,7 +70,8 @@ class HostBackend(Backend):
             len(set(budget.threads)) > 1
         ):  # or else rows and planes share theirs, and planes go first
             for_rows = PhasedPool(min(self.cores, budget.threads.rows), "rows", self._own)
-        partition = Partition.of(geometry, team.size)
+        speeds = hardware.cores if self.steps_on_host else ()
+        partition = Partition.of(geometry, team.size, speeds, hardware.growth)
         self.local = NodeRows(geometry, partition, team, store, for_rows, self.timer)
         has_room = hardware.may_map_team or not hardware.is_limited
         may_share = together and has_room and not hardware.sockets_only
@@ -139,11 +142,21 @@ class HostBackend(Backend):
 
     def allocate(self, solves: int) -> None:
         self.data_term = self.local.allocate(self.declared.data_term, self.store.budget.data)
-        self.states = [self._new_state(solve) for solve in range(solves)]
+        self.states = [self._new_state(solve, self.local.allocate) for solve in range(solves)]
 
-    def _new_state(self, solve: int) -> State:
-        parts = map(self.local.allocate, self.declared.state(solve))
+    def _new_state(self, solve: int, part_of: Callable[[Array], np.ndarray]) -> State:
+        parts = map(part_of, self.declared.state(solve))
         return State(self._shape, lambda *_: next(parts), str(solve))
+
+    def reshare(self, partition: Partition, budget: Budget) -> None:
+        """Collective, for states in memory and no solve. Go on with these shares and budget."""
+        solves, self.states, self.store.budget = len(self.states), [], budget
+        del self.data_term
+        self.local.reshare(partition)
+        self.planes.reshare()
+        self._shape, values = (length(self.local.rows), *self._shape[1:]), self.local.arrays.values
+        self.data_term = values(self.declared.data_term)
+        self.states = [self._new_state(solve, values) for solve in range(solves)]
 
     def prepare(self, cached: bool) -> None:
         """The set-up's planes and scratch make way for the entries."""

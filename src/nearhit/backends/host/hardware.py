@@ -17,3 +17,5 @@ class Hardware(NamedTuple):
     """Whether that limit has room for the whole team's planes, which shared memory maps."""
     sockets_only: bool = False
     """Whether to use sockets even where memory could be shared."""
+    growth: float = 1.0
+    """How many times an even share of the work a node with more cores may take."""

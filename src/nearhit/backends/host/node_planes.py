@@ -12,6 +12,8 @@ from nearhit.lamino.operators.planes import Planes
 from nearhit.lamino.operators.repacking import Repacking
 from nearhit.parallel import PhasedPool, parallel_map, split, threads_of
 from nearhit.team.choice import open_exchange
+from nearhit.team.mesh import Mesh
+from nearhit.team.moving import move_layers
 from nearhit.team.socket_exchange import SocketExchange
 
 _TASKS_PER_THREAD = 4
@@ -36,17 +38,30 @@ class NodePlanes:
         """Whether planes cross links, so that they are best sent as soon as they are made."""
         self.stacks = PlaneStacks(self.exchange, local)
         self.operator = Planes(local.geometry)
-        self.owners = local.partition.owner_of(np.arange(local.geometry.convolved_planes))
         self.kernels: dict[int, np.ndarray] = {}
         self._has_kernels = False
+        self._follow_rows()
+
+    def reshare(self) -> None:
+        """Collective, once the rows have moved. The kernels go to their new owners."""
+        before, mesh = self.owners, self._local.team
+        assert isinstance(mesh, Mesh)
+        self._follow_rows()
+        array = SolveArrays(self._local.geometry).kernels(self.operator)
+        move_layers(mesh, (before, self.owners), array, self.kernels)
+
+    def _follow_rows(self) -> None:
+        local = self._local
+        self.owners = local.partition.owner_of(np.arange(local.geometry.convolved_planes))
         if isinstance(self.exchange, SocketExchange):
             self.exchange.spare = local.store.budget.streams
+            self.exchange.shares = local.partition.shares
 
     def use_threads(self, threads: int) -> None:
         """Give the same number on every node."""
         self.pool.resize(min(threads, self._cores[self._local.team.rank]))
         if isinstance(self.exchange, SocketExchange):
-            self.exchange.threads = min(threads, *self._cores)
+            self.exchange.threads = min(threads, max(self._cores))
 
     def make_way_for_bands(self) -> None:
         """Free the threads' scratch, if the state is offloaded."""

@@ -16,6 +16,8 @@ from nearhit.spans import length
 from nearhit.state.arrays import Array, Rows
 from nearhit.state.node_arrays import NodeArrays
 from nearhit.team.base import Team
+from nearhit.team.mesh import Mesh
+from nearhit.team.moving import move_rows
 from nearhit.team.stacks import Stack
 
 _TASKS_PER_THREAD = 4
@@ -33,12 +35,27 @@ class NodeRows:
         pool: PhasedPool,
         timer: PhaseTimer,
     ) -> None:
-        self.geometry, self.partition = geometry, partition
+        self.geometry = geometry
         self.z, self.detector_z = ZTransform(geometry, convolved=True), ZTransform(geometry)
-        self.rows, self.angles = partition.rows[team.rank], partition.angles[team.rank]
         self.team, self.store, self._timer = team, store, timer
-        self.pool, self.cuts = pool, store.bands(length(self.rows))
-        self.arrays = NodeArrays(store.pager, team.size, team.rank)
+        self.pool = pool
+        self.arrays = NodeArrays(store.pager, team.size, team.rank, partition.shares)
+        self._follow(partition)
+
+    def reshare(self, partition: Partition) -> None:
+        """Collective. Move the rows of the saved arrays. No other array of rows may be left."""
+        mesh, using = self.team, self.store.pager.using
+        spans = self.partition.rows, partition.rows
+        assert isinstance(mesh, Mesh)
+        self.arrays.reshare(
+            partition.shares, lambda old, new: move_rows(mesh, spans, old, new, using, self.pool)
+        )
+        self._follow(partition)
+
+    def _follow(self, partition: Partition) -> None:
+        self.partition, rank = partition, self.team.rank
+        self.rows, self.angles = partition.rows[rank], partition.angles[rank]
+        self.cuts = self.store.bands(length(self.rows))
 
     def allocate(self, array: Array, room: int | None = None) -> np.ndarray:
         """This node's part, zeroed. Without a `room` of its own, it shares the state's."""

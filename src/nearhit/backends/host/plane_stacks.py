@@ -39,7 +39,7 @@ class PlaneStacks:
 
     def new(self, array: Array, cuts: Sequence[slice]) -> Stack:
         """A stack for the set-up, shared along its second axis. This node works on it in `cuts`."""
-        assert array.layout == Rows(1)
+        assert array.layout == Rows(1, is_even=True)
         name, layers, tail, dtype = array.name, array.shape[0], array.shape[2:], array.dtype
         spans = split(array.shape[1], self._team.size)
         if not self._local.store.is_on_disk:

@@ -2,7 +2,7 @@
 
 import math
 from dataclasses import dataclass, field, replace
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -51,6 +51,11 @@ _SLACK = 1.025
 """For what the allocator keeps, and for small arrays that grow with the large ones."""
 _PADDING = 1.1
 """Thin bands on disk are rounded up to whole pages."""
+_SHARED_OUT = (
+    "rows", "volume", "planes", "solver", "totals", "held", "owed", "kernels", "first_misses",
+    "usual_misses", "fill", "spectra",
+)  # fmt: skip
+"""The needs that grow with a node's share of the rows and the planes."""
 
 
 class Instrument(NamedTuple):
@@ -131,6 +136,8 @@ class MemoryNeeds:
     """Whether it keeps an initial volume, on its disk and in its saves."""
     is_lean: bool = field(default=False, kw_only=True)
     """Whether its passes over the disk may go without spare buffers, which is slower."""
+    growth: float = field(default=1.0, kw_only=True)
+    """How many times its even share a node may have a use for, among unequal machines."""
 
     @classmethod
     def of(
@@ -219,6 +226,11 @@ class MemoryNeeds:
             examining=self.examining + ENCRYPTION,
         )
 
+    def grown(self, growth: float) -> "MemoryNeeds":
+        """On a node with so many times the rows and the planes."""
+        sizes: dict[str, Any] = {n: math.ceil(growth * getattr(self, n)) for n in _SHARED_OUT}
+        return replace(self, growth=1.0, **sizes)
+
     @property
     def state(self) -> int:
         """The arrays that iterations pass over."""
@@ -245,7 +257,13 @@ class MemoryNeeds:
     @property
     def useful_memory(self) -> int:
         """With this much, everything is in memory at once."""
-        return self._without_streams + int(STREAMED_COPIES * self.first_misses)
+        grown = self.grown(self.growth)
+        return grown._without_streams + int(STREAMED_COPIES * grown.first_misses)
+
+    @property
+    def streaming_memory(self) -> int:
+        """With this much, all but the first iterations go at full speed."""
+        return self.memory + self.cached * int(STREAMED_COPIES * self.usual_misses)
 
     @property
     def sharing_memory(self) -> int:

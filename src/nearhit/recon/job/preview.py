@@ -45,6 +45,8 @@ class Piece(msgspec.Struct, frozen=True):
     across_y: bytes
     """Empty on all nodes but one."""
     across_x: bytes
+    moves: int = 0
+    """How often rows had moved between the nodes in that epoch."""
 
 
 class Preview(NamedTuple):
@@ -126,4 +128,5 @@ def _answers(records: PreviewRecords, request: Request) -> list[Piece]:
         if not piece or piece.request.number < request.number:
             return []
         pieces.append(piece)
-    return pieces if len({(each.request, each.epoch, each.shape) for each in pieces}) == 1 else []
+    kinds = {(each.request, each.epoch, each.moves, each.shape) for each in pieces}
+    return pieces if len(kinds) == 1 else []

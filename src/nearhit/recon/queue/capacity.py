@@ -3,10 +3,12 @@
 import math
 import os
 import shutil
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from typing import NamedTuple
+
+import numpy as np
 
 from nearhit.checks.geometry.roll import can_fill_corners, corners_to_fill
 from nearhit.cluster.handle import Cluster, Member
@@ -39,10 +41,22 @@ _LEEWAY = 64 << 20
 """What releases have added to the least memory: the cipher, the checks and a wide state's slack."""
 _MOST_UNSEEN = 4
 """A slab may be this many times as thick as all that the detector can see."""
+_GROWTH_BY_SPEED = 1.2
+"""What a job reserves for a machine that turns out faster than its cores say. It may take that
+much again from the slack in the reservation."""
+_GROWTHS_TRIED = 32
 
 
 def needs_of(prepared: PreparedJob, team: list[Member], any_roll: bool = False) -> MemoryNeeds:
-    return _on(team, _needs(prepared, len(team), max(node.cores for node in team), any_roll))
+    needs = _needs(prepared, len(team), max(node.cores for node in team), any_roll)
+    return replace(_on(team, needs), growth=useful_growth(prepared, team))
+
+
+def useful_growth(prepared: PreparedJob, team: list[Member]) -> float:
+    """How many times an even share the fastest node may deserve. A region's shares stay even."""
+    cores, is_apart = [node.cores for node in team], len({node.host for node in team}) > 1
+    by_cores = max(cores) * len(team) / sum(cores)
+    return 1.0 if prepared.zoom else by_cores * (_GROWTH_BY_SPEED if is_apart else 1)
 
 
 def with_disks(needs: MemoryNeeds, disks: int) -> MemoryNeeds:
@@ -59,13 +73,15 @@ class JobSizing(NamedTuple):
     """A reconstruction's `Sizing`."""
 
     prepared: PreparedJob
+    growth: float = 1.0
+    """As in `MemoryNeeds`, once the team is known."""
 
     @property
     def leeway(self) -> int:
         return _LEEWAY * _is_earlier(self.prepared.spec)
 
     def needs(self, nodes: int, cores: int, encrypts: bool, disks: int) -> MemoryNeeds:
-        needs = _needs(self.prepared, nodes, cores)
+        needs = replace(_needs(self.prepared, nodes, cores), growth=self.growth)
         return with_disks(needs.with_encryption() if encrypts else needs, disks)
 
     def disk(self, team: list[Member], disks: int, memory: int, copies: int) -> int:
@@ -91,16 +107,46 @@ def output_disk(spec: JobSpec) -> OutputDisk | None:
     return OutputDisk(machine_identity(), os.stat(folder).st_dev, free, _output_bytes(spec))
 
 
-def agree_on_budget(
-    cluster: Cluster, job: str, prepared: PreparedJob, team: list[Member], mesh: Mesh
-) -> Budget:
+class Room(NamedTuple):
+    """What each node of a team has for a job. It is the same on all."""
+
+    budget_at: Callable[[float], Budget]
+    """For a team whose largest share is so many times an even one."""
+    growth: float
+    """The most that there is memory and disk for, without any loss of speed."""
+
+
+def agree_on_room(
+    cluster: Cluster, job: str, prepared: PreparedJob, team: list[Member], mesh: Mesh, copies: int
+) -> Room:
     """Collective. The job's reservation sets it, or else the node with the least memory."""
-    mine = Queue(cluster).renew(job, JobSizing(prepared), team) if mesh.rank == 0 else 0
-    limit, (_, tightest) = mesh.share(mine, int), memory_left(team, team)
     needs = needs_of(prepared, team)
+    sizing = JobSizing(prepared, needs.growth)
+    mine = Queue(cluster).renew(job, sizing, team) if mesh.rank == 0 else 0
+    limit, (_, tightest) = mesh.share(mine, int), memory_left(team, team)
     if mesh.size == 1:
         needs = with_disks(needs, len(solving_nodes(cluster)))
-    return budget_within(prepared, needs, limit, tightest)
+
+    def budget_at(growth: float) -> Budget:
+        return budget_within(prepared, needs.grown(growth), limit, tightest)
+
+    if needs.growth == 1:
+        return Room(budget_at, 1.0)
+    memory, disk = min(limit, needs.useful_memory), sizing.disk(team, len(team), limit, copies)
+    free = min(mesh.gather(_free_disk(team, team[mesh.rank]), int), default=0)
+    fitting = (
+        growth
+        for growth in np.linspace(_GROWTH_BY_SPEED * needs.growth, 1, _GROWTHS_TRIED).tolist()
+        if growth * disk <= free and needs.grown(growth).streaming_memory <= memory
+    )
+    return Room(budget_at, mesh.share(next(fitting, 1.0), float))
+
+
+def _free_disk(team: list[Member], node: Member) -> int:
+    """The nodes of one machine may share a disk."""
+    with suppress(OSError):
+        return shutil.disk_usage(node.data_dir).free // sum(n.host == node.host for n in team)
+    return 0
 
 
 def _with_leeway(prepared: PreparedJob, needs: MemoryNeeds, limit: int) -> int:

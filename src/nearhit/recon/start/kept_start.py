@@ -12,15 +12,19 @@ class KeptStart:
     read_per_voxel = 1.0
 
     def __init__(self, backend: HostBackend, is_limited: bool) -> None:
-        self._local, self._first = backend.local, backend.volumes[0]
-        store, first = backend.store, self._first
+        self._backend, self._local = backend, backend.local
+        store, first = backend.store, backend.volumes[0]
         self.slices_at_once = first.shape[1]
         memory = first.nbytes if store.budget.roomy and not is_limited else 0
-        self.rows = backend.local.allocate(backend.declared.start, memory)
+        backend.local.allocate(backend.declared.start, memory)
+
+    @property
+    def rows(self) -> np.ndarray:
+        return self._local.arrays.values(self._backend.declared.start)
 
     def take(self) -> None:
         """From the first solve, which must be at its start."""
-        rows, first = self.rows, self._first
+        rows, first = self.rows, self._backend.volumes[0]
         for y in self._local.stream(range(len(rows)), lambda y: [rows[y], first[y]]):
             rows[y] = first[y]
 

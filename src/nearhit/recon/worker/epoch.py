@@ -43,7 +43,7 @@ from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.relay import Files
 from nearhit.recon.job.spec import FORMAT, JobSpec
 from nearhit.recon.queue.capacity import (
-    agree_on_budget,
+    agree_on_room,
     must_share_files,
     needs_of,
     share_of,
@@ -62,6 +62,7 @@ from nearhit.recon.worker.file_stalls import FileStalls
 from nearhit.recon.worker.finishing import Finishing
 from nearhit.recon.worker.pace import Pace
 from nearhit.recon.worker.previews import Previews
+from nearhit.recon.worker.sharing import Sharing, first_growth
 from nearhit.state.disks.store import PackStore
 from nearhit.state.records import Manifest, copies_to_keep
 from nearhit.state.saves import tiling
@@ -111,9 +112,12 @@ class Epoch(BaseEpoch):
             stack.push(self._end_on_failure)
             scratch = Path(self._node.data_dir) / "scratch" / self._job
             self._shed_small_nodes()
-            budget = agree_on_budget(
-                self._cluster, self._job, self._prepared, self._team.members, mesh
+            members, copies = self._team.members, self._copies
+            self._room = agree_on_room(
+                self._cluster, self._job, self._prepared, members, mesh, copies
             )
+            growth = first_growth(problem.geometry, members, self._room)
+            budget = self._room.budget_at(growth)
             share = share_of(self._prepared, self._team.members, self._node)
             stack.enter_context(claiming(self._cluster, self._node, *share))
             is_short_of_disk = mesh.share(self._leads and self._is_short_of_disk(budget), bool)
@@ -122,7 +126,7 @@ class Epoch(BaseEpoch):
             self._shadows = (
                 None if self._record.saved else self._cast_shadows(store, scratch, phases)
             )
-            backend = self._new_backend(problem.geometry, store)
+            backend = self._new_backend(problem.geometry, store, growth)
             self._backend = stack.enter_context(closing(backend))
             backend.timer.seconds.update(phases)
             if self._shadows:
@@ -131,7 +135,7 @@ class Epoch(BaseEpoch):
             self._engine = Engine(backend.suited(problem), self._spec.survey, backend, mesh)
             gathers = bool(self._spec.gathered)
             saver = self._begin_saving(stack, backend.local.arrays, budget.snapshot, gathers)
-            saver.shares_files = is_short_of_disk
+            self._saver, saver.shares_files = saver, is_short_of_disk
             self._previews.show(backend)
             stack.callback(self._previews.hide)
             self._saving.starts_from_zero = not self._spec.initial
@@ -178,9 +182,13 @@ class Epoch(BaseEpoch):
         self._kept_start = KeptStart(self._backend, self._node.memory is not None)
         return self._kept_start
 
+    @property
+    def _copies(self) -> int:
+        return copies_to_keep(self._orders.settings.copies, self._record)
+
     def _is_short_of_disk(self, budget: Budget) -> bool:
         """Links never replace true copies. If the disk has filled since, the saves wait instead."""
-        record, copies = self._record, copies_to_keep(self._orders.settings.copies, self._record)
+        record, copies = self._record, self._copies
         store = PackStore(Path(self._node.data_dir), record.run)
         if record.saved and not is_linked(record.saved, store):
             return False
@@ -211,7 +219,7 @@ class Epoch(BaseEpoch):
         phases["coarse"] = time.perf_counter() - began
         return shadows
 
-    def _new_backend(self, geometry: Geometry, store: BandStore) -> HostBackend:
+    def _new_backend(self, geometry: Geometry, store: BandStore, growth: float = 1) -> HostBackend:
         """Collective."""
         members, limit = self._team.members, self._node.memory
         hardware = Hardware(
@@ -220,6 +228,7 @@ class Epoch(BaseEpoch):
             is_limited=limit is not None,
             may_map_team=(limit or 0) >= needs_of(self._prepared, members).sharing_memory,
             sockets_only=bool(os.environ.get(SOCKETS_ONLY_VARIABLE)),
+            growth=growth,
         )
         seed = xxhash.xxh3_64_intdigest(self._job.encode())
         device = self._mesh.share(self._orders.settings.device, str)  # a command may be changing it
@@ -325,7 +334,10 @@ class Epoch(BaseEpoch):
     def _solve(self) -> bool:
         """True after the last iteration, and False if the job was told to stop before it."""
         engine, idleness = self._engine, Idleness(self._node.cores)
-        pace = Pace(self._mesh, self._backend, self._team, self._saving, self._is_shared)
+        sharing = Sharing(
+            self._mesh, engine, self._backend, self._room, self._saver, self._previews
+        )
+        pace = Pace(self._mesh, self._backend, self._team, self._saving, self._is_shared, sharing)
         if not self._iterate(engine, self._backend.local.pool, pace):
             return False
         engine.stop()

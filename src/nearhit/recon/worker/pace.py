@@ -1,4 +1,4 @@
-"""Measuring who holds each iteration up, and having the team go on without a lasting straggler."""
+"""Measuring who holds each iteration up, to give it less work or else to go on without it."""
 
 from collections.abc import Callable
 
@@ -9,6 +9,7 @@ from nearhit.jobs.team import Team
 from nearhit.jobs.worker import epoch
 from nearhit.jobs.worker.saving import Saving
 from nearhit.jobs.worker.stragglers import Stragglers
+from nearhit.recon.worker.sharing import Sharing
 from nearhit.team.mesh import Mesh
 from nearhit.team.socket_exchange import SocketExchange
 from nearhit.team.transit import Transit
@@ -34,13 +35,14 @@ class Pace(epoch.Pace):
         team: Team,
         saving: Saving,
         is_shared: Callable[[], bool],
+        sharing: Sharing | None = None,
     ) -> None:
+        self._sharing = sharing
         self._is_shared, self._left_out = is_shared, len(team.left_out)
         self._mesh, self._backend, self._saving = mesh, backend, saving
         self._is_apart = len({member.host for member in team.members}) > 1
-        self._stragglers, self._unexcused = Stragglers(self._left_out), Stragglers(self._left_out)
         self._transit = Transit(mesh) if team.groups > 1 else None
-        self._slow_links = Stragglers(self._left_out)
+        self._forget()
         self.wants_quiet = False
         self._without_saves, self._saves_at_pause = 0, len(saving.saved)
         self._stepping, self._sent = self._seconds_stepping(), mesh.bytes_sent
@@ -55,13 +57,29 @@ class Pace(epoch.Pace):
         now = self._seconds_stepping(), mesh.bytes_sent
         figures[1:, mesh.rank] = now[0] - self._stepping, now[1] - self._sent
         self._stepping, self._sent = now
-        return np.append(figures, self._transit.take() if self._transit else [])
+        transit = self._transit.take().ravel() if self._transit else ()
+        work = self._sharing.measure(exchange) if self._sharing else ()
+        return np.concatenate([figures.ravel(), transit, work])
 
     def judge(self, total: np.ndarray, seconds: float, left: int) -> None:
-        mesh = self._mesh
-        if mesh.rank or not len(total):
+        if not len(total):
             return
-        lateness, stepping, sent, *transit = total.reshape(5 if self._transit else 3, -1)
+        kinds, sharing = 5 if self._transit else 3, self._sharing
+        own, rest = np.split(total, [kinds * len(self._mesh.names)])
+        figures = own.reshape(kinds, -1)
+        if sharing and sharing.judge(rest, figures[1], seconds, left):
+            self._forget()
+            self._sent = self._mesh.bytes_sent
+        elif not self._mesh.rank:
+            self._look_for_stragglers(figures, seconds, left)
+
+    def _forget(self) -> None:
+        self._stragglers, self._unexcused, self._slow_links = (
+            Stragglers(self._left_out) for _ in range(3)
+        )
+
+    def _look_for_stragglers(self, figures: np.ndarray, seconds: float, left: int) -> None:
+        mesh, sharing, (lateness, stepping, sent, *transit) = self._mesh, self._sharing, figures
         is_saving = self._saving.was_busy_within(seconds)
         suspect = self._unexcused.judge(seconds, lateness, stepping, left)
         self._consider_quiet(bool(suspect and suspect.rank <= 1), is_saving)
@@ -75,9 +93,10 @@ class Pace(epoch.Pace):
         if transit:
             slower_way = np.minimum(np.max(transit, 0), seconds)
             found = self._slow_links.judge(seconds, slower_way, stepping, left) or found
+        if found and not found.has_slow_link and sharing and sharing.would_relieve(found.rank):
+            return
         if found and self._is_shared():
-            self._stragglers = Stragglers(self._left_out)
-            self._slow_links = Stragglers(self._left_out)
+            self._forget()
         elif found:
             name, cause = mesh.names[found.rank], "link" if found.has_slow_link else "work"
             delay = f"{found.delay:.1f} s"

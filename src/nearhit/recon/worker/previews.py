@@ -6,6 +6,8 @@ The rows are read while the solver changes them, so some may be an iteration new
 import logging
 import math
 import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 import numpy as np
 
@@ -26,7 +28,7 @@ class Previews:
 
     def __init__(self, registry: Registry, progress: Progress, mesh: Mesh) -> None:
         self._records, self._progress = PreviewRecords(registry, progress.id), progress
-        self._mesh, self._passed_on = mesh, 0
+        self._mesh, self._passed_on, self._moves = mesh, 0, 0
         self._shown: HostBackend | None = None
         self._lock = threading.Lock()
         mesh.on(_ASKED, lambda _, tag: self._begin(tag[1]))
@@ -37,6 +39,13 @@ class Previews:
     def hide(self) -> None:
         """Let go of the volume. A request that is under way is answered again later."""
         self._shown, self._passed_on = None, 0
+
+    @contextmanager
+    def moving(self) -> Iterator[None]:
+        """Rows move between the nodes in this block. The last request is then answered again."""
+        with self._lock:
+            yield
+            self._moves, self._passed_on = self._moves + 1, 0
 
     def look(self) -> None:
         """The leader's: take up a new request. After an iteration, every node has a volume."""
@@ -78,5 +87,5 @@ class Previews:
             across_y = lines[:-1, xs].tobytes() if mine.start + row == cut else across_y
         return Piece(
             request, (z, y, x), progress.epoch, progress.nodes, iteration, (g.nz, size), step,
-            b"".join(across_z), across_y, b"".join(across_x),
+            b"".join(across_z), across_y, b"".join(across_x), self._moves,
         )  # fmt: skip

@@ -160,6 +160,10 @@ class Saver:
         """What the save in flight is waiting for, in words for the user."""
         return next(iter(self._waits[:1]), None)
 
+    def limit_snapshots(self, size: int) -> None:
+        """From the next save on."""
+        self._snapshots.limit = size
+
     def reserve_snapshots(self) -> np.ndarray:
         """The memory in which tiles will be staged, for the caller to touch before any save."""
         return as_array(self._snapshots.reserve())

@@ -1,0 +1,67 @@
+---
+summary: Rows and planes follow the nodes' cores at first, and then their measured speed, by moves between two iterations
+status: stands
+release: 0.6.0
+---
+# Shares by speed
+
+## The problem
+
+Every iteration waits for the last node's rows, and then for the last owner's planes. That was [125 s of the full job's 492](where-the-time-goes.md).
+A node with twice the cores added nothing, and one at half speed was [dropped](slow-machines.md), for 38 s without an iteration, or borne.
+
+## What real machines do
+
+`benchmarks/step_times.json` has every machine's time for its step, in each iteration of three real jobs on virtual machines of 4 cores.
+Each figure below is the sum of the slowest node's steps, over that with even shares, if moving cost nothing. No share is over 1.3 times an even one.
+
+| Speed is taken from | Cube on 64, to iteration 24 | On 57, from 25 | Slab on 16 | The same, again |
+|---|---|---|---|---|
+| A product of matrices, timed before the job | 0.85 | | 1.07 | 0.98 to 1.01 |
+| A copy in memory, likewise | 0.95 | | 1.22 | 1.29 |
+| The first iteration | 0.72 | 0.99 | 1.11 | 0.81 |
+| The first four | 0.62 | 0.91 | 0.89 | 0.75 |
+| All earlier ones, halved every ten, with a move after every few | 0.65 | 0.78 | 0.80 | 0.69 |
+| **The same, and an unsteady node counts one deviation slower** | 0.63 | 0.77 | 0.79 | 0.70 |
+| The whole run, with hindsight | 0.48 | 0.73 | 0.77 | 0.68 |
+| The coming iteration itself, with no cap | 0.29 | 0.45 | 0.50 | 0.45 |
+
+- **A probe before the job is worth nothing,** as it was in 0.1.0. So the first shares go by cores alone.
+- **Only half of the waiting can be shared away.** The rest changes from one iteration to the next.
+- **The price of a move decides the gain.** At 1, 2 and 4 iterations a move, the slab's 0.79 becomes 0.85, 0.86 and 0.92. A new epoch costs 10 to 30.
+
+## The design
+
+Rows move in memory, between two iterations of one epoch. No save, election or load takes part.
+
+1. Each node's seconds on its rows and on its planes ride on the iteration's sum. The leader keeps candidate shares, and scores each only on the *next* iteration, so noise can't argue for itself.
+2. Once the old shares have lost a fifth of a move's price, it says so in the next sum. The following step sends no planes ahead.
+3. The nodes time 8 MB between neighbours. With those rates the leader takes the best of three moves, or none: rows go across the whole team, or only among 8 or 4 ranks.
+4. The solves stop. The saved arrays' rows and the kernels go to their new holders, one array at a time, and the entries begin afresh, as after a load.
+
+A node's rows are one range, so the shifts add up along the ranks: on 64 nodes a move across the whole team sends nearly every row. Hence the neighbourhoods.
+
+The budget is made anew for the largest share. That may grow only as far as every node still streams its planes and stages its saves in memory, and has the disk.
+So **an offloaded job keeps even shares**, as do GPUs and an approximate region. Between machines a job reserves a fifth more for this.
+
+A node is still dropped for a slow link, or if no move is in prospect.
+
+## What it gains
+
+`python -m benchmarks.sharing` replays the rule itself on those traces. Planes are as slow as rows, links take 0.3 s of an iteration, and a move costs two iterations and its bytes.
+Each figure is the iterations' time over that with even shares.
+
+| A pair's link, MB/s | Cube on 64 | On 57 | Slab | Again |
+|---|---|---|---|---|
+| 100 | 1.00 | 1.00 | 1.00 | 1.00 |
+| 300 | 0.88 | **1.04** | 1.00 | 0.86 |
+| 3,000 | 0.81 | 0.98 | 0.94 | 0.83 |
+
+So on busy hosts it gains up to a sixth, and can lose a little. It gains most where a machine is lastingly slower.
+
+## What was weighed, and not built
+
+- **Planes for whoever is free,** between machines. It alone could reach the last row of the first table, for the planes. But a plane's owner holds its kernel, 64 MB at 2048², and
+  what its answers still owe, 16 MB. A deputy needs a copy of the first. The second changes in every iteration, and takes as long to send both ways as the plane takes to convolve.
+- **Moving the entries with the rows,** which would spare about one iteration of a move. Their checksums and each node's history of keys are tied to its own rows.
+- **Dropping the sum on damaged entries.** On real machines it took 0.06 to 0.15 s, all of it while the planes were still being convolved, and no plane waits for either sum.

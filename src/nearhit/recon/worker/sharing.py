@@ -1,0 +1,97 @@
+"""Sharing a solve's rows and planes by the nodes' speeds: first by cores, and then as measured.
+
+See journal/decisions/iteration/shares-by-speed.md.
+"""
+
+import logging
+
+import numpy as np
+
+from nearhit.backends.host.backend import HostBackend
+from nearhit.cluster.membership.member import Member
+from nearhit.engine.balance import Balance, Freight, Work
+from nearhit.engine.iteration import Engine
+from nearhit.engine.partition import Partition
+from nearhit.lamino.geometry import Geometry
+from nearhit.recon.queue.capacity import Room
+from nearhit.recon.worker.previews import Previews
+from nearhit.state.arrays import Saves
+from nearhit.state.saves.saver import Saver
+from nearhit.team.mesh import Mesh
+from nearhit.team.moving import link_rates
+from nearhit.team.socket_exchange import SocketExchange
+
+log = logging.getLogger(__name__)
+
+_Counts = tuple[list[int], list[int]]
+"""Each rank's rows and planes."""
+
+
+def first_growth(geometry: Geometry, team: list[Member], room: Room) -> float:
+    """How many times an even share the largest is, if they follow the nodes' cores."""
+    return Partition.of(geometry, len(team), [node.cores for node in team], room.growth).growth
+
+
+class Sharing:
+    """One worker's side of it, for nodes on several machines. The leader decides."""
+
+    def __init__(
+        self,
+        mesh: Mesh,
+        engine: Engine,
+        backend: HostBackend,
+        room: Room,
+        saver: Saver,
+        previews: Previews,
+    ) -> None:
+        self._mesh, self._engine, self._backend = mesh, engine, backend
+        self._room, self._saver, self._previews = room, saver, previews
+        may_move = room.growth > 1 and backend.steps_on_host and not mesh.rank
+        self._balance = Balance(backend.local.partition, room.growth) if may_move else None
+        self._is_wanted = self._is_agreed = False
+
+    def measure(self, exchange: SocketExchange) -> np.ndarray:
+        """This node's share of the iteration's sum."""
+        figures = np.zeros((2, self._mesh.size))
+        figures[:, self._mesh.rank] = exchange.busy.take()
+        return np.append(figures, self._is_wanted)
+
+    def judge(self, total: np.ndarray, stepping: np.ndarray, seconds: float, left: int) -> bool:
+        """Collective. Take in that sum, and each node's seconds `stepping`. True after a move."""
+        self._is_agreed |= bool(total[-1])
+        if self._balance:
+            self._balance.note(seconds, Work(stepping, *total[:-1].reshape(2, -1)))
+            self._is_wanted = not self._is_agreed and self._balance.is_due(left)
+        if not (left > 0 and self._is_agreed and self._engine.wind_down()):
+            return False
+        self._is_agreed = False
+        with self._backend.timer.timed("share"):
+            if counts := self._mesh.share(self._decide(left), _Counts | None):
+                self._move(self._backend.local.partition.with_counts(*map(np.array, counts)))
+        return bool(counts)
+
+    def would_relieve(self, rank: int) -> bool:
+        """Leader: whether a move may spare the team from leaving this node behind."""
+        return bool(self._balance and self._balance.would_relieve(rank))
+
+    def _decide(self, left: int) -> _Counts | None:
+        """Collective, for the links' rates."""
+        backend, rates = self._backend, link_rates(self._mesh)
+        if not self._balance:
+            return None
+        parts = backend.local.arrays.saved(Saves.ONCE, Saves.ALWAYS)
+        row = sum(part.values[0].nbytes for part in parts)
+        kernels = backend.declared.kernels(backend.planes.operator)
+        new = self._balance.decide(left, Freight(row, kernels.most_bytes(kernels.shape[0]), rates))
+        if not new:
+            return None
+        counts = new.row_counts.tolist(), new.plane_counts.tolist()
+        log.info("after iteration %d, rows %s and planes %s", self._engine.iteration, *counts)
+        return counts
+
+    def _move(self, partition: Partition) -> None:
+        budget = self._room.budget_at(max(partition.growth, 1))
+        self._engine.stop()
+        with self._previews.moving():
+            self._backend.reshare(partition, budget)
+        self._saver.limit_snapshots(budget.snapshot)
