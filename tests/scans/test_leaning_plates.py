@@ -37,14 +37,16 @@ def lean_of(arc, azimuth, slope):
     return 1 / (1 + slope * np.cos(np.radians(arc * TIME - azimuth)))
 
 
-@pytest.mark.parametrize("arc, azimuth", [(360, 0), (360, 90), (360, 180), (180, 0), (180, 130)])
+@pytest.mark.parametrize(
+    "arc, azimuth", [*((360, each) for each in (0, 60, 90, 140, 180, 270)), (180, 0), (180, 130)]
+)
 def test_a_lean_under_a_decay_is_asked_about_and_keeps_its_path_beside_the_flats(
     tmp_path, arc, azimuth
 ):
     lean = lean_of(arc, azimuth, 0.1)
     made, truth = wide_scan(arc, np.exp(-0.1 * TIME), base=lean)
     assert_asks(path := write_exchange(tmp_path / "s.h5", made))
-    np.testing.assert_allclose(errors(path, truth, beam="changing") + lean, lean[0], atol=0.01)
+    np.testing.assert_allclose(errors(path, truth, beam="changing") + lean, lean[0], atol=0.005)
 
 
 @pytest.mark.parametrize("arc, azimuth", [(360, 0), (180, 130)])
@@ -86,6 +88,14 @@ def test_a_lean_is_asked_about_and_a_steady_beam_leaves_it(tmp_path, arc, azimut
     made, truth = wide_scan(arc, base=lean_of(arc, azimuth, 0.05))
     assert_asks(path := write_exchange(tmp_path / "s.h5", made))
     assert offset(path, truth, beam="steady") < 0.005
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it passes for a changing beam")
+def test_a_lean_under_a_decay_keeps_the_plates_density(tmp_path):
+    lean = lean_of(360, 180, 0.1)
+    made, truth = wide_scan(360, np.exp(-0.1 * TIME), base=lean)
+    sheet = errors(write_exchange(tmp_path / "s.h5", made), truth, beam="changing") + lean
+    np.testing.assert_allclose(sheet, 1, atol=0.005)
 
 
 def test_flats_at_both_ends_of_an_arc_keep_a_fitted_leans_density(tmp_path):

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from nearhit import NearhitError, OpenQuestions
-from tests.scans.arcs import TIME, assert_asks, for_a_job, wide_scan
+from tests.scans.arcs import TIME, assert_asks, for_a_job, offset_once_asked, wide_scan
 from tests.scans.beams import WIDE_AIR
 from tests.scans.making import write_exchange
 from tests.scans.screened import COUNT, DARK, GAIN, OPEN, TRUTH, WIDTH, scan_with, write_keyed
@@ -83,10 +83,7 @@ def test_bad_input_names_its_cause(tmp_path, options, cause):
         for_a_job(write_exchange(tmp_path / "s.h5", wide_scan(360)[0]), **options)
 
 
-@pytest.mark.parametrize(
-    "at_ends",
-    [1, pytest.param(1.06, marks=pytest.mark.xfail(strict=True, raises=OpenQuestions))],
-)
+@pytest.mark.parametrize("at_ends", [0.94, 1, 1.06])
 def test_plain_air_need_not_be_named_under_a_strong_flicker(tmp_path, at_ends):
     beam = np.r_[at_ends, np.random.default_rng(0).normal(1, 0.03, COUNT - 2), at_ends]
     path = write_exchange(tmp_path / "s.h5", scan_with(beam[:, None, None] * WIDE_AIR))
@@ -94,7 +91,27 @@ def test_plain_air_need_not_be_named_under_a_strong_flicker(tmp_path, at_ends):
     np.testing.assert_allclose(for_a_job(path).beam, beam, atol=0.006)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it passes for a weaker beam")
+@pytest.mark.parametrize("seed", range(4))
+def test_nor_need_it_if_the_flats_flicker_too(tmp_path, seed):
+    beam, flats = np.split(np.random.default_rng(seed).normal(1, 0.04, COUNT + 10), [COUNT])
+    path = write_exchange(tmp_path / "s.h5", scan_with(beam[:, None, None] * WIDE_AIR, flats))
+    kept = np.delete(flats, (found := for_a_job(path)).dropped("flat"))
+    np.testing.assert_allclose(found.beam, beam / kept.mean(), atol=0.006)
+
+
+def test_a_bright_first_view_of_a_flicker_makes_no_plate_air(tmp_path):
+    beam = np.r_[1.06, np.random.default_rng(0).normal(1, 0.03, COUNT - 1)]
+    made = scan_with(0.94 * beam[:, None, None] * WIDE_AIR)
+    assert_asks(write_exchange(tmp_path / "s.h5", made))
+
+
+def test_a_fitted_flicker_gets_its_level_from_many_views(tmp_path):
+    beam = np.random.default_rng(1).normal(1, 0.04, COUNT)
+    beam[:4] = 1.06, 1.03, 1.05, 1.01
+    made, truth = wide_scan(360, beam)
+    assert offset_once_asked(write_exchange(tmp_path / "s.h5", made), truth) < 0.025
+
+
 def test_a_light_plate_that_is_named_as_air_is_asked_about(tmp_path):
     path = write_exchange(tmp_path / "s.h5", scan_with(0.963 * AIR))
     with pytest.raises(OpenQuestions, match="darker than the flats"):

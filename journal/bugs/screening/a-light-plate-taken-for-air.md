@@ -1,6 +1,6 @@
 ---
 summary: A light plate was taken for air and erased, if the beam was ever stronger than in the flats
-status: open
+status: fixed
 release: 0.3.0
 ---
 
@@ -24,5 +24,5 @@ A second retest by a model found that any jump at all excused any mismatch, so o
 
 **Cost.** Not timed by itself. The changelog gives what this release's fixes cost together.
 
-**Open: a plate that is named as air.** An independent tester, a model, gave `--air` on a plate that absorbs 3.7%, and got 0.59 times the density. A named part is asked about only if it is always
-5% darker than the flats. A lower limit, or one relative to the sample's attenuation, was not tried. It is an expected failure in `tests/scans/test_named_air.py`.
+**A plate that is named as air.** An independent tester, a model, gave `--air` on a plate that absorbs 3.7%, and got 0.59 times the density. A named part was asked about only if it was always
+5% darker than the flats. Now 1% is enough, if that is 2% of the sample's attenuation and more than the beam changes within the scan. Asking whatever the beam does would stop most decaying scans a second time, after they had answered with `--air`.

@@ -18,5 +18,7 @@ release: 0.6.0
 - **Found by:** an independent tester, a model. It is a regression.
 - **How it shows:** With wide, clean air and a flicker of 3 to 5% rms, 3 of 5 scans are asked about their beam. The offered `--beam changing` then gives 0.87, 1.04 and 1.09 times the density. 0.5.0 gave 0.99 unasked, and `--air` is right.
 - **Cause:** Air must match the flats within at most 3% in the one view beside them (`_offset_beside_the_flats`). The fit then takes a single view's beam for the flats'.
-- **Not tried:** Holding the mean of several views to the flats. Merely raising the limit would let [light plates](a-light-plate-taken-for-air.md) pass for air.
-- **Test:** an expected failure in `tests/scans/test_named_air.py`.
+- **Fix:** Under a flicker, the beam at the flats' time comes from a line through as many views as bring its error to 0.4%, and at most half of them (`air.Trend`). A single flat's own flicker no longer counts either.
+  The fit takes its view of known beam by the same line. Merely raising the limit would have let [light plates](a-light-plate-taken-for-air.md) pass for air; now a bright first view doesn't excuse a plate of 6% any more.
+- **Cost:** Of the 1,200 scans above, two more are followed in place of a question, and one of those has the wrong level of noisy air.
+- **Tests:** those of a flicker in `tests/scans/test_named_air.py`.

@@ -27,6 +27,9 @@ The rules were chosen on seeds 0 to 109.
 
 So a third of these awkward steady scans are now asked about. One line in a parameter file answers for a beamtime.
 
+The 76 were later looked at one by one, and the rule was kept. In 26, a turning window dims whole frames evenly by 10 to 50%, as only a beam otherwise does. 39 are bars, nearly all of which cover the frame in some views.
+A few air views at the flats' level don't bound the beam between them. In the other 11, every statistic of the views varies by over 2% of the attenuation.
+
 ## When to ask
 
 A beam changes every statistic of a view alike, so the steadiest of several bounds it. That needs no model of the sample.

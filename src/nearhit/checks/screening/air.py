@@ -20,6 +20,9 @@ _MOST_APART_SHARE = 0.1  # or this share of the beam's change, since its shape c
 _MOST_UNSHARED = 0.25  # of that change: how far the rest of the frame may stray from the air
 _MOST_SAMPLE_CHANGE = 0.1  # of what a sample absorbs that fits the view
 _SURE = 4  # standard errors
+_TREND_ERROR = 0.004  # in attenuation
+_END_OF_A_LINE = 2  # times the error of a mean
+_MOST_IN_A_TREND = 0.5  # of the views
 
 
 class Air(NamedTuple):
@@ -54,6 +57,33 @@ def beyond_noise(values: np.ndarray, noise: float) -> float:
     """The least standard deviation that the values have beside white noise of this size."""
     chance = 1 + _SURE * np.sqrt(2 / len(values))
     return float(np.sqrt(max(values.var() - chance * noise**2, 0)))
+
+
+def flicker_of(values: np.ndarray) -> float:
+    """The deviation of a course from view to view, which neither a drift nor a few jumps raise."""
+    # Half of the second differences of normal values lie within 1.65 deviations.
+    return float(np.median(np.abs(np.diff(values, 2)))) / 1.65 if len(values) > 2 else 0.0
+
+
+class Trend(NamedTuple):
+    """A course's value at some time, without the flicker of any one view."""
+
+    value: float
+    error: float
+    """The standard error that the flicker leaves."""
+    near: np.ndarray
+    """The views that it rests on, the nearest first."""
+
+    @classmethod
+    def at(cls, time: float, times: np.ndarray, values: np.ndarray, fewest: int) -> "Trend":
+        """From a line through the `fewest` nearest views, or as many as a flicker needs."""
+        flicker = flicker_of(values)
+        needed = (_END_OF_A_LINE * flicker / _TREND_ERROR) ** 2
+        count = max(fewest, round(min(needed, len(times) * _MOST_IN_A_TREND)))
+        near = np.argsort(np.abs(times - time), kind="stable")[:count]
+        line = np.vander(times[near] - times[near[0]], 2)
+        value = np.linalg.lstsq(line, values[near], rcond=None)[0][1]
+        return cls(float(value), flicker * min(_END_OF_A_LINE / np.sqrt(len(near)), 1), near)
 
 
 def has_air(attenuation: np.ndarray, most: float = np.inf) -> bool:

@@ -7,7 +7,7 @@ from functools import cache
 import numpy as np
 
 from nearhit.checks.screening import air, covered, named_air, rims
-from nearhit.checks.screening.air import AIR, Air
+from nearhit.checks.screening.air import AIR, Air, Trend
 from nearhit.checks.screening.reference_judge import FlatBeam, ReferenceJudge
 from nearhit.checks.screening.seen_frames import MOST_ATTENUATION
 from nearhit.errors import NearhitError
@@ -20,7 +20,7 @@ _BESIDE = 0.02  # of the scan: a projection this near to the flats had their bea
 _LEAST_BRIGHTER = 0.0025  # in attenuation: air that is brighter than the flats throughout
 _SURE = 3  # times the air's noise, or its usual step from view to view
 _MOMENTS = 8  # parts of the scan, in each of which air must show the beam through its noise
-_DARKEST_AIR = 0.05  # in attenuation: a named part that is always darker may be a plate
+_DARKEST_AIR = 0.05  # in attenuation: a named part that is darker may be a plate under any beam
 
 
 class BeamJudge(ReferenceJudge):
@@ -85,17 +85,24 @@ class BeamJudge(ReferenceJudge):
         """
         values, smoothed, offsets = found.attenuation, found.smoothed, []
         is_steady = not found.differs_from(0 * values, AIR / 2)
+        flicker = air.flicker_of(smoothed)
+        error = max(found.noise, air.flicker_of(values))
+        chance, is_flickering = _SURE * error, _SURE * flicker > AIR
         for places, beam in flat_beams:
-            if is_steady or self._are_beside(places, at):
-                there = smoothed[np.abs(at - places[:, None]).argmin(axis=1)]
-                offsets.append(float(np.log(beam / np.exp(-there).mean())))
-        chance = _SURE * max(found.noise, float(np.median(np.abs(np.diff(values, 2)))) / 2)
+            if not (is_steady or self._are_beside(places, at)):
+                continue
+            there, beams = smoothed[np.abs(at - places[:, None]).argmin(axis=1)], [beam]
+            if is_flickering and len(places) <= 2:  # then no one view or flat tells the beam
+                trends = [Trend.at(place, at, smoothed, 1) for place in places]
+                there = np.array([trend.value for trend in trends])
+                error = max(found.noise, trends[0].error)
+                beams += [1.0] * bool(abs(np.log(beam)) < chance)
+            offsets += [float(np.log(each / np.exp(-there).mean())) for each in beams]
         offset = min(offsets, key=abs, default=np.inf)
         if abs(offset) > AIR + min(chance, 2 * AIR):
             return None
-        if max(offset, chance / _SURE) > (mean - values.mean()) / 2:
-            return None
-        return offset if abs(offset) > chance else 0.0
+        offset = offset if abs(offset) > chance else 0.0
+        return None if max(offset, error) > (mean - values.mean()) / 2 else offset
 
     def _are_beside(self, places: np.ndarray, at: np.ndarray) -> bool:
         """Whether each of the flats' places has one of these projections near it."""
@@ -131,7 +138,10 @@ class BeamJudge(ReferenceJudge):
                 f"something moves through --air {source.air}; name a part of the frames that the "
                 "sample never enters, or leave the option out"
             )
-        if self._checks and not source.beam and added.min() > _DARKEST_AIR and self._chosen.all():
+        # A beam that changes so much within the scan may have done so since the flats.
+        by_the_beam = min(float(np.ptp(added)), _DARKEST_AIR)
+        least = max(covered.least_that_matters(before - added[:, None]), AIR, by_the_beam)
+        if self._checks and not source.beam and added.min() > least and self._chosen.all():
             ask(
                 f"--air {source.air} is at least {-np.expm1(-added.min()):.0%} darker than the "
                 "flats in every projection",

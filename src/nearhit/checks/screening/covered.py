@@ -7,7 +7,7 @@ from collections.abc import Callable
 
 import numpy as np
 
-from nearhit.checks.screening.air import beyond_noise, mean_of
+from nearhit.checks.screening.air import Trend, beyond_noise, mean_of
 from nearhit.checks.screening.levels import thirds
 
 MATTERS = 0.02
@@ -67,9 +67,7 @@ def views_beside(times: np.ndarray, means: np.ndarray, flats_at: np.ndarray) -> 
     flats_at = flats_at[apart <= apart.min() + count]
     found = set()
     for time in flats_at[:: -(-len(flats_at) // _MOST_KNOWN)]:
-        near = np.argsort(np.abs(times - time), kind="stable")[:count]
-        line = np.vander(times[near] - times[near[0]], 2)
-        there = np.linalg.lstsq(line, means[near], rcond=None)[0][1]
+        there, _, near = Trend.at(time, times, means, count)
         found.add(int(near[np.abs(means[near] - there).clip(_SAME).argmin()]))
     return tuple(sorted(found))
 
