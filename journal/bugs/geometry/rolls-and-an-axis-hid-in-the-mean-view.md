@@ -41,3 +41,6 @@ The veto now reads the agreement about the known axis. The roll is found with SS
 **Still open.** A ball, 25 photons, a tilted axis near the edge, or an untilted arc of under 180° can hide a roll. A found roll is now [asked about](../../decisions/geometry/the-roll-is-told.md), and an arc's axis is [refined by a residual](../../decisions/geometry/axis-by-residual.md).
 
 **Cost.** About ten more comparisons. **Tests.** The last in `tests/lamino/test_axis_and_roll.py`, and `test_auto_accepts_no_false_axis` in `tests/recon/volumes/test_arcs.py`.
+
+**Noise feigned a roll in whole views.** An independent tester, a model, saw a faint plate asked about a roll of 2.6°, which 0.5.0 had used in silence. It took 11 of 150 such plates, always at about 3° and of either sign.
+The agreement has a shallow dip at 0, so both sides gain. The search without the mean already tried the opposite lean; this one didn't. Asking that the opposite lean be merely worse than none left 3. It must now lose as much as the roll gains, which leaves none. A true roll's peak loses three times as much there.

@@ -24,6 +24,7 @@ from nearhit.checks.geometry.agreement import (
     stripes,
 )
 from nearhit.checks.geometry.depth import Focus
+from nearhit.checks.geometry.filled_rows import measured_rows
 from nearhit.checks.geometry.floored_fit import floored_misfit
 from nearhit.checks.geometry.levels import (
     is_negative,
@@ -191,9 +192,10 @@ class Examiner:
         self, sampling: Sampling, copy: np.ndarray, pool: Executor | None = None, pairs: int = PAIRS
     ) -> None:
         self._sampling, self._pool = sampling, pool
-        self._views = np.asarray(copy, np.float32).reshape(-1, *sampling.shape)
-        remove_still_stripes(self._views)
-        self._row = sampling.binned(sampling.height // 2)
+        views = np.asarray(copy, np.float32).reshape(-1, *sampling.shape)
+        remove_still_stripes(views)
+        self._views = views[:, rows := measured_rows(views)]
+        self._row = sampling.binned(sampling.height // 2) - rows.start
         self._pairs = min(pairs, self._views.size // 4)
         # What stands still on the detector, such as rings, would agree with itself anywhere.
         self._mean = self._views.mean(axis=0)
@@ -208,7 +210,7 @@ class Examiner:
             if self._has_spectra:
                 del self._moving, self._agreement
                 self._facing, self._has_spectra = {}, False
-            return [self._do(task) for task in tasks]
+            return [self._do(task, self._pool) for task in tasks]
         if not self._has_spectra:
             self._transform()
         return parallel_map(self._do, tasks, self._pool)
@@ -244,7 +246,8 @@ class Examiner:
         self._agreement = Agreement(self._moving, self._row, self._pairs)
         self._has_spectra = True
 
-    def _do(self, task: Task) -> list[float]:
+    def _do(self, task: Task, idle: Executor | None = None) -> list[float]:
+        """A task that runs alone may use the `idle` pool."""
         if isinstance(task, Look):
             return self._look(task.at)
         if isinstance(task, LeanNear):
@@ -260,7 +263,7 @@ class Examiner:
             turns = math.radians(task.tilt), math.radians(task.roll)
             scan = self._views, self._sampling.angles, *turns, task.axis, self._faces(task.rows)
             if isinstance(task, Guards):
-                return [guards.overhang(*scan, task.must_fade)]
+                return [guards.overhang(*scan, task.must_fade, idle)]
             return [floored_misfit(*scan)]
         if isinstance(task, Compare):
             how = task.pairs, task.rival, task.mean_view, task.whole, task.lift, task.steadied
@@ -282,7 +285,7 @@ class Examiner:
     def _faces(self, rows: tuple[float, float] | None) -> tuple[float, float]:
         """The rows of the copy that lie so far from the pivot's, or else its first and last."""
         if rows is None:
-            return 0, self._sampling.shape[0] - 1
+            return 0, self._views.shape[1] - 1
         return self._row + rows[0], self._row + rows[1]
 
     def _foretell(self, task: Foretell) -> list[float]:

@@ -7,12 +7,14 @@ blurs it over many. journal/decisions/geometry/guard-layers.md has the figures.
 """
 
 import math
+from concurrent.futures import Executor
 
 import numpy as np
 
 from nearhit.checks.geometry.layers import LANES, Layers
 from nearhit.checks.geometry.refit import whitening_filters
 from nearhit.checks.geometry.sampling import around_the_arc, binned_by, usual_step
+from nearhit.parallel import parallel_map
 from nearhit.stages.roll import upright
 
 _GUARD_LAYERS = 5
@@ -46,6 +48,7 @@ def overhang(
     axis: float,
     rows: tuple[float, float],
     must_fade: bool,
+    pool: Executor | None = None,
 ) -> float:
     """The energy beyond a face as a share of that just inside, from 0 to 1, for the worse face.
 
@@ -83,10 +86,11 @@ def overhang(
     layers = Layers((columns, bottom - top), solved, reach, math.sin(tilt), column - left)
     filters = whitening_filters(window)
     middle = slice(reach - int(radius), reach + int(radius) + 1)
-    halves = (
-        _solve(layers, window[half::2], angles[chosen[half::2]], filters, middle)[: len(depths)]
-        for half in (0, 1)
-    )
+
+    def solve(half: slice) -> np.ndarray:
+        return _solve(layers, window[half], angles[chosen[half]], filters, middle)[: len(depths)]
+
+    halves = parallel_map(solve, [np.s_[::2], np.s_[1::2]], pool)
     ghost_share = _GHOST_SHARE * max(_GHOSTLY_VIEWS / count, 1)
     return _share_beyond(*_energy(*halves), (low - depths, depths - high), ghost_share, must_fade)
 
@@ -147,7 +151,7 @@ def _share_beyond(
     energy = energy + streaks
     is_inside = outside <= max(outside.min(), 0)
     ghosts = ghost_share * energy[is_inside].max()
-    least = np.maximum(_LEAST_DEVIATIONS * error, ghosts) + _UNEVEN_STREAKS * streaks
+    least = _LEAST_DEVIATIONS * error + ghosts + _UNEVEN_STREAKS * streaks
     shares = [0.0]
     for beyond in beyond_faces:
         is_judged = (beyond > 0.5) & (beyond <= 0.5 + _JUDGED_LAYERS) & (energy > least)

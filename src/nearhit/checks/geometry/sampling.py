@@ -8,7 +8,8 @@ import numpy as np
 _PIXELS = 32_768  # in a view
 _VALUES = 3_000_000  # in the copy
 _FEWEST_VIEWS, _MOST_VIEWS = 8, 256
-_FEWEST_COLUMNS, _FEWEST_ROWS = 16, 8
+_FEWEST_COLUMNS = 16
+FEWEST_ROWS = 8
 _REACH, _ROLL_OFF = 4, 0.35  # of the filter: pixels of the copy, and of their highest frequency
 _CLOSE, _CLOSE_SHARE = (0.6, 2.0), 1 / 400  # pixels, and of the width
 
@@ -29,7 +30,7 @@ class Sampling:
         self.views = choose_views(angles, min(_MOST_VIEWS * effort, _VALUES * effort // self.size))
         self.angles = angles[self.views]
         self.is_enough = len(self.views) >= _FEWEST_VIEWS and self.shape[1] >= _FEWEST_COLUMNS
-        self.is_tall = self.shape[0] >= _FEWEST_ROWS
+        self.is_tall = self.shape[0] >= FEWEST_ROWS
         """Whether the copy has the rows to show a roll, a tilt or a depth."""
         self.close = float(np.clip(_CLOSE_SHARE * width, *_CLOSE))
         """The pixels by which a value that the user gave may move things, and still be kept."""

@@ -30,6 +30,7 @@ _SPAN_CAUTION = 2.0  # under a tilt
 _REFUTED = 0.85  # of a geometry's misfit, in whole views
 _WHOLE_JAGGED = 0.02  # of their misfit
 _ARC_CAUTION = 1.5
+_LOST_SHARE = 1.0  # of a roll's lead; a true one's peak loses three on the other side
 _SAME_AXIS = 2.0  # columns of the copy
 
 
@@ -149,7 +150,8 @@ class Search:
         moving = Compare(*where)
         start, upright = self.tried(replace(moving, roll=at, whole=True) for at in (where.roll, 0))
         best = self._climb(_highest([start, upright]))
-        if not _leads(best, upright, _ARC_CAUTION if is_arc(self._sampling.angles) else 1.0):
+        caution = _ARC_CAUTION if is_arc(self._sampling.angles) else 1.0
+        if not (_leads(best, upright, caution) and self.shows_lean(best, upright, _LOST_SHARE)):
             best = upright
         is_same = abs(best.fit.axis - where.axis) < _SAME_AXIS
         if not (_leads(best, start) and is_same and (best.fit.shows_axis or not where.tilt)):
@@ -166,13 +168,14 @@ class Search:
         [whole] = self.tried([replace(best.task, axis=best.fit.axis, whole=True)])
         return whole.fit.shows_axis and abs(whole.fit.axis - best.fit.axis) > _SAME_AXIS
 
-    def shows_lean(self, rolled: Attempt, assumed: Attempt) -> bool:
-        """Whether the roll's lead is lost if the axis leans the other way.
+    def shows_lean(self, rolled: Attempt, assumed: Attempt, more: float = 0.0) -> bool:
+        """Whether the roll's lead, and this share `more`, is lost if the axis leans the other way.
 
-        A plate that bobs, or rows whose levels change, disagree least under any roll at all.
+        A plate that bobs, rows whose levels change, and noise disagree least under any roll at all.
         """
         [other] = self.tried([replace(rolled.task, roll=2 * assumed.task.roll - rolled.task.roll)])
-        return other.fit.agreement < assumed.fit.agreement or rolled.outdoes(other)
+        lead = rolled.fit.agreement - assumed.fit.agreement
+        return other.fit.agreement < assumed.fit.agreement - more * lead or rolled.outdoes(other)
 
     def owes_to_the_air(self, rolled: Attempt, assumed: Attempt) -> bool:
         """Whether the roll's lead is lost without the air beside a half turn's ends.
