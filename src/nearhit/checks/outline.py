@@ -11,6 +11,8 @@ from nearhit.scans.sample_width import UNKNOWN
 LEAST_TILT = 5.0
 """Degrees. From here on, rays leave a wide sample through its faces, whatever its width."""
 _LEAST_SIDE_SHADE = 0.1  # a sample that shades the sides less reads right to a few percent
+_EVENLY_WIDE = 2  # detector widths, from which on the sides have 0.87 of the middle's shade
+_EVEN_SIDE_SHADE = 0.6
 _NARROWEST, _WIDEST = 0.8, 1000  # detector widths
 
 
@@ -38,6 +40,19 @@ def ask_for_outline(survey: Survey, tilt: float) -> None:
             ),
             Answer({"sample_width": UNKNOWN}, "if contrasts are enough"),
             advice="A width that is 5% too large makes the density up to 5% too low",
+        )
+
+
+def ask_if_too_wide(outline: tuple[float, ...], survey: Survey, tilt: float, columns: int) -> None:
+    """The sides of so wide an even sample would absorb nearly as much as its middle."""
+    if not (outline and survey.grid and abs(tilt) < LEAST_TILT):
+        return
+    if (widths := min(outline) / columns) >= _EVENLY_WIDE and survey.side_shade < _EVEN_SIDE_SHADE:
+        ask(
+            f"--sample-width is {widths:.2g} times the detector's view, but the sample's shadow "
+            "fades toward the view's sides, as if it ended there",
+            Answer({"sample_width": "WIDTH"}, "with its true width"),
+            Answer({"no_checks": True}, "if it is a dense core in so wide a light body"),
         )
 
 

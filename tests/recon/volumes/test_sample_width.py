@@ -43,6 +43,17 @@ def test_recon_and_solve_ask_for_a_wide_samples_width(tmp_path):
     assert [each.options["sample_width"] for each in question.answers] == ["WIDTH", "unknown"]
 
 
+def test_the_width_of_a_sample_that_overhangs_on_one_side_is_asked_for():
+    beside = shapes(Kind.CYLINDER, [0, 72, -0.5], [80, 80, 8], DENSITY)
+    with pytest.raises(nearhit.OpenQuestions, match="--sample-width"):
+        on_arrays(beside)
+
+
+def test_a_width_far_beyond_a_shadow_that_fades_at_the_sides_is_asked_about(tmp_path):
+    with pytest.raises(nearhit.OpenQuestions, match="fades toward the view's sides"):
+        solve(scan_of(tmp_path, disc(66)), 0, rotation_axis=32, sample_width=270, beam="steady")
+
+
 @pytest.mark.parametrize(
     ("sample", "tilt"),
     [(disc(56), 0), (shapes(Kind.BOX, [0, 0, 0], [36, 8, 8], DENSITY), 0), (disc(400), 6)],

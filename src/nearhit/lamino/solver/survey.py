@@ -28,6 +28,7 @@ _MOST_ATTENUATION = 1e15
 _UNEVEN = 1.5
 _PLATE, _PLATE_CONTRAST = 0.02, 10  # an attenuation that is no air, unless `_AIR` is this far above
 _SWAY = 0.05  # the attenuation that an unsteady beam may feign in a few views
+_BOTH_SIDES_SHARE = 0.25  # of the views
 _RIM_PARTS, _SIGMAS = 8, 4.5
 _LOW = 0.03  # a quantile, with room for air that is a little over zero
 _APART = 4  # pixels, whose noise is independent even behind a scintillator
@@ -62,7 +63,7 @@ class Survey(msgspec.Struct, frozen=True):
     shades: Shades = Shades()
     """What reuse and rounding must keep their errors under."""
     side_shade: float = 0.0
-    """The attenuation at the usual view's lighter side over that of the usual column. 0 for air."""
+    """The attenuation at the views' sides over that of the usual column. 0 for air."""
 
     @property
     def whole_noise(self) -> float:
@@ -139,7 +140,9 @@ def _check_size(projections: np.ndarray) -> None:
 def _side_shade(projections: np.ndarray, peak: float) -> float:
     columns = projections.mean(axis=1, dtype=np.float64)
     columns *= np.sign(columns.sum())
-    side = float(np.median(columns[:, [0, -1]].min(axis=1)))
+    lighter, darker = np.sort(columns[:, [0, -1]], axis=1).T
+    # A sample beside the axis shades one side in most views, and both in some.
+    side = float(min(np.median(darker), np.quantile(lighter, 1 - _BOTH_SIDES_SHARE)))
     is_air = side <= min(_AIR * peak, _PLATE) / 2
     return 0.0 if is_air else side / max(float(np.median(columns.mean(axis=0))), side)
 

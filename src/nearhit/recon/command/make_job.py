@@ -5,7 +5,7 @@ from importlib.metadata import version
 import msgspec
 
 from nearhit.alignment.plan import Plan
-from nearhit.checks.outline import ask_for_outline, check_outline
+from nearhit.checks.outline import ask_for_outline, ask_if_too_wide, check_outline
 from nearhit.checks.screening.named_air import ask_for_air_in_place_of_a_fit
 from nearhit.engine.error_limits import tolerance_for
 from nearhit.engine.problem import Problem
@@ -61,8 +61,10 @@ def make_job(
     )
     outline = outline_of(options.sample_width, scan.pixel_size, source.bin_factor)
     check_outline(outline, found, options.lamino_angle, scan.width)
-    if options.sample_width is None and not (direct or options.no_checks):
-        ask_for_outline(found, options.lamino_angle)
+    if not (direct or options.no_checks):
+        if options.sample_width is None:
+            ask_for_outline(found, options.lamino_angle)
+        ask_if_too_wide(outline, found, options.lamino_angle, scan.width)
     geometry = msgspec.structs.replace(geometry, is_part=is_part, outline=outline)
     if not (geometry.wide or options.no_checks):
         ask_for_air_in_place_of_a_fit(scan.source)
