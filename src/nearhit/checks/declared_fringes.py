@@ -7,6 +7,7 @@ the air or the plate around them.
 """
 
 import math
+from functools import lru_cache
 
 import numpy as np
 
@@ -108,15 +109,13 @@ def _only_darkens(views: np.ndarray) -> bool:
 
 def _noise_in_plain_parts(views: np.ndarray) -> float:
     """A bound from the fine detail of the smoothest patches, which fringes don't raise."""
-    from scipy import fft  # slow to import
-
     rows, columns = (size // _PATCH for size in views.shape[1:])
     if not rows * columns:
         return math.inf
     patches = views[:, : rows * _PATCH, : columns * _PATCH].reshape(-1, _PATCH, columns, _PATCH)
     patches = patches[:: math.ceil(len(patches) / _MOST_PIXELS)].swapaxes(1, 2)
     is_fine = np.hypot(*np.indices((_PATCH, _PATCH))) * np.pi / _PATCH >= _FINE
-    power = np.mean(fft.dctn(patches, axes=(2, 3), norm="ortho")[..., is_fine] ** 2, axis=2)
+    power = np.mean(_cosine_transform(patches)[..., is_fine] ** 2, axis=2)
     darkness = np.exp(patches).mean(axis=(2, 3))  # with which the noise's variance grows
     if not (is_measured := power > 0).any():  # unlike a masked or clipped patch
         return math.inf
@@ -130,17 +129,27 @@ def _value(quantity: Quantity | None) -> float | None:
     return float(np.median(values)) * quantity.unit if len(values) else None
 
 
+def _cosine_transform(frames: np.ndarray) -> np.ndarray:
+    """Orthonormal, along the last two axes. Every job needs it, and SciPy's is slow to import."""
+    down, across = map(_cosines, frames.shape[-2:])
+    return np.asarray(down @ frames @ across.T)
+
+
+@lru_cache(4)
+def _cosines(size: int) -> np.ndarray:
+    waves = np.cos(np.outer(np.arange(size), np.arange(size) + 0.5) * (np.pi / size))
+    return np.asarray(waves / np.linalg.norm(waves, axis=1, keepdims=True), np.float32)
+
+
 def _powers(frames: np.ndarray) -> np.ndarray:
     """The mean power in the coarse and the fine octave. White noise has its variance in both."""
-    from scipy import fft  # slow to import
-
     down, across = (math.ceil(size / _MOST_PIXELS) for size in frames.shape[1:])
     powers = np.zeros(2)
     for band in np.array_split(frames, down, axis=1):
         for pieces in np.array_split(band, across, axis=2):
             rows, columns = (np.pi * np.arange(size) / size for size in pieces.shape[1:])
             radii = np.hypot(rows[:, None], columns)
-            power = np.mean([fft.dctn(piece, norm="ortho") ** 2 for piece in pieces], axis=0)
+            power = np.mean([_cosine_transform(piece) ** 2 for piece in pieces], axis=0)
             octaves = (power[(low <= radii) & (radii < 2 * low)] for low in (_COARSE, _FINE))
             powers += [octave.sum() / max(octave.size, 1) for octave in octaves]
     return powers / (down * across)

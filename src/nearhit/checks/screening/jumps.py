@@ -66,11 +66,17 @@ def hints(sums: np.ndarray, span: slice, turned: bool) -> list[Hint]:
 
 def _smoothed(values: np.ndarray, shape: tuple[int, int]) -> np.ndarray:
     """The means of all windows of that shape."""
-    for size in shape:
-        total = np.zeros((len(values) + 1, values.shape[1]))
-        np.cumsum(values, axis=0, out=total[1:])
-        values = (total[size:] - total[:-size]).T / size
-    return values
+    return _window_sums(_window_sums(values, shape[0]).T, shape[1]).T / (shape[0] * shape[1])
+
+
+def _window_sums(values: np.ndarray, size: int) -> np.ndarray:
+    """Along the first axis, by doubling, which unlike a running sum is vectorised."""
+    if size == 1:
+        return values
+    if size % 2:
+        return np.asarray(_window_sums(values[:-1], size - 1) + values[size - 1 :])
+    halves = _window_sums(values, size // 2)
+    return np.asarray(halves[: -size // 2] + halves[size // 2 :])
 
 
 def boxes_at(hint: Hint, change: np.ndarray) -> Iterator[Box]:

@@ -56,31 +56,44 @@ def joined(parts: list[Figures]) -> Figures:
 
 
 def in_bands(
-    frames: Frames, measure: Callable[[np.ndarray, slice], np.ndarray], before: int = 0
+    frames: Frames,
+    measure: Callable[[np.ndarray, slice], np.ndarray],
+    before: int = 0,
+    needed: np.ndarray | None = None,
 ) -> Sweep:
     """Sums what `measure` gives for each band of rows of some frames that are decoded together.
 
     It also gets as many frames from `before` them, if there are any, and their figures are dropped.
+    If it looks only at the rows that `needed` marks, most others are not read.
     """
     height, width = frames.frame_shape
     depth, rows = frames.stack.decoded_together or (1, 1)
     line = width * frames.stack.dtype.itemsize
     count = -(-max(_LEAST_FRAMES, BATCH_BYTES // (height * line)) // depth) * depth
-    rows = -(-max(_ALIGNED, _MOST_BYTES // (count * line)) // rows) * rows
+    tallest = -(-max(_ALIGNED, _MOST_BYTES // (count * line)) // rows) * rows
+    bands = [slice(top, min(top + tallest, height)) for top in range(0, height, tallest)]
+    if needed is not None:
+        bands = [part for band in bands for part in _runs(needed, band, max(rows, _ALIGNED))]
     edges = np.flatnonzero(np.diff(frames.indices // count, prepend=-1, append=-2)).tolist()
 
     def measure_piece(piece: Piece) -> Figures:
         start, stop = piece
         extra = min(start, before)
         total = np.zeros((), "f4")
-        for top in range(0, height, rows):
-            band = slice(top, min(top + rows, height))
+        for band in bands:
             values = replace(frames, rows=frames.rows[band]).read(start - extra, stop)
             with np.errstate(all="ignore"):
                 total = total + measure(values, band)[extra:]
         return [total]
 
     return Sweep(list(pairwise(edges)), measure_piece)
+
+
+def _runs(needed: np.ndarray, band: slice, least_gap: int) -> list[slice]:
+    """Ranges that hold the marked rows of a band."""
+    rows = band.start + np.flatnonzero(needed[band])
+    runs = np.split(rows, np.flatnonzero(np.diff(rows) > least_gap) + 1)
+    return [slice(int(run[0]), int(run[-1]) + 1) for run in runs if len(run)]
 
 
 def packed_marks(marks: np.ndarray) -> bytes:
