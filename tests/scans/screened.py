@@ -5,6 +5,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from nearhit.checks.instrument import corrected
 from nearhit.checks.screening.screen import screen
 from nearhit.questions import OpenQuestions
 from nearhit.scans import open_scan
@@ -87,3 +88,13 @@ def each(kind, indices):
 
 
 IGNORED = "ignored the beam monitor, which the projections contradict"
+
+
+def prepared(path, **options):
+    """As on a node that is sent the source and the references."""
+    with open_scan(ScanSource(str(path), **options)) as opened:
+        scan = corrected(opened)
+        source = msgspec.json.decode(msgspec.json.encode(scan.source), type=ScanSource)
+    with open_scan(source) as scan:
+        frames, _ = Preparer(source, scan.references()).prepare(scan.read_raw(0, COUNT), 0)
+        return frames, np.degrees(scan.angles), source.corrections

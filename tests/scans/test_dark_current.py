@@ -5,6 +5,7 @@ import pytest
 
 from nearhit.errors import NearhitError
 from nearhit.questions import OpenQuestions
+from tests.scans.beams import WIDE_AIR
 from tests.scans.making import Made, write_exchange
 from tests.scans.screened import (
     COUNT,
@@ -13,6 +14,7 @@ from tests.scans.screened import (
     GAIN,
     TRUTH,
     corrections_of,
+    prepared,
     scan_with,
     write_keyed,
 )
@@ -72,3 +74,11 @@ def test_two_exposures_with_their_own_darks_stop_even_if_each_has_half_the_views
     times = np.r_[on_darks, np.full(6, 0.5), own]
     with pytest.raises(NearhitError, match="grow with the exposure"):
         corrections_of(write_keyed(tmp_path / "s.nx", made, instrument__detector__count_time=times))
+
+
+def test_air_makes_up_for_the_dark_current_in_shorter_flats(tmp_path):
+    made = scan_with(WIDE_AIR, flats=[0.25] * 6)
+    for frames, seconds in (made.frames, 1), (made.flats, 0.25), (made.darks, 1):
+        frames += round(200 * seconds)
+    frames, _, _ = prepared(write_exchange(tmp_path / "s.h5", made), bright_ratio=0.25)
+    assert frames.mean() == pytest.approx((TRUTH - np.log(WIDE_AIR)).mean(), rel=0.02)

@@ -7,20 +7,20 @@ import msgspec
 import numpy as np
 import pytest
 import tifffile
+from typer.testing import CliRunner
 
 import nearhit
 from nearhit import NearhitError
-from nearhit.checks.instrument import corrected
+from nearhit.cli.main import app
 from nearhit.recon.job import config
 from nearhit.recon.job.early_frames import EarlyFrames, Offer
 from nearhit.scans import open_scan
 from nearhit.scans.corrections import Corrections, LeftOut
-from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.source import ScanSource
 from tests.recon.jobs import TILT, distance, read, simulate
 from tests.scans import pixels
 from tests.scans.making import write_exchange, write_tiffs
-from tests.scans.screened import COUNT, DEGREES, TRUTH, scan_with, write_keyed
+from tests.scans.screened import COUNT, DEGREES, TRUTH, prepared, scan_with, write_keyed
 
 BAD = np.zeros(TRUTH.shape[1:], bool)
 BAD[3, 5] = BAD[10:12, 20:23] = BAD[:, 33] = True
@@ -31,16 +31,6 @@ def spoilt():
     made = scan_with()
     made.frames[:, BAD] = np.random.default_rng(0).integers(5000, 20_000, (COUNT, BAD.sum()))
     return made
-
-
-def prepared(path, **options):
-    """As on a node that is sent the source and the references."""
-    with open_scan(ScanSource(str(path), **options)) as opened:
-        scan = corrected(opened)
-        source = msgspec.json.decode(msgspec.json.encode(scan.source), type=ScanSource)
-    with open_scan(source) as scan:
-        frames, _ = Preparer(source, scan.references()).prepare(scan.read_raw(0, COUNT), 0)
-        return frames, np.degrees(scan.angles), source.corrections
 
 
 def assert_mended(path, truth=TRUTH, **options):
@@ -217,3 +207,27 @@ def test_a_job_takes_a_mask_and_a_list_from_a_parameter_file(tmp_path):
     report = nearhit.reconstruct(scan, out=tmp_path / "b.h5", config=file, **options)
     assert [frame.index for frame in report.left_out] == [9, 40]
     assert distance(read(report.volumes[0]), sound) < 0.1
+
+
+@pytest.mark.parametrize("view", [0, 7, COUNT - 1])
+def test_a_skipped_view_needs_no_angle(tmp_path, view):
+    made = scan_with()
+    made.degrees = np.where(np.arange(COUNT) == view, np.nan, DEGREES)
+    with pytest.raises(NearhitError, match=f"is nan; leave it out with --skip-proj {view},"):
+        prepared(path := write_exchange(tmp_path / "s.h5", made))
+    frames, degrees, _ = prepared(path, skip_proj=view)
+    np.testing.assert_allclose(degrees, np.delete(DEGREES, view))
+    assert np.abs(frames - np.delete(TRUTH, view, 0)).max() < 0.1
+
+
+def test_repeated_lists_add_up(tmp_path):
+    path = write_exchange(tmp_path / "s.h5", scan_with())
+    lists = "--skip-proj 3 --skip-proj=9-10 --dead-blocks 0:2,0:2 --dead-blocks 4:7,0:2"
+    shown = CliRunner().invoke(app, ["info", str(path), *lists.split()]).output
+    assert "3, 9 to 10" in shown and "the 10 pixels" in shown, shown
+
+
+@pytest.mark.parametrize("flag", ["--mask", "--air", "--flat-file-name"])
+def test_a_second_value_that_would_replace_the_first_is_refused(flag):
+    result = CliRunner().invoke(app, ["info", "s.h5", flag, "a", flag, "b"])
+    assert result.exit_code == 2 and "takes one value" in result.output

@@ -73,3 +73,16 @@ def test_a_folder_named_di_holds_darks_unless_it_names_a_sample(tmp_path, made):
     for folder, frames in {"di_water": made.frames, "ob": made.flats, "di": made.darks}.items():
         write_tiffs(tmp_path / "scan" / folder, frames, "image_{:04}.tif")
     assert_reads_as(made, tmp_path / "scan", angle_step=30.0)
+
+
+@pytest.mark.parametrize("gain, offset, flats", [(1, 4000, 6), (0.5, 100, 6), (1, 100, 1)])
+def test_a_cameras_stack_of_zeros_is_no_darks(tmp_path, gain, offset, flats):
+    made = scan_with(flats=[1] * flats)
+    made.frames, made.flats = (
+        (gain * each + offset).astype("u2") for each in (made.frames, made.flats)
+    )
+    made.darks *= 0
+    path = write_exchange(tmp_path / "s.h5", made)
+    with pytest.raises(OpenQuestions, match=r"only the zeros.*--dark-path none"):
+        corrections_of(path)
+    assert ZERO in corrections_of(path, dark_path="none").notes

@@ -132,7 +132,6 @@ def test_a_fixed_ramp_in_a_wide_samples_phase_stops_the_run(tmp_path):
         check(written(tmp_path, plate(192) + 0.3 * DOWN))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a period of 1 is not tried")
 def test_phase_that_is_wrapped_in_cycles_stops_the_run(tmp_path):
     with pytest.raises(nearhit.NearhitError, match="wrapped phase"):
         check(written(tmp_path, wrapped(1.8 * plate(192)) / (2 * np.pi)))

@@ -385,24 +385,21 @@ def test_a_told_block_leaves_the_question_about_others_open(tmp_path):
             assert scan.masked_pixels().sum() == masked
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="smoothing eats its corners")
-@pytest.mark.parametrize("side", [3, 4])
-def test_a_small_dead_block_is_filled_or_asked_about(tmp_path, side):
+@pytest.mark.parametrize("rows, columns", [(2, 2), (2, 4), (3, 3), (4, 4), (4, 8), (12, 3)])
+def test_a_small_dead_block_is_filled_or_asked_about(tmp_path, rows, columns):
     beam = np.ones(TRUTH.shape)
-    beam[:, 8 : 8 + side, 30 : 30 + side] = 0
+    beam[:, 8 : 8 + rows, 30 : 30 + columns] = 0
     with suppress(OpenQuestions):
         assert corrections_of(write_exchange(tmp_path / "s.h5", scan_with(beam))).dead
 
 
-TWO = pytest.mark.xfail(strict=True, raises=AssertionError, reason="neither one nor a majority")
-
-
-@pytest.mark.parametrize("count", [pytest.param(2, marks=TWO), 3])
+@pytest.mark.parametrize("count", [2, 3])
 def test_spots_in_every_frame_stay_out_of_few_flats_and_darks(tmp_path, count):
     made, rng = scan_with(flats=[1] * count, darks=[0] * count), np.random.default_rng(0)
     clean = response_of(tmp_path / "clean.h5", made)
     for at, frame in enumerate((*made.frames, *made.flats, *made.darks)):
-        top = 8 * (at % 3)  # no pixel is hit in two flats, which would outvote the third
+        top = 8 * (at % 3)  # no pixel is hit in every flat
         for row, column in rng.integers((top, 0), (top + 5, 45), size=(2, 2)):
             frame[row : row + 3, column : column + 3] += 9000
+    made.flats[1:, 20:23, 4:7] += 9000  # which outvotes the first
     np.testing.assert_allclose(response_of(tmp_path / "hit.h5", made), clean, rtol=0.1)

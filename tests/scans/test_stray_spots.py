@@ -68,11 +68,14 @@ def error(folder, made, **options):
 @pytest.mark.parametrize(
     ("shape", "blur"), [((2, 2), 0), ((1, 3), 0), ((3, 3), 0), ((4, 5), 0), ((2, 2), 0.7)]
 )
-def test_spots_of_several_pixels_are_filled(tmp_path, sample, shape, blur):
+@pytest.mark.parametrize("count", [1, 3])
+def test_spots_of_several_pixels_are_filled(tmp_path, sample, shape, blur, count):
     clean = error(tmp_path, made := scan_of(sample))
-    sprinkle(made.frames, shape, count=1 if blur or shape[0] > 3 else 3, blur=blur)
-    assert error(tmp_path, made) < 1.5 * clean, "left in, they give five times as much"
-    assert "bright spots" in read(tmp_path, made)[1].describe()[-1]
+    sprinkle(made.frames, shape, count, blur=blur)
+    assert error(tmp_path, made) < 1.3 * clean, "left in, they give five times as much"
+    corrections = read(tmp_path, made)[1]
+    assert "bright spots" in corrections.describe()[-1]
+    assert not corrections.dead, "a spot's pixels are sound in all other views"
 
 
 @pytest.mark.parametrize("shape", [(1, 1), (2, 2)])

@@ -30,3 +30,6 @@ release: 0.6.0
   Keeping the search as a hint in the question, which would have kept all of its code.
 - **Cost:** One more option for detectors without darks. Under `--no-checks` there is only the note.
 - **Tests:** `tests/scans/test_missing_darks.py` and `tests/scans/test_levels.py`.
+
+**A camera's stack of zeros** is now asked about too. The flats tell it from a photon counter's: only there is the variance the mean, within 5%. A lone flat can't show that, and so asks. Flats without noise don't.
+A camera with a gain of exactly 1 and an offset under 5% of the beam still passes.

@@ -36,3 +36,6 @@ So the run takes the worst case, all of it, and asks if that could change the me
 **Cost.** A camera with an offset of 100 counts and no current is asked once, if its flats are exposed differently. Asking at every mismatch would also have stopped photon counters, whose darks are zero.
 
 **Tests.** `tests/scans/test_dark_current.py`, and the last six of `tests/scans/test_odd_references.py`.
+
+**A false stop with air in view,** found by an independent tester, a model. A camera with a true current, and flats of a quarter of the exposure, had no true answer, though the air had already corrected the flats' error (0.99 of the density).
+With air, only what is left counts: the projections' own excess, and the unevenness of the flats'. Without air, `--air` is offered where it would do.

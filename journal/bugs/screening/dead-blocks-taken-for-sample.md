@@ -1,6 +1,6 @@
 ---
 summary: Dead or masked pixels that no flat showed were solved as sample, and gaps that hid the sample passed
-status: open
+status: fixed
 release: 0.3.0
 ---
 
@@ -43,5 +43,6 @@ They are left alone, unless they are whole lines of one fixed value.
 
 - **Fixed: any range in `--dead-blocks` silenced the question about all other blocks,** which were then solved as opaque sample. With one dead block of 6×8 and `--dead-blocks 0:2,0:2`, the error was 3.99, where 0.5.0 gave 0.21.
   Now only `none` says that what is dark is sample. It may follow ranges, or a scan with a dead block and an opaque part would have no true answer. Both offered answers keep the ranges already given.
-- **Open: blocks with a side of 3 or 4 pixels are neither asked about nor filled.** Untilted, at 96 columns, 3×3 gave an error of 2.6, 4×4 of 3.4 and 4×8 of 3.9, against 0.08. Blocks of 4×20 and 20×3 stop the run with a false axis; 5×5 is asked about.
-  The likely cause is the median filter in `in_counts`, which eats a block's corners before its thickness is judged. A test is expected to fail.
+- **Fixed: blocks with a side of 3 or 4 pixels were neither asked about nor filled.** Untilted, at 96 columns, 3×3 gave an error of 2.6, 4×4 of 3.4 and 4×8 of 3.9, against 0.08. Blocks of 4×20 and 20×3 stop the run with a false axis; 5×5 is asked about.
+  The median filter in `in_counts` ate a block's corners before its thickness was judged, so blocks that are thick without it now count too. Lone rectangles of 2×2 to 2×4, which repair takes for shadows, are asked about as well.
+  At first that also asked about the bright spots of a lone dark, under which every projection seems dark.

@@ -36,8 +36,8 @@ The offsets do the harm to the density: they pass for a changing beam, whose lev
 
 **False stops.** None of 360 varied, barred and plain scans that were given as attenuation. Of 120 with an unblurred opaque pin on the axis, 8 at first: at 300 photons its edge is a step of about 2π in every view. Leaving out values that come again exactly in another view leaves 5.
 
-**Still open.** Without air, a ramp that is fixed or drifts slowly passes. A scan of over 256 MiB is searched in 48 views only. Phase in other units than radians or degrees is not known as wrapped.
+**Still open.** Without air, a ramp that is fixed or drifts slowly passes. A scan of over 256 MiB is searched in 48 views only.
 
 **Tests.** `tests/scans/test_raw_phase.py`.
 
-**Confirmed** by an independent tester, a model: phase that is wrapped in cycles, with a period of 1, passes. It has no test yet.
+**Phase in cycles passed,** as an independent tester, a model, found. Periods of 1 and 2 are now tried too. An ordinary sharp edge casts such steps, so they count only in frames whose values all lie within one period.

@@ -1,6 +1,6 @@
 ---
 summary: Bright spots of several pixels stayed in the projections; a few views now settle a rule that each frame applies by itself
-status: open
+status: fixed
 release: 0.6.0
 ---
 
@@ -44,6 +44,11 @@ Spots that are dimmer than the open beam cost another 2.4 ns, since every pixel 
 
 **Tests.** `tests/scans/test_stray_spots.py`.
 
-**Still open,** as an independent tester, a model, found. With spots at one rate in all frames and exactly two flats and two darks, the volume's error is 1.2 to 1.5. With one or three of each it is 0.09 to 0.12.
-`mean_without_spots` needs three frames, the mend of a lone reference needs one, and the rule for two seems to give up on so many pixels. A test in `tests/scans/test_screening_pixels.py` is expected to fail.
-A pixel that is hit in two of three flats keeps its spot too, as that test's first draft showed by chance.
+## Later finds
+
+- **Large spots were taken for outages.** A test's limit had been raised from 1.3 to 1.5 times the noise for spots of 4×5, and that hid a fault. Such a spot is a bright rectangle that comes from nowhere, so screening gave up its pixels in *every* view:
+  1,182 of 4,608 pixels, and the air's level moved by 1%. Small, bright and brief outages are now left to the filling, if the search turns that on. The error fell from 1.38 to 1.00 times the noise, and the limit is 1.3 again.
+- **The floor of 1.25 was always taken with air in view,** since only brighter peaks can outshine air. It now needs all peaks to be that bright. Blurred spots went from 1.13 to 1.10 and from 1.29 to 1.27.
+- **Two flats or darks kept their spots** (an error of 1.2 to 1.5, as an independent tester, a model, found), and so did a pixel that was hit in two of three. Neither has a majority. Where the darkest frame and the median disagree, the ring around the pixel now decides.
+  The plain minimum would have taken a dropout for the truth.
+- **The search is skipped** if no pixel of the sampled views could outshine its frame, which a maximum and a quantile tell.

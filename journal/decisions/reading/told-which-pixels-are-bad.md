@@ -31,3 +31,6 @@ Under `--no-checks` such a pin is filled, with a note. Pixels that are dead in t
 **Stored jobs** lack the flag, and so read no mask. A file's own mask tells two unfinished jobs apart, but is in no job's id, since stored batches know their volumes by those.
 
 **Tests.** `tests/scans/test_exclusions.py`, and those with `blocks_in_doubt`.
+
+**Repeats.** A second `--skip-proj` or `--dead-blocks` replaced the first in silence. On a command line these and `--tv-weight` now add up. A second `--mask`, `--air`, `--region` or file of references is refused, since it is probably meant to add too.
+Other options keep the last value, which scripts rely on. A skipped view no longer needs an angle.

@@ -15,7 +15,8 @@ from nearhit.scans.frames import in_threads
 from nearhit.scans.prepare.pixel_values import spread_over
 from nearhit.scans.scan import Scan
 
-_PERIODS = {2 * math.pi: "2π", 360.0: "360"}
+_PERIODS = {2 * math.pi: "2π", 360.0: "360", 1.0: "1, a whole cycle", 2.0: "2, in units of π"}
+_ORDINARY_STEP = 3  # in attenuation: a sharp edge may cast any that is less
 _FEWEST_WRAPS = 16  # pairs of neighbouring pixels
 _MOST_BYTES = 256 << 20  # of projections, which are all searched for wraps
 _PLACES_IN_A_JOB = 16  # at each of which three views of neighbouring angles are compared
@@ -62,7 +63,9 @@ def check_raw_phase(scan: Scan, for_a_job: bool = True) -> None:
             frame[masked | ~np.isfinite(frame)] = np.nan
             # What an opaque part or a dead pixel is clipped to comes again, unlike noisy phase.
             free = np.where(frame == (last if view == views[0] else first), np.nan, frame)
-            steps, known = [_steps(free, period) for period in _PERIODS], frame[frame == frame]
+            span = np.fmax.reduce(free, axis=None) - np.fmin.reduce(free, axis=None)
+            steps = [_steps(free, span, period) for period in _PERIODS]
+            known = frame[frame == frame]
             is_centred = known.size and abs(known.mean(dtype="f8")) < _ZERO_MEAN * known.std()
             return _Measured(steps, _patch_means(frame), bool(is_centred))
 
@@ -93,12 +96,13 @@ def _neighbouring_views(angles: np.ndarray, places: int) -> np.ndarray:
     return order[np.array(firsts, int)[:, None] + np.arange(3)]
 
 
-def _steps(frame: np.ndarray, period: float) -> list[int]:
+def _steps(frame: np.ndarray, span: float, period: float) -> list[int]:
     """How many steps between neighbours are of about half a period, nearly one, just one and more.
 
-    A step to or from a value that many such pixels share is a mask's or a dead pixel's.
+    A step to or from a value that many such pixels share is a mask's or a dead pixel's. A short
+    period counts only if the `span` of the frame's values lies within it.
     """
-    if not np.fmax.reduce(frame, axis=None) - np.fmin.reduce(frame, axis=None) > 0.9 * period:
+    if not span > 0.9 * period or (period < _ORDINARY_STEP and span > 1.001 * period):
         return [0] * 4
     pairs = []
     for one, next_ in (frame[1:], frame[:-1]), (frame[:, 1:], frame[:, :-1]):

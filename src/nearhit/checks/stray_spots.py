@@ -29,6 +29,8 @@ _FLOORS = (0, 1.25, 2, 4, 8)  # transmissions
 _MOST_NOISE_IN_LOGARITHMS = 0.1
 _NEIGHBOURS_RATIO = 1.12  # by which a pore need stand out in the next view
 _OVER_THE_SAMPLE = 1.25  # times the brightest of a frame's larger parts
+_LARGER_PARTS_SHARE = 0.01  # of the pixels
+_MOST_SPOTTED_SHARE = 0.15
 _LEAST_LIGHT = 0.1  # beyond that, in transmission; a lone photon behind a dense part has less
 _NOISE_DEVIATIONS = 10  # beyond that too, which no pixel of a whole scan reaches by chance
 _MOST_NOISE = 0.3  # of the open beam; under so few photons, a flat's noise makes spots
@@ -88,13 +90,13 @@ def _with_spots_of_projections(scan: Scan, for_a_job: bool) -> Scan:
     pixels = math.prod(scan.projections.frame_shape)
     count = min(max(for_a_job * _PIXELS_IN_A_JOB // pixels, _FEWEST_VIEWS), _MOST_VIEWS)
     search, places = _Search(scan), spread_over(len(scan.angles) - 2, count)
-    if not search.can_tell:
+    if not (search.can_tell and any(in_threads(search.may_outshine, places))):
         return scan
     seen = _Seen(*map(np.concatenate, zip(*in_threads(search.at, places), strict=True)))
     floor = next((floor for floor in _FLOORS if _are_strays(seen, floor, len(places))), None)
     if floor is None:
         return scan
-    if (seen.values[seen.outshines] > _FLOORS[1]).all():
+    if (seen.values > _FLOORS[1]).all():
         floor = max(floor, _FLOORS[1])  # which spares the search of every dimmer pixel
     each = np.count_nonzero(seen.values > floor) / len(places)
     note = f"filled bright spots that are in one view only: about {each:.3g} pixels a frame"
@@ -131,6 +133,16 @@ class _Search:
     def _passed(self, frame: np.ndarray) -> np.ndarray:
         return spots.as_transmission(frame) if self._is_logarithm else frame
 
+    def _least_outshining(self, frame: np.ndarray, share: float = _LARGER_PARTS_SHARE) -> float:
+        """What a peak needs beyond all but the brightest `share` of the frame."""
+        least = max(_LEAST_LIGHT, _NOISE_DEVIATIONS * self.noise)
+        return _OVER_THE_SAMPLE * float(np.quantile(frame[::2, ::2], 1 - share)) + least
+
+    def may_outshine(self, place: int) -> bool:
+        """Whether `at` could find such a peak. This spares most scans the search."""
+        frame = self._passed(self._repaired(place + 1))
+        return bool(frame.max() > self._least_outshining(frame, _MOST_SPOTTED_SHARE))
+
     def at(self, place: int) -> _Seen:
         """For the view after this place in the order of the angles."""
         frame = self._passed(self._repaired(place + 1))
@@ -139,8 +151,7 @@ class _Search:
         outshines = returns[0].copy()
         if len(peaks.rows):
             spots.fill_spots(frame, peaks)
-            least = max(_LEAST_LIGHT, _NOISE_DEVIATIONS * self.noise)
-            outshines = peaks.values > _OVER_THE_SAMPLE * np.quantile(frame[::2, ::2], 0.99) + least
+            outshines = peaks.values > self._least_outshining(frame)
             for beside in (place, place + 2) if outshines.any() else ():
                 returns &= self._are_near(peaks, place + 1, beside)
         return _Seen(np.full(len(outshines), place), peaks.values, outshines, *returns)

@@ -15,7 +15,7 @@ from nearhit.cli.demo import demo
 from nearhit.cli.info import info
 from nearhit.cli.lossy import explained, lossy
 from nearhit.cli.node import node
-from nearhit.cli.options.config import CommandWithCacheMode
+from nearhit.cli.options.config import ScanCommand
 from nearhit.cli.plan import plan
 from nearhit.cli.recon import recon
 from nearhit.cli.report import report
@@ -45,12 +45,12 @@ def _root(
 
 
 app.command()(demo)
-app.command(cls=CommandWithCacheMode)(recon)
-app.command(cls=CommandWithCacheMode)(batch)
+app.command(cls=ScanCommand)(recon)
+app.command(cls=ScanCommand)(batch)
 app.add_typer(jobs.app, name="jobs")
 app.command()(simulate)
-app.command()(info)
-app.command(cls=CommandWithCacheMode)(plan)
+app.command(cls=ScanCommand)(info)
+app.command(cls=ScanCommand)(plan)
 app.command()(compare)
 app.command()(report)
 app.command()(node)

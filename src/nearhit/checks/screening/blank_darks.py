@@ -4,6 +4,7 @@ import numpy as np
 
 from nearhit.questions import Answer, ask
 from nearhit.scans.frames import Frames
+from nearhit.scans.prepare.repair import noise_of
 
 _OPEN_SHUTTER = 0.5  # of the flat
 _STEADY = 0.02
@@ -35,6 +36,13 @@ def never_filled(darks: Frames, levels: np.ndarray, flats: Frames, checks: bool)
             Answer({"dark_file_name": "FILE"}, "with the right ones"),
         )
     return np.zeros(len(zero), bool)
+
+
+def need_no_darks(flats: Frames) -> bool:
+    """Whether these flats show a photon counter, or were made without noise."""
+    if len(flats) < 2:
+        return not noise_of(flats.read(0, 1)[0].astype("f4"))
+    return _count_photons(flats) or np.array_equal(*flats.read(0, 2), equal_nan=True)
 
 
 def _count_photons(flats: Frames) -> bool:

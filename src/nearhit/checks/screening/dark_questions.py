@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from nearhit.checks.screening.blank_darks import need_no_darks
 from nearhit.checks.screening.odd_darks import SAME_EXPOSURE, exposures_of
 from nearhit.questions import Answer, ask
 from nearhit.scans.read.layout import NO_DARKS
@@ -15,8 +16,10 @@ def ask_if_missing(scan: Scan) -> None:
     source, darks = scan.source, scan.layout.darks
     if not scan.flats or source.dark_path or source.dark_file_name:
         return
-    # Writers leave one frame of zeros, or a level of 0, where no darks were taken.
-    if darks and (len(darks) > 1 or darks.read(0, 1).any()):
+    # Writers leave zeros where no darks were taken. Only a photon counter records a stack of them.
+    if darks and any(darks.read(at, at + 1).any() for at in range(len(darks))):
+        return
+    if darks and len(darks) > 1 and need_no_darks(scan.flats):
         return
     only = f", only the zeros in {darks.stack.name}" if darks else ""
     in_file = [Answer({"dark_path": "DATASET"}, "if the scan's file holds them or their level")]
@@ -30,12 +33,18 @@ def ask_if_missing(scan: Scan) -> None:
 
 
 def ask_if_exposed_otherwise(
-    scan: Scan, views: np.ndarray, dark: float, signals: np.ndarray, attenuation: float
+    scan: Scan,
+    views: np.ndarray,
+    darks: np.ndarray,
+    signals: np.ndarray,
+    attenuation: float,
+    has_air: bool,
 ) -> None:
     """Darks of one exposure don't tell an offset from a current, which grows with the exposure.
 
-    Their level, `dark`, and the `signals` of the sound `views` are shares of the flats' signal.
-    Nothing is asked if the sample's mean `attenuation` would hold even were all of it a current.
+    The patches of the `darks`, and the `signals` of the sound `views`, are shares of the flats'
+    signal. Nothing is asked if the sample's mean `attenuation` would hold even were all of it a
+    current. Air shows what is added to a whole frame, so that part does no harm.
     """
     if not (scan.darks and scan.flats) or scan.source.dark_current:
         return
@@ -50,14 +59,20 @@ def ask_if_exposed_otherwise(
     def excess(times: np.ndarray) -> np.ndarray:
         return np.where(np.isclose(times, dark_time, SAME_EXPOSURE, 0), 0, times / dark_time - 1)
 
-    error = np.abs(dark * (excess(own) / signals - excess(on_flats).mean())).mean()
-    if error > _LEAST_DENSITY_ERROR * abs(attenuation):
+    added = darks.mean() * excess(own) / signals
+    error = np.abs(added - darks.mean() * excess(on_flats).mean()).mean()
+    uneven = darks.std() * abs(excess(on_flats).mean())
+    beside_air = min(error, np.abs(added).mean() * -np.expm1(-abs(attenuation)) + uneven)
+    harmless = _LEAST_DENSITY_ERROR * abs(attenuation)
+    if (beside_air if has_air else error) > harmless:
+        air = Answer({"air": "X0:X1"}, "with columns that the sample never enters")
         ask(
             f"the darks in {scan.darks.stack.name} can't suit both flats of {_seconds(on_flats)} "
             f"and projections of {_seconds(own)} if the camera has a dark current, which could "
             f"put the attenuation off by up to {error:.2g}",
             Answer({"dark_current": "none"}, "if its darks don't grow with the exposure"),
             Answer({"dark_file_name": "FILE"}, "with NXtomo darks of each exposure"),
+            *[air] * bool(beside_air <= harmless),
             advice="Or correct the frames yourself, and pass them with --normalised",
         )
 

@@ -18,7 +18,7 @@ Box = tuple[slice, slice]
 
 _FAINT = 0.002  # of the light
 _DARK, _LIT = 0.02, 0.05  # transmissions
-_THICK, _LONG = 3, 5  # pixels; specks are repaired from their neighbours
+_THICK, _LONG = 3, 5  # pixels
 _COARSE = np.s_[..., ::_THICK, ::_THICK]
 _FULL = 0.95  # of a rectangle
 _LEAST_OFFSET = 10  # counts in a dark
@@ -60,14 +60,15 @@ def in_counts(frames: np.ndarray, flat: np.ndarray, darks: np.ndarray) -> Dark:
         for whole in (lines.mean(axis=1, keepdims=True) > _FULL, lines.mean(axis=0) > _FULL)
         for box in ndimage.find_objects(ndimage.label(np.broadcast_to(whole, lines.shape))[0])
     ]
-    # Noise lifts some dead pixels.
-    parts = ndimage.label(_thick(ndimage.median_filter(unlit, 3) & ~found & ~lines))[0]
+    # Noise lifts some dead pixels, but the median that mends them eats a small block's corners.
+    left = ~found & ~lines
+    parts = ndimage.label(_thick(ndimage.median_filter(unlit, 3) & left) | _thick(unlit & left))[0]
     whole_lines, light = boxes.copy(), passed - _without_light(darks, flat)
     for rows, columns in ndimage.find_objects(parts):
         may_be_dead = columns != slice(0, flat.shape[1]) or np.nanmedian(light[rows]) < 0
         if unlit[rows, columns].mean() > _FULL and may_be_dead:
             boxes.append((rows, columns))
-    boxes += _thin_lines(unlit, light)
+    boxes += _thin_lines(unlit, light) + _specks(unlit & (dark < np.median(dark) + _LIT * flat))
 
     dimmest = np.sort(frames, axis=0)[len(frames) // 5]
     beside = np.where(lines | found | np.isnan(passed), np.nan, (dimmest - dark) / (flat - dark))
@@ -112,6 +113,22 @@ def _thin_lines(unlit: np.ndarray, light: np.ndarray) -> list[Box]:
             if min(unlit[box].shape) < _THICK and np.nanmedian(light[box]) < 0:
                 found.append(box)
     return found
+
+
+def _specks(unlit: np.ndarray) -> list[Box]:
+    """Lone rectangles that are too small to be thick or long. Repair takes them for shadows.
+
+    A spot in a lone dark looks like one, so the caller leaves those out.
+    """
+    from scipy import ndimage
+
+    boxes = ndimage.find_objects(ndimage.label(unlit)[0])
+    sides = ((box, sorted(unlit[box].shape)) for box in boxes)
+    return [
+        box
+        for box, (short, long) in sides
+        if 1 < short < _THICK and long < _LONG and unlit[box].all()
+    ]
 
 
 def for_a_while(

@@ -26,6 +26,7 @@ from nearhit.checks.screening.sweep import (
 )
 from nearhit.scans.corrections import Corrections
 from nearhit.scans.frames import in_threads
+from nearhit.scans.prepare.spots import LARGEST_SPOT
 from nearhit.scans.scan import Scan
 
 _LEAST_VIEWS = 8
@@ -45,6 +46,15 @@ class Outage(NamedTuple):
 
     box: Box
     views: np.ndarray
+    is_bright: bool = False
+
+    @property
+    def may_be_a_spot(self) -> bool:
+        """Whether it is as small, bright and brief as a stray ray's."""
+        short, long = sorted(side.stop - side.start for side in self.box)
+        is_small = short <= LARGEST_SPOT and long <= 2 * LARGEST_SPOT  # two may touch
+        lasts = (self.views[2:] & self.views[1:-1] & self.views[:-2]).any()
+        return self.is_bright and is_small and not lasts
 
 
 def find(scan: Scan, sums: LineSums, died: np.ndarray) -> list[Outage]:
@@ -60,7 +70,7 @@ def what_to_give_up(
 ) -> tuple[np.ndarray, np.ndarray]:
     """Marks pixels and some of `count` views that cover the outages. `lost` more are gone."""
     pixels, views = np.zeros(shape, bool), np.zeros(count, bool)
-    for box, own in sorted(outages, key=lambda outage: outage.views.sum()):
+    for box, own, _ in sorted(outages, key=lambda outage: outage.views.sum()):
         height, width = (side.stop - side.start for side in box)
         share, cost = height * width / pixels.size, (own & ~views).mean()
         gone = ((own | views).sum() + lost) / (count + lost)
@@ -194,7 +204,8 @@ class Search:
             if self._turns[min(sound, first)] > widest and not stays:
                 continue
             if course.is_outage(sound, first, partial(self._stands_alone, jump.box)):
-                yield Outage(jump.box, course.with_spreading()[np.argsort(self._order)])
+                views = course.with_spreading()[np.argsort(self._order)]
+                yield Outage(jump.box, views, jump.step > 0)
 
     def frozen(self) -> Iterator[Outage]:
         counts = self._sums.repeats(self._scan.numbers)
@@ -260,7 +271,8 @@ class Search:
                 steps[:, number, side] += sign * logs.sum(axis=1)
             return steps.reshape(len(frames), -1)
 
-        return in_bands(self._frames, measure)
+        needed = np.isin(np.arange(self._shape[0]), np.concatenate([at[0] for *_, at in lines]))
+        return in_bands(self._frames, measure, needed=needed)
 
     def _repeats(self, boxes: list[Box]) -> Sweep:
         """How many live pixels of each box are as in the frame before."""
@@ -274,7 +286,10 @@ class Search:
                 counts[1:, number] = ((part[1:] == part[:-1]) & live[own]).sum(axis=(1, 2))
             return counts
 
-        return in_bands(self._frames, same, 1)
+        needed = np.zeros(self._shape[0], bool)
+        for rows, _ in boxes:
+            needed[rows] = True
+        return in_bands(self._frames, same, 1, needed)
 
 
 def _within(box: Box, band: slice) -> tuple[Box, Box]:

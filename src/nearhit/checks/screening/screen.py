@@ -26,6 +26,7 @@ from nearhit.checks.screening.monitor_judge import BRIGHTER
 from nearhit.checks.screening.pixels import check_saturation, died_in_mid_scan, opaque_pixels
 from nearhit.checks.screening.seen_frames import widened
 from nearhit.checks.screening.sweep import Readers, read_here
+from nearhit.checks.stray_spots import with_spots
 from nearhit.errors import NearhitError
 from nearhit.questions import ask_all, held_back, together
 from nearhit.scans.corrections import Corrections, LeftOut, numbered
@@ -106,6 +107,14 @@ def _without(scan: Scan, numbers: np.ndarray) -> Scan:
     return scan.with_corrections(Corrections((*left_out, *more)))
 
 
+def _without_spots(found: list[outages.Outage], scan: Scan) -> list[outages.Outage]:
+    """A stray spot that is filled in its own view need not cost that view, or its pixels in all."""
+    others = [outage for outage in found if not outage.may_be_a_spot]
+    if len(others) == len(found):
+        return found
+    return others if (with_spots(scan).source.corrections or Corrections()).spots else found
+
+
 class _Screening(BeamJudge):
     """Turns the verdicts on a scan's frames and beam into its corrections."""
 
@@ -140,7 +149,7 @@ class _Screening(BeamJudge):
         if self._sums is None:
             return died, unusable
         # One outage may hide another, so what is left is searched again.
-        while found := outages.find(scan, self._sums, died):
+        while found := _without_spots(outages.find(scan, self._sums, died), scan):
             lost = len(self._part.angles) - len(scan.angles)
             pixels, views = outages.what_to_give_up(found, died.shape, len(scan.angles), lost)
             if (died | pixels).mean() > _MOST_DEAD and pixels.any():
@@ -210,13 +219,13 @@ class _Screening(BeamJudge):
     def _check_dark_current(self) -> None:
         scan, sound = self._scan.with_corrections(Corrections(tuple(self._left_out))), self._sound()
         signals = self._transmission(np.ones(len(self._seen)))[sound].mean(axis=1)
-        flat = float(np.nanmean(self._open))
         dark_questions.ask_if_exposed_otherwise(
             scan,
             np.flatnonzero(self._seen)[sound],
-            dark=float(np.mean(self._dark)) / flat,
+            darks=(self._dark / self._open)[self._counted()],
             signals=signals,
             attenuation=float(self._attenuation(self._beam)[sound].mean()),
+            has_air=self._has_air,
         )
 
     def _judge_projections(self) -> dict[int, str]:

@@ -20,18 +20,35 @@ _HELP = (
     "such as --no-align or --no-overwrite."
 )
 
+_SEPARATORS = {"--skip-proj": ",", "--dead-blocks": " ", "--tv-weight": ","} | dict.fromkeys(
+    ("--mask", "--air", "--region", "--flat-file-name", "--dark-file-name")
+)
+"""For the options that one may repeat in order to add to them. Those with None take no list."""
+
 Adapt = Callable[[dict[str, Any]], dict[str, Any]]
 
 
-class CommandWithCacheMode(TyperCommand):
-    """A command on whose line `--cache` without a value is `--cache auto`."""
+class ScanCommand(TyperCommand):
+    """A command on whose line `--cache` alone is `--cache auto`, and repeated lists add up."""
 
     def parse_args(self, ctx: Any, args: list[str]) -> list[str]:
         words = [
             "--cache=auto" if word == "--cache" and following.startswith("-") else word
             for word, following in pairwise([*args, "-"])
         ]
+        end = [*words, "--"].index("--")
+        for flag, separator in _SEPARATORS.items():
+            if len(values := _values_of(flag, words[:end])) > 1:
+                if separator is None:
+                    ctx.fail(f"{flag} takes one value, but got {' and '.join(values)}.")
+                words.insert(end, f"{flag}={separator.join(values)}")  # the last one counts
         return super().parse_args(ctx, words)
+
+
+def _values_of(flag: str, words: list[str]) -> list[str]:
+    """Each different value that the option is given."""
+    parts = [part for word in words for part in word.split("=", word.startswith(f"{flag}="))]
+    return list(dict.fromkeys(value for word, value in pairwise(parts) if word == flag))
 
 
 def with_config(adapt: Adapt = dict) -> Callable[[Command], Command]:

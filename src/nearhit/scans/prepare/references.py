@@ -168,10 +168,11 @@ def _mean(frames: Frames, strays: Strays) -> tuple[np.ndarray, list[np.ndarray]]
 
     Summed in one order on any number of cores, so that the bits are always the same.
     """
-    if strays == "all" and len(frames) > 2:
+    if strays == "all" and len(frames) > 1:
         return mean_without_spots(frames), list(frames.read(0, 2))
-    total, first = np.zeros(frames.frame_shape, np.float64), list[np.ndarray]()
-    top, second = np.full((2, *frames.frame_shape), -np.inf, np.float32)
+    are_counts = frames.stack.dtype == "u2" and len(frames) < 1 << 16  # whose sums are exact
+    total, first = np.zeros(frames.frame_shape, "u4" if are_counts else "f8"), list[np.ndarray]()
+    top, second = np.full((2, *total.shape), *((0, "u2") if are_counts else (-np.inf, "f4")))
     batches, step = frames.batches(), thread_count()
     with np.errstate(invalid="ignore"):
         for start in range(0, len(batches), step):
@@ -181,7 +182,7 @@ def _mean(frames: Frames, strays: Strays) -> tuple[np.ndarray, list[np.ndarray]]
                     np.maximum(second, np.minimum(top, frame), out=second, casting="unsafe")
                     np.maximum(top, frame, out=top, casting="unsafe")
                 first = [*first, *batch[:2]][:2]
-    mean = total / len(frames)
+    mean, top, second = total / len(frames), np.asarray(top, "f4"), np.asarray(second, "f4")
     if len(frames) > 1 and strays != "none":
         hit = (_zingers if len(frames) > 2 else zingers_of_two)(top, second)
         mean[hit] = (total[hit] - top[hit]) / (len(frames) - 1)

@@ -20,6 +20,8 @@ _FEW_PHOTONS = 4
 _PIXELS_AT_ONCE = 1 << 16
 _BESIDE = np.array([[-1, 0, 0, 1], [0, -1, 1, 0]])  # steps down and across
 _SMOOTHINGS = 3  # for each pixel of a ring's radius
+LARGEST_SPOT = max(_RADII)
+"""The longest side of a spot whose pixels all have a clear ring."""
 SMALLEST_SIDE = max(_RADII) + 2
 """Of a frame in which spots can be told."""
 

@@ -26,19 +26,40 @@ _LARGEST_RATIO = 1e3
 
 def median_frame(frames: Frames) -> np.ndarray:
     """The median of a few of them."""
-    few = np.nan_to_num(few_of(frames, _FRAMES_IN_A_MEDIAN).astype("f4"), posinf=0, neginf=0)
-    return np.asarray(np.median(few, axis=0))
+    return np.asarray(np.median(_few(frames), axis=0))
+
+
+def _few(frames: Frames) -> np.ndarray:
+    return np.nan_to_num(few_of(frames, _FRAMES_IN_A_MEDIAN).astype("f4"), posinf=0, neginf=0)
+
+
+def _usual_frame(frames: Frames) -> np.ndarray:
+    """The median of a few, unless the pixels around show that only the darkest was not hit."""
+    few = np.sort(_few(frames), axis=0)
+    darkest, usual = few[0], few[len(few) // 2]
+    rise = usual - darkest
+    rise -= np.median(rise[_SOME])
+    doubted = np.flatnonzero(rise > _least_rise(rise, darkest, frames))
+    around = spots.ring_medians(darkest, doubted, _RING_RADIUS)
+    hit = doubted[around < (darkest.flat[doubted] + usual.flat[doubted]) / 2]
+    usual.flat[hit] -= rise.flat[hit]
+    return np.asarray(usual)
+
+
+def _least_rise(rise: np.ndarray, usual: np.ndarray, frames: Frames) -> np.ndarray:
+    """That of a spot."""
+    counts = _LEAST_COUNTS * (frames.stack.dtype.kind != "f")
+    return np.maximum(max(_NOISE_DEVIATIONS * noise_of(rise), counts), _LEAST_RISE * np.abs(usual))
 
 
 def mean_without_spots(frames: Frames) -> np.ndarray:
-    """Of three frames or more. Each pixel's leaves out all values far above its median."""
-    usual = median_frame(frames)
+    """Of two frames or more. Each pixel's leaves out all values far above its usual one."""
+    usual = _usual_frame(frames)
     total, count = np.zeros(usual.shape), np.zeros(usual.shape, np.int32)
     for at in range(len(frames)):
         rise = (frame := frames.read(at, at + 1)[0]) - usual
         rise -= np.nanmedian(rise[:: max(1, len(rise) // 64)])  # the beam's change
-        least = max(_NOISE_DEVIATIONS * noise_of(rise), _LEAST_COUNTS * (frame.dtype.kind != "f"))
-        kept = ~(rise > np.maximum(least, _LEAST_RISE * np.abs(usual)))
+        kept = ~(rise > _least_rise(rise, usual, frames))
         total += np.where(kept, frame, 0)
         count += kept
     return np.where(count, total / np.maximum(count, 1), usual).astype("<f4")

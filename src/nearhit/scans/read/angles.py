@@ -78,8 +78,9 @@ def projection_angles(layout: Layout, chosen: range, source: ScanSource) -> Angl
     values = stored.values[places]
     finite = values[np.isfinite(values)]
     values = values[chosen.start : chosen.stop]
-    if len(bad := np.flatnonzero(~np.isfinite(values))):
-        remedy = REMEDY
+    is_used = ~np.isin(chosen, source.skipped(chosen))
+    if len(bad := np.flatnonzero(~np.isfinite(values) & is_used)):
+        remedy = f"leave it out with --skip-proj {chosen.start + bad[0]}, or {REMEDY}"
         if stored.lines:
             number, line = stored.lines[places[chosen.start + bad[0]]]
             remedy = f"line {number} reads {quote(line)}"
@@ -87,8 +88,10 @@ def projection_angles(layout: Layout, chosen: range, source: ScanSource) -> Angl
             f"the angle of projection {chosen.start + bad[0]} in {stored.origin} is "
             f"{values[bad[0]]}; {remedy}"
         )
+    first = values[is_used][0]
+    values = np.where(np.isfinite(values), values, first)
     if np.ptp(values) == 0:
-        raise NearhitError(f"every chosen angle in {stored.origin} is {values[0]:g}; {REMEDY}")
+        raise NearhitError(f"every chosen angle in {stored.origin} is {first:g}; {REMEDY}")
     if source.angle_units is None and source.angle_step is None:
         _check_not_counted(stored, finite)
     units = source.angle_units or stored.units
