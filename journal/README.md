@@ -55,7 +55,7 @@ the `release` that first held the entry and, if something has taken its place, `
 | [Bugs of commands, batches and outputs](bugs/commands/README.md) | 72 |
 | [Bugs of reading files](bugs/files/README.md) | 32 |
 | [Bugs of screening and correcting frames](bugs/screening/README.md) | 62 |
-| [Bugs of finding and checking the geometry](bugs/geometry/README.md) | 34 |
+| [Bugs of finding and checking the geometry](bugs/geometry/README.md) | 35 |
 | [Bugs of the solver and its memory](bugs/solver/README.md) | 40 |
 | [Bugs of upgrades](bugs/upgrades/README.md) | 20 |
 | [Bugs of the tests](bugs/tests/README.md) | 12 |
@@ -68,11 +68,9 @@ the `release` that first held the entry and, if something has taken its place, `
 | [slight-tilts-moved-faint-features](bugs/reuse/slight-tilts-moved-faint-features.md) | At tilts of 5 to 9°, or without TV, hits changed features of 300 millionths by up to 29% |
 | [small-jobs-paid-for-the-cache](bugs/reuse/small-jobs-paid-for-the-cache.md) | Small or very noisy jobs took up to 1.14 times as long as with `--no-cache` |
 | [planes-hid-a-light-slice](bugs/own-solver/planes-hid-a-light-slice.md) | No plane of a transform shows a light slice, which ended up to 40% off; searching for it failed, and the user now declares the detail; open only for one under the solver's own rounding |
-| [a-light-plate-taken-for-air](bugs/screening/a-light-plate-taken-for-air.md) | A light plate was taken for air and erased, if the beam was ever stronger than in the flats |
 | [a-pin-at-the-scans-end-cost-views](bugs/screening/a-pin-at-the-scans-end-cost-views.md) | Screening left out sound views in which a dense pin was at the frame's side, and filled a level foil as a gap |
 | [a-small-obstruction-was-solved-as-sample](bugs/screening/a-small-obstruction-was-solved-as-sample.md) | Something that covered a few percent of the frame for some views was solved as sample |
 | [blank-darks](bugs/screening/blank-darks.md) | Blank darks displaced the real ones |
-| [dead-blocks-taken-for-sample](bugs/screening/dead-blocks-taken-for-sample.md) | Dead or masked pixels that no flat showed were solved as sample, and gaps that hid the sample passed |
 | [declared-fringes-passed-in-silence](bugs/screening/declared-fringes-passed-in-silence.md) | Phase fringes spoilt a volume in silence, though the file declared the distance that makes them |
 | [faults-that-look-like-a-sample](bugs/screening/faults-that-look-like-a-sample.md) | Faults of the beam, the exposure or the references give a wrong volume that no screening can find |
 | [fringed-scans-passed-in-silence](bugs/screening/fringed-scans-passed-in-silence.md) | Most fringed scans got a poor volume without a word; light above the open beam, chosen in neighbouring views, now shows them without knowing the noise |
@@ -80,7 +78,6 @@ the `release` that first held the entry and, if something has taken its place, `
 | [paganins-filter-drew-on-cropped-rows](bugs/screening/paganins-filter-drew-on-cropped-rows.md) | A band's phase filter ends its rows where they leave the least halo |
 | [raw-phase-was-taken-for-attenuation](bugs/screening/raw-phase-was-taken-for-attenuation.md) | Phase that was wrapped, or had each view's offset and ramp, was solved as attenuation |
 | [rows-that-go-dark-are-solved-as-sample](bugs/screening/rows-that-go-dark-are-solved-as-sample.md) | Rows, columns or blocks that were dark, bright or frozen in only some frames were solved as part of the sample |
-| [spots-of-several-pixels](bugs/screening/spots-of-several-pixels.md) | Bright spots of several pixels stayed in the projections; a few views now settle a rule that each frame applies by itself |
 | [align-left-a-slow-wobble](bugs/geometry/align-left-a-slow-wobble.md) | A thin mesh is aligned again in a window with less binning; two cures for wide untilted samples failed, so each half of the views is aligned again as a check |
 | [blur-lowers-the-tilt](bugs/geometry/blur-lowers-the-tilt.md) | Behind blurring optics, a small dense sample's true tilt is stopped, and a lower one is named |
 | [rolls-and-an-axis-hid-in-the-mean-view](bugs/geometry/rolls-and-an-axis-hid-in-the-mean-view.md) | The roll is also sought in views that keep their mean, which can refute a half turn's false axis too |

@@ -22,6 +22,7 @@
 | [an-uneven-beam-hid-an-offset-axis](an-uneven-beam-hid-an-offset-axis.md) | An axis that texture shows is no longer refused for a lopsided mean view | 0.5.0 | fixed |
 | [an-untilted-span-a-tenth-off-passed](an-untilted-span-a-tenth-off-passed.md) | An untilted scan passed with a span that was a tenth off | 0.3.0 | fixed |
 | [blur-lowers-the-tilt](blur-lowers-the-tilt.md) | Behind blurring optics, a small dense sample's true tilt is stopped, and a lower one is named | 0.3.0 | open |
+| [masked-rows-passed-for-depth](masked-rows-passed-for-depth.md) | Masked rows at the frame's top or bottom stopped a sound scan for its slices | 0.6.0 | fixed |
 | [rolls-and-an-axis-hid-in-the-mean-view](rolls-and-an-axis-hid-in-the-mean-view.md) | The roll is also sought in views that keep their mean, which can refute a half turn's false axis too | 0.5.0 | open |
 | [rows-beside-a-small-band-did-not-count](rows-beside-a-small-band-did-not-count.md) | A small scan is compared in the rows that a filter or a shift reads beside the chosen ones | 0.5.0 | fixed |
 | [shade-on-the-rims-hid-a-half-turns-axis](shade-on-the-rims-hid-a-half-turns-axis.md) | A half turn of a sample that just reaches the rims was asked for its axis | 0.3.0 | fixed |

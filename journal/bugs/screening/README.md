@@ -10,7 +10,7 @@
 | [a-known-step-was-taken-for-a-rig](a-known-step-was-taken-for-a-rig.md) | Views after a step that the file or the user declares are no longer left out as blocked | 0.6.0 | fixed |
 | [a-lean-read-as-a-changing-beam](a-lean-read-as-a-changing-beam.md) | Where a lean and a beam give the same offsets but densities over 2% apart, the run asks; a small drift counts if each quarter of the frame shows it | 0.4.0 | fixed |
 | [a-leaning-plate-taken-for-the-beam](a-leaning-plate-taken-for-the-beam.md) | A wide plate that was not level was "corrected" as a changing beam | 0.3.0 | Replaced: By [fitting-the-beam](../../decisions/reading/fitting-the-beam.md) |
-| [a-light-plate-taken-for-air](a-light-plate-taken-for-air.md) | A light plate was taken for air and erased, if the beam was ever stronger than in the flats | 0.3.0 | open |
+| [a-light-plate-taken-for-air](a-light-plate-taken-for-air.md) | A light plate was taken for air and erased, if the beam was ever stronger than in the flats | 0.3.0 | fixed |
 | [a-mark-in-the-flats-overflowed](a-mark-in-the-flats-overflowed.md) | A bad pixel's mark in flats of a wider type than the projections gave a traceback | 0.3.0 | fixed |
 | [a-mat-of-thin-fibres-is-refused](a-mat-of-thin-fibres-is-refused.md) | A sound mat of thin fibres is refused after its solve, as if it had phase fringes | 0.3.0 | Replaced: The refusal, by [doubtful-volumes](../../decisions/job/doubtful-volumes.md) |
 | [a-pause-for-flats](a-pause-for-flats.md) | A gap in the camera's numbers that holds flats or darks drops no projection, and one frame of zeros is no dark | 0.4.0 | fixed |
@@ -35,7 +35,7 @@
 | [darks-of-an-odd-name-were-passed-over](darks-of-an-odd-name-were-passed-over.md) | A scan of counts without darks asks for them, in place of a search for files that look like darks | 0.6.0 | fixed |
 | [darks-of-another-exposure](darks-of-another-exposure.md) | Darks of another exposure were subtracted in silence | 0.3.0 | Replaced: Its short exposures, by [what-the-files-recorded-was-ignored](../files/what-the-files-recorded-was-ignored.md) |
 | [darks-read-as-flats](darks-read-as-flats.md) | TIFF darks among or beside the flats were neither used nor named | 0.5.0 | fixed |
-| [dead-blocks-taken-for-sample](dead-blocks-taken-for-sample.md) | Dead or masked pixels that no flat showed were solved as sample, and gaps that hid the sample passed | 0.3.0 | open |
+| [dead-blocks-taken-for-sample](dead-blocks-taken-for-sample.md) | Dead or masked pixels that no flat showed were solved as sample, and gaps that hid the sample passed | 0.3.0 | fixed |
 | [declared-fringes-passed-in-silence](declared-fringes-passed-in-silence.md) | Phase fringes spoilt a volume in silence, though the file declared the distance that makes them | 0.5.0 | open |
 | [empty-frames-of-a-compact-sample](empty-frames-of-a-compact-sample.md) | Empty projections were kept if the sample covered under a fifth of the frame | 0.3.0 | fixed |
 | [faults-that-look-like-a-sample](faults-that-look-like-a-sample.md) | Faults of the beam, the exposure or the references give a wrong volume that no screening can find | 0.3.0 | open |
@@ -58,7 +58,7 @@
 | [scans-without-flats-were-doubted-for-fringes](scans-without-flats-were-doubted-for-fringes.md) | The views' spectrum decides on declared fringes, however few flats there are | 0.5.0 | fixed |
 | [slightly-bright-air-stayed](slightly-bright-air-stayed.md) | Air that was 1 to 3% brighter than the flats lowered the density | 0.5.0 | fixed |
 | [spare-slices-gave-a-steady-beam-false-gains](spare-slices-gave-a-steady-beam-false-gains.md) | The beam's fit lets layers change freely, since tying them together feigned gains whenever the slab was thicker than the plate | 0.5.0 | fixed |
-| [spots-of-several-pixels](spots-of-several-pixels.md) | Bright spots of several pixels stayed in the projections; a few views now settle a rule that each frame applies by itself | 0.6.0 | open |
+| [spots-of-several-pixels](spots-of-several-pixels.md) | Bright spots of several pixels stayed in the projections; a few views now settle a rule that each frame applies by itself | 0.6.0 | fixed |
 | [stripe-removal-enlarges-the-beam-fits-error](stripe-removal-enlarges-the-beam-fits-error.md) | A sorting stripe filter turns a fitted beam's tiny errors into another volume, which is no further from the truth | 0.5.0 | fixed |
 | [the-matching-flats-were-left-out](the-matching-flats-were-left-out.md) | The flats that matched the scan were left out, and brighter ones kept | 0.3.0 | fixed |
 | [two-plates-taken-for-a-decay](two-plates-taken-for-a-decay.md) | Two plates on a short arc were "corrected" as a decay, and a curved decay behind a plate was followed wrongly | 0.3.0 | Replaced: By [fitting-the-beam](../../decisions/reading/fitting-the-beam.md) |

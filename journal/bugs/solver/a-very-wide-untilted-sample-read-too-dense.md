@@ -87,7 +87,7 @@ The views can't refute it, since a dense core in a wide, light tube casts the sa
 
 **A sample that overhangs on one side only was not asked for its width,** as an independent tester, a model, found. The question went by the view's lighter side.
 A half turn of a cylinder whose edge stays near the axis read 1.13 times its density, with the notice, as in 0.5.0. With `--sample-width` it read 1.002. 
-Now it is enough that one side is shaded in most views, and both in a quarter. Of 14 cylinders beside the axis, that asks about the five which read 3 to 28% too dense, and none of the nine within 2.2%.
+Now it is enough that one side is shaded in most views, and both in a quarter. Of 15 cylinders beside the axis, that asks about the five which read 3 to 28% too dense, and none of the ten within 2.2%.
 The darker side alone would have asked about every offset scan, and a quarter of the views alone about a strip's tips.
 
 **A far too large width** is now asked about, if it is two views or more and the sides have under 0.6 of the usual column's shade. That catches true widths up to 1.15 views. Beyond, the shadows are too alike.

@@ -42,7 +42,8 @@ def need_no_darks(flats: Frames) -> bool:
     """Whether these flats show a photon counter, or were made without noise."""
     if len(flats) < 2:
         return not noise_of(flats.read(0, 1)[0].astype("f4"))
-    return _count_photons(flats) or np.array_equal(*flats.read(0, 2), equal_nan=True)
+    first, second = flats.read(0, 2)
+    return _count_photons(flats) or np.array_equal(first, second, equal_nan=True)
 
 
 def _count_photons(flats: Frames) -> bool:

@@ -41,7 +41,8 @@ class ScanCommand(TyperCommand):
             if len(values := _values_of(flag, words[:end])) > 1:
                 if separator is None:
                     ctx.fail(f"{flag} takes one value, but got {' and '.join(values)}.")
-                words.insert(end, f"{flag}={separator.join(values)}")  # the last one counts
+                else:
+                    words.insert(end, f"{flag}={separator.join(values)}")  # the last one counts
         return super().parse_args(ctx, words)
 
 
